@@ -1,0 +1,159 @@
+//! Settings, and the reasons for their defaults.
+
+use crate::ConfigError;
+use std::net::{SocketAddrV4, SocketAddrV6};
+use std::time::Duration;
+
+/// Settings of one connection. Start from `default()` and change fields.
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub struct TransportConfig {
+    /// The connection ends when nothing arrives for this long, or the peer's timeout if shorter. 30 s.
+    pub idle_timeout: Duration,
+    /// A client sends a PING after this much silence, and a server after half as much again. It is
+    /// cut to a third of the negotiated idle timeout. 10 s.
+    pub keep_alive: Option<Duration>,
+    /// The handshake's deadline, which traffic does not extend. 10 s.
+    pub handshake_timeout: Duration,
+    /// How long a graceful close waits for the peer's acknowledgements. 10 s.
+    pub close_timeout: Duration,
+    /// Bidirectional streams that the peer may have open at once. 128.
+    pub bidirectional_streams: u32,
+    /// Unidirectional streams that the peer may have open at once. 128.
+    pub unidirectional_streams: u32,
+    /// Unread bytes that a new stream may hold. A handler that leaves a message unread until it is
+    /// whole needs this to be at least the largest message. 32 KiB.
+    pub stream_window: u32,
+    /// What a stream's window may grow to while its reader keeps up. 8 MiB.
+    pub stream_window_max: u32,
+    /// Posted bytes that may wait unsent on one stream before it is reset. 256 KiB.
+    pub backlog_max: u32,
+    /// The code with which a stream is reset or stopped when it holds too much. 1.
+    pub overflow_code: u64,
+    /// The code with which a stream is reset or stopped when its handle is dropped early. 0.
+    pub dropped_code: u64,
+    /// Packet keys are replaced after this many packets, and also once early on. 4 million.
+    pub update_keys_every_packets: u64,
+    /// The largest UDP payload that MTU discovery tries, 20 bytes less over IPv6. 1,200 turns it off. 1,472.
+    pub datagram_size_max: u16,
+    /// Whether the peer may send unreliable datagrams (RFC 9221). On.
+    pub accept_datagrams: bool,
+    /// Whether to mark packets for explicit congestion notification and report the peer's marks.
+    /// Off, because the marks make each system call dearer.
+    pub ecn: bool,
+    /// Whether a client moves to the server's preferred address. On.
+    pub use_preferred_address: bool,
+}
+
+impl Default for TransportConfig {
+    fn default() -> Self {
+        Self {
+            idle_timeout: Duration::from_secs(30),
+            keep_alive: Some(Duration::from_secs(10)),
+            handshake_timeout: Duration::from_secs(10),
+            close_timeout: Duration::from_secs(10),
+            bidirectional_streams: 128,
+            unidirectional_streams: 128,
+            stream_window: 32 << 10,
+            stream_window_max: 8 << 20,
+            backlog_max: 256 << 10,
+            overflow_code: 1,
+            dropped_code: 0,
+            update_keys_every_packets: 4_000_000,
+            datagram_size_max: 1472,
+            accept_datagrams: true,
+            ecn: false,
+            use_preferred_address: true,
+        }
+    }
+}
+
+impl TransportConfig {
+    /// The most streams of one direction that either end may have open at once.
+    pub const STREAMS_MAX: u32 = 100_000;
+
+    /// Checks that every setting is in range.
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        let day = Duration::from_secs(86_400);
+        let sane = |timeout: Duration| (Duration::from_millis(1)..=day).contains(&timeout);
+        require(sane(self.idle_timeout), "idle_timeout must be from 1 ms to 1 day")?;
+        require(self.keep_alive.is_none_or(sane), "keep_alive must be from 1 ms to 1 day")?;
+        require(sane(self.handshake_timeout), "handshake_timeout must be from 1 ms to 1 day")?;
+        require(sane(self.close_timeout), "close_timeout must be from 1 ms to 1 day")?;
+        let streams = self.bidirectional_streams.max(self.unidirectional_streams);
+        require(streams <= Self::STREAMS_MAX, "at most 100,000 streams may be open at once")?;
+        require(self.stream_window > 0, "stream_window must not be 0")?;
+        require(self.stream_window.max(self.stream_window_max) <= 1 << 30, "stream windows must be at most 1 GiB")?;
+        require(self.overflow_code.max(self.dropped_code) < 1 << 62, "stream error codes must be below 2^62")?;
+        require(self.update_keys_every_packets > 0, "update_keys_every_packets must not be 0")?;
+        require((1200..=9000).contains(&self.datagram_size_max), "datagram_size_max must be from 1,200 to 9,000")
+    }
+}
+
+/// Settings of a whole server or client. Start from `default()` and change fields.
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub struct EndpointConfig {
+    /// What its connections use.
+    pub transport: TransportConfig,
+    /// Newcomers are refused past this many connections. 2 million, and at most 2^24.
+    pub connections_max: u32,
+    /// Unfinished handshakes, about 12 KB each. Past a quarter of this, newcomers must first prove
+    /// their address with a Retry. Past all of it they are refused. 16,384.
+    pub handshakes_max: u32,
+    /// Stream bytes that all connections together may hold. Past a half, windows stop growing. Past
+    /// three quarters, newcomers are refused. Past all of it, the largest holders are reset. 1 GiB.
+    pub memory_budget: u64,
+    /// How long a reset-key epoch lasts. 1 hour.
+    pub rotate_reset_key_every: Duration,
+    /// A connection still on a retired secret's IDs after this long is closed. 2 minutes.
+    pub retired_secret_grace: Duration,
+    /// How long the auditor takes to visit every connection. 10 s.
+    pub audit_period: Duration,
+    /// Random moves between partitions a second, for testing. 0.
+    pub shuffle_per_s: u32,
+    /// Whether connections move from busy partitions to idle ones. On.
+    pub balance_load: bool,
+    /// Whether clients are given a token that spares their next connection a Retry. On.
+    pub issue_address_tokens: bool,
+    /// This server's own IPv4 address, to which clients that dialled a shared one are invited.
+    pub preferred_address_v4: Option<SocketAddrV4>,
+    /// The same for IPv6.
+    pub preferred_address_v6: Option<SocketAddrV6>,
+}
+
+impl Default for EndpointConfig {
+    fn default() -> Self {
+        Self {
+            transport: TransportConfig::default(),
+            connections_max: 2_000_000,
+            handshakes_max: 16_384,
+            memory_budget: 1 << 30,
+            rotate_reset_key_every: Duration::from_secs(3600),
+            retired_secret_grace: Duration::from_secs(120),
+            audit_period: Duration::from_secs(10),
+            shuffle_per_s: 0,
+            balance_load: true,
+            issue_address_tokens: true,
+            preferred_address_v4: None,
+            preferred_address_v6: None,
+        }
+    }
+}
+
+impl EndpointConfig {
+    /// Checks that every setting is in range.
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        let millisecond = Duration::from_millis(1);
+        require((1..=1 << 24).contains(&self.connections_max), "connections_max must be from 1 to 2^24")?;
+        require(self.handshakes_max > 0, "handshakes_max must not be 0")?;
+        require(self.memory_budget > 0, "memory_budget must not be 0")?;
+        require(self.rotate_reset_key_every >= millisecond, "rotate_reset_key_every must be at least 1 ms")?;
+        require(self.audit_period >= millisecond, "audit_period must be at least 1 ms")?;
+        self.transport.validate()
+    }
+}
+
+pub(crate) fn require(holds: bool, rule: &'static str) -> Result<(), ConfigError> {
+    if holds { Ok(()) } else { Err(ConfigError(rule.into())) }
+}

@@ -1,0 +1,159 @@
+//! Datagrams on their way into and out of a partition.
+
+use std::net::{IpAddr, SocketAddr};
+use std::ops::Range;
+
+/// The two ends of a network path. IPv4 addresses are always in plain form, never IPv6-mapped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Route {
+    /// The peer's address.
+    pub remote: SocketAddr,
+    /// Our address, where the socket has several. `None` leaves it to the socket.
+    pub local: Option<IpAddr>,
+}
+
+impl From<SocketAddr> for Route {
+    fn from(remote: SocketAddr) -> Self {
+        Self { remote, local: None }
+    }
+}
+
+/// The ECN bits of an IP header (RFC 3168).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Ecn {
+    /// Not ECN-capable.
+    #[default]
+    NotEct = 0,
+    /// ECN-capable, codepoint 1.
+    Ect1 = 1,
+    /// ECN-capable, codepoint 0.
+    Ect0 = 2,
+    /// Congestion experienced.
+    Ce = 3,
+}
+
+/// One received datagram. It is decrypted in place.
+#[derive(Debug)]
+pub struct Incoming<'a> {
+    /// The UDP payload.
+    pub bytes: &'a mut [u8],
+    /// Where it came from and went to.
+    pub route: Route,
+    /// Its ECN mark.
+    pub ecn: Ecn,
+}
+
+/// One or more datagrams for one route.
+#[derive(Clone, Copy, Debug)]
+pub struct Transmit<'a> {
+    /// The datagrams, back to back: at most 64, in under 64 KB.
+    pub bytes: &'a [u8],
+    /// The size of each datagram. The last may be shorter.
+    pub segment_size: usize,
+    /// Where they go.
+    pub route: Route,
+    /// The ECN mark to set.
+    pub ecn: Ecn,
+}
+
+impl<'a> Transmit<'a> {
+    /// The datagrams one by one.
+    pub fn datagrams(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+        self.bytes.chunks(self.segment_size)
+    }
+}
+
+#[derive(Debug)]
+struct Train {
+    range: Range<usize>,
+    segment_size: usize,
+    route: Route,
+    ecn: Ecn,
+}
+
+/// Datagrams that wait for the socket. The caller sends them and then calls [`Outbox::clear`].
+#[derive(Debug, Default)]
+pub struct Outbox {
+    buffer: Vec<u8>,
+    used: usize,
+    trains: Vec<Train>,
+}
+
+impl Outbox {
+    /// Linux's limits on one segmented send.
+    const TRAIN_SEGMENTS_MAX: usize = 64;
+    const TRAIN_BYTES_MAX: usize = 65_000;
+    /// One `sendmmsg` batch, small enough to stay in the L2 cache.
+    const FULL_TRAINS: usize = 64;
+    const FULL_BYTES: usize = 192 << 10;
+
+    /// The transmits, in the order in which they should leave.
+    pub fn transmits(&self) -> impl ExactSizeIterator<Item = Transmit<'_>> {
+        self.trains.iter().map(|train| Transmit {
+            bytes: &self.buffer[train.range.clone()],
+            segment_size: train.segment_size,
+            route: train.route,
+            ecn: train.ecn,
+        })
+    }
+
+    /// Whether nothing waits.
+    pub fn is_empty(&self) -> bool {
+        self.trains.is_empty()
+    }
+
+    /// Whether it holds a full batch. It can take more, but no further connection gets a turn.
+    pub fn is_full(&self) -> bool {
+        self.trains.len() >= Self::FULL_TRAINS || self.used >= Self::FULL_BYTES
+    }
+
+    /// Forgets everything.
+    pub fn clear(&mut self) {
+        self.used = 0;
+        self.trains.clear();
+    }
+
+    /// Adds a finished datagram.
+    pub fn push(&mut self, route: Route, ecn: Ecn, datagram: &[u8]) {
+        self.space(datagram.len()).copy_from_slice(datagram);
+        self.commit(route, ecn, datagram.len());
+    }
+
+    /// Room in which to build the next datagram.
+    pub(crate) fn space(&mut self, size: usize) -> &mut [u8] {
+        if self.buffer.len() < self.used + size {
+            self.buffer.resize(self.used + size, 0);
+        }
+        &mut self.buffer[self.used..self.used + size]
+    }
+
+    /// Keeps the first `size` bytes of the last [`Self::space`], in the last train if they fit it.
+    pub(crate) fn commit(&mut self, route: Route, ecn: Ecn, size: usize) {
+        let range = self.used..self.used + size;
+        self.used = range.end;
+        match self.trains.last_mut() {
+            Some(train) if train.route == route && train.ecn == ecn && train.takes(size) => train.range.end = range.end,
+            _ if size == 0 => {}
+            _ => self.trains.push(Train { range, segment_size: size, route, ecn }),
+        }
+    }
+
+    /// Adds a datagram that the path may be too narrow for, so that its refusal takes no other with it.
+    pub(crate) fn commit_alone(&mut self, route: Route, ecn: Ecn, size: usize) {
+        let range = self.used..self.used + size;
+        self.used = range.end;
+        // A train whose last datagram is short takes no more.
+        self.trains.push(Train { range, segment_size: size + 1, route, ecn });
+    }
+}
+
+impl Train {
+    fn takes(&self, size: usize) -> bool {
+        let length = self.range.len();
+        size <= self.segment_size
+            && length.is_multiple_of(self.segment_size)
+            && length < Outbox::TRAIN_SEGMENTS_MAX * self.segment_size
+            && length + size <= Outbox::TRAIN_BYTES_MAX
+    }
+}

@@ -1,0 +1,19 @@
+//! Moorline's protocol: QUIC v1 connections and the partitions that own them, with no sockets,
+//! threads or clock. Applications depend on the `moorline` crate, which supplies those.
+
+#![forbid(unsafe_code)]
+#![warn(missing_docs)]
+
+mod config;
+mod error;
+mod io;
+mod metrics;
+mod stream_id;
+mod time;
+
+pub use config::*;
+pub use error::*;
+pub use io::*;
+pub use metrics::*;
+pub use stream_id::*;
+pub use time::*;

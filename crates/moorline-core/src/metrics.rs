@@ -1,0 +1,121 @@
+//! What each partition counts.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+macro_rules! metrics {
+    ($($variant:ident $name:literal $help:literal,)*) => {
+        /// One counter or gauge.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+        #[non_exhaustive]
+        pub enum Metric {
+            $(#[doc = $help] $variant,)*
+        }
+
+        impl Metric {
+            /// Every metric. Those that differ only in a label are adjacent.
+            pub const ALL: &[Self] = &[$(Self::$variant,)*];
+
+            /// Its Prometheus name and label, without the `moorline_` prefix. Counters end in `_total`.
+            pub fn name(self) -> &'static str {
+                match self { $(Self::$variant => $name,)* }
+            }
+
+            /// What it measures.
+            pub fn help(self) -> &'static str {
+                match self { $(Self::$variant => $help,)* }
+            }
+        }
+    };
+}
+
+metrics! {
+    Connections "connections" "Connections held, handshakes and closing ones included.",
+    Handshakes "handshakes_in_progress" "Handshakes begun and not finished.",
+    HeldBytes "held_bytes" "Stream bytes held against the memory budget.",
+    LoadPermille "load_permille" "Thousandths of the time that the worker was busy.",
+    QueueDelayMicros "queue_delay_microseconds" "How long work has lately waited for the worker.",
+    DatagramsReceived "datagrams_received_total" "UDP datagrams received.",
+    DatagramsSent "datagrams_sent_total" "UDP datagrams sent by connections.",
+    BytesReceived "bytes_received_total" "UDP payload bytes received.",
+    BytesSent "bytes_sent_total" "UDP payload bytes sent by connections.",
+    PacketsLost "packets_lost_total" "Sent packets declared lost.",
+    ProbeTimeouts "probe_timeouts_total" "Probe timeouts.",
+    DroppedUnroutable "datagrams_dropped_total{cause=\"unroutable\"}" "Datagrams that were malformed or for no connection.",
+    DroppedUndecryptable "datagrams_dropped_total{cause=\"undecryptable\"}" "Packets that did not decrypt.",
+    DroppedQueueFull "datagrams_dropped_total{cause=\"queue_full\"}" "Datagrams that found their connection's queue full.",
+    DroppedTruncated "datagrams_dropped_total{cause=\"truncated\"}" "Datagrams larger than the receive buffer.",
+    DroppedBySocket "datagrams_dropped_total{cause=\"socket\"}" "Datagrams that the kernel dropped from the socket of established connections.",
+    DroppedByHandshakeSocket "datagrams_dropped_total{cause=\"handshake_socket\"}" "Datagrams that the kernel dropped from the handshake socket.",
+    SocketErrors "socket_errors_total" "Failed socket calls.",
+    OffloadFallbacks "offload_fallbacks_total" "Socket options given up because the kernel refused them.",
+    Misrouted "datagrams_misrouted_total" "Datagrams that reached a partition other than their connection's.",
+    HandshakesCompleted "handshakes_completed_total" "Handshakes completed.",
+    HandshakesResumed "handshakes_resumed_total" "Completed handshakes that resumed a session.",
+    HandshakeFailedTls "handshake_failures_total{cause=\"tls\"}" "Handshakes that our TLS rejected.",
+    HandshakeFailedAlpn "handshake_failures_total{cause=\"alpn\"}" "Handshakes with no common application protocol.",
+    HandshakeFailedProtocol "handshake_failures_total{cause=\"protocol\"}" "Handshakes in which the peer broke QUIC's rules.",
+    HandshakeFailedPeerClosed "handshake_failures_total{cause=\"peer_closed\"}" "Handshakes that the peer ended.",
+    HandshakeFailedTimeout "handshake_failures_total{cause=\"timeout\"}" "Handshakes that passed their deadline.",
+    HandshakeFailedToken "handshake_failures_total{cause=\"invalid_token\"}" "Initials with an invalid Retry token.",
+    HandshakeFailedLocal "handshake_failures_total{cause=\"local\"}" "Handshakes ended by a panic, an abort or a shutdown here.",
+    HandshakesRefused "handshakes_refused_total" "Newcomers refused.",
+    HandshakesShed "handshakes_shed_total" "Initials dropped unanswered under overload.",
+    RetriesSent "retries_sent_total" "Retry packets sent.",
+    VersionNegotiationsSent "version_negotiations_sent_total" "Version Negotiation packets sent.",
+    EndedByApplication "connections_ended_total{cause=\"application\"}" "Established connections that this end closed.",
+    EndedByPeer "connections_ended_total{cause=\"peer\"}" "Established connections that the peer closed.",
+    EndedByError "connections_ended_total{cause=\"error\"}" "Established connections that our transport ended.",
+    EndedByReset "connections_ended_total{cause=\"reset\"}" "Established connections ended by a stateless reset.",
+    EndedByTimeout "connections_ended_total{cause=\"timeout\"}" "Established connections that timed out.",
+    ResetsSent "stateless_resets_sent_total" "Stateless resets sent.",
+    ResetsLimited "stateless_resets_limited_total" "Stateless resets withheld by the rate limit.",
+    ResetKeyRotations "reset_key_rotations_total" "Reset-key epochs begun.",
+    IdReissues "id_reissues_total" "Times that a connection replaced all its IDs.",
+    KeyUpdates "key_updates_total" "Packet key updates, from either end.",
+    PathChanges "path_changes_total" "Changes of a connection's network path.",
+    PartitionMoves "partition_moves_total" "Connections moved to another partition.",
+    StreamOverflows "stream_overflows_total" "Streams ended for holding too much.",
+    Forwarded "datagrams_forwarded_total" "Datagrams forwarded to the gateway that owns them.",
+    EnvelopesOpened "envelopes_opened_total" "Datagrams received by way of another gateway.",
+    EnvelopesForged "envelopes_dropped_total{cause=\"forged\"}" "Envelopes that were not authentic, or were stale.",
+    EnvelopesLooping "envelopes_dropped_total{cause=\"looping\"}" "Envelopes whose content belongs to yet another gateway.",
+    Panics "panics_total" "Panics that ended one connection.",
+    Audits "audits_total" "Connections audited.",
+    AuditRepairs "audit_repairs_total" "Disagreements that the auditor found and repaired. Any is a bug.",
+}
+
+/// One partition's metrics. Only that partition's thread writes them, and any thread may read.
+#[derive(Debug)]
+#[repr(align(128))]
+pub struct Metrics([AtomicU64; Metric::ALL.len()]);
+
+impl Default for Metrics {
+    fn default() -> Self {
+        Self(std::array::from_fn(|_| AtomicU64::new(0)))
+    }
+}
+
+impl Metrics {
+    /// The current value.
+    pub fn get(&self, metric: Metric) -> u64 {
+        self.0[metric as usize].load(Relaxed)
+    }
+
+    /// Sets a gauge.
+    pub fn set(&self, metric: Metric, value: u64) {
+        self.0[metric as usize].store(value, Relaxed);
+    }
+
+    /// Adds to a counter. With one writer this needs no locked instruction.
+    pub fn add(&self, metric: Metric, amount: u64) {
+        self.set(metric, self.get(metric).wrapping_add(amount));
+    }
+
+    pub(crate) fn count(&self, metric: Metric) {
+        self.add(metric, 1);
+    }
+
+    pub(crate) fn subtract(&self, metric: Metric, amount: u64) {
+        self.set(metric, self.get(metric).wrapping_sub(amount));
+    }
+}

@@ -1,0 +1,40 @@
+//! The protocol's notion of time. The caller supplies every reading.
+
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+/// A length of time in microseconds.
+pub type Micros = u64;
+
+pub(crate) const MILLISECOND: Micros = 1_000;
+pub(crate) const SECOND: Micros = 1_000_000;
+
+pub(crate) fn micros(duration: Duration) -> Micros {
+    duration.as_micros().try_into().unwrap_or(Micros::MAX)
+}
+
+/// A reading of a monotonic clock, in microseconds from an origin that all of an endpoint's
+/// partitions share. Arithmetic saturates, so readings out of order cannot overflow.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Instant(pub u64);
+
+impl Instant {
+    /// Later than every real moment.
+    pub const NEVER: Self = Self(u64::MAX);
+}
+
+impl Add<Micros> for Instant {
+    type Output = Self;
+
+    fn add(self, span: Micros) -> Self {
+        Self(self.0.saturating_add(span))
+    }
+}
+
+impl Sub for Instant {
+    type Output = Micros;
+
+    fn sub(self, earlier: Self) -> Micros {
+        self.0.saturating_sub(earlier.0)
+    }
+}
