@@ -1,0 +1,43 @@
+//! `moorline cert`: a self-signed ECDSA P-256 certificate for development.
+
+use anyhow::{Context, Result, ensure};
+use std::fs::OpenOptions;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The host names and IP addresses that it is valid for
+    #[arg(value_name = "NAME", default_values = ["localhost", "127.0.0.1", "::1"])]
+    names: Vec<String>,
+    /// Where to write the certificate
+    #[arg(long, value_name = "FILE", default_value = "cert.pem")]
+    cert: PathBuf,
+    /// Where to write its private key
+    #[arg(long, value_name = "FILE", default_value = "key.pem")]
+    key: PathBuf,
+}
+
+pub fn run(Arguments { names, cert, key }: Arguments) -> Result<ExitCode> {
+    write_self_signed(&names, &cert, &key)?;
+    println!("wrote {} and {} for {}", cert.display(), key.display(), names.join(", "));
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Writes a new certificate and its key. Neither file may exist yet.
+pub fn write_self_signed(names: &[String], cert: &Path, key: &Path) -> Result<()> {
+    let made = rcgen::generate_simple_self_signed(names).context("cannot make a certificate for these names")?;
+    for path in [cert, key] {
+        ensure!(!path.exists(), "{} already exists: remove it or name another file", path.display());
+    }
+    create(key, 0o600, &made.signing_key.serialize_pem())?;
+    create(cert, 0o644, &made.cert.pem())
+}
+
+fn create(path: &Path, mode: u32, text: &str) -> Result<()> {
+    let file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path);
+    file.and_then(|mut file| file.write_all(text.as_bytes()))
+        .with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,48 @@
+//! The `moorline` program: a Harbor gateway, simulated phones and operators' tools.
+
+mod cert;
+#[allow(dead_code)]
+mod harbor;
+
+use clap::{Parser, Subcommand};
+use std::io::{self, IsTerminal};
+use std::process::ExitCode;
+use tracing_subscriber::{filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A QUIC gateway for mobile games, and the tools to run and test it.
+#[derive(Parser)]
+#[command(name = "moorline", version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// What to log on standard error, such as `warn` or `info,moorline_core=debug`
+    #[arg(long, global = true, env = "MOORLINE_LOG", value_name = "FILTER", default_value = "info")]
+    log: Targets,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Make a self-signed certificate for development
+    Cert(cert::Arguments),
+}
+
+impl Command {
+    fn run(self) -> anyhow::Result<ExitCode> {
+        match self {
+            Self::Cert(arguments) => cert::run(arguments),
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    let Arguments { command, log } = Arguments::parse();
+    let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).with_ansi(io::stderr().is_terminal());
+    tracing_subscriber::registry().with(lines).with(log).init();
+    command.run().unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
