@@ -10,6 +10,7 @@ mod io;
 mod metrics;
 mod stream_id;
 mod time;
+pub mod wire;
 
 pub use config::*;
 pub use error::*;
