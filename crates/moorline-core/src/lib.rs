@@ -7,6 +7,7 @@
 mod config;
 mod error;
 mod io;
+pub mod keys;
 mod metrics;
 mod stream_id;
 mod time;
