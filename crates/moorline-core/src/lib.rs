@@ -11,6 +11,7 @@ pub mod keys;
 mod metrics;
 mod stream_id;
 mod time;
+pub mod tls;
 pub mod wire;
 
 pub use config::*;

@@ -1,0 +1,182 @@
+//! Holds a connection's 1-RTT keys: always raw, and also expanded while the connection is busy.
+
+use super::cipher::{HeaderCipher, PacketCipher, PacketKey};
+use super::protection::{self, Opened, Unmasked};
+use super::suite::{DirectionKeys, Suite, TrafficSecret, TrafficSecrets};
+use crate::time::SECOND;
+use crate::{Code, Instant, Micros, TransportError};
+use std::hint::black_box;
+
+/// A connection is busy when this many packets pass within [`BUSY_SPAN`].
+const BUSY_PACKETS: u8 = 32;
+const BUSY_SPAN: Micros = SECOND;
+
+/// Which receiving keys a packet needs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Generation {
+    Previous,
+    Current,
+    Next,
+}
+
+pub(super) struct Generations {
+    raw: Box<Raw>,
+    schedules: Option<Box<Schedules>>,
+    counting_since: Instant,
+    packets: u8,
+    was_busy: bool,
+    suite: Suite,
+}
+
+/// In this order, so that what every packet needs is contiguous.
+#[repr(C)]
+struct Raw {
+    sending: DirectionKeys,
+    receiving: DirectionKeys,
+    previous: Option<PacketKey>,
+    /// Derived when first needed, which for a short visit is never.
+    next: Option<PacketKey>,
+    sending_secret: TrafficSecret,
+    /// The secret of `next` if that is there, and otherwise of `receiving`.
+    receiving_secret: TrafficSecret,
+    failures_left: u64,
+}
+
+struct Schedules {
+    sending_header: HeaderCipher,
+    sending: PacketCipher,
+    receiving_header: HeaderCipher,
+    receiving: PacketCipher,
+}
+
+impl Raw {
+    fn next(&mut self, suite: Suite) -> &mut PacketKey {
+        self.next.get_or_insert_with(|| self.receiving_secret.advance(suite))
+    }
+}
+
+impl Generations {
+    pub(super) fn new(TrafficSecrets { suite, local, peer }: TrafficSecrets) -> Self {
+        let raw = Box::new(Raw {
+            sending: local.keys(suite),
+            receiving: peer.keys(suite),
+            previous: None,
+            next: None,
+            sending_secret: local,
+            receiving_secret: peer,
+            failures_left: suite.integrity_limit(),
+        });
+        Self { raw, schedules: None, counting_since: Instant(0), packets: 0, was_busy: false, suite }
+    }
+
+    pub(super) fn seal(&mut self, number: u64, packet: &mut [u8], number_offset: usize) {
+        self.packets = self.packets.saturating_add(1);
+        if let Some(schedules) = &self.schedules {
+            protection::seal(&schedules.sending_header, &schedules.sending, number, packet, number_offset);
+        } else {
+            let DirectionKeys { header, packet: key } = &self.raw.sending;
+            protection::seal(&header.expand(self.suite), &key.expand(self.suite), number, packet, number_offset);
+        }
+    }
+
+    pub(super) fn unmask<'a>(&self, packet: &'a mut [u8], number_offset: usize, expected: u64) -> Option<Unmasked<'a>> {
+        match &self.schedules {
+            Some(schedules) => Unmasked::new(&schedules.receiving_header, packet, number_offset, expected),
+            None => Unmasked::new(&self.raw.receiving.header.expand(self.suite), packet, number_offset, expected),
+        }
+    }
+
+    pub(super) fn open(
+        &mut self,
+        generation: Generation,
+        packet: Unmasked<'_>,
+        now: Instant,
+    ) -> Result<Option<Opened>, TransportError> {
+        let schedules = self.schedules.as_ref().filter(|_| generation == Generation::Current);
+        let expanded = schedules.is_none();
+        let opened = match (schedules, generation, &self.raw.previous) {
+            (Some(schedules), ..) => packet.open(&schedules.receiving),
+            (None, Generation::Current, _) => packet.open(&self.raw.receiving.packet.expand(self.suite)),
+            (None, Generation::Previous, Some(previous)) => packet.open(&previous.expand(self.suite)),
+            (None, ..) => packet.open(&self.raw.next(self.suite).expand(self.suite)),
+        };
+        if opened.is_none() {
+            return self.on_forgery(expanded).map(|()| None);
+        }
+        self.packets = self.packets.saturating_add(1);
+        self.note_rate(now);
+        Ok(opened)
+    }
+
+    /// Makes up the work that the packet's phase bit spared, so that every forgery costs the same
+    /// and its time does not tell the bit (RFC 9001 6.3, 9.5).
+    #[cold]
+    fn on_forgery(&mut self, expanded: bool) -> Result<(), TransportError> {
+        let next = self.raw.next(self.suite);
+        if !expanded {
+            black_box(next.expand(self.suite));
+        }
+        let left = self.raw.failures_left.checked_sub(1);
+        self.raw.failures_left = left.ok_or(Code::AEAD_LIMIT_REACHED.because("too many packets failed to decrypt"))?;
+        Ok(())
+    }
+
+    pub(super) fn advance_sending(&mut self) {
+        self.raw.sending.packet = self.raw.sending_secret.advance(self.suite);
+        if let Some(schedules) = &mut self.schedules {
+            schedules.sending = self.raw.sending.packet.expand(self.suite);
+        }
+    }
+
+    pub(super) fn advance_receiving(&mut self) {
+        let next = self.raw.next.take().expect("the next keys have just opened a packet");
+        if let Some(schedules) = &mut self.schedules {
+            schedules.receiving = next.expand(self.suite);
+        }
+        self.raw.previous = Some(std::mem::replace(&mut self.raw.receiving.packet, next));
+    }
+
+    pub(super) fn drop_previous(&mut self) {
+        self.raw.previous = None;
+    }
+
+    pub(super) fn lower_failure_limit(&mut self, failures: u64) {
+        self.raw.failures_left = self.raw.failures_left.min(failures);
+    }
+
+    #[inline]
+    pub(super) fn note_rate(&mut self, now: Instant) {
+        if self.packets >= BUSY_PACKETS {
+            self.judge_rate(now);
+        }
+    }
+
+    #[cold]
+    fn judge_rate(&mut self, now: Instant) {
+        self.packets = 0;
+        if now - std::mem::replace(&mut self.counting_since, now) > BUSY_SPAN {
+            return;
+        }
+        self.was_busy = true;
+        self.schedules.get_or_insert_with(|| {
+            Box::new(Schedules {
+                sending_header: self.raw.sending.header.expand(self.suite),
+                sending: self.raw.sending.packet.expand(self.suite),
+                receiving_header: self.raw.receiving.header.expand(self.suite),
+                receiving: self.raw.receiving.packet.expand(self.suite),
+            })
+        });
+    }
+
+    pub(super) fn rest(&mut self) {
+        if !std::mem::take(&mut self.was_busy) {
+            self.schedules = None;
+        }
+    }
+
+    #[inline]
+    pub(super) fn touch(&self) -> u8 {
+        let Raw { sending, receiving, .. } = &*self.raw;
+        sending.header.0[0] ^ sending.packet.touch() ^ receiving.header.0[0] ^ receiving.packet.touch()
+    }
+}

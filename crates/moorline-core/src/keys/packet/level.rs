@@ -1,0 +1,54 @@
+//! The keys of the Initial and Handshake levels.
+
+use super::kdf::{Hash, Kdf};
+use super::protection::{self, Opened, Unmasked};
+use super::suite::{DirectionKeys, Suite, TrafficSecret, TrafficSecrets};
+use crate::Side;
+
+/// RFC 9001 5.2.
+const INITIAL_SALT: [u8; 20] = *b"\x38\x76\x2c\xf7\xf5\x59\x34\xb3\x4d\x17\x9a\xe6\xa4\xc8\x0c\xad\xcc\xbb\x7f\x0a";
+
+/// The Initial or the Handshake keys of both directions. They protect only a packet or two, so
+/// they are kept raw and expanded for each.
+pub struct LevelKeys {
+    suite: Suite,
+    local: DirectionKeys,
+    peer: DirectionKeys,
+}
+
+impl LevelKeys {
+    pub(crate) fn new(secrets: &TrafficSecrets) -> Self {
+        let suite = secrets.suite;
+        Self { suite, local: secrets.local.keys(suite), peer: secrets.peer.keys(suite) }
+    }
+
+    /// The Initial keys of `side`, from the destination ID of the client's Initial packet.
+    pub fn initial(side: Side, original_id: &[u8]) -> Self {
+        let suite = Suite::Aes128;
+        let mut initial_secret = [0; Hash::Sha256.len()];
+        Kdf::new(Hash::Sha256, &INITIAL_SALT).sign([original_id], &mut initial_secret);
+        let kdf = Kdf::new(Hash::Sha256, &initial_secret);
+        let (local, peer) = match side {
+            Side::Client => (b"client in", b"server in"),
+            Side::Server => (b"server in", b"client in"),
+        };
+        let [local, peer] = [local, peer].map(|label| TrafficSecret::expand(suite, &kdf, label));
+        Self::new(&TrafficSecrets { suite, local, peer })
+    }
+
+    /// Protects `packet`, which is a header, a payload and 16 spare bytes, in place.
+    ///
+    /// # Panics
+    /// If the packet number and the payload are together shorter than 4 bytes (RFC 9001 5.4.2).
+    pub fn seal(&self, number: u64, packet: &mut [u8], number_offset: usize) {
+        let (header, cipher) = (self.local.header.expand(self.suite), self.local.packet.expand(self.suite));
+        protection::seal(&header, &cipher, number, packet, number_offset);
+    }
+
+    /// Decrypts `packet` in place. `expected` is one more than the largest number received.
+    /// A packet that is not authentic gives None, and its bytes are spoiled.
+    pub fn open(&self, packet: &mut [u8], number_offset: usize, expected: u64) -> Option<Opened> {
+        Unmasked::new(&self.peer.header.expand(self.suite), packet, number_offset, expected)?
+            .open(&self.peer.packet.expand(self.suite))
+    }
+}

@@ -1,0 +1,229 @@
+//! A server's TLS settings.
+
+use super::identity::{Credentials, certificates_from_pem, private_key_from_pem, root_store};
+use super::provider::{CIPHER_SUITES, provider};
+use super::secrets::Collector;
+use super::tickets::Tickets;
+use super::{Protocols, unusable};
+use crate::ConfigError;
+use crate::keys::Keyring;
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::{CertificateDer, DnsName, PrivateKeyDer};
+use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{ClientHello, NoServerSessionStorage, ResolvesServerCert, WebPkiClientVerifier};
+use rustls::sign::CertifiedKey;
+use rustls::{CipherSuite, KeyLog, ServerConfig};
+use std::collections::HashMap;
+use std::fmt;
+use std::sync::Arc;
+
+/// A server's certificates and TLS settings. Clones share them.
+#[derive(Clone)]
+pub struct ServerTls {
+    pub(super) config: Arc<ServerConfig>,
+    pub(super) protocols: Protocols,
+    /// What tickets are bound to. None if there is no resumption.
+    ticket_policy: Option<Arc<[u8]>>,
+    has_slow_hooks: bool,
+}
+
+impl ServerTls {
+    /// Starts from a certificate chain, leaf first, and the leaf's key.
+    pub fn builder(chain: Vec<CertificateDer<'static>>, key: PrivateKeyDer<'static>) -> ServerTlsBuilder {
+        ServerTlsBuilder {
+            default: Credentials { chain, key },
+            named: Vec::new(),
+            resolver: None,
+            clients: ClientCheck::None,
+            protocols: Protocols::default(),
+            resumption: None,
+            key_log: None,
+            cipher_suites: CIPHER_SUITES.to_vec(),
+        }
+    }
+
+    /// Starts from the contents of PEM files. One file that has both may be passed twice.
+    ///
+    /// # Errors
+    /// If either cannot be read. The error says which, and why.
+    pub fn from_pem(cert_pem: &[u8], key_pem: &[u8]) -> Result<ServerTlsBuilder, ConfigError> {
+        Ok(Self::builder(certificates_from_pem(cert_pem)?, private_key_from_pem(key_pem)?))
+    }
+
+    /// Whether handshakes call the application's resolver or verifier, and so run on the TLS pool.
+    pub fn has_slow_hooks(&self) -> bool {
+        self.has_slow_hooks
+    }
+
+    /// The same settings, with session tickets that are good for a day on every server that has this
+    /// keyring, until their secret is retired. An endpoint calls this itself.
+    pub fn with_ticket_keys(&self, keyring: &Keyring) -> Self {
+        let Some(policy) = &self.ticket_policy else { return self.clone() };
+        let mut config = ServerConfig::clone(&self.config);
+        let random = config.crypto_provider().secure_random;
+        config.ticketer = Arc::new(Tickets::new(keyring, policy, config.time_provider.clone(), random));
+        config.send_tls13_tickets = 1;
+        Self { config: Arc::new(config), ..self.clone() }
+    }
+}
+
+impl fmt::Debug for ServerTls {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("ServerTls").finish_non_exhaustive()
+    }
+}
+
+enum ClientCheck {
+    None,
+    Roots(Vec<CertificateDer<'static>>),
+    Custom(Arc<dyn ClientCertVerifier>),
+}
+
+impl ClientCheck {
+    /// The verifier, and bytes that differ between servers that admit different clients.
+    fn load(self, provider: &Arc<CryptoProvider>) -> Result<(Arc<dyn ClientCertVerifier>, Vec<u8>), ConfigError> {
+        match self {
+            Self::None => Ok((WebPkiClientVerifier::no_client_auth(), b"anyone".to_vec())),
+            Self::Roots(roots) => {
+                let policy = b"roots".iter().chain(roots.iter().flat_map(|root| root.iter())).copied().collect();
+                let verifier = WebPkiClientVerifier::builder_with_provider(root_store(roots)?, provider.clone());
+                Ok((verifier.build().map_err(|cause| unusable("cannot verify clients", cause))?, policy))
+            }
+            Self::Custom(verifier) => {
+                let mut policy = [b"custom", &[u8::from(verifier.client_auth_mandatory())][..]].concat();
+                verifier.root_hint_subjects().iter().for_each(|name| policy.extend(name.as_ref()));
+                Ok((verifier, policy))
+            }
+        }
+    }
+}
+
+/// Builds a [`ServerTls`].
+#[must_use]
+pub struct ServerTlsBuilder {
+    default: Credentials,
+    named: Vec<(String, Credentials)>,
+    resolver: Option<Arc<dyn ResolvesServerCert>>,
+    clients: ClientCheck,
+    protocols: Protocols,
+    resumption: Option<bool>,
+    key_log: Option<Arc<dyn KeyLog>>,
+    cipher_suites: Vec<CipherSuite>,
+}
+
+impl ServerTlsBuilder {
+    /// The application protocols to accept, most preferred first. The default is `moorline/1`.
+    pub fn alpn(self, protocols: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Self {
+        Self { protocols: Protocols::new(protocols), ..self }
+    }
+
+    /// A certificate for clients that ask for `name` (SNI), which may be a wildcard such as
+    /// `*.example.com`. All other clients get the builder's first certificate.
+    pub fn certificate_for(
+        mut self,
+        name: impl Into<String>,
+        chain: Vec<CertificateDer<'static>>,
+        key: PrivateKeyDer<'static>,
+    ) -> Self {
+        self.named.push((name.into(), Credentials { chain, key }));
+        self
+    }
+
+    /// Chooses the certificate of each handshake, in place of those given here. If it returns None,
+    /// that handshake fails. It may block, since it runs on the TLS pool.
+    pub fn resolver(self, resolver: Arc<dyn ResolvesServerCert>) -> Self {
+        Self { resolver: Some(resolver), ..self }
+    }
+
+    /// Admits only clients with a certificate that one of `roots` vouches for.
+    pub fn require_client_certificates(self, roots: Vec<CertificateDer<'static>>) -> Self {
+        Self { clients: ClientCheck::Roots(roots), ..self }
+    }
+
+    /// Lets `verifier` judge clients' certificates. It may block, since it runs on the TLS pool.
+    pub fn client_verifier(self, verifier: Arc<dyn ClientCertVerifier>) -> Self {
+        Self { clients: ClientCheck::Custom(verifier), ..self }
+    }
+
+    /// Whether each client gets a ticket with which to resume. There is never 0-RTT data.
+    ///
+    /// It is on by default unless clients present certificates. A resumed session is not verified
+    /// again and earns a new ticket, so it can outlive its certificate's expiry or revocation.
+    pub fn resumption(self, enabled: bool) -> Self {
+        Self { resumption: Some(enabled), ..self }
+    }
+
+    /// Hands every session's secrets to `log`, so that a packet capture can be decrypted.
+    pub fn key_log(self, log: Arc<dyn KeyLog>) -> Self {
+        Self { key_log: Some(log), ..self }
+    }
+
+    /// The TLS 1.3 cipher suites to accept, by default all three. The client's order decides among them.
+    /// They must include AES-128-GCM, which every QUIC endpoint needs for its Initial packets.
+    pub fn cipher_suites(self, suites: &[CipherSuite]) -> Self {
+        Self { cipher_suites: suites.to_vec(), ..self }
+    }
+
+    /// Checks the settings and loads the keys.
+    ///
+    /// # Errors
+    /// If a key does not match its certificate, or a setting is unusable.
+    pub fn build(self) -> Result<ServerTls, ConfigError> {
+        let provider = Arc::new(provider(&self.cipher_suites, true)?);
+        if !self.cipher_suites.contains(&CipherSuite::TLS13_AES_128_GCM_SHA256) {
+            return Err(ConfigError("a server's cipher suites must include TLS13_AES_128_GCM_SHA256".into()));
+        }
+        let has_slow_hooks = self.resolver.is_some() || matches!(self.clients, ClientCheck::Custom(_));
+        let certificates = Certificates::load(self.default, self.named, &provider)?;
+        let (verifier, policy) = self.clients.load(&provider)?;
+        let ticket_policy = self.resumption.unwrap_or(!verifier.offer_client_auth()).then(|| policy.into());
+        let mut config = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .map_err(|cause| unusable("cannot set up TLS", cause))?
+            .with_client_cert_verifier(verifier)
+            .with_cert_resolver(self.resolver.unwrap_or_else(|| Arc::new(certificates)));
+        config.alpn_protocols = self.protocols.for_rustls()?;
+        config.key_log = Arc::new(Collector(self.key_log));
+        config.session_storage = Arc::new(NoServerSessionStorage {});
+        config.send_tls13_tickets = 0;
+        let tls = ServerTls { config: Arc::new(config), protocols: self.protocols, ticket_policy, has_slow_hooks };
+        Ok(tls.with_ticket_keys(&Keyring::random()))
+    }
+}
+
+impl fmt::Debug for ServerTlsBuilder {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("ServerTlsBuilder").finish_non_exhaustive()
+    }
+}
+
+#[derive(Debug)]
+struct Certificates {
+    default: Arc<CertifiedKey>,
+    /// By lower-case name. A wildcard's starts at its dot.
+    named: HashMap<String, Arc<CertifiedKey>>,
+}
+
+impl Certificates {
+    fn load(
+        default: Credentials,
+        named: Vec<(String, Credentials)>,
+        provider: &CryptoProvider,
+    ) -> Result<Self, ConfigError> {
+        let load_named = |(name, credentials): (String, Credentials)| {
+            let what = format!("the certificate for {name:?}");
+            DnsName::try_from(name.strip_prefix("*.").unwrap_or(&name)).map_err(|cause| unusable(&what, cause))?;
+            let loaded = credentials.load(provider).map_err(|cause| unusable(&what, cause))?;
+            Ok((name.trim_start_matches('*').trim_end_matches('.').to_ascii_lowercase(), loaded))
+        };
+        let named = named.into_iter().map(load_named).collect::<Result<_, ConfigError>>()?;
+        Ok(Self { default: default.load(provider)?, named })
+    }
+}
+
+impl ResolvesServerCert for Certificates {
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        let find = |name: &str| self.named.get(name).or_else(|| self.named.get(&name[name.find('.')?..]));
+        Some(hello.server_name().and_then(find).unwrap_or(&self.default).clone())
+    }
+}

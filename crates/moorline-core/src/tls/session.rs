@@ -1,0 +1,218 @@
+//! One handshake: CRYPTO bytes go in, and CRYPTO bytes, keys and facts about the peer come out.
+
+use super::provider::packet_suite;
+use super::secrets::Logged;
+use super::{ClientTls, Protocols, ServerTls};
+use crate::keys::{LevelKeys, OneRttKeys, Suite};
+use crate::wire::Level;
+use crate::{Code, Side, TransportError};
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::quic::{ClientConnection, Connection, KeyChange, ServerConnection, Space, Version};
+use rustls::{AlertDescription, HandshakeKind};
+use std::sync::Arc;
+
+/// What the handshake established about the peer.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PeerInfo {
+    /// The agreed application protocol.
+    pub alpn: Option<Arc<[u8]>>,
+    /// The name that the client dialled. A server sees none if that was an address.
+    pub server_name: Option<Arc<str>>,
+    /// The peer's verified chain, leaf first. None for a client that presented none.
+    pub certificates: Option<Arc<[CertificateDer<'static>]>>,
+    /// Whether the session was resumed from a ticket.
+    pub resumed: bool,
+}
+
+/// A result of [`Session::advance`]. All but `Crypto` come exactly once.
+pub enum Output {
+    /// Bytes to send in CRYPTO frames. The level's keys have come before them.
+    Crypto(Level, Vec<u8>),
+    /// The keys of the Handshake level.
+    HandshakeKeys(LevelKeys),
+    /// The 1-RTT keys. They come only once the peer is authenticated (RFC 9001 5.7).
+    OneRttKeys(OneRttKeys),
+    /// The peer's transport parameters, still encoded. They come before the 1-RTT keys.
+    PeerParameters(Vec<u8>),
+    /// The handshake is complete. A server may drop the session. A client keeps it if it wants tickets.
+    Complete(PeerInfo),
+}
+
+/// The TLS state of one connection.
+pub struct Session {
+    tls: Connection,
+    protocols: Protocols,
+    dialled_name: Option<Arc<str>>,
+    secrets: Logged,
+    message: MessageBounds,
+    reading: Level,
+    writing: Level,
+}
+
+impl Session {
+    /// Starts a handshake with `server_name`, which is a DNS name or an IP address.
+    ///
+    /// # Errors
+    /// If it is neither.
+    pub fn client(tls: &ClientTls, server_name: &str, parameters: Vec<u8>) -> Result<Self, TransportError> {
+        let name = ServerName::try_from(server_name)
+            .map_err(|_| Code::INTERNAL_ERROR.because(format!("{server_name} is not a DNS name or an IP address")))?;
+        let connection = ClientConnection::new(tls.config.clone(), Version::V1, name.to_owned(), parameters);
+        Ok(Self::new(connection.map_err(internal)?.into(), &tls.protocols, Some(server_name.into())))
+    }
+
+    /// Awaits a client's handshake.
+    ///
+    /// # Errors
+    /// If rustls refuses the settings.
+    pub fn server(tls: &ServerTls, parameters: Vec<u8>) -> Result<Self, TransportError> {
+        let connection = ServerConnection::new(tls.config.clone(), Version::V1, parameters);
+        Ok(Self::new(connection.map_err(internal)?.into(), &tls.protocols, None))
+    }
+
+    fn new(tls: Connection, protocols: &Protocols, dialled_name: Option<Arc<str>>) -> Self {
+        Self {
+            tls,
+            protocols: protocols.clone(),
+            dialled_name,
+            secrets: Logged::default(),
+            message: MessageBounds::default(),
+            reading: Level::Initial,
+            writing: Level::Initial,
+        }
+    }
+
+    /// Takes the next CRYPTO bytes of `level`, and appends what follows from them to `out`. A client
+    /// starts by passing no bytes, to get its ClientHello.
+    ///
+    /// # Errors
+    /// A TLS alert, or `PROTOCOL_VIOLATION` for bytes at the wrong level. Each ends the connection.
+    pub fn advance(&mut self, level: Level, mut bytes: &[u8], out: &mut Vec<Output>) -> Result<(), TransportError> {
+        self.write(out)?;
+        // One message at a time, so that none is read at a level that an earlier one ended (RFC 9001 4.1.3).
+        while !bytes.is_empty() {
+            if level != self.reading {
+                return Err(Code::PROTOCOL_VIOLATION.because("TLS data at the wrong encryption level"));
+            }
+            let (piece, rest) = bytes.split_at(self.message.take(bytes));
+            bytes = rest;
+            self.read(piece)?;
+            self.write(out)?;
+        }
+        Ok(())
+    }
+
+    fn read(&mut self, bytes: &[u8]) -> Result<(), TransportError> {
+        let space = match self.reading {
+            Level::Initial => Space::Initial,
+            Level::Handshake => Space::Handshake,
+            Level::OneRtt => Space::ApplicationData,
+        };
+        self.secrets.collect(|| self.tls.read_hs_in_space(bytes, space)).map_err(|error| {
+            let alert = self.tls.alert().unwrap_or(match error {
+                rustls::Error::InvalidMessage(_) => AlertDescription::DecodeError,
+                _ => AlertDescription::HandshakeFailure,
+            });
+            Code::from_tls_alert(alert.into()).because(error.to_string())
+        })
+    }
+
+    fn write(&mut self, out: &mut Vec<Output>) -> Result<(), TransportError> {
+        let mut complete = None;
+        if self.reading == Level::Handshake && !self.tls.is_handshaking() {
+            complete = Some(self.complete(out)?);
+        }
+        loop {
+            let mut bytes = Vec::new();
+            let change = self.tls.write_hs(&mut bytes);
+            if !bytes.is_empty() {
+                out.push(Output::Crypto(self.writing, bytes));
+            } else if change.is_none() {
+                break;
+            }
+            match change {
+                Some(KeyChange::Handshake { .. }) => self.enter_handshake_level(out)?,
+                Some(KeyChange::OneRtt { .. }) => self.writing = Level::OneRtt,
+                None => {}
+            }
+        }
+        out.extend(complete.map(Output::Complete));
+        Ok(())
+    }
+
+    fn enter_handshake_level(&mut self, out: &mut Vec<Output>) -> Result<(), TransportError> {
+        if self.side() == Side::Server {
+            out.push(self.peer_parameters()?);
+        }
+        let secrets = self.secrets.take_handshake(self.side(), self.suite()?);
+        out.push(Output::HandshakeKeys(LevelKeys::new(&secrets.ok_or_else(|| internal("no handshake secrets"))?)));
+        (self.reading, self.writing) = (Level::Handshake, Level::Handshake);
+        Ok(())
+    }
+
+    fn complete(&mut self, out: &mut Vec<Output>) -> Result<PeerInfo, TransportError> {
+        let server_name = match &self.tls {
+            Connection::Server(server) => server.server_name().map(Arc::from),
+            Connection::Client(_) => {
+                // Any sooner, a resuming client would be shown the parameters of its last connection.
+                out.push(self.peer_parameters()?);
+                self.dialled_name.take()
+            }
+        };
+        let secrets = self.secrets.take_one_rtt(self.side(), self.suite()?);
+        out.push(Output::OneRttKeys(OneRttKeys::new(secrets.ok_or_else(|| internal("no 1-RTT secrets"))?)));
+        self.reading = Level::OneRtt;
+        Ok(PeerInfo {
+            // rustls has already failed a handshake that agreed on none (RFC 9001 8.1).
+            alpn: self.tls.alpn_protocol().and_then(|agreed| self.protocols.find(agreed)),
+            server_name,
+            certificates: self.tls.peer_certificates().map(Arc::from),
+            resumed: self.tls.handshake_kind() == Some(HandshakeKind::Resumed),
+        })
+    }
+
+    fn peer_parameters(&self) -> Result<Output, TransportError> {
+        let missing = Code::from_tls_alert(AlertDescription::MissingExtension.into());
+        let parameters = self.tls.quic_transport_parameters().ok_or(missing.because("no transport parameters"))?;
+        Ok(Output::PeerParameters(parameters.to_vec()))
+    }
+
+    fn side(&self) -> Side {
+        if matches!(self.tls, Connection::Client(_)) { Side::Client } else { Side::Server }
+    }
+
+    fn suite(&self) -> Result<Suite, TransportError> {
+        let agreed = self.tls.negotiated_cipher_suite();
+        agreed.and_then(|agreed| packet_suite(agreed.suite())).ok_or_else(|| internal("no cipher suite"))
+    }
+}
+
+fn internal(cause: impl ToString) -> TransportError {
+    Code::INTERNAL_ERROR.because(cause.to_string())
+}
+
+/// Finds where handshake messages end. Each is a type byte, a three-byte length and a body.
+#[derive(Default)]
+struct MessageBounds {
+    header_seen: u8,
+    body_left: usize,
+}
+
+impl MessageBounds {
+    const HEADER_LEN: u8 = 4;
+
+    /// How many of `bytes` belong to the current message.
+    fn take(&mut self, bytes: &[u8]) -> usize {
+        let header_len = bytes.len().min((Self::HEADER_LEN - self.header_seen).into());
+        for byte in &bytes[..header_len] {
+            self.body_left = (self.body_left << 8 | usize::from(*byte)) & 0xff_ffff;
+            self.header_seen += 1;
+        }
+        let body_len = self.body_left.min(bytes.len() - header_len);
+        self.body_left -= body_len;
+        if self.header_seen == Self::HEADER_LEN && self.body_left == 0 {
+            self.header_seen = 0;
+        }
+        header_len + body_len
+    }
+}

@@ -1,0 +1,6 @@
+//! TLS handshakes in memory.
+
+mod handshake;
+mod pair;
+mod pem;
+mod resumption;
