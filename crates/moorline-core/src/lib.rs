@@ -10,6 +10,8 @@ mod io;
 pub mod keys;
 mod metrics;
 mod stream_id;
+#[cfg(test)]
+mod test_vectors;
 mod time;
 pub mod tls;
 pub mod wire;

@@ -175,3 +175,49 @@ fn write_number(writer: &mut Writer, number: u64, number_len: usize) -> usize {
     }
     offset
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::keys::retry_tag;
+    use crate::test_vectors::rfc9001;
+
+    fn server_id() -> ConnectionId {
+        ConnectionId::new(&0xf067_a550_2a42_62b5_u64.to_be_bytes()).unwrap()
+    }
+
+    #[test]
+    fn initial_headers_match_rfc_9001() {
+        let (client_id, empty) = (ConnectionId::new(&rfc9001("A.1", "client_dcid")).unwrap(), ConnectionId::default());
+        for (section, destination, source, number, number_len) in
+            [("A.2", client_id, empty, 2, 4), ("A.3", empty, server_id(), 1, 2)]
+        {
+            let (kind, protected) = (LongType::Initial, rfc9001(section, "protected_packet"));
+            let mut packet = vec![0; protected.len()];
+            let number_offset =
+                write_long_header(&mut Writer::new(&mut packet), kind, &destination, &source, &[], number, number_len);
+            set_long_length(&mut packet, number_offset);
+            assert_eq!(packet[..number_offset + number_len], rfc9001(section, "unprotected_header"));
+            let header = Header::Long { kind, destination, source, token: &[], number_offset, length: packet.len() };
+            assert_eq!(Header::parse(&protected), Some(header));
+        }
+    }
+
+    #[test]
+    fn a_short_header_matches_rfc_9001() {
+        let mut header = [0; 4];
+        assert_eq!(write_short_header(&mut Writer::new(&mut header), &[], 654_360_564, 3), 1);
+        assert_eq!(header[..], rfc9001("A.5", "unprotected_header"));
+    }
+
+    #[test]
+    fn a_retry_and_its_tag_match_rfc_9001() {
+        let mut buffer = [0; 64];
+        let mut writer = Writer::new(&mut buffer);
+        write_retry(&mut writer, &[], &server_id(), b"token");
+        writer.bytes(&retry_tag(&rfc9001("A.4", "original_dcid"), writer.written()));
+        assert_eq!(writer.written(), rfc9001("A.4", "retry_packet"));
+        let header = Header::Retry { destination: ConnectionId::default(), source: server_id(), token: b"token" };
+        assert_eq!(Header::parse(writer.written()), Some(header));
+    }
+}

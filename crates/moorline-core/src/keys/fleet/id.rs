@@ -157,3 +157,19 @@ impl FleetKeys {
         Some(self.keys(contents.config_id)?.reset.token(&contents))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_vectors::quic_lb_single_pass as vector;
+
+    #[test]
+    fn ids_match_the_quic_lb_single_pass_example() {
+        let cipher = IdCipher::new(vector("key").try_into().unwrap());
+        let plain = [vector("server_id"), vector("nonce")].concat();
+        let contents = IdContents::unpack(vector("config_id")[0], plain.try_into().unwrap());
+        assert_eq!(contents.gateway.to_be_bytes(), vector("server_id")[..2]);
+        assert_eq!(cipher.encode(&contents)[..], vector("cid"));
+        assert_eq!(cipher.decode(contents.config_id, vector("cid")[1..].try_into().unwrap()), contents);
+    }
+}

@@ -1,6 +1,7 @@
 //! RFC 9001's vectors, and key updates between two ends that exchange bare packets.
 
 use super::*;
+use crate::test_vectors::rfc9001 as vector;
 use crate::wire::TAG_LEN;
 use crate::{Code, Instant, Micros, Side, TransportError};
 
@@ -9,12 +10,6 @@ const PTO: Micros = 100_000;
 const RARELY: u64 = u64::MAX;
 const NUMBER_OFFSET: usize = 9;
 const PAYLOAD: &[u8] = b"a few frames";
-
-fn vector(section: &str, name: &str) -> Vec<u8> {
-    let text = include_str!("../../../tests/vectors/rfc9001.txt");
-    let lines = text.lines().skip_while(|line| *line != format!("[{section}]"));
-    hex::decode(lines.filter_map(|line| line.split_once(" = ")).find(|line| line.0 == name).unwrap().1).unwrap()
-}
 
 fn check_initial(sender: Side, receiver: Side, section: &str, number: u64, number_len: usize, payload: &[u8]) {
     let original_id = vector("A.1", "client_dcid");
