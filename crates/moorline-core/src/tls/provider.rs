@@ -18,7 +18,7 @@ pub(super) fn packet_suite(suite: CipherSuite) -> Option<Suite> {
 }
 
 pub(super) fn provider(suites: &[CipherSuite], post_quantum: bool) -> Result<CryptoProvider, ConfigError> {
-    use aws_lc_rs::kx_group::{SECP256R1, SECP384R1, X25519, X25519MLKEM768};
+    use aws_lc_rs::kx_group::{SECP256R1, X25519, X25519MLKEM768};
     let find = |wanted: &CipherSuite| {
         let found = aws_lc_rs::ALL_CIPHER_SUITES.iter().find(|suite| suite.suite() == *wanted);
         let found = found.filter(|_| packet_suite(*wanted).is_some()).copied();
@@ -26,7 +26,8 @@ pub(super) fn provider(suites: &[CipherSuite], post_quantum: bool) -> Result<Cry
     };
     Ok(CryptoProvider {
         cipher_suites: suites.iter().map(find).collect::<Result<_, _>>()?,
-        kx_groups: post_quantum.then_some(X25519MLKEM768).into_iter().chain([X25519, SECP256R1, SECP384R1]).collect(),
+        // Not P-384: a rustls server ranks it above X25519, and would spend a round trip to get it.
+        kx_groups: post_quantum.then_some(X25519MLKEM768).into_iter().chain([X25519, SECP256R1]).collect(),
         ..aws_lc_rs::default_provider()
     })
 }

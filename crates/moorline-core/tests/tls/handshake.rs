@@ -57,9 +57,9 @@ fn the_server_follows_the_clients_suite_and_derives_the_keys_that_rustls_does() 
         let mut provider = aws_lc_rs::default_provider();
         provider.cipher_suites.retain(|suite| SUITES.contains(&suite.suite()));
         provider.cipher_suites.sort_by_key(|suite| suite.suite() != first);
-        // A first choice that the server lacks, so that it must ask for a second ClientHello.
+        // The server wants the hybrid, which gets no key share here, so it must ask for a second ClientHello.
         provider.kx_groups =
-            vec![aws_lc_rs::kx_group::MLKEM768, aws_lc_rs::kx_group::X25519MLKEM768, aws_lc_rs::kx_group::SECP384R1];
+            vec![aws_lc_rs::kx_group::MLKEM768, aws_lc_rs::kx_group::X25519MLKEM768, aws_lc_rs::kx_group::SECP256R1];
         let mut roots = rustls::RootCertStore::empty();
         roots.add_parsable_certificates(identity.chain());
         let builder = rustls::ClientConfig::builder_with_provider(provider.into());
@@ -99,6 +99,15 @@ fn the_server_follows_the_clients_suite_and_derives_the_keys_that_rustls_does() 
             assert_eq!((&packet[opened.payload], opened.keys_updated), (&[7; 10][..], number > 0));
         }
     }
+}
+
+#[test]
+fn a_client_without_the_hybrid_needs_no_second_hello() {
+    let identity = Identity::new(NAME);
+    let client = identity.client().post_quantum(false).build().unwrap();
+    let Pair { mut client, mut server } = Pair::start(&client, &identity.server().build().unwrap(), NAME, b"");
+    client.send_to(&mut server, 1200).unwrap();
+    assert!(server.handshake_keys.is_some());
 }
 
 #[test]

@@ -50,7 +50,7 @@ pub struct End {
 }
 
 impl End {
-    fn new(session: Session) -> Self {
+    pub fn new(session: Session) -> Self {
         Self { session, unsent: Vec::new(), handshake_keys: None, keys: None, parameters: None, peer: None }
     }
 

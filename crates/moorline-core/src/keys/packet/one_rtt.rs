@@ -5,7 +5,7 @@
 
 use super::generations::{Generation, Generations};
 use super::protection::{KEY_PHASE_BIT, Opened};
-use super::suite::TrafficSecrets;
+use super::suite::{Suite, TrafficSecret, TrafficSecrets};
 use crate::{Code, Instant, Micros, TransportError};
 
 /// The first update comes this early, so that a peer that cannot follow one is found at once.
@@ -208,6 +208,16 @@ impl OneRttKeys {
     #[inline]
     pub fn touch(&self) -> u8 {
         self.keys.touch()
+    }
+
+    /// AES-128 keys from given secrets, for benchmarks that cannot wait for a million handshakes.
+    #[doc(hidden)]
+    pub fn from_secrets(local: &[u8; 32], peer: &[u8; 32]) -> Self {
+        Self::new(TrafficSecrets {
+            suite: Suite::Aes128,
+            local: TrafficSecret::new(local),
+            peer: TrafficSecret::new(peer),
+        })
     }
 
     /// Lowers the cipher's limits, so that tests can reach them.
