@@ -1,0 +1,97 @@
+//! What an endpoint needs from its host besides sockets: a lock, CPUs and a private directory.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+/// Proof that no other live server has this address in this network namespace (Rule 4). The kernel
+/// releases it when the process dies. Off Linux ports are never shared, so the bind is the lock.
+#[derive(Debug)]
+pub(crate) struct AddressLock {
+    #[cfg(target_os = "linux")]
+    _name: std::os::unix::net::UnixDatagram,
+}
+
+impl AddressLock {
+    /// Fails with `AddrInUse` if it is held.
+    #[cfg(target_os = "linux")]
+    pub fn take(address: SocketAddr) -> io::Result<Self> {
+        use std::os::{linux::net::SocketAddrExt, unix::net};
+        let name = net::SocketAddr::from_abstract_name(format!("moorline/{address}"))?;
+        Ok(Self { _name: net::UnixDatagram::bind_addr(&name)? })
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    pub fn take(_address: SocketAddr) -> io::Result<Self> {
+        Ok(Self {})
+    }
+}
+
+/// A set of CPUs. Off Linux it is empty, and threads are not pinned.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Cpus(Vec<usize>);
+
+impl Cpus {
+    /// Those on which the calling thread may run.
+    pub fn allowed() -> Self {
+        #[cfg(target_os = "linux")]
+        if let Ok(set) = rustix::thread::sched_getaffinity(None) {
+            return Self((0..rustix::thread::CpuSet::MAX_CPU).filter(|&cpu| set.is_set(cpu)).collect());
+        }
+        Self::default()
+    }
+
+    /// The one that falls to this worker.
+    pub fn for_worker(&self, worker: usize) -> Self {
+        Self(self.0.iter().copied().cycle().skip(worker).take(1).collect())
+    }
+
+    /// Keeps the calling thread on these CPUs.
+    pub fn confine_this_thread(&self) {
+        #[cfg(target_os = "linux")]
+        {
+            let mut set = rustix::thread::CpuSet::new();
+            self.0.iter().for_each(|&cpu| set.set(cpu));
+            if let Err(error) = rustix::thread::sched_setaffinity(None, &set) {
+                tracing::warn!(%error, cpus = ?self.0, "cannot pin a thread");
+            }
+        }
+    }
+}
+
+/// Where this user's servers keep their restart hints. On Linux it is in memory, since hints are
+/// useless after a reboot and a write must never wait for a disk.
+pub(crate) fn default_state_dir() -> PathBuf {
+    let parent = if cfg!(target_os = "linux") { "/dev/shm".into() } else { std::env::temp_dir() };
+    #[cfg(unix)]
+    return parent.join(format!("moorline-{}", rustix::process::geteuid().as_raw()));
+    #[cfg(not(unix))]
+    parent.join("moorline")
+}
+
+/// Creates the directory for its owner alone, or checks that nobody else can write to it.
+#[cfg(unix)]
+pub(crate) fn make_private_dir(path: &Path) -> io::Result<()> {
+    use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+    std::fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    // The link's owner matters too: in a shared parent, anyone could have planted it.
+    let (link, target) = (path.symlink_metadata()?, path.metadata()?);
+    let user = rustix::process::geteuid().as_raw();
+    if ![user, 0].contains(&link.uid()) || target.uid() != user || target.mode() & 0o022 != 0 {
+        return Err(io::Error::new(io::ErrorKind::PermissionDenied, "another user owns it or can write to it"));
+    }
+    Ok(())
+}
+
+#[cfg(not(unix))]
+pub(crate) fn make_private_dir(path: &Path) -> io::Result<()> {
+    std::fs::create_dir_all(path)
+}
+
+/// Creates a new file that only its owner can read.
+pub(crate) fn create_private_file(path: &Path) -> io::Result<std::fs::File> {
+    let mut options = std::fs::File::options();
+    #[cfg(unix)]
+    std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
+    options.read(true).write(true).create_new(true).open(path)
+}

@@ -1,0 +1,50 @@
+//! Socket options that `socket2` does not offer.
+
+use crate::sys::{Queue, SOCKET_BUFFER, SocketOptions};
+use libc::{IPPROTO_IP, IPPROTO_IPV6, SOL_SOCKET, c_int};
+use socket2::Socket;
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+
+pub(in crate::sys) fn configure(socket: &Socket, address: SocketAddr, options: SocketOptions) -> io::Result<()> {
+    // These pass the system's limits, for a process with CAP_NET_ADMIN.
+    set(socket, SOL_SOCKET, libc::SO_RCVBUFFORCE, &(SOCKET_BUFFER as c_int)).ok();
+    set(socket, SOL_SOCKET, libc::SO_SNDBUFFORCE, &(SOCKET_BUFFER as c_int)).ok();
+    // Never fragment, and leave the path's MTU to our own probes, not to ICMP (RFC 9000 14).
+    // The IPv4 options also govern an IPv6 socket's IPv4 traffic.
+    set(socket, IPPROTO_IP, libc::IP_MTU_DISCOVER, &libc::IP_PMTUDISC_PROBE)?;
+    let switch = |level, name, on: bool| set(socket, level, name, &c_int::from(on));
+    switch(IPPROTO_IP, libc::IP_RECVTOS, options.ecn)?;
+    if address.is_ipv4() {
+        return switch(IPPROTO_IP, libc::IP_PKTINFO, options.local_addresses);
+    }
+    set(socket, IPPROTO_IPV6, libc::IPV6_MTU_DISCOVER, &libc::IPV6_PMTUDISC_PROBE)?;
+    switch(IPPROTO_IPV6, libc::IPV6_DONTFRAG, true)?;
+    switch(IPPROTO_IPV6, libc::IPV6_RECVTCLASS, options.ecn)?;
+    switch(IPPROTO_IPV6, libc::IPV6_RECVPKTINFO, options.local_addresses)
+}
+
+pub(super) fn can_segment(socket: &Socket) -> bool {
+    get::<1>(socket, libc::SOL_UDP, libc::UDP_SEGMENT).is_some()
+}
+
+pub(super) fn queue(socket: &Socket) -> Option<Queue> {
+    let memory = get::<{ libc::SK_MEMINFO_DROPS as usize + 1 }>(socket, SOL_SOCKET, libc::SO_MEMINFO)?;
+    Some(Queue { bytes: memory[libc::SK_MEMINFO_RMEM_ALLOC as usize], drops: memory[libc::SK_MEMINFO_DROPS as usize] })
+}
+
+pub(super) fn set<T>(socket: &Socket, level: c_int, name: c_int, value: &T) -> io::Result<()> {
+    // SAFETY: the kernel only reads, and no more than the size of `value`.
+    let result =
+        unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, (&raw const *value).cast(), size_of::<T>() as _) };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+fn get<const WORDS: usize>(socket: &Socket, level: c_int, name: c_int) -> Option<[u32; WORDS]> {
+    let mut words = [0; WORDS];
+    let mut size = size_of_val(&words) as libc::socklen_t;
+    // SAFETY: the kernel writes at most `size` bytes, and any bytes make valid words.
+    let result = unsafe { libc::getsockopt(socket.as_raw_fd(), level, name, words.as_mut_ptr().cast(), &mut size) };
+    (result == 0).then_some(words)
+}

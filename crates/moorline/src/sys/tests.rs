@@ -1,0 +1,155 @@
+use super::*;
+use moorline_core::{Ecn, Route};
+use std::net::UdpSocket;
+
+const PATIENCE: Option<Duration> = Some(Duration::from_secs(10));
+const READABLE: Ready = Ready { writable: false, ..Ready::ALL };
+
+fn backend(address: &str, options: SocketOptions) -> (Box<dyn Backend>, u16) {
+    let socket = bind(address.parse().unwrap(), options).unwrap();
+    let port = local_addr(&socket).unwrap().port();
+    (open(socket, options).unwrap(), port)
+}
+
+fn both_back_ends() -> [SocketOptions; 2] {
+    [false, true].map(|portable| SocketOptions { portable, ..SocketOptions::default() })
+}
+
+fn receive(backend: &mut dyn Backend, lane: Lane, count: usize) -> Vec<(Vec<u8>, Route, Ecn)> {
+    let (mut inbox, mut received) = (Inbox::new(1472), Vec::new());
+    let deadline = now() + 10_000_000;
+    while received.len() < count {
+        assert!(now() < deadline, "only {} of {count} datagrams arrived", received.len());
+        inbox.clear();
+        backend.receive(lane, &mut inbox).unwrap();
+        if inbox.is_empty() {
+            backend.wait(READABLE, PATIENCE).unwrap();
+        }
+        received.extend(inbox.datagrams().map(|datagram| (datagram.bytes.to_vec(), datagram.route, datagram.ecn)));
+    }
+    received
+}
+
+fn single(bytes: &[u8], route: Route, ecn: Ecn) -> Transmit<'_> {
+    Transmit { bytes, segment_size: bytes.len(), route, ecn }
+}
+
+#[test]
+fn a_dual_stack_socket_knows_an_ipv4_peer_by_its_plain_address() {
+    for options in both_back_ends() {
+        let (mut backend, port) = backend("[::]:0", options);
+        let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
+        peer.set_read_timeout(PATIENCE).unwrap();
+        peer.send_to(b"ping", ("127.0.0.1", port)).unwrap();
+        let (bytes, route, _) = receive(&mut *backend, Lane::Established, 1).remove(0);
+        assert_eq!((&bytes[..], route.remote), (&b"ping"[..], peer.local_addr().unwrap()));
+        assert_eq!(backend.send(&[single(b"pong!", route, Ecn::NotEct)]).unwrap(), 1);
+        assert_eq!(peer.recv(&mut [0; 16]).unwrap(), 5);
+    }
+}
+
+#[test]
+fn a_datagram_too_large_for_its_slot_is_counted_and_not_delivered() {
+    for options in both_back_ends() {
+        let (mut backend, port) = backend("127.0.0.1:0", options);
+        UdpSocket::bind("127.0.0.1:0").unwrap().send_to(&[7; 3000], ("127.0.0.1", port)).unwrap();
+        let mut inbox = Inbox::new(1472);
+        backend.wait(READABLE, PATIENCE).unwrap();
+        backend.receive(Lane::Established, &mut inbox).unwrap();
+        assert_eq!((inbox.len(), inbox.truncated(), inbox.datagrams().count()), (1, 1, 0));
+    }
+}
+
+#[test]
+fn a_wake_before_the_wait_is_not_lost() {
+    for options in both_back_ends() {
+        let (mut backend, _) = backend("127.0.0.1:0", options);
+        backend.waker().wake();
+        let start = now();
+        backend.wait(READABLE, Some(Duration::from_secs(60))).unwrap();
+        assert!(now() - start < 60_000_000);
+        let start = now();
+        backend.wait(READABLE, Some(Duration::from_millis(20))).unwrap();
+        assert!(now() - start >= 19_000, "one wake ends one wait");
+    }
+}
+
+#[test]
+fn a_directory_that_others_can_write_to_is_not_private() {
+    let parent = tempfile::tempdir().unwrap();
+    let path = parent.path().join("state");
+    make_private_dir(&path).unwrap();
+    #[cfg(unix)]
+    {
+        use std::os::unix::fs::PermissionsExt;
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o700);
+        std::fs::set_permissions(&path, std::fs::Permissions::from_mode(0o777)).unwrap();
+        assert_eq!(make_private_dir(&path).unwrap_err().kind(), io::ErrorKind::PermissionDenied);
+    }
+}
+
+#[cfg(target_os = "linux")]
+mod linux {
+    use super::*;
+
+    #[test]
+    fn a_train_arrives_as_its_datagrams_with_their_mark_and_both_addresses() {
+        let options = SocketOptions { portable: false, local_addresses: true, ecn: true };
+        let cases =
+            [("0.0.0.0:0", "127.0.0.2", "127.0.0.3"), ("[::]:0", "127.0.0.2", "127.0.0.3"), ("[::]:0", "::1", "::1")];
+        for (wildcard, from, to) in cases {
+            let ((mut sender, sender_port), (mut receiver, port)) =
+                (backend(wildcard, options), backend(wildcard, options));
+            let (from, to) = (from.parse().unwrap(), to.parse().unwrap());
+            let bytes: Vec<u8> = (0..63_500u32).map(|index| (index % 251) as u8).collect();
+            let route = Route { remote: SocketAddr::new(to, port), local: Some(from) };
+            assert!(sender.can_segment());
+            sender.send(&[Transmit { bytes: &bytes, segment_size: 1000, route, ecn: Ecn::Ect0 }]).unwrap();
+            let back = Route { remote: SocketAddr::new(from, sender_port), local: Some(to) };
+            let expected: Vec<_> = bytes.chunks(1000).map(|chunk| (chunk.to_vec(), back, Ecn::Ect0)).collect();
+            assert_eq!(receive(&mut *receiver, Lane::Established, 64), expected);
+        }
+    }
+
+    #[test]
+    fn the_kernel_steers_as_the_core_expects() {
+        let options = SocketOptions::default();
+        for workers in [1, 3, 4] {
+            let socket = bind("127.0.0.1:0".parse().unwrap(), options).unwrap();
+            let address = local_addr(&socket).unwrap();
+            let (mut backends, steer) = open_shared(socket, workers, options).unwrap();
+            let steering = Steering::new(0x9e37_79b9_7f4a_7c15, workers);
+            steer(&steering).unwrap();
+            let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
+            for number in 0..100u64 {
+                let id = number.wrapping_mul(0xd6e8_feb8_6659_fd93).to_be_bytes();
+                for (header, lane) in [(&[0x41][..], Lane::Established), (&[0xc3, 0, 0, 0, 1, 8], Lane::Handshake)] {
+                    let datagram = [header, &id].concat();
+                    peer.send_to(&datagram, address).unwrap();
+                    assert_eq!(receive(&mut *backends[steering.partition_of(&id)], lane, 1)[0].0, datagram);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn what_overflows_a_socket_is_counted() {
+        let socket = bind("127.0.0.1:0".parse().unwrap(), SocketOptions::default()).unwrap();
+        socket.set_recv_buffer_size(4096).unwrap();
+        let (address, peer) = (local_addr(&socket).unwrap(), UdpSocket::bind("127.0.0.1:0").unwrap());
+        let backend = open(socket, SocketOptions::default()).unwrap();
+        (0..100).for_each(|_| assert!(peer.send_to(&[0; 1000], address).is_ok()));
+        let queue = backend.queue(Lane::Established).unwrap();
+        assert!(queue.bytes > 0 && (50..100).contains(&queue.drops), "{queue:?}");
+    }
+
+    #[test]
+    fn an_address_has_one_lock_until_it_is_dropped() {
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let address = socket.local_addr().unwrap();
+        let lock = AddressLock::take(address).unwrap();
+        assert_eq!(AddressLock::take(address).unwrap_err().kind(), io::ErrorKind::AddrInUse);
+        drop(lock);
+        AddressLock::take(address).unwrap();
+    }
+}
