@@ -3,6 +3,7 @@
 #![deny(unsafe_code)]
 #![warn(missing_docs)]
 
+pub mod files;
 mod link;
 #[allow(dead_code, unused_imports)]
 mod sys;

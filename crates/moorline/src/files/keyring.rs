@@ -1,0 +1,152 @@
+//! The keyring file.
+
+use super::{FileError, Line};
+use aws_lc_rs::hmac;
+use moorline_core::keys::{Keyring, Secret, Stage};
+use std::io::{self, Write};
+use std::path::Path;
+
+const MAGIC: &str = "moorline-keyring";
+const VERSION: &str = "1";
+
+/// Reads a keyring, or a plain secret of 64 hex digits, which counts as config ID 0, minting.
+///
+/// ```text
+/// moorline-keyring 1
+/// 0 accepted 64-HEX-DIGITS
+/// 1 minting 64-HEX-DIGITS
+/// ```
+pub fn read_keyring(path: impl AsRef<Path>) -> Result<Keyring, FileError> {
+    super::read(path.as_ref(), parse)
+}
+
+/// Writes a keyring that only its owner can read. A reader, or a crash, finds either the old file
+/// or the new one, whole. A file that is replaced keeps its owner, and a symbolic link its target.
+pub fn write_keyring(path: impl AsRef<Path>, keyring: &Keyring) -> Result<(), FileError> {
+    let path = path.as_ref();
+    let mut text = format!("{MAGIC} {VERSION}\n");
+    for secret in keyring.secrets() {
+        text += &format!("{} {} {}\n", secret.config_id, stage_name(secret.stage), hex::encode(secret.bytes));
+    }
+    replace(path, &text).map_err(|cause| FileError::Write { path: path.into(), cause })
+}
+
+/// The word for a stage in a keyring file.
+pub fn stage_name(stage: Stage) -> &'static str {
+    match stage {
+        Stage::Accepted => "accepted",
+        Stage::Minting => "minting",
+        Stage::Retired => "retired",
+    }
+}
+
+/// Eight hex digits that tell secrets apart, and are safe to show.
+pub fn fingerprint(secret: &Secret) -> String {
+    let key = hmac::Key::new(hmac::HMAC_SHA256, &secret.bytes);
+    hex::encode(&hmac::sign(&key, b"moorline fingerprint").as_ref()[..4])
+}
+
+fn replace(path: &Path, text: &str) -> io::Result<()> {
+    let path = if path.exists() { path.canonicalize()? } else { std::path::absolute(path)? };
+    let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
+    // Created with mode 0600.
+    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    #[cfg(unix)]
+    if let Ok(old) = path.metadata() {
+        std::os::unix::fs::fchown(&file, Some(std::os::unix::fs::MetadataExt::uid(&old)), None)?;
+    }
+    file.write_all(text.as_bytes())?;
+    file.as_file().sync_all()?;
+    file.persist(&path)?;
+    #[cfg(unix)]
+    std::fs::File::open(directory)?.sync_all()?;
+    Ok(())
+}
+
+fn parse(lines: &[Line<'_>]) -> Result<Keyring, String> {
+    let Some((first, entries)) = lines.split_first() else { return Err("it holds no secret".into()) };
+    match first.fields[..] {
+        [MAGIC, VERSION] => {
+            let secrets = entries.iter().map(|line| parse_entry(&line.fields).map_err(|problem| line.problem(problem)));
+            Keyring::new(secrets.collect::<Result<_, _>>()?).map_err(|error| error.to_string())
+        }
+        [MAGIC, ..] => Err(first.problem(format!("this program reads only version {VERSION} of the keyring format"))),
+        [digits] if entries.is_empty() => parse_bytes(digits).map(Keyring::single),
+        _ => Err(format!("expected one secret of 64 hex digits, or a keyring that starts with `{MAGIC} {VERSION}`")),
+    }
+}
+
+fn parse_entry(fields: &[&str]) -> Result<Secret, String> {
+    let [config_id, stage, digits] = fields else { return Err("expected a config ID, a stage and a secret".into()) };
+    let mut stages = [Stage::Accepted, Stage::Minting, Stage::Retired].into_iter();
+    Ok(Secret {
+        config_id: config_id.parse().map_err(|_| "the config ID is not a number from 0 to 6")?,
+        stage: stages
+            .find(|&known| stage_name(known).eq_ignore_ascii_case(stage))
+            .ok_or("the stage is not accepted, minting or retired")?,
+        bytes: parse_bytes(digits)?,
+    })
+}
+
+fn parse_bytes(digits: &str) -> Result<[u8; 32], String> {
+    hex::FromHex::from_hex(digits).map_err(|error| match error {
+        hex::FromHexError::InvalidHexCharacter { index, .. } => {
+            format!("character {} of the secret is not a hex digit", index + 1)
+        }
+        _ => format!("a secret is 64 hex digits, but this one has {} characters", digits.chars().count()),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::lines;
+    use super::*;
+
+    fn contents(keyring: &Keyring) -> Vec<(u8, Stage, [u8; 32])> {
+        keyring.secrets().iter().map(|secret| (secret.config_id, secret.stage, secret.bytes)).collect()
+    }
+
+    #[test]
+    fn a_plain_secret_works_as_editors_save_it() {
+        let (lower, upper) = ("ab".repeat(32), "AB".repeat(32));
+        for text in [lower.clone(), format!("{lower}\n"), format!("\u{feff} {upper} \r\n\r\n")] {
+            assert_eq!(contents(&parse(&lines(&text)).unwrap()), [(0, Stage::Minting, [0xab; 32])]);
+        }
+    }
+
+    #[test]
+    fn a_bad_keyring_is_refused_with_its_cause_and_without_its_secret() {
+        let secret = "ab".repeat(32);
+        for (text, cause) in [
+            (String::new(), "it holds no secret"),
+            (secret[1..].into(), "this one has 63 characters"),
+            (format!("g{}", &secret[1..]), "character 1 of the secret"),
+            (format!("{secret}\n{secret}"), "expected one secret"),
+            (format!("moorline-keyring 2\n0 minting {secret}"), "only version 1"),
+            (format!("moorline-keyring 1\n0 {secret} minting"), "line 2: the stage"),
+            (format!("moorline-keyring 1\n{secret} minting 0"), "line 2: the config ID"),
+            (format!("moorline-keyring 1\n0 accepted {secret}"), "minting"),
+        ] {
+            let problem = parse(&lines(&text)).unwrap_err();
+            assert!(problem.contains(cause) && !problem.contains("abab"), "{problem}");
+        }
+    }
+
+    #[cfg(unix)]
+    #[test]
+    fn writing_replaces_a_links_target_with_a_private_file() {
+        use std::os::unix::fs::{PermissionsExt, symlink};
+        let directory = tempfile::tempdir().unwrap();
+        let (target, link) = (directory.path().join("target"), directory.path().join("link"));
+        std::fs::write(&target, "old").unwrap();
+        symlink(&target, &link).unwrap();
+        let secret = |config_id, stage| Secret { config_id, stage, bytes: [config_id; 32] };
+        let keyring = Keyring::new(vec![secret(2, Stage::Retired), secret(3, Stage::Minting)]).unwrap();
+
+        write_keyring(&link, &keyring).unwrap();
+
+        assert_eq!(contents(&read_keyring(&target).unwrap()), contents(&keyring));
+        assert_eq!(target.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+        assert_eq!(directory.path().read_dir().unwrap().count(), 2);
+    }
+}
