@@ -1,9 +1,13 @@
 //! The cryptography that rustls is given.
 
+use super::secrets::NoKeys;
 use crate::ConfigError;
 use crate::keys::Suite;
-use rustls::CipherSuite;
-use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use crate::keys::kdf::{HASH_LEN_MAX, Hash, Kdf};
+use rustls::crypto::tls13::HkdfUsingHmac;
+use rustls::crypto::{CipherSuiteCommon, CryptoProvider, aws_lc_rs, hmac};
+use rustls::{CipherSuite, SupportedCipherSuite, Tls13CipherSuite};
+use std::sync::LazyLock;
 
 /// AES-128 leads because it is the cheapest, and as strong as the key exchange and the certificate.
 pub(super) const CIPHER_SUITES: [CipherSuite; 3] = [
@@ -12,22 +16,71 @@ pub(super) const CIPHER_SUITES: [CipherSuite; 3] = [
     CipherSuite::TLS13_CHACHA20_POLY1305_SHA256,
 ];
 
+const PACKET_SUITES: [Suite; 3] = [Suite::Aes128, Suite::Aes256, Suite::ChaCha20];
+
+/// rustls's own suites, with quicker key derivation and without its packet keys.
+static TLS_SUITES: LazyLock<[Tls13CipherSuite; 3]> = LazyLock::new(|| {
+    std::array::from_fn(|index| {
+        let stock = aws_lc_rs::ALL_CIPHER_SUITES.iter().find(|stock| stock.suite() == CIPHER_SUITES[index]);
+        let stock = stock.and_then(SupportedCipherSuite::tls13).expect("aws-lc-rs has every TLS 1.3 suite");
+        Tls13CipherSuite {
+            common: CipherSuiteCommon { ..stock.common },
+            hkdf_provider: match PACKET_SUITES[index].hash() {
+                Hash::Sha256 => &HkdfUsingHmac(&Hash::Sha256),
+                Hash::Sha384 => &HkdfUsingHmac(&Hash::Sha384),
+            },
+            aead_alg: stock.aead_alg,
+            quic: Some(&NoKeys),
+        }
+    })
+});
+
+fn position(suite: CipherSuite) -> Option<usize> {
+    CIPHER_SUITES.iter().position(|known| *known == suite)
+}
+
 pub(super) fn packet_suite(suite: CipherSuite) -> Option<Suite> {
-    let index = CIPHER_SUITES.iter().position(|known| *known == suite)?;
-    Some([Suite::Aes128, Suite::Aes256, Suite::ChaCha20][index])
+    position(suite).map(|index| PACKET_SUITES[index])
 }
 
 pub(super) fn provider(suites: &[CipherSuite], post_quantum: bool) -> Result<CryptoProvider, ConfigError> {
     use aws_lc_rs::kx_group::{SECP256R1, X25519, X25519MLKEM768};
     let find = |wanted: &CipherSuite| {
-        let found = aws_lc_rs::ALL_CIPHER_SUITES.iter().find(|suite| suite.suite() == *wanted);
-        let found = found.filter(|_| packet_suite(*wanted).is_some()).copied();
+        let found = position(*wanted).map(|index| SupportedCipherSuite::Tls13(&TLS_SUITES[index]));
         found.ok_or_else(|| ConfigError(format!("{wanted:?} is not one of QUIC's three cipher suites").into()))
     };
-    Ok(CryptoProvider {
+    let provider = CryptoProvider {
         cipher_suites: suites.iter().map(find).collect::<Result<_, _>>()?,
         // Not P-384: a rustls server ranks it above X25519, and would spend a round trip to get it.
         kx_groups: post_quantum.then_some(X25519MLKEM768).into_iter().chain([X25519, SECP256R1]).collect(),
         ..aws_lc_rs::default_provider()
-    })
+    };
+    // The first draw gathers entropy for tens of milliseconds. Better here than on a worker.
+    provider.secure_random.fill(&mut [0]).map_err(|_| ConfigError("the system gives no random numbers".into()))?;
+    Ok(provider)
+}
+
+impl hmac::Hmac for Hash {
+    fn with_key(&self, key: &[u8]) -> Box<dyn hmac::Key> {
+        Box::new(Kdf::new(*self, key))
+    }
+
+    fn hash_output_len(&self) -> usize {
+        self.len()
+    }
+}
+
+impl hmac::Key for Kdf {
+    fn sign_concat(&self, first: &[u8], middle: &[&[u8]], last: &[u8]) -> hmac::Tag {
+        let tag = &mut [0; HASH_LEN_MAX][..self.tag_len()];
+        Kdf::sign(self, [first].into_iter().chain(middle.iter().copied()).chain([last]), tag);
+        hmac::Tag::new(tag)
+    }
+
+    fn tag_len(&self) -> usize {
+        match self {
+            Self::Sha256(_) => Hash::Sha256.len(),
+            Self::Sha384(_) => Hash::Sha384.len(),
+        }
+    }
 }

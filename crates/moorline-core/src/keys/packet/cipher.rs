@@ -3,14 +3,17 @@
 use super::kdf::Kdf;
 use super::suite::Suite;
 use crate::wire::TAG_LEN;
-use aws_lc_rs::aead::{self, Aad, LessSafeKey, Nonce, UnboundKey, quic};
+use aes::cipher::{BlockCipherEncrypt, KeyInit};
+use ring::aead::{self, Aad, LessSafeKey, Nonce, UnboundKey, quic};
 use zeroize::Zeroize;
 
 pub(super) const KEY_LEN_MAX: usize = 32;
 pub(super) const SAMPLE_LEN: usize = 16;
 const IV_LEN: usize = 12;
+const KEY_FITS: &str = "the key has the suite's length";
 
 /// A header-protection key, padded with zeros.
+#[derive(Clone)]
 pub(super) struct HeaderKey(pub(super) [u8; KEY_LEN_MAX]);
 
 /// An AEAD key, padded with zeros, and its IV.
@@ -32,14 +35,19 @@ impl Drop for PacketKey {
 }
 
 impl HeaderKey {
-    pub(super) fn expand(&self, suite: Suite) -> HeaderCipher {
-        let algorithm = match suite {
-            Suite::Aes128 => &quic::AES_128,
-            Suite::Aes256 => &quic::AES_256,
-            Suite::ChaCha20 => &quic::CHACHA20,
-        };
-        let key = quic::HeaderProtectionKey::new(algorithm, &self.0[..suite.key_len()]);
-        HeaderCipher(key.expect("the key has the suite's length"))
+    /// RFC 9001 5.4.3 and 5.4.4. Expanding an AES key here is quicker than fetching a schedule from memory.
+    pub(super) fn mask(&self, suite: Suite, sample: &[u8; SAMPLE_LEN]) -> [u8; 5] {
+        let mut block = aes::Block::from(*sample);
+        let key = &self.0[..suite.key_len()];
+        match suite {
+            Suite::Aes128 => aes::Aes128Enc::new_from_slice(key).expect(KEY_FITS).encrypt_block(&mut block),
+            Suite::Aes256 => aes::Aes256Enc::new_from_slice(key).expect(KEY_FITS).encrypt_block(&mut block),
+            Suite::ChaCha20 => {
+                let key = quic::HeaderProtectionKey::new(&quic::CHACHA20, key).expect(KEY_FITS);
+                return key.new_mask(sample).expect("the sample has the suite's length");
+            }
+        }
+        std::array::from_fn(|index| block[index])
     }
 }
 
@@ -57,21 +65,13 @@ impl PacketKey {
             Suite::Aes256 => &aead::AES_256_GCM,
             Suite::ChaCha20 => &aead::CHACHA20_POLY1305,
         };
-        let key = UnboundKey::new(algorithm, &self.key[..suite.key_len()]).expect("the key has the suite's length");
+        let key = UnboundKey::new(algorithm, &self.key[..suite.key_len()]).expect(KEY_FITS);
         PacketCipher { key: LessSafeKey::new(key), iv: self.iv }
     }
 
     /// Reads its first and last byte.
     pub(super) fn touch(&self) -> u8 {
         self.key[0] ^ self.iv[IV_LEN - 1]
-    }
-}
-
-pub(super) struct HeaderCipher(quic::HeaderProtectionKey);
-
-impl HeaderCipher {
-    pub(super) fn mask(&self, sample: &[u8; SAMPLE_LEN]) -> [u8; 5] {
-        self.0.new_mask(sample).expect("every suite takes a sample of this length")
     }
 }
 
@@ -91,6 +91,11 @@ impl PacketCipher {
     /// Decrypts `body`, which ends with the tag, in place. False if it is not authentic.
     pub(crate) fn open(&self, number: u64, header: &[u8], body: &mut [u8]) -> bool {
         self.key.open_in_place(self.nonce(number), Aad::from(header), body).is_ok()
+    }
+
+    pub(super) fn touch(&self) -> u8 {
+        std::hint::black_box(&self.key.clone());
+        self.iv[0]
     }
 
     /// RFC 9001 5.3.

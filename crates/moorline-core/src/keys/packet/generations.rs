@@ -1,6 +1,6 @@
 //! Holds a connection's 1-RTT keys: always raw, and also expanded while the connection is busy.
 
-use super::cipher::{HeaderCipher, PacketCipher, PacketKey};
+use super::cipher::{HeaderKey, PacketCipher, PacketKey};
 use super::protection::{self, Opened, Unmasked};
 use super::suite::{DirectionKeys, Suite, TrafficSecret, TrafficSecrets};
 use crate::time::SECOND;
@@ -42,16 +42,21 @@ struct Raw {
     failures_left: u64,
 }
 
+/// With copies of the header keys, so that a busy connection never reads [`Raw`].
 struct Schedules {
-    sending_header: HeaderCipher,
+    sending_header: HeaderKey,
     sending: PacketCipher,
-    receiving_header: HeaderCipher,
+    receiving_header: HeaderKey,
     receiving: PacketCipher,
 }
 
 impl Raw {
-    fn next(&mut self, suite: Suite) -> &mut PacketKey {
-        self.next.get_or_insert_with(|| self.receiving_secret.advance(suite))
+    fn receiving_key(&mut self, generation: Generation, suite: Suite) -> &PacketKey {
+        match (generation, &self.previous) {
+            (Generation::Current, _) => &self.receiving.packet,
+            (Generation::Previous, Some(previous)) => previous,
+            _ => self.next.get_or_insert_with(|| self.receiving_secret.advance(suite)),
+        }
     }
 }
 
@@ -72,18 +77,16 @@ impl Generations {
     pub(super) fn seal(&mut self, number: u64, packet: &mut [u8], number_offset: usize) {
         self.packets = self.packets.saturating_add(1);
         if let Some(schedules) = &self.schedules {
-            protection::seal(&schedules.sending_header, &schedules.sending, number, packet, number_offset);
+            protection::seal(self.suite, &schedules.sending_header, &schedules.sending, number, packet, number_offset);
         } else {
             let DirectionKeys { header, packet: key } = &self.raw.sending;
-            protection::seal(&header.expand(self.suite), &key.expand(self.suite), number, packet, number_offset);
+            protection::seal(self.suite, header, &key.expand(self.suite), number, packet, number_offset);
         }
     }
 
     pub(super) fn unmask<'a>(&self, packet: &'a mut [u8], number_offset: usize, expected: u64) -> Option<Unmasked<'a>> {
-        match &self.schedules {
-            Some(schedules) => Unmasked::new(&schedules.receiving_header, packet, number_offset, expected),
-            None => Unmasked::new(&self.raw.receiving.header.expand(self.suite), packet, number_offset, expected),
-        }
+        let header = self.schedules.as_ref().map_or(&self.raw.receiving.header, |cached| &cached.receiving_header);
+        Unmasked::new(self.suite, header, packet, number_offset, expected)
     }
 
     pub(super) fn open(
@@ -94,11 +97,9 @@ impl Generations {
     ) -> Result<Option<Opened>, TransportError> {
         let schedules = self.schedules.as_ref().filter(|_| generation == Generation::Current);
         let expanded = schedules.is_none();
-        let opened = match (schedules, generation, &self.raw.previous) {
-            (Some(schedules), ..) => packet.open(&schedules.receiving),
-            (None, Generation::Current, _) => packet.open(&self.raw.receiving.packet.expand(self.suite)),
-            (None, Generation::Previous, Some(previous)) => packet.open(&previous.expand(self.suite)),
-            (None, ..) => packet.open(&self.raw.next(self.suite).expand(self.suite)),
+        let opened = match schedules {
+            Some(schedules) => packet.open(&schedules.receiving),
+            None => packet.open(&self.raw.receiving_key(generation, self.suite).expand(self.suite)),
         };
         if opened.is_none() {
             return self.on_forgery(expanded).map(|()| None);
@@ -112,7 +113,7 @@ impl Generations {
     /// and its time does not tell the bit (RFC 9001 6.3, 9.5).
     #[cold]
     fn on_forgery(&mut self, expanded: bool) -> Result<(), TransportError> {
-        let next = self.raw.next(self.suite);
+        let next = self.raw.receiving_key(Generation::Next, self.suite);
         if !expanded {
             black_box(next.expand(self.suite));
         }
@@ -160,9 +161,9 @@ impl Generations {
         self.was_busy = true;
         self.schedules.get_or_insert_with(|| {
             Box::new(Schedules {
-                sending_header: self.raw.sending.header.expand(self.suite),
+                sending_header: self.raw.sending.header.clone(),
                 sending: self.raw.sending.packet.expand(self.suite),
-                receiving_header: self.raw.receiving.header.expand(self.suite),
+                receiving_header: self.raw.receiving.header.clone(),
                 receiving: self.raw.receiving.packet.expand(self.suite),
             })
         });
@@ -176,6 +177,10 @@ impl Generations {
 
     #[inline]
     pub(super) fn touch(&self) -> u8 {
+        if let Some(cached) = &self.schedules {
+            let headers = cached.sending_header.0[0] ^ cached.receiving_header.0[0];
+            return headers ^ cached.receiving.touch() ^ cached.sending.touch();
+        }
         let Raw { sending, receiving, .. } = &*self.raw;
         sending.header.0[0] ^ sending.packet.touch() ^ receiving.header.0[0] ^ receiving.packet.touch()
     }

@@ -1,6 +1,10 @@
 //! HKDF (RFC 5869) with TLS 1.3's labels.
+//!
+//! A handshake derives about 50 values of one hash block each. At that size the calls into aws-lc
+//! cost several times more than the hashing, so this uses the RustCrypto crates.
 
-use aws_lc_rs::hmac;
+use hmac::{Hmac, KeyInit, Mac};
+use sha2::{Sha256, Sha384};
 
 /// The longest output of a [`Hash`].
 pub(crate) const HASH_LEN_MAX: usize = 48;
@@ -21,22 +25,30 @@ impl Hash {
 }
 
 /// A keyed HMAC, from which any number of values can be derived.
-pub(crate) struct Kdf(hmac::Key);
+pub(crate) enum Kdf {
+    Sha256(Hmac<Sha256>),
+    Sha384(Box<Hmac<Sha384>>),
+}
 
 impl Kdf {
     pub(crate) fn new(hash: Hash, key: &[u8]) -> Self {
-        let algorithm = match hash {
-            Hash::Sha256 => hmac::HMAC_SHA256,
-            Hash::Sha384 => hmac::HMAC_SHA384,
-        };
-        Self(hmac::Key::new(algorithm, key))
+        const ANY_LENGTH: &str = "HMAC takes a key of any length";
+        match hash {
+            Hash::Sha256 => Self::Sha256(Hmac::new_from_slice(key).expect(ANY_LENGTH)),
+            Hash::Sha384 => Self::Sha384(Box::new(Hmac::new_from_slice(key).expect(ANY_LENGTH))),
+        }
     }
 
     /// Fills `output`, which is at most one hash long, with the HMAC of the joined parts.
     pub(crate) fn sign<'a>(&self, parts: impl IntoIterator<Item = &'a [u8]>, output: &mut [u8]) {
-        let mut context = hmac::Context::with_key(&self.0);
-        parts.into_iter().for_each(|part| context.update(part));
-        output.copy_from_slice(&context.sign().as_ref()[..output.len()]);
+        fn sign<'a>(mut mac: impl Mac, parts: impl IntoIterator<Item = &'a [u8]>, output: &mut [u8]) {
+            parts.into_iter().for_each(|part| mac.update(part));
+            output.copy_from_slice(&mac.finalize().as_bytes()[..output.len()]);
+        }
+        match self {
+            Self::Sha256(mac) => sign(mac.clone(), parts, output),
+            Self::Sha384(mac) => sign(Hmac::clone(mac), parts, output),
+        }
     }
 
     /// HKDF-Expand-Label with an empty context (RFC 8446 7.1), for at most one hash of output.

@@ -1,6 +1,7 @@
 //! Applies and removes the two layers of a packet's protection (RFC 9001 5.3, 5.4).
 
-use super::cipher::{HeaderCipher, PacketCipher, SAMPLE_LEN};
+use super::cipher::{HeaderKey, PacketCipher, SAMPLE_LEN};
+use super::suite::Suite;
 use crate::wire::{TAG_LEN, expand_packet_number};
 use std::ops::Range;
 
@@ -29,9 +30,9 @@ fn number_len(first_byte: u8) -> usize {
 }
 
 /// The masks of the first byte and of a four-byte packet number. None if there is too little to sample.
-fn masks(header: &HeaderCipher, packet: &[u8], number_offset: usize) -> Option<(u8, u32)> {
+fn masks(suite: Suite, header: &HeaderKey, packet: &[u8], number_offset: usize) -> Option<(u8, u32)> {
     let sample = packet.get(number_offset + NUMBER_LEN_MAX..)?.first_chunk::<SAMPLE_LEN>()?;
-    let [first, number @ ..] = header.mask(sample);
+    let [first, number @ ..] = header.mask(suite, sample);
     Some((first & if is_long(packet[0]) { 0x0f } else { 0x1f }, u32::from_be_bytes(number)))
 }
 
@@ -45,11 +46,19 @@ fn mask_number(packet: &mut [u8], number_offset: usize, len: usize, mask: u32) -
     masked >> unused_bits
 }
 
-pub(super) fn seal(header: &HeaderCipher, cipher: &PacketCipher, number: u64, packet: &mut [u8], number_offset: usize) {
+pub(super) fn seal(
+    suite: Suite,
+    header: &HeaderKey,
+    cipher: &PacketCipher,
+    number: u64,
+    packet: &mut [u8],
+    number_offset: usize,
+) {
     let len = number_len(packet[0]);
     let (clear, body) = packet.split_at_mut(number_offset + len);
     cipher.seal(number, clear, body);
-    let (first_mask, number_mask) = masks(header, packet, number_offset).expect("the packet was padded for the sample");
+    let (first_mask, number_mask) =
+        masks(suite, header, packet, number_offset).expect("the packet was padded for the sample");
     packet[0] ^= first_mask;
     mask_number(packet, number_offset, len, number_mask);
 }
@@ -63,12 +72,13 @@ pub(super) struct Unmasked<'a> {
 
 impl<'a> Unmasked<'a> {
     pub(super) fn new(
-        header: &HeaderCipher,
+        suite: Suite,
+        header: &HeaderKey,
         packet: &'a mut [u8],
         number_offset: usize,
         expected: u64,
     ) -> Option<Self> {
-        let (first_mask, number_mask) = masks(header, packet, number_offset)?;
+        let (first_mask, number_mask) = masks(suite, header, packet, number_offset)?;
         packet[0] ^= first_mask;
         let len = number_len(packet[0]);
         let number = expand_packet_number(mask_number(packet, number_offset, len, number_mask).into(), len, expected);
