@@ -4,7 +4,7 @@ use super::kdf::Kdf;
 use super::suite::Suite;
 use crate::wire::TAG_LEN;
 use aes::cipher::{BlockCipherEncrypt, KeyInit};
-use ring::aead::{self, Aad, LessSafeKey, Nonce, UnboundKey, quic};
+use aws_lc_rs::aead::{self, Aad, LessSafeKey, Nonce, UnboundKey, quic};
 use zeroize::Zeroize;
 
 pub(super) const KEY_LEN_MAX: usize = 32;
@@ -93,8 +93,8 @@ impl PacketCipher {
         self.key.open_in_place(self.nonce(number), Aad::from(header), body).is_ok()
     }
 
+    /// The schedule itself is behind a pointer that only aws-lc can follow.
     pub(super) fn touch(&self) -> u8 {
-        std::hint::black_box(&self.key.clone());
         self.iv[0]
     }
 
