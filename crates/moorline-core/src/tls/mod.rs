@@ -2,7 +2,9 @@
 
 mod client;
 mod identity;
+mod no_keys;
 mod provider;
+mod schedule;
 mod secrets;
 mod server;
 mod session;

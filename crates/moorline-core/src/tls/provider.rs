@@ -1,11 +1,10 @@
 //! The cryptography that rustls is given.
 
-use super::secrets::NoKeys;
+use super::no_keys::NoKeys;
 use crate::ConfigError;
 use crate::keys::Suite;
-use crate::keys::kdf::{HASH_LEN_MAX, Hash, Kdf};
-use rustls::crypto::tls13::HkdfUsingHmac;
-use rustls::crypto::{CipherSuiteCommon, CryptoProvider, aws_lc_rs, hmac};
+use crate::keys::kdf::Hash;
+use rustls::crypto::{CipherSuiteCommon, CryptoProvider, aws_lc_rs};
 use rustls::{CipherSuite, SupportedCipherSuite, Tls13CipherSuite};
 use std::sync::LazyLock;
 
@@ -18,7 +17,7 @@ pub(super) const CIPHER_SUITES: [CipherSuite; 3] = [
 
 const PACKET_SUITES: [Suite; 3] = [Suite::Aes128, Suite::Aes256, Suite::ChaCha20];
 
-/// rustls's own suites, with quicker key derivation and without its packet keys.
+/// rustls's own suites, with quicker key derivation and without its ciphers.
 static TLS_SUITES: LazyLock<[Tls13CipherSuite; 3]> = LazyLock::new(|| {
     std::array::from_fn(|index| {
         let stock = aws_lc_rs::ALL_CIPHER_SUITES.iter().find(|stock| stock.suite() == CIPHER_SUITES[index]);
@@ -26,10 +25,10 @@ static TLS_SUITES: LazyLock<[Tls13CipherSuite; 3]> = LazyLock::new(|| {
         Tls13CipherSuite {
             common: CipherSuiteCommon { ..stock.common },
             hkdf_provider: match PACKET_SUITES[index].hash() {
-                Hash::Sha256 => &HkdfUsingHmac(&Hash::Sha256),
-                Hash::Sha384 => &HkdfUsingHmac(&Hash::Sha384),
+                Hash::Sha256 => &Hash::Sha256,
+                Hash::Sha384 => &Hash::Sha384,
             },
-            aead_alg: stock.aead_alg,
+            aead_alg: &NoKeys,
             quic: Some(&NoKeys),
         }
     })
@@ -58,29 +57,4 @@ pub(super) fn provider(suites: &[CipherSuite], post_quantum: bool) -> Result<Cry
     // The first draw gathers entropy for tens of milliseconds. Better here than on a worker.
     provider.secure_random.fill(&mut [0]).map_err(|_| ConfigError("the system gives no random numbers".into()))?;
     Ok(provider)
-}
-
-impl hmac::Hmac for Hash {
-    fn with_key(&self, key: &[u8]) -> Box<dyn hmac::Key> {
-        Box::new(Kdf::new(*self, key))
-    }
-
-    fn hash_output_len(&self) -> usize {
-        self.len()
-    }
-}
-
-impl hmac::Key for Kdf {
-    fn sign_concat(&self, first: &[u8], middle: &[&[u8]], last: &[u8]) -> hmac::Tag {
-        let tag = &mut [0; HASH_LEN_MAX][..self.tag_len()];
-        Kdf::sign(self, [first].into_iter().chain(middle.iter().copied()).chain([last]), tag);
-        hmac::Tag::new(tag)
-    }
-
-    fn tag_len(&self) -> usize {
-        match self {
-            Self::Sha256(_) => Hash::Sha256.len(),
-            Self::Sha384(_) => Hash::Sha384.len(),
-        }
-    }
 }

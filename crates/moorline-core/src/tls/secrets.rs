@@ -6,8 +6,7 @@
 
 use crate::Side;
 use crate::keys::{Suite, TrafficSecret, TrafficSecrets};
-use rustls::crypto::cipher::{AeadKey, Iv};
-use rustls::{Error, KeyLog, quic};
+use rustls::KeyLog;
 use std::cell::RefCell;
 use std::sync::Arc;
 
@@ -82,58 +81,5 @@ impl KeyLog for Collector {
         if let Some(log) = self.users_log(label) {
             log.log(label, client_random, secret);
         }
-    }
-}
-
-/// Spares rustls from expanding packet keys that nobody would use. They refuse every packet.
-pub(super) struct NoKeys;
-
-impl quic::Algorithm for NoKeys {
-    fn packet_key(&self, _: AeadKey, _: Iv) -> Box<dyn quic::PacketKey> {
-        Box::new(Self)
-    }
-
-    fn header_protection_key(&self, _: AeadKey) -> Box<dyn quic::HeaderProtectionKey> {
-        Box::new(Self)
-    }
-
-    fn aead_key_len(&self) -> usize {
-        0
-    }
-}
-
-impl quic::PacketKey for NoKeys {
-    fn encrypt_in_place(&self, _: u64, _: &[u8], _: &mut [u8]) -> Result<quic::Tag, Error> {
-        Err(Error::EncryptError)
-    }
-
-    fn decrypt_in_place<'a>(&self, _: u64, _: &[u8], _: &'a mut [u8]) -> Result<&'a [u8], Error> {
-        Err(Error::DecryptError)
-    }
-
-    fn tag_len(&self) -> usize {
-        0
-    }
-
-    fn confidentiality_limit(&self) -> u64 {
-        0
-    }
-
-    fn integrity_limit(&self) -> u64 {
-        0
-    }
-}
-
-impl quic::HeaderProtectionKey for NoKeys {
-    fn encrypt_in_place(&self, _: &[u8], _: &mut u8, _: &mut [u8]) -> Result<(), Error> {
-        Err(Error::EncryptError)
-    }
-
-    fn decrypt_in_place(&self, _: &[u8], _: &mut u8, _: &mut [u8]) -> Result<(), Error> {
-        Err(Error::DecryptError)
-    }
-
-    fn sample_len(&self) -> usize {
-        0
     }
 }

@@ -185,3 +185,47 @@ impl Generations {
         sending.header.0[0] ^ sending.packet.touch() ^ receiving.header.0[0] ^ receiving.packet.touch()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn keys() -> Generations {
+        let [local, peer] = [[1; 32]; 2].map(|bytes| TrafficSecret::new(&bytes));
+        Generations::new(TrafficSecrets { suite: Suite::Aes128, local, peer })
+    }
+
+    fn send(keys: &mut Generations, from: Micros, per_second: u64) {
+        for number in 0..10 * per_second {
+            keys.note_rate(Instant(from + number * SECOND / per_second));
+            keys.seal(number, &mut [0x41; 40], 1);
+        }
+    }
+
+    #[test]
+    fn schedules_are_held_only_while_the_connection_is_busy() {
+        let mut keys = keys();
+        let held = [(0, 20), (10, 100), (20, 2)].map(|(second, per_second)| {
+            send(&mut keys, second * SECOND, per_second);
+            keys.rest();
+            keys.schedules.is_some()
+        });
+        assert_eq!(held, [false, true, false]);
+    }
+
+    #[test]
+    fn any_forgery_derives_the_next_keys_whatever_its_phase() {
+        for generation in [Generation::Current, Generation::Next] {
+            let (mut keys, mut forgery) = (keys(), [0x41; 40]);
+            assert!(keys.raw.next.is_none());
+            let unmasked = keys.unmask(&mut forgery, 1, 0).unwrap();
+            assert_eq!(keys.open(generation, unmasked, Instant(0)), Ok(None));
+            assert!(keys.raw.next.is_some());
+        }
+    }
+
+    #[test]
+    fn a_quiet_connections_keys_fit_in_500_bytes() {
+        assert!(size_of::<crate::keys::OneRttKeys>() + size_of::<Raw>() <= 500);
+    }
+}

@@ -1,7 +1,7 @@
 //! HKDF (RFC 5869) with TLS 1.3's labels.
 //!
 //! A handshake derives about 50 values of one hash block each. At that size the calls into aws-lc
-//! cost several times more than the hashing, so this uses the RustCrypto crates.
+//! cost about as much as the hashing, so this uses the RustCrypto crates.
 
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::{Sha256, Sha384};
