@@ -69,7 +69,7 @@ impl OneRttKeys {
 
     /// Decrypts `packet` in place, and follows the peer if it has updated its keys. `expected` is one
     /// more than the largest number received. A packet that is not authentic gives None, and its
-    /// bytes are spoiled.
+    /// bytes are spoiled, except the last 16, which may be a stateless reset's token.
     ///
     /// # Errors
     /// `KEY_UPDATE_ERROR` if the peer went back to older keys, and `AEAD_LIMIT_REACHED` after too

@@ -143,6 +143,15 @@ fn no_damaged_or_truncated_packet_opens() {
 }
 
 #[test]
+fn a_failed_open_leaves_the_place_of_a_reset_token_intact() {
+    for (suite, len) in SUITES.into_iter().flat_map(|suite| (21..80).map(move |len| (suite, len))) {
+        let ([mut end, _], mut packet) = (ends(suite), vec![0x55; len]);
+        assert_eq!(end.keys.open(&mut packet, NUMBER_OFFSET, 0, Instant(0), PTO), Ok(None));
+        assert_eq!(packet[len - 16..], [0x55; 16]);
+    }
+}
+
+#[test]
 fn reserved_bits_are_reported() {
     let [mut a, mut b] = ends(Suite::Aes128);
     assert_eq!([0x61, 0x49, 0x51].map(|first| b.open(&a.seal_with(first)).reserved_bits_set), [false, true, true]);
