@@ -5,7 +5,8 @@
 
 use super::{FleetKeys, Steering};
 use crate::wire::{ConnectionId, LOCAL_ID_LEN, ResetToken};
-use aws_lc_rs::cipher::{AES_128, DecryptingKey, DecryptionContext, EncryptingKey, UnboundCipherKey};
+use aes::cipher::{BlockCipherDecrypt, BlockCipherEncrypt, KeyInit};
+use aes::{Aes128, Aes128Enc};
 
 type Block = [u8; 16];
 
@@ -62,60 +63,48 @@ pub struct IssuedId {
     pub token: ResetToken,
 }
 
-pub(super) struct IdCipher {
-    encrypting: EncryptingKey,
-    decrypting: DecryptingKey,
-}
+pub(super) struct IdCipher(Aes128);
 
 impl IdCipher {
     pub(super) fn new(key: Block) -> Self {
-        Self {
-            encrypting: encrypting_key(key),
-            decrypting: DecryptingKey::ecb(aes_key(key)).expect("AES has an ECB mode"),
-        }
+        Self(Aes128::new(&key.into()))
     }
 
     /// QUIC-LB 5.4.1.
     fn encode(&self, contents: &IdContents) -> [u8; LOCAL_ID_LEN] {
         let mut id = [first_byte(contents.config_id); LOCAL_ID_LEN];
-        id[1..].copy_from_slice(&encrypt(&self.encrypting, contents.pack()));
+        id[1..].copy_from_slice(&encrypt(&self.0, contents.pack()));
         id
     }
 
     #[inline]
-    fn decode(&self, config_id: u8, mut block: Block) -> IdContents {
-        self.decrypting.decrypt(&mut block, DecryptionContext::None).expect("one block needs no padding");
-        IdContents::unpack(config_id, block)
+    fn decode(&self, config_id: u8, block: Block) -> IdContents {
+        let mut block = block.into();
+        self.0.decrypt_block(&mut block);
+        IdContents::unpack(config_id, block.into())
     }
 }
 
 /// The key from which one gateway derives the reset key of every epoch.
-pub(super) struct ResetKey(EncryptingKey);
+pub(super) struct ResetKey(Aes128Enc);
 
 impl ResetKey {
     pub(super) fn new(key: Block) -> Self {
-        Self(encrypting_key(key))
+        Self(Aes128Enc::new(&key.into()))
     }
 
     /// The epoch's key is rebuilt each time, so there is no current key to race over. The config ID
     /// chose this key and `contents` fix the block, so the token covers the whole ID.
     fn token(&self, contents: &IdContents) -> ResetToken {
         let epoch_key = encrypt(&self.0, u128::from(contents.epoch).to_be_bytes());
-        ResetToken(encrypt(&encrypting_key(epoch_key), contents.pack()))
+        ResetToken(encrypt(&Aes128Enc::new(&epoch_key.into()), contents.pack()))
     }
 }
 
-fn aes_key(key: Block) -> UnboundCipherKey {
-    UnboundCipherKey::new(&AES_128, &key).expect("AES-128 takes a key of one block")
-}
-
-fn encrypting_key(key: Block) -> EncryptingKey {
-    EncryptingKey::ecb(aes_key(key)).expect("AES has an ECB mode")
-}
-
-fn encrypt(key: &EncryptingKey, mut block: Block) -> Block {
-    key.encrypt(&mut block).expect("one block needs no padding");
-    block
+fn encrypt(cipher: &impl BlockCipherEncrypt<BlockSize = aes::cipher::consts::U16>, block: Block) -> Block {
+    let mut block = block.into();
+    cipher.encrypt_block(&mut block);
+    block.into()
 }
 
 /// QUIC-LB 3.1, 3.3.
