@@ -11,6 +11,11 @@ use std::sync::LazyLock;
 static GATEWAY: LazyLock<FleetKeys> =
     LazyLock::new(|| FleetKeys::new(&Keyring::single([7; 32]), &Identity::Numbered(1)));
 
+/// Judges made-up input. It never seals anything, because libFuzzer watches comparisons and would
+/// offer a genuine envelope or token back as input.
+static STRANGER: LazyLock<FleetKeys> =
+    LazyLock::new(|| FleetKeys::new(&Keyring::single([8; 32]), &Identity::Numbered(1)));
+
 /// Every packet found lies within the datagram, and writing its header again gives the same fields.
 pub fn headers(mut datagram: &[u8]) {
     while let Some(header) = Header::parse(datagram) {
@@ -98,7 +103,7 @@ pub fn transport_parameters(bytes: &[u8]) {
 pub fn tokens(bytes: &[u8]) {
     let proves = |verdict| matches!(verdict, AddressToken::Retry { .. } | AddressToken::Validated);
     let anyone = SocketAddr::from(([192, 0, 2, 1], 1));
-    assert!(!proves(GATEWAY.check_token(bytes, 0, anyone, &ConnectionId::default())));
+    assert!(!proves(STRANGER.check_token(bytes, 0, anyone, &ConnectionId::default())));
     assert!(GATEWAY.reset_token(bytes).is_none() || GATEWAY.decode(bytes).unwrap().gateway == 1);
 
     let mut reader = Reader::new(bytes);
@@ -116,7 +121,7 @@ pub fn tokens(bytes: &[u8]) {
 
 /// Made-up envelopes do not open, and real ones give back what went in only while unaltered.
 pub fn envelopes(bytes: &[u8]) {
-    assert!(GATEWAY.open_envelope(&mut bytes.to_vec()).is_none());
+    assert!(STRANGER.open_envelope(&mut bytes.to_vec()).is_none());
 
     let mut reader = Reader::new(bytes);
     let (Some(remote), Some(local), Some(flags)) = (address(&mut reader), address(&mut reader), reader.u8()) else {
