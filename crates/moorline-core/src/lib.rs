@@ -5,11 +5,17 @@
 #![warn(missing_docs)]
 
 mod config;
+mod connection;
 mod error;
+mod handler;
+mod hooks;
 mod io;
 pub mod keys;
 mod metrics;
+mod partition;
+mod range_set;
 mod stream_id;
+mod sync;
 #[cfg(test)]
 mod test_vectors;
 mod time;
@@ -17,8 +23,12 @@ pub mod tls;
 pub mod wire;
 
 pub use config::*;
+pub use connection::{BlockReason, Blocked, Stats, StreamWriter, Turn};
 pub use error::*;
+pub use handler::*;
+pub use hooks::*;
 pub use io::*;
 pub use metrics::*;
+pub use partition::{ConnectionRef, Dial, Endpoint, EndpointSetup, Load, Partition};
 pub use stream_id::*;
 pub use time::*;

@@ -1,0 +1,45 @@
+//! What a connection borrows from its partition for the length of a turn.
+
+use super::ids::Stamp;
+use super::recovery::SentPacket;
+use crate::keys::FleetKeys;
+use crate::partition::Key;
+use crate::wire::ConnectionId;
+use crate::{Endpoint, Instant, Metrics, Route, Service};
+use rand::rngs::StdRng;
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+pub(crate) struct Context {
+    pub now: Instant,
+    /// The wall clock, for tokens only.
+    pub unix_s: u64,
+    pub partition: usize,
+    pub endpoint: Endpoint,
+    pub service: Option<Arc<dyn Service>>,
+    pub metrics: Arc<Metrics>,
+    pub keys: Arc<FleetKeys>,
+    pub siblings: Arc<HashMap<u16, SocketAddr>>,
+    /// The reset-key epoch for new IDs. Each ID bears its own, so partitions need not agree.
+    pub epoch: u16,
+    pub rng: StdRng,
+    /// This partition's unconfirmed server connections, by the ID that their client made up.
+    pub handshakes: HashMap<ConnectionId, Key>,
+    pub windows_may_grow: bool,
+    pub suspects_network: bool,
+    /// Scratch space for processing an ACK.
+    pub acked: Vec<SentPacket>,
+}
+
+impl Context {
+    pub fn stamp(&self) -> Stamp {
+        Stamp { config_id: self.keys.minting_config(), epoch: self.epoch, partition: self.partition as u16 }
+    }
+
+    pub fn hint(&self, key: Key, route: Route, id: &[u8]) {
+        if let Some(hints) = self.endpoint.hints() {
+            hints.record(key.slot, route, id);
+        }
+    }
+}

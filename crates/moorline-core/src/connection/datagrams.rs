@@ -1,0 +1,61 @@
+//! Unreliable datagrams on their way out (RFC 9221).
+
+use super::Connection;
+use super::recovery::FrameSink;
+use crate::DatagramError;
+use crate::wire::{Frame, TAG_LEN};
+use bytes::Bytes;
+use std::collections::VecDeque;
+
+/// A datagram is stale once it is late, so past these the oldest is dropped.
+const QUEUED_BYTES_MAX: usize = 64 << 10;
+const QUEUED_MAX: usize = 1024;
+/// The frame's type and length.
+const FRAME_OVERHEAD: usize = 3;
+/// The longest short header, and the tag.
+const PACKET_OVERHEAD: usize = 1 + 20 + 4 + TAG_LEN;
+
+#[derive(Default)]
+pub(super) struct Datagrams {
+    queue: VecDeque<Bytes>,
+    bytes: usize,
+}
+
+impl Datagrams {
+    fn pop(&mut self) {
+        self.bytes -= self.queue.pop_front().map_or(0, |data| data.len());
+    }
+}
+
+impl Connection {
+    pub(super) fn datagram_size_max(&self) -> Option<usize> {
+        let frame =
+            usize::from(self.peer_datagram_frame_max).min(usize::from(self.recovery.mtu.size) - PACKET_OVERHEAD);
+        frame.checked_sub(FRAME_OVERHEAD)
+    }
+
+    pub(super) fn queue_datagram(&mut self, data: Bytes) -> Result<(), DatagramError> {
+        self.check_open().map_err(|_| DatagramError::Closed)?;
+        let limit = self.datagram_size_max().ok_or(DatagramError::Unsupported)?;
+        if data.len() > limit {
+            return Err(DatagramError::TooLarge { limit });
+        }
+        let datagrams = self.datagrams.get_or_insert_default();
+        datagrams.bytes += data.len();
+        datagrams.queue.push_back(data);
+        while datagrams.bytes > QUEUED_BYTES_MAX || datagrams.queue.len() > QUEUED_MAX {
+            datagrams.pop();
+        }
+        Ok(())
+    }
+
+    pub(super) fn write_datagrams(&mut self, sink: &mut FrameSink<'_>) {
+        let Some(mut datagrams) = self.datagrams.take() else { return };
+        let limit = self.datagram_size_max().unwrap_or(0);
+        // One that no longer fits the path is dropped, as the network would have.
+        while datagrams.queue.front().is_some_and(|data| data.len() > limit || sink.put_once(Frame::Datagram(data))) {
+            datagrams.pop();
+        }
+        self.datagrams = Some(datagrams).filter(|datagrams| !datagrams.queue.is_empty());
+    }
+}

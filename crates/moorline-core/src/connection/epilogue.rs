@@ -1,0 +1,91 @@
+//! What trails a handshake in 1-RTT packets: HANDSHAKE_DONE, session tickets and an address token.
+
+use super::crypto_stream::CryptoStream;
+use super::recovery::{FrameSink, Notice, SentFrame};
+use crate::tls::Session;
+use crate::wire::{Frame, Level};
+use crate::{Code, TransportError};
+
+const NEW_SESSION_TICKET: u8 = 4;
+const UNEXPECTED_MESSAGE: Code = Code::from_tls_alert(10);
+
+/// A server drops this once all of it is acknowledged. A client keeps it, as tickets can come at any time.
+pub(super) struct Epilogue {
+    pub crypto: CryptoStream,
+    done: Notice,
+    token: Vec<u8>,
+    token_notice: Notice,
+    /// Only on a client that resumes sessions.
+    pub session: Option<Box<Session>>,
+    /// The name under which a client files address tokens.
+    pub server_name: Box<str>,
+}
+
+impl Epilogue {
+    pub fn new(server_name: &str) -> Box<Self> {
+        Box::new(Self {
+            crypto: CryptoStream::default(),
+            done: Notice::Acked,
+            token: Vec::new(),
+            token_notice: Notice::Acked,
+            session: None,
+            server_name: server_name.into(),
+        })
+    }
+
+    pub fn announce(&mut self, token: Option<Vec<u8>>) {
+        self.done = Notice::Unsent;
+        if let Some(token) = token {
+            (self.token, self.token_notice) = (token, Notice::Unsent);
+        }
+    }
+
+    pub fn is_acknowledged(&self) -> bool {
+        self.done == Notice::Acked && self.token_notice == Notice::Acked && self.crypto.is_acknowledged()
+    }
+
+    pub fn has_frames(&self) -> bool {
+        self.done == Notice::Unsent || self.token_notice == Notice::Unsent || self.crypto.has_frames()
+    }
+
+    pub fn write_frames(&mut self, sink: &mut FrameSink<'_>) {
+        if self.done == Notice::Unsent && sink.put(Frame::HandshakeDone, SentFrame::HandshakeDone) {
+            self.done = Notice::Sent;
+        }
+        if self.token_notice == Notice::Unsent && sink.put(Frame::NewToken(&self.token), SentFrame::NewToken) {
+            self.token_notice = Notice::Sent;
+        }
+        self.crypto.write_frames(sink);
+    }
+
+    pub fn on_done_settled(&mut self, acked: bool) {
+        self.done.settle(acked);
+    }
+
+    pub fn on_token_settled(&mut self, acked: bool) {
+        self.token_notice.settle(acked);
+    }
+
+    /// A client takes CRYPTO data. Only tickets may come: QUIC has its own key update (RFC 9001 6).
+    pub fn on_crypto(&mut self, offset: u64, data: &[u8]) -> Result<(), TransportError> {
+        self.crypto.on_frame(offset, data)?;
+        while let &[kind, high, middle, low, ref body @ ..] = self.crypto.incoming.readable() {
+            let len = u32::from_be_bytes([0, high, middle, low]) as usize;
+            if kind != NEW_SESSION_TICKET {
+                return Err(Self::unexpected_message());
+            }
+            if body.len() < len {
+                break;
+            }
+            if let Some(session) = &mut self.session {
+                session.advance(Level::OneRtt, &self.crypto.incoming.readable()[..4 + len], &mut Vec::new())?;
+            }
+            self.crypto.incoming.consume(4 + len);
+        }
+        Ok(())
+    }
+
+    pub fn unexpected_message() -> TransportError {
+        UNEXPECTED_MESSAGE.because("a TLS message that may not follow the handshake")
+    }
+}

@@ -1,0 +1,137 @@
+//! What each received frame does (RFC 9000 19).
+
+use super::epilogue::Epilogue;
+use super::{Connection, Context, TOKEN_LEN_MAX};
+use crate::wire::{Frame, Level, Reader};
+use crate::{Code, Route, Side, StreamId, TransportError};
+
+/// Where a packet came from.
+#[derive(Clone, Copy)]
+pub(super) struct Origin {
+    pub level: Level,
+    pub route: Route,
+    pub datagram_size: usize,
+}
+
+/// What kinds of frame a packet held.
+#[derive(Default)]
+pub(super) struct Content {
+    pub ack_eliciting: bool,
+    pub non_probing: bool,
+    pub wants_immediate_ack: bool,
+    /// The connection ended before all of them were applied, so the packet must not be acknowledged.
+    pub unfinished: bool,
+}
+
+impl Connection {
+    pub(super) fn receive_frames(
+        &mut self,
+        cx: &mut Context,
+        payload: &[u8],
+        origin: Origin,
+    ) -> Result<Content, TransportError> {
+        if payload.is_empty() {
+            return Err(Code::PROTOCOL_VIOLATION.because("a packet with no frames"));
+        }
+        let (mut reader, mut content) = (Reader::new(payload), Content::default());
+        while !reader.is_empty() {
+            if self.has_ended() {
+                return Ok(Content { unfinished: true, ..content });
+            }
+            let frame = Frame::parse(&mut reader)?;
+            if !frame.is_allowed_at(origin.level) {
+                return Err(Code::PROTOCOL_VIOLATION.because("a frame in the wrong kind of packet"));
+            }
+            content.ack_eliciting |= frame.is_ack_eliciting();
+            content.non_probing |= !frame.is_probing();
+            content.wants_immediate_ack |= matches!(frame, Frame::ImmediateAck);
+            self.receive_frame(cx, frame, origin)?;
+        }
+        Ok(content)
+    }
+
+    fn receive_frame(&mut self, cx: &mut Context, frame: Frame<'_>, origin: Origin) -> Result<(), TransportError> {
+        let (us, peer) = (self.side, self.side.peer());
+        match frame {
+            Frame::Padding | Frame::Ping | Frame::ImmediateAck | Frame::DataBlocked(_) => {}
+            Frame::Ack(ack) => self.on_ack(cx, origin.level, &ack)?,
+            Frame::Stream { stream, offset, data, fin } => {
+                self.open_implied(cx, stream, peer)?;
+                if let Some((data, fin)) = self.streams.on_data(stream, offset, data, fin)? {
+                    let taken = self.offer(cx, stream, data, fin);
+                    self.streams.after_direct_read(stream, data, taken, fin);
+                }
+            }
+            Frame::ResetStream { stream, code, final_size } => {
+                self.open_implied(cx, stream, peer)?;
+                self.streams.on_reset(stream, code, final_size)?;
+            }
+            Frame::StopSending { stream, code } => {
+                self.open_implied(cx, stream, us)?;
+                self.streams.on_stop_sending(stream, code);
+            }
+            Frame::MaxStreamData { stream, limit } => {
+                self.open_implied(cx, stream, us)?;
+                self.streams.on_max_stream_data(stream, limit);
+            }
+            Frame::StreamDataBlocked { stream, .. } => self.open_implied(cx, stream, peer)?,
+            Frame::MaxData(limit) => self.streams.on_max_data(limit),
+            Frame::MaxStreams { direction, limit } => self.streams.on_max_streams(direction, limit),
+            Frame::StreamsBlocked { direction, .. } => self.streams.on_streams_blocked(direction),
+            Frame::Crypto { offset, data } => self.on_crypto(cx, origin.level, offset, data)?,
+            Frame::NewToken(_) | Frame::HandshakeDone if us == Side::Server => {
+                return Err(Code::PROTOCOL_VIOLATION.because("a frame that only servers send"));
+            }
+            Frame::NewToken(token) => {
+                if let Some(epilogue) = self.epilogue.as_ref().filter(|_| token.len() <= TOKEN_LEN_MAX) {
+                    cx.endpoint.keep_address_token(&epilogue.server_name, token);
+                }
+            }
+            Frame::HandshakeDone => self.confirm(cx),
+            Frame::NewConnectionId { sequence, retire_prior_to, id, token } => {
+                self.change_peer_id(cx, |ids| ids.on_new_id(sequence, retire_prior_to, id, token))?;
+            }
+            Frame::RetireConnectionId(sequence) => self.local_ids.on_retired(sequence)?,
+            Frame::PathChallenge(token) => self.on_path_challenge(origin.route, token, origin.datagram_size),
+            Frame::PathResponse(token) => self.on_path_response(cx, token),
+            Frame::TransportClose { code, reason, .. } => self.on_close_frame(cx, false, code, reason),
+            Frame::ApplicationClose { code, reason } => self.on_close_frame(cx, true, code, reason),
+            Frame::Datagram(_) if !self.config.accept_datagrams => {
+                return Err(Code::PROTOCOL_VIOLATION.because("datagrams were not offered"));
+            }
+            Frame::Datagram(data) => _ = self.call(cx, |handler, turn| handler.on_datagram(turn, data)),
+            Frame::AckFrequency { sequence, threshold, max_ack_delay_us, reordering } => {
+                self.recovery.ack_frequency.on_frame(sequence, threshold, max_ack_delay_us, reordering)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn open_implied(&mut self, cx: &mut Context, stream: StreamId, sender: Side) -> Result<(), TransportError> {
+        while let Some(opened) = self.streams.open_implied(stream, sender)? {
+            self.call(cx, |handler, turn| handler.on_stream_opened(turn, opened));
+        }
+        Ok(())
+    }
+
+    fn on_crypto(&mut self, cx: &mut Context, level: Level, offset: u64, data: &[u8]) -> Result<(), TransportError> {
+        if level != Level::OneRtt {
+            self.crypto_mut(level).map_or(Ok(()), |crypto| crypto.on_frame(offset, data))?;
+            return self.drive_tls(cx);
+        }
+        match (&mut self.epilogue, self.side) {
+            (Some(epilogue), Side::Client) => epilogue.on_crypto(offset, data),
+            _ => Err(Epilogue::unexpected_message()),
+        }
+    }
+
+    /// A closing connection heeds nothing but the peer's own close.
+    pub(super) fn look_for_close(&mut self, cx: &mut Context, payload: &[u8]) {
+        let mut reader = Reader::new(payload);
+        while let Ok(frame) = Frame::parse(&mut reader) {
+            if let Frame::TransportClose { code, reason, .. } | Frame::ApplicationClose { code, reason } = frame {
+                return self.on_close_frame(cx, false, code, reason);
+            }
+        }
+    }
+}

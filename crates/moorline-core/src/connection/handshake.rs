@@ -1,0 +1,253 @@
+//! The handshake: its two extra packet number spaces, and the TLS session that drives it (RFC 9001 4).
+
+use super::crypto_stream::CryptoStream;
+use super::recovery::Space;
+use super::{Connection, Context, Operation};
+use crate::keys::{self, LevelKeys};
+use crate::tls::{Output, PeerInfo, Session};
+use crate::wire::{ConnectionId, Level, TAG_LEN, VERSION_1};
+use crate::{Code, ConnectionError, Ecn, Instant, Metric, Route, Side, TransportConfig, TransportError, Turn, micros};
+use std::net::{IpAddr, SocketAddr};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+/// Packets kept because they overtook their keys.
+const EARLY_PACKETS_MAX: usize = 8;
+const EARLY_BYTES_MAX: usize = 8 << 10;
+
+/// The Initial or the Handshake level, until its keys are dropped.
+pub(super) struct EarlyLevel {
+    pub keys: LevelKeys,
+    pub space: Space,
+    pub crypto: CryptoStream,
+}
+
+impl EarlyLevel {
+    fn new(keys: LevelKeys) -> Option<Box<Self>> {
+        Some(Box::new(Self { keys, space: Space::default(), crypto: CryptoStream::default() }))
+    }
+}
+
+/// A packet that cannot be opened yet.
+pub(crate) struct Parcel {
+    pub bytes: Vec<u8>,
+    pub route: Route,
+    pub ecn: Ecn,
+}
+
+/// What one call of the TLS session gave.
+pub(crate) struct TlsStep {
+    session: Box<Session>,
+    outputs: Vec<Output>,
+    result: Result<(), TransportError>,
+}
+
+impl TlsStep {
+    /// A panic in a certificate hook fails this handshake alone (Rule 5).
+    fn take(mut session: Box<Session>, level: Level, bytes: &[u8]) -> Self {
+        let mut outputs = Vec::new();
+        let result = catch_unwind(AssertUnwindSafe(|| session.advance(level, bytes, &mut outputs)));
+        let result = result.unwrap_or_else(|_| Err(Code::INTERNAL_ERROR.because("a TLS hook panicked")));
+        Self { session, outputs, result }
+    }
+}
+
+/// Everything that is dropped when the handshake is confirmed.
+pub(super) struct Handshake {
+    pub levels: [Option<Box<EarlyLevel>>; 2],
+    /// `None` while it is at the pool, and once it has finished.
+    session: Option<Box<Session>>,
+    pub deadline: Instant,
+    pub last_sent: Instant,
+    pub local_id: ConnectionId,
+    /// The source ID of the peer's first Initial.
+    pub peer_id: Option<ConnectionId>,
+    pub original_id: ConnectionId,
+    pub retry_id: Option<ConnectionId>,
+    /// What a client's Initials carry.
+    pub token: Vec<u8>,
+    pub early: Vec<Parcel>,
+    /// Keys have come since the early packets were last tried.
+    pub has_new_keys: bool,
+    pub peer_has_validated_us: bool,
+    pub has_slow_hooks: bool,
+    pub resumes: bool,
+    pub peer_id_limit: u64,
+    pub preferred_address: Option<SocketAddr>,
+    /// A migration that must wait for confirmation (RFC 9000 9).
+    pub migration: Option<Option<IpAddr>>,
+}
+
+impl Handshake {
+    pub fn new(
+        now: Instant,
+        config: &TransportConfig,
+        local_id: ConnectionId,
+        original_id: ConnectionId,
+        keys: LevelKeys,
+    ) -> Box<Self> {
+        Box::new(Self {
+            levels: [EarlyLevel::new(keys), None],
+            session: None,
+            deadline: now + micros(config.handshake_timeout),
+            last_sent: now,
+            local_id,
+            peer_id: None,
+            original_id,
+            retry_id: None,
+            token: Vec::new(),
+            early: Vec::new(),
+            has_new_keys: false,
+            peer_has_validated_us: false,
+            has_slow_hooks: false,
+            resumes: false,
+            peer_id_limit: 0,
+            preferred_address: None,
+            migration: None,
+        })
+    }
+
+    /// The destination ID of the client's Initials, until it hears from the server.
+    pub fn initial_id(&self) -> &ConnectionId {
+        self.retry_id.as_ref().unwrap_or(&self.original_id)
+    }
+
+    pub fn keep_for_later(&mut self, bytes: &[u8], route: Route, ecn: Ecn) {
+        let held: usize = self.early.iter().map(|parcel| parcel.bytes.len()).sum();
+        if self.early.len() < EARLY_PACKETS_MAX && held + bytes.len() <= EARLY_BYTES_MAX {
+            self.early.push(Parcel { bytes: bytes.to_vec(), route, ecn });
+        }
+    }
+
+    /// A failed handshake keeps only what its CONNECTION_CLOSE needs.
+    pub fn shed(&mut self) {
+        (self.session, self.early) = (None, Vec::new());
+        self.levels.iter_mut().flatten().for_each(|level| level.crypto = CryptoStream::default());
+    }
+}
+
+impl Connection {
+    pub(super) fn start_tls(&mut self, cx: &mut Context, session: Box<Session>) -> Result<(), TransportError> {
+        match self.side {
+            Side::Client => self.on_tls_step(cx, TlsStep::take(session, Level::Initial, &[])),
+            Side::Server => self.on_tls_step(cx, TlsStep { session, outputs: Vec::new(), result: Ok(()) }),
+        }
+    }
+
+    /// Gives TLS what has arrived, here or on the pool.
+    pub(super) fn drive_tls(&mut self, cx: &mut Context) -> Result<(), TransportError> {
+        let Some(handshake) = &mut self.handshake else { return Ok(()) };
+        let mut levels = [Level::Initial, Level::Handshake].into_iter().zip(&mut handshake.levels);
+        let readable = levels.find_map(|(level, early)| {
+            Some((level, &mut early.as_mut()?.crypto)).filter(|(_, crypto)| !crypto.incoming.readable().is_empty())
+        });
+        let Some((level, crypto)) = readable else { return Ok(()) };
+        let Some(session) = handshake.session.take() else { return Ok(()) };
+        let bytes = crypto.take_readable();
+        let Some(pool) = cx.endpoint.tls_pool().filter(|_| handshake.has_slow_hooks) else {
+            return self.on_tls_step(cx, TlsStep::take(session, level, &bytes));
+        };
+        let connection = cx.endpoint.connection(self.key);
+        // A connection that has ended meanwhile has no use for the result.
+        let job = move || _ = connection.push(Operation::Tls(Box::new(TlsStep::take(session, level, &bytes))));
+        if pool.run(Box::new(job)) { Ok(()) } else { Err(Code::CONNECTION_REFUSED.because("too many handshakes wait")) }
+    }
+
+    pub(super) fn on_tls_step(&mut self, cx: &mut Context, step: TlsStep) -> Result<(), TransportError> {
+        step.result?;
+        self.handshake
+            .iter_mut()
+            .zip([step.session])
+            .for_each(|(handshake, session)| handshake.session = Some(session));
+        for output in step.outputs {
+            match (output, &mut self.handshake) {
+                (Output::Crypto(level, bytes), _) => self.crypto_mut(level).into_iter().for_each(|it| it.queue(&bytes)),
+                (Output::HandshakeKeys(keys), Some(handshake)) => {
+                    (handshake.levels[1], handshake.has_new_keys) = (EarlyLevel::new(keys), true);
+                }
+                (Output::HandshakeKeys(_), None) => {}
+                (Output::OneRttKeys(keys), _) => self.keys = Some(keys),
+                (Output::PeerParameters(bytes), _) => self.take_peer_parameters(cx, &bytes)?,
+                (Output::Complete(peer), _) => self.establish(cx, peer),
+            }
+        }
+        self.drive_tls(cx)
+    }
+
+    fn establish(&mut self, cx: &mut Context, peer: PeerInfo) {
+        let (Some(handshake), Some(epilogue)) = (&mut self.handshake, &mut self.epilogue) else { return };
+        cx.metrics.count(Metric::HandshakesCompleted);
+        cx.metrics.add(Metric::HandshakesResumed, peer.resumed.into());
+        (self.established, self.peer, handshake.has_new_keys) = (true, Some(Box::new(peer)), true);
+        self.local_ids.set_peer_limit(handshake.peer_id_limit);
+        epilogue.session = handshake.session.take().filter(|_| handshake.resumes);
+        if self.side == Side::Server {
+            let (issue, client) = (cx.endpoint.config().issue_address_tokens, self.path.route.remote.ip());
+            epilogue.announce(issue.then(|| cx.keys.address_token(&mut cx.rng, cx.unix_s, client)));
+            let service = cx.service.clone().expect("only a server accepts connections");
+            self.handler = self.guarded(cx, |connection, cx| service.accept(&mut Turn::new(connection, cx)));
+        }
+        self.call(cx, |handler, turn| handler.on_established(turn));
+    }
+
+    /// RFC 9001 4.1.2 and 4.9.2.
+    pub(super) fn confirm(&mut self, cx: &mut Context) {
+        self.drop_level(Level::Initial);
+        self.drop_level(Level::Handshake);
+        let Some(handshake) = self.handshake.take() else { return };
+        match self.side {
+            Side::Server => {
+                cx.handshakes.remove(handshake.initial_id());
+                self.id_in_use = cx.keys.decode(&handshake.local_id).map_or(self.id_in_use, Into::into);
+                cx.hint(self.key, self.path.route, &handshake.local_id);
+            }
+            Side::Client => {
+                let preferred = handshake.preferred_address.filter(|_| self.config.use_preferred_address);
+                match (handshake.migration, preferred) {
+                    (Some(local), _) => self.migrate(cx, local),
+                    (None, Some(preferred)) => self.try_preferred_address(cx.now, preferred),
+                    (None, None) => {}
+                }
+                self.call(cx, |handler, turn| handler.on_confirmed(turn));
+            }
+        }
+    }
+
+    /// Its packets leave flight, and the timers start afresh (RFC 9002 6.4).
+    pub(super) fn drop_level(&mut self, level: Level) {
+        if let Some(dropped) = self.handshake.as_mut().and_then(|handshake| handshake.levels[level as usize].take()) {
+            self.recovery.in_flight -= dropped.space.sent.iter().map(|packet| u64::from(packet.size)).sum::<u64>();
+            self.recovery.backoff = 0;
+        }
+    }
+
+    /// A client's handshake, if nothing has come from the server yet.
+    fn unanswered(&mut self) -> Option<&mut Handshake> {
+        let handshake = self.handshake.as_deref_mut();
+        handshake.filter(|it| self.side == Side::Client && it.peer_id.is_none() && it.retry_id.is_none())
+    }
+
+    /// RFC 9000 17.2.5.2.
+    pub(super) fn on_retry(&mut self, now: Instant, packet: &[u8], source: ConnectionId, token: &[u8]) {
+        let Some(handshake) = self.unanswered() else { return };
+        let (body, tag) = packet.split_at(packet.len() - TAG_LEN);
+        if token.is_empty() || source == handshake.original_id || keys::retry_tag(&handshake.original_id, body) != tag {
+            return;
+        }
+        // An Initial must keep room for its frames.
+        if token.len() > super::TOKEN_LEN_MAX {
+            return;
+        }
+        (handshake.retry_id, handshake.token) = (Some(source), token.to_vec());
+        handshake.levels[0].iter_mut().for_each(|initial| initial.keys = LevelKeys::initial(Side::Client, &source));
+        self.peer_ids.set_handshake_id(source);
+        self.abandon_in_flight(now, Level::Initial);
+    }
+
+    /// RFC 9000 6.2.
+    pub(super) fn on_version_negotiation(&mut self, cx: &mut Context, source: &[u8], versions: &[u8]) {
+        let offers_ours = versions.chunks(4).any(|version| version == VERSION_1.to_be_bytes());
+        if !offers_ours && self.unanswered().is_some_and(|handshake| *handshake.original_id == *source) {
+            self.end_silently(cx, ConnectionError::VersionMismatch);
+        }
+    }
+}

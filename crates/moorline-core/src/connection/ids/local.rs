@@ -1,0 +1,122 @@
+//! The IDs that we have issued.
+
+use crate::connection::Context;
+use crate::connection::recovery::{FrameSink, SentFrame};
+use crate::keys::IssuedId;
+use crate::partition::Key;
+use crate::wire::Frame;
+use crate::{Code, Metric, TransportError};
+use smallvec::SmallVec;
+
+/// The one in use and two spares, so that a phone can move twice before a replacement arrives.
+const ISSUED_MAX: u64 = 3;
+
+/// What an ID depends on besides its connection. When any of it changes, the IDs are replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Stamp {
+    pub config_id: u8,
+    pub epoch: u16,
+    pub partition: u16,
+}
+
+/// A NEW_CONNECTION_ID frame, kept as it was minted until it is acknowledged (Rule 4).
+struct Announcement {
+    sequence: u64,
+    retire_prior_to: u64,
+    issued: IssuedId,
+    unsent: bool,
+}
+
+pub(crate) struct LocalIds {
+    unacknowledged: Vec<Announcement>,
+    /// Sequence numbers that the peer has not retired, ascending. The IDs themselves need not be kept,
+    /// since each names its connection.
+    active: SmallVec<[u64; ISSUED_MAX as usize]>,
+    next_sequence: u64,
+    retire_prior_to: u64,
+    counter: u32,
+    /// Of the oldest IDs that we have not asked the peer to retire.
+    stamp: Stamp,
+    stale: bool,
+    wanted: u8,
+}
+
+impl LocalIds {
+    pub fn new(stamp: Stamp, counter: u32) -> Self {
+        let (unacknowledged, active) = Default::default();
+        Self { unacknowledged, active, next_sequence: 0, retire_prior_to: 0, counter, stamp, stale: false, wanted: 0 }
+    }
+
+    /// Mints the next ID. The handshake carries the first ones itself.
+    pub fn mint(&mut self, cx: &Context, key: Key) -> IssuedId {
+        self.active.push(self.next_sequence);
+        self.next_sequence += 1;
+        cx.keys.mint(cx.epoch, key.slot, key.tag, &mut self.counter, &cx.endpoint.steering(), cx.partition)
+    }
+
+    /// Allows spares, once the handshake is done.
+    pub fn set_peer_limit(&mut self, limit: u64) {
+        self.wanted = limit.min(ISSUED_MAX) as u8;
+    }
+
+    pub fn compare(&mut self, stamp: Stamp) {
+        self.stale = stamp != self.stamp;
+    }
+
+    /// One reissue waits for the last to finish (RFC 9000 5.1.2).
+    fn may_reissue(&self) -> bool {
+        self.stale && self.wanted > 0 && self.active.first().is_none_or(|&oldest| oldest >= self.retire_prior_to)
+    }
+
+    fn is_short(&self) -> bool {
+        self.active.iter().filter(|&&sequence| sequence >= self.retire_prior_to).count() < self.wanted.into()
+    }
+
+    pub fn wants_minting(&self) -> bool {
+        self.may_reissue() || self.is_short()
+    }
+
+    pub fn replenish(&mut self, cx: &Context, key: Key) {
+        if self.may_reissue() {
+            (self.retire_prior_to, self.stamp, self.stale) = (self.next_sequence, cx.stamp(), false);
+            cx.metrics.count(Metric::IdReissues);
+        }
+        while self.is_short() {
+            let (sequence, retire_prior_to) = (self.next_sequence, self.retire_prior_to);
+            let issued = self.mint(cx, key);
+            self.unacknowledged.push(Announcement { sequence, retire_prior_to, issued, unsent: true });
+        }
+    }
+
+    pub fn on_retired(&mut self, sequence: u64) -> Result<(), TransportError> {
+        if sequence >= self.next_sequence {
+            return Err(Code::PROTOCOL_VIOLATION.because("retired a connection ID that was never issued"));
+        }
+        self.active.retain(|active| *active != sequence);
+        self.active.shrink_to_fit();
+        self.on_settled(sequence, true);
+        Ok(())
+    }
+
+    pub fn has_frames(&self) -> bool {
+        self.unacknowledged.iter().any(|announcement| announcement.unsent)
+    }
+
+    pub fn write_frames(&mut self, sink: &mut FrameSink<'_>) {
+        for Announcement { sequence, retire_prior_to, issued, unsent } in &mut self.unacknowledged {
+            let (sequence, retire_prior_to) = (*sequence, *retire_prior_to);
+            let frame = Frame::NewConnectionId { sequence, retire_prior_to, id: issued.id, token: issued.token };
+            *unsent = *unsent && !sink.put(frame, SentFrame::NewId(sequence));
+        }
+    }
+
+    pub fn on_settled(&mut self, sequence: u64, acked: bool) {
+        self.unacknowledged.retain_mut(|announcement| {
+            announcement.unsent |= announcement.sequence == sequence;
+            !acked || announcement.sequence != sequence
+        });
+        if self.unacknowledged.is_empty() {
+            self.unacknowledged = Vec::new();
+        }
+    }
+}

@@ -1,0 +1,230 @@
+//! How a connection ends: gracefully, at once, or in silence (RFC 9000 10).
+
+use super::recovery::FrameSink;
+use super::{Connection, Context};
+use crate::wire::{Frame, Level, VARINT_MAX};
+use crate::{
+    Code, ConnectionError, Instant, MILLISECOND, Metric, Micros, SendError, Side, TapEvent, TransportError, micros,
+};
+
+/// Short enough for the close to fit three times in the smallest datagram.
+const REASON_LEN_MAX: usize = 256;
+const NO_APPLICATION_PROTOCOL: Code = Code::from_tls_alert(120);
+
+pub(super) enum Phase {
+    Open,
+    /// A graceful close waits for the peer to acknowledge what was accepted.
+    Flushing(Box<Flushing>),
+    /// The RFC's closing and draining states.
+    Ended(Box<Ending>),
+}
+
+pub(super) struct Flushing {
+    farewell: Farewell,
+    pub deadline: Instant,
+    /// Something that was queued after the close began had to be dropped.
+    pub refused_data: bool,
+}
+
+/// The content of our CONNECTION_CLOSE.
+#[derive(Clone)]
+pub(super) struct Farewell {
+    from_application: bool,
+    code: u64,
+    reason: Box<str>,
+}
+
+pub(super) struct Ending {
+    pub error: ConnectionError,
+    /// `None` while draining, which sends nothing.
+    pub farewell: Option<Farewell>,
+    pub owes_close: bool,
+    has_sent_close: bool,
+    datagrams_received: u32,
+    /// When the state may be dropped.
+    pub until: Instant,
+    pub application_told: bool,
+}
+
+impl Farewell {
+    fn new(from_application: bool, code: u64, reason: &str) -> Self {
+        let reason = reason[..reason.floor_char_boundary(REASON_LEN_MAX)].into();
+        Self { from_application, code: code.min(VARINT_MAX), reason }
+    }
+
+    /// Before 1-RTT, the application's words could be read by anyone (RFC 9000 10.2.3).
+    pub fn write(&self, level: Level, sink: &mut FrameSink<'_>) {
+        let frame = |code, reason| match (self.from_application, level) {
+            (true, Level::OneRtt) => Frame::ApplicationClose { code, reason },
+            (true, _) => Frame::TransportClose { code: Code::APPLICATION_ERROR.0, frame_type: 0, reason: &[] },
+            (false, _) => Frame::TransportClose { code, frame_type: 0, reason },
+        };
+        _ = sink.put_once(frame(self.code, self.reason.as_bytes())) || sink.put_once(frame(self.code, &[]));
+    }
+}
+
+impl Ending {
+    /// The close is repeated ever more rarely (RFC 9000 10.2.1).
+    pub fn on_datagram(&mut self) {
+        self.datagrams_received = self.datagrams_received.saturating_add(1);
+        self.owes_close |= self.farewell.is_some() && self.datagrams_received.is_power_of_two();
+    }
+}
+
+impl Connection {
+    pub fn has_ended(&self) -> bool {
+        matches!(self.phase, Phase::Ended(_))
+    }
+
+    pub fn is_open(&self) -> bool {
+        matches!(self.phase, Phase::Open)
+    }
+
+    pub(super) fn check_open(&self) -> Result<(), SendError> {
+        match &self.phase {
+            Phase::Open => Ok(()),
+            Phase::Flushing(_) => Err(SendError::Connection(ConnectionError::Closed { delivered: false })),
+            Phase::Ended(ending) => Err(SendError::Connection(ending.error.clone())),
+        }
+    }
+
+    /// Closes once the peer has acknowledged everything, or at the deadline.
+    pub fn close(&mut self, cx: &mut Context, code: u64, reason: &str) {
+        if !self.established {
+            self.abort(cx, code, reason);
+        } else if self.is_open() {
+            let (farewell, deadline) = (Farewell::new(true, code, reason), cx.now + micros(self.config.close_timeout));
+            self.phase = Phase::Flushing(Box::new(Flushing { farewell, deadline, refused_data: false }));
+            self.streams.publish(None);
+        }
+    }
+
+    pub fn abort(&mut self, cx: &mut Context, code: u64, reason: &str) {
+        self.end_by_application(cx, Farewell::new(true, code, reason));
+    }
+
+    /// A client that closed before confirmation could not tell whether the server had accepted it.
+    pub(super) fn is_flushed(&self) -> bool {
+        matches!(self.phase, Phase::Flushing(_)) && self.streams.is_delivered() && self.handshake.is_none()
+    }
+
+    pub(super) fn end_flushing(&mut self, cx: &mut Context) {
+        if let Phase::Flushing(flushing) = &self.phase {
+            self.end_by_application(cx, flushing.farewell.clone());
+        }
+    }
+
+    fn end_by_application(&mut self, cx: &mut Context, farewell: Farewell) {
+        self.streams.publish(None);
+        let refused_data = matches!(&self.phase, Phase::Flushing(flushing) if flushing.refused_data);
+        let delivered = self.streams.is_delivered() && !refused_data;
+        self.end(cx, ConnectionError::Closed { delivered }, Some(farewell));
+    }
+
+    pub fn fail(&mut self, cx: &mut Context, error: TransportError) {
+        let farewell = Farewell::new(false, error.code.0, &error.reason);
+        self.end(cx, ConnectionError::Failed(error), Some(farewell));
+    }
+
+    /// The endpoint is going away, so nothing lingers.
+    pub fn stop(&mut self, cx: &mut Context) {
+        self.end(cx, ConnectionError::EndpointStopped, Some(Farewell::new(false, 0, "the endpoint was shut down")));
+        if let Phase::Ended(ending) = &mut self.phase {
+            (ending.until, ending.has_sent_close) = (cx.now, true);
+        }
+    }
+
+    pub(super) fn end_silently(&mut self, cx: &mut Context, error: ConnectionError) {
+        self.end(cx, error, None);
+    }
+
+    pub(super) fn on_close_frame(&mut self, cx: &mut Context, from_application: bool, code: u64, reason: &[u8]) {
+        let reason = String::from_utf8_lossy(reason).into_owned();
+        let error = match from_application {
+            true => ConnectionError::PeerClosed { code, reason },
+            false => ConnectionError::PeerFailed(Code(code).because(reason)),
+        };
+        self.end_silently(cx, error);
+    }
+
+    /// The first cause stands. The application hears of it in the connection's next turn.
+    fn end(&mut self, cx: &mut Context, error: ConnectionError, farewell: Option<Farewell>) {
+        if let Phase::Ended(ending) = &mut self.phase {
+            // The peer has closed too, or lost its state: go from closing to draining (RFC 9000 10.2.2).
+            if farewell.is_none() {
+                (ending.farewell, ending.owes_close) = (None, false);
+            }
+            return;
+        }
+        cx.metrics.count(metric_of(&error, self.established));
+        tracing::debug!(remote = %self.path.route.remote, established = self.established, %error, "connection ended");
+        self.tap(cx.now, |_| TapEvent::Closed(&error));
+        self.streams.publish(None);
+        self.handshake.iter_mut().for_each(|handshake| handshake.shed());
+        let timed_out = matches!(error, ConnectionError::TimedOut | ConnectionError::HandshakeTimedOut);
+        self.phase = Phase::Ended(Box::new(Ending {
+            error,
+            owes_close: farewell.is_some(),
+            farewell,
+            has_sent_close: false,
+            datagrams_received: 0,
+            until: cx.now + if timed_out { 0 } else { self.closing_period() },
+            application_told: false,
+        }));
+    }
+
+    fn closing_period(&self) -> Micros {
+        3 * self.recovery.probe_timeout()
+    }
+
+    /// The closing period counts from the first close that really left.
+    pub(super) fn on_close_sent(&mut self, now: Instant) {
+        let until = now + self.closing_period();
+        if let Phase::Ended(ending) = &mut self.phase {
+            ending.owes_close = false;
+            if !std::mem::replace(&mut ending.has_sent_close, true) {
+                ending.until = until;
+            }
+        }
+    }
+
+    /// RFC 9000 10.1.
+    pub(super) fn idle_deadline(&self) -> Instant {
+        self.idle_since + (Micros::from(self.idle_timeout_ms) * MILLISECOND).max(3 * self.recovery.probe_timeout())
+    }
+
+    /// Without keep-alives, a sender that waits for credit must still show that it is there.
+    pub(super) fn keep_alive_deadline(&self) -> Instant {
+        let longest = Micros::from(self.idle_timeout_ms) * MILLISECOND / 3;
+        let interval = match self.config.keep_alive {
+            _ if self.handshake.is_some() || self.space.sent.probes > 0 => return Instant::NEVER,
+            Some(interval) => micros(interval).min(longest),
+            None if self.streams.is_blocked_by_peer() => longest,
+            None => return Instant::NEVER,
+        };
+        // The client's turn comes first, since its packets also hold its NAT open.
+        let interval = if self.side == Side::Server { interval * 3 / 2 } else { interval };
+        self.last_received.max(self.space.sent.last_eliciting) + interval
+    }
+}
+
+fn metric_of(error: &ConnectionError, established: bool) -> Metric {
+    use ConnectionError::*;
+    match (error, established) {
+        (Closed { .. } | EndpointStopped, true) => Metric::EndedByApplication,
+        (PeerClosed { .. } | PeerFailed(_) | VersionMismatch, true) => Metric::EndedByPeer,
+        (Failed(_), true) => Metric::EndedByError,
+        (Reset, true) => Metric::EndedByReset,
+        (TimedOut | HandshakeTimedOut, true) => Metric::EndedByTimeout,
+        (Closed { .. } | EndpointStopped, false) => Metric::HandshakeFailedLocal,
+        (PeerClosed { .. } | PeerFailed(_) | VersionMismatch | Reset, false) => Metric::HandshakeFailedPeerClosed,
+        (TimedOut | HandshakeTimedOut, false) => Metric::HandshakeFailedTimeout,
+        (Failed(error), false) => match error.code {
+            NO_APPLICATION_PROTOCOL => Metric::HandshakeFailedAlpn,
+            Code::INTERNAL_ERROR => Metric::HandshakeFailedLocal,
+            Code::CONNECTION_REFUSED => Metric::HandshakesRefused,
+            code if code.tls_alert().is_some() => Metric::HandshakeFailedTls,
+            _ => Metric::HandshakeFailedProtocol,
+        },
+    }
+}

@@ -1,0 +1,244 @@
+//! One QUIC connection: a serialized state machine that exactly one partition owns at a time.
+//!
+//! A datagram enters through `receive` and `frames`, and other threads' requests through `operation`.
+//! `next` says what the connection wants, `step` takes its turn, and `transmit` builds its datagrams.
+//! Each other concern has a small type of its own.
+
+mod context;
+mod crypto_stream;
+mod datagrams;
+mod epilogue;
+mod frames;
+mod handshake;
+mod ids;
+mod lifecycle;
+mod next;
+mod open;
+mod operation;
+mod parameters;
+mod path;
+mod receive;
+mod recovery;
+mod step;
+mod streams;
+mod transmit;
+mod turn;
+
+pub(crate) use context::Context;
+pub(crate) use handshake::Parcel;
+pub(crate) use next::Next;
+pub(crate) use open::Newcomer;
+pub(crate) use operation::Operation;
+pub use streams::StreamWriter;
+pub use turn::{BlockReason, Blocked, Stats, Turn};
+
+use crate::keys::{IdContents, OneRttKeys};
+use crate::partition::{Bookkeeping, Key};
+use crate::tls::PeerInfo;
+use crate::wire::Level;
+use crate::{Code, Handler, Instant, MILLISECOND, Metric, Side, Tap, TapEvent, TransportConfig};
+use crypto_stream::CryptoStream;
+use datagrams::Datagrams;
+use epilogue::Epilogue;
+use handshake::{EarlyLevel, Handshake};
+use ids::{LocalIds, PeerIds};
+use lifecycle::Phase;
+use path::Path;
+use recovery::{Recovery, Space};
+use std::sync::Arc;
+use std::time::Duration;
+use streams::{Growth, Streams};
+
+const LEVELS: [Level; 3] = [Level::Initial, Level::Handshake, Level::OneRtt];
+/// A longer address token would leave an Initial too little room for its frames.
+const TOKEN_LEN_MAX: usize = 800;
+
+/// Which of our IDs the peer sends to.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct IdInUse {
+    config_id: u8,
+    counter: u32,
+}
+
+impl From<IdContents> for IdInUse {
+    fn from(id: IdContents) -> Self {
+        Self { config_id: id.config_id, counter: id.counter }
+    }
+}
+
+pub(crate) struct Connection {
+    pub key: Key,
+    pub books: Bookkeeping,
+    side: Side,
+    config: Arc<TransportConfig>,
+    /// TLS has finished, and the application has the connection.
+    established: bool,
+    phase: Phase,
+    /// The 1-RTT level.
+    keys: Option<OneRttKeys>,
+    space: Space,
+    recovery: Recovery,
+    streams: Streams,
+    path: Path,
+    local_ids: LocalIds,
+    peer_ids: PeerIds,
+    id_in_use: IdInUse,
+    last_received: Instant,
+    idle_since: Instant,
+    idle_timeout_ms: u32,
+    peer_datagram_frame_max: u16,
+    sent_since_received: bool,
+    owes_ping: bool,
+    application_timer: Instant,
+    /// The partition that it should move to.
+    destination: Option<u16>,
+    /// `None` before a server's handshake is done, during a call, and after the last.
+    handler: Option<Box<dyn Handler>>,
+    /// `None` once the handshake is confirmed.
+    handshake: Option<Box<Handshake>>,
+    epilogue: Option<Box<Epilogue>>,
+    /// `None` while none waits.
+    datagrams: Option<Box<Datagrams>>,
+    tap: Option<Box<dyn Tap>>,
+    peer: Option<Box<PeerInfo>>,
+}
+
+impl Connection {
+    /// The guard calls this before it lends the connection out.
+    pub fn enter(&mut self, cx: &Context) {
+        self.streams.growth = Growth {
+            window_max: if cx.windows_may_grow { self.config.stream_window_max } else { 0 },
+            within_ms: (2 * self.recovery.rtt.smoothed() / MILLISECOND) as u32 + 2,
+            now_ms: (cx.now.0 / MILLISECOND) as u32,
+        };
+    }
+
+    /// The guard calls this when it takes the connection back.
+    pub fn leave(&mut self) {
+        self.publish();
+        if self.side == Side::Server && self.established {
+            self.epilogue.take_if(|epilogue| epilogue.is_acknowledged());
+        }
+    }
+
+    fn publish(&mut self) {
+        if self.streams.has_writers() {
+            self.streams.publish(self.is_open().then(|| self.recovery.room()));
+        }
+    }
+
+    fn early_level(&self, level: Level) -> Option<&EarlyLevel> {
+        self.handshake.as_ref()?.levels.get(level as usize)?.as_deref()
+    }
+
+    fn early_level_mut(&mut self, level: Level) -> Option<&mut EarlyLevel> {
+        self.handshake.as_mut()?.levels.get_mut(level as usize)?.as_deref_mut()
+    }
+
+    /// A level's space, while its keys may be used.
+    #[inline]
+    fn space(&self, level: Level) -> Option<&Space> {
+        match level {
+            Level::OneRtt => self.established.then_some(&self.space),
+            _ => self.early_level(level).map(|early| &early.space),
+        }
+    }
+
+    #[inline]
+    fn space_mut(&mut self, level: Level) -> Option<&mut Space> {
+        match level {
+            Level::OneRtt => self.established.then_some(&mut self.space),
+            _ => self.early_level_mut(level).map(|early| &mut early.space),
+        }
+    }
+
+    fn crypto_mut(&mut self, level: Level) -> Option<&mut CryptoStream> {
+        match level {
+            Level::OneRtt => self.epilogue.as_mut().map(|epilogue| &mut epilogue.crypto),
+            _ => self.early_level_mut(level).map(|early| &mut early.crypto),
+        }
+    }
+
+    /// The only way to change the peer's ID in use, so that the endpoint's table of tokens follows it.
+    fn change_peer_id<R>(&mut self, cx: &Context, change: impl FnOnce(&mut PeerIds) -> R) -> R {
+        let before = self.peer_ids.token();
+        let result = change(&mut self.peer_ids);
+        cx.endpoint.reset_tokens().replace(self.key, before, self.peer_ids.token());
+        result
+    }
+
+    #[inline]
+    fn tap<'a>(&mut self, now: Instant, event: impl FnOnce(&Self) -> TapEvent<'a>) {
+        if self.tap.is_some() {
+            let event = event(self);
+            self.tap.iter_mut().zip([event]).for_each(|(tap, event)| tap.on_event(now, event));
+        }
+    }
+
+    fn stats(&self) -> Stats {
+        Stats {
+            rtt: Duration::from_micros(self.recovery.rtt.smoothed()),
+            rtt_min: Duration::from_micros(self.recovery.rtt.min()),
+            congestion_window: self.recovery.window(),
+            bytes_in_flight: self.recovery.in_flight,
+            datagram_size: self.recovery.mtu.size.into(),
+            packets_sent: self.space.sent.next_number(),
+            packets_lost: self.recovery.packets_lost.into(),
+            key_updates: self.keys.as_ref().map_or(0, OneRttKeys::generation),
+            open_streams: self.streams.len() as u64,
+            held_bytes: self.streams.held(),
+        }
+    }
+
+    pub fn held(&self) -> u64 {
+        self.streams.held()
+    }
+
+    /// The secret under which the ID that the peer uses was minted.
+    pub fn config_in_use(&self) -> u8 {
+        self.id_in_use.config_id
+    }
+
+    pub fn move_to(&mut self, cx: &Context, partition: usize) {
+        let partition = partition % cx.endpoint.partitions();
+        self.destination = (partition != cx.partition).then_some(partition as u16);
+    }
+
+    /// New IDs will steer the peer's packets here.
+    pub fn on_arrival(&mut self, cx: &Context) {
+        self.destination = None;
+        self.local_ids.compare(cx.stamp());
+    }
+
+    /// The client's socket was replaced.
+    pub fn on_network_changed(&mut self, cx: &mut Context) {
+        self.migrate(cx, None);
+    }
+
+    /// Frees memory by ending the largest stream, or else the connection, with an error at both ends.
+    pub fn evict(&mut self, cx: &mut Context) {
+        cx.metrics.count(Metric::StreamOverflows);
+        if !self.streams.evict_largest(self.config.overflow_code) {
+            self.fail(cx, Code::INTERNAL_ERROR.because("unread data passed the endpoint's memory budget"));
+        }
+    }
+
+    /// The auditor's visit. It recomputes what is cached, and returns whether that was right. It also
+    /// starts on new IDs if the keys have rotated, and gives back memory that is not in use.
+    pub fn audit(&mut self, cx: &Context) -> bool {
+        self.local_ids.compare(cx.stamp());
+        self.keys.iter_mut().for_each(OneRttKeys::rest);
+        self.space.received.shrink();
+        self.streams.audit() & self.audit_in_flight()
+    }
+
+    /// Takes the connection out of the endpoint's tables.
+    pub fn release(&mut self, cx: &mut Context) {
+        cx.endpoint.reset_tokens().replace(self.key, self.peer_ids.token(), None);
+        match (&self.handshake, self.side, cx.endpoint.hints()) {
+            (Some(handshake), Side::Server, _) => _ = cx.handshakes.remove(handshake.initial_id()),
+            (None, Side::Server, Some(hints)) => hints.forget(self.key.slot),
+            _ => {}
+        }
+    }
+}

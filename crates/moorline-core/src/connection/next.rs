@@ -1,0 +1,178 @@
+//! Rule 2: what a connection does next is a function of its state.
+//!
+//! Nothing here changes anything, and no other code says when a connection should run.
+
+use super::lifecycle::Phase;
+use super::path::PathPacket;
+use super::{Connection, LEVELS};
+use crate::wire::Level;
+use crate::{BlockReason, Blocked, Instant, StreamId};
+use std::time::Duration;
+
+/// The amplification budget that surely covers a packet with an ACK or a close.
+const ACK_PACKET_SIZE: u64 = 128;
+const CLOSE_PACKET_SIZE: u64 = 400;
+
+/// What the partition must do with a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Next {
+    Run,
+    WakeAt(Instant),
+    MoveTo(usize),
+    Remove,
+}
+
+/// The next datagram to send.
+#[derive(Clone, Copy)]
+pub(super) enum Plan {
+    Nothing {
+        until: Instant,
+    },
+    Close,
+    Path(PathPacket),
+    /// Whatever each level has. Without `window`, only probes may elicit an acknowledgement.
+    Frames {
+        window: bool,
+    },
+    Acks,
+    MtuProbe(u16),
+}
+
+/// Everything that can wake a connection, apart from the wait for its next datagram.
+#[derive(Clone, Copy)]
+pub(super) enum Timer {
+    Idle,
+    Handshake,
+    Flush,
+    Validation,
+    Recovery(Level),
+    KeepAlive,
+    Application,
+}
+
+impl Connection {
+    pub fn next(&self, now: Instant) -> Next {
+        let Plan::Nothing { until } = self.plan(now) else { return Next::Run };
+        if let Phase::Ended(ending) = &self.phase {
+            return match ending.until {
+                _ if !ending.application_told => Next::Run,
+                until if until <= now => Next::Remove,
+                until => Next::WakeAt(until),
+            };
+        }
+        let wake = until.min(self.next_timer().0);
+        if wake <= now || self.has_work() { Next::Run } else { Next::WakeAt(wake) }
+    }
+
+    /// A confirmed connection moves between turns, whatever else it has to do.
+    pub fn next_with_move(&self, now: Instant) -> Next {
+        match self.destination {
+            Some(partition) if self.handshake.is_none() && !self.has_ended() => Next::MoveTo(partition.into()),
+            _ => self.next(now),
+        }
+    }
+
+    fn has_work(&self) -> bool {
+        self.streams.has_events()
+            || self.streams.can_admit(|| self.recovery.room())
+            || self.local_ids.wants_minting()
+            || self.is_flushed()
+    }
+
+    /// The earliest timer. Of those that are equally due, the one that ends the connection comes first.
+    pub(super) fn next_timer(&self) -> (Instant, Timer) {
+        let (recovery, level) = self.recovery_timer();
+        let handshake = self.handshake.as_ref().filter(|_| !self.established);
+        let flush = if let Phase::Flushing(flushing) = &self.phase { flushing.deadline } else { Instant::NEVER };
+        let timers = [
+            (handshake.map_or(Instant::NEVER, |handshake| handshake.deadline), Timer::Handshake),
+            (flush, Timer::Flush),
+            (self.validation_deadline(), Timer::Validation),
+            (recovery, Timer::Recovery(level)),
+            (self.keep_alive_deadline(), Timer::KeepAlive),
+            (self.application_timer, Timer::Application),
+        ];
+        let earlier = |best: (Instant, Timer), timer: (Instant, Timer)| if timer.0 < best.0 { timer } else { best };
+        timers.into_iter().fold((self.idle_deadline(), Timer::Idle), earlier)
+    }
+
+    pub(super) fn plan(&self, now: Instant) -> Plan {
+        if let Phase::Ended(ending) = &self.phase {
+            let sends = ending.owes_close && self.path.budget() >= CLOSE_PACKET_SIZE;
+            return if sends { Plan::Close } else { Plan::Nothing { until: Instant::NEVER } };
+        }
+        let mut until = Instant::NEVER;
+        if let Some((due, packet)) = self.path_packet() {
+            if due <= now {
+                return Plan::Path(packet);
+            }
+            until = due;
+        }
+        let (mut has_frames, mut has_probes, mut ack_deadline) = (false, false, Instant::NEVER);
+        let levels = if self.handshake.is_some() { &LEVELS[..] } else { &[Level::OneRtt] };
+        for &level in levels {
+            if let Some(space) = self.space(level) {
+                has_frames |= self.has_frames(level);
+                has_probes |= space.sent.probes > 0;
+                ack_deadline = ack_deadline.min(space.received.deadline);
+            }
+        }
+        if (has_frames || has_probes) && self.path.affords_full_packet(self.recovery.mtu.size) {
+            let (open, release) = (self.recovery.window_is_open(), self.recovery.pacer.release);
+            let window = open && release <= now;
+            if has_probes || window {
+                // A probe's loss is noticed only from later packets, so it goes ahead of data.
+                let mtu_probe = self.recovery.mtu.probe_due(now).filter(|_| !has_probes && self.may_probe_mtu());
+                return mtu_probe.map_or(Plan::Frames { window }, Plan::MtuProbe);
+            }
+            if open {
+                until = until.min(release);
+            }
+        }
+        match ack_deadline {
+            _ if self.path.budget() < ACK_PACKET_SIZE => Plan::Nothing { until },
+            deadline if deadline <= now => Plan::Acks,
+            deadline => Plan::Nothing { until: until.min(deadline) },
+        }
+    }
+
+    /// A probe must leave the window open for the data behind it.
+    fn may_probe_mtu(&self) -> bool {
+        let room = self.recovery.room().free >= 3 * u64::from(self.recovery.mtu.size);
+        room && self.handshake.is_none() && self.path.budget() == u64::MAX
+    }
+
+    /// Whether a level has anything that elicits an acknowledgement.
+    pub(super) fn has_frames(&self, level: Level) -> bool {
+        if level != Level::OneRtt {
+            return self.early_level(level).is_some_and(|early| early.crypto.has_frames());
+        }
+        self.streams.has_frames()
+            || self.owes_ping
+            || self.datagrams.is_some()
+            || self.local_ids.has_frames()
+            || self.peer_ids.has_frames()
+            || self.epilogue.as_ref().is_some_and(|epilogue| epilogue.has_frames())
+    }
+
+    /// Why a stream's bytes are not leaving, if they are not.
+    pub(super) fn blocked(&self, now: Instant, stream: StreamId) -> Option<Blocked> {
+        let wait = self.streams.wait_of(stream)?;
+        let reason = if wait.stream_credit {
+            BlockReason::StreamCredit
+        } else if wait.connection_credit {
+            BlockReason::ConnectionCredit
+        } else if !self.path.affords_full_packet(self.recovery.mtu.size) {
+            BlockReason::PathValidation
+        } else if wait.retransmission || self.recovery.backoff > 0 {
+            BlockReason::LossRecovery
+        } else if self.recovery.window_is_open() && self.recovery.pacer.release > now {
+            BlockReason::Pacing
+        } else if !self.recovery.window_is_open() || wait.admission {
+            BlockReason::Congestion
+        } else {
+            return None;
+        };
+        Some(Blocked { reason, duration: Duration::from_millis(wait.for_ms.into()) })
+    }
+}

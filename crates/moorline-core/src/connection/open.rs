@@ -1,0 +1,124 @@
+//! How a connection begins, at either end.
+
+use super::epilogue::Epilogue;
+use super::handshake::Handshake;
+use super::ids::{LocalIds, PeerIds};
+use super::lifecycle::Phase;
+use super::path::Path;
+use super::recovery::{Recovery, Space};
+use super::streams::Streams;
+use super::{Connection, Context, IdInUse, parameters};
+use crate::keys::LevelKeys;
+use crate::partition::{Bookkeeping, Key};
+use crate::tls::{ServerTls, Session};
+use crate::wire::{ConnectionId, PreferredAddress, TransportParameters};
+use crate::{Dial, Handler, Instant, MILLISECOND, Route, Side, TransportConfig, TransportError, micros};
+use rand::{Rng, RngCore};
+use std::sync::Arc;
+
+/// A client's first packet that has decrypted and been admitted.
+pub(crate) struct Newcomer {
+    pub route: Route,
+    pub destination: ConnectionId,
+    pub source: ConnectionId,
+    /// The destination of its very first Initial, if this one answers a Retry.
+    pub before_retry: Option<ConnectionId>,
+    pub validated: bool,
+    pub keys: LevelKeys,
+}
+
+impl Connection {
+    fn new(
+        cx: &mut Context,
+        key: Key,
+        side: Side,
+        config: Arc<TransportConfig>,
+        path: Path,
+        peer: ConnectionId,
+    ) -> Box<Self> {
+        Box::new(Self {
+            key,
+            side,
+            established: false,
+            phase: Phase::Open,
+            keys: None,
+            space: Space::default(),
+            recovery: Recovery::new(config.ecn),
+            streams: Streams::new(side, &config),
+            path,
+            local_ids: LocalIds::new(cx.stamp(), cx.rng.next_u32()),
+            peer_ids: PeerIds::new(peer),
+            id_in_use: IdInUse { config_id: cx.stamp().config_id, counter: 0 },
+            last_received: cx.now,
+            idle_since: cx.now,
+            idle_timeout_ms: (micros(config.idle_timeout) / MILLISECOND) as u32,
+            peer_datagram_frame_max: 0,
+            sent_since_received: false,
+            owes_ping: false,
+            application_timer: Instant::NEVER,
+            destination: None,
+            handler: None,
+            handshake: None,
+            epilogue: None,
+            datagrams: None,
+            tap: None,
+            peer: None,
+            books: Bookkeeping::new(cx.now),
+            config,
+        })
+    }
+
+    pub fn accept(cx: &mut Context, key: Key, tls: &ServerTls, newcomer: Newcomer) -> Box<Self> {
+        let Newcomer { route, destination, source, before_retry, validated, keys } = newcomer;
+        let config = cx.endpoint.transport();
+        let mut connection = Self::new(cx, key, Side::Server, config, Path::new(route, validated), source);
+        let first = connection.local_ids.mint(cx, key);
+        let (v4, v6) = (cx.endpoint.config().preferred_address_v4, cx.endpoint.config().preferred_address_v6);
+        let preferred_address = (v4.is_some() || v6.is_some()).then(|| {
+            let issued = connection.local_ids.mint(cx, key);
+            PreferredAddress { v4, v6, id: issued.id, token: issued.token }
+        });
+        let original_id = before_retry.unwrap_or(destination);
+        let parameters = TransportParameters {
+            original_destination_connection_id: Some(original_id),
+            initial_source_connection_id: Some(first.id),
+            retry_source_connection_id: before_retry.map(|_| destination),
+            stateless_reset_token: Some(first.token),
+            preferred_address,
+            ..parameters::ours(&connection.config, !cx.siblings.is_empty())
+        };
+        let mut handshake = Handshake::new(cx.now, &connection.config, first.id, original_id, keys);
+        (handshake.peer_id, handshake.retry_id) = (Some(source), parameters.retry_source_connection_id);
+        handshake.has_slow_hooks = tls.has_slow_hooks();
+        cx.handshakes.insert(destination, key);
+        connection.epilogue = Some(Epilogue::new(""));
+        connection.begin(cx, handshake, Session::server(tls, parameters.encode()));
+        connection
+    }
+
+    pub fn dial(cx: &mut Context, key: Key, dial: Dial, handler: Box<dyn Handler>) -> Box<Self> {
+        let original_id = ConnectionId::new(&cx.rng.random::<[u8; 16]>()).unwrap_or_default();
+        let config = dial.transport.unwrap_or_else(|| cx.endpoint.transport());
+        let mut connection = Self::new(cx, key, Side::Client, config, Path::new(dial.route, true), original_id);
+        let local_id = connection.local_ids.mint(cx, key).id;
+        let parameters = TransportParameters {
+            initial_source_connection_id: Some(local_id),
+            ..parameters::ours(&connection.config, false)
+        };
+        let keys = LevelKeys::initial(Side::Client, &original_id);
+        let mut handshake = Handshake::new(cx.now, &connection.config, local_id, original_id, keys);
+        handshake.token = cx.endpoint.take_address_token(&dial.server_name).unwrap_or_default();
+        (handshake.has_slow_hooks, handshake.resumes) = (dial.tls.has_slow_hooks(), dial.tls.resumes());
+        (connection.handler, connection.epilogue) = (Some(handler), Some(Epilogue::new(&dial.server_name)));
+        connection.begin(cx, handshake, Session::client(&dial.tls, &dial.server_name, parameters.encode()));
+        connection
+    }
+
+    fn begin(&mut self, cx: &mut Context, handshake: Box<Handshake>, session: Result<Session, TransportError>) {
+        self.tap = cx.endpoint.taps().and_then(|taps| taps.open(self.side, &handshake.original_id));
+        self.handshake = Some(handshake);
+        if let Err(error) = session.and_then(|session| self.start_tls(cx, Box::new(session))) {
+            self.fail(cx, error);
+        }
+    }
+}

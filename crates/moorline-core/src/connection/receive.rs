@@ -1,0 +1,237 @@
+//! A datagram's way in: its packets are opened, checked and recorded.
+
+use super::frames::Origin;
+use super::lifecycle::Phase;
+use super::recovery::AckPolicy;
+use super::{Connection, Context, IdInUse};
+use crate::keys::{IdContents, Opened};
+use crate::wire::{DATAGRAM_SIZE_MIN, Header, LOCAL_ID_LEN, Level, LongType, ResetToken};
+use crate::{Code, ConnectionError, Ecn, Incoming, Metric, Route, Side, TapEvent, TapPacket, TransportError};
+
+/// Where a short header's packet number begins.
+const SHORT_NUMBER_OFFSET: usize = 1 + LOCAL_ID_LEN;
+
+/// What a datagram's packets have in common.
+#[derive(Clone, Copy)]
+struct Arrival {
+    route: Route,
+    ecn: Ecn,
+    size: usize,
+    /// The destination ID, if it is one of ours.
+    id: Option<IdContents>,
+}
+
+impl Connection {
+    /// `id` is what the destination ID decoded to, if it is one that we issued.
+    pub fn receive(&mut self, cx: &mut Context, datagram: &mut Incoming<'_>, id: Option<IdContents>) {
+        let arrival = Arrival { route: datagram.route, ecn: datagram.ecn, size: datagram.bytes.len(), id };
+        let on_path = self.path.is_on(arrival.route);
+        let listens = match self.side {
+            Side::Client => self.path.knows_server(arrival.route),
+            // The address must hold still until the handshake is confirmed (RFC 9000 9).
+            Side::Server => on_path || self.handshake.is_none(),
+        };
+        if !listens {
+            return cx.metrics.count(Metric::DroppedUnroutable);
+        }
+        if on_path {
+            self.path.on_received(arrival.size);
+        }
+        if let Phase::Ended(ending) = &mut self.phase {
+            ending.on_datagram();
+        }
+        // Opening a packet overwrites it, even if it fails.
+        let tail = ResetToken::tail_of(datagram.bytes);
+        match self.receive_packets(cx, datagram.bytes, arrival) {
+            Ok(true) => {}
+            Ok(false) => self.check_for_reset(cx, tail, arrival.route),
+            Err(error) => self.fail(cx, error),
+        }
+        if self.handshake.is_some() {
+            self.continue_handshake(cx);
+        }
+    }
+
+    /// RFC 9000 10.3.1.
+    pub fn check_for_reset(&mut self, cx: &mut Context, tail: Option<ResetToken>, route: Route) {
+        if tail.is_some() && tail == self.peer_ids.token() && route.remote == self.path.route.remote {
+            self.end_silently(cx, ConnectionError::Reset);
+        }
+    }
+
+    /// Tries the packets that overtook their keys. A server's handshake is confirmed once it is complete.
+    pub(super) fn continue_handshake(&mut self, cx: &mut Context) {
+        while let Some(handshake) = self.handshake.as_mut().filter(|handshake| handshake.has_new_keys) {
+            handshake.has_new_keys = false;
+            let early = std::mem::take(&mut handshake.early);
+            if self.side == Side::Server && self.established {
+                self.confirm(cx);
+            }
+            for mut parcel in early {
+                let arrival = Arrival { route: parcel.route, ecn: parcel.ecn, size: parcel.bytes.len(), id: None };
+                if let Err(error) = self.receive_packets(cx, &mut parcel.bytes, arrival) {
+                    self.fail(cx, error);
+                }
+            }
+        }
+    }
+
+    /// Returns whether any packet was authentic.
+    fn receive_packets(
+        &mut self,
+        cx: &mut Context,
+        bytes: &mut [u8],
+        arrival: Arrival,
+    ) -> Result<bool, TransportError> {
+        if bytes.first().is_some_and(|first| first & 0xc0 == 0x40) {
+            return self.receive_packet(cx, Level::OneRtt, bytes, SHORT_NUMBER_OFFSET, arrival);
+        }
+        let (mut rest, mut authentic, mut first_destination) = (bytes, false, None);
+        while let Some(header) = Header::parse(rest) {
+            let (kind, destination, source, number_offset, length) = match header {
+                // A server's Initial carries no token (RFC 9000 17.2.2).
+                Header::Long { token: [_, ..], .. } if self.side == Side::Client => break,
+                Header::Long { kind, destination, source, number_offset, length, .. } => {
+                    (kind, destination, source, number_offset, length)
+                }
+                // Packets for another connection may not share the datagram (RFC 9000 12.2).
+                Header::Short { destination } if first_destination.as_deref() == Some(destination) => {
+                    authentic |= self.receive_packet(cx, Level::OneRtt, rest, SHORT_NUMBER_OFFSET, arrival)?;
+                    break;
+                }
+                Header::Retry { source, token, .. } => {
+                    self.on_retry(cx.now, rest, source, token);
+                    break;
+                }
+                Header::VersionNegotiation { source, versions, .. } => {
+                    self.on_version_negotiation(cx, source, versions);
+                    break;
+                }
+                Header::Short { .. } | Header::UnknownVersion { .. } => break,
+            };
+            let packet;
+            (packet, rest) = rest.split_at_mut(length);
+            let level = match kind {
+                _ if *first_destination.get_or_insert(destination) != destination => continue,
+                // RFC 9000 14.1.
+                LongType::Initial if self.side == Side::Server && arrival.size < DATAGRAM_SIZE_MIN => continue,
+                LongType::Initial => Level::Initial,
+                LongType::Handshake => Level::Handshake,
+                LongType::ZeroRtt => continue,
+            };
+            let Some(handshake) = &mut self.handshake else { continue };
+            // The first authentic Initial fixes the peer's ID (RFC 9000 7.2).
+            let known = handshake.peer_id;
+            if known.is_some_and(|known| known != source) {
+                continue;
+            }
+            handshake.peer_id = Some(source);
+            let opened = self.receive_packet(cx, level, packet, number_offset, arrival);
+            match (&opened, known, &mut self.handshake) {
+                (Ok(false), None, Some(handshake)) => handshake.peer_id = None,
+                (_, None, _) => self.peer_ids.set_handshake_id(source),
+                _ => {}
+            }
+            authentic |= opened?;
+        }
+        Ok(authentic)
+    }
+
+    fn open(
+        &mut self,
+        cx: &mut Context,
+        level: Level,
+        packet: &mut [u8],
+        number_offset: usize,
+        arrival: Arrival,
+    ) -> Result<Option<Opened>, TransportError> {
+        let opened = match (level, &mut self.keys, &mut self.handshake) {
+            // 1-RTT packets wait until the handshake is complete (RFC 9001 5.7).
+            (Level::OneRtt, Some(keys), _) if self.established => {
+                keys.open(packet, number_offset, self.space.received.expected(), cx.now, self.recovery.probe_timeout())?
+            }
+            (_, _, Some(handshake)) => match handshake.levels.get(level as usize) {
+                Some(Some(early)) => early.keys.open(packet, number_offset, early.space.received.expected()),
+                _ if level == Level::Initial || matches!(self.phase, Phase::Ended(_)) => return Ok(None),
+                _ => {
+                    handshake.keep_for_later(packet, arrival.route, arrival.ecn);
+                    return Ok(None);
+                }
+            },
+            _ => return Ok(None),
+        };
+        cx.metrics.add(Metric::DroppedUndecryptable, opened.is_none().into());
+        Ok(opened)
+    }
+
+    /// Returns whether the packet was authentic.
+    fn receive_packet(
+        &mut self,
+        cx: &mut Context,
+        level: Level,
+        packet: &mut [u8],
+        number_offset: usize,
+        arrival: Arrival,
+    ) -> Result<bool, TransportError> {
+        let Some(opened) = self.open(cx, level, packet, number_offset, arrival)? else { return Ok(false) };
+        let Some(received) = self.space(level).map(|space| &space.received) else { return Ok(true) };
+        let (number, frames) = (opened.number, &packet[opened.payload]);
+        if received.is_duplicate(number) {
+            return Ok(true);
+        }
+        let is_newest = number >= received.expected();
+        if opened.reserved_bits_set {
+            return Err(Code::PROTOCOL_VIOLATION.because("reserved header bits were set"));
+        }
+        cx.metrics.add(Metric::KeyUpdates, opened.keys_updated.into());
+        let (route, size) = (arrival.route, packet.len());
+        self.tap(cx.now, |_| TapEvent::Received(TapPacket { level, number, size, route, frames }));
+        if self.has_ended() {
+            self.look_for_close(cx, frames);
+            return Ok(true);
+        }
+        self.on_peer_heard(cx, level);
+
+        let content = self.receive_frames(cx, frames, Origin { level, route, datagram_size: arrival.size })?;
+
+        let policy = if level == Level::OneRtt { self.recovery.ack_frequency.ours } else { AckPolicy::AT_ONCE };
+        let policy = if content.wants_immediate_ack { AckPolicy::AT_ONCE } else { policy };
+        if let Some(space) = self.space_mut(level).filter(|_| !content.unfinished) {
+            space.received.record(cx.now, number, arrival.ecn, content.ack_eliciting, policy);
+        }
+        if level == Level::OneRtt && is_newest && content.non_probing && !self.has_ended() {
+            self.on_newest_packet(cx, packet, arrival);
+        }
+        Ok(true)
+    }
+
+    fn on_peer_heard(&mut self, cx: &mut Context, level: Level) {
+        (self.last_received, self.idle_since, self.sent_since_received) = (cx.now, cx.now, false);
+        if level == Level::Handshake && self.side == Side::Server {
+            // RFC 9000 8.1 and RFC 9001 4.9.1.
+            self.path.set_validated();
+            self.drop_level(Level::Initial);
+        }
+        // After an outage the next probe may be many seconds away, though the path is evidently back.
+        let overdue = || self.space.sent.last_eliciting + self.recovery.probe_timeout() <= cx.now;
+        if self.recovery.backoff > 0 && self.handshake.is_none() && !self.space.sent.is_empty() && overdue() {
+            self.probe(Level::OneRtt, 1);
+        }
+    }
+
+    /// The newest non-probing packet says where the peer is, and which of our IDs it uses.
+    fn on_newest_packet(&mut self, cx: &mut Context, packet: &[u8], arrival: Arrival) {
+        let id_in_use = arrival.id.map_or(self.id_in_use, IdInUse::from);
+        let changed_id = std::mem::replace(&mut self.id_in_use, id_in_use) != id_in_use;
+        if self.side == Side::Client {
+            return;
+        }
+        let moved = !self.path.is_on(arrival.route);
+        if moved {
+            self.follow_peer(cx, arrival.route, arrival.size, changed_id);
+        }
+        if moved || changed_id {
+            cx.hint(self.key, arrival.route, &packet[1..SHORT_NUMBER_OFFSET]);
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! The ACK-frequency extension (draft-ietf-quic-ack-frequency): what we ask of the peer, and what
+//! it has asked of us.
+
+use super::received::{AckPolicy, MIN_ACK_DELAY};
+use super::sent::{FrameSink, Notice, SentFrame};
+use crate::wire::{Frame, TransportParameters};
+use crate::{Code, MILLISECOND, Micros, TransportError};
+
+/// Fewer ACKs make a lost last packet dearer, so a path must first carry this many without a loss.
+const CLEAN_PACKETS_BEFORE_THINNING: u16 = 200;
+/// Long enough for a game's own packets to carry nearly every ACK.
+const THINNED_DELAY: u32 = 100 * MILLISECOND as u32;
+const THRESHOLD_MAX: u64 = 32;
+
+#[derive(Debug)]
+pub(crate) struct AckFrequency {
+    /// How we acknowledge.
+    pub ours: AckPolicy,
+    next_peer_sequence: u64,
+    /// The longest that the peer may now hold an ACK.
+    peer_delay: u32,
+    peer_default_delay: u32,
+    /// The threshold and delay last asked for.
+    requested: (u16, u32),
+    sequence: u32,
+    clean_packets: u16,
+    notice: Notice,
+    supported: bool,
+}
+
+impl Default for AckFrequency {
+    fn default() -> Self {
+        Self {
+            ours: AckPolicy::DEFAULT,
+            next_peer_sequence: 0,
+            peer_delay: 0,
+            peer_default_delay: 0,
+            requested: (1, 0),
+            sequence: 0,
+            clean_packets: 0,
+            notice: Notice::Acked,
+            supported: false,
+        }
+    }
+}
+
+impl AckFrequency {
+    pub fn set_peer(&mut self, peer: &TransportParameters) {
+        let delay = (peer.max_ack_delay_ms * MILLISECOND) as u32;
+        (self.peer_delay, self.peer_default_delay, self.requested) = (delay, delay, (1, delay));
+        self.supported = peer.min_ack_delay_us.is_some();
+    }
+
+    pub fn is_supported(&self) -> bool {
+        self.supported
+    }
+
+    pub fn peer_delay(&self) -> Micros {
+        self.peer_delay.into()
+    }
+
+    pub fn on_frame(
+        &mut self,
+        sequence: u64,
+        threshold: u64,
+        delay: u64,
+        reordering: u64,
+    ) -> Result<(), TransportError> {
+        if !(MIN_ACK_DELAY..MILLISECOND << 14).contains(&delay) {
+            return Err(Code::PROTOCOL_VIOLATION.because("an ACK delay out of range was requested"));
+        }
+        if sequence >= self.next_peer_sequence {
+            self.next_peer_sequence = sequence + 1;
+            let threshold = threshold.min(u64::from(u8::MAX)) as u16;
+            self.ours = AckPolicy { threshold, delay: delay as u32, reports_reordering: reordering > 0 };
+        }
+        Ok(())
+    }
+
+    /// Takes the outcome of an ACK, and decides what to ask for.
+    pub fn observe(&mut self, acked: usize, any_lost: bool, window_packets: u64) {
+        let clean = self.clean_packets.saturating_add(acked.try_into().unwrap_or(u16::MAX));
+        self.clean_packets = if any_lost { 0 } else { clean };
+        let wanted = if self.clean_packets >= CLEAN_PACKETS_BEFORE_THINNING {
+            // At least two ACKs a window keep the sender moving. Powers of two keep requests rare.
+            let threshold = 1 << (window_packets / 2).clamp(2, THRESHOLD_MAX).ilog2();
+            (threshold - 1, THINNED_DELAY.max(self.peer_default_delay))
+        } else {
+            (1, self.peer_default_delay)
+        };
+        if self.supported && wanted != self.requested {
+            (self.requested, self.notice) = (wanted, Notice::Unsent);
+            self.sequence += 1;
+        }
+    }
+
+    /// The request rides on a packet that is leaving anyway.
+    pub fn write(&mut self, sink: &mut FrameSink<'_>) {
+        if self.notice != Notice::Unsent {
+            return;
+        }
+        let (threshold, delay) = self.requested;
+        let frame = Frame::AckFrequency {
+            sequence: self.sequence.into(),
+            threshold: threshold.into(),
+            max_ack_delay_us: delay.into(),
+            reordering: 1,
+        };
+        if sink.put(frame, SentFrame::AckFrequency(self.sequence)) {
+            (self.notice, self.peer_delay) = (Notice::Sent, self.peer_delay.max(delay));
+        }
+    }
+
+    pub fn on_settled(&mut self, sequence: u32, acked: bool) {
+        if sequence == self.sequence && acked {
+            (self.notice, self.peer_delay) = (Notice::Acked, self.requested.1);
+        } else if sequence == self.sequence && self.notice == Notice::Sent {
+            self.notice = Notice::Unsent;
+        }
+    }
+}

@@ -1,0 +1,261 @@
+//! What acknowledgements, losses and probe timeouts do to a connection (RFC 9002 6).
+
+use super::congestion::Controller;
+use super::{SentFrame, SentFrames, SentPacket};
+use crate::connection::{Connection, Context, LEVELS};
+use crate::wire::{Ack, Level};
+use crate::{Instant, Metric, Micros, Side, TapEvent, TransportError};
+
+/// RFC 9002 7.6.1.
+const PERSISTENT_CONGESTION_TIMEOUTS: u64 = 3;
+/// A client that has had this many probe timeouts in a row, for this long, suspects its network.
+const SUSPICIOUS_BACKOFF: u8 = 3;
+const SUSPICIOUS_SILENCE: Micros = 2 * crate::SECOND;
+
+impl Connection {
+    pub(in crate::connection) fn on_ack(
+        &mut self,
+        cx: &mut Context,
+        level: Level,
+        ack: &Ack<'_>,
+    ) -> Result<(), TransportError> {
+        let mut acked = std::mem::take(&mut cx.acked);
+        let Some(space) = self.space_mut(level) else { return Ok(()) };
+        let largest_before = space.sent.largest_acked();
+        if let Err(error) = space.sent.take_acked(ack.ranges(), &mut acked) {
+            self.recovery.in_flight -= acked.iter().map(|packet| u64::from(packet.size)).sum::<u64>();
+            return Err(error);
+        }
+        if Some(ack.largest) > largest_before || !acked.is_empty() {
+            let had_sample = self.recovery.rtt.has_sample();
+            self.learn_from_ack(cx.now, level, ack, &acked, Some(ack.largest) > largest_before);
+            // Packets between these two were all lost, which is what persistent congestion needs.
+            let next_acked = acked.iter().rev().map(|packet| packet.number).find(|&n| Some(n) > largest_before);
+            let silence = largest_before.filter(|_| had_sample).map(|last| last..next_acked.unwrap_or(ack.largest));
+            let any_lost = self.detect_losses(cx, level, silence.unwrap_or(0..0));
+            if level == Level::OneRtt {
+                let window_packets = self.recovery.window() / u64::from(self.recovery.mtu.size);
+                self.recovery.ack_frequency.observe(acked.len(), any_lost, window_packets);
+            }
+            for packet in acked.drain(..).rev() {
+                self.on_packet_acked(cx.now, level, &packet);
+            }
+            self.tap(cx.now, |connection| TapEvent::Recovery(connection.stats()));
+        }
+        cx.acked = acked;
+        Ok(())
+    }
+
+    /// `acked` is in descending order.
+    fn learn_from_ack(&mut self, now: Instant, level: Level, ack: &Ack<'_>, acked: &[SentPacket], advanced: bool) {
+        if let (Level::Handshake, Some(handshake)) = (level, &mut self.handshake) {
+            handshake.peer_has_validated_us = true;
+        }
+        if self.is_validated_by_peer() {
+            self.recovery.backoff = 0;
+        }
+        let recovery = &mut self.recovery;
+        // A clock that ran backwards gives no sample.
+        if let Some(newest) = acked.first().filter(|packet| packet.number == ack.largest && packet.time <= now) {
+            let claimed = ack.delay.saturating_mul(1 << recovery.peer_ack_delay_exponent);
+            let delay = if level == Level::OneRtt { claimed.min(recovery.ack_frequency.peer_delay()) } else { 0 };
+            recovery.rtt.sample(now - newest.time, delay);
+        }
+        if level != Level::OneRtt {
+            return;
+        }
+        if let Some(keys) = &mut self.keys {
+            keys.on_acked(ack.largest, now, recovery.probe_timeout());
+        }
+        if let Some(ecn) = recovery.ecn.as_mut().filter(|ecn| advanced && ecn.marks())
+            && ecn.on_ack(acked.iter().filter(|packet| packet.ecn_marked).count() as u64, ack.ecn)
+            && let Some(newest) = acked.first()
+        {
+            recovery.congestion.on_congestion(now, newest.time, recovery.mtu.size);
+        }
+    }
+
+    fn on_packet_acked(&mut self, now: Instant, level: Level, packet: &SentPacket) {
+        let recovery = &mut self.recovery;
+        recovery.in_flight -= u64::from(packet.size);
+        if recovery.window_is_used {
+            recovery.congestion.on_acked(
+                now,
+                packet.time,
+                packet.size.into(),
+                recovery.rtt.smoothed(),
+                recovery.mtu.size,
+            );
+        }
+        if level == Level::OneRtt {
+            recovery.mtu.on_acked(now, packet);
+            self.space.received.on_ack_acked(packet.acknowledged_below);
+        }
+        packet.frames.iter().for_each(|&frame| self.settle(level, frame, true));
+    }
+
+    /// Returns whether any packet was lost to congestion. None numbered within `silence` was acknowledged.
+    fn detect_losses(&mut self, cx: &mut Context, level: Level, silence: std::ops::Range<u64>) -> bool {
+        let (rtt, mut lost) = (self.recovery.rtt, Vec::new());
+        self.space_mut(level).into_iter().for_each(|space| space.sent.take_lost(cx.now, &rtt, &mut lost));
+        if lost.is_empty() {
+            return false;
+        }
+        cx.metrics.add(Metric::PacketsLost, lost.len() as u64);
+        let recovery = &mut self.recovery;
+        recovery.packets_lost = recovery.packets_lost.saturating_add(lost.len() as u32);
+        // A lost MTU probe says nothing about congestion (RFC 9000 14.4).
+        let congested = lost.iter().filter(|packet| !packet.is_mtu_probe());
+        let newest = congested.clone().next_back();
+        if let Some(newest) = newest {
+            recovery.congestion.on_congestion(cx.now, newest.time, recovery.mtu.size);
+        }
+        let mut unbroken = congested.filter(|packet| silence.contains(&packet.number));
+        if let (Some(first), Some(last)) = (unbroken.next(), unbroken.next_back())
+            && last.time - first.time > PERSISTENT_CONGESTION_TIMEOUTS * recovery.probe_timeout()
+        {
+            recovery.congestion.on_persistent_congestion(recovery.mtu.size);
+        }
+        if let Some(ecn) = recovery.ecn.as_mut().filter(|_| lost.iter().any(|packet| packet.ecn_marked)) {
+            ecn.on_silence();
+        }
+        recovery.mtu.on_lost(cx.now, &lost);
+        for packet in &lost {
+            self.tap(cx.now, |_| TapEvent::Lost { level, number: packet.number });
+            self.give_up_on(level, packet);
+        }
+        newest.is_some()
+    }
+
+    fn give_up_on(&mut self, level: Level, packet: &SentPacket) {
+        self.recovery.in_flight -= u64::from(packet.size);
+        packet.frames.iter().for_each(|&frame| self.settle(level, frame, false));
+    }
+
+    /// Takes a space's packets out of flight and queues their frames again, with no sign of congestion:
+    /// they went to an address or under keys that no longer count.
+    pub(in crate::connection) fn abandon_in_flight(&mut self, now: Instant, level: Level) {
+        let packets = self.space_mut(level).map(|space| space.sent.take_all()).unwrap_or_default();
+        for packet in &packets {
+            self.give_up_on(level, packet);
+            if packet.is_mtu_probe() {
+                self.recovery.mtu.on_lost(now, std::slice::from_ref(packet));
+            }
+        }
+        self.recovery.backoff = 0;
+    }
+
+    /// The rule for every frame's acknowledgement and loss (RFC 9000 13.3). A probe repeats frames that
+    /// are still in flight, so each may be settled more than once, in any order.
+    fn settle(&mut self, level: Level, frame: SentFrame, acked: bool) {
+        let streams = &mut self.streams;
+        match frame {
+            SentFrame::Stream { stream, offset, len, fin } => streams.on_data_settled(stream, offset, len, fin, acked),
+            SentFrame::Crypto { offset, len } => {
+                self.crypto_mut(level).into_iter().for_each(|crypto| crypto.on_settled(offset, len, acked));
+            }
+            SentFrame::Reset(stream) => streams.on_reset_settled(stream, acked),
+            SentFrame::NewId(sequence) => self.local_ids.on_settled(sequence, acked),
+            SentFrame::RetireId(sequence) => self.peer_ids.on_retirement_settled(sequence, acked),
+            SentFrame::HandshakeDone => self.epilogue.iter_mut().for_each(|rest| rest.on_done_settled(acked)),
+            SentFrame::NewToken => self.epilogue.iter_mut().for_each(|rest| rest.on_token_settled(acked)),
+            SentFrame::AckFrequency(sequence) => self.recovery.ack_frequency.on_settled(sequence, acked),
+            SentFrame::Stop(stream) if !acked => streams.on_stop_lost(stream),
+            SentFrame::MaxData if !acked => streams.on_max_data_lost(),
+            SentFrame::MaxStreamData(stream) if !acked => streams.on_max_stream_data_lost(stream),
+            SentFrame::MaxStreams(direction) if !acked => streams.on_max_streams_lost(direction),
+            SentFrame::DataBlocked if !acked => streams.on_data_blocked_lost(),
+            SentFrame::StreamDataBlocked(stream) if !acked => streams.on_stream_data_blocked_lost(stream),
+            SentFrame::StreamsBlocked(direction) if !acked => streams.on_streams_blocked_lost(direction),
+            SentFrame::Stop(_)
+            | SentFrame::MaxData
+            | SentFrame::MaxStreamData(_)
+            | SentFrame::MaxStreams(_)
+            | SentFrame::DataBlocked
+            | SentFrame::StreamDataBlocked(_)
+            | SentFrame::StreamsBlocked(_)
+            | SentFrame::MtuProbe => {}
+        }
+    }
+
+    fn is_validated_by_peer(&self) -> bool {
+        self.side == Side::Server || self.handshake.as_ref().is_none_or(|handshake| handshake.peer_has_validated_us)
+    }
+
+    /// When the loss timer or the probe timer fires, and for which space (RFC 9002 A.8).
+    pub(in crate::connection) fn recovery_timer(&self) -> (Instant, Level) {
+        let backed_off = |timeout: Micros| timeout << self.recovery.backoff.min(20);
+        let Some(handshake) = &self.handshake else {
+            let sent = &self.space.sent;
+            let idle = sent.is_empty() || sent.probes > 0 || sent.loss_time != Instant::NEVER;
+            let probe =
+                if idle { Instant::NEVER } else { sent.last_eliciting + backed_off(self.recovery.probe_timeout()) };
+            return (sent.loss_time.min(probe), Level::OneRtt);
+        };
+        let never = (Instant::NEVER, Level::Initial);
+        let spaces = LEVELS.into_iter().filter_map(|level| Some((&self.space(level)?.sent, level)));
+        let loss = spaces.clone().map(|(sent, level)| (sent.loss_time, level)).min().unwrap_or(never);
+        // Probes that wait for the amplification limit leave as soon as it lifts.
+        if loss.0 != Instant::NEVER || spaces.clone().any(|(sent, _)| sent.probes > 0) {
+            return loss;
+        }
+        let timeout = backed_off(self.recovery.rtt.probe_timeout());
+        let mut early = spaces.filter(|&(_, level)| level != Level::OneRtt);
+        let in_flight = early.clone().filter(|(sent, _)| !sent.is_empty());
+        match in_flight.map(|(sent, level)| (sent.last_eliciting + timeout, level)).min() {
+            Some(probe) => probe,
+            // The server may be stuck at its amplification limit (RFC 9002 6.2.2.1).
+            None if !self.is_validated_by_peer() || self.established => early
+                .next_back()
+                .map_or(never, |(_, level)| (self.last_received.max(handshake.last_sent) + timeout, level)),
+            None => never,
+        }
+    }
+
+    pub(in crate::connection) fn on_recovery_timer(&mut self, cx: &mut Context, level: Level) {
+        if self.space(level).is_some_and(|space| space.sent.loss_time <= cx.now) {
+            self.detect_losses(cx, level, 0..0);
+            return;
+        }
+        cx.metrics.count(Metric::ProbeTimeouts);
+        self.recovery.backoff = self.recovery.backoff.saturating_add(1);
+        if self.recovery.backoff > 1 {
+            self.recovery.ecn.iter_mut().for_each(|ecn| ecn.on_silence());
+        }
+        let silent = self.recovery.backoff >= SUSPICIOUS_BACKOFF && cx.now - self.last_received >= SUSPICIOUS_SILENCE;
+        cx.suspects_network |= silent && self.side == Side::Client && self.handshake.is_none();
+        // Other spaces share the datagram (RFC 9002 6.2.4). A server that has dropped its handshake
+        // keys hears only the 1-RTT packet.
+        for other in LEVELS {
+            let waits = self.space(other).is_some_and(|space| !space.sent.is_empty());
+            if other == level || waits || (other == Level::OneRtt && self.established) {
+                self.probe(other, if self.recovery.backoff > 1 { 2 } else { 1 });
+            }
+        }
+    }
+
+    /// Lets `count` packets past the congestion window, filled with the oldest unacknowledged frames.
+    pub(in crate::connection) fn probe(&mut self, level: Level, count: u8) {
+        let budget = match level {
+            Level::OneRtt => u64::from(count) * u64::from(self.recovery.mtu.size),
+            _ => u64::MAX,
+        };
+        let Some(space) = self.space_mut(level) else { return };
+        space.sent.probes = count;
+        let mut size = 0;
+        let oldest = space.sent.iter().filter(|packet| !packet.frames.is_empty()).take_while(|packet| {
+            let fits = size < budget;
+            size += u64::from(packet.size);
+            fits
+        });
+        let frames: SentFrames = oldest.flat_map(|packet| packet.frames.iter().copied()).collect();
+        frames.into_iter().for_each(|frame| self.settle(level, frame, false));
+    }
+
+    /// Recomputes the bytes in flight. Returns whether they were right.
+    pub(in crate::connection) fn audit_in_flight(&mut self) -> bool {
+        let packets = LEVELS.into_iter().filter_map(|level| self.space(level)).flat_map(|space| space.sent.iter());
+        let in_flight = packets.map(|packet| u64::from(packet.size)).sum();
+        std::mem::replace(&mut self.recovery.in_flight, in_flight) == in_flight
+    }
+}

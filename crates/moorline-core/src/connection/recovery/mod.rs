@@ -1,0 +1,105 @@
+//! Loss detection and congestion control (RFC 9002), and what is learnt about the path with them.
+
+mod ack_frequency;
+mod congestion;
+mod ecn;
+mod loss;
+mod mtu;
+mod pacer;
+mod received;
+mod rtt;
+mod sent;
+
+pub(crate) use received::{AckPolicy, MAX_ACK_DELAY, MIN_ACK_DELAY, ReceivedPackets};
+pub(crate) use sent::{FrameSink, Notice, SentFrame, SentFrames, SentPacket, SentPackets};
+
+use super::streams::Room;
+use crate::{Instant, Micros};
+use ack_frequency::AckFrequency;
+use congestion::{Controller, Cubic, INITIAL_WINDOW};
+use ecn::EcnValidator;
+pub(crate) use mtu::Mtu;
+use pacer::Pacer;
+pub(crate) use rtt::Rtt;
+
+/// One packet number space.
+#[derive(Debug, Default)]
+pub(crate) struct Space {
+    pub sent: SentPackets,
+    pub received: ReceivedPackets,
+}
+
+/// What all of a connection's spaces share.
+#[derive(Debug)]
+pub(crate) struct Recovery {
+    pub rtt: Rtt,
+    pub in_flight: u64,
+    congestion: Cubic,
+    pub pacer: Pacer,
+    pub mtu: Mtu,
+    pub ack_frequency: AckFrequency,
+    pub ecn: Option<Box<EcnValidator>>,
+    pub packets_lost: u32,
+    /// Probe timeouts since the last acknowledgement.
+    pub backoff: u8,
+    pub peer_ack_delay_exponent: u8,
+    /// The window grows only while it is used (RFC 9002 7.8).
+    window_is_used: bool,
+}
+
+impl Recovery {
+    pub fn new(ecn: bool) -> Self {
+        Self {
+            rtt: Rtt::default(),
+            in_flight: 0,
+            congestion: Cubic::default(),
+            pacer: Pacer::default(),
+            mtu: Mtu::new(0),
+            ack_frequency: AckFrequency::default(),
+            ecn: ecn.then(Box::default),
+            packets_lost: 0,
+            backoff: 0,
+            peer_ack_delay_exponent: 3,
+            window_is_used: false,
+        }
+    }
+
+    pub fn window(&self) -> u64 {
+        self.congestion.window()
+    }
+
+    /// The last packet may pass the window's edge. Holding it back would strand up to half a small window.
+    pub fn window_is_open(&self) -> bool {
+        self.in_flight < self.window()
+    }
+
+    /// The probe timeout of 1-RTT packets, without backoff.
+    pub fn probe_timeout(&self) -> Micros {
+        self.rtt.probe_timeout() + self.ack_frequency.peer_delay()
+    }
+
+    pub fn room(&self) -> Room {
+        let window = self.window();
+        Room {
+            free: window.saturating_sub(self.in_flight),
+            beyond: INITIAL_WINDOW.min(window / 2),
+            idle: self.in_flight == 0,
+        }
+    }
+
+    /// `unsent` is what is accepted and still waits.
+    pub fn on_sent(&mut self, now: Instant, packet: &SentPacket, unsent: u64) {
+        let window = self.window();
+        self.in_flight += u64::from(packet.size);
+        self.window_is_used = 2 * (self.in_flight + unsent) >= window;
+        self.pacer.on_sent(now, packet.size, window, self.rtt.smoothed(), self.congestion.in_slow_start());
+        self.mtu.on_sent(packet);
+    }
+
+    /// Forgets what was learnt about the old path (RFC 9000 9.4).
+    pub fn on_new_path(&mut self, rtt: Rtt) {
+        (self.rtt, self.congestion, self.pacer) = (rtt, Cubic::default(), Pacer::default());
+        self.mtu.restart();
+        self.ecn.iter_mut().for_each(|ecn| ecn.on_new_path());
+    }
+}

@@ -1,0 +1,105 @@
+//! Path MTU discovery, and recovery from a black hole (RFC 9000 14.3, RFC 8899).
+
+use super::sent::SentPacket;
+use crate::wire::DATAGRAM_SIZE_MIN;
+use crate::{Instant, Micros, SECOND};
+
+const BASE: u16 = DATAGRAM_SIZE_MIN as u16;
+/// A probe costs a packet, so only a connection that has filled this many sends one.
+const FULL_PACKETS_BEFORE_PROBING: u8 = 8;
+const PROBE_ATTEMPTS: u8 = 3;
+/// The search ends when it could gain less than this.
+const RESOLUTION: u16 = 20;
+/// Rounds in which large packets are lost, and no later one arrives, that make a black hole.
+const BLACK_HOLE_ROUNDS: u8 = 2;
+const SEARCH_AGAIN_AFTER: Micros = 600 * SECOND;
+const PAUSE_AFTER_BLACK_HOLE: Micros = 5 * SECOND;
+
+#[derive(Debug)]
+pub(crate) struct Mtu {
+    /// The largest datagram known to pass.
+    pub size: u16,
+    /// The most that both ends allow.
+    ceiling: u16,
+    /// The smallest size that failed in this search.
+    failed: Option<u16>,
+    attempts: u8,
+    full_packets: u8,
+    suspicious_rounds: u8,
+    /// `NEVER` while a probe is in flight.
+    next_probe: Instant,
+    /// One more than the number of the last packet above the base size that arrived.
+    large_acked_below: u64,
+}
+
+impl Mtu {
+    pub fn new(ceiling: u16) -> Self {
+        Self {
+            size: BASE,
+            ceiling,
+            failed: None,
+            attempts: 0,
+            full_packets: 0,
+            suspicious_rounds: 0,
+            next_probe: Instant::default(),
+            large_acked_below: 0,
+        }
+    }
+
+    pub fn restart(&mut self) {
+        *self = Self::new(self.ceiling);
+    }
+
+    /// The size of the probe that is due, if any. Most paths carry the ceiling, so that goes first.
+    pub fn probe_due(&self, now: Instant) -> Option<u16> {
+        let due =
+            self.full_packets >= FULL_PACKETS_BEFORE_PROBING && self.size < self.ceiling && self.next_probe <= now;
+        due.then(|| self.failed.map_or(self.ceiling, |failed| self.size.midpoint(failed)))
+    }
+
+    pub fn on_sent(&mut self, packet: &SentPacket) {
+        if packet.is_mtu_probe() {
+            self.next_probe = Instant::NEVER;
+        } else if packet.size == self.size {
+            self.full_packets = self.full_packets.saturating_add(1);
+        }
+    }
+
+    pub fn on_acked(&mut self, now: Instant, packet: &SentPacket) {
+        if packet.size > BASE {
+            (self.large_acked_below, self.suspicious_rounds) = (self.large_acked_below.max(packet.number + 1), 0);
+        }
+        if packet.is_mtu_probe() {
+            (self.size, self.attempts) = (self.size.max(packet.size), 0);
+            self.continue_search(now);
+        }
+    }
+
+    /// Takes the packets that one round of loss detection found.
+    pub fn on_lost(&mut self, now: Instant, lost: &[SentPacket]) {
+        if let Some(probe) = lost.iter().find(|packet| packet.is_mtu_probe()) {
+            self.attempts += 1;
+            if self.attempts == PROBE_ATTEMPTS {
+                (self.failed, self.attempts) = (Some(probe.size), 0);
+            }
+            self.continue_search(now);
+        }
+        let suspicious = |packet: &SentPacket| {
+            packet.size > BASE && !packet.is_mtu_probe() && packet.number >= self.large_acked_below
+        };
+        if self.size > BASE && lost.iter().any(suspicious) {
+            self.suspicious_rounds += 1;
+            if self.suspicious_rounds >= BLACK_HOLE_ROUNDS {
+                let next_probe = now + PAUSE_AFTER_BLACK_HOLE;
+                *self = Self { next_probe, ..Self::new(self.ceiling) };
+            }
+        }
+    }
+
+    fn continue_search(&mut self, now: Instant) {
+        self.next_probe = now;
+        if self.failed.is_some_and(|failed| failed < self.size + RESOLUTION) {
+            (self.failed, self.full_packets, self.next_probe) = (None, 0, now + SEARCH_AGAIN_AFTER);
+        }
+    }
+}

@@ -1,0 +1,25 @@
+//! Spreads a window of packets over the round trip (RFC 9002 7.7).
+
+use super::congestion::INITIAL_WINDOW;
+use crate::{Instant, Micros};
+
+/// Timers are coarser than fast paths' packet spacing, so this much may always leave together.
+const BURST_NS_MIN: f32 = 2e6;
+
+#[derive(Debug, Default)]
+pub(crate) struct Pacer {
+    /// When everything sent so far would have left at the pacing rate, in nanoseconds.
+    drained_ns: u64,
+    /// When the next packet may leave.
+    pub release: Instant,
+}
+
+impl Pacer {
+    pub fn on_sent(&mut self, now: Instant, size: u16, window: u64, rtt: Micros, slow_start: bool) {
+        let gain = if slow_start { 2.0 } else { 1.25 };
+        let ns_per_byte = rtt as f32 * 1e3 / (window as f32 * gain);
+        self.drained_ns = self.drained_ns.max(now.0.saturating_mul(1000)) + (f32::from(size) * ns_per_byte) as u64;
+        let burst_ns = (INITIAL_WINDOW as f32 * ns_per_byte).max(BURST_NS_MIN) as u64;
+        self.release = Instant(self.drained_ns.saturating_sub(burst_ns) / 1000);
+    }
+}

@@ -1,0 +1,127 @@
+//! Which packets have arrived, and when they must be acknowledged (RFC 9000 13.2).
+
+use crate::range_set::RangeSet;
+use crate::wire::{self, EcnCounts, Writer};
+use crate::{Ecn, Instant, MILLISECOND, Micros};
+
+/// What we advertise: the RFC's defaults.
+pub(crate) const MAX_ACK_DELAY: Micros = 25 * MILLISECOND;
+const ACK_DELAY_EXPONENT: u32 = 3;
+/// The least that the peer may ask for: the timers' granularity.
+pub(crate) const MIN_ACK_DELAY: Micros = 3 * MILLISECOND;
+/// Timers fire up to a tick and a batching pause late, and an ACK must not be.
+const TIMER_MARGIN: Micros = 2 * MILLISECOND;
+const RANGES_MAX: usize = 32;
+/// How far behind a packet may arrive and still be taken, once the peer has seen it missing.
+const REORDERING_KEPT: u64 = 64;
+
+/// When to acknowledge.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct AckPolicy {
+    /// Ack-eliciting packets that may wait.
+    pub threshold: u16,
+    pub delay: u32,
+    pub reports_reordering: bool,
+}
+
+impl AckPolicy {
+    pub const AT_ONCE: Self = Self { threshold: 0, delay: 0, reports_reordering: true };
+    pub const DEFAULT: Self = Self { threshold: 1, delay: MAX_ACK_DELAY as u32, reports_reordering: true };
+}
+
+/// One packet number space's receiving side.
+#[derive(Debug)]
+pub(crate) struct ReceivedPackets {
+    ranges: RangeSet,
+    /// Anything below this is treated as a duplicate (RFC 9000 13.2.3).
+    floor: u64,
+    largest_time: Instant,
+    /// When an ACK must leave.
+    pub deadline: Instant,
+    ecn: Option<Box<EcnCounts>>,
+    eliciting_unacked: u16,
+    has_news: bool,
+}
+
+impl Default for ReceivedPackets {
+    fn default() -> Self {
+        Self {
+            ranges: RangeSet::default(),
+            floor: 0,
+            largest_time: Instant::default(),
+            deadline: Instant::NEVER,
+            ecn: None,
+            eliciting_unacked: 0,
+            has_news: false,
+        }
+    }
+}
+
+impl ReceivedPackets {
+    /// One more than the largest received.
+    pub fn expected(&self) -> u64 {
+        self.ranges.last().map_or(0, |last| last.end)
+    }
+
+    pub fn is_duplicate(&self, number: u64) -> bool {
+        number < self.expected() && (number < self.floor || self.ranges.contains(number))
+    }
+
+    /// Whether an ACK would tell the peer anything.
+    pub fn has_news(&self) -> bool {
+        self.has_news
+    }
+
+    pub fn record(&mut self, now: Instant, number: u64, ecn: Ecn, eliciting: bool, policy: AckPolicy) {
+        let expected = self.expected();
+        if number >= expected {
+            self.largest_time = now;
+        }
+        self.ranges.insert(number..number + 1);
+        if self.ranges.len() > RANGES_MAX {
+            self.forget_lowest();
+        }
+        match ecn {
+            Ecn::NotEct => {}
+            Ecn::Ect0 => self.ecn.get_or_insert_default().ect0 += 1,
+            Ecn::Ect1 => self.ecn.get_or_insert_default().ect1 += 1,
+            Ecn::Ce => self.ecn.get_or_insert_default().ce += 1,
+        }
+        self.has_news = true;
+        if eliciting {
+            self.eliciting_unacked = self.eliciting_unacked.saturating_add(1);
+            let urgent = self.eliciting_unacked > policy.threshold
+                || (number != expected && policy.reports_reordering)
+                || ecn == Ecn::Ce;
+            let delay = if urgent { 0 } else { Micros::from(policy.delay).saturating_sub(TIMER_MARGIN) };
+            self.deadline = self.deadline.min(now + delay);
+        }
+    }
+
+    fn forget_lowest(&mut self) {
+        self.floor = self.ranges.pop_first().map_or(self.floor, |lowest| lowest.end);
+    }
+
+    /// The peer has seen an ACK of everything that had arrived below `number` (RFC 9000 13.2.4).
+    pub fn on_ack_acked(&mut self, number: u64) {
+        while self.ranges.len() > 1 && self.ranges.first().is_some_and(|first| first.end + REORDERING_KEPT < number) {
+            self.forget_lowest();
+        }
+    }
+
+    /// Writes an ACK frame. Returns one more than its largest number, or 0 if it wrote none.
+    pub fn write(&mut self, now: Instant, writer: &mut Writer<'_>) -> u64 {
+        let delay = (now - self.largest_time) >> ACK_DELAY_EXPONENT;
+        if self.ranges.is_empty()
+            || !wire::write_ack(writer, self.ranges.iter().rev(), delay, self.ecn.as_deref().copied())
+        {
+            return 0;
+        }
+        (self.deadline, self.eliciting_unacked, self.has_news) = (Instant::NEVER, 0, false);
+        self.expected()
+    }
+
+    pub fn shrink(&mut self) {
+        self.ranges.shrink();
+    }
+}

@@ -1,0 +1,66 @@
+//! The round-trip time estimate (RFC 9002 5).
+
+use crate::{MILLISECOND, Micros, SECOND};
+
+const INITIAL: Micros = 333 * MILLISECOND;
+const GRANULARITY: Micros = MILLISECOND;
+/// Keeps every product of a round-trip time far from overflow.
+const SAMPLE_MAX: Micros = 100 * SECOND;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Rtt {
+    smoothed: u32,
+    variance: u32,
+    latest: u32,
+    /// `u32::MAX` before the first sample.
+    min: u32,
+}
+
+impl Default for Rtt {
+    fn default() -> Self {
+        Self::guess(INITIAL)
+    }
+}
+
+impl Rtt {
+    /// An estimate that the first sample will replace.
+    pub fn guess(rtt: Micros) -> Self {
+        let rtt = rtt.clamp(1, SAMPLE_MAX) as u32;
+        Self { smoothed: rtt, variance: rtt / 2, latest: rtt, min: u32::MAX }
+    }
+
+    pub fn has_sample(&self) -> bool {
+        self.min != u32::MAX
+    }
+
+    pub fn sample(&mut self, rtt: Micros, ack_delay: Micros) {
+        let first = Self::guess(rtt);
+        if !self.has_sample() {
+            *self = Self { min: first.latest, ..first };
+            return;
+        }
+        (self.latest, self.min) = (first.latest, self.min.min(first.latest));
+        let plausible = Micros::from(self.latest - self.min) >= ack_delay;
+        let adjusted = self.latest - if plausible { ack_delay as u32 } else { 0 };
+        self.variance = (3 * self.variance + self.smoothed.abs_diff(adjusted)) / 4;
+        self.smoothed = (7 * self.smoothed + adjusted) / 8;
+    }
+
+    pub fn smoothed(&self) -> Micros {
+        self.smoothed.into()
+    }
+
+    pub fn min(&self) -> Micros {
+        self.min.min(self.smoothed).into()
+    }
+
+    /// The probe timeout without the peer's ACK delay or backoff (RFC 9002 6.2.1).
+    pub fn probe_timeout(&self) -> Micros {
+        self.smoothed() + GRANULARITY.max(4 * Micros::from(self.variance))
+    }
+
+    /// RFC 9002 6.1.2.
+    pub fn loss_delay(&self) -> Micros {
+        GRANULARITY.max(Micros::from(self.smoothed.max(self.latest)) * 9 / 8)
+    }
+}

@@ -1,0 +1,207 @@
+//! The record of packets that wait for an acknowledgement.
+
+use super::rtt::Rtt;
+use crate::wire::{Frame, Writer};
+use crate::{Code, Direction, Instant, StreamId, TransportError};
+use smallvec::SmallVec;
+use std::collections::VecDeque;
+use std::ops::Range;
+
+/// RFC 9002 6.1.1.
+const PACKET_THRESHOLD: u64 = 3;
+
+/// Where a frame that must arrive stands.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Notice {
+    #[default]
+    Unsent,
+    Sent,
+    Acked,
+}
+
+impl Notice {
+    pub fn settle(&mut self, acked: bool) {
+        *self = if acked || *self == Self::Acked { Self::Acked } else { Self::Unsent };
+    }
+}
+
+/// A sent frame whose acknowledgement or loss matters.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum SentFrame {
+    Stream { stream: StreamId, offset: u64, len: u16, fin: bool },
+    Crypto { offset: u64, len: u16 },
+    Reset(StreamId),
+    Stop(StreamId),
+    MaxData,
+    MaxStreamData(StreamId),
+    MaxStreams(Direction),
+    DataBlocked,
+    StreamDataBlocked(StreamId),
+    StreamsBlocked(Direction),
+    NewId(u64),
+    RetireId(u64),
+    HandshakeDone,
+    NewToken,
+    AckFrequency(u32),
+    MtuProbe,
+}
+
+pub(crate) type SentFrames = SmallVec<[SentFrame; 1]>;
+
+/// A packet's payload under construction.
+pub(crate) struct FrameSink<'a> {
+    pub writer: Writer<'a>,
+    pub frames: SentFrames,
+    pub ack_eliciting: bool,
+}
+
+impl<'a> FrameSink<'a> {
+    pub fn new(buffer: &'a mut [u8]) -> Self {
+        Self { writer: Writer::new(buffer), frames: SentFrames::new(), ack_eliciting: false }
+    }
+
+    /// Writes a frame and remembers it. Returns whether it fitted.
+    pub fn put(&mut self, frame: Frame<'_>, record: SentFrame) -> bool {
+        frame.write(&mut self.writer).then(|| self.record(record)).is_some()
+    }
+
+    /// Writes a frame that is never sent again. Returns whether it fitted.
+    pub fn put_once(&mut self, frame: Frame<'_>) -> bool {
+        let fitted = frame.write(&mut self.writer);
+        self.ack_eliciting |= fitted && frame.is_ack_eliciting();
+        fitted
+    }
+
+    pub fn record(&mut self, record: SentFrame) {
+        self.frames.push(record);
+        self.ack_eliciting = true;
+    }
+}
+
+/// An ack-eliciting packet in flight. Others leave no record, so a peer cannot make us hold them.
+#[derive(Debug)]
+pub(crate) struct SentPacket {
+    pub number: u64,
+    pub time: Instant,
+    /// One more than the largest number that its ACK frame covered, or 0.
+    pub acknowledged_below: u64,
+    pub size: u16,
+    pub ecn_marked: bool,
+    pub frames: SentFrames,
+}
+
+impl SentPacket {
+    pub fn is_mtu_probe(&self) -> bool {
+        matches!(self.frames[..], [SentFrame::MtuProbe])
+    }
+}
+
+/// One packet number space's sending side.
+#[derive(Debug)]
+pub(crate) struct SentPackets {
+    in_flight: VecDeque<SentPacket>,
+    next: u64,
+    /// One more than the largest acknowledged, or 0.
+    acked_below: u64,
+    /// A number that is never used, to catch a peer that acknowledges blindly (RFC 9000 21.4).
+    skipped: u64,
+    pub last_eliciting: Instant,
+    /// When the next packet is lost by the time threshold.
+    pub loss_time: Instant,
+    /// Probes that may leave whatever the congestion window says.
+    pub probes: u8,
+}
+
+impl Default for SentPackets {
+    fn default() -> Self {
+        Self {
+            in_flight: VecDeque::new(),
+            next: 0,
+            acked_below: 0,
+            skipped: u64::MAX,
+            last_eliciting: Instant::default(),
+            loss_time: Instant::NEVER,
+            probes: 0,
+        }
+    }
+}
+
+impl SentPackets {
+    pub fn next_number(&self) -> u64 {
+        self.next
+    }
+
+    pub fn take_number(&mut self) -> u64 {
+        let number = self.next;
+        self.next += if number + 1 == self.skipped { 2 } else { 1 };
+        number
+    }
+
+    /// Whether the last skip is well behind. Skips get rarer, as each draws an extra ACK.
+    pub fn wants_skip(&self) -> bool {
+        self.next >= 64 && (self.skipped == u64::MAX || self.next > self.skipped * 2)
+    }
+
+    pub fn plan_skip(&mut self, random: u32) {
+        self.skipped = self.next + 1 + u64::from(random) % self.next;
+    }
+
+    pub fn largest_acked(&self) -> Option<u64> {
+        self.acked_below.checked_sub(1)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.in_flight.is_empty()
+    }
+
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &SentPacket> {
+        self.in_flight.iter()
+    }
+
+    pub fn push(&mut self, packet: SentPacket) {
+        self.last_eliciting = packet.time;
+        self.probes = self.probes.saturating_sub(1);
+        self.in_flight.push_back(packet);
+    }
+
+    /// Moves the packets that `ranges`, in descending order, acknowledge for the first time to `acked`.
+    pub fn take_acked(
+        &mut self,
+        ranges: impl Iterator<Item = Range<u64>>,
+        acked: &mut Vec<SentPacket>,
+    ) -> Result<(), TransportError> {
+        for range in ranges {
+            if range.end > self.next || range.contains(&self.skipped) {
+                return Err(Code::PROTOCOL_VIOLATION.because("an acknowledgement of a packet never sent"));
+            }
+            self.acked_below = self.acked_below.max(range.end);
+            let first = self.in_flight.partition_point(|packet| packet.number < range.start);
+            let past = self.in_flight.partition_point(|packet| packet.number < range.end);
+            acked.extend(self.in_flight.drain(first..past).rev());
+        }
+        Ok(())
+    }
+
+    /// Moves the packets that are lost (RFC 9002 6.1) to `lost`, oldest first, and sets the loss timer.
+    pub fn take_lost(&mut self, now: Instant, rtt: &Rtt, lost: &mut Vec<SentPacket>) {
+        self.loss_time = Instant::NEVER;
+        while let Some(packet) = self.in_flight.front().filter(|packet| packet.number + 1 < self.acked_below) {
+            let skips = u64::from((packet.number..self.acked_below).contains(&self.skipped));
+            let deadline = packet.time + rtt.loss_delay();
+            if deadline > now && packet.number + PACKET_THRESHOLD + skips >= self.acked_below {
+                self.loss_time = deadline;
+                break;
+            }
+            lost.extend(self.in_flight.pop_front());
+        }
+        if self.in_flight.is_empty() {
+            // Most connections are quiet, and a fresh allocation is warmer than a kept one.
+            self.in_flight = VecDeque::new();
+        }
+    }
+
+    pub fn take_all(&mut self) -> VecDeque<SentPacket> {
+        (self.loss_time, self.probes) = (Instant::NEVER, 0);
+        std::mem::take(&mut self.in_flight)
+    }
+}

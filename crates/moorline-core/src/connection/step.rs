@@ -1,0 +1,159 @@
+//! A connection's bounded turn: timers, then the handler's events, then datagrams.
+
+use super::lifecycle::Phase;
+use super::next::{Plan, Timer};
+use super::streams::{Admitted, Assembler, StreamEvent};
+use super::{Connection, Context};
+use crate::wire::Level;
+use crate::{Code, ConnectionError, Handler, Instant, Metric, Outbox, Side, StreamId, Turn};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+/// One segmented send's worth.
+const DATAGRAMS_PER_TURN: usize = 44;
+const EVENTS_PER_TURN: usize = 128;
+const TIMERS_PER_TURN: usize = 8;
+
+impl Connection {
+    pub fn step(&mut self, cx: &mut Context, out: &mut Outbox) {
+        self.fire_timers(cx);
+        self.dispatch(cx, EVENTS_PER_TURN);
+        if self.is_flushed() {
+            self.end_flushing(cx);
+        }
+        if self.local_ids.wants_minting() {
+            self.local_ids.replenish(cx, self.key);
+        }
+        for _ in 0..DATAGRAMS_PER_TURN {
+            match self.plan(cx.now) {
+                Plan::Nothing { .. } => break,
+                plan => self.transmit(cx, plan, out),
+            }
+        }
+        self.tell_end(cx);
+    }
+
+    /// A connection that slept past its idle timeout ends before it takes anything more.
+    pub fn check_idle(&mut self, cx: &mut Context) {
+        if cx.now >= self.idle_deadline() && !self.has_ended() {
+            self.end_silently(cx, ConnectionError::TimedOut);
+        }
+    }
+
+    fn fire_timers(&mut self, cx: &mut Context) {
+        for _ in 0..TIMERS_PER_TURN {
+            let (deadline, timer) = self.next_timer();
+            if deadline > cx.now || self.has_ended() {
+                return;
+            }
+            match timer {
+                Timer::Idle => self.end_silently(cx, ConnectionError::TimedOut),
+                Timer::Handshake => self.end_silently(cx, ConnectionError::HandshakeTimedOut),
+                Timer::Flush => self.end_flushing(cx),
+                Timer::Validation => self.on_validation_failed(cx),
+                Timer::Recovery(level) => self.on_recovery_timer(cx, level),
+                Timer::KeepAlive => {
+                    self.streams.repeat_blocked();
+                    self.probe(Level::OneRtt, 1);
+                }
+                Timer::Application => {
+                    self.application_timer = Instant::NEVER;
+                    self.call(cx, |handler, turn| handler.on_timer(turn));
+                }
+            }
+        }
+    }
+
+    fn dispatch(&mut self, cx: &mut Context, events_max: usize) {
+        for _ in 0..events_max {
+            let event = if self.streams.has_events() { self.streams.next_event() } else { None };
+            if let Some(event) = event {
+                self.tell(cx, event);
+                continue;
+            }
+            match self.streams.admit(self.recovery.room(), !self.is_open()) {
+                Some(Admitted::Writable(stream)) => {
+                    self.call(cx, |handler, turn| handler.on_writable(turn, stream));
+                    self.streams.resume(stream);
+                }
+                Some(Admitted::Served) => {}
+                None => return,
+            }
+        }
+    }
+
+    fn tell(&mut self, cx: &mut Context, event: StreamEvent) {
+        match event {
+            StreamEvent::Readable(stream, assembler, fin) => {
+                let data = assembler.as_ref().map_or(&[][..], Assembler::readable);
+                let taken = self.offer(cx, stream, data, fin);
+                let ended = fin && taken == data.len();
+                self.streams.end_read(stream, assembler, taken, ended);
+            }
+            StreamEvent::ReadFailed(stream, error) => {
+                self.call(cx, |handler, turn| handler.on_read_failed(turn, stream, error));
+            }
+            StreamEvent::SendEnded(stream, outcome) => {
+                self.call(cx, |handler, turn| handler.on_send_ended(turn, stream, outcome));
+                self.streams.resume(stream);
+            }
+            StreamEvent::Available(direction) => {
+                self.call(cx, |handler, turn| handler.on_streams_available(turn, direction));
+            }
+        }
+    }
+
+    /// Returns how many bytes the handler took.
+    pub(super) fn offer(&mut self, cx: &mut Context, stream: StreamId, data: &[u8], fin: bool) -> usize {
+        self.call(cx, |handler, turn| handler.on_data(turn, stream, data, fin)).unwrap_or(0).min(data.len())
+    }
+
+    /// Everything that arrived is offered first. Then every waiter gets the connection's error.
+    pub fn tell_end(&mut self, cx: &mut Context) {
+        let Phase::Ended(ending) = &mut self.phase else { return };
+        if std::mem::replace(&mut ending.application_told, true) {
+            return;
+        }
+        let error = ending.error.clone();
+        self.dispatch(cx, EVENTS_PER_TURN + 8 * self.streams.len());
+        self.streams.fail_writers(&error);
+        let abandoned = cx.endpoint.directory().close(self.key);
+        self.call(cx, |handler, turn| handler.on_closed(turn, &error));
+        if let Some(service) = cx.service.clone().filter(|_| self.side == Side::Server && !self.established) {
+            self.guarded(cx, |connection, _| service.on_handshake_failed(connection.path.route.remote, &error));
+        }
+        self.guarded(cx, |connection, _| drop((connection.handler.take(), abandoned)));
+        self.streams.clear();
+        (self.datagrams, self.epilogue) = (None, None);
+    }
+
+    /// Calls the handler, if there is one.
+    #[inline]
+    pub(super) fn call<R>(
+        &mut self,
+        cx: &mut Context,
+        call: impl FnOnce(&mut dyn Handler, &mut Turn<'_>) -> R,
+    ) -> Option<R> {
+        let mut handler = self.handler.take()?;
+        let result = self.guarded(cx, |connection, cx| call(&mut *handler, &mut Turn::new(connection, cx)));
+        match result {
+            Some(_) => self.handler = Some(handler),
+            None => _ = self.guarded(cx, |_, _| drop(handler)),
+        }
+        result
+    }
+
+    /// Runs the application's code. If it panics, this connection ends, and says so to the peer (Rule 5).
+    #[inline]
+    pub(super) fn guarded<R>(
+        &mut self,
+        cx: &mut Context,
+        code: impl FnOnce(&mut Self, &mut Context) -> R,
+    ) -> Option<R> {
+        let result = catch_unwind(AssertUnwindSafe(|| code(self, cx))).ok();
+        if result.is_none() {
+            cx.metrics.count(Metric::Panics);
+            self.fail(cx, Code::INTERNAL_ERROR.because("the application panicked"));
+        }
+        result
+    }
+}

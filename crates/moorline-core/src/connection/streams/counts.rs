@@ -1,0 +1,118 @@
+//! How many streams of one direction each end has opened, and may open (RFC 9000 4.6).
+
+use super::table::Tagged;
+use crate::connection::recovery::{FrameSink, Notice, SentFrame};
+use crate::wire::Frame;
+use crate::{Direction, TransportConfig};
+
+/// Streams that this end opens.
+#[derive(Default)]
+pub(super) struct Ours {
+    pub opened: u64,
+    limit: u64,
+    live: u32,
+    /// The application was refused a stream, and has not been told that it may try again.
+    waits: bool,
+    blocked_notice: Notice,
+}
+
+impl Ours {
+    fn has_room(&self) -> bool {
+        self.opened < self.limit && self.live < TransportConfig::STREAMS_MAX
+    }
+
+    /// The new stream's index.
+    pub fn open(&mut self) -> Option<u64> {
+        if !self.has_room() {
+            self.waits = true;
+            return None;
+        }
+        self.live += 1;
+        self.opened += 1;
+        Some(self.opened - 1)
+    }
+
+    pub fn on_freed(&mut self) {
+        self.live -= 1;
+    }
+
+    pub fn raise_limit(&mut self, limit: u64) {
+        if limit > self.limit {
+            (self.limit, self.blocked_notice) = (limit.min(Tagged::INDEX_MAX), Notice::Unsent);
+        }
+    }
+
+    pub fn has_event(&self) -> bool {
+        self.waits && self.has_room()
+    }
+
+    pub fn take_event(&mut self) -> bool {
+        self.has_event() && std::mem::take(&mut self.waits)
+    }
+
+    pub fn is_blocked(&self) -> bool {
+        self.waits && self.opened == self.limit
+    }
+
+    pub fn has_control(&self) -> bool {
+        self.is_blocked() && self.blocked_notice == Notice::Unsent
+    }
+
+    pub fn repeat_blocked(&mut self) {
+        self.blocked_notice = Notice::Unsent;
+    }
+
+    pub fn write_control(&mut self, direction: Direction, sink: &mut FrameSink<'_>) {
+        let frame = Frame::StreamsBlocked { direction, limit: self.limit };
+        if self.has_control() && sink.put(frame, SentFrame::StreamsBlocked(direction)) {
+            self.blocked_notice = Notice::Sent;
+        }
+    }
+}
+
+/// Streams that the peer opens.
+pub(super) struct Theirs {
+    pub opened: u64,
+    pub limit: u64,
+    /// Streams freed since the limit last rose.
+    freed: u32,
+    /// The limit rises by this many at a time, unless the peer is about to run out.
+    step: u16,
+    pub owes_limit: bool,
+}
+
+impl Theirs {
+    pub fn new(at_once: u32) -> Self {
+        Self { opened: 0, limit: at_once.into(), freed: 0, step: (at_once / 8).max(1) as u16, owes_limit: false }
+    }
+
+    pub fn on_opened(&mut self) {
+        self.opened += 1;
+        self.return_slots();
+    }
+
+    pub fn on_freed(&mut self) {
+        self.freed += 1;
+        self.return_slots();
+    }
+
+    fn return_slots(&mut self) {
+        if self.freed >= self.step.into() || (self.freed > 0 && self.limit - self.opened <= self.step.into()) {
+            self.limit = Tagged::INDEX_MAX.min(self.limit + u64::from(std::mem::take(&mut self.freed)));
+            self.owes_limit = true;
+        }
+    }
+
+    /// The peer may have opened streams that it has not used yet, so it gets every slot that is free.
+    pub fn on_peer_blocked(&mut self) {
+        self.step = 1;
+        self.return_slots();
+    }
+
+    pub fn write_control(&mut self, direction: Direction, sink: &mut FrameSink<'_>) {
+        if self.owes_limit {
+            let frame = Frame::MaxStreams { direction, limit: self.limit };
+            self.owes_limit = !sink.put(frame, SentFrame::MaxStreams(direction));
+        }
+    }
+}

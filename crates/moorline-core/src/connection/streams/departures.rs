@@ -1,0 +1,79 @@
+//! The order in which accepted bytes leave.
+//!
+//! First come, first served, because that is what bounds every accepted byte's wait (P1). A small
+//! message may pass a bulk transfer, but such passing takes at most a ninth of the path.
+
+use super::table::Tagged;
+use crate::StreamId;
+use smallvec::SmallVec;
+
+/// What may pass at once.
+const PASSING_MAX: u16 = 4096;
+
+/// Runs of bytes, each of one stream.
+pub(super) struct Departures {
+    runs: SmallVec<[Tagged; 2]>,
+    /// How many runs at the front have passed others.
+    passers: u16,
+    passing_left: u16,
+}
+
+impl Default for Departures {
+    fn default() -> Self {
+        Self { runs: SmallVec::new(), passers: 0, passing_left: PASSING_MAX }
+    }
+}
+
+impl Departures {
+    pub fn is_empty(&self) -> bool {
+        self.runs.is_empty()
+    }
+
+    pub fn total(&self) -> u64 {
+        self.runs.iter().map(|run| run.value() as u64).sum()
+    }
+
+    pub fn push(&mut self, stream: StreamId, mut len: usize, may_pass: bool) {
+        let behind_bulk = || self.runs.iter().any(|run| run.value() as u64 > super::SMALL_WRITE_MAX);
+        if may_pass && len <= self.passing_left.into() && behind_bulk() {
+            self.runs.insert(self.passers.into(), Tagged::new(stream, len));
+            self.passers += 1;
+            self.passing_left -= len as u16;
+            return;
+        }
+        if self.runs.len() > self.passers.into() && self.runs.last().is_some_and(|last| last.id() == stream) {
+            len += self.runs.pop().map_or(0, Tagged::value);
+        }
+        while len > 0 {
+            let run = len.min(Tagged::VALUE_MAX);
+            self.runs.push(Tagged::new(stream, run));
+            len -= run;
+        }
+    }
+
+    pub fn front(&self) -> Option<(StreamId, usize)> {
+        self.runs.first().map(|run| (run.id(), run.value()))
+    }
+
+    /// `len` bytes of the front run have left.
+    pub fn advance(&mut self, len: usize) {
+        if self.passers == 0 {
+            self.passing_left = PASSING_MAX.min(self.passing_left + (len / 8) as u16);
+        }
+        let front = self.runs[0];
+        if len < front.value() {
+            self.runs[0] = Tagged::new(front.id(), front.value() - len);
+            return;
+        }
+        self.runs.remove(0);
+        self.passers = self.passers.saturating_sub(1);
+        if self.runs.is_empty() {
+            *self = Self::default();
+        }
+    }
+
+    pub fn withdraw(&mut self, stream: StreamId) {
+        self.passers -= self.runs[..self.passers.into()].iter().filter(|run| run.id() == stream).count() as u16;
+        self.runs.retain(|run| run.id() != stream);
+    }
+}

@@ -1,0 +1,197 @@
+//! The frames about streams: those received, those to send, and the fate of those sent.
+
+use super::table::Interest;
+use super::{DIRECTIONS, Stream, Streams};
+use crate::connection::recovery::{FrameSink, Notice, SentFrame};
+use crate::wire::Frame;
+use crate::{Code, Direction, SendError, Side, StreamId, TransportError};
+
+impl Streams {
+    /// Checks that a frame from the peer may name the stream, where `sender` is the end whose data the
+    /// frame is about. Opens the next of the peer's streams that this implies, if any (RFC 9000 3.2),
+    /// so call it until it gives `None`.
+    pub fn open_implied(&mut self, id: StreamId, sender: Side) -> Result<Option<StreamId>, TransportError> {
+        let direction = id.direction();
+        if direction == Direction::Unidirectional && id.initiator() != sender {
+            return Err(Code::STREAM_STATE_ERROR.because("a frame for the missing half of a stream"));
+        }
+        if id.initiator() == self.side {
+            let exists = id.index() < self.ours[direction as usize].opened;
+            return if exists { Ok(None) } else { Err(Code::STREAM_STATE_ERROR.because("a stream not opened yet")) };
+        }
+        let theirs = &mut self.theirs[direction as usize];
+        if id.index() < theirs.opened {
+            return Ok(None);
+        }
+        if id.index() >= theirs.limit {
+            return Err(Code::STREAM_LIMIT_ERROR.because("too many streams"));
+        }
+        let next = StreamId::new(id.initiator(), direction, theirs.opened);
+        theirs.on_opened();
+        self.insert(next);
+        Ok(Some(next))
+    }
+
+    /// Returns bytes to offer at once, and whether they end the stream.
+    pub fn on_data<'a>(
+        &mut self,
+        id: StreamId,
+        offset: u64,
+        data: &'a [u8],
+        fin: bool,
+    ) -> Result<Option<(&'a [u8], bool)>, TransportError> {
+        let direct = self.update(id, |stream| stream.receive.on_data(offset, data, fin)).transpose()?;
+        self.return_connection_credit().map(|()| direct.flatten())
+    }
+
+    pub fn on_reset(&mut self, id: StreamId, code: u64, final_size: u64) -> Result<(), TransportError> {
+        self.update(id, |stream| stream.receive.on_reset(code, final_size)).transpose()?;
+        self.return_connection_credit()
+    }
+
+    fn return_connection_credit(&mut self) -> Result<(), TransportError> {
+        if self.received > self.receive_limit {
+            return Err(Code::FLOW_CONTROL_ERROR.because("data beyond the connection's limit"));
+        }
+        if self.receive_limit - self.received <= Self::CONNECTION_WINDOW / 2 {
+            (self.receive_limit, self.owes_limit) = (self.received + Self::CONNECTION_WINDOW, true);
+        }
+        Ok(())
+    }
+
+    /// RFC 9000 3.5.
+    pub fn on_stop_sending(&mut self, id: StreamId, code: u64) {
+        self.reset(id, code, SendError::Stopped(code));
+    }
+
+    pub fn on_max_data(&mut self, limit: u64) {
+        if limit > self.send_limit {
+            (self.send_limit, self.blocked_notice) = (limit, Notice::Unsent);
+        }
+    }
+
+    pub fn on_max_stream_data(&mut self, id: StreamId, limit: u64) {
+        self.update(id, |stream| stream.send.raise_limit(limit));
+    }
+
+    pub fn on_max_streams(&mut self, direction: Direction, limit: u64) {
+        self.ours[direction as usize].raise_limit(limit);
+    }
+
+    pub fn on_streams_blocked(&mut self, direction: Direction) {
+        self.theirs[direction as usize].on_peer_blocked();
+    }
+
+    fn is_out_of_credit(&self) -> bool {
+        self.sent == self.send_limit && self.table.any(Interest::Admission)
+    }
+
+    /// Whether anything waits for the peer to raise a limit.
+    pub fn is_blocked_by_peer(&self) -> bool {
+        self.totals.out_of_credit > 0 || self.is_out_of_credit() || self.ours.iter().any(|ours| ours.is_blocked())
+    }
+
+    /// Says so again, which keeps a blocked connection from idling out (RFC 9000 4.1).
+    pub fn repeat_blocked(&mut self) {
+        if self.is_blocked_by_peer() {
+            self.blocked_notice = Notice::Unsent;
+            self.ours.iter_mut().for_each(|ours| ours.repeat_blocked());
+            self.update_all(|stream| stream.send.repeat_blocked());
+        }
+    }
+
+    fn owes_blocked(&self) -> bool {
+        self.is_out_of_credit() && self.blocked_notice == Notice::Unsent
+    }
+
+    fn has_connection_control(&self) -> bool {
+        self.owes_limit
+            || self.owes_blocked()
+            || self.theirs.iter().any(|theirs| theirs.owes_limit)
+            || self.ours.iter().any(|ours| ours.has_control())
+    }
+
+    pub fn has_frames(&self) -> bool {
+        !self.departures.is_empty() || self.table.any(Interest::Control) || self.has_connection_control()
+    }
+
+    /// Fills the packet: control frames and retransmissions first, then accepted bytes in order.
+    pub fn write_frames(&mut self, sink: &mut FrameSink<'_>) {
+        if self.has_connection_control() {
+            self.write_connection_control(sink);
+        }
+        while let Some(position) = { self.table.filed_under(Interest::Control, 0).next() } {
+            let unfinished = self.update_at(position, |Stream { id, send, receive, .. }| {
+                receive.write_control(*id, sink);
+                send.write_control(*id, sink);
+                receive.has_control() || send.has_control()
+            });
+            if unfinished {
+                return;
+            }
+        }
+        while let Some((id, len)) = self.departures.front() {
+            let written = self.update(id, |stream| stream.send.write_fresh(id, len as u64, sink));
+            let written = written.expect("a stream with unsent bytes is open") as usize;
+            self.departures.advance(written);
+            if written < len {
+                return;
+            }
+        }
+    }
+
+    fn write_connection_control(&mut self, sink: &mut FrameSink<'_>) {
+        if self.owes_limit {
+            self.owes_limit = !sink.put(Frame::MaxData(self.receive_limit), SentFrame::MaxData);
+        }
+        if self.owes_blocked() && sink.put(Frame::DataBlocked(self.send_limit), SentFrame::DataBlocked) {
+            self.blocked_notice = Notice::Sent;
+        }
+        for direction in DIRECTIONS {
+            self.theirs[direction as usize].write_control(direction, sink);
+            self.ours[direction as usize].write_control(direction, sink);
+        }
+    }
+
+    pub fn on_data_settled(&mut self, id: StreamId, offset: u64, len: u16, fin: bool, acked: bool) {
+        let range = offset..offset + u64::from(len);
+        self.update(
+            id,
+            |Stream { send, .. }| {
+                if acked { send.on_data_acked(range, fin) } else { send.on_data_lost(range, fin) }
+            },
+        );
+    }
+
+    pub fn on_reset_settled(&mut self, id: StreamId, acked: bool) {
+        self.update(id, |stream| stream.send.on_reset_settled(acked));
+    }
+
+    pub fn on_stop_lost(&mut self, id: StreamId) {
+        self.update(id, |stream| stream.receive.repeat_stop());
+    }
+
+    pub fn on_max_data_lost(&mut self) {
+        self.owes_limit = true;
+    }
+
+    pub fn on_max_stream_data_lost(&mut self, id: StreamId) {
+        self.update(id, |stream| stream.receive.repeat_limit());
+    }
+
+    pub fn on_max_streams_lost(&mut self, direction: Direction) {
+        self.theirs[direction as usize].owes_limit = true;
+    }
+
+    pub fn on_data_blocked_lost(&mut self) {
+        self.blocked_notice = Notice::Unsent;
+    }
+
+    pub fn on_stream_data_blocked_lost(&mut self, id: StreamId) {
+        self.update(id, |stream| stream.send.repeat_blocked());
+    }
+
+    pub fn on_streams_blocked_lost(&mut self, direction: Direction) {
+        self.ours[direction as usize].repeat_blocked();
+    }
+}

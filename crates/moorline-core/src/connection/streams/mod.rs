@@ -1,0 +1,374 @@
+//! A connection's streams: their table, their flow control, and the order in which they are served.
+//!
+//! Every change to a stream goes through [`Streams::update`], which files the stream and adjusts
+//! the connection's totals from what it finds afterwards (Rule 2).
+
+mod admission;
+mod allowance;
+mod assembler;
+mod counts;
+mod departures;
+mod frames;
+mod receive;
+mod send;
+mod send_buffer;
+mod table;
+mod writer;
+
+pub(crate) use admission::{Admitted, Room};
+pub(crate) use assembler::Assembler;
+pub(crate) use receive::Growth;
+pub(crate) use send_buffer::{SendBuffer, Source};
+pub use writer::StreamWriter;
+
+use super::recovery::Notice;
+use crate::wire::TransportParameters;
+use crate::{ConnectionError, Direction, ReadError, SendError, Side, StreamId, TransportConfig};
+use allowance::Allowance;
+use counts::{Ours, Theirs};
+use departures::Departures;
+use receive::ReceiveHalf;
+use send::SendHalf;
+use table::{Interest, Interests, Table};
+
+/// A write of up to about one packet is a message, not bulk.
+const SMALL_WRITE_MAX: u64 = 1200;
+const DIRECTIONS: [Direction; 2] = [Direction::Bidirectional, Direction::Unidirectional];
+
+struct Stream {
+    id: StreamId,
+    send: SendHalf,
+    receive: ReceiveHalf,
+    /// When it last sent, or began to have something to send, in milliseconds.
+    waiting_since: u32,
+}
+
+impl Stream {
+    fn interests(&self) -> Interests {
+        let Self { send, receive, .. } = self;
+        [
+            send.has_control() || receive.has_control(),
+            send.wants_admission() && send.credit() > 0,
+            send.has_outcome() || receive.has_event() || self.is_over(),
+        ]
+    }
+
+    fn is_over(&self) -> bool {
+        self.send.is_over() && self.receive.is_over()
+    }
+
+    fn is_waiting(&self) -> bool {
+        self.send.wants_admission() || self.send.sent() < self.send.accepted() || self.send.has_lost_data()
+    }
+
+    fn totals(&self) -> Totals {
+        Totals {
+            held: self.send.held() + self.receive.held(),
+            unsent: self.send.accepted() - self.send.sent(),
+            out_of_credit: self.send.is_out_of_credit().into(),
+            undelivered: self.send.is_undelivered().into(),
+        }
+    }
+}
+
+/// Sums over the open streams.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Totals {
+    held: u64,
+    /// Accepted bytes that have not left yet.
+    unsent: u64,
+    out_of_credit: u32,
+    undelivered: u32,
+}
+
+impl Totals {
+    fn replace(&mut self, before: Self, after: Self) {
+        self.held = self.held + after.held - before.held;
+        self.unsent = self.unsent + after.unsent - before.unsent;
+        self.out_of_credit = self.out_of_credit + after.out_of_credit - before.out_of_credit;
+        self.undelivered = self.undelivered + after.undelivered - before.undelivered;
+    }
+}
+
+pub(crate) struct Streams {
+    table: Table,
+    totals: Totals,
+    departures: Departures,
+    allowance: Allowance,
+    /// Bytes sent for the first time, and the peer's limit on them.
+    sent: u64,
+    send_limit: u64,
+    /// The sum of the highest offsets received, and our limit on it.
+    received: u64,
+    receive_limit: u64,
+    /// The time, and what follows from it. The connection sets it before each use.
+    pub growth: Growth,
+    owes_limit: bool,
+    blocked_notice: Notice,
+    side: Side,
+    rotation: admission::Rotation,
+    ours: [Ours; 2],
+    theirs: [Theirs; 2],
+    /// The initial window that we give, and those that the peer gives for our bidirectional streams,
+    /// our unidirectional ones, and its own.
+    window: u32,
+    peer_windows: [u64; 3],
+}
+
+/// Something that the handler must hear of.
+pub(crate) enum StreamEvent {
+    /// Bytes to offer, and whether they are the last. Report back through [`Streams::end_read`].
+    Readable(StreamId, Option<Assembler>, bool),
+    ReadFailed(StreamId, ReadError),
+    SendEnded(StreamId, Result<(), SendError>),
+    Available(Direction),
+}
+
+/// What one stream waits for.
+pub(crate) struct Wait {
+    pub for_ms: u32,
+    pub stream_credit: bool,
+    pub connection_credit: bool,
+    pub retransmission: bool,
+    pub admission: bool,
+}
+
+impl Streams {
+    /// Connection credit is returned on receipt, so that a stream which nobody reads never stops its
+    /// siblings. Stream windows and the endpoint's budget bound the memory.
+    pub const CONNECTION_WINDOW: u64 = 32 << 20;
+
+    pub fn new(side: Side, config: &TransportConfig) -> Self {
+        Self {
+            table: Table::default(),
+            totals: Totals::default(),
+            departures: Departures::default(),
+            allowance: Allowance::default(),
+            sent: 0,
+            send_limit: 0,
+            received: 0,
+            receive_limit: Self::CONNECTION_WINDOW,
+            growth: Growth::default(),
+            owes_limit: false,
+            blocked_notice: Notice::Unsent,
+            side,
+            rotation: admission::Rotation::default(),
+            ours: Default::default(),
+            theirs: [Theirs::new(config.bidirectional_streams), Theirs::new(config.unidirectional_streams)],
+            window: config.stream_window,
+            peer_windows: [0; 3],
+        }
+    }
+
+    pub fn set_peer_limits(&mut self, peer: &TransportParameters) {
+        self.send_limit = peer.initial_max_data;
+        self.ours[0].raise_limit(peer.initial_max_streams_bidi);
+        self.ours[1].raise_limit(peer.initial_max_streams_uni);
+        self.peer_windows = [
+            peer.initial_max_stream_data_bidi_remote,
+            peer.initial_max_stream_data_uni,
+            peer.initial_max_stream_data_bidi_local,
+        ];
+    }
+
+    /// The only way to change a stream. Returns `None` if it is not open.
+    fn update<R>(&mut self, id: StreamId, change: impl FnOnce(&mut Stream) -> R) -> Option<R> {
+        Some(self.update_at(self.table.position(id)?, change))
+    }
+
+    #[inline]
+    fn update_at<R>(&mut self, position: usize, change: impl FnOnce(&mut Stream) -> R) -> R {
+        let stream = self.table.stream_mut(position);
+        let (before, was_waiting) = (stream.totals(), stream.is_waiting());
+        let (sent, accepted, highest) = (stream.send.sent(), stream.send.accepted(), stream.receive.highest());
+
+        let result = change(stream);
+
+        stream.receive.return_credit(self.growth);
+        if !was_waiting || stream.send.sent() > sent {
+            stream.waiting_since = self.growth.now_ms;
+        }
+        if stream.send.accepted() > accepted {
+            let len = stream.send.accepted() - accepted;
+            self.departures.push(stream.id, len as usize, before.unsent == 0 && len <= SMALL_WRITE_MAX);
+        } else if stream.send.accepted() < accepted {
+            self.departures.withdraw(stream.id);
+            self.allowance.refund(accepted - stream.send.accepted());
+        }
+        self.sent += stream.send.sent() - sent;
+        self.received += stream.receive.highest() - highest;
+        self.totals.replace(before, stream.totals());
+        let interests = stream.interests();
+        self.table.file(position, interests);
+        result
+    }
+
+    fn update_all(&mut self, mut change: impl FnMut(&mut Stream)) {
+        (0..self.len()).for_each(|position| self.update_at(position, &mut change));
+    }
+
+    fn get(&self, id: StreamId) -> Option<&Stream> {
+        Some(&self.table.streams()[self.table.position(id)?])
+    }
+
+    fn insert(&mut self, id: StreamId) {
+        let (ours, both_ways) = (id.initiator() == self.side, id.direction() == Direction::Bidirectional);
+        let peer_window = self.peer_windows[if ours { id.direction() as usize } else { 2 }];
+        self.table.insert(Stream {
+            id,
+            send: SendHalf::new((ours || both_ways).then_some(peer_window)),
+            receive: ReceiveHalf::new((!ours || both_ways).then_some(self.window), self.growth.now_ms),
+            waiting_since: 0,
+        });
+    }
+
+    pub fn open(&mut self, direction: Direction) -> Option<StreamId> {
+        let id = StreamId::new(self.side, direction, self.ours[direction as usize].open()?);
+        self.insert(id);
+        Some(id)
+    }
+
+    pub fn len(&self) -> usize {
+        self.table.streams().len()
+    }
+
+    pub fn held(&self) -> u64 {
+        self.totals.held
+    }
+
+    pub fn unsent(&self) -> u64 {
+        self.totals.unsent
+    }
+
+    /// Whether the peer has acknowledged all that was written, and no other thread holds a reservation.
+    pub fn is_delivered(&self) -> bool {
+        self.totals.undelivered == 0 && self.allowance.taken() == self.sent
+    }
+
+    pub fn finish(&mut self, id: StreamId) -> Result<(), SendError> {
+        self.update(id, |stream| stream.send.finish()).unwrap_or(Err(SendError::NotOpen))
+    }
+
+    /// Returns whether the stream was still live.
+    pub fn reset(&mut self, id: StreamId, code: u64, cause: SendError) -> bool {
+        self.update(id, |stream| stream.send.reset(code, cause)).unwrap_or(false)
+    }
+
+    pub fn stop(&mut self, id: StreamId, code: u64) {
+        self.update(id, |stream| stream.receive.stop(code));
+    }
+
+    pub fn resume(&mut self, id: StreamId) {
+        self.update(id, |stream| stream.receive.resume());
+    }
+
+    pub fn defer_credit(&mut self, id: StreamId) {
+        self.update(id, |stream| stream.receive.defers_credit = true);
+    }
+
+    pub fn return_credit(&mut self, id: StreamId, len: usize) {
+        self.update(id, |stream| stream.receive.release(len));
+    }
+
+    pub fn unread(&self, id: StreamId) -> (&[u8], bool) {
+        self.get(id).map_or((&[], false), |stream| stream.receive.unread())
+    }
+
+    pub fn after_direct_read(&mut self, id: StreamId, offered: &[u8], taken: usize, fin: bool) {
+        self.update(id, |stream| stream.receive.after_direct_read(offered, taken, fin));
+    }
+
+    pub fn end_read(&mut self, id: StreamId, assembler: Option<Assembler>, taken: usize, ended: bool) {
+        self.update(id, |stream| stream.receive.end_read(assembler, taken, ended));
+    }
+
+    pub fn wait_of(&self, id: StreamId) -> Option<Wait> {
+        let stream = self.get(id).filter(|stream| stream.is_waiting())?;
+        let only_unaccepted = stream.send.sent() == stream.send.accepted() && !stream.send.has_lost_data();
+        Some(Wait {
+            for_ms: self.growth.now_ms.wrapping_sub(stream.waiting_since),
+            stream_credit: only_unaccepted && stream.send.credit() == 0,
+            connection_credit: only_unaccepted && self.is_short_of_credit(),
+            retransmission: stream.send.has_lost_data(),
+            admission: stream.send.wants_admission(),
+        })
+    }
+
+    pub fn has_events(&self) -> bool {
+        self.table.any(Interest::Event) || self.ours.iter().any(Ours::has_event)
+    }
+
+    /// The next event for the handler. Streams that are over are freed on the way.
+    pub fn next_event(&mut self) -> Option<StreamEvent> {
+        while let Some(position) = { self.table.filed_under(Interest::Event, 0).next() } {
+            let event = self.update_at(position, |Stream { id, send, receive, .. }| {
+                let readable = receive.begin_read().map(|(bytes, fin)| StreamEvent::Readable(*id, bytes, fin));
+                readable
+                    .or_else(|| Some(StreamEvent::ReadFailed(*id, receive.take_failure()?)))
+                    .or_else(|| Some(StreamEvent::SendEnded(*id, send.take_outcome()?)))
+            });
+            if event.is_some() {
+                return event;
+            }
+            self.free(position);
+        }
+        DIRECTIONS.into_iter().find(|&direction| self.ours[direction as usize].take_event()).map(StreamEvent::Available)
+    }
+
+    fn free(&mut self, position: usize) {
+        let id = self.table.streams()[position].id;
+        self.table.remove(position);
+        if id.initiator() == self.side {
+            self.ours[id.direction() as usize].on_freed();
+        } else {
+            self.theirs[id.direction() as usize].on_freed();
+        }
+    }
+
+    /// Ends the half that holds the most. Returns false if that cannot be done with an error at both
+    /// ends, because the sender may already count its data as delivered.
+    pub fn evict_largest(&mut self, code: u64) -> bool {
+        let size = |stream: &&Stream| stream.send.held().max(stream.receive.held());
+        let Some(id) = self.table.streams().iter().max_by_key(size).map(|stream| stream.id) else { return false };
+        let evict = |Stream { send, receive, .. }: &mut Stream| {
+            if send.held() >= receive.held() {
+                return send.reset(code, SendError::Overflow);
+            }
+            (!receive.size_is_final()).then(|| receive.overflow(code)).is_some()
+        };
+        self.update(id, evict).unwrap_or(false)
+    }
+
+    /// The connection has ended: every writer on another thread gets its outcome.
+    pub fn fail_writers(&mut self, error: &ConnectionError) {
+        self.allowance.reclaim();
+        self.update_all(|stream| stream.send.end_writer(Err(SendError::Connection(error.clone()))));
+    }
+
+    /// Frees everything, after the connection has ended.
+    pub fn clear(&mut self) {
+        (self.table, self.totals, self.departures) = Default::default();
+    }
+
+    /// Recomputes what `update` maintains. Returns whether it was right, and repairs it if not.
+    pub fn audit(&mut self) -> bool {
+        let mut totals = Totals::default();
+        let mut right = true;
+        for position in 0..self.len() {
+            let stream = &self.table.streams()[position];
+            totals.replace(Totals::default(), stream.totals());
+            right &= self.table.filed(position) == stream.interests();
+            self.table.file(position, stream.interests());
+        }
+        right &= std::mem::replace(&mut self.totals, totals) == totals;
+        if self.departures.total() != totals.unsent {
+            right = false;
+            self.departures = Departures::default();
+            for stream in self.table.streams() {
+                self.departures.push(stream.id, stream.totals().unsent as usize, false);
+            }
+        }
+        self.table.shrink();
+        right
+    }
+}

@@ -1,0 +1,282 @@
+//! The receiving half of a stream (RFC 9000 3.2).
+
+use super::assembler::Assembler;
+use crate::connection::recovery::{FrameSink, SentFrame};
+use crate::wire::Frame;
+use crate::{Code, ReadError, StreamId, TransportError};
+
+/// Where the application stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Reader {
+    /// It has been offered all there is.
+    Current,
+    /// There is something to offer it.
+    Behind,
+    /// It has yet to hear of the peer's reset.
+    Reset,
+    /// It has yet to hear that the stream was stopped for holding too much.
+    Overflowed,
+    /// It has heard the end, but defers credit, so it keeps the stream until it stops it.
+    Lingering,
+    Gone,
+}
+
+/// What few streams need.
+#[derive(Default)]
+struct Rare {
+    assembler: Option<Assembler>,
+    reset_code: u64,
+    stop_code: u64,
+}
+
+pub(super) struct ReceiveHalf {
+    /// Taken by the application.
+    consumed: u64,
+    /// The highest offset seen, which is the final size once that is known.
+    highest: u64,
+    /// The flow-control limit given to the peer.
+    limit: u64,
+    rare: Option<Box<Rare>>,
+    window: u32,
+    /// Consumed bytes whose credit the application has yet to return.
+    withheld: u32,
+    /// When the limit last rose, in milliseconds.
+    raised_at: u32,
+    reader: Reader,
+    size_is_final: bool,
+    owes_limit: bool,
+    owes_stop: bool,
+    pub defers_credit: bool,
+}
+
+/// When and how far windows may grow.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Growth {
+    /// 0 under memory pressure.
+    pub window_max: u32,
+    /// A window whose half is used up within this many milliseconds is what limits the peer.
+    pub within_ms: u32,
+    pub now_ms: u32,
+}
+
+impl ReceiveHalf {
+    /// `window` is `None` where only this end sends.
+    pub fn new(window: Option<u32>, now_ms: u32) -> Self {
+        Self {
+            consumed: 0,
+            highest: 0,
+            limit: window.unwrap_or(0).into(),
+            rare: None,
+            window: window.unwrap_or(0),
+            withheld: 0,
+            raised_at: now_ms,
+            reader: if window.is_some() { Reader::Current } else { Reader::Gone },
+            size_is_final: window.is_none(),
+            owes_limit: false,
+            owes_stop: false,
+            defers_credit: false,
+        }
+    }
+
+    fn assembler(&self) -> Option<&Assembler> {
+        self.rare.as_ref()?.assembler.as_ref()
+    }
+
+    fn is_reading(&self) -> bool {
+        matches!(self.reader, Reader::Current | Reader::Behind)
+    }
+
+    pub fn highest(&self) -> u64 {
+        self.highest
+    }
+
+    pub fn held(&self) -> u64 {
+        self.assembler().map_or(0, Assembler::held) + u64::from(self.withheld)
+    }
+
+    pub fn size_is_final(&self) -> bool {
+        self.size_is_final
+    }
+
+    pub fn has_control(&self) -> bool {
+        !self.size_is_final && (self.owes_stop || (self.owes_limit && self.is_reading()))
+    }
+
+    pub fn has_event(&self) -> bool {
+        matches!(self.reader, Reader::Behind | Reader::Reset | Reader::Overflowed)
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.reader == Reader::Gone && self.size_is_final
+    }
+
+    /// The bytes that can be read now, and whether they are the last.
+    pub fn unread(&self) -> (&[u8], bool) {
+        let bytes = self.assembler().map_or(&[][..], Assembler::readable);
+        (bytes, self.is_reading() && self.size_is_final && self.consumed + bytes.len() as u64 == self.highest)
+    }
+
+    /// RFC 9000 4.1 and 4.5.
+    fn extend_to(&mut self, end: u64, is_final: bool) -> Result<(), TransportError> {
+        if (self.size_is_final && end > self.highest) || (is_final && end < self.highest) {
+            return Err(Code::FINAL_SIZE_ERROR.because("a stream's final size changed"));
+        }
+        if end > self.limit {
+            return Err(Code::FLOW_CONTROL_ERROR.because("data beyond the stream's limit"));
+        }
+        self.highest = self.highest.max(end);
+        self.size_is_final |= is_final;
+        Ok(())
+    }
+
+    /// Takes a STREAM frame. In-order bytes with nothing before them are returned, not copied, and the
+    /// caller reports through [`Self::after_direct_read`].
+    pub fn on_data<'a>(
+        &mut self,
+        offset: u64,
+        data: &'a [u8],
+        fin: bool,
+    ) -> Result<Option<(&'a [u8], bool)>, TransportError> {
+        let (end, new_fin) = (offset + data.len() as u64, fin && !self.size_is_final);
+        self.extend_to(end, fin)?;
+        if !self.is_reading() || (end <= self.consumed && !new_fin) {
+            return Ok(None);
+        }
+        if offset <= self.consumed && self.assembler().is_none() {
+            return Ok(Some((&data[(self.consumed - offset) as usize..], self.size_is_final && end == self.highest)));
+        }
+        if self.store(offset, data)? || (new_fin && self.unread().1) {
+            self.reader = Reader::Behind;
+        }
+        Ok(None)
+    }
+
+    fn store(&mut self, offset: u64, data: &[u8]) -> Result<bool, TransportError> {
+        let assembler = &mut self.rare.get_or_insert_default().assembler;
+        assembler.get_or_insert_with(|| Assembler::starting_at(self.consumed)).insert(offset, data)
+    }
+
+    pub fn after_direct_read(&mut self, offered: &[u8], taken: usize, fin: bool) {
+        if self.is_reading() {
+            self.consume(taken, fin && taken == offered.len());
+            if taken < offered.len() {
+                self.store(self.consumed, &offered[taken..]).expect("in-order bytes leave no gap");
+            }
+        }
+    }
+
+    /// If there is something to offer, lends out the buffer (if any) and says whether it ends the stream.
+    pub fn begin_read(&mut self) -> Option<(Option<Assembler>, bool)> {
+        (self.reader == Reader::Behind).then(|| {
+            let fin = self.unread().1;
+            self.reader = Reader::Current;
+            (self.rare.as_mut().and_then(|rare| rare.assembler.take()), fin)
+        })
+    }
+
+    pub fn end_read(&mut self, mut assembler: Option<Assembler>, taken: usize, ended: bool) {
+        if self.is_reading() {
+            assembler.iter_mut().for_each(|assembler| assembler.consume(taken));
+            self.rare = assembler
+                .filter(|assembler| assembler.held() > 0)
+                .map(|assembler| Box::new(Rare { assembler: Some(assembler), ..Rare::default() }));
+            self.consume(taken, ended);
+        }
+    }
+
+    fn consume(&mut self, len: usize, ended: bool) {
+        self.consumed += len as u64;
+        if self.defers_credit {
+            self.withheld += len as u32;
+        }
+        if ended {
+            self.after_last_event();
+        }
+    }
+
+    fn after_last_event(&mut self) {
+        self.reader = if self.defers_credit { Reader::Lingering } else { Reader::Gone };
+    }
+
+    pub fn resume(&mut self) {
+        if self.reader == Reader::Current && self.unread() != (&[][..], false) {
+            self.reader = Reader::Behind;
+        }
+    }
+
+    pub fn release(&mut self, len: usize) {
+        self.withheld = self.withheld.saturating_sub(len.try_into().unwrap_or(u32::MAX));
+    }
+
+    /// The one place where stream credit is returned: when half the window is free, or when the peer
+    /// has run into the limit, since the reader may be waiting for the rest of a message.
+    pub fn return_credit(&mut self, growth: Growth) {
+        let released = self.consumed - u64::from(self.withheld);
+        let gain = (released + u64::from(self.window)).saturating_sub(self.limit);
+        let half_is_free = gain * 2 >= u64::from(self.window);
+        if gain == 0 || !(half_is_free || self.highest == self.limit) || self.size_is_final || !self.is_reading() {
+            return;
+        }
+        let reader_keeps_up = self.assembler().is_none_or(|assembler| assembler.readable().is_empty());
+        if half_is_free && reader_keeps_up && growth.now_ms.wrapping_sub(self.raised_at) <= growth.within_ms {
+            self.window = self.window.max(growth.window_max.min(self.window * 2));
+        }
+        (self.limit, self.raised_at, self.owes_limit) = (released + u64::from(self.window), growth.now_ms, true);
+    }
+
+    pub fn on_reset(&mut self, code: u64, final_size: u64) -> Result<(), TransportError> {
+        // Everything has arrived, so the reader may as well have it (RFC 9000 3.2).
+        let complete = self.unread().1;
+        self.extend_to(final_size, true)?;
+        if self.is_reading() && !complete {
+            self.rare = Some(Box::new(Rare { reset_code: code, ..Rare::default() }));
+            self.reader = Reader::Reset;
+        }
+        Ok(())
+    }
+
+    pub fn take_failure(&mut self) -> Option<ReadError> {
+        let failure = match self.reader {
+            Reader::Reset => ReadError::Reset(self.rare.as_ref().map_or(0, |rare| rare.reset_code)),
+            Reader::Overflowed => ReadError::Overflow,
+            _ => return None,
+        };
+        self.after_last_event();
+        Some(failure)
+    }
+
+    /// Discards what is unread, and asks the peer to stop unless it already has.
+    pub fn stop(&mut self, code: u64) {
+        if self.is_reading() {
+            self.owes_stop = true;
+            self.rare = (!self.size_is_final).then(|| Box::new(Rare { stop_code: code, ..Rare::default() }));
+        }
+        (self.reader, self.withheld) = (Reader::Gone, 0);
+    }
+
+    pub fn overflow(&mut self, code: u64) {
+        self.stop(code);
+        self.reader = Reader::Overflowed;
+    }
+
+    pub fn write_control(&mut self, stream: StreamId, sink: &mut FrameSink<'_>) {
+        if !self.has_control() {
+            return;
+        }
+        if self.owes_stop {
+            let code = self.rare.as_ref().map_or(0, |rare| rare.stop_code);
+            self.owes_stop = !sink.put(Frame::StopSending { stream, code }, SentFrame::Stop(stream));
+        } else {
+            let frame = Frame::MaxStreamData { stream, limit: self.limit };
+            self.owes_limit = !sink.put(frame, SentFrame::MaxStreamData(stream));
+        }
+    }
+
+    pub fn repeat_stop(&mut self) {
+        self.owes_stop = true;
+    }
+
+    pub fn repeat_limit(&mut self) {
+        self.owes_limit = true;
+    }
+}

@@ -1,0 +1,267 @@
+//! The sending half of a stream (RFC 9000 3.1).
+//!
+//! Four offsets divide its bytes: acknowledged, sent, accepted (sure to leave soon, Rule 3), and
+//! written. Bytes written but not accepted are the backlog of posted messages.
+
+use super::send_buffer::{SendBuffer, Source};
+use super::writer::WriterHold;
+use crate::connection::recovery::{FrameSink, Notice, SentFrame};
+use crate::wire::{self, Frame};
+use crate::{SendError, StreamId};
+use std::ops::Range;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum State {
+    Open,
+    /// The application has finished it. The notice is its FIN.
+    Finished(Notice),
+    Reset(Notice),
+    /// The peer has all it needs, or there is no sending half.
+    Done,
+}
+
+/// What few streams need.
+#[derive(Default)]
+struct Rare {
+    reset: Option<(u64, SendError)>,
+    writer: Option<WriterHold>,
+}
+
+pub(super) struct SendHalf {
+    buffer: SendBuffer,
+    sent: u64,
+    accepted: u64,
+    /// The peer's flow-control limit.
+    limit: u64,
+    rare: Option<Box<Rare>>,
+    state: State,
+    blocked_notice: Notice,
+    outcome_told: bool,
+    /// A send took less than it was given.
+    pub writer_waits: bool,
+    pub priority: i8,
+}
+
+impl SendHalf {
+    /// `limit` is `None` where only the peer sends.
+    pub fn new(limit: Option<u64>) -> Self {
+        Self {
+            buffer: SendBuffer::default(),
+            sent: 0,
+            accepted: 0,
+            limit: limit.unwrap_or(0),
+            rare: None,
+            state: if limit.is_some() { State::Open } else { State::Done },
+            blocked_notice: Notice::Unsent,
+            outcome_told: limit.is_none(),
+            writer_waits: false,
+            priority: 0,
+        }
+    }
+
+    pub fn sent(&self) -> u64 {
+        self.sent
+    }
+
+    pub fn accepted(&self) -> u64 {
+        self.accepted
+    }
+
+    pub fn written(&self) -> u64 {
+        self.buffer.end()
+    }
+
+    pub fn limit(&self) -> u64 {
+        self.limit
+    }
+
+    pub fn held(&self) -> u64 {
+        self.buffer.len()
+    }
+
+    pub fn credit(&self) -> u64 {
+        self.limit - self.accepted
+    }
+
+    fn is_live(&self) -> bool {
+        matches!(self.state, State::Open | State::Finished(_))
+    }
+
+    pub fn backlog(&self) -> u64 {
+        if self.is_live() { self.buffer.end() - self.accepted } else { 0 }
+    }
+
+    /// Whether there are bytes, here or at the writer, that have not been accepted.
+    pub fn wants_admission(&self) -> bool {
+        self.writer_waits || self.backlog() > 0
+    }
+
+    pub fn has_lost_data(&self) -> bool {
+        self.buffer.next_lost().is_some()
+    }
+
+    /// Whether the peer has yet to acknowledge data, a FIN or a reset.
+    pub fn is_undelivered(&self) -> bool {
+        self.held() > 0 || matches!(self.state, State::Finished(_) | State::Reset(_))
+    }
+
+    pub fn is_out_of_credit(&self) -> bool {
+        self.wants_admission() && self.sent == self.limit
+    }
+
+    fn owes_fin(&self) -> bool {
+        self.state == State::Finished(Notice::Unsent) && self.sent == self.buffer.end()
+    }
+
+    /// Whether it has a frame to send, other than accepted bytes for the first time.
+    pub fn has_control(&self) -> bool {
+        self.state == State::Reset(Notice::Unsent)
+            || self.owes_fin()
+            || self.has_lost_data()
+            || (self.is_out_of_credit() && self.blocked_notice == Notice::Unsent)
+    }
+
+    pub fn has_outcome(&self) -> bool {
+        !self.is_live() && !self.outcome_told
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.state == State::Done && self.outcome_told
+    }
+
+    fn failure(&self) -> Option<SendError> {
+        Some(self.rare.as_ref()?.reset.as_ref()?.1.clone())
+    }
+
+    pub fn check_open(&self) -> Result<(), SendError> {
+        if self.state == State::Open { Ok(()) } else { Err(self.failure().unwrap_or(SendError::NotOpen)) }
+    }
+
+    pub fn take_outcome(&mut self) -> Option<Result<(), SendError>> {
+        self.has_outcome().then(|| {
+            self.outcome_told = true;
+            let outcome = self.failure().map_or(Ok(()), Err);
+            self.end_writer(outcome.clone());
+            outcome
+        })
+    }
+
+    pub fn writer(&self) -> Option<&WriterHold> {
+        self.rare.as_ref()?.writer.as_ref()
+    }
+
+    pub fn attach_writer(&mut self, writer: WriterHold) {
+        self.rare.get_or_insert_default().writer = Some(writer);
+    }
+
+    pub fn end_writer(&mut self, outcome: Result<(), SendError>) {
+        if let Some(writer) = self.rare.as_mut().and_then(|rare| rare.writer.take()) {
+            writer.end(outcome);
+        }
+    }
+
+    pub fn write(&mut self, source: &Source<'_>, len: usize) {
+        self.buffer.push(source, len);
+    }
+
+    /// Moves `len` bytes of the backlog, which all limits cover, to the accepted ones.
+    pub fn accept(&mut self, len: u64) {
+        self.accepted += len;
+    }
+
+    pub fn finish(&mut self) -> Result<(), SendError> {
+        self.check_open()?;
+        (self.state, self.writer_waits) = (State::Finished(Notice::Unsent), false);
+        Ok(())
+    }
+
+    /// Returns whether it was still live. The final size counts only bytes that were sent (RFC 9000 4.5).
+    pub fn reset(&mut self, code: u64, cause: SendError) -> bool {
+        let live = self.is_live();
+        if live {
+            self.buffer.discard();
+            (self.state, self.accepted, self.writer_waits) = (State::Reset(Notice::Unsent), self.sent, false);
+            self.rare.get_or_insert_default().reset = Some((code, cause));
+        }
+        live
+    }
+
+    pub fn raise_limit(&mut self, limit: u64) {
+        if limit > self.limit {
+            (self.limit, self.blocked_notice) = (limit, Notice::Unsent);
+            if let Some(writer) = self.writer() {
+                writer.publish_limit(limit);
+            }
+        }
+    }
+
+    pub fn repeat_blocked(&mut self) {
+        self.blocked_notice = Notice::Unsent;
+    }
+
+    /// Writes as many control frames and retransmissions as fit.
+    pub fn write_control(&mut self, stream: StreamId, sink: &mut FrameSink<'_>) {
+        if let (State::Reset(Notice::Unsent), Some(Rare { reset: Some((code, _)), .. })) =
+            (self.state, self.rare.as_deref())
+            && sink.put(Frame::ResetStream { stream, code: *code, final_size: self.sent }, SentFrame::Reset(stream))
+        {
+            self.state = State::Reset(Notice::Sent);
+        }
+        while let Some(lost) = self.buffer.next_lost() {
+            let Some(len) = self.write_range(stream, lost.clone(), sink) else { return };
+            self.buffer.on_resent(lost.start..lost.start + len);
+        }
+        if self.owes_fin() {
+            self.write_range(stream, self.sent..self.sent, sink);
+        }
+        if self.is_out_of_credit()
+            && self.blocked_notice == Notice::Unsent
+            && sink.put(Frame::StreamDataBlocked { stream, limit: self.limit }, SentFrame::StreamDataBlocked(stream))
+        {
+            self.blocked_notice = Notice::Sent;
+        }
+    }
+
+    /// Writes up to `len` accepted bytes for the first time, and returns how many fit.
+    pub fn write_fresh(&mut self, stream: StreamId, len: u64, sink: &mut FrameSink<'_>) -> u64 {
+        let len = self.write_range(stream, self.sent..self.sent + len, sink).unwrap_or(0);
+        self.sent += len;
+        len
+    }
+
+    fn write_range(&mut self, stream: StreamId, range: Range<u64>, sink: &mut FrameSink<'_>) -> Option<u64> {
+        let (offset, wanted) = (range.start, (range.end - range.start) as usize);
+        let fin = matches!(self.state, State::Finished(_)) && range.end == self.buffer.end();
+        let len = wire::write_stream_header(&mut sink.writer, stream, offset, wanted, fin)?;
+        self.buffer.copy(offset, sink.writer.reserve(len));
+        let fin = fin && len == wanted;
+        if fin && self.state == State::Finished(Notice::Unsent) {
+            self.state = State::Finished(Notice::Sent);
+        }
+        sink.record(SentFrame::Stream { stream, offset, len: len as u16, fin });
+        Some(len as u64)
+    }
+
+    pub fn on_data_acked(&mut self, range: Range<u64>, fin: bool) {
+        self.buffer.on_acked(range);
+        if fin && self.is_live() {
+            self.state = State::Finished(Notice::Acked);
+        }
+        if self.state == State::Finished(Notice::Acked) && self.buffer.len() == 0 {
+            self.state = State::Done;
+        }
+    }
+
+    pub fn on_data_lost(&mut self, range: Range<u64>, fin: bool) {
+        self.buffer.on_lost(range);
+        if fin && self.state == State::Finished(Notice::Sent) {
+            self.state = State::Finished(Notice::Unsent);
+        }
+    }
+
+    pub fn on_reset_settled(&mut self, acked: bool) {
+        if matches!(self.state, State::Reset(_)) {
+            self.state = if acked { State::Done } else { State::Reset(Notice::Unsent) };
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! The bytes of one stream from the first unacknowledged to the last written.
+
+use crate::range_set::RangeSet;
+use bytes::{Buf, Bytes};
+use std::collections::VecDeque;
+use std::ops::Range;
+
+/// Smaller writes are copied together. Larger ones are kept as they came.
+const CHUNK_MIN: usize = 2048;
+
+/// Bytes that a caller offers, either borrowed or already shareable.
+pub(crate) enum Source<'a> {
+    Borrowed(&'a [u8]),
+    Shared(&'a Bytes),
+}
+
+impl Source<'_> {
+    pub fn as_slice(&self) -> &[u8] {
+        match self {
+            Self::Borrowed(bytes) => bytes,
+            Self::Shared(bytes) => bytes,
+        }
+    }
+}
+
+/// Holds no memory while everything is acknowledged.
+#[derive(Debug, Default)]
+pub(crate) struct SendBuffer {
+    /// Everything before this offset is acknowledged.
+    start: u64,
+    end: u64,
+    /// The last bytes, up to `end`.
+    tail: Vec<u8>,
+    bulk: Option<Box<Bulk>>,
+}
+
+/// What only large writes and losses need.
+#[derive(Debug, Default)]
+struct Bulk {
+    /// The bytes before the tail, each chunk with its end offset.
+    chunks: VecDeque<(u64, Bytes)>,
+    /// Acknowledged beyond `start`.
+    acked: RangeSet,
+    lost: RangeSet,
+}
+
+impl SendBuffer {
+    pub fn end(&self) -> u64 {
+        self.end
+    }
+
+    pub fn len(&self) -> u64 {
+        self.end - self.start
+    }
+
+    /// Appends the first `len` bytes of `source`.
+    pub fn push(&mut self, source: &Source<'_>, len: usize) {
+        if !self.tail.is_empty() && self.tail.len() + len >= CHUNK_MIN {
+            let chunk = (self.end, std::mem::take(&mut self.tail).into());
+            self.bulk.get_or_insert_default().chunks.push_back(chunk);
+        }
+        self.end += len as u64;
+        let chunk = match source {
+            _ if len < CHUNK_MIN => return self.tail.extend_from_slice(&source.as_slice()[..len]),
+            Source::Borrowed(bytes) => Bytes::copy_from_slice(&bytes[..len]),
+            Source::Shared(bytes) => bytes.slice(..len),
+        };
+        self.bulk.get_or_insert_default().chunks.push_back((self.end, chunk));
+    }
+
+    /// Fills `into` with the bytes from `offset`, which must not be acknowledged yet.
+    pub fn copy(&self, mut offset: u64, mut into: &mut [u8]) {
+        if let Some(Bulk { chunks, .. }) = self.bulk.as_deref() {
+            for (end, chunk) in chunks.range(chunks.partition_point(|(end, _)| *end <= offset)..) {
+                let rest = &chunk[chunk.len() - (end - offset) as usize..];
+                if rest.len() >= into.len() {
+                    return into.copy_from_slice(&rest[..into.len()]);
+                }
+                into[..rest.len()].copy_from_slice(rest);
+                (offset, into) = (*end, &mut into[rest.len()..]);
+            }
+        }
+        let from = self.tail.len() - (self.end - offset) as usize;
+        into.copy_from_slice(&self.tail[from..from + into.len()]);
+    }
+
+    /// Ranges may come in any order, overlap, and come twice.
+    pub fn on_acked(&mut self, range: Range<u64>) {
+        if range.end <= self.start || range.is_empty() {
+            return;
+        }
+        if range.start > self.start {
+            self.bulk.get_or_insert_default().acked.insert(range.clone());
+        } else {
+            self.start = range.end;
+        }
+        if let Some(bulk) = &mut self.bulk {
+            self.start = bulk.acked.absorb(self.start);
+            bulk.lost.remove(range);
+            while let Some((end, chunk)) = bulk.chunks.front_mut() {
+                if *end > self.start {
+                    chunk.advance(chunk.len() - (*end - self.start) as usize);
+                    break;
+                }
+                bulk.chunks.pop_front();
+            }
+        }
+        if self.len() == 0 {
+            self.discard();
+        } else if let Some(done) = self.tail.len().checked_sub(self.len() as usize) {
+            self.tail.drain(..done);
+        }
+    }
+
+    pub fn on_lost(&mut self, range: Range<u64>) {
+        let range = range.start.max(self.start)..range.end;
+        if !range.is_empty() {
+            let Bulk { acked, lost, .. } = &mut **self.bulk.get_or_insert_default();
+            lost.insert(range.clone());
+            let overlapping = acked.iter().skip_while(|acked| acked.end <= range.start);
+            overlapping.take_while(|acked| acked.start < range.end).for_each(|acked| lost.remove(acked));
+        }
+    }
+
+    /// The first range that must be sent again.
+    pub fn next_lost(&self) -> Option<Range<u64>> {
+        self.bulk.as_ref()?.lost.first()
+    }
+
+    pub fn on_resent(&mut self, range: Range<u64>) {
+        if let Some(bulk) = &mut self.bulk {
+            bulk.lost.remove(range);
+        }
+    }
+
+    /// Frees every byte.
+    pub fn discard(&mut self) {
+        *self = Self { start: self.end, end: self.end, ..Self::default() };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    #[test]
+    fn unacknowledged_bytes_survive_any_order_of_acks_and_losses() {
+        for seed in 0..200 {
+            let mut rng = StdRng::seed_from_u64(seed);
+            let (mut buffer, mut written, mut acked) = (SendBuffer::default(), Vec::new(), Vec::new());
+            for _ in 0..40 {
+                let largest = if rng.random() { 100 } else { 5000 };
+                let data: Bytes = (0..rng.random_range(1..largest)).map(|_| rng.random::<u8>()).collect();
+                buffer.push(&Source::Shared(&data), data.len());
+                written.extend_from_slice(&data);
+                acked.resize(written.len(), false);
+                for lose in [true, false, false] {
+                    let start = if rng.random() { buffer.start as usize } else { rng.random_range(0..written.len()) };
+                    let end = written.len().min(start + rng.random_range(0..3000));
+                    if lose {
+                        buffer.on_lost(start as u64..end as u64);
+                    } else {
+                        buffer.on_acked(start as u64..end as u64);
+                        acked[start..end].fill(true);
+                    }
+                }
+                assert_eq!(buffer.start as usize, acked.iter().take_while(|&&acked| acked).count());
+                let mut held = vec![0; buffer.len() as usize];
+                buffer.copy(buffer.start, &mut held);
+                assert_eq!(held, written[buffer.start as usize..]);
+                assert!(buffer.next_lost().into_iter().flatten().all(|offset| !acked[offset as usize]));
+            }
+            buffer.on_acked(0..buffer.end);
+            assert!(buffer.len() == 0 && buffer.bulk.is_none() && buffer.tail.capacity() == 0);
+        }
+    }
+}

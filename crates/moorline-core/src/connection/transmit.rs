@@ -1,0 +1,272 @@
+//! A datagram's way out: its packets are drafted, padded, sealed and recorded.
+
+use super::lifecycle::Phase;
+use super::next::Plan;
+use super::recovery::{FrameSink, SentFrame, SentFrames, SentPacket};
+use super::{Connection, Context, LEVELS};
+use crate::wire::{self, ConnectionId, DATAGRAM_SIZE_MIN, Frame, LOCAL_ID_LEN, Level, LongType, TAG_LEN, Writer};
+use crate::{Ecn, Metric, Outbox, Route, Side, TapEvent, TapPacket};
+use rand::RngCore;
+use std::ops::Range;
+
+/// Smaller than this, a packet could not draw a stateless reset that we would recognise (RFC 9000 10.3).
+const RESETTABLE_SIZE: usize = LOCAL_ID_LEN + 22;
+/// Room for the longest long header but its token, a tag, and a few frames.
+const COALESCED_SIZE_MIN: usize = 128;
+
+/// A packet whose frames are written. Its offsets are within the datagram.
+struct Draft {
+    level: Level,
+    number: u64,
+    start: usize,
+    number_offset: usize,
+    payload: Range<usize>,
+    /// Its frames, if it elicits an acknowledgement and counts as in flight.
+    tracked: Option<SentFrames>,
+    acknowledged_below: u64,
+}
+
+impl Draft {
+    fn end(&self) -> usize {
+        self.payload.end + TAG_LEN
+    }
+
+    fn pad_to(&mut self, size: usize, datagram: &mut [u8]) {
+        if self.end() < size {
+            datagram[self.payload.end..size - TAG_LEN].fill(0);
+            self.payload.end = size - TAG_LEN;
+        }
+    }
+}
+
+impl Connection {
+    /// Sends the datagram that `plan` calls for.
+    pub(super) fn transmit(&mut self, cx: &mut Context, plan: Plan, out: &mut Outbox) {
+        if !self.maintain_keys(cx) {
+            return;
+        }
+        let on_path = |size: u64| (self.path.route, *self.peer_ids.current(), size.min(self.path.budget()) as usize);
+        let (route, id, size_max) = match plan {
+            Plan::Path(packet) => (packet.route, packet.id, packet.size_max),
+            Plan::MtuProbe(size) => on_path(size.into()),
+            // A probe must pass even if the path has narrowed.
+            Plan::Frames { .. } if self.space.sent.probes == 0 => on_path(self.recovery.mtu.size.into()),
+            _ => on_path(DATAGRAM_SIZE_MIN as u64),
+        };
+        let datagram = out.space(size_max);
+        let (size, ecn) = match plan {
+            Plan::Frames { .. } | Plan::Acks | Plan::Close if self.handshake.is_some() => {
+                (self.build_coalesced(cx, plan, &id, datagram), Ecn::NotEct)
+            }
+            _ => self.build_single(cx, plan, route, &id, datagram),
+        };
+        assert!(size > 0, "a planned datagram has content");
+        match plan {
+            Plan::MtuProbe(_) => out.commit_alone(route, ecn, size),
+            _ => out.commit(route, ecn, size),
+        }
+        if route == self.path.route {
+            self.path.on_sent(size);
+        }
+        if let Plan::Close = plan {
+            self.on_close_sent(cx.now);
+        }
+        cx.metrics.count(Metric::DatagramsSent);
+        cx.metrics.add(Metric::BytesSent, size as u64);
+        self.books.work += 1;
+    }
+
+    /// Returns false if the keys are worn out, which ends the connection.
+    fn maintain_keys(&mut self, cx: &mut Context) -> bool {
+        let ended = self.has_ended();
+        let Some(keys) = self.keys.as_mut().filter(|_| !ended) else { return true };
+        match keys.maintain(cx.now, self.handshake.is_none(), self.config.update_keys_every_packets) {
+            Ok(updated) => cx.metrics.add(Metric::KeyUpdates, updated.into()),
+            Err(error) => {
+                self.fail(cx, error);
+                return false;
+            }
+        }
+        // An end that sends only ACKs would never get the acknowledgement that an update needs.
+        self.owes_ping |= self.space.sent.is_empty() && self.handshake.is_none() && keys.wants_acknowledgement();
+        if self.space.sent.wants_skip() {
+            self.space.sent.plan_skip(cx.rng.next_u32());
+        }
+        true
+    }
+
+    fn build_single(
+        &mut self,
+        cx: &mut Context,
+        plan: Plan,
+        route: Route,
+        id: &ConnectionId,
+        datagram: &mut [u8],
+    ) -> (usize, Ecn) {
+        let Some(mut draft) = self.draft(cx, Level::OneRtt, plan, id, datagram, 0) else { return (0, Ecn::NotEct) };
+        let size_min = match plan {
+            Plan::MtuProbe(_) => datagram.len(),
+            Plan::Path(_) if datagram.len() >= DATAGRAM_SIZE_MIN => datagram.len(),
+            // Every byte of a small budget may be needed for another challenge.
+            Plan::Path(_) => 0,
+            _ => RESETTABLE_SIZE,
+        };
+        draft.pad_to(size_min, datagram);
+        let validator = self.recovery.ecn.as_mut().filter(|ecn| ecn.marks() && draft.tracked.is_some());
+        let ecn = validator.map(|ecn| ecn.on_marked()).map_or(Ecn::NotEct, |()| Ecn::Ect0);
+        (self.seal(cx, draft, datagram, route, ecn), ecn)
+    }
+
+    /// RFC 9000 12.2 and 14.1.
+    fn build_coalesced(&mut self, cx: &mut Context, plan: Plan, id: &ConnectionId, datagram: &mut [u8]) -> usize {
+        let mut drafts: Vec<Draft> = Vec::with_capacity(LEVELS.len());
+        for level in LEVELS {
+            let start = drafts.last().map_or(0, Draft::end);
+            if start + COALESCED_SIZE_MIN <= datagram.len() {
+                drafts.extend(self.draft(cx, level, plan, id, datagram, start));
+            }
+        }
+        let is_client = self.side == Side::Client;
+        let padded = drafts.first().is_some_and(|it| it.level == Level::Initial && (is_client || it.tracked.is_some()));
+        let drops_initial = is_client && drafts.iter().any(|draft| draft.level == Level::Handshake);
+        if let Some(last) = drafts.last_mut() {
+            last.pad_to(if padded { DATAGRAM_SIZE_MIN } else { RESETTABLE_SIZE }, datagram);
+        }
+        let route = self.path.route;
+        let size = drafts.into_iter().fold(0, |_, draft| self.seal(cx, draft, datagram, route, Ecn::NotEct));
+        self.handshake.iter_mut().for_each(|handshake| handshake.last_sent = cx.now);
+        // RFC 9001 4.9.1. A close must stay readable at every level.
+        if drops_initial && !self.has_ended() {
+            self.drop_level(Level::Initial);
+        }
+        size
+    }
+
+    /// Writes one packet's header and frames at `start`, unless the level has nothing to say.
+    fn draft(
+        &mut self,
+        cx: &mut Context,
+        level: Level,
+        plan: Plan,
+        id: &ConnectionId,
+        datagram: &mut [u8],
+        start: usize,
+    ) -> Option<Draft> {
+        let sent = &self.space(level)?.sent;
+        let number = sent.next_number();
+        let number_len = wire::packet_number_len(number, sent.largest_acked());
+        let end = datagram.len() - TAG_LEN;
+        let mut header = Writer::new(&mut datagram[start..end]);
+        let number_offset = match (level, &self.handshake) {
+            (Level::OneRtt, _) | (_, None) => wire::write_short_header(&mut header, id, number, number_len),
+            (_, Some(handshake)) => {
+                let (kind, token) = match level {
+                    Level::Initial => (LongType::Initial, &handshake.token[..]),
+                    _ => (LongType::Handshake, &[][..]),
+                };
+                wire::write_long_header(&mut header, kind, id, &handshake.local_id, token, number, number_len)
+            }
+        };
+        let payload_start = start + header.position();
+        let mut sink = FrameSink::new(&mut datagram[payload_start..end]);
+        let acknowledged_below = self.write_frames(cx, level, plan, &mut sink);
+        let len = sink.writer.position();
+        if len == 0 {
+            return None;
+        }
+        // Header protection samples from four bytes past the packet number (RFC 9001 5.4.2).
+        sink.writer.zeros(4usize.saturating_sub(number_len + len));
+        // Path frames have their own timer, and must not hold the window of a path that they do not use.
+        let tracked = sink.ack_eliciting && !matches!(plan, Plan::Path(_));
+        Some(Draft {
+            level,
+            number: self.space_mut(level)?.sent.take_number(),
+            start,
+            number_offset: start + number_offset,
+            payload: payload_start..payload_start + sink.writer.position(),
+            tracked: tracked.then_some(sink.frames),
+            acknowledged_below,
+        })
+    }
+
+    /// Returns one more than the largest packet number that it acknowledged, or 0.
+    fn write_frames(&mut self, cx: &mut Context, level: Level, plan: Plan, sink: &mut FrameSink<'_>) -> u64 {
+        let Some(space) = self.space(level) else { return 0 };
+        let is_probe = space.sent.probes > 0;
+        let eliciting = match plan {
+            Plan::Frames { window } => is_probe || (window && self.has_frames(level)),
+            _ => false,
+        };
+        let with_ack = space.received.deadline <= cx.now || (eliciting && space.received.has_news());
+        let with_ack = match plan {
+            Plan::Path(packet) => {
+                self.write_path_frames(cx, packet, sink);
+                packet.route == self.path.route && self.space.received.has_news()
+            }
+            Plan::MtuProbe(_) => !sink.put(Frame::Ping, SentFrame::MtuProbe),
+            // The peer learns what arrived, so that its streams end as delivered.
+            Plan::Close => level == Level::OneRtt,
+            _ => with_ack,
+        };
+        let space = self.space_mut(level).filter(|_| with_ack);
+        let acknowledged_below = space.map_or(0, |space| space.received.write(cx.now, &mut sink.writer));
+        if let Phase::Ended(ending) = &self.phase {
+            ending.farewell.iter().for_each(|farewell| farewell.write(level, sink));
+        } else if eliciting {
+            self.write_eliciting(level, sink);
+            // A probe asks for its answer at once, where the peer understands that.
+            if is_probe && level == Level::OneRtt && self.recovery.ack_frequency.is_supported() {
+                sink.put_once(Frame::ImmediateAck);
+            }
+            if is_probe && !sink.ack_eliciting {
+                sink.put_once(Frame::Ping);
+            }
+        }
+        acknowledged_below
+    }
+
+    fn write_eliciting(&mut self, level: Level, sink: &mut FrameSink<'_>) {
+        if level != Level::OneRtt {
+            return self.crypto_mut(level).into_iter().for_each(|crypto| crypto.write_frames(sink));
+        }
+        if let Some(epilogue) = &mut self.epilogue {
+            epilogue.write_frames(sink);
+        }
+        self.local_ids.write_frames(sink);
+        self.peer_ids.write_frames(sink);
+        self.recovery.ack_frequency.write(sink);
+        // Datagrams and streams take turns at going first, so that neither starves the other.
+        if self.space.sent.next_number().is_multiple_of(2) {
+            self.write_datagrams(sink);
+        }
+        self.streams.write_frames(sink);
+        self.write_datagrams(sink);
+        self.owes_ping = self.owes_ping && !sink.ack_eliciting && !sink.put_once(Frame::Ping);
+    }
+
+    /// Returns the offset of the packet's end.
+    fn seal(&mut self, cx: &mut Context, draft: Draft, datagram: &mut [u8], route: Route, ecn: Ecn) -> usize {
+        let (end, Draft { level, number, start, number_offset, payload, tracked, acknowledged_below }) =
+            (draft.end(), draft);
+        let (size, frames) = (end - start, &datagram[payload]);
+        self.tap(cx.now, |_| TapEvent::Sent(TapPacket { level, number, size, route, frames }));
+        let (packet, number_offset) = (&mut datagram[start..end], number_offset - start);
+        if let Some(early) = self.early_level(level) {
+            wire::set_long_length(packet, number_offset);
+            early.keys.seal(number, packet, number_offset);
+        } else {
+            self.keys.as_mut().expect("a level without keys has no space").seal(number, packet, number_offset);
+        }
+        if let Some(frames) = tracked {
+            let ecn_marked = ecn != Ecn::NotEct;
+            let packet = SentPacket { number, time: cx.now, acknowledged_below, size: size as u16, ecn_marked, frames };
+            self.recovery.on_sent(cx.now, &packet, self.streams.unsent());
+            self.space_mut(level).into_iter().zip([packet]).for_each(|(space, packet)| space.sent.push(packet));
+            // Only the first send restarts the idle timer, or a dead peer would be kept for ever (RFC 9000 10.1).
+            if !std::mem::replace(&mut self.sent_since_received, true) {
+                self.idle_since = cx.now;
+            }
+        }
+        end
+    }
+}

@@ -1,0 +1,269 @@
+//! What an application can do with a connection, on the thread that owns it.
+
+use super::streams::Source;
+use super::{Connection, Context};
+use crate::tls::PeerInfo;
+use crate::wire::VARINT_MAX;
+use crate::{
+    ConnectionRef, DatagramError, Direction, Instant, Route, SendError, Side, StreamId, StreamWriter, TransportConfig,
+};
+use bytes::{Buf, Bytes};
+use std::net::IpAddr;
+use std::time::Duration;
+
+/// Why a stream's bytes are not leaving.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum BlockReason {
+    /// The peer has not read enough of this stream.
+    StreamCredit,
+    /// The peer has not read enough of the whole connection.
+    ConnectionCredit,
+    /// The congestion window is full.
+    Congestion,
+    /// The window is being spread over the round trip.
+    Pacing,
+    /// Packets were lost, or acknowledgements are overdue.
+    LossRecovery,
+    /// The peer's new address has not been proved yet.
+    PathValidation,
+}
+
+/// A stream that has bytes waiting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Blocked {
+    /// What it waits for.
+    pub reason: BlockReason,
+    /// How long none of its new bytes have left.
+    pub duration: Duration,
+}
+
+/// A connection's figures at one moment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Stats {
+    /// The smoothed round-trip time.
+    pub rtt: Duration,
+    /// The least round-trip time on this path.
+    pub rtt_min: Duration,
+    /// Bytes that may be in flight.
+    pub congestion_window: u64,
+    /// Bytes sent and not yet acknowledged or lost.
+    pub bytes_in_flight: u64,
+    /// The largest UDP payload that the path is known to carry.
+    pub datagram_size: u64,
+    /// 1-RTT packet numbers used.
+    pub packets_sent: u64,
+    /// Packets declared lost.
+    pub packets_lost: u64,
+    /// Key updates, from either end.
+    pub key_updates: u64,
+    /// Streams not yet over in both directions.
+    pub open_streams: u64,
+    /// Stream bytes held, for sending and for reading.
+    pub held_bytes: u64,
+}
+
+/// A connection during its turn. What is done here takes effect at once, and leaves with the turn's
+/// other packets.
+///
+/// Write to one stream in one way only: a call here does not wait for operations that are still in
+/// the connection's queue. Error codes are capped at 2^62 - 1.
+pub struct Turn<'a> {
+    connection: &'a mut Connection,
+    cx: &'a mut Context,
+}
+
+impl<'a> Turn<'a> {
+    pub(crate) fn new(connection: &'a mut Connection, cx: &'a mut Context) -> Self {
+        Self { connection, cx }
+    }
+
+    /// Opens a stream, which the peer learns of with its first frame. `None` if the peer allows no
+    /// more yet, and [`on_streams_available`](crate::Handler::on_streams_available) follows, or if the
+    /// connection is closing.
+    pub fn open_stream(&mut self, direction: Direction) -> Option<StreamId> {
+        self.connection.check_open().ok()?;
+        self.connection.streams.open(direction)
+    }
+
+    /// Takes as many bytes as can leave within a round trip, and returns how many. If that is not
+    /// all, [`on_writable`](crate::Handler::on_writable) follows.
+    pub fn send(&mut self, stream: StreamId, data: &[u8]) -> Result<usize, SendError> {
+        self.send_from(stream, &Source::Borrowed(data))
+    }
+
+    /// Like [`Self::send`], without a copy. It removes what it takes from the front of `data`.
+    pub fn send_bytes(&mut self, stream: StreamId, data: &mut Bytes) -> Result<usize, SendError> {
+        self.send_from(stream, &Source::Shared(data)).inspect(|&taken| data.advance(taken))
+    }
+
+    fn send_from(&mut self, stream: StreamId, source: &Source<'_>) -> Result<usize, SendError> {
+        self.connection.check_open()?;
+        self.connection.streams.send(stream, source, self.connection.recovery.room())
+    }
+
+    /// Takes a whole message without waiting, for fan-out. What cannot leave yet goes into the
+    /// stream's backlog and moves on by itself. Past [`TransportConfig::backlog_max`] the stream is reset.
+    pub fn post(&mut self, stream: StreamId, data: &[u8]) -> Result<(), SendError> {
+        self.connection.post(self.cx, stream, &Source::Borrowed(data))
+    }
+
+    /// Like [`Self::post`], without a copy.
+    pub fn post_bytes(&mut self, stream: StreamId, data: Bytes) -> Result<(), SendError> {
+        self.connection.post(self.cx, stream, &Source::Shared(&data))
+    }
+
+    /// Ends the stream after what it has taken. [`on_send_ended`](crate::Handler::on_send_ended) says
+    /// whether all of it arrived.
+    pub fn finish(&mut self, stream: StreamId) -> Result<(), SendError> {
+        self.connection.finish(stream)
+    }
+
+    /// Abandons the stream's sending half, unless it has already ended, and tells the peer `code`.
+    pub fn reset(&mut self, stream: StreamId, code: u64) {
+        self.connection.streams.reset(stream, code.min(VARINT_MAX), SendError::Reset(code));
+    }
+
+    /// Discards what is unread and what is to come, and asks the peer to stop sending.
+    pub fn stop(&mut self, stream: StreamId, code: u64) {
+        self.connection.streams.stop(stream, code.min(VARINT_MAX));
+    }
+
+    /// When streams wait for room, higher priorities get seven turns in eight. The default is 0.
+    pub fn set_priority(&mut self, stream: StreamId, priority: i8) {
+        self.connection.streams.set_priority(stream, priority);
+    }
+
+    /// Has the stream's unread bytes offered again.
+    pub fn resume_reading(&mut self, stream: StreamId) {
+        self.connection.streams.resume(stream);
+    }
+
+    /// The bytes that `on_data` left, and whether they end the stream. Empty during that stream's `on_data`.
+    pub fn unread(&self, stream: StreamId) -> (&[u8], bool) {
+        self.connection.streams.unread(stream)
+    }
+
+    /// For handlers that pass bytes on to a slower reader. Bytes that `on_data` takes then earn the
+    /// peer no credit, and count against the memory budget, until [`Self::return_credit`]. The stream
+    /// is kept, even past its end, until [`Self::stop`].
+    pub fn defer_credit(&mut self, stream: StreamId) {
+        self.connection.streams.defer_credit(stream);
+    }
+
+    /// Says that `bytes` more have been read. Calls may be batched, but the peer slows once a quarter
+    /// of [`TransportConfig::stream_window`] is owed.
+    pub fn return_credit(&mut self, stream: StreamId, bytes: usize) {
+        self.connection.streams.return_credit(stream, bytes);
+    }
+
+    /// Hands the stream's sending half to another thread. There is one writer for each stream.
+    pub fn writer(&mut self, stream: StreamId) -> Result<StreamWriter, SendError> {
+        self.connection.check_open()?;
+        let (handle, connection) = (self.handle(), &mut *self.connection);
+        let writer = connection.streams.writer(stream, handle, connection.config.dropped_code)?;
+        connection.publish();
+        Ok(writer)
+    }
+
+    /// Why and for how long the stream's bytes have waited, or `None` if nothing holds them.
+    pub fn blocked(&self, stream: StreamId) -> Option<Blocked> {
+        self.connection.blocked(self.cx.now, stream)
+    }
+
+    /// Sends a datagram that may be lost, and is never repeated. If more than 64 KiB wait, the oldest go.
+    pub fn send_datagram(&mut self, data: &[u8]) -> Result<(), DatagramError> {
+        self.connection.queue_datagram(Bytes::copy_from_slice(data))
+    }
+
+    /// The largest datagram that fits now, or `None` if the peer takes none.
+    pub fn datagram_size_max(&self) -> Option<usize> {
+        self.connection.datagram_size_max()
+    }
+
+    /// Takes no more data, waits for the peer to acknowledge all that was taken, and closes. `on_closed`
+    /// says whether that succeeded within [`TransportConfig::close_timeout`]. The reason is cut to 256 bytes.
+    pub fn close(&mut self, code: u64, reason: &str) {
+        self.connection.close(self.cx, code, reason);
+    }
+
+    /// Closes at once. Data that was not acknowledged may be lost, which both ends see as an error.
+    pub fn abort(&mut self, code: u64, reason: &str) {
+        self.connection.abort(self.cx, code, reason);
+    }
+
+    /// Sends a packet that the peer must acknowledge.
+    pub fn ping(&mut self) {
+        self.connection.owes_ping = true;
+    }
+
+    /// Replaces the packet keys as soon as the protocol allows.
+    pub fn update_keys(&mut self) {
+        self.connection.keys.iter_mut().for_each(|keys| keys.request_update());
+        self.ping();
+    }
+
+    /// On a client: moves to another source address under a fresh ID, and validates the new path.
+    pub fn migrate(&mut self, local: Option<IpAddr>) {
+        self.connection.migrate(self.cx, local);
+    }
+
+    /// On a client, for tests: changes the source address as a NAT would, and sends a packet.
+    pub fn rebind_silently(&mut self, local: Option<IpAddr>) {
+        if self.side() == Side::Client {
+            self.connection.path.route.local = local;
+            self.ping();
+        }
+    }
+
+    /// Sets or clears the one timer that calls [`on_timer`](crate::Handler::on_timer), up to 1 ms late.
+    pub fn set_timer(&mut self, at: Option<Instant>) {
+        self.connection.application_timer = at.unwrap_or(Instant::NEVER);
+    }
+
+    /// When this turn began.
+    pub fn now(&self) -> Instant {
+        self.cx.now
+    }
+
+    /// Moves the connection, with its handler, to that partition (modulo their number) after this turn.
+    pub fn move_to(&mut self, partition: usize) {
+        self.connection.move_to(self.cx, partition);
+    }
+
+    /// The partition that owns the connection now.
+    pub fn partition(&self) -> usize {
+        self.cx.partition
+    }
+
+    /// Which end this is.
+    pub fn side(&self) -> Side {
+        self.connection.side
+    }
+
+    /// The path in use.
+    pub fn route(&self) -> Route {
+        self.connection.path.route
+    }
+
+    /// What the handshake established, once it has.
+    pub fn peer(&self) -> Option<&PeerInfo> {
+        self.connection.peer.as_deref()
+    }
+
+    /// The connection's figures.
+    pub fn stats(&self) -> Stats {
+        self.connection.stats()
+    }
+
+    /// The connection's settings.
+    pub fn config(&self) -> &TransportConfig {
+        &self.connection.config
+    }
+
+    /// A handle through which any thread can reach the connection.
+    pub fn handle(&self) -> ConnectionRef {
+        self.cx.endpoint.connection(self.connection.key)
+    }
+}

@@ -1,0 +1,90 @@
+//! What an application implements. Handlers run on their partition's thread, so they must not block.
+
+use crate::{ConnectionError, Direction, ReadError, Route, SendError, StreamId, Turn};
+use std::any::Any;
+use std::net::SocketAddr;
+
+/// What to do with a newcomer's first packet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    /// Go on with the handshake, if the endpoint has room.
+    Accept,
+    /// Make it prove its address first. One that has already done so is accepted.
+    Retry,
+    /// Turn it away with CONNECTION_REFUSED.
+    Refuse,
+}
+
+/// A server's application. A closure from `&mut Turn` to a [`Handler`] is one.
+pub trait Service: Send + Sync + 'static {
+    /// Makes the handler of a connection whose handshake has succeeded.
+    fn accept(&self, connection: &mut Turn<'_>) -> Box<dyn Handler>;
+
+    /// Decides about a newcomer, before any TLS work. An unvalidated address may be forged.
+    fn admit(&self, _remote: SocketAddr, _address_validated: bool) -> Admission {
+        Admission::Accept
+    }
+
+    /// Hears of a handshake that failed. It affects no other connection.
+    fn on_handshake_failed(&self, _remote: SocketAddr, _error: &ConnectionError) {}
+}
+
+impl<H: Handler, F: Fn(&mut Turn<'_>) -> H + Send + Sync + 'static> Service for F {
+    fn accept(&self, connection: &mut Turn<'_>) -> Box<dyn Handler> {
+        Box::new(self(connection))
+    }
+}
+
+/// One connection's application. It moves between threads with its connection. If it panics, that
+/// connection alone ends, and the handler is dropped without further calls.
+#[allow(unused_variables)]
+pub trait Handler: Send + 'static {
+    /// The handshake has succeeded, and streams can be opened.
+    fn on_established(&mut self, connection: &mut Turn<'_>) {}
+
+    /// On a client: the server has confirmed the handshake, a client certificate included.
+    fn on_confirmed(&mut self, connection: &mut Turn<'_>) {}
+
+    /// The peer has opened a stream. Streams of one direction are announced in order.
+    fn on_stream_opened(&mut self, connection: &mut Turn<'_>, stream: StreamId) {}
+
+    /// Offers all of a stream's unread bytes, and returns how many it took. `fin` says that nothing
+    /// follows them, and the stream has ended once such a call takes everything.
+    ///
+    /// Bytes that are left slow the peer. They are offered again when more arrive, after
+    /// [`on_writable`](Self::on_writable) or [`on_send_ended`](Self::on_send_ended) for the same
+    /// stream, and after [`Turn::resume_reading`].
+    fn on_data(&mut self, connection: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> usize;
+
+    /// A stream's receiving half has ended without FIN. By default this resets its sending half.
+    /// When the whole connection ends, only [`on_closed`](Self::on_closed) is called.
+    fn on_read_failed(&mut self, connection: &mut Turn<'_>, stream: StreamId, error: ReadError) {
+        connection.reset(stream, connection.config().dropped_code);
+    }
+
+    /// A stream whose last [`Turn::send`] took less than it was given can take more.
+    fn on_writable(&mut self, connection: &mut Turn<'_>, stream: StreamId) {}
+
+    /// A stream's sending half has ended. `Ok` means that the peer's transport has acknowledged
+    /// every byte and the FIN, not that its application has read them.
+    fn on_send_ended(&mut self, connection: &mut Turn<'_>, stream: StreamId, outcome: Result<(), SendError>) {}
+
+    /// The peer allows another stream, after [`Turn::open_stream`] gave `None`.
+    fn on_streams_available(&mut self, connection: &mut Turn<'_>, direction: Direction) {}
+
+    /// An unreliable datagram has arrived.
+    fn on_datagram(&mut self, connection: &mut Turn<'_>, data: &[u8]) {}
+
+    /// The connection has moved to another network path, and validated it.
+    fn on_path_changed(&mut self, connection: &mut Turn<'_>, route: Route) {}
+
+    /// The time given to [`Turn::set_timer`] has come.
+    fn on_timer(&mut self, connection: &mut Turn<'_>) {}
+
+    /// A value from [`ConnectionRef::message`](crate::ConnectionRef::message) has arrived.
+    fn on_message(&mut self, connection: &mut Turn<'_>, message: Box<dyn Any + Send>) {}
+
+    /// The connection has ended, and with it every stream that had not. This is the last call.
+    /// [`Turn::unread`] still gives the bytes that were left.
+    fn on_closed(&mut self, connection: &mut Turn<'_>, error: &ConnectionError) {}
+}

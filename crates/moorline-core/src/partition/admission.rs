@@ -1,0 +1,174 @@
+//! Rule 5: newcomers wait for spare time, then must prove their address, then are refused.
+
+use super::Partition;
+use crate::connection::{Connection, Newcomer, Parcel};
+use crate::keys::{self, AddressToken, LevelKeys};
+use crate::wire::{self, ConnectionId, DATAGRAM_SIZE_MIN, Frame, Header, LongType, TAG_LEN, Writer};
+use crate::{Admission, Code, Ecn, Incoming, Instant, MILLISECOND, Metric, Micros, Outbox, Route, Side};
+use rand::{Rng, RngCore};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+/// When the oldest newcomer has waited this long, later ones must prove their address.
+const RETRY_AFTER: Micros = 100 * MILLISECOND;
+/// After this long they are refused. A client repeats its Initial after a second.
+const REFUSE_AFTER: Micros = 400 * MILLISECOND;
+/// An Initial this old has been repeated or given up.
+const STALE_AFTER: Micros = 2000 * MILLISECOND;
+const WAITING_MAX: usize = 2048;
+/// RFC 9000 7.2.
+const FIRST_ID_LEN_MIN: usize = 8;
+const ANSWER_SIZE_MAX: usize = 256;
+
+/// A first Initial whose TLS work has not begun.
+pub(super) struct Waiting {
+    parcel: Parcel,
+    since: Instant,
+    knock: Knock,
+}
+
+/// What an Initial's header says.
+#[derive(Clone, Copy)]
+struct Knock {
+    destination: ConnectionId,
+    source: ConnectionId,
+    number_offset: usize,
+    length: usize,
+    before_retry: Option<ConnectionId>,
+    validated: bool,
+}
+
+impl Partition {
+    pub(super) fn on_newcomer(&mut self, datagram: &Incoming<'_>, out: &mut Outbox) {
+        let (cx, route) = (&self.cx, datagram.route);
+        let header = Header::parse(datagram.bytes).filter(|_| datagram.bytes.len() >= DATAGRAM_SIZE_MIN);
+        let (Some(Header::Long { destination, source, token, number_offset, length, .. }), Some(_)) =
+            (header, &self.tls)
+        else {
+            return cx.metrics.count(Metric::DroppedUnroutable);
+        };
+        let mut knock = Knock { destination, source, number_offset, length, before_retry: None, validated: false };
+        match cx.keys.check_token(token, cx.unix_s, route.remote, &destination) {
+            _ if destination.len() < FIRST_ID_LEN_MIN => return cx.metrics.count(Metric::DroppedUnroutable),
+            AddressToken::Retry { original_id } => (knock.before_retry, knock.validated) = (Some(original_id), true),
+            AddressToken::Validated => knock.validated = true,
+            AddressToken::Unknown => {}
+            // It may not be sent a second Retry (RFC 9000 8.1.2).
+            AddressToken::InvalidRetry => return self.turn_away(route, &knock, Code::INVALID_TOKEN, out),
+        }
+        match self.decide(route, knock.validated) {
+            Admission::Refuse => self.turn_away(route, &knock, Code::CONNECTION_REFUSED, out),
+            Admission::Retry if !knock.validated => self.send_retry(route, &knock, out),
+            _ => {
+                let parcel = Parcel { bytes: datagram.bytes.to_vec(), route, ecn: datagram.ecn };
+                self.waiting.push_back(Waiting { parcel, since: self.cx.now, knock });
+            }
+        }
+    }
+
+    /// This partition's share of the endpoint's unfinished handshakes.
+    fn handshakes_max(&self) -> usize {
+        (self.cx.endpoint.config().handshakes_max as usize).div_ceil(self.cx.endpoint.partitions())
+    }
+
+    fn has_room(&self) -> bool {
+        self.cx.endpoint.is_accepting() && self.cx.handshakes.len() < self.handshakes_max()
+    }
+
+    fn decide(&self, route: Route, validated: bool) -> Admission {
+        let waited = self.waiting.front().map_or(0, |oldest| self.cx.now - oldest.since);
+        let swamped = waited > REFUSE_AFTER || self.waiting.len() >= WAITING_MAX;
+        let strained = self.load.overloaded || self.upkeep.memory_is_short || self.cx.endpoint.directory().is_full();
+        if swamped || strained || !self.has_room() {
+            return Admission::Refuse;
+        }
+        let ask =
+            |service: &dyn crate::Service| catch_unwind(AssertUnwindSafe(|| service.admit(route.remote, validated)));
+        match self.cx.service.as_deref().map(ask) {
+            Some(Ok(Admission::Accept)) => {
+                let unfinished = self.cx.handshakes.len() + self.waiting.len();
+                let busy = waited > RETRY_AFTER || unfinished > self.handshakes_max() / 4;
+                if busy { Admission::Retry } else { Admission::Accept }
+            }
+            Some(Ok(verdict)) => verdict,
+            Some(Err(_)) | None => Admission::Refuse,
+        }
+    }
+
+    /// How many newcomers wait for [`Self::start_handshake`].
+    pub fn handshakes_waiting(&self) -> usize {
+        self.waiting.len()
+    }
+
+    /// Does the TLS work of the oldest waiting newcomer, or returns false if there is none. The caller
+    /// rations this, and the partition turns newcomers away when they have had to wait too long.
+    pub fn start_handshake(&mut self, now: Instant, out: &mut Outbox) -> bool {
+        self.advance_to(now);
+        let Some(Waiting { parcel: Parcel { mut bytes, route, ecn }, since, knock }) = self.waiting.pop_front() else {
+            return false;
+        };
+        // A ClientHello may span datagrams, and an earlier one may have begun the connection.
+        let known = self.cx.handshakes.get(&knock.destination).copied();
+        let key = match known {
+            None if now - since > STALE_AFTER => {
+                self.cx.metrics.count(Metric::HandshakesShed);
+                None
+            }
+            None => self.admit(route, &knock, &bytes, out),
+            known => known,
+        };
+        if let Some(key) = key {
+            self.deliver(key, &mut Incoming { bytes: &mut bytes, route, ecn }, None);
+        }
+        true
+    }
+
+    fn admit(&mut self, route: Route, knock: &Knock, bytes: &[u8], out: &mut Outbox) -> Option<super::Key> {
+        // What does not decrypt leaves no state behind.
+        let keys = LevelKeys::initial(Side::Server, &knock.destination);
+        if keys.open(&mut bytes[..knock.length].to_vec(), knock.number_offset, 0).is_none() {
+            self.cx.metrics.count(Metric::DroppedUndecryptable);
+            return None;
+        }
+        let (has_room, cx) = (self.has_room(), &mut self.cx);
+        let key = has_room.then(|| cx.endpoint.directory().register(cx.rng.next_u64(), cx.partition)).flatten();
+        let (Some(key), Some(tls)) = (key, &self.tls) else {
+            self.turn_away(route, knock, Code::CONNECTION_REFUSED, out);
+            return None;
+        };
+        let Knock { destination, source, before_retry, validated, .. } = *knock;
+        let newcomer = Newcomer { route, destination, source, before_retry, validated, keys };
+        let connection = Connection::accept(cx, key, tls, newcomer);
+        self.residents.insert(cx, connection);
+        Some(key)
+    }
+
+    /// RFC 9000 17.2.5.
+    fn send_retry(&mut self, route: Route, knock: &Knock, out: &mut Outbox) {
+        let cx = &mut self.cx;
+        let retry_id = ConnectionId::new(&cx.rng.random::<[u8; 16]>()).unwrap_or_default();
+        let token = cx.keys.retry_token(&mut cx.rng, cx.unix_s, route.remote, &knock.destination, &retry_id);
+        let packet = out.space(ANSWER_SIZE_MAX);
+        let mut writer = Writer::new(packet);
+        wire::write_retry(&mut writer, &knock.source, &retry_id, &token);
+        let len = writer.position();
+        let tag = keys::retry_tag(&knock.destination, &packet[..len]);
+        packet[len..len + TAG_LEN].copy_from_slice(&tag);
+        out.commit(route, Ecn::NotEct, len + TAG_LEN);
+        cx.metrics.count(Metric::RetriesSent);
+    }
+
+    /// Closes in an Initial, and keeps no state (RFC 9000 5.2.2).
+    fn turn_away(&mut self, route: Route, knock: &Knock, code: Code, out: &mut Outbox) {
+        let packet = out.space(ANSWER_SIZE_MAX);
+        let mut writer = Writer::new(packet);
+        let offset =
+            wire::write_long_header(&mut writer, LongType::Initial, &knock.source, &knock.destination, &[], 0, 1);
+        Frame::TransportClose { code: code.0, frame_type: 0, reason: &[] }.write(&mut writer);
+        let size = writer.position() + TAG_LEN;
+        wire::set_long_length(&mut packet[..size], offset);
+        LevelKeys::initial(Side::Server, &knock.destination).seal(0, &mut packet[..size], offset);
+        out.commit(route, Ecn::NotEct, size);
+        let refused = code == Code::CONNECTION_REFUSED;
+        self.cx.metrics.count(if refused { Metric::HandshakesRefused } else { Metric::HandshakeFailedToken });
+    }
+}

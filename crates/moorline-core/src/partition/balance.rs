@@ -1,0 +1,91 @@
+//! Moving connections between partitions: for load, and at random for tests.
+
+use super::Partition;
+use crate::{Instant, MILLISECOND, Metric, Micros, SECOND};
+use rand::Rng;
+
+const CHECK_EVERY: Micros = 250 * MILLISECOND;
+/// A move costs a few packets, so only a busy partition that stays well above another gives up work.
+const BUSY_PERMILLE: u64 = 600;
+const GAP_PERMILLE: u64 = 150;
+const CHECKS_BEFORE_MOVING: u8 = 4;
+const CANDIDATES: usize = 512;
+/// A connection's work says little until it has been counted this long.
+const OBSERVED_MIN: Micros = 200 * MILLISECOND;
+
+#[derive(Default)]
+pub(super) struct Balance {
+    last_check: Instant,
+    datagrams_at_check: u64,
+    uneven_checks: u8,
+    last_shuffle: Option<Instant>,
+}
+
+impl Partition {
+    /// A client's partitions have sockets of their own, so its connections stay put.
+    fn may_move(&self) -> bool {
+        self.cx.endpoint.partitions() > 1 && self.cx.endpoint.is_accepting() && self.residents.len() > 0
+    }
+
+    fn random_resident(&mut self) -> Option<u32> {
+        self.residents.first_from(self.cx.rng.random_range(0..self.residents.slots())).or(self.residents.first_from(0))
+    }
+
+    fn shuffle_interval(&self) -> Option<Micros> {
+        let rate = u64::from(self.cx.endpoint.config().shuffle_per_s);
+        (rate > 0 && self.may_move()).then(|| (SECOND * self.cx.endpoint.partitions() as u64 / rate).max(1))
+    }
+
+    pub(super) fn shuffle_deadline(&self) -> Instant {
+        self.shuffle_interval()
+            .zip(self.balance.last_shuffle)
+            .map_or(Instant::NEVER, |(interval, last)| last + interval)
+    }
+
+    pub(super) fn shuffle(&mut self) {
+        let Some(interval) = self.shuffle_interval() else { return };
+        let now = self.cx.now;
+        // What a pause has left undone is not made up for.
+        let earliest = Instant(now.0.saturating_sub(interval + CHECK_EVERY));
+        let mut last = self.balance.last_shuffle.unwrap_or(now).max(earliest);
+        while last + interval <= now {
+            last = last + interval;
+            let Some(slot) = self.random_resident() else { break };
+            let destination = self.cx.partition + self.cx.rng.random_range(1..self.cx.endpoint.partitions());
+            self.residents.with(&mut self.cx, slot, |connection, cx| connection.move_to(cx, destination));
+        }
+        self.balance.last_shuffle = Some(last);
+    }
+
+    /// Gives the idlest partition a quarter of the difference, measured in datagrams.
+    pub(super) fn balance_load(&mut self) {
+        let (now, endpoint) = (self.cx.now, self.cx.endpoint.clone());
+        let elapsed = now - self.balance.last_check;
+        if elapsed < CHECK_EVERY || !endpoint.config().balance_load || !self.may_move() {
+            return;
+        }
+        let datagrams = self.cx.metrics.get(Metric::DatagramsSent) + self.cx.metrics.get(Metric::DatagramsReceived);
+        let rate = (datagrams - self.balance.datagrams_at_check) as f64 / elapsed as f64;
+        let load = u64::from(self.load.busy_permille);
+        let loads = (0..endpoint.partitions()).map(|index| (endpoint.metrics(index).get(Metric::LoadPermille), index));
+        let (least, idlest) = loads.min().unwrap_or_default();
+        let uneven = load >= BUSY_PERMILLE && load >= least + GAP_PERMILLE;
+        let uneven_checks = if uneven { self.balance.uneven_checks + 1 } else { 0 } % CHECKS_BEFORE_MOVING;
+        self.balance = Balance { last_check: now, datagrams_at_check: datagrams, uneven_checks, ..self.balance };
+        if !uneven || uneven_checks != 0 {
+            return;
+        }
+        let gap = rate * (load - least) as f64 / load as f64;
+        let mut moved = 0.0;
+        for _ in 0..CANDIDATES {
+            let Some(slot) = self.random_resident().filter(|_| moved < gap / 4.0) else { break };
+            let Some(books) = self.residents.get(slot).map(|connection| &connection.books) else { break };
+            let work = f64::from(books.work) / (now - books.work_since).max(OBSERVED_MIN) as f64;
+            // A quiet connection is not worth its move, and one that is most of the gap would only reverse it.
+            if work >= rate / self.residents.len() as f64 / 2.0 && moved + work <= gap / 2.0 {
+                moved += work;
+                self.residents.with(&mut self.cx, slot, |connection, cx| connection.move_to(cx, idlest));
+            }
+        }
+    }
+}

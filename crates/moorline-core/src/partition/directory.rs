@@ -1,0 +1,325 @@
+//! Rule 1: which connections exist, who owns each, and the queue through which other threads reach it.
+//!
+//! Each slot's state word changes only under that slot's lock, and the owner's inbox is written under
+//! the same lock. So a wake-up always goes to the partition that owns the connection or is about to
+//! receive it, and one that a move leaves behind can be ignored: arrival always brings a turn.
+
+use crate::sync::{AtomicU64, Mutex, MutexGuard, lock};
+use smallvec::SmallVec;
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::{Acquire, Release};
+use std::task::Waker;
+
+const SLOTS_PER_CHUNK: usize = if cfg!(loom) { 2 } else { 1024 };
+/// Posted bytes that may wait for an owner that has fallen behind.
+const POSTED_MAX: u32 = 16 << 20;
+/// The same for datagrams to send, and for packets that reached another partition.
+const DROPPABLE_MAX: u32 = 256 << 10;
+
+/// Names one connection for good: a slot is reused, but with another random tag.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Key {
+    pub slot: u32,
+    /// 40 bits, never 0.
+    pub tag: u64,
+}
+
+/// Tag, owner, "closed" and "scheduled" in one word. 0 is a free slot.
+#[derive(Clone, Copy)]
+struct State(u64);
+
+impl State {
+    /// The queue holds something, and the owner has been told.
+    const SCHEDULED: u64 = 1;
+    /// The connection has ended. It still takes packets, and so still may not be reset.
+    const CLOSED: u64 = 2;
+    const FLAGS: u64 = 0xff;
+
+    fn new(tag: u64, owner: usize, flags: u64) -> Self {
+        Self(tag << 24 | (owner as u64) << 8 | flags)
+    }
+
+    fn tag(self) -> u64 {
+        self.0 >> 24
+    }
+
+    fn owner(self) -> usize {
+        usize::from((self.0 >> 8) as u16)
+    }
+
+    fn has(self, flag: u64) -> bool {
+        self.0 & flag != 0
+    }
+}
+
+/// What an operation counts against while it is queued.
+#[derive(Clone, Copy)]
+pub(crate) enum Cost {
+    /// Bounded by its sender, and never refused.
+    Free,
+    Posted(usize),
+    Droppable(usize),
+    /// Droppable too, and taken even by a connection that has ended.
+    Packet(usize),
+}
+
+pub(crate) trait Queued {
+    fn cost(&self) -> Cost;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Refusal {
+    Gone,
+    Full,
+}
+
+pub(crate) type Operations<O> = SmallVec<[O; 2]>;
+
+struct Queue<O> {
+    operations: Operations<O>,
+    posted: u32,
+    droppable: u32,
+}
+
+impl<O> Default for Queue<O> {
+    fn default() -> Self {
+        Self { operations: Operations::new(), posted: 0, droppable: 0 }
+    }
+}
+
+impl<O> Queue<O> {
+    fn charge(&mut self, cost: Cost) -> bool {
+        let (used, limit, size) = match cost {
+            Cost::Free => return true,
+            Cost::Posted(size) => (&mut self.posted, POSTED_MAX, size),
+            Cost::Droppable(size) | Cost::Packet(size) => (&mut self.droppable, DROPPABLE_MAX, size),
+        };
+        let fits = *used < limit;
+        *used = used.saturating_add(size.try_into().unwrap_or(u32::MAX));
+        fits
+    }
+}
+
+#[repr(align(64))]
+struct Slot<O> {
+    state: AtomicU64,
+    queue: Mutex<Queue<O>>,
+}
+
+/// Slots are allocated a chunk at a time, and never move.
+type Chunk<O> = OnceLock<Box<[Slot<O>]>>;
+type Locked<'a, O> = MutexGuard<'a, Queue<O>>;
+
+impl<O> Slot<O> {
+    fn state(&self) -> State {
+        State(self.state.load(Acquire))
+    }
+
+    fn set(&self, state: State, _proof: &Locked<'_, O>) {
+        self.state.store(state.0, Release);
+    }
+}
+
+/// What has come for a partition.
+pub(crate) struct Delivery<M> {
+    /// Connections with something in their queues.
+    pub wakes: Vec<u32>,
+    pub mail: Vec<M>,
+}
+
+impl<M> Default for Delivery<M> {
+    fn default() -> Self {
+        Self { wakes: Vec::new(), mail: Vec::new() }
+    }
+}
+
+struct Tray<M> {
+    delivery: Delivery<M>,
+    sleeping: bool,
+    /// The partition has been dropped.
+    shut: bool,
+}
+
+#[repr(align(128))]
+struct Inbox<M> {
+    tray: Mutex<Tray<M>>,
+    waker: Waker,
+}
+
+#[derive(Default)]
+struct FreeSlots {
+    returned: Vec<u32>,
+    never_used: u32,
+}
+
+/// `O` is an operation on a connection, and `M` is mail for a partition.
+pub(crate) struct Directory<O, M> {
+    chunks: Box<[Chunk<O>]>,
+    free: Mutex<FreeSlots>,
+    capacity: u32,
+    inboxes: Box<[Inbox<M>]>,
+}
+
+impl<O: Queued, M> Directory<O, M> {
+    pub fn new(capacity: u32, wakers: Vec<Waker>) -> Self {
+        let tray = || Mutex::new(Tray { delivery: Delivery::default(), sleeping: false, shut: false });
+        Self {
+            chunks: (0..(capacity as usize).div_ceil(SLOTS_PER_CHUNK)).map(|_| OnceLock::new()).collect(),
+            free: Mutex::new(FreeSlots::default()),
+            capacity,
+            inboxes: wakers.into_iter().map(|waker| Inbox { tray: tray(), waker }).collect(),
+        }
+    }
+
+    fn slot(&self, slot: u32) -> Option<&Slot<O>> {
+        Some(&self.chunks.get(slot as usize / SLOTS_PER_CHUNK)?.get()?[slot as usize % SLOTS_PER_CHUNK])
+    }
+
+    fn state(&self, key: Key) -> Option<State> {
+        Some(self.slot(key.slot)?.state()).filter(|state| state.0 != 0 && state.tag() == key.tag)
+    }
+
+    /// Locks the slot, if the connection exists.
+    fn lock(&self, key: Key) -> Option<(&Slot<O>, State, Locked<'_, O>)> {
+        let slot = self.slot(key.slot)?;
+        let queue = lock(&slot.queue);
+        Some((slot, self.state(key)?, queue))
+    }
+
+    /// Makes a connection exist. Operations wait in its queue until its owner has set it up.
+    pub fn register(&self, random: u64, owner: usize) -> Option<Key> {
+        let mut free = lock(&self.free);
+        let index = free.returned.pop().or_else(|| {
+            free.never_used += u32::from(free.never_used <= self.capacity);
+            Some(free.never_used - 1).filter(|&index| index < self.capacity)
+        })?;
+        let new_slot = |_| Slot { state: AtomicU64::new(0), queue: Mutex::new(Queue::default()) };
+        let chunk = &self.chunks[index as usize / SLOTS_PER_CHUNK];
+        let slot =
+            &chunk.get_or_init(|| (0..SLOTS_PER_CHUNK).map(new_slot).collect())[index as usize % SLOTS_PER_CHUNK];
+        drop(free);
+        let key = Key { slot: index, tag: (random >> 24).max(1) };
+        slot.set(State::new(key.tag, owner, 0), &lock(&slot.queue));
+        Some(key)
+    }
+
+    pub fn is_full(&self) -> bool {
+        let free = lock(&self.free);
+        free.returned.is_empty() && free.never_used >= self.capacity
+    }
+
+    /// `None` means that the connection is dead, for good.
+    pub fn owner(&self, key: Key) -> Option<usize> {
+        self.state(key).map(State::owner)
+    }
+
+    pub fn is_open(&self, key: Key) -> bool {
+        self.state(key).is_some_and(|state| !state.has(State::CLOSED))
+    }
+
+    pub fn is_scheduled(&self, key: Key) -> bool {
+        self.state(key).is_some_and(|state| state.has(State::SCHEDULED))
+    }
+
+    /// Looks in the queue itself, for the auditor.
+    pub fn has_operations(&self, key: Key) -> bool {
+        self.lock(key).is_some_and(|(_, _, queue)| !queue.operations.is_empty())
+    }
+
+    /// Queues an operation, and makes sure that the owner will take it.
+    pub fn push(&self, key: Key, operation: O) -> Result<(), Refusal> {
+        // A refused operation may run the application's code when dropped, which is after the unlock.
+        let cost = operation.cost();
+        let (slot, state, mut queue) = self.lock(key).ok_or(Refusal::Gone)?;
+        if state.has(State::CLOSED) && !matches!(cost, Cost::Packet(_)) {
+            return Err(Refusal::Gone);
+        }
+        if !queue.charge(cost) {
+            return Err(Refusal::Full);
+        }
+        queue.operations.push(operation);
+        if !state.has(State::SCHEDULED) {
+            slot.set(State(state.0 | State::SCHEDULED), &queue);
+            let mut tray = lock(&self.inboxes[state.owner()].tray);
+            tray.delivery.wakes.push(key.slot);
+            drop(queue);
+            self.rouse(state.owner(), tray);
+        }
+        Ok(())
+    }
+
+    /// The owner empties the queue.
+    pub fn take(&self, key: Key) -> Operations<O> {
+        self.drain(key, |state| State(state.0 & !State::SCHEDULED))
+    }
+
+    /// The connection has ended: its queue refuses operations, and gives up those that it held.
+    pub fn close(&self, key: Key) -> Operations<O> {
+        self.drain(key, |state| State(state.0 & !State::SCHEDULED | State::CLOSED))
+    }
+
+    /// The connection's state is gone, so from now on its IDs may be answered with resets.
+    pub fn release(&self, key: Key) -> Operations<O> {
+        let abandoned = self.drain(key, |_| State(0));
+        lock(&self.free).returned.push(key.slot);
+        abandoned
+    }
+
+    fn drain(&self, key: Key, change: impl FnOnce(State) -> State) -> Operations<O> {
+        let Some((slot, state, mut queue)) = self.lock(key) else { return Operations::new() };
+        slot.set(change(state), &queue);
+        std::mem::take(&mut *queue).operations
+    }
+
+    /// Changes the owner and sends it `mail`, as one step. Returns the mail if that partition is gone.
+    pub fn hand_over(&self, key: Key, partition: usize, mail: M) -> Result<(), M> {
+        let Some((slot, state, queue)) = self.lock(key) else { return Err(mail) };
+        let mut tray = lock(&self.inboxes[partition].tray);
+        if tray.shut {
+            return Err(mail);
+        }
+        slot.set(State::new(key.tag, partition, state.0 & State::FLAGS), &queue);
+        tray.delivery.mail.push(mail);
+        drop(queue);
+        self.rouse(partition, tray);
+        Ok(())
+    }
+
+    /// Returns the mail if that partition is gone.
+    pub fn send(&self, partition: usize, mail: M) -> Result<(), M> {
+        let mut tray = lock(&self.inboxes[partition].tray);
+        if tray.shut {
+            return Err(mail);
+        }
+        tray.delivery.mail.push(mail);
+        self.rouse(partition, tray);
+        Ok(())
+    }
+
+    fn rouse(&self, partition: usize, mut tray: MutexGuard<'_, Tray<M>>) {
+        let was_sleeping = std::mem::take(&mut tray.sleeping);
+        drop(tray);
+        if was_sleeping {
+            self.inboxes[partition].waker.wake_by_ref();
+        }
+    }
+
+    /// Swaps an empty delivery for the partition's, and counts it as awake.
+    pub fn collect(&self, partition: usize, empty: &mut Delivery<M>) {
+        let mut tray = lock(&self.inboxes[partition].tray);
+        tray.sleeping = false;
+        std::mem::swap(&mut tray.delivery, empty);
+    }
+
+    /// Returns false if something has come. Otherwise the next arrival calls the waker.
+    pub fn prepare_to_sleep(&self, partition: usize) -> bool {
+        let mut tray = lock(&self.inboxes[partition].tray);
+        tray.sleeping = tray.delivery.wakes.is_empty() && tray.delivery.mail.is_empty();
+        tray.sleeping
+    }
+
+    /// The partition takes no more mail. What has come can still be collected.
+    pub fn shut(&self, partition: usize) {
+        lock(&self.inboxes[partition].tray).shut = true;
+    }
+}

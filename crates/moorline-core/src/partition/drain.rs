@@ -1,0 +1,75 @@
+//! Closing all of a partition's connections: gently, at a set rate, or all at once.
+
+use super::Partition;
+use crate::connection::Connection;
+use crate::{Instant, MILLISECOND, Micros, SECOND, micros};
+use std::time::Duration;
+
+const STEP: Micros = 10 * MILLISECOND;
+const REASON: &str = "the server is draining";
+
+pub(super) struct Drain {
+    began: Instant,
+    deadline: Instant,
+    per_second: u64,
+    code: u64,
+    closed: u64,
+    cursor: u32,
+    pub next_step: Instant,
+}
+
+impl Partition {
+    pub(super) fn begin_drain(&mut self, per_second: u32, deadline: Duration, code: u64) {
+        let (now, period) = (self.cx.now, micros(deadline));
+        // The last quarter of the time is left for the last closes to be acknowledged.
+        let needed = (self.residents.len() as u64 * SECOND).div_ceil((period / 4 * 3).max(1));
+        let per_second = needed.max(u64::from(per_second).div_ceil(self.cx.endpoint.partitions() as u64)).max(1);
+        self.drain =
+            Some(Drain { began: now, deadline: now + period, per_second, code, closed: 0, cursor: 0, next_step: now });
+    }
+
+    pub(super) fn continue_drain(&mut self) {
+        let now = self.cx.now;
+        let Some(drain) = self.drain.as_mut().filter(|drain| drain.next_step <= now) else { return };
+        let code = drain.code;
+        if now >= drain.deadline {
+            drain.next_step = Instant::NEVER;
+            self.for_all(|connection, cx| connection.abort(cx, code, REASON));
+            return self.stop();
+        }
+        drain.next_step = drain.deadline.min(now + STEP);
+        let due = (now - drain.began).saturating_mul(drain.per_second) / SECOND + 1;
+        while drain.closed < due {
+            // The next step starts again, for connections that arrived behind the cursor.
+            let Some(slot) = self.residents.first_from(std::mem::take(&mut drain.cursor)) else { return };
+            drain.cursor = slot + 1;
+            if self.residents.get(slot).is_some_and(Connection::is_open) {
+                drain.closed += 1;
+                self.residents.with(&mut self.cx, slot, |connection, cx| connection.close(cx, code, REASON));
+            }
+        }
+    }
+
+    pub(super) fn stop(&mut self) {
+        self.stopped = true;
+        self.for_all(Connection::stop);
+    }
+
+    /// Whether the endpoint has been drained or shut down, and this partition has nothing left to do.
+    pub fn is_finished(&self) -> bool {
+        (self.stopped || self.drain.is_some()) && self.residents.len() == 0
+    }
+}
+
+impl Drop for Partition {
+    /// No connection is left without an answer, not even one that was on its way here.
+    fn drop(&mut self) {
+        self.cx.endpoint.directory().shut(self.cx.partition);
+        self.collect_mail();
+        self.stop();
+        let mut unsent = crate::Outbox::default();
+        while self.residents.run_next(&mut self.cx, &mut unsent) {
+            unsent.clear();
+        }
+    }
+}

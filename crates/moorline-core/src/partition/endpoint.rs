@@ -1,0 +1,347 @@
+//! What all of an endpoint's partitions share, and the orders that reach them all.
+
+use super::directory::{Directory, Key};
+use super::reset_tokens::ResetTokens;
+use crate::config::require;
+use crate::connection::{Connection, Operation};
+use crate::keys::{FleetKeys, Identity, Keyring, Steering};
+use crate::tls::{ClientTls, ServerTls};
+use crate::{
+    Code, ConfigError, ConnectionRef, DialError, EndpointConfig, Handler, Metric, Metrics, Partition, RestartHints,
+    Route, Service, TapFactory, TlsPool, TransportConfig,
+};
+use rand::rngs::StdRng;
+use rand::{Rng, RngCore, SeedableRng};
+use rustls::pki_types::ServerName;
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::task::Waker;
+use std::time::Duration;
+
+const PARTITIONS_MAX: usize = 1024;
+/// Servers for which a client keeps an address token.
+const ADDRESS_TOKENS_MAX: usize = 1024;
+
+/// Everything that an endpoint is made from.
+pub struct EndpointSetup {
+    /// How many partitions.
+    pub partitions: usize,
+    /// The settings.
+    pub config: EndpointConfig,
+    /// The fleet's secrets.
+    pub keyring: Keyring,
+    /// Who this endpoint is within its fleet.
+    pub identity: Identity,
+    /// The source of all the protocol's randomness but TLS's.
+    pub seed: [u8; 32],
+    /// What a server needs. `None` makes a client.
+    pub server: Option<(ServerTls, Arc<dyn Service>)>,
+    /// For each partition, what ends its thread's sleep.
+    pub wakers: Vec<Waker>,
+    /// Where TLS sessions with slow hooks run. Without it they run on their partition.
+    pub tls_pool: Option<Arc<dyn TlsPool>>,
+    /// Where clients' addresses are noted.
+    pub hints: Option<Arc<dyn RestartHints>>,
+    /// What watches each connection's packets.
+    pub taps: Option<Arc<dyn TapFactory>>,
+}
+
+impl EndpointSetup {
+    /// A client with default settings, and a random secret and seed.
+    pub fn new(partitions: usize) -> Self {
+        Self {
+            partitions,
+            config: EndpointConfig::default(),
+            keyring: Keyring::random(),
+            identity: Identity::Unnumbered(Vec::new()),
+            seed: StdRng::from_os_rng().random(),
+            server: None,
+            wakers: vec![Waker::noop().clone(); partitions.min(PARTITIONS_MAX)],
+            tls_pool: None,
+            hints: None,
+            taps: None,
+        }
+    }
+}
+
+/// Where and how to connect.
+#[derive(Clone)]
+#[non_exhaustive]
+pub struct Dial {
+    /// Whom to trust, and what to offer.
+    pub tls: ClientTls,
+    /// The server's address, and ours if it matters.
+    pub route: Route,
+    /// The name that the server's certificate must bear.
+    pub server_name: String,
+    /// The partition that will own it. By default they take turns.
+    pub partition: Option<usize>,
+    /// Settings other than the endpoint's.
+    pub transport: Option<Arc<TransportConfig>>,
+}
+
+impl Dial {
+    /// A dial with the endpoint's settings.
+    pub fn new(tls: ClientTls, route: impl Into<Route>, server_name: &str) -> Self {
+        Self { tls, route: route.into(), server_name: server_name.to_owned(), partition: None, transport: None }
+    }
+}
+
+/// What a partition can be sent.
+pub(crate) enum Mail {
+    Arrival(Box<Connection>),
+    Dial(Box<(Key, Dial, Box<dyn Handler>)>),
+    Drain {
+        per_second: u32,
+        deadline: Duration,
+        code: u64,
+    },
+    ShutDown,
+    NetworkChanged,
+    /// Only wakes it. Partitions compare versions anyway.
+    Reconfigured,
+}
+
+/// What can be replaced while the endpoint runs.
+#[derive(Clone)]
+pub(super) struct Settings {
+    pub keys: Arc<FleetKeys>,
+    pub tls: Option<ServerTls>,
+    pub siblings: Arc<HashMap<u16, SocketAddr>>,
+}
+
+/// What dialling needs.
+struct Dialling {
+    rng: StdRng,
+    next_partition: usize,
+    address_tokens: HashMap<Box<str>, Vec<u8>>,
+}
+
+struct Shared {
+    directory: Directory<Operation, Mail>,
+    config: EndpointConfig,
+    transport: Arc<TransportConfig>,
+    steering: Steering,
+    metrics: Box<[Arc<Metrics>]>,
+    settings: Mutex<Settings>,
+    settings_version: AtomicU64,
+    accepting: AtomicBool,
+    stopped: AtomicBool,
+    reset_tokens: ResetTokens,
+    dialling: Mutex<Dialling>,
+    tls_pool: Option<Arc<dyn TlsPool>>,
+    hints: Option<Arc<dyn RestartHints>>,
+    taps: Option<Arc<dyn TapFactory>>,
+}
+
+/// A server or client as a whole. Clones are the same endpoint, and any thread may use them.
+#[derive(Clone)]
+pub struct Endpoint(Arc<Shared>);
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Endpoint {
+    /// Makes an endpoint and its partitions, each of which one thread must drive.
+    pub fn new(setup: EndpointSetup) -> Result<(Self, Vec<Partition>), ConfigError> {
+        setup.config.validate()?;
+        require((1..=PARTITIONS_MAX).contains(&setup.partitions), "there must be from 1 to 1,024 workers")?;
+        require(setup.wakers.len() == setup.partitions, "each partition needs a waker")?;
+        let mut rng = StdRng::from_seed(setup.seed);
+        let (tls, service) = setup.server.unzip();
+        let endpoint = Self(Arc::new(Shared {
+            directory: Directory::new(setup.config.connections_max, setup.wakers),
+            transport: Arc::new(setup.config.transport.clone()),
+            config: setup.config,
+            steering: Steering::new(rng.next_u64(), setup.partitions),
+            metrics: (0..setup.partitions).map(|_| Arc::default()).collect(),
+            settings: Mutex::new(Settings {
+                keys: Arc::new(FleetKeys::new(&setup.keyring, &setup.identity)),
+                tls: tls.map(|tls| tls.with_ticket_keys(&setup.keyring)),
+                siblings: Arc::default(),
+            }),
+            settings_version: AtomicU64::new(0),
+            accepting: AtomicBool::new(service.is_some()),
+            stopped: AtomicBool::new(false),
+            reset_tokens: ResetTokens::new(),
+            dialling: Mutex::new(Dialling {
+                rng: StdRng::from_rng(&mut rng),
+                next_partition: 0,
+                address_tokens: HashMap::new(),
+            }),
+            tls_pool: setup.tls_pool,
+            hints: setup.hints,
+            taps: setup.taps,
+        }));
+        let first_epoch = rng.random();
+        let partition = |index: usize| {
+            let metrics = endpoint.0.metrics[index].clone();
+            Partition::new(&endpoint, index, service.clone(), metrics, first_epoch, StdRng::from_rng(&mut rng))
+        };
+        let partitions = (0..setup.partitions).map(partition).collect();
+        Ok((endpoint, partitions))
+    }
+
+    /// Starts a connection. The handler hears `on_established`, or else `on_closed` with the cause.
+    pub fn dial(&self, dial: Dial, handler: Box<dyn Handler>) -> Result<ConnectionRef, DialError> {
+        dial.transport.as_deref().map_or(Ok(()), TransportConfig::validate)?;
+        if ServerName::try_from(dial.server_name.as_str()).is_err() {
+            let reason = format!("{:?} is neither a host name nor an IP address", dial.server_name);
+            return Err(DialError::Tls(Code::INTERNAL_ERROR.because(reason)));
+        }
+        if self.0.stopped.load(Acquire) {
+            return Err(DialError::EndpointStopped);
+        }
+        let mut dialling = lock(&self.0.dialling);
+        dialling.next_partition = dialling.next_partition.wrapping_add(1);
+        let partition = dial.partition.unwrap_or(dialling.next_partition) % self.partitions();
+        let tag = dialling.rng.next_u64();
+        drop(dialling);
+        let key = self.directory().register(tag, partition).ok_or(DialError::TooManyConnections)?;
+        if self.directory().send(partition, Mail::Dial(Box::new((key, dial, handler)))).is_err() {
+            self.directory().release(key);
+            return Err(DialError::EndpointStopped);
+        }
+        Ok(self.connection(key))
+    }
+
+    /// Refuses new connections from now on. Established ones carry on.
+    pub fn stop_accepting(&self) {
+        self.0.accepting.store(false, Release);
+    }
+
+    /// Whether this is a server that has not been stopped.
+    pub fn is_accepting(&self) -> bool {
+        self.0.accepting.load(Acquire)
+    }
+
+    /// Stops accepting, and closes connections gracefully with `code`: `per_second` of them, or more if
+    /// the deadline needs it. What is left at the deadline is aborted.
+    pub fn drain(&self, per_second: u32, deadline: Duration, code: u64) {
+        self.stop_accepting();
+        self.tell_all(|| Mail::Drain { per_second, deadline, code });
+    }
+
+    /// Ends every connection now, telling its peer.
+    pub fn shut_down(&self) {
+        self.stop_accepting();
+        self.0.stopped.store(true, Release);
+        self.tell_all(|| Mail::ShutDown);
+    }
+
+    /// Says that a client's socket was replaced, so that every connection migrates.
+    pub fn network_changed(&self) {
+        self.tell_all(|| Mail::NetworkChanged);
+    }
+
+    /// Replaces the fleet's secrets. Live connections go over to the minting one within an audit period.
+    pub fn set_keyring(&self, keyring: &Keyring) -> Result<(), ConfigError> {
+        self.reconfigure(|settings| {
+            settings.keys = Arc::new(settings.keys.reloaded(keyring)?);
+            settings.tls = settings.tls.as_ref().map(|tls| tls.with_ticket_keys(keyring));
+            Ok(())
+        })
+    }
+
+    /// Replaces a server's certificates and TLS settings, for handshakes that have yet to begin.
+    pub fn set_server_tls(&self, tls: ServerTls) {
+        self.reconfigure(|settings| {
+            settings.tls = settings.tls.as_ref().map(|_| tls.with_ticket_keys(settings.keys.keyring()));
+        });
+    }
+
+    /// Sets the own addresses of the fleet's gateways, by number, to which their packets are forwarded.
+    pub fn set_siblings(&self, siblings: HashMap<u16, SocketAddr>) {
+        self.reconfigure(|settings| settings.siblings = Arc::new(siblings));
+    }
+
+    /// How datagrams should be shared out among the partitions.
+    pub fn steering(&self) -> Steering {
+        self.0.steering
+    }
+
+    /// How many partitions there are.
+    pub fn partitions(&self) -> usize {
+        self.0.metrics.len()
+    }
+
+    /// One partition's metrics. Panics if there is no such partition.
+    pub fn metrics(&self, partition: usize) -> &Metrics {
+        &self.0.metrics[partition]
+    }
+
+    /// A metric summed over the partitions.
+    pub fn total(&self, metric: Metric) -> u64 {
+        self.0.metrics.iter().map(|metrics| metrics.get(metric)).sum()
+    }
+
+    /// The settings.
+    pub fn config(&self) -> &EndpointConfig {
+        &self.0.config
+    }
+
+    fn tell_all(&self, mail: impl Fn() -> Mail) {
+        // A partition that is gone has nothing left to act on.
+        (0..self.partitions()).for_each(|partition| _ = self.directory().send(partition, mail()));
+    }
+
+    fn reconfigure<R>(&self, change: impl FnOnce(&mut Settings) -> R) -> R {
+        let result = change(&mut lock(&self.0.settings));
+        self.0.settings_version.fetch_add(1, Release);
+        self.tell_all(|| Mail::Reconfigured);
+        result
+    }
+
+    pub(super) fn settings_version(&self) -> u64 {
+        self.0.settings_version.load(Acquire)
+    }
+
+    pub(super) fn settings(&self) -> Settings {
+        lock(&self.0.settings).clone()
+    }
+
+    pub(crate) fn directory(&self) -> &Directory<Operation, Mail> {
+        &self.0.directory
+    }
+
+    pub(crate) fn connection(&self, key: Key) -> ConnectionRef {
+        ConnectionRef { endpoint: self.clone(), key }
+    }
+
+    pub(crate) fn transport(&self) -> Arc<TransportConfig> {
+        self.0.transport.clone()
+    }
+
+    pub(crate) fn reset_tokens(&self) -> &ResetTokens {
+        &self.0.reset_tokens
+    }
+
+    pub(crate) fn tls_pool(&self) -> Option<&dyn TlsPool> {
+        self.0.tls_pool.as_deref()
+    }
+
+    pub(crate) fn hints(&self) -> Option<&dyn RestartHints> {
+        self.0.hints.as_deref()
+    }
+
+    pub(crate) fn taps(&self) -> Option<&dyn TapFactory> {
+        self.0.taps.as_deref()
+    }
+
+    /// Each token is used once, so that it cannot link two connections (RFC 9000 8.1.3).
+    pub(crate) fn take_address_token(&self, server_name: &str) -> Option<Vec<u8>> {
+        lock(&self.0.dialling).address_tokens.remove(server_name)
+    }
+
+    pub(crate) fn keep_address_token(&self, server_name: &str, token: &[u8]) {
+        let tokens = &mut lock(&self.0.dialling).address_tokens;
+        if tokens.len() == ADDRESS_TOKENS_MAX {
+            tokens.clear();
+        }
+        tokens.insert(server_name.into(), token.to_vec());
+    }
+}

@@ -1,0 +1,120 @@
+//! How any thread reaches a connection.
+
+use super::directory::{Key, Refusal};
+use crate::connection::Operation;
+use crate::{Endpoint, Gone, StreamId, Turn};
+use bytes::Bytes;
+use std::any::Any;
+use std::fmt;
+use std::hash::{Hash, Hasher};
+
+/// A connection, from any thread. Calls join its queue, never wait, and take effect in order.
+///
+/// `Ok` means queued. What then becomes of a stream is reported to the connection's handler.
+/// Dropping a `ConnectionRef` does nothing.
+#[derive(Clone)]
+pub struct ConnectionRef {
+    pub(super) endpoint: Endpoint,
+    pub(super) key: Key,
+}
+
+impl ConnectionRef {
+    /// Only an unreliable datagram can find the queue full here, and that may be dropped.
+    pub(crate) fn push(&self, operation: Operation) -> Result<(), Gone> {
+        match self.endpoint.directory().push(self.key, operation) {
+            Err(Refusal::Gone) => Err(Gone),
+            Ok(()) | Err(Refusal::Full) => Ok(()),
+        }
+    }
+
+    /// [`Turn::post`]. If 16 MiB already wait in the queue, the stream is reset as for a full backlog.
+    pub fn post(&self, stream: StreamId, data: Bytes) -> Result<(), Gone> {
+        match self.endpoint.directory().push(self.key, Operation::Post { stream, data }) {
+            Ok(()) => Ok(()),
+            Err(Refusal::Full) => self.push(Operation::Overflow(stream)),
+            Err(Refusal::Gone) => Err(Gone),
+        }
+    }
+
+    /// [`Turn::finish`].
+    pub fn finish(&self, stream: StreamId) -> Result<(), Gone> {
+        self.push(Operation::Finish(stream))
+    }
+
+    /// [`Turn::reset`].
+    pub fn reset(&self, stream: StreamId, code: u64) -> Result<(), Gone> {
+        self.run(move |turn| turn.reset(stream, code))
+    }
+
+    /// [`Turn::stop`].
+    pub fn stop(&self, stream: StreamId, code: u64) -> Result<(), Gone> {
+        self.run(move |turn| turn.stop(stream, code))
+    }
+
+    /// [`Turn::return_credit`].
+    pub fn return_credit(&self, stream: StreamId, bytes: usize) -> Result<(), Gone> {
+        self.push(Operation::ReturnCredit(stream, bytes))
+    }
+
+    /// [`Turn::send_datagram`]. One that the peer would not take is dropped.
+    pub fn send_datagram(&self, data: Bytes) -> Result<(), Gone> {
+        self.push(Operation::Datagram(data))
+    }
+
+    /// [`Turn::close`].
+    pub fn close(&self, code: u64, reason: &str) -> Result<(), Gone> {
+        let reason = reason.to_owned();
+        self.run(move |turn| turn.close(code, &reason))
+    }
+
+    /// [`Turn::abort`].
+    pub fn abort(&self, code: u64, reason: &str) -> Result<(), Gone> {
+        let reason = reason.to_owned();
+        self.run(move |turn| turn.abort(code, &reason))
+    }
+
+    /// [`Turn::move_to`].
+    pub fn move_to(&self, partition: usize) -> Result<(), Gone> {
+        self.run(move |turn| turn.move_to(partition))
+    }
+
+    /// Passes a value to [`Handler::on_message`](crate::Handler::on_message).
+    pub fn message(&self, message: Box<dyn Any + Send>) -> Result<(), Gone> {
+        self.push(Operation::Message(message))
+    }
+
+    /// Runs `job` in the connection's turn. If the connection ends first, the job is dropped.
+    pub fn run(&self, job: impl FnOnce(&mut Turn<'_>) + Send + 'static) -> Result<(), Gone> {
+        self.push(Operation::Run(Box::new(job)))
+    }
+
+    /// The partition that owns the connection, while it exists.
+    pub fn partition(&self) -> Option<usize> {
+        self.endpoint.directory().owner(self.key)
+    }
+
+    /// Whether the connection has not ended yet.
+    pub fn is_open(&self) -> bool {
+        self.endpoint.directory().is_open(self.key)
+    }
+}
+
+impl PartialEq for ConnectionRef {
+    fn eq(&self, other: &Self) -> bool {
+        self.key == other.key && std::ptr::eq(self.endpoint.directory(), other.endpoint.directory())
+    }
+}
+
+impl Eq for ConnectionRef {}
+
+impl Hash for ConnectionRef {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.key.hash(state);
+    }
+}
+
+impl fmt::Debug for ConnectionRef {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("ConnectionRef").field(&self.key.slot).finish()
+    }
+}

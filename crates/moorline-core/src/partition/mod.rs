@@ -1,0 +1,206 @@
+//! A partition: the connections of one core, with their run queue, timers, admission and moves.
+//!
+//! One thread drives it in a loop: [`Partition::receive`], [`Partition::run`], send the outbox,
+//! [`Partition::start_handshake`] while there is time, and then pause or sleep.
+
+mod admission;
+mod audit;
+mod balance;
+mod directory;
+mod drain;
+mod endpoint;
+mod handle;
+mod reset_tokens;
+mod resets;
+mod residents;
+mod routing;
+mod upkeep;
+mod wheel;
+
+pub(crate) use directory::{Cost, Key, Queued};
+pub use endpoint::{Dial, Endpoint, EndpointSetup};
+pub use handle::ConnectionRef;
+pub(crate) use residents::Bookkeeping;
+
+use crate::connection::{Connection, Context};
+use crate::tls::ServerTls;
+use crate::{Instant, Metric, Metrics, Micros, Outbox, Service};
+use directory::Delivery;
+use endpoint::Mail;
+use rand::RngCore;
+use rand::rngs::StdRng;
+use residents::Residents;
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+
+/// Turns in one call of [`Partition::run`], so that the sockets are never left for long.
+const TURNS_PER_RUN: usize = 256;
+
+/// How a partition's thread is coping, as that thread measures it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Load {
+    /// Thousandths of the time that it was working.
+    pub busy_permille: u32,
+    /// How long work has lately waited for it.
+    pub queue_delay: Micros,
+    /// Established traffic alone is more than it can carry, so newcomers are refused.
+    pub overloaded: bool,
+}
+
+/// One core's share of an endpoint. Dropping it ends its connections without telling their peers.
+pub struct Partition {
+    cx: Context,
+    residents: Residents,
+    /// Empty between calls, and kept for its capacity.
+    delivery: Delivery<Mail>,
+    /// `None` on a client.
+    tls: Option<ServerTls>,
+    waiting: VecDeque<admission::Waiting>,
+    reset_limiter: resets::ResetLimiter,
+    load: Load,
+    upkeep: upkeep::Upkeep,
+    sweep: audit::Sweep,
+    balance: balance::Balance,
+    drain: Option<drain::Drain>,
+    stopped: bool,
+}
+
+impl Partition {
+    fn new(
+        endpoint: &Endpoint,
+        index: usize,
+        service: Option<Arc<dyn Service>>,
+        metrics: Arc<Metrics>,
+        first_epoch: u16,
+        mut rng: StdRng,
+    ) -> Self {
+        let settings = endpoint.settings();
+        Self {
+            reset_limiter: resets::ResetLimiter::new(rng.next_u64()),
+            cx: Context {
+                now: Instant::default(),
+                unix_s: 0,
+                partition: index,
+                endpoint: endpoint.clone(),
+                service,
+                metrics,
+                keys: settings.keys,
+                siblings: settings.siblings,
+                epoch: first_epoch,
+                rng,
+                handshakes: HashMap::new(),
+                windows_may_grow: true,
+                suspects_network: false,
+                acked: Vec::new(),
+            },
+            residents: Residents::new(),
+            delivery: Delivery::default(),
+            tls: settings.tls,
+            waiting: VecDeque::new(),
+            load: Load::default(),
+            upkeep: upkeep::Upkeep::new(first_epoch),
+            sweep: audit::Sweep::default(),
+            balance: balance::Balance::default(),
+            drain: None,
+            stopped: false,
+        }
+    }
+
+    /// Takes mail, fires timers and gives connections their turns, until `out` is full or a bounded
+    /// amount of work is done. Returns true if there is more: send the outbox and call again.
+    pub fn run(&mut self, now: Instant, out: &mut Outbox) -> bool {
+        self.advance_to(now);
+        self.collect_mail();
+        self.residents.schedule_due(self.cx.now);
+        self.keep_to_budget();
+        self.shuffle();
+        self.continue_drain();
+        for _ in 0..TURNS_PER_RUN {
+            if out.is_full() || !self.residents.run_next(&mut self.cx, out) {
+                break;
+            }
+        }
+        self.sweep();
+        self.cx.metrics.set(Metric::Handshakes, self.cx.handshakes.len() as u64);
+        !self.residents.ready().is_empty()
+    }
+
+    fn collect_mail(&mut self) {
+        let mut delivery = std::mem::take(&mut self.delivery);
+        self.cx.endpoint.directory().collect(self.cx.partition, &mut delivery);
+        delivery.mail.drain(..).for_each(|mail| self.on_mail(mail));
+        // A wake-up for a connection that has moved on is not needed: it got a turn when it arrived.
+        delivery.wakes.drain(..).for_each(|slot| self.residents.schedule(slot));
+        self.delivery = delivery;
+    }
+
+    fn on_mail(&mut self, mail: Mail) {
+        let mut connection = match mail {
+            Mail::Arrival(connection) => connection,
+            Mail::Dial(dial) => Connection::dial(&mut self.cx, dial.0, dial.1, dial.2),
+            Mail::Drain { per_second, deadline, code } => return self.begin_drain(per_second, deadline, code),
+            Mail::ShutDown => return self.stop(),
+            Mail::NetworkChanged => return self.for_all(Connection::on_network_changed),
+            Mail::Reconfigured => return,
+        };
+        connection.on_arrival(&self.cx);
+        if self.stopped {
+            connection.stop(&mut self.cx);
+        }
+        self.residents.insert(&mut self.cx, connection);
+    }
+
+    fn for_all(&mut self, work: impl Fn(&mut Connection, &mut Context)) {
+        (0..self.residents.slots()).for_each(|slot| self.residents.with(&mut self.cx, slot, &work));
+    }
+
+    /// When [`Self::run`] next has something to do, if nothing arrives first.
+    pub fn next_deadline(&self) -> Instant {
+        if !self.residents.ready().is_empty() {
+            return self.cx.now;
+        }
+        let drain = self.drain.as_ref().map_or(Instant::NEVER, |drain| drain.next_step);
+        self.residents.next_deadline().min(self.sweep.due).min(self.shuffle_deadline()).min(drain)
+    }
+
+    /// Returns true if the thread may sleep until [`Self::next_deadline`] or a datagram, in which case
+    /// mail will call its waker. A thread that only pauses should not call this, and is then not woken.
+    pub fn prepare_to_sleep(&mut self) -> bool {
+        let idle = self.residents.ready().is_empty() && self.waiting.is_empty();
+        idle && self.cx.endpoint.directory().prepare_to_sleep(self.cx.partition)
+    }
+
+    /// Sets the wall clock, which only tokens use. Once a second is enough.
+    pub fn set_unix_time(&mut self, seconds: u64) {
+        self.cx.unix_s = seconds;
+    }
+
+    /// Reports how the thread is coping. About every 50 ms is enough.
+    pub fn set_load(&mut self, load: Load) {
+        self.load = load;
+        self.cx.metrics.set(Metric::LoadPermille, load.busy_permille.into());
+        self.cx.metrics.set(Metric::QueueDelayMicros, load.queue_delay);
+        self.balance_load();
+    }
+
+    /// Whether, since the last call, a client connection's probes have gone unanswered for long enough
+    /// that a new socket is worth trying.
+    pub fn take_network_suspicion(&mut self) -> bool {
+        std::mem::take(&mut self.cx.suspects_network)
+    }
+
+    /// Its number within the endpoint.
+    pub fn index(&self) -> usize {
+        self.cx.partition
+    }
+
+    /// The endpoint that it is part of.
+    pub fn endpoint(&self) -> &Endpoint {
+        &self.cx.endpoint
+    }
+
+    /// Its metrics.
+    pub fn metrics(&self) -> &Metrics {
+        &self.cx.metrics
+    }
+}

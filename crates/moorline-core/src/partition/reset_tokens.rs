@@ -1,0 +1,47 @@
+//! Which connection a stateless reset is for. Its ID is random, so it can reach any partition.
+
+use super::directory::Key;
+use crate::wire::ResetToken;
+use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+/// Enough that partitions rarely meet, and that no one table's growth pauses a worker for long.
+const SHARDS: usize = 256;
+
+/// Holds a keyed hash of each token in use, so that a lookup's timing says nothing about any token
+/// (RFC 9000 10.3.1). The connection itself makes the final comparison.
+pub(crate) struct ResetTokens {
+    hasher: RandomState,
+    shards: Box<[Mutex<HashMap<u64, Key>>]>,
+}
+
+impl ResetTokens {
+    pub fn new() -> Self {
+        Self { hasher: RandomState::new(), shards: (0..SHARDS).map(|_| Mutex::default()).collect() }
+    }
+
+    fn shard(&self, token: ResetToken) -> (u64, MutexGuard<'_, HashMap<u64, Key>>) {
+        let hash = self.hasher.hash_one(token.0);
+        (hash, self.shards[hash as usize % SHARDS].lock().unwrap_or_else(PoisonError::into_inner))
+    }
+
+    pub fn replace(&self, key: Key, old: Option<ResetToken>, new: Option<ResetToken>) {
+        if old == new {
+            return;
+        }
+        if let Some((hash, mut shard)) = old.map(|token| self.shard(token))
+            && shard.get(&hash) == Some(&key)
+        {
+            shard.remove(&hash);
+        }
+        if let Some((hash, mut shard)) = new.map(|token| self.shard(token)) {
+            shard.insert(hash, key);
+        }
+    }
+
+    pub fn find(&self, token: ResetToken) -> Option<Key> {
+        let (hash, shard) = self.shard(token);
+        shard.get(&hash).copied()
+    }
+}

@@ -1,0 +1,197 @@
+//! A partition's connections, and the guard that files each after every use (Rule 2).
+
+use super::directory::Key;
+use super::endpoint::Mail;
+use super::wheel::Wheel;
+use crate::connection::{Connection, Context, Next};
+use crate::{Code, Instant, Metric, Outbox};
+use std::collections::VecDeque;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+/// What the partition notes about a connection. It travels with it.
+pub(crate) struct Bookkeeping {
+    /// The bytes that are counted against the budget.
+    held: u64,
+    /// Datagrams sent and received since `work_since`.
+    pub work: u32,
+    pub work_since: Instant,
+}
+
+impl Bookkeeping {
+    pub fn new(now: Instant) -> Self {
+        Self { held: 0, work: 0, work_since: now }
+    }
+}
+
+#[derive(Default)]
+struct Seat {
+    connection: Option<Box<Connection>>,
+    /// It is in the run queue. This outlasts a connection that leaves, as its place in the queue does.
+    queued: bool,
+}
+
+/// Connections are never lent mutably except through [`Residents::with`].
+pub(super) struct Residents {
+    /// Indexed by directory slot, which a connection ID names.
+    seats: Vec<Seat>,
+    ready: VecDeque<u32>,
+    wheel: Wheel,
+    count: usize,
+}
+
+impl Residents {
+    pub fn new() -> Self {
+        Self { seats: Vec::new(), ready: VecDeque::new(), wheel: Wheel::new(), count: 0 }
+    }
+
+    pub fn len(&self) -> usize {
+        self.count
+    }
+
+    /// One more than the highest slot that was ever here.
+    pub fn slots(&self) -> u32 {
+        self.seats.len() as u32
+    }
+
+    pub fn get(&self, slot: u32) -> Option<&Connection> {
+        self.seats.get(slot as usize)?.connection.as_deref()
+    }
+
+    pub fn holds(&self, key: Key) -> bool {
+        self.get(key.slot).is_some_and(|connection| connection.key == key)
+    }
+
+    /// The first connection at or after `slot`.
+    pub fn first_from(&self, slot: u32) -> Option<u32> {
+        (slot..self.slots()).find(|&slot| self.get(slot).is_some())
+    }
+
+    /// A connection always gets a turn on arrival, which makes up for any wake-up that it missed.
+    pub fn insert(&mut self, cx: &mut Context, connection: Box<Connection>) {
+        let slot = connection.key.slot;
+        if self.seats.len() <= slot as usize {
+            self.seats.resize_with(slot as usize + 1, Seat::default);
+        }
+        self.count += 1;
+        cx.metrics.set(Metric::Connections, self.count as u64);
+        cx.metrics.add(Metric::HeldBytes, connection.books.held);
+        self.seats[slot as usize].connection = Some(connection);
+        self.schedule(slot);
+    }
+
+    pub fn schedule(&mut self, slot: u32) {
+        if let Some(seat) = self.seats.get_mut(slot as usize).filter(|seat| seat.connection.is_some() && !seat.queued) {
+            seat.queued = true;
+            self.ready.push_back(slot);
+        }
+    }
+
+    pub fn schedule_due(&mut self, now: Instant) {
+        while let Some(slot) = self.wheel.pop_due(now) {
+            self.schedule(slot);
+        }
+    }
+
+    pub fn ready(&self) -> &VecDeque<u32> {
+        &self.ready
+    }
+
+    pub fn next_deadline(&self) -> Instant {
+        self.wheel.next_deadline()
+    }
+
+    /// Gives the connection at the head of the run queue its turn. Returns false if there is none.
+    pub fn run_next(&mut self, cx: &mut Context, out: &mut Outbox) -> bool {
+        let Some(slot) = self.ready.pop_front() else { return false };
+        self.seats[slot as usize].queued = false;
+        self.with(cx, slot, |connection, cx| connection.step(cx, out));
+        true
+    }
+
+    /// The guard. It applies what waits in the connection's queue, lends the connection out, and then
+    /// asks it what comes next. After a panic it only ends the connection.
+    #[inline]
+    pub fn with(&mut self, cx: &mut Context, slot: u32, work: impl FnOnce(&mut Connection, &mut Context)) {
+        let Some(seat) = self.seats.get_mut(slot as usize) else { return };
+        let Some(connection) = seat.connection.as_deref_mut() else { return };
+        let next = catch_unwind(AssertUnwindSafe(|| {
+            connection.enter(cx);
+            if cx.endpoint.directory().is_scheduled(connection.key) {
+                connection.check_idle(cx);
+                for operation in cx.endpoint.directory().take(connection.key) {
+                    connection.apply(cx, operation);
+                }
+            }
+            work(connection, cx);
+            connection.leave();
+            let held = connection.held();
+            cx.metrics.add(Metric::HeldBytes, held.wrapping_sub(std::mem::replace(&mut connection.books.held, held)));
+            // One that is waiting for its turn will be asked after it.
+            (!seat.queued).then(|| connection.next_with_move(cx.now))
+        }));
+        match next {
+            Ok(None) => {}
+            Ok(Some(Next::Run)) => self.schedule(slot),
+            Ok(Some(Next::WakeAt(at))) => self.wheel.set(slot, at),
+            Ok(Some(Next::MoveTo(partition))) => self.hand_over(cx, slot, partition),
+            Ok(Some(Next::Remove)) => self.remove(cx, slot),
+            Err(_) => self.remove_after_panic(cx, slot),
+        }
+    }
+
+    fn unseat(&mut self, cx: &mut Context, slot: u32) -> Option<Box<Connection>> {
+        let connection = self.seats[slot as usize].connection.take()?;
+        self.wheel.cancel(slot);
+        self.count -= 1;
+        cx.metrics.set(Metric::Connections, self.count as u64);
+        cx.metrics.subtract(Metric::HeldBytes, connection.books.held);
+        Some(connection)
+    }
+
+    fn hand_over(&mut self, cx: &mut Context, slot: u32, partition: usize) {
+        let Some(connection) = self.unseat(cx, slot) else { return };
+        match cx.endpoint.directory().hand_over(connection.key, partition, Mail::Arrival(connection)) {
+            Err(Mail::Arrival(mut connection)) => {
+                connection.on_arrival(cx);
+                self.insert(cx, connection);
+            }
+            _ => cx.metrics.count(Metric::PartitionMoves),
+        }
+    }
+
+    fn remove(&mut self, cx: &mut Context, slot: u32) {
+        let Some(mut connection) = self.unseat(cx, slot) else { return };
+        connection.release(cx);
+        let abandoned = cx.endpoint.directory().release(connection.key);
+        // Dropping runs the application's code, which must not take the worker with it.
+        _ = catch_unwind(AssertUnwindSafe(|| drop((connection, abandoned))));
+    }
+
+    /// Its state cannot be trusted to send anything. The peer will get a stateless reset.
+    #[cold]
+    fn remove_after_panic(&mut self, cx: &mut Context, slot: u32) {
+        cx.metrics.count(Metric::Panics);
+        tracing::error!(slot, "the transport panicked, and one connection was dropped");
+        if let Some(connection) = self.seats[slot as usize].connection.as_deref_mut() {
+            _ = catch_unwind(AssertUnwindSafe(|| {
+                connection.fail(cx, Code::INTERNAL_ERROR.because("the transport panicked"));
+                connection.tell_end(cx);
+            }));
+        }
+        self.remove(cx, slot);
+    }
+
+    pub fn is_queued(&self, slot: u32) -> bool {
+        self.seats[slot as usize].queued
+    }
+
+    /// Whether the connection is filed where its state says that it should be.
+    pub fn is_filed_rightly(&self, slot: u32, now: Instant) -> bool {
+        self.get(slot).is_none_or(|connection| match connection.next_with_move(now) {
+            _ if self.is_queued(slot) => true,
+            Next::WakeAt(at) => self.wheel.covers(slot, at),
+            Next::Run | Next::Remove => self.wheel.covers(slot, now),
+            Next::MoveTo(_) => false,
+        })
+    }
+}

@@ -1,0 +1,144 @@
+//! Whose datagram is this? A connection's here, one's elsewhere, a newcomer's, or nobody's.
+
+use super::Partition;
+use super::directory::{Key, Refusal};
+use crate::connection::{Operation, Parcel};
+use crate::keys::{self, ENVELOPE_OVERHEAD_V6, IdContents};
+use crate::wire::{self, DATAGRAM_SIZE_MIN, Header, LOCAL_ID_LEN, LongType, ResetToken, Writer};
+use crate::{Ecn, Incoming, Instant, Metric, Outbox, Route};
+use rand::RngCore;
+
+/// Room for a Version Negotiation packet with the longest IDs that any version allows.
+const NEGOTIATION_SIZE_MAX: usize = 600;
+
+/// The destination ID, if it is of the length that we issue.
+fn local_id(datagram: &[u8]) -> Option<&[u8]> {
+    match datagram {
+        [first, id @ ..] if first & 0xc0 == 0x40 => id.get(..LOCAL_ID_LEN),
+        [first, _, _, _, _, len, id @ ..] if first & 0x80 != 0 && usize::from(*len) == LOCAL_ID_LEN => {
+            id.get(..LOCAL_ID_LEN)
+        }
+        _ => None,
+    }
+}
+
+fn key_of(id: IdContents) -> Key {
+    Key { slot: id.slot, tag: id.tag }
+}
+
+impl Partition {
+    /// Takes received datagrams, and runs the handlers that they concern. Answers that need no
+    /// connection go to `out`. Newcomers only join the queue for [`Self::start_handshake`].
+    pub fn receive(&mut self, now: Instant, batch: &mut [Incoming<'_>], out: &mut Outbox) {
+        self.advance_to(now);
+        self.cx.metrics.add(Metric::DatagramsReceived, batch.len() as u64);
+        self.cx.metrics.add(Metric::BytesReceived, batch.iter().map(|datagram| datagram.bytes.len() as u64).sum());
+        for datagram in batch {
+            if keys::is_envelope(datagram.bytes) {
+                self.open_envelope(datagram, out);
+            } else {
+                let id = self.decode(datagram.bytes);
+                self.route(datagram, id, out);
+            }
+        }
+    }
+
+    fn decode(&self, datagram: &[u8]) -> Option<IdContents> {
+        self.cx.keys.decode(local_id(datagram)?)
+    }
+
+    fn route(&mut self, datagram: &mut Incoming<'_>, id: Option<IdContents>, out: &mut Outbox) {
+        let ours = id.filter(|id| id.gateway == self.cx.keys.gateway());
+        if ours.is_some_and(|id| self.deliver(key_of(id), datagram, Some(id))) || self.is_reset(datagram) {
+            return;
+        }
+        match (Header::parse(datagram.bytes), id) {
+            (Some(Header::Short { destination }), Some(_)) if ours.is_some() => {
+                self.answer_with_reset(datagram.route, destination, datagram.bytes.len(), out);
+            }
+            (Some(Header::Short { .. }), Some(id)) => self.forward(datagram, id, out),
+            (Some(Header::Long { kind: LongType::Initial, destination, .. }), _) => {
+                let known = self.cx.handshakes.get(&destination).copied();
+                if !known.is_some_and(|key| self.deliver(key, datagram, None)) {
+                    self.on_newcomer(datagram, out);
+                }
+            }
+            (Some(Header::UnknownVersion { destination, source }), _) if datagram.bytes.len() >= DATAGRAM_SIZE_MIN => {
+                self.negotiate_version(datagram.route, destination, source, out);
+            }
+            _ => self.cx.metrics.count(Metric::DroppedUnroutable),
+        }
+    }
+
+    /// Returns false if the connection does not exist.
+    pub(super) fn deliver(&mut self, key: Key, datagram: &mut Incoming<'_>, id: Option<IdContents>) -> bool {
+        if self.residents.holds(key) {
+            self.residents.with(&mut self.cx, key.slot, |connection, cx| {
+                connection.books.work += 1;
+                connection.receive(cx, datagram, id);
+            });
+            return true;
+        }
+        let directory = self.cx.endpoint.directory();
+        if directory.owner(key).is_none() {
+            return false;
+        }
+        let parcel = Parcel { bytes: datagram.bytes.to_vec(), route: datagram.route, ecn: datagram.ecn };
+        match directory.push(key, Operation::Packet(Box::new((parcel, id)))) {
+            Ok(()) => self.cx.metrics.count(Metric::Misrouted),
+            Err(Refusal::Full) => self.cx.metrics.count(Metric::DroppedQueueFull),
+            Err(Refusal::Gone) => return false,
+        }
+        true
+    }
+
+    /// Passes on a datagram that ends in a token in use, whatever it looks like (RFC 9000 10.3.1).
+    fn is_reset(&mut self, datagram: &Incoming<'_>) -> bool {
+        let endpoint = &self.cx.endpoint;
+        let Some(token) = ResetToken::tail_of(datagram.bytes) else { return false };
+        let Some(key) = endpoint.reset_tokens().find(token) else { return false };
+        endpoint.directory().push(key, Operation::Reset(Box::new((token, datagram.route)))).is_ok()
+    }
+
+    /// Rule 6: sends a sibling's packet on to it.
+    fn forward(&mut self, datagram: &Incoming<'_>, id: IdContents, out: &mut Outbox) {
+        let Some(&sibling) = self.cx.siblings.get(&id.gateway) else {
+            return self.cx.metrics.count(Metric::DroppedUnroutable);
+        };
+        let mut writer = Writer::new(out.space(datagram.bytes.len() + ENVELOPE_OVERHEAD_V6));
+        self.cx.keys.seal_envelope(id.config_id, id.gateway, datagram.route, datagram.ecn, datagram.bytes, &mut writer);
+        let size = writer.position();
+        out.commit_alone(sibling.into(), Ecn::NotEct, size);
+        self.cx.metrics.count(Metric::Forwarded);
+    }
+
+    /// What comes out of an envelope is never forwarded again.
+    fn open_envelope(&mut self, envelope: &mut Incoming<'_>, out: &mut Outbox) {
+        if self.is_reset(envelope) {
+            return;
+        }
+        let Some(mut datagram) = self.cx.keys.open_envelope(envelope.bytes) else {
+            return self.cx.metrics.count(Metric::EnvelopesForged);
+        };
+        let is_short = matches!(Header::parse(datagram.bytes), Some(Header::Short { .. }));
+        match self.decode(datagram.bytes).filter(|id| is_short && id.gateway == self.cx.keys.gateway()) {
+            Some(id) => {
+                self.cx.metrics.count(Metric::EnvelopesOpened);
+                self.route(&mut datagram, Some(id), out);
+            }
+            None => self.cx.metrics.count(Metric::EnvelopesLooping),
+        }
+    }
+
+    /// RFC 9000 6.1.
+    fn negotiate_version(&mut self, route: Route, destination: &[u8], source: &[u8], out: &mut Outbox) {
+        if self.tls.is_none() {
+            return self.cx.metrics.count(Metric::DroppedUnroutable);
+        }
+        let mut writer = Writer::new(out.space(NEGOTIATION_SIZE_MAX));
+        wire::write_version_negotiation(&mut writer, source, destination, self.cx.rng.next_u32());
+        let size = writer.position();
+        out.commit(route, Ecn::NotEct, size);
+        self.cx.metrics.count(Metric::VersionNegotiationsSent);
+    }
+}

@@ -1,0 +1,102 @@
+//! A partition's slow duties: following the settings and the epoch, and keeping to the memory budget.
+
+use super::Partition;
+use crate::connection::Context;
+use crate::keys::Stage;
+use crate::{Instant, MILLISECOND, Metric, Micros, micros};
+
+const MEMORY_CHECK_EVERY: Micros = 10 * MILLISECOND;
+/// A QUIC-LB config ID has three bits.
+const CONFIG_IDS: usize = 8;
+
+pub(super) struct Upkeep {
+    settings_version: u64,
+    first_epoch: u16,
+    /// Epochs are counted from the clock's origin, so partitions agree without sharing anything.
+    epochs_passed: Option<u64>,
+    pub next_epoch: Instant,
+    retired_since: [Instant; CONFIG_IDS],
+    next_memory_check: Instant,
+    pub memory_is_short: bool,
+}
+
+impl Upkeep {
+    pub fn new(first_epoch: u16) -> Self {
+        Self {
+            settings_version: u64::MAX,
+            first_epoch,
+            epochs_passed: None,
+            next_epoch: Instant::default(),
+            retired_since: [Instant::NEVER; CONFIG_IDS],
+            next_memory_check: Instant::default(),
+            memory_is_short: false,
+        }
+    }
+
+    /// For each config ID, whether its secret was retired longer ago than connections are given.
+    pub fn overdue_secrets(&self, cx: &Context) -> [bool; CONFIG_IDS] {
+        self.retired_since.map(|since| since + micros(cx.endpoint.config().retired_secret_grace) <= cx.now)
+    }
+}
+
+impl Partition {
+    /// Sets the time, which never runs backwards here, and what follows from it.
+    #[inline]
+    pub(super) fn advance_to(&mut self, now: Instant) {
+        self.cx.now = self.cx.now.max(now);
+        if self.upkeep.settings_version != self.cx.endpoint.settings_version() {
+            self.adopt_settings();
+        }
+        if self.cx.now >= self.upkeep.next_epoch {
+            self.begin_epoch();
+        }
+    }
+
+    fn adopt_settings(&mut self) {
+        self.upkeep.settings_version = self.cx.endpoint.settings_version();
+        let settings = self.cx.endpoint.settings();
+        (self.cx.keys, self.cx.siblings, self.tls) = (settings.keys, settings.siblings, settings.tls);
+        for (config_id, since) in (0..).zip(&mut self.upkeep.retired_since) {
+            let retired = self.cx.keys.stage(config_id) == Some(Stage::Retired);
+            *since = if retired { self.cx.now.min(*since) } else { Instant::NEVER };
+        }
+    }
+
+    fn begin_epoch(&mut self) {
+        let length = micros(self.cx.endpoint.config().rotate_reset_key_every);
+        let passed = self.cx.now.0 / length;
+        if let (Some(before), 0) = (self.upkeep.epochs_passed.replace(passed), self.cx.partition) {
+            self.cx.metrics.add(Metric::ResetKeyRotations, passed - before);
+        }
+        self.cx.epoch = self.upkeep.first_epoch.wrapping_add(passed as u16);
+        self.upkeep.next_epoch = Instant((passed + 1).saturating_mul(length));
+    }
+
+    /// Rule 3: first windows stop growing, then newcomers are refused, then the largest holders go.
+    pub(super) fn keep_to_budget(&mut self) {
+        if self.cx.now < self.upkeep.next_memory_check {
+            return;
+        }
+        self.upkeep.next_memory_check = self.cx.now + MEMORY_CHECK_EVERY;
+        let endpoint = &self.cx.endpoint;
+        let (held, budget) = (endpoint.total(Metric::HeldBytes), endpoint.config().memory_budget);
+        (self.cx.windows_may_grow, self.upkeep.memory_is_short) = (held <= budget / 2, held > budget / 4 * 3);
+        // Only a partition that holds more than its share gives any up, and enough to last a while.
+        let share = budget / endpoint.partitions() as u64;
+        let held_here = |partition: &Self| partition.cx.metrics.get(Metric::HeldBytes);
+        if held <= budget || held_here(self) <= share {
+            return;
+        }
+        let target = held_here(self).saturating_sub(held - budget).max(share) / 16 * 15;
+        let holdings = |slot| Some((self.residents.get(slot)?.held(), slot)).filter(|&(held, _)| held > 0);
+        let mut largest: std::collections::BinaryHeap<_> = (0..self.residents.slots()).filter_map(holdings).collect();
+        while let Some((before, slot)) = largest.pop().filter(|_| held_here(self) > target) {
+            self.residents.with(&mut self.cx, slot, |connection, cx| {
+                connection.evict(cx);
+                connection.tell_end(cx);
+            });
+            let left = self.residents.get(slot).map_or(0, |connection| connection.held());
+            largest.extend(Some((left, slot)).filter(|_| (1..before).contains(&left)));
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! A timer wheel with one entry for each connection.
+//!
+//! Most timers are pushed later before they fire, so that costs one store: the entry stays where it
+//! is, and is filed again when its bucket comes round. None of this touches the connection's memory.
+
+use crate::Instant;
+
+/// A tick is 1,024 microseconds.
+const TICK_SHIFT: u32 = 10;
+/// About 17 s. A later timer is passed over once each time round.
+const BUCKETS: usize = 1 << 14;
+const NIL: u32 = u32::MAX;
+
+#[derive(Clone, Copy)]
+struct Entry {
+    /// The tick at which it should fire.
+    wanted: u64,
+    /// The tick of the bucket that holds it, or `u64::MAX`.
+    filed: u64,
+    previous: u32,
+    next: u32,
+}
+
+const IDLE: Entry = Entry { wanted: u64::MAX, filed: u64::MAX, previous: NIL, next: NIL };
+
+pub(super) struct Wheel {
+    entries: Vec<Entry>,
+    heads: Box<[u32]>,
+    occupied: [u64; BUCKETS / 64],
+    /// The first tick whose bucket has not been emptied.
+    cursor: u64,
+}
+
+impl Wheel {
+    pub fn new() -> Self {
+        Self { entries: Vec::new(), heads: vec![NIL; BUCKETS].into(), occupied: [0; BUCKETS / 64], cursor: 0 }
+    }
+
+    pub fn set(&mut self, slot: u32, at: Instant) {
+        if self.entries.len() <= slot as usize {
+            self.entries.resize(slot as usize + 1, IDLE);
+        }
+        let entry = &mut self.entries[slot as usize];
+        entry.wanted = at.0.div_ceil(1 << TICK_SHIFT);
+        if entry.wanted < entry.filed {
+            self.unlink(slot);
+            self.link(slot);
+        }
+    }
+
+    pub fn cancel(&mut self, slot: u32) {
+        if (slot as usize) < self.entries.len() {
+            self.unlink(slot);
+        }
+    }
+
+    /// Whether the slot's timer fires no later than it would if it were set to `at`.
+    pub fn covers(&self, slot: u32, at: Instant) -> bool {
+        let entry = self.entries.get(slot as usize).unwrap_or(&IDLE);
+        entry.filed != u64::MAX && entry.wanted <= at.0.div_ceil(1 << TICK_SHIFT)
+    }
+
+    fn link(&mut self, slot: u32) {
+        let entry = &mut self.entries[slot as usize];
+        entry.filed = entry.wanted.clamp(self.cursor, self.cursor + BUCKETS as u64 - 1);
+        let bucket = entry.filed as usize % BUCKETS;
+        let next = std::mem::replace(&mut self.heads[bucket], slot);
+        (entry.previous, entry.next) = (NIL, next);
+        if next != NIL {
+            self.entries[next as usize].previous = slot;
+        }
+        self.occupied[bucket / 64] |= 1 << (bucket % 64);
+    }
+
+    fn unlink(&mut self, slot: u32) {
+        let Entry { filed, previous, next, .. } = self.entries[slot as usize];
+        if std::mem::replace(&mut self.entries[slot as usize].filed, u64::MAX) == u64::MAX {
+            return;
+        }
+        if next != NIL {
+            self.entries[next as usize].previous = previous;
+        }
+        if previous != NIL {
+            self.entries[previous as usize].next = next;
+            return;
+        }
+        let bucket = filed as usize % BUCKETS;
+        self.heads[bucket] = next;
+        self.occupied[bucket / 64] &= !(u64::from(next == NIL) << (bucket % 64));
+    }
+
+    /// The first tick from the cursor whose bucket holds anything.
+    fn next_tick(&self) -> Option<u64> {
+        let mut tick = self.cursor;
+        while tick < self.cursor + BUCKETS as u64 {
+            let bucket = tick as usize % BUCKETS;
+            match self.occupied[bucket / 64] >> (bucket % 64) {
+                0 => tick += 64 - bucket as u64 % 64,
+                word => return Some(tick + u64::from(word.trailing_zeros())),
+            }
+        }
+        None
+    }
+
+    pub fn next_deadline(&self) -> Instant {
+        self.next_tick().map_or(Instant::NEVER, |tick| Instant(tick << TICK_SHIFT))
+    }
+
+    /// Removes and returns a slot whose timer is due.
+    pub fn pop_due(&mut self, now: Instant) -> Option<u32> {
+        let now = now.0 >> TICK_SHIFT;
+        while self.cursor <= now {
+            let slot = self.heads[self.cursor as usize % BUCKETS];
+            if slot == NIL {
+                self.cursor = self.next_tick().unwrap_or(u64::MAX).min(now + 1);
+                continue;
+            }
+            self.unlink(slot);
+            if self.entries[slot as usize].wanted <= now {
+                return Some(slot);
+            }
+            self.link(slot);
+        }
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    #[test]
+    fn each_timer_fires_once_never_early_and_within_a_tick() {
+        let mut rng = StdRng::seed_from_u64(2);
+        let (mut wheel, mut wanted, mut now) = (Wheel::new(), [None::<u64>; 50], 1 << 40);
+        let mut fired = 0;
+        for _ in 0..50_000 {
+            let (slot, scale) = (rng.random_range(0..50), rng.random_range(8..27));
+            wanted[slot] = rng.random_ratio(9, 10).then(|| now + rng.random_range(1..1 << scale));
+            match wanted[slot] {
+                Some(at) => wheel.set(slot as u32, Instant(at)),
+                None => wheel.cancel(slot as u32),
+            }
+            assert!(wanted.iter().flatten().all(|&at| wheel.next_deadline().0 < at + 1024));
+            let scale = rng.random_range(1..26);
+            now += rng.random_range(0..1 << scale);
+            while let Some(slot) = wheel.pop_due(Instant(now)) {
+                assert!(wanted[slot as usize].take().unwrap() <= now);
+                fired += 1;
+            }
+            assert!(wanted.iter().flatten().all(|&at| at + 1024 > now));
+        }
+        assert!(fired > 10_000);
+    }
+}
