@@ -1,0 +1,223 @@
+//! The calls that an application chooses among.
+
+use super::{CLOSE_CODE, STOP_CODE, Stage, State};
+use crate::check::{Call, datagram_bytes};
+use crate::run::pick;
+use crate::world::{HostId, MS};
+use moorline_core::{Direction, Side, StreamId, Turn};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use std::net::IpAddr;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Action {
+    Open,
+    Send,
+    SendNothing,
+    /// An empty send, and then a small one.
+    Tick,
+    Finish,
+    Reset,
+    DropWriter,
+    Stop,
+    PauseReading,
+    ResumeReading,
+    DeferCredit,
+    Prioritise,
+    SwitchToWriter,
+    SwitchToPosts,
+    SendDatagram,
+    SetTimer,
+    Ping,
+    UpdateKeys,
+    Move,
+    Migrate,
+    RebindSilently,
+    Close,
+    Abort,
+    Panic,
+    CatchUp,
+    FinishAll,
+}
+
+impl Action {
+    pub const WEIGHTED: &[(Self, usize)] = &[
+        (Self::Open, 16),
+        (Self::Send, 32),
+        (Self::SendNothing, 10),
+        (Self::Tick, 16),
+        (Self::Finish, 10),
+        (Self::Reset, 4),
+        (Self::DropWriter, 4),
+        (Self::Stop, 4),
+        (Self::PauseReading, 4),
+        (Self::ResumeReading, 6),
+        (Self::DeferCredit, 4),
+        (Self::Prioritise, 4),
+        (Self::SwitchToWriter, 10),
+        (Self::SwitchToPosts, 8),
+        (Self::SendDatagram, 4),
+        (Self::SetTimer, 8),
+        (Self::Ping, 2),
+        (Self::UpdateKeys, 8),
+        (Self::Move, 12),
+        (Self::Migrate, 3),
+        (Self::RebindSilently, 2),
+        (Self::Close, 1),
+        (Self::Abort, 1),
+        (Self::Panic, 1),
+    ];
+}
+
+/// An action that waits in the connection's queue for a turn.
+pub(super) struct Mail {
+    pub number: u64,
+    pub action: Action,
+}
+
+impl State {
+    pub(super) fn draw_action(&mut self) -> Action {
+        pick(&mut self.rng, &self.habits.actions)
+    }
+
+    /// Does `action` through the handles where it can, and otherwise in a turn, for which it may have to ask.
+    pub(super) fn perform(&mut self, action: Action, mut turn: Option<&mut Turn<'_>>) {
+        let Some(handle) = self.handle.clone() else { return };
+        let sending = self.sendings.keys().copied().choose(&mut self.rng);
+        let reading = self.readings.keys().copied().choose(&mut self.rng);
+        let can_send = turn.is_some() || sending.is_some_and(|stream| !self.sendings[&stream].needs_turn());
+        match (action, sending, reading) {
+            (Action::Send | Action::SendNothing | Action::Tick, None, _) => self.perform(Action::Open, turn),
+            (Action::Send, Some(stream), _) if can_send => self.send_some(turn, stream),
+            (Action::SendNothing, Some(stream), _) if can_send => self.send_nothing(turn, stream),
+            (Action::Tick, Some(stream), _) if can_send => {
+                self.send_nothing(turn.as_deref_mut(), stream);
+                self.send(turn, stream, 16);
+            }
+            (Action::Finish, Some(stream), _) if can_send => self.finish(turn, stream),
+            (Action::Reset, Some(stream), _) if can_send => self.reset(turn, stream),
+            (Action::DropWriter, Some(stream), _) => self.drop_writer(stream),
+            (Action::Stop, _, Some(stream)) => {
+                self.note(Call::Stopped { stream, code: STOP_CODE });
+                self.readings.remove(&stream);
+                match turn {
+                    Some(turn) => turn.stop(stream, STOP_CODE),
+                    None => _ = handle.stop(stream, STOP_CODE),
+                }
+            }
+            (Action::PauseReading, _, Some(stream)) => self.readings.entry(stream).or_default().is_paused = true,
+            (Action::SendDatagram, ..) => {
+                self.datagrams_sent += 1;
+                self.note(Call::DatagramSent(self.datagrams_sent));
+                let bytes = datagram_bytes(self.end, self.datagrams_sent);
+                match turn {
+                    Some(turn) => _ = turn.send_datagram(&bytes),
+                    None => _ = handle.send_datagram(bytes.into()),
+                }
+            }
+            // A client's partition is its socket.
+            (Action::Move, ..) if self.end.side == Side::Client => {}
+            (Action::Move, ..) => {
+                let partition = self.rng.random_range(0..self.partitions);
+                self.recorder.remark(format_args!("{}: moves to partition {partition}", self.end));
+                match turn {
+                    Some(turn) => turn.move_to(partition),
+                    None => _ = handle.move_to(partition),
+                }
+            }
+            (Action::Close, ..) => self.close(turn),
+            (Action::Abort, ..) => {
+                self.note(Call::Closing { code: CLOSE_CODE });
+                match turn {
+                    Some(turn) => turn.abort(CLOSE_CODE, "hasty"),
+                    None => _ = handle.abort(CLOSE_CODE, "hasty"),
+                }
+            }
+            _ => match turn {
+                Some(turn) => self.perform_in_turn(action, turn, sending, reading),
+                None => {
+                    self.mail_sent += 1;
+                    if handle.message(Box::new(Mail { number: self.mail_sent, action })).is_ok() {
+                        self.note(Call::MailSent(self.mail_sent));
+                    }
+                }
+            },
+        }
+    }
+
+    fn perform_in_turn(
+        &mut self,
+        action: Action,
+        turn: &mut Turn<'_>,
+        sending: Option<StreamId>,
+        reading: Option<StreamId>,
+    ) {
+        match (action, sending, reading) {
+            (Action::Open, ..) => {
+                let direction = pick(&mut self.rng, &[Direction::Bidirectional, Direction::Unidirectional]);
+                self.opens_wanted[direction as usize] += 1;
+                if self.opens_wanted[direction as usize] == 1 {
+                    self.open_wanted(turn, direction);
+                }
+            }
+            (Action::ResumeReading, _, Some(stream)) => self.catch_up(turn, stream),
+            (Action::DeferCredit, _, Some(stream)) => {
+                self.readings.entry(stream).or_default().owed.get_or_insert(0);
+                turn.defer_credit(stream);
+            }
+            (Action::Prioritise, Some(stream), _) => turn.set_priority(stream, self.rng.random_range(-1..=1)),
+            (Action::SwitchToWriter, Some(stream), _) => self.switch_to_writer(turn, stream),
+            (Action::SwitchToPosts, Some(stream), _) => self.switch_to_posts(stream),
+            (Action::SetTimer, ..) if self.stage == Stage::Random => {
+                let at = turn.now() + pick(&mut self.rng, &[0, 300, 20 * MS, 700 * MS, 3_000 * MS]);
+                turn.set_timer(Some(at));
+                self.note(Call::TimerSet(at));
+            }
+            (Action::Ping, ..) => turn.ping(),
+            (Action::UpdateKeys, ..) => turn.update_keys(),
+            (Action::Migrate, ..) if self.end.side == Side::Client => {
+                let address = self.next_address(turn);
+                turn.migrate(address);
+            }
+            (Action::RebindSilently, ..) if self.end.side == Side::Client => {
+                let address = self.next_address(turn);
+                turn.rebind_silently(address);
+            }
+            (Action::Panic, ..) => {
+                self.note(Call::Panicking);
+                self.on_connection_gone();
+                super::inject_panic();
+            }
+            (Action::CatchUp, ..) => {
+                self.readings
+                    .keys()
+                    .copied()
+                    .collect::<Vec<_>>()
+                    .into_iter()
+                    .for_each(|stream| self.catch_up(turn, stream));
+            }
+            (Action::FinishAll, ..) => {
+                for stream in self.sendings.keys().copied().collect::<Vec<_>>() {
+                    self.finish(Some(turn), stream);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn close(&mut self, turn: Option<&mut Turn<'_>>) {
+        let Some(handle) = self.handle.as_ref().filter(|_| !self.is_closed) else { return };
+        self.note(Call::Closing { code: CLOSE_CODE });
+        match turn {
+            Some(turn) => turn.close(CLOSE_CODE, "done"),
+            None => _ = handle.close(CLOSE_CODE, "done"),
+        }
+    }
+
+    fn next_address(&mut self, turn: &Turn<'_>) -> Option<IpAddr> {
+        self.addresses_used = self.addresses_used.wrapping_add(1);
+        let address = HostId::owning(turn.route().local?)?.ip(self.end.dial, self.addresses_used);
+        self.recorder.remark(format_args!("{}: changes its address to {address}", self.end));
+        Some(address)
+    }
+}

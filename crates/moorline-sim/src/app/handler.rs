@@ -1,0 +1,136 @@
+//! The application's reactions to its connection.
+
+use super::actions::Mail;
+use super::{Action, App, Stage, State};
+use crate::check::{Call, Payload};
+use moorline_core::{ConnectionError, Direction, Handler, ReadError, SendError, Side, StreamId, Turn};
+use rand::Rng;
+use std::any::Any;
+
+/// Unwinds without the message that a real panic prints.
+pub(crate) fn inject_panic() -> ! {
+    std::panic::resume_unwind(Box::new("an injected panic"))
+}
+
+pub(crate) struct AppHandler(pub App);
+
+impl State {
+    /// Writers stay, since each must still be woken with an error.
+    pub(super) fn on_connection_gone(&mut self) {
+        self.is_closed = true;
+        self.readings.clear();
+        self.sendings.retain(|_, sending| sending.has_writer());
+    }
+}
+
+impl Handler for AppHandler {
+    fn on_established(&mut self, turn: &mut Turn<'_>) {
+        let mut state = self.0.state();
+        state.handle = Some(turn.handle());
+        state.note(Call::Established);
+        if state.stage == Stage::Closing {
+            state.close(Some(turn));
+        } else if state.end.side == Side::Client || state.rng.random_bool(0.3) {
+            state.perform(Action::Open, Some(turn));
+        }
+    }
+
+    fn on_stream_opened(&mut self, turn: &mut Turn<'_>, stream: StreamId) {
+        self.0.state().adopt(turn, stream);
+    }
+
+    fn on_data(&mut self, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> usize {
+        let state = &mut *self.0.state();
+        let is_random = state.stage == Stage::Random;
+        let mut taken = data.len();
+        // A stream that another thread has stopped may still bring data.
+        if let Some(reading) = state.readings.get_mut(&stream) {
+            if is_random && reading.is_paused {
+                taken = 0;
+            } else if is_random && state.rng.random_bool(state.habits.partial_read_share) {
+                taken = state.rng.random_range(0..=taken);
+            }
+            reading.has_unread = taken < data.len();
+            match &mut reading.owed {
+                Some(owed) if is_random => *owed += taken,
+                Some(_) => turn.return_credit(stream, taken),
+                None => {}
+            }
+        }
+        let has_ended = fin && taken == data.len();
+        state.note(Call::Read { stream, data: Payload(&data[..taken]), fin: has_ended });
+        if has_ended {
+            state.end_reading(turn, stream);
+        }
+        if is_random && state.replies_left > 0 && state.rng.random_bool(state.habits.reply_share) {
+            state.replies_left -= 1;
+            if state.rng.random_bool(0.7) {
+                state.send_some(Some(turn), stream);
+            } else {
+                // Deferring credit here would cover the bytes just taken, which are not counted as owed.
+                let action = Some(state.draw_action()).filter(|action| !matches!(action, Action::DeferCredit));
+                state.perform(action.unwrap_or(Action::Ping), Some(turn));
+            }
+        }
+        taken
+    }
+
+    fn on_read_failed(&mut self, turn: &mut Turn<'_>, stream: StreamId, error: ReadError) {
+        let mut state = self.0.state();
+        state.note(Call::ReadFailed { stream, error: &error });
+        state.end_reading(turn, stream);
+    }
+
+    fn on_writable(&mut self, turn: &mut Turn<'_>, stream: StreamId) {
+        let mut state = self.0.state();
+        if state.sendings.get(&stream).is_some_and(|sending| sending.needs_turn()) {
+            state.on_woken(Some(turn), stream);
+        }
+    }
+
+    fn on_send_ended(&mut self, _: &mut Turn<'_>, stream: StreamId, outcome: Result<(), SendError>) {
+        let mut state = self.0.state();
+        state.note(Call::SendEnded { stream, outcome: &outcome });
+        if !state.sendings.get(&stream).is_some_and(|sending| sending.has_writer()) {
+            state.sendings.remove(&stream);
+        }
+    }
+
+    fn on_streams_available(&mut self, turn: &mut Turn<'_>, direction: Direction) {
+        self.0.state().open_wanted(turn, direction);
+    }
+
+    fn on_datagram(&mut self, _: &mut Turn<'_>, data: &[u8]) {
+        self.0.state().note(Call::DatagramReceived(Payload(data)));
+    }
+
+    fn on_timer(&mut self, turn: &mut Turn<'_>) {
+        let mut state = self.0.state();
+        state.note(Call::TimerFired);
+        if state.stage == Stage::Random {
+            let action = state.draw_action();
+            state.perform(action, Some(turn));
+        }
+    }
+
+    fn on_message(&mut self, turn: &mut Turn<'_>, message: Box<dyn Any + Send>) {
+        let Mail { number, action } = *message.downcast().expect("only mail is sent");
+        let mut state = self.0.state();
+        state.note(Call::MailReceived(number));
+        if state.stage == Stage::Random || matches!(action, Action::CatchUp | Action::FinishAll) {
+            state.perform(action, Some(turn));
+        }
+    }
+
+    fn on_closed(&mut self, turn: &mut Turn<'_>, error: &ConnectionError) {
+        let mut state = self.0.state();
+        for &stream in state.readings.keys() {
+            let (data, fin) = turn.unread(stream);
+            if fin || !data.is_empty() {
+                state.note(Call::Read { stream, data: Payload(data), fin });
+            }
+        }
+        state.note(Call::Closed(error));
+        state.on_connection_gone();
+    }
+}

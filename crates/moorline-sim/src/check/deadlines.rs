@@ -1,0 +1,170 @@
+//! Everything that must happen by a time, P1's deadline first.
+
+use super::ledger::{Flow, Life};
+use super::{Checker, End, SLACK, Taken, Verdict, demand};
+use moorline_core::wire::ConnectionId;
+use moorline_core::{Instant, Micros, StreamId};
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Deadline {
+    /// Accepted bytes, and perhaps the FIN, have left.
+    Leaves {
+        stream: StreamId,
+        until: u64,
+        fin: bool,
+    },
+    /// Some stream frame has left, if this stream had one to send on a working path and still has.
+    Advances(Option<StreamId>),
+    Acknowledges(u64),
+    /// The peer has decrypted this packet.
+    Decrypted(u64),
+    Mail(u64),
+    Timer(Instant),
+    /// The restarted host of this end has sent a reset for this ID.
+    SendsReset(ConnectionId),
+    /// This end has closed, after a reset for this ID.
+    HeedsReset(ConnectionId),
+}
+
+impl Checker {
+    pub(super) fn expect(&mut self, end: End, within: Micros, deadline: Deadline) {
+        self.expect_since(end, self.now, within, deadline);
+    }
+
+    fn expect_since(&mut self, end: End, since: Instant, within: Micros, deadline: Deadline) {
+        self.deadlines_set += 1;
+        self.deadlines.insert((since + within, self.deadlines_set), (end, since, deadline));
+    }
+
+    /// Judges every deadline before `now`, on the record as it stood at that deadline.
+    pub(super) fn advance(&mut self, now: Instant) -> Verdict {
+        while let Some(entry) = self.deadlines.first_entry().filter(|entry| entry.key().0 < now) {
+            self.now = entry.key().0;
+            let (end, since, deadline) = entry.remove();
+            self.judge(end, since, deadline)?;
+        }
+        self.now = now;
+        Ok(())
+    }
+
+    fn judge(&mut self, end: End, since: Instant, deadline: Deadline) -> Verdict {
+        let party = self.party(end);
+        let is_excused = |from: Instant| !party.is_open() || self.down_until(end) >= from;
+        match deadline {
+            Deadline::Leaves { stream, until, fin } => self.judge_departure(end, since, stream, until, fin)?,
+            Deadline::Advances(witness) => self.judge_progress(end, since, witness)?,
+            Deadline::Acknowledges(number) => self.judge_acknowledgement(end, since, number)?,
+            Deadline::Decrypted(number) => self.judge_decryption(end, since, number)?,
+            Deadline::Mail(number) => {
+                let has_come = party.mail_received >= number;
+                demand!(has_come || is_excused(since), "P1 wake-up", "{end} has not run operation {number}");
+            }
+            Deadline::Timer(at) => {
+                demand!(party.timer != Some(at) || is_excused(at), "P5 timer", "{end}'s timer for {at:?} is late");
+            }
+            Deadline::SendsReset(id) => self.judge_reset_sent(end, since, id)?,
+            Deadline::HeedsReset(id) => self.judge_reset_heeded(end, since, id)?,
+        }
+        Ok(())
+    }
+
+    pub(super) fn on_accepted(&mut self, sender: End, stream: StreamId, length: u64, taken: Taken) {
+        let flow = self.flow(sender, stream);
+        flow.accepted += length;
+        let until = flow.accepted;
+        if length == 0 {
+            return self.reach("empty send");
+        }
+        if taken == Taken::Posted {
+            flow.posted_until = until;
+        } else if self.path_works(sender) {
+            self.expect(sender, self.allowance(sender), Deadline::Leaves { stream, until, fin: false });
+        }
+        self.watch_progress(sender);
+    }
+
+    pub(super) fn on_finished(&mut self, sender: End, stream: StreamId) {
+        // `finish` never refuses, so it has a deadline only if no posted or lost bytes can be ahead of it.
+        let flow = self.flow(sender, stream);
+        flow.is_finished = true;
+        let (until, is_behind_posts) = (flow.accepted, flow.left < flow.posted_until);
+        let is_caught_up = self.troubled_until(sender) < self.pair(sender).dialed_at
+            || self.party(sender).flows.values().all(|flow| flow.read == flow.accepted || flow.has_outcome);
+        if self.path_works(sender) && is_caught_up && !is_behind_posts {
+            self.expect(sender, self.allowance(sender), Deadline::Leaves { stream, until, fin: true });
+        }
+        self.watch_progress(sender);
+    }
+
+    /// The path has never been troubled, or both ends have got over its last trouble.
+    fn path_works(&self, end: End) -> bool {
+        let troubled_until = self.troubled_until(end);
+        let has_recovered = |end| self.wire(end).is_some_and(|wire| wire.has_recovered_from(troubled_until));
+        troubled_until < self.pair(end).dialed_at
+            || troubled_until < self.now && has_recovered(end) && has_recovered(end.peer())
+    }
+
+    fn has_worked_since(&self, sender: End, since: Instant) -> bool {
+        self.party(sender).life == Life::Established
+            && !self.party(sender.peer()).is_over()
+            && self.troubled_until(sender) < since
+    }
+
+    /// One round trip and 50 ms.
+    fn allowance(&self, sender: End) -> Micros {
+        let measured = self.wire(sender).map_or(0, |wire| wire.round_trip());
+        measured.max(self.pair(sender).transit.iter().sum()) + SLACK
+    }
+
+    fn judge_departure(&mut self, sender: End, since: Instant, stream: StreamId, until: u64, fin: bool) -> Verdict {
+        if !self.has_worked_since(sender, since) || self.flow(sender, stream).is_cancelled() {
+            return Ok(());
+        }
+        let (allowance, waited) = (self.allowance(sender), self.now - since);
+        let flow = self.flow(sender, stream);
+        if flow.left >= until && (flow.has_fin_left || !fin) {
+            self.reach("judged: a send against P1's deadline");
+            return Ok(());
+        }
+        // A queue on the path may have lengthened the round trip meanwhile.
+        let what = if fin { "the FIN at" } else { "bytes up to" };
+        demand!(
+            allowance > waited,
+            "P1 deadline",
+            "{sender} holds {what} {until} of stream {stream} after {waited} us"
+        );
+        self.expect_since(sender, since, allowance, Deadline::Leaves { stream, until, fin });
+        Ok(())
+    }
+
+    /// Covers what has no deadline of its own: posted bytes, and bytes accepted before or during trouble.
+    pub(super) fn watch_progress(&mut self, sender: End) {
+        let party = self.party(sender);
+        if party.is_progress_watched || party.life != Life::Established {
+            return;
+        }
+        if let Some((&stream, _)) = party.flows.iter().find(|(_, flow)| has_frame_to_send(flow)) {
+            self.party_mut(sender).is_progress_watched = true;
+            let witness = self.path_works(sender).then_some(stream);
+            self.expect(sender, 2 * self.allowance(sender), Deadline::Advances(witness));
+        }
+    }
+
+    fn judge_progress(&mut self, sender: End, since: Instant, witness: Option<StreamId>) -> Verdict {
+        if let Some(stream) = witness.filter(|_| self.has_worked_since(sender, since)) {
+            let party = self.party(sender);
+            let flow = &party.flows[&stream];
+            let has_moved = party.last_stream_frame_at >= since || !has_frame_to_send(flow);
+            demand!(has_moved, "P5 stall", "{sender} has sent nothing since {since:?} of stream {stream}: {flow:?}");
+            self.reach("judged: progress of waiting data");
+        }
+        self.party_mut(sender).is_progress_watched = false;
+        self.watch_progress(sender);
+        Ok(())
+    }
+}
+
+fn has_frame_to_send(flow: &Flow) -> bool {
+    let has_fin = flow.is_finished && !flow.has_fin_left && flow.left == flow.accepted;
+    !flow.is_cancelled() && (flow.left < flow.accepted.min(flow.credit) || has_fin)
+}

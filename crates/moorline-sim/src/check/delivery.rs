@@ -1,0 +1,142 @@
+//! P1, apart from its deadline: in order, exactly once, or an explicit error at both ends.
+
+use super::content::is_stream_content;
+use super::ledger::{Flow, Life, ReadEnd};
+use super::{Checker, End, Verdict, datagram_bytes, demand};
+use moorline_core::{ReadError, SendError, StreamId};
+
+impl Checker {
+    pub(super) fn on_read(&mut self, reader: End, stream: StreamId, data: &[u8], fin: bool) -> Verdict {
+        demand!(self.party(reader).life == Life::Established, "P1 order", "{reader} read with no connection");
+        let flow = self.flow(reader.peer(), stream);
+        let (offset, after) = (flow.read, flow.read + data.len() as u64);
+        demand!(flow.read_end.is_none(), "P1 once", "{reader} read from stream {stream} after its end");
+        demand!(after <= flow.accepted, "P1 once", "{reader} read more from stream {stream} than was sent: {flow:?}");
+        let is_intact = is_stream_content(reader.peer(), stream, offset, data);
+        demand!(is_intact, "P1 order", "{reader} read wrong bytes from stream {stream} at {offset}");
+        flow.read = after;
+        if fin {
+            let is_whole = flow.is_finished && after == flow.accepted;
+            demand!(is_whole, "P1 false end", "{reader} saw stream {stream} end early: {flow:?}");
+            flow.read_end = Some(ReadEnd::Fin);
+        }
+        Ok(())
+    }
+
+    pub(super) fn on_read_failed(&mut self, reader: End, stream: StreamId, error: &ReadError) -> Verdict {
+        let (overflow_code, is_memory_tight) = (self.terms.transport.overflow_code, self.terms.is_memory_tight);
+        let may_overflow = self.may_overflow(reader.peer(), stream);
+        let flow = self.flow(reader.peer(), stream);
+        let has_cause = match error {
+            ReadError::Reset(code) if *code == overflow_code => may_overflow,
+            ReadError::Reset(code) => flow.reset_codes.contains(code) || flow.stop_codes.contains(code),
+            ReadError::Overflow => is_memory_tight,
+            _ => false,
+        };
+        demand!(has_cause, "P1 false error", "{reader} got {error:?} on stream {stream}: {flow:?}");
+        demand!(flow.read_end.is_none(), "P1 once", "{reader} got {error:?} on stream {stream} after its end");
+        flow.read_end = Some(ReadEnd::Failed);
+        flow.has_reader_overflowed = *error == ReadError::Overflow;
+        if *error == ReadError::Overflow {
+            self.reach("reader dropped for the memory budget");
+        }
+        Ok(())
+    }
+
+    pub(super) fn on_send_ended(&mut self, sender: End, stream: StreamId, outcome: &Result<(), SendError>) -> Verdict {
+        let had_outcome = std::mem::replace(&mut self.flow(sender, stream).has_outcome, true);
+        demand!(!had_outcome, "P1 once", "{sender} was told twice of the end of stream {stream}");
+        self.judge_outcome(sender, stream, outcome)
+    }
+
+    pub(super) fn judge_outcome(&mut self, sender: End, stream: StreamId, outcome: &Result<(), SendError>) -> Verdict {
+        let (overflow_code, is_memory_tight) = (self.terms.transport.overflow_code, self.terms.is_memory_tight);
+        let may_overflow = self.may_overflow(sender, stream);
+        let flow = self.flow(sender, stream);
+        let has_cause = match outcome {
+            Ok(()) => flow.is_finished && flow.has_fin_left,
+            Err(SendError::Stopped(code)) => {
+                flow.stop_codes.contains(code) || *code == overflow_code && is_memory_tight
+            }
+            Err(SendError::Reset(code)) => flow.reset_codes.contains(code),
+            Err(SendError::Overflow) => may_overflow,
+            Err(SendError::Connection(_)) => return Ok(()),
+            Err(_) => false,
+        };
+        demand!(has_cause, "P1 false outcome", "{sender} got {outcome:?} on stream {stream}: {flow:?}");
+        match outcome {
+            Ok(()) => flow.confirmed = (flow.accepted, true),
+            Err(_) => flow.has_failed = true,
+        }
+        Ok(())
+    }
+
+    fn may_overflow(&mut self, sender: End, stream: StreamId) -> bool {
+        let backlog_max = self.terms.transport.backlog_max.into();
+        self.terms.is_memory_tight || self.flow(sender, stream).posted_until > backlog_max
+    }
+
+    pub(super) fn on_datagram(&mut self, receiver: End, data: &[u8]) -> Verdict {
+        let number = data.first_chunk().map_or(u64::MAX, |bytes| u64::from_be_bytes(*bytes));
+        let is_new = self.party_mut(receiver.peer()).datagrams_unreceived.remove(&number);
+        demand!(is_new, "P3 once", "{receiver} got datagram {number} twice, or unsent");
+        demand!(
+            data == datagram_bytes(receiver.peer(), number),
+            "P3 intact",
+            "{receiver} got datagram {number} damaged"
+        );
+        Ok(())
+    }
+
+    pub(super) fn on_mail(&mut self, end: End, number: u64) -> Verdict {
+        let party = self.party_mut(end);
+        party.mail_received += 1;
+        demand!(number == party.mail_received, "P1 order", "{end} got operation {number} out of turn");
+        Ok(())
+    }
+
+    pub(super) fn on_timer(&mut self, end: End) -> Verdict {
+        let timer = self.party_mut(end).timer.take();
+        demand!(timer.is_some_and(|at| at <= self.now), "P5 timer", "{end}'s timer fired when set to {timer:?}");
+        Ok(())
+    }
+
+    /// Something that has yet to happen, given that the network works and every reader reads.
+    pub fn unsettled(&self) -> Option<String> {
+        self.ends().find_map(|end| {
+            let (party, peer) = (self.party(end), self.party(end.peer()));
+            match party.life {
+                Life::Unborn if end == End::client(end.dial) => Some(format!("{end} is still connecting")),
+                Life::Unborn | Life::Closed | Life::Lost => None,
+                Life::Established if peer.life != Life::Established => Some(format!("{end} waits for a missing peer")),
+                Life::Established if !party.close_codes.is_empty() => Some(format!("{end} is still closing")),
+                Life::Established if party.timer.is_some() => Some(format!("{end}'s timer has not fired")),
+                Life::Established => {
+                    let (stream, flow) = party.flows.iter().find(|(_, flow)| !is_settled(flow))?;
+                    Some(format!("stream {stream} from {end} is stuck: {flow:?}"))
+                }
+            }
+        })
+    }
+
+    /// Once all is over: whatever a sender was told had been delivered, was.
+    pub fn judge_confirmations(&self) -> Verdict {
+        for sender in self.ends().filter(|sender| self.party(sender.peer()).life != Life::Lost) {
+            for (stream, flow) in self.party(sender).flows.iter().filter(|(_, flow)| !flow.is_abandoned_by_reader()) {
+                let (bytes, fin) = flow.confirmed;
+                let was_read = flow.read >= bytes && (!fin || flow.read_end == Some(ReadEnd::Fin));
+                demand!(was_read, "P1 false confirmation", "{sender} was told that stream {stream} arrived: {flow:?}");
+            }
+        }
+        Ok(())
+    }
+}
+
+fn is_settled(flow: &Flow) -> bool {
+    let reader_knows = flow.read_end.is_some() || flow.is_abandoned_by_reader();
+    if flow.is_finished || flow.is_cancelled() || flow.is_abandoned_by_reader() {
+        flow.has_outcome && reader_knows
+    } else {
+        flow.read == flow.accepted
+    }
+}

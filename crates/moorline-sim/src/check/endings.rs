@@ -1,0 +1,116 @@
+//! Every connection that fails or ends must have a cause of its own (P2, P4, P5).
+
+use super::ledger::Life;
+use super::{Checker, DRAIN_CODE, End, Intent, Verdict, demand};
+use moorline_core::{Code, ConnectionError, Side};
+
+impl Checker {
+    pub(super) fn on_established(&mut self, end: End) -> Verdict {
+        let (intent, life) = (self.pair(end).intent, self.party(end).life);
+        demand!(!intent.must_fail(), "P4 bad handshake", "{end} was established, although it {intent:?}");
+        demand!(life == Life::Unborn, "P4 bad handshake", "{end} was established when {life:?}");
+        let party = self.party_mut(end);
+        (party.life, party.was_established) = (Life::Established, true);
+        if self.host_of(end).and_then(|host| self.machines.get(&host)).is_some_and(|machine| machine.is_draining) {
+            self.on_closing(end, DRAIN_CODE);
+        }
+        Ok(())
+    }
+
+    pub(super) fn on_closing(&mut self, end: End, code: u64) {
+        let party = self.party_mut(end);
+        if party.close_codes.is_empty() {
+            party.flows.values_mut().for_each(|flow| flow.owed_at_close = (flow.accepted, flow.is_finished));
+        }
+        party.close_codes.push(code);
+    }
+
+    pub(super) fn on_closed(&mut self, end: End, error: &ConnectionError) -> Verdict {
+        demand!(!self.party(end).is_over(), "P1 once", "{end} was told twice of the connection's end");
+        let (party, peer) = (self.party(end), self.party(end.peer()));
+        match error {
+            ConnectionError::Reset => {
+                demand!(party.has_true_reset, "P2 false reset", "{end} closed on a token that was not in use");
+                self.reach("ended by reset");
+            }
+            ConnectionError::Closed { delivered } => {
+                demand!(!party.close_codes.is_empty(), "P5 needless end", "{end} closed without being asked");
+                if *delivered {
+                    let flows = self.party_mut(end).flows.values_mut().filter(|flow| !flow.is_cancelled());
+                    flows.for_each(|flow| flow.confirmed = flow.confirmed.max(flow.owed_at_close));
+                } else {
+                    self.reach("closed with data unconfirmed");
+                }
+            }
+            ConnectionError::PeerClosed { code, .. } => {
+                demand!(peer.close_codes.contains(code), "P5 needless end", "{end} heard of a close with code {code}");
+            }
+            ConnectionError::TimedOut if peer.was_established && party.was_established => self.judge_timeout(end)?,
+            _ if peer.was_established && party.was_established => {
+                demand!(self.explains_failure(end, error), "P5 needless end", "{end} ended: {error}");
+            }
+            _ => demand!(self.explains_failed_handshake(end, error), "P4 good handshake", "{end} ended: {error}"),
+        }
+        self.party_mut(end).life = Life::Closed;
+        Ok(())
+    }
+
+    fn judge_timeout(&mut self, end: End) -> Verdict {
+        let wire = self.wire(end).expect("an established connection has sent packets");
+        let silence = self.now - wire.last_received_at;
+        let idle_timeout = self.terms.transport.idle_timeout.as_micros() as u64;
+        // The connection read the clock a little before its tap did.
+        demand!(silence + super::SLACK >= idle_timeout, "P5 needless end", "{end} timed out after only {silence} us");
+        // Probes back off, so the last ones fall in the later part of the silence.
+        let were_probes_lost = self.harmed_until(end) >= wire.last_received_at + silence / 8;
+        let is_truly_idle = self.terms.transport.keep_alive.is_none() && !wire.awaits_acknowledgement();
+        let has_cause = self.party(end.peer()).is_over() || were_probes_lost || is_truly_idle;
+        demand!(has_cause, "P5 needless end", "{end} timed out on a path that works");
+        self.reach("ended by timeout");
+        Ok(())
+    }
+
+    fn explains_failure(&self, end: End, error: &ConnectionError) -> bool {
+        let (party, peer) = (self.party(end), self.party(end.peer()));
+        match error {
+            ConnectionError::PeerFailed(error) if error.code == Code::INTERNAL_ERROR => peer.has_panicked,
+            // An application's close takes this form until the handshake is confirmed (RFC 9000 10.2.3).
+            ConnectionError::PeerFailed(error) if error.code == Code::APPLICATION_ERROR => !peer.close_codes.is_empty(),
+            ConnectionError::HandshakeTimedOut => party.life == Life::Established && self.was_harmed(end),
+            _ => false,
+        }
+    }
+
+    fn explains_failed_handshake(&self, end: End, error: &ConnectionError) -> bool {
+        let pair = self.pair(end);
+        match pair.intent {
+            Intent::Good => {}
+            Intent::Probe => return false,
+            _ => return true,
+        }
+        let is_strained = self.terms.is_admission_tight
+            || self.terms.is_memory_tight
+            || self.latest(end, |machine| machine.strained_until) >= pair.dialed_at;
+        let was_harmed = self.was_harmed(end);
+        match error {
+            ConnectionError::HandshakeTimedOut | ConnectionError::TimedOut => {
+                was_harmed || is_strained || end.side == Side::Server && self.party(end.peer()).is_over()
+            }
+            ConnectionError::PeerFailed(error) if error.code == Code::CONNECTION_REFUSED => {
+                // A pause leaves newcomers waiting, as overload does.
+                is_strained || self.down_until(end) >= pair.dialed_at
+            }
+            ConnectionError::PeerFailed(error) if error.code == Code::INVALID_TOKEN => {
+                was_harmed || self.latest(end, |machine| machine.wall_clock_stepped_at) >= pair.dialed_at
+            }
+            ConnectionError::PeerFailed(error) if error.code == Code::APPLICATION_ERROR => {
+                !self.party(end.peer()).close_codes.is_empty() || is_strained
+            }
+            _ => self.explains_failure(end, error),
+        }
+    }
+
+    fn was_harmed(&self, end: End) -> bool {
+        self.harmed_until(end) >= self.pair(end).dialed_at
+    }
+}

@@ -1,0 +1,135 @@
+//! The checker's record of each connection, stream and host.
+
+use super::{End, Intent};
+use crate::world::HostId;
+use moorline_core::keys::Secret;
+use moorline_core::wire::{ConnectionId, ResetToken};
+use moorline_core::{Instant, Micros, StreamId};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Both ends of a dial, and the path between them.
+pub(super) struct Pair {
+    pub intent: Intent,
+    pub dialed_at: Instant,
+    /// The phone, and every gateway that its packets may cross.
+    pub hosts: Vec<HostId>,
+    pub ends: [Party; 2],
+    /// The last time that the path did anything but carry datagrams in order.
+    pub troubled_at: Instant,
+    /// The last time that it lost one, other than for its size.
+    pub harmed_at: Instant,
+    /// The latest transit time from each side.
+    pub transit: [Micros; 2],
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Life {
+    #[default]
+    Unborn,
+    Established,
+    /// It was told of the connection's end, or its handshake failed.
+    Closed,
+    /// Its process was killed, or its handler panicked.
+    Lost,
+}
+
+/// One end.
+#[derive(Default)]
+pub(super) struct Party {
+    pub life: Life,
+    pub was_established: bool,
+    pub has_panicked: bool,
+    pub tap: Option<usize>,
+    /// The codes with which it, or a drain, has asked to close.
+    pub close_codes: Vec<u64>,
+    /// The stream halves on which it sends.
+    pub flows: BTreeMap<StreamId, Flow>,
+    pub last_stream_frame_at: Instant,
+    pub is_progress_watched: bool,
+    pub datagrams_unreceived: BTreeSet<u64>,
+    pub mail_received: u64,
+    pub timer: Option<Instant>,
+    /// The IDs that it has issued, by sequence number.
+    pub ids: BTreeMap<u64, (ConnectionId, ResetToken)>,
+    /// The sequence numbers of its peer's IDs that it has retired.
+    pub retired: BTreeSet<u64>,
+    pub destination: Option<ConnectionId>,
+    pub has_true_reset: bool,
+    pub was_asked_for_reset: bool,
+}
+
+impl Party {
+    pub fn is_over(&self) -> bool {
+        matches!(self.life, Life::Closed | Life::Lost)
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.life == Life::Established && self.close_codes.is_empty()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum ReadEnd {
+    Fin,
+    Failed,
+}
+
+/// One direction of one stream.
+#[derive(Debug, Default)]
+pub(super) struct Flow {
+    pub accepted: u64,
+    /// Where the last posted message ends, whether it was taken or overflowed.
+    pub posted_until: u64,
+    pub is_finished: bool,
+    /// `accepted` and `is_finished` when the sender asked to close.
+    pub owed_at_close: (u64, bool),
+    pub reset_codes: Vec<u64>,
+    pub has_outcome: bool,
+    pub has_failed: bool,
+    /// What the sender has been told was delivered: the bytes, and whether the FIN.
+    pub confirmed: (u64, bool),
+
+    pub credit: u64,
+    pub left: u64,
+    pub has_fin_left: bool,
+    /// RESET_STREAM has left, or STOP_SENDING has come.
+    pub is_cancelled_on_wire: bool,
+
+    pub read: u64,
+    pub read_end: Option<ReadEnd>,
+    pub stop_codes: Vec<u64>,
+    pub has_reader_overflowed: bool,
+}
+
+impl Flow {
+    /// Whether the sender no longer has to deliver it.
+    pub fn is_cancelled(&self) -> bool {
+        !self.reset_codes.is_empty() || self.has_failed || self.is_cancelled_on_wire
+    }
+
+    pub fn is_abandoned_by_reader(&self) -> bool {
+        !self.stop_codes.is_empty() || self.has_reader_overflowed
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Machine {
+    /// When it last came up. `NEVER` while it is down.
+    pub down_until: Instant,
+    pub strained_until: Instant,
+    pub wall_clock_stepped_at: Instant,
+    pub is_draining: bool,
+    pub secrets: Vec<Secret>,
+}
+
+/// An ID and its token, as seen on the wire.
+#[derive(Clone, Copy)]
+pub(super) struct Issued {
+    pub issuer: End,
+    pub sequence: u64,
+    pub id: ConnectionId,
+    pub token: ResetToken,
+    /// The secret that the issuer had under the ID's config number.
+    pub secret: Option<[u8; 32]>,
+    pub last_reset_at: Instant,
+}

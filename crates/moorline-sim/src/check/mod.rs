@@ -1,0 +1,264 @@
+//! Judges the five promises from what applications, taps and the network saw. `docs/promises.md` has the rules.
+
+mod content;
+mod deadlines;
+mod delivery;
+mod endings;
+mod ledger;
+mod observation;
+mod packets;
+mod recorder;
+mod resets;
+mod trace;
+
+pub(crate) use content::{datagram_bytes, stream_bytes};
+pub(crate) use observation::{Call, End, Fate, HostEvent, Intent, Observation, Payload, Taken};
+pub(crate) use recorder::Recorder;
+
+use crate::world::{HostId, MS};
+use deadlines::Deadline;
+use ledger::{Flow, Issued, Life, Machine, Pair, Party};
+use moorline_core::wire::ConnectionId;
+use moorline_core::{Instant, Micros, StreamId, TransportConfig};
+use packets::Wire;
+use std::collections::{BTreeMap, HashMap};
+use std::fmt;
+
+/// P1's allowance on top of a round trip. Whatever needs no round trip must be done within it.
+const SLACK: Micros = 50 * MS;
+
+/// The close code of a drain.
+pub(crate) const DRAIN_CODE: u64 = 7;
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    /// The promise and the rule, such as `P1 deadline`.
+    pub rule: &'static str,
+    /// Who did what.
+    pub detail: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}: {}", self.rule, self.detail)
+    }
+}
+
+pub(crate) type Verdict = Result<(), Violation>;
+
+macro_rules! demand {
+    ($holds:expr, $rule:literal, $($detail:tt)*) => {
+        match $holds {
+            true => {}
+            false => return Err($crate::check::Violation { rule: $rule, detail: format!($($detail)*) }),
+        }
+    };
+}
+pub(crate) use demand;
+
+/// The settings of a run that bear on what is promised.
+#[derive(Clone, Debug)]
+pub(crate) struct Terms {
+    pub transport: TransportConfig,
+    /// Gateways have so little memory that they may reset streams and refuse newcomers.
+    pub is_memory_tight: bool,
+    /// Gateways have so few places for connections or handshakes that they may refuse newcomers.
+    pub is_admission_tight: bool,
+}
+
+pub(crate) struct Checker {
+    terms: Terms,
+    now: Instant,
+    pairs: Vec<Pair>,
+    machines: BTreeMap<HostId, Machine>,
+    wires: Vec<Wire>,
+    issued: HashMap<ConnectionId, Issued>,
+    tokens: HashMap<[u8; 16], ConnectionId>,
+    deadlines: BTreeMap<(Instant, u64), (End, Instant, Deadline)>,
+    deadlines_set: u64,
+    /// How often each rule was put to the test, and each rare event reached.
+    pub reached: BTreeMap<&'static str, u64>,
+}
+
+impl Checker {
+    fn new(terms: Terms) -> Self {
+        Self {
+            terms,
+            now: Instant::default(),
+            pairs: Vec::new(),
+            machines: BTreeMap::new(),
+            wires: Vec::new(),
+            issued: HashMap::new(),
+            tokens: HashMap::new(),
+            deadlines: BTreeMap::new(),
+            deadlines_set: 0,
+            reached: BTreeMap::new(),
+        }
+    }
+
+    fn observe(&mut self, observation: Observation<'_>) -> Verdict {
+        match observation {
+            Observation::Dialed { dial, hosts, intent } => {
+                assert_eq!(usize::from(dial), self.pairs.len() + 1, "dials count from 1");
+                self.pairs.push(Pair {
+                    intent,
+                    dialed_at: self.now,
+                    hosts,
+                    ends: Default::default(),
+                    troubled_at: Instant::default(),
+                    harmed_at: Instant::default(),
+                    transit: [0; 2],
+                });
+            }
+            Observation::Call(end, call) => self.on_call(end, call)?,
+            Observation::Tapped { tap, event } => self.on_tapped(tap, event)?,
+            Observation::Emitted { sender, datagram, fate, transit } => {
+                self.on_emitted(sender, datagram)?;
+                if let Some(sender) = sender {
+                    self.pair_mut(sender).transit[sender.side as usize] = transit;
+                    self.disturb(sender, fate);
+                    if fate >= Fate::TooBig {
+                        self.excuse_packets(sender, self.now);
+                    }
+                }
+            }
+            Observation::Arrived { receiver, datagram } => self.on_arrived(receiver, datagram),
+            Observation::Disturbed { dial, fate } => {
+                self.disturb(End::client(dial), fate);
+                if fate == Fate::Harmed {
+                    self.excuse_packets(End::client(dial), Instant::default());
+                    self.excuse_packets(End::server(dial), Instant::default());
+                }
+            }
+            Observation::Host(host, event) => self.on_host(host, event),
+        }
+        Ok(())
+    }
+
+    fn on_call(&mut self, end: End, call: Call<'_>) -> Verdict {
+        if self.party(end).life == Life::Lost {
+            return Ok(());
+        }
+        match call {
+            Call::Established => self.on_established(end)?,
+            Call::Accepted { stream, length, taken } => self.on_accepted(end, stream, length as u64, taken),
+            Call::Overflowed { stream, length } => {
+                let flow = self.flow(end, stream);
+                (flow.posted_until, flow.has_failed) = (flow.accepted + length as u64, true);
+            }
+            Call::Finished(stream) => self.on_finished(end, stream),
+            Call::Reset { stream, code } => self.flow(end, stream).reset_codes.push(code),
+            Call::SendEnded { stream, outcome } => self.on_send_ended(end, stream, outcome)?,
+            Call::WriterEnded { stream, outcome } => self.judge_outcome(end, stream, outcome)?,
+            Call::Read { stream, data, fin } => self.on_read(end, stream, data.0, fin)?,
+            Call::ReadFailed { stream, error } => self.on_read_failed(end, stream, error)?,
+            Call::Stopped { stream, code } => self.flow(end.peer(), stream).stop_codes.push(code),
+            Call::DatagramSent(number) => _ = self.party_mut(end).datagrams_unreceived.insert(number),
+            Call::DatagramReceived(data) => self.on_datagram(end, data.0)?,
+            Call::MailSent(number) => self.expect(end, SLACK, Deadline::Mail(number)),
+            Call::MailReceived(number) => self.on_mail(end, number)?,
+            Call::TimerSet(at) => {
+                self.party_mut(end).timer = Some(at);
+                self.expect(end, at - self.now + SLACK, Deadline::Timer(at));
+            }
+            Call::TimerFired => self.on_timer(end)?,
+            Call::Closing { code } => self.on_closing(end, code),
+            Call::Panicking => {
+                let party = self.party_mut(end);
+                (party.life, party.has_panicked) = (Life::Lost, true);
+            }
+            Call::Closed(error) => self.on_closed(end, error)?,
+        }
+        Ok(())
+    }
+
+    fn on_host(&mut self, host: HostId, event: HostEvent<'_>) {
+        let residents: Vec<_> = self.ends().filter(|&end| self.host_of(end) == Some(host)).collect();
+        let (now, machine) = (self.now, self.machines.entry(host).or_default());
+        match event {
+            HostEvent::Keyed(keyring) => machine.secrets = keyring.secrets().to_vec(),
+            HostEvent::Down => machine.down_until = Instant::NEVER,
+            HostEvent::Up => machine.down_until = machine.down_until.min(now),
+            HostEvent::Strained(true) => machine.strained_until = Instant::NEVER,
+            HostEvent::Strained(false) => machine.strained_until = machine.strained_until.min(now),
+            HostEvent::WallClockStepped => machine.wall_clock_stepped_at = now,
+            HostEvent::Draining => {
+                machine.is_draining = true;
+                residents.into_iter().for_each(|end| self.on_closing(end, DRAIN_CODE));
+            }
+            HostEvent::Killed => {
+                machine.is_draining = false;
+                for end in residents {
+                    if !self.party(end).is_over() {
+                        self.party_mut(end).life = Life::Lost;
+                    }
+                }
+            }
+        }
+    }
+
+    fn disturb(&mut self, end: End, fate: Fate) {
+        let (now, pair) = (self.now, self.pair_mut(end));
+        if fate >= Fate::Jostled {
+            pair.troubled_at = now;
+        }
+        if fate == Fate::Harmed {
+            pair.harmed_at = now;
+        }
+    }
+
+    pub fn reach(&mut self, event: &'static str) {
+        *self.reached.entry(event).or_default() += 1;
+    }
+
+    fn ends(&self) -> impl Iterator<Item = End> + use<> {
+        (1..=self.pairs.len() as u8).flat_map(|dial| [End::client(dial), End::server(dial)])
+    }
+
+    fn pair(&self, end: End) -> &Pair {
+        &self.pairs[usize::from(end.dial) - 1]
+    }
+
+    fn pair_mut(&mut self, end: End) -> &mut Pair {
+        &mut self.pairs[usize::from(end.dial) - 1]
+    }
+
+    fn party(&self, end: End) -> &Party {
+        &self.pair(end).ends[end.side as usize]
+    }
+
+    fn party_mut(&mut self, end: End) -> &mut Party {
+        &mut self.pair_mut(end).ends[end.side as usize]
+    }
+
+    fn flow(&mut self, sender: End, stream: StreamId) -> &mut Flow {
+        let credit = self.terms.transport.stream_window.into();
+        self.party_mut(sender).flows.entry(stream).or_insert_with(|| Flow { credit, ..Flow::default() })
+    }
+
+    fn wire(&self, end: End) -> Option<&Wire> {
+        self.party(end).tap.map(|tap| &self.wires[tap])
+    }
+
+    fn host_of(&self, end: End) -> Option<HostId> {
+        if end == End::client(end.dial) { Some(self.pair(end).hosts[0]) } else { self.wire(end).map(|wire| wire.host) }
+    }
+
+    /// The latest of some time that each host on a connection's path has.
+    fn latest(&self, end: End, time: impl Fn(&Machine) -> Instant) -> Instant {
+        self.pair(end).hosts.iter().filter_map(|host| self.machines.get(host)).map(time).max().unwrap_or_default()
+    }
+
+    fn down_until(&self, end: End) -> Instant {
+        self.latest(end, |machine| machine.down_until)
+    }
+
+    fn troubled_until(&self, end: End) -> Instant {
+        self.down_until(end).max(self.pair(end).troubled_at)
+    }
+
+    fn harmed_until(&self, end: End) -> Instant {
+        self.down_until(end).max(self.pair(end).harmed_at)
+    }
+}

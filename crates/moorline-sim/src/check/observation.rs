@@ -1,0 +1,151 @@
+//! What the applications, the taps and the network tell the checker.
+
+use crate::world::{Datagram, HostId};
+use moorline_core::keys::Keyring;
+use moorline_core::{ConnectionError, Instant, Micros, ReadError, SendError, Side, StreamId, TapEvent};
+use std::fmt;
+
+/// One end of one dialled connection. Dials count from 1, and the third byte of a phone's address is its dial.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct End {
+    pub dial: u8,
+    pub side: Side,
+}
+
+impl End {
+    pub fn client(dial: u8) -> Self {
+        Self { dial, side: Side::Client }
+    }
+
+    pub fn server(dial: u8) -> Self {
+        Self { dial, side: Side::Server }
+    }
+
+    pub fn peer(self) -> Self {
+        Self { side: self.side.peer(), ..self }
+    }
+}
+
+impl fmt::Display for End {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} {}", if self.side == Side::Client { "client" } else { "server" }, self.dial)
+    }
+}
+
+/// What a dial is meant to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Intent {
+    Good,
+    /// A good one after all trouble has ended, so that nothing excuses its failure.
+    Probe,
+    WrongProtocol,
+    DistrustsCertificate,
+    PanicsInHook,
+    FallsSilent,
+    AbortsMidway,
+    PanicsInAccept,
+}
+
+impl Intent {
+    pub fn must_fail(self) -> bool {
+        matches!(self, Self::WrongProtocol | Self::DistrustsCertificate | Self::PanicsInHook)
+    }
+}
+
+/// What happened to a datagram, or to a path, from harmless to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Fate {
+    Clean,
+    /// Reordered a little or marked as congested. It arrives in good time, but the sender may slow down.
+    Jostled,
+    /// Dropped for its size, which a sender can overcome.
+    TooBig,
+    /// Dropped, damaged or held for long.
+    Harmed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Taken {
+    /// By a send call, and so with a deadline.
+    Sent,
+    /// Into the backlog.
+    Posted,
+}
+
+/// A call that an application made, or one that it got.
+#[derive(Debug)]
+pub(crate) enum Call<'a> {
+    Established,
+    Accepted { stream: StreamId, length: usize, taken: Taken },
+    Overflowed { stream: StreamId, length: usize },
+    Finished(StreamId),
+    Reset { stream: StreamId, code: u64 },
+    SendEnded { stream: StreamId, outcome: &'a Result<(), SendError> },
+    WriterEnded { stream: StreamId, outcome: &'a Result<(), SendError> },
+    Read { stream: StreamId, data: Payload<'a>, fin: bool },
+    ReadFailed { stream: StreamId, error: &'a ReadError },
+    Stopped { stream: StreamId, code: u64 },
+    DatagramSent(u64),
+    DatagramReceived(Payload<'a>),
+    MailSent(u64),
+    MailReceived(u64),
+    TimerSet(Instant),
+    TimerFired,
+    Closing { code: u64 },
+    Panicking,
+    Closed(&'a ConnectionError),
+}
+
+/// Bytes, which a trace shows by their number.
+pub(crate) struct Payload<'a>(pub &'a [u8]);
+
+impl fmt::Debug for Payload<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} bytes", self.0.len())
+    }
+}
+
+#[derive(Debug)]
+pub(crate) enum HostEvent<'a> {
+    /// It started, or reloaded its keyring.
+    Keyed(&'a Keyring),
+    /// It is paused, dead, or unable to forward for its siblings.
+    Down,
+    Up,
+    /// Every connection on it is lost.
+    Killed,
+    /// Whether it has reason to turn newcomers away.
+    Strained(bool),
+    Draining,
+    WallClockStepped,
+}
+
+pub(crate) enum Observation<'a> {
+    Dialed {
+        dial: u8,
+        hosts: Vec<HostId>,
+        intent: Intent,
+    },
+    Call(End, Call<'a>),
+    Tapped {
+        tap: usize,
+        event: &'a TapEvent<'a>,
+    },
+    /// A datagram left a host. `transit` is its time on the path, without any added disorder.
+    Emitted {
+        sender: Option<End>,
+        datagram: &'a Datagram,
+        fate: Fate,
+        transit: Micros,
+    },
+    Arrived {
+        receiver: End,
+        datagram: &'a Datagram,
+    },
+    /// Something befell a path, or datagrams that were already on it.
+    Disturbed {
+        dial: u8,
+        fate: Fate,
+    },
+    Host(HostId, HostEvent<'a>),
+}

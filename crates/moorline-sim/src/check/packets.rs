@@ -1,0 +1,272 @@
+//! The plaintext of each connection's packets, and P3: every packet that arrives whole is decrypted, once.
+
+use super::deadlines::Deadline;
+use super::ledger::Life;
+use super::{Checker, End, Fate, Verdict, demand};
+use crate::run::dial_of;
+use crate::world::{HostId, MS, SECOND};
+use moorline_core::wire::{Ack, Frame, Level, Reader};
+use moorline_core::{Instant, Micros, Route, Side, TapEvent, TapPacket};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Longer than any datagram takes that the network does not count as harmed.
+const TRANSIT_MAX: Micros = SECOND;
+/// The default of RFC 9000 18.2, which is what Moorline advertises.
+const MAX_ACK_DELAY: Micros = 25 * MS;
+/// For a worker to wake, and for its timers' granularity.
+const ACK_SLACK: Micros = 15 * MS;
+
+/// What one connection's tap has shown. A gateway may have several for one dial, from duplicated Initials.
+pub(super) struct Wire {
+    pub host: HostId,
+    side: Side,
+    /// Known once it has shown itself to be the connection that the phone talks to.
+    end: Option<End>,
+    is_confirmed: bool,
+    pub last_received_at: Instant,
+    pub route: Option<Route>,
+    received_route: Option<Route>,
+    /// Ack-eliciting packets that are neither acknowledged nor given up.
+    outstanding: BTreeMap<(Level, u64), Instant>,
+    /// 1-RTT packets that the network has spared and the peer has not yet decrypted.
+    undecrypted: BTreeMap<u64, Instant>,
+    received: BTreeSet<u64>,
+    acknowledged_until: u64,
+    awaited_acknowledgement: u64,
+    max_ack_delay: Micros,
+    challenges: Vec<(Route, u64)>,
+    smoothed_rtt: Option<Micros>,
+    latest_rtt: Micros,
+}
+
+impl Wire {
+    pub fn new(host: HostId, side: Side) -> Self {
+        Self {
+            host,
+            side,
+            end: None,
+            is_confirmed: false,
+            last_received_at: Instant::default(),
+            route: None,
+            received_route: None,
+            outstanding: BTreeMap::new(),
+            undecrypted: BTreeMap::new(),
+            received: BTreeSet::new(),
+            acknowledged_until: 0,
+            awaited_acknowledgement: 0,
+            max_ack_delay: MAX_ACK_DELAY,
+            challenges: Vec::new(),
+            smoothed_rtt: None,
+            latest_rtt: 0,
+        }
+    }
+
+    pub fn round_trip(&self) -> Micros {
+        self.latest_rtt.max(self.smoothed_rtt.unwrap_or(0))
+    }
+
+    pub fn is_validating(&self) -> bool {
+        self.challenges.iter().any(|(route, _)| Some(*route) == self.route)
+    }
+
+    pub fn has_recovered_from(&self, trouble: Instant) -> bool {
+        self.is_confirmed && !self.is_validating() && self.outstanding.values().all(|&sent_at| sent_at > trouble)
+    }
+
+    pub fn awaits_acknowledgement(&self) -> bool {
+        !self.outstanding.is_empty()
+    }
+
+    fn confirm(&mut self) {
+        self.is_confirmed = true;
+        self.outstanding.retain(|(level, _), _| *level == Level::OneRtt);
+    }
+
+    /// RFC 9002 5.3 and 6.1.1, with the default `ack_delay_exponent`.
+    fn on_ack(&mut self, now: Instant, level: Level, ack: &Ack<'_>) {
+        let mut newest = None;
+        self.outstanding.retain(|&(sent_level, number), sent_at| {
+            let is_acked = sent_level == level && ack.ranges().any(|range| range.contains(&number));
+            newest = if is_acked { Some(*sent_at) } else { newest };
+            !is_acked && (sent_level != level || number + 3 > ack.largest)
+        });
+        if let Some(sent_at) = newest {
+            let delay = if self.smoothed_rtt.is_some() { (ack.delay << 3).min(MAX_ACK_DELAY) } else { 0 };
+            self.latest_rtt = (now - sent_at).saturating_sub(delay);
+            self.smoothed_rtt = Some(self.smoothed_rtt.map_or(self.latest_rtt, |old| (7 * old + self.latest_rtt) / 8));
+        }
+    }
+}
+
+pub(super) fn frames<'a>(packet: &TapPacket<'a>) -> impl Iterator<Item = Frame<'a>> + use<'a> {
+    let mut reader = Reader::new(packet.frames);
+    std::iter::from_fn(move || if reader.is_empty() { None } else { Frame::parse(&mut reader).ok() })
+}
+
+impl Checker {
+    pub(super) fn on_tapped(&mut self, tap: usize, event: &TapEvent<'_>) -> Verdict {
+        match event {
+            TapEvent::Sent(packet) => self.on_packet_sent(tap, packet)?,
+            TapEvent::Received(packet) => self.on_packet_received(tap, packet)?,
+            TapEvent::Lost { level, number } => _ = self.wires[tap].outstanding.remove(&(*level, *number)),
+            TapEvent::Closed(_) => {
+                // A server's application hears nothing of a connection whose handshake fails.
+                let server = self.wires[tap].end.filter(|end| end.side == Side::Server);
+                if let Some(end) = server.filter(|&end| self.party(end).life == Life::Unborn) {
+                    self.party_mut(end).life = Life::Closed;
+                }
+            }
+            TapEvent::Recovery(_) => {}
+        }
+        Ok(())
+    }
+
+    fn bind(&mut self, tap: usize, end: End) {
+        if self.wires[tap].end.is_none() && end.dial != 0 {
+            self.wires[tap].end = Some(end);
+            self.party_mut(end).tap = Some(tap);
+        }
+    }
+
+    fn on_packet_sent(&mut self, tap: usize, packet: &TapPacket<'_>) -> Verdict {
+        if let (Side::Client, Some(local)) = (self.wires[tap].side, packet.route.local) {
+            self.bind(tap, End::client(dial_of(local)));
+        }
+        let (now, wire) = (self.now, &mut self.wires[tap]);
+        if frames(packet).any(|frame| frame.is_ack_eliciting()) {
+            wire.outstanding.insert((packet.level, packet.number), now);
+        }
+        let Some(end) = wire.end.filter(|_| packet.level == Level::OneRtt) else { return Ok(()) };
+        if wire.is_confirmed {
+            wire.undecrypted.insert(packet.number, now);
+            self.expect(end, TRANSIT_MAX, Deadline::Decrypted(packet.number));
+        }
+        if frames(packet).any(|frame| !frame.is_probing()) && is_change(&mut self.wires[tap].route, packet.route) {
+            self.disturb(end, Fate::Jostled);
+        }
+        frames(packet).try_for_each(|frame| self.on_frame_sent(tap, end, packet.route, frame))
+    }
+
+    fn on_frame_sent(&mut self, tap: usize, end: End, route: Route, frame: Frame<'_>) -> Verdict {
+        match frame {
+            Frame::Stream { stream, offset, data, fin } => {
+                self.party_mut(end).last_stream_frame_at = self.now;
+                let flow = self.flow(end, stream);
+                flow.left = flow.left.max(offset + data.len() as u64);
+                flow.has_fin_left |= fin;
+                if fin && data.is_empty() {
+                    self.reach("FIN alone");
+                }
+            }
+            Frame::ResetStream { stream, .. } => self.flow(end, stream).is_cancelled_on_wire = true,
+            Frame::Ack(ack) => self.wires[tap].acknowledged_until = ack.largest + 1,
+            Frame::HandshakeDone => self.wires[tap].confirm(),
+            Frame::PathChallenge(data) => {
+                self.wires[tap].challenges.push((route, data));
+                self.disturb(end, Fate::Jostled);
+            }
+            Frame::NewConnectionId { sequence, id, token, .. } => self.on_id_issued(end, sequence, id, token)?,
+            Frame::RetireConnectionId(sequence) => _ = self.party_mut(end).retired.insert(sequence),
+            Frame::StreamDataBlocked { .. } => self.reach("blocked on stream credit"),
+            Frame::DataBlocked(_) => self.reach("blocked on connection credit"),
+            Frame::StreamsBlocked { .. } => self.reach("blocked on stream slots"),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn on_packet_received(&mut self, tap: usize, packet: &TapPacket<'_>) -> Verdict {
+        // Only the server whose Initial the phone took can read its Handshake packets.
+        if self.wires[tap].side == Side::Server && packet.level == Level::Handshake {
+            self.bind(tap, End::server(dial_of(packet.route.remote.ip())));
+        }
+        let (now, wire) = (self.now, &mut self.wires[tap]);
+        wire.last_received_at = now;
+        for frame in frames(packet) {
+            if let Frame::Ack(ack) = frame {
+                wire.on_ack(now, packet.level, &ack);
+            }
+        }
+        let Some(end) = wire.end else { return Ok(()) };
+        if packet.level == Level::OneRtt {
+            self.on_decrypted(tap, end, packet)?;
+        }
+        frames(packet).try_for_each(|frame| self.on_frame_received(tap, end, packet.level, frame))
+    }
+
+    fn on_decrypted(&mut self, tap: usize, end: End, packet: &TapPacket<'_>) -> Verdict {
+        let (wire, number) = (&mut self.wires[tap], packet.number);
+        demand!(wire.received.insert(number), "P3 once", "{end} processed packet {number} twice");
+        let is_awaited = wire.awaited_acknowledgement > wire.acknowledged_until || number < wire.acknowledged_until;
+        if wire.is_confirmed && !wire.is_validating() && !is_awaited && frames(packet).any(|f| f.is_ack_eliciting()) {
+            wire.awaited_acknowledgement = number + 1;
+            let within = wire.max_ack_delay + ACK_SLACK;
+            self.expect(end, within, Deadline::Acknowledges(number));
+        }
+        if is_change(&mut self.wires[tap].received_route, packet.route) {
+            self.disturb(end, Fate::Jostled);
+        }
+        if self.party(end.peer()).tap.is_some_and(|peer| self.wires[peer].undecrypted.contains_key(&number)) {
+            self.reach("judged: an unharmed packet was decrypted");
+        }
+        if let Some(peer) = self.party(end.peer()).tap {
+            self.wires[peer].undecrypted.remove(&number);
+        }
+        Ok(())
+    }
+
+    fn on_frame_received(&mut self, tap: usize, end: End, level: Level, frame: Frame<'_>) -> Verdict {
+        let wire = &mut self.wires[tap];
+        match frame {
+            Frame::HandshakeDone => wire.confirm(),
+            Frame::PathResponse(data) => {
+                if let Some(&(validated, _)) = wire.challenges.iter().find(|(_, sent)| *sent == data) {
+                    wire.challenges.retain(|(route, _)| *route != validated);
+                    self.disturb(end, Fate::Jostled);
+                }
+            }
+            Frame::AckFrequency { max_ack_delay_us, .. } => {
+                wire.max_ack_delay = wire.max_ack_delay.max(max_ack_delay_us)
+            }
+            Frame::MaxStreamData { stream, limit } => {
+                let flow = self.flow(end, stream);
+                flow.credit = flow.credit.max(limit);
+                self.watch_progress(end);
+            }
+            Frame::StopSending { stream, .. } => self.flow(end, stream).is_cancelled_on_wire = true,
+            Frame::NewConnectionId { sequence, id, token, .. } => self.on_id_issued(end.peer(), sequence, id, token)?,
+            Frame::Crypto { offset: 0, data } if level == Level::Handshake && end.side == Side::Client => {
+                self.on_encrypted_extensions(end.peer(), data)?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// The network has lost some of what `sender` sent from `since` on.
+    pub(super) fn excuse_packets(&mut self, sender: End, since: Instant) {
+        if let Some(tap) = self.party(sender).tap {
+            while let Some(last) = self.wires[tap].undecrypted.last_entry().filter(|last| *last.get() >= since) {
+                last.remove();
+            }
+        }
+    }
+
+    pub(super) fn judge_decryption(&mut self, sender: End, since: Instant, number: u64) -> Verdict {
+        let is_missing = self.party(sender).tap.and_then(|tap| self.wires[tap].undecrypted.remove(&number)).is_some();
+        let is_excused = !self.party(sender.peer()).is_open() || self.down_until(sender) >= since;
+        demand!(!is_missing || is_excused, "P3 decrypt", "{sender}'s packet {number} arrived whole and was dropped");
+        Ok(())
+    }
+
+    pub(super) fn judge_acknowledgement(&mut self, end: End, since: Instant, number: u64) -> Verdict {
+        let is_acknowledged = self.wire(end).is_some_and(|wire| wire.acknowledged_until > number);
+        let is_excused = !self.party(end).is_open() || self.troubled_until(end) >= since;
+        demand!(is_acknowledged || is_excused, "P5 late ACK", "{end} has not acknowledged packet {number}");
+        Ok(())
+    }
+}
+
+fn is_change(last: &mut Option<Route>, route: Route) -> bool {
+    last.replace(route).is_some_and(|old| old != route)
+}

@@ -1,0 +1,132 @@
+//! P2: resets only for the dead, only under the token that was issued, and always after a restart.
+
+use super::deadlines::Deadline;
+use super::ledger::{Issued, Life};
+use super::{Checker, End, SLACK, Verdict, demand};
+use crate::world::Datagram;
+use moorline_core::wire::{ConnectionId, LOCAL_ID_LEN, Reader, ResetToken, TransportParameters};
+use moorline_core::{Instant, Side};
+
+/// A reset is at least 21 bytes, and smaller than its trigger (RFC 9000 10.3).
+const TRIGGER_SIZE_MIN: usize = 22;
+const QUIC_TRANSPORT_PARAMETERS: u16 = 0x39;
+
+impl Checker {
+    pub(super) fn on_id_issued(&mut self, issuer: End, sequence: u64, id: ConnectionId, token: ResetToken) -> Verdict {
+        if let Some(first) = self.party(issuer).ids.get(&sequence) {
+            demand!(*first == (id, token), "P2 token", "{issuer} issued ID {sequence} again, but changed");
+            return Ok(());
+        }
+        self.party_mut(issuer).ids.insert(sequence, (id, token));
+        let secret = self.secret_for(issuer, &id);
+        let issued = Issued { issuer, sequence, id, token, secret, last_reset_at: Instant::default() };
+        let is_new = self.issued.insert(id, issued).is_none() && self.tokens.insert(token.0, id).is_none();
+        demand!(is_new, "P2 token", "{issuer}'s ID {sequence}, or its token, has been used before");
+        Ok(())
+    }
+
+    /// The server's first Handshake message holds the tokens of its first IDs (RFC 9001 8.2).
+    pub(super) fn on_encrypted_extensions(&mut self, server: End, message: &[u8]) -> Verdict {
+        let parameters =
+            find_parameters(message).and_then(|bytes| TransportParameters::decode(Side::Server, bytes).ok());
+        let Some(parameters) = parameters else { return Ok(()) };
+        if let (Some(id), Some(token)) = (parameters.initial_source_connection_id, parameters.stateless_reset_token) {
+            self.on_id_issued(server, 0, id, token)?;
+        }
+        parameters.preferred_address.map_or(Ok(()), |address| self.on_id_issued(server, 1, address.id, address.token))
+    }
+
+    fn secret_for(&self, issuer: End, id: &ConnectionId) -> Option<[u8; 32]> {
+        let machine = self.machines.get(&self.host_of(issuer)?)?;
+        machine.secrets.iter().find(|secret| secret.config_id == id[0] >> 5).map(|secret| secret.bytes)
+    }
+
+    fn reset_in(&self, datagram: &Datagram) -> Option<Issued> {
+        Some(self.issued[self.tokens.get(&ResetToken::tail_of(&datagram.bytes)?.0)?])
+    }
+
+    pub(super) fn on_emitted(&mut self, sender: Option<End>, datagram: &Datagram) -> Verdict {
+        if let Some(issued @ Issued { issuer, sequence, .. }) = self.reset_in(datagram) {
+            let party = self.party(issuer);
+            demand!(
+                party.is_over() || party.tap.is_none(),
+                "P2 live reset",
+                "{issuer} lives, yet ID {sequence} was reset"
+            );
+            self.issued.insert(issued.id, Issued { last_reset_at: self.now, ..issued });
+        } else if let (Some(sender), Some(issued)) = (sender, self.addressee_of(datagram))
+            && issued.issuer == sender.peer()
+        {
+            self.party_mut(sender).destination = Some(issued.id);
+        }
+        Ok(())
+    }
+
+    fn addressee_of(&self, datagram: &Datagram) -> Option<Issued> {
+        let id = datagram.bytes.get(1..=LOCAL_ID_LEN).filter(|_| datagram.bytes[0] & 0xc0 == 0x40)?;
+        self.issued.get(&ConnectionId::new(id)?).copied()
+    }
+
+    pub(super) fn on_arrived(&mut self, receiver: End, datagram: &Datagram) {
+        if let Some(issued) = self.reset_in(datagram).filter(|issued| issued.issuer == receiver.peer()) {
+            let is_from_peer =
+                self.wire(receiver).and_then(|wire| wire.route).is_some_and(|r| r.remote == datagram.from);
+            let party = self.party_mut(receiver);
+            if !party.retired.contains(&issued.sequence) {
+                party.has_true_reset = true;
+                if party.is_open() && party.destination == Some(issued.id) && is_from_peer {
+                    self.expect(receiver, SLACK, Deadline::HeedsReset(issued.id));
+                }
+            }
+        } else if let Some(issued) = self.addressee_of(datagram).filter(|issued| issued.issuer == receiver) {
+            // Only the first is owed an answer, since the rest may meet the rate limit.
+            let party = self.party(receiver);
+            let is_orphan = party.life == Life::Lost && !party.has_panicked && !party.was_asked_for_reset;
+            let has_secret = issued.secret.is_some() && issued.secret == self.secret_for(receiver, &issued.id);
+            let is_up = self.down_until(receiver) < self.now;
+            if is_orphan && has_secret && is_up && datagram.bytes.len() >= TRIGGER_SIZE_MIN {
+                self.party_mut(receiver).was_asked_for_reset = true;
+                self.expect(receiver, SLACK, Deadline::SendsReset(issued.id));
+            }
+        }
+    }
+
+    pub(super) fn judge_reset_sent(&mut self, lost: End, since: Instant, id: ConnectionId) -> Verdict {
+        if self.down_until(lost) < since {
+            let Issued { sequence, last_reset_at, .. } = self.issued[&id];
+            demand!(last_reset_at >= since, "P2 owed reset", "ID {sequence} of {lost} drew no reset with its token");
+            self.reach("judged: a reset owed after a restart");
+        }
+        Ok(())
+    }
+
+    pub(super) fn judge_reset_heeded(&mut self, end: End, since: Instant, id: ConnectionId) -> Verdict {
+        let party = self.party(end);
+        let is_excused = self.down_until(end) >= since || party.destination != Some(id);
+        demand!(!party.is_open() || is_excused, "P2 ignored reset", "{end} ignored a true reset");
+        Ok(())
+    }
+
+    /// Tokens that must not close `victim`: its peer's retired ones, its peer's others with a bit flipped, and
+    /// those of its own IDs.
+    pub fn false_tokens(&self, victim: End) -> Vec<ResetToken> {
+        let party = self.party(victim);
+        let peers = self.party(victim.peer()).ids.iter().map(|(sequence, &(_, mut token))| {
+            token.0[*sequence as usize % 16] ^= u8::from(!party.retired.contains(sequence));
+            token
+        });
+        peers.chain(party.ids.values().take(1).map(|(id, _)| self.issued[id].token)).collect()
+    }
+}
+
+fn find_parameters(encrypted_extensions: &[u8]) -> Option<&[u8]> {
+    // The message's type and length, and the length of its list.
+    let mut reader = Reader::new(encrypted_extensions.get(6..)?);
+    loop {
+        let (kind, length) = (reader.u16()?, reader.u16()?);
+        let body = reader.bytes(length.into())?;
+        if kind == QUIC_TRANSPORT_PARAMETERS {
+            return Some(body);
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! Observations as lines for people. They hold no key material, so a seed always gives the same lines.
+
+use super::packets::frames;
+use super::{Fate, HostEvent, Observation};
+use moorline_core::wire::Frame;
+use moorline_core::{TapEvent, TapPacket};
+
+pub(super) fn describe(observation: &Observation<'_>) -> Option<String> {
+    Some(match observation {
+        Observation::Dialed { dial, hosts, intent } => format!("dial {dial}: {intent:?}, over {hosts:?}"),
+        Observation::Call(end, call) => format!("{end}: {call:?}"),
+        Observation::Tapped { tap, event } => match event {
+            TapEvent::Sent(packet) => format!("  tap {tap} sends {}", describe_packet(packet)),
+            TapEvent::Received(packet) => format!("  tap {tap} gets  {}", describe_packet(packet)),
+            TapEvent::Lost { level, number } => format!("  tap {tap} gives up {level:?} {number}"),
+            TapEvent::Recovery(stats) => format!(
+                "  tap {tap} has window {}, in flight {}, RTT {:?}",
+                stats.congestion_window, stats.bytes_in_flight, stats.rtt
+            ),
+            TapEvent::Closed(error) => format!("  tap {tap} ends: {error}"),
+        },
+        Observation::Emitted { fate: Fate::Clean, datagram, .. } if datagram.bytes.len() > 43 => return None,
+        Observation::Emitted { datagram, fate, .. } => {
+            format!("    network: {} bytes, {} to {}: {fate:?}", datagram.bytes.len(), datagram.from, datagram.to)
+        }
+        Observation::Arrived { .. } => return None,
+        Observation::Disturbed { dial, fate } => format!("    network: path of dial {dial}: {fate:?}"),
+        Observation::Host(host, HostEvent::Keyed(_)) => format!("{host:?}: has a new keyring"),
+        Observation::Host(host, event) => format!("{host:?}: {event:?}"),
+    })
+}
+
+fn describe_packet(packet: &TapPacket<'_>) -> String {
+    let TapPacket { level, number, size, route, .. } = packet;
+    let frames: Vec<_> = frames(packet).map(describe_frame).collect();
+    let local = route.local.map(|ip| ip.to_string()).unwrap_or_default();
+    format!("{level:?} {number} ({size} bytes, {local} <> {}): {}", route.remote, frames.join(", "))
+}
+
+fn describe_frame(frame: Frame<'_>) -> String {
+    match frame {
+        Frame::Ack(ack) => format!("Ack {:?}", ack.ranges().take(4).collect::<Vec<_>>()),
+        Frame::Stream { stream, offset, data, fin } => {
+            format!("Stream {stream} {offset}..{}{}", offset + data.len() as u64, if fin { " FIN" } else { "" })
+        }
+        Frame::Crypto { offset, data } => format!("Crypto {offset}..{}", offset + data.len() as u64),
+        Frame::NewToken(_) => "NewToken".into(),
+        Frame::Datagram(data) => format!("Datagram of {}", data.len()),
+        Frame::NewConnectionId { sequence, retire_prior_to, .. } => {
+            format!("NewConnectionId {sequence} retiring below {retire_prior_to}")
+        }
+        Frame::TransportClose { code, reason, .. } | Frame::ApplicationClose { code, reason } => {
+            format!("Close {code:#x} \"{}\"", reason.escape_ascii())
+        }
+        other => format!("{other:?}"),
+    }
+}

@@ -1,0 +1,16 @@
+//! Moorline's deterministic simulator.
+//!
+//! - [`world`] runs real endpoints on a virtual clock and network. Scripted tests use it directly.
+//! - [`run_seed`] fills a world with random applications (`app`) and faults (`run`), and has a checker (`check`)
+//!   judge what they saw against the five promises.
+
+#![forbid(unsafe_code)]
+#![warn(missing_docs)]
+
+mod app;
+mod check;
+mod run;
+pub mod world;
+
+pub use check::Violation;
+pub use run::{Report, run_seed};

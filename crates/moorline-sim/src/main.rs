@@ -1,0 +1,89 @@
+//! `moorline-sim`: runs seeds, and replays one with its trace.
+
+use clap::{ArgGroup, Parser};
+use moorline_sim::run_seed;
+use rayon::prelude::*;
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::ops::Range;
+use std::process::ExitCode;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Instant;
+
+/// Moorline's deterministic simulator. It exits with 1 if a promise is broken.
+#[derive(Parser)]
+#[command(group(ArgGroup::new("what").required(true)))]
+struct Arguments {
+    /// Replays one seed and prints its trace
+    #[arg(long, group = "what", value_name = "N")]
+    seed: Option<u64>,
+    /// Runs the seeds from A up to but not including B, on all cores
+    #[arg(long, group = "what", value_name = "A..B", value_parser = parse_range)]
+    seeds: Option<Range<u64>>,
+    /// Starts no more seeds once this many have failed
+    #[arg(long, value_name = "N", default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
+    failures_max: u32,
+}
+
+fn parse_range(text: &str) -> Result<Range<u64>, String> {
+    let range = text.split_once("..").and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?));
+    range.filter(|range| !range.is_empty()).ok_or_else(|| "expected two numbers with A below B, such as 0..1000".into())
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let mut out = io::stdout().lock();
+    let passed = match (arguments.seed, arguments.seeds) {
+        (Some(seed), _) => replay(&mut out, seed),
+        (None, seeds) => sweep(&mut out, seeds.unwrap_or_default(), arguments.failures_max as usize),
+    };
+    // The only error is a closed standard output, whose reader has seen enough.
+    if passed.unwrap_or(false) { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn replay(out: &mut impl Write, seed: u64) -> io::Result<bool> {
+    let report = run_seed(seed, true);
+    out.write_all(report.trace.as_bytes())?;
+    match &report.violation {
+        Some(violation) => writeln!(out, "seed {seed} failed: {violation}")?,
+        None => writeln!(out, "seed {seed} passed")?,
+    }
+    Ok(report.violation.is_none())
+}
+
+#[derive(Default)]
+struct Tally {
+    passed: u64,
+    failures: BTreeMap<u64, moorline_sim::Violation>,
+    /// For each event: the seeds that reached it, and the times in all.
+    reached: BTreeMap<&'static str, (u64, u64)>,
+}
+
+fn sweep(out: &mut impl Write, seeds: Range<u64>, failures_max: usize) -> io::Result<bool> {
+    let (started, failed, tally) = (Instant::now(), AtomicUsize::new(0), Mutex::new(Tally::default()));
+    // Seeds start in order, so the lowest that fails is always among those reported.
+    seeds.take_while(|_| failed.load(Relaxed) < failures_max).par_bridge().for_each(|seed| {
+        let report = run_seed(seed, false);
+        let mut tally = tally.lock().unwrap();
+        for (event, times) in report.reached {
+            let counts = tally.reached.entry(event).or_default();
+            *counts = (counts.0 + u64::from(times > 0), counts.1 + times);
+        }
+        match report.violation {
+            Some(violation) => _ = tally.failures.insert(seed, violation),
+            None => tally.passed += 1,
+        }
+        failed.store(tally.failures.len(), Relaxed);
+    });
+    let Tally { passed, failures, reached } = tally.into_inner().unwrap();
+    writeln!(out, "{:>8} {:>12}  event", "seeds", "times")?;
+    for (event, (seeds, times)) in reached {
+        writeln!(out, "{seeds:>8} {times:>12}  {event}")?;
+    }
+    for (seed, violation) in &failures {
+        writeln!(out, "seed {seed} failed: {violation}")?;
+    }
+    writeln!(out, "{passed} passed and {} failed in {:.1?}", failures.len(), started.elapsed())?;
+    Ok(failures.is_empty())
+}

@@ -1,0 +1,186 @@
+//! Everything that goes wrong in a run, and its undoing.
+
+use super::fleet::Disk;
+use super::mix::pick;
+use super::weather::Storm;
+use super::{Run, Step};
+use crate::check::{DRAIN_CODE, End, Fate, HostEvent, Intent, Observation};
+use crate::world::{Datagram, HostId, MS, SECOND};
+use moorline_core::{Load, Micros, Side};
+use rand::seq::IndexedRandom;
+use rand::{Rng, RngCore};
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Fault {
+    Storm,
+    /// The next one or two datagrams of one end are lost, with no other loss to cover for them.
+    SingleLoss,
+    /// A cut path, or a socket that fails every send.
+    Outage,
+    MtuChange,
+    NatRebinding,
+    NetworkChange,
+    Replay,
+    ForgedReset,
+    StaleHints,
+    BadHandshake,
+    Flood,
+    Overload,
+    Pause,
+    WallClockStep,
+    KeyringRoll,
+    GatewayRestart,
+    PhoneRestart,
+    Drain,
+}
+
+impl Fault {
+    pub const WEIGHTED: &[(Self, usize)] = &[
+        (Self::Storm, 8),
+        (Self::SingleLoss, 10),
+        (Self::Outage, 3),
+        (Self::MtuChange, 2),
+        (Self::NatRebinding, 4),
+        (Self::NetworkChange, 2),
+        (Self::Replay, 3),
+        (Self::ForgedReset, 3),
+        (Self::StaleHints, 1),
+        (Self::BadHandshake, 4),
+        (Self::Flood, 2),
+        (Self::Overload, 2),
+        (Self::Pause, 2),
+        (Self::WallClockStep, 1),
+        (Self::KeyringRoll, 4),
+        (Self::GatewayRestart, 2),
+        (Self::PhoneRestart, 1),
+        (Self::Drain, 1),
+    ];
+}
+
+impl Run {
+    pub(super) fn inflict(&mut self, fault: Fault) {
+        self.recorder.remark(format_args!("fault: {fault:?}"));
+        let span = pick(&mut self.rng, &[20 * MS, 300 * MS, 300 * MS, 2 * SECOND, 12 * SECOND]);
+        let (gateway, phone) = (self.random_host(true), self.random_host(false));
+        let either = pick(&mut self.rng, &[gateway, phone]);
+        match fault {
+            Fault::Storm => self.weather.borrow_mut().storm = Storm::draw(&mut self.rng, self.world.now() + span),
+            Fault::NetworkChange => self.world.endpoint(phone).network_changed(),
+            Fault::Replay => self.replay(),
+            Fault::StaleHints if !self.process(gateway).is_paused => self.reset_from_hints(gateway),
+            Fault::BadHandshake => {
+                self.dial_badly();
+                if self.rng.random_bool(0.3) {
+                    self.schedule(span.min(300 * MS), Step::Dial(Intent::Good));
+                }
+            }
+            Fault::Flood => self.flood(),
+            Fault::Overload => {
+                let load = Load { busy_permille: 1000, queue_delay: 20 * MS, overloaded: self.rng.random() };
+                let busy = self.rng.random_range(0..=self.mix.partitions);
+                self.strain(gateway, span);
+                // Either all partitions, or one, from which connections may then move.
+                self.world.visit_partitions(gateway, |partition, _, _| {
+                    if busy == partition.index() || busy == partition.endpoint().partitions() {
+                        partition.set_load(load);
+                    }
+                });
+            }
+            Fault::Pause => {
+                self.process(either).is_paused = true;
+                self.note_host(either, HostEvent::Down);
+                self.world.pause(either);
+                self.schedule(span, Step::Resume(either));
+            }
+            Fault::WallClockStep => {
+                self.note_host(gateway, HostEvent::WallClockStepped);
+                self.world.set_wall_clock_error(gateway, pick(&mut self.rng, &[-86_400, -3600, 0, 60, 86_400]));
+            }
+            Fault::KeyringRoll => self.roll_keyring(),
+            Fault::GatewayRestart => {
+                let disk = pick(&mut self.rng, &[Disk::Current, Disk::Current, Disk::Current, Disk::Old, Disk::Empty]);
+                self.kill(gateway);
+                self.schedule(span.min(SECOND), Step::Restart(gateway, disk));
+                self.schedule(span.min(SECOND) + MS, Step::Dial(Intent::Good));
+            }
+            Fault::PhoneRestart => self.restart(phone, Disk::Empty),
+            Fault::Drain if !self.process(gateway).is_draining => {
+                self.process(gateway).is_draining = true;
+                self.note_host(gateway, HostEvent::Strained(true));
+                self.note_host(gateway, HostEvent::Draining);
+                self.world.endpoint(gateway).drain(5, Duration::from_micros(span), DRAIN_CODE);
+                self.schedule(span + SECOND, Step::Restart(gateway, Disk::Current));
+            }
+            Fault::StaleHints | Fault::Drain => {}
+            Fault::SingleLoss | Fault::Outage | Fault::MtuChange | Fault::NatRebinding | Fault::ForgedReset => {
+                let dials = self.weather.borrow().links.len() as u8;
+                if dials > 0 {
+                    let (dial, side) =
+                        (self.rng.random_range(1..=dials), pick(&mut self.rng, &[Side::Client, Side::Server]));
+                    self.inflict_on_path(fault, End { dial, side }, span);
+                }
+            }
+        }
+    }
+
+    fn inflict_on_path(&mut self, fault: Fault, end: End, span: Micros) {
+        let mut weather = self.weather.borrow_mut();
+        let (link, until) = (weather.link(end.dial), self.world.now() + span);
+        match fault {
+            Fault::SingleLoss => link.doomed[end.side as usize] += self.rng.random_range(1..=2),
+            Fault::Outage if self.rng.random() => link.cut_until = [until; 2],
+            Fault::Outage => link.cut_until[end.side as usize] = until,
+            Fault::MtuChange => link.datagram_size_max = pick(&mut self.rng, &[1200, 1250, 1400, 1472]),
+            Fault::NatRebinding => {
+                link.nat_port_changes += 1;
+                link.nat_address_changes += u8::from(self.rng.random::<bool>());
+                self.recorder.note(Observation::Disturbed { dial: end.dial, fate: Fate::Harmed });
+            }
+            _ => {
+                let Some((Datagram { from, to, .. }, _)) = link.latest else { return };
+                let (from, to) = if end.side == Side::Server { (from, to) } else { (to, from) };
+                for token in self.recorder.with_checker(|checker| checker.false_tokens(end)).iter().rev().take(12) {
+                    let mut bytes = vec![0; self.rng.random_range(5..60)];
+                    self.rng.fill_bytes(&mut bytes);
+                    bytes[0] = bytes[0] & 0x3f | 0x40;
+                    bytes.extend(token.0);
+                    self.world.inject(0, Datagram::new(from, to, bytes));
+                    self.recorder.reach("forged reset");
+                }
+            }
+        }
+    }
+
+    /// Delivers old datagrams again, resets among them.
+    fn replay(&mut self) {
+        for datagram in self.weather.borrow().captured.choose_multiple(&mut self.rng, 6) {
+            // Late enough that the original has arrived, unless it was harmed.
+            self.world.inject(600 * MS, datagram.clone());
+        }
+    }
+
+    /// Gives a gateway reason to turn newcomers away, for `span`.
+    pub(super) fn strain(&mut self, gateway: HostId, span: Micros) {
+        self.note_host(gateway, HostEvent::Strained(true));
+        self.schedule(span, Step::Relieve(gateway));
+    }
+
+    pub(super) fn relieve(&mut self, gateway: HostId) {
+        let is_last = !self.timeline.values().any(|step| matches!(step, Step::Relieve(other) if *other == gateway));
+        if is_last {
+            let load = Load { busy_permille: 0, queue_delay: 0, overloaded: false };
+            self.world.visit_partitions(gateway, |partition, _, _| partition.set_load(load));
+            if !self.process(gateway).is_draining {
+                self.note_host(gateway, HostEvent::Strained(false));
+            }
+        }
+    }
+
+    pub(super) fn resume(&mut self, host: HostId) {
+        if std::mem::take(&mut self.process(host).is_paused) {
+            self.world.resume(host);
+            self.announce_if_up(host);
+        }
+    }
+}

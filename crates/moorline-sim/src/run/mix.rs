@@ -1,0 +1,151 @@
+//! What a seed draws before it starts: its sizes, its settings, and which calls and faults it uses at all.
+//!
+//! Leaving most things out of each run lets the rest reach depths that an even mix never would.
+
+use super::faults::Fault;
+use crate::app::{Action, Habits};
+use crate::check::Terms;
+use crate::world::{MS, SECOND, Scheduling};
+use moorline_core::{EndpointConfig, Micros, TransportConfig};
+use rand::Rng;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub(super) struct Mix {
+    pub gateways: usize,
+    pub partitions: usize,
+    pub phones: usize,
+    pub dials: usize,
+    /// How long the calls and faults go on.
+    pub span: Micros,
+    pub call_count: usize,
+    pub fault_count: usize,
+    /// Each fault that may occur, repeated by its weight.
+    pub faults: Vec<Fault>,
+    pub habits: Habits,
+    pub scheduling: Scheduling,
+    pub config: EndpointConfig,
+    /// Phones dial one address, and a balancer picks the gateway by their own.
+    pub is_balanced: bool,
+    pub offers_preferred_address: bool,
+    /// How long the TLS pool takes over a job. With none, TLS runs on the workers.
+    pub tls_pool_delay: Option<Micros>,
+    pub has_long_certificate: bool,
+    pub is_post_quantum: bool,
+    pub resumes: bool,
+    pub retries: bool,
+    pub keeps_restart_hints: bool,
+    pub has_narrow_links: bool,
+    /// Whether the auditor is asked at random moments too.
+    pub is_audited_often: bool,
+}
+
+pub(crate) fn pick<T: Clone>(rng: &mut StdRng, choices: &[T]) -> T {
+    choices.choose(rng).expect("there is a choice").clone()
+}
+
+/// Keeps each choice with probability `share`, and repeats it by its weight.
+fn swarm<T: Copy>(rng: &mut StdRng, share: f64, weighted: &[(T, usize)]) -> Vec<T> {
+    let mut kept = Vec::new();
+    for &(choice, weight) in weighted {
+        if rng.random_bool(share) {
+            kept.extend(std::iter::repeat_n(choice, weight * rng.random_range(1..=3)));
+        }
+    }
+    kept
+}
+
+impl Mix {
+    pub fn draw(rng: &mut StdRng) -> Self {
+        let is_silent = rng.random_bool(0.45);
+        let gateways = pick(rng, &[1, 1, 2, 3]);
+        let is_balanced = gateways > 1 && rng.random_bool(0.7);
+        let fault_share = pick(rng, &[0.0, 0.1, 0.1, 0.25, 0.25, 0.5, 1.0]);
+        let action_share = pick(rng, &[0.25, 0.5, 0.75, 1.0]);
+        let mut actions = swarm(rng, action_share, Action::WEIGHTED);
+        actions.extend([Action::Open, Action::Send, Action::Send]);
+        Self {
+            gateways,
+            partitions: pick(rng, &[1, 2, 2, 3, 4]),
+            phones: rng.random_range(1..=3),
+            dials: if is_silent { rng.random_range(1..=2) } else { rng.random_range(1..=5) },
+            span: if is_silent { pick(rng, &[5, 20]) * SECOND } else { pick(rng, &[300, 2_000, 6_000]) * MS },
+            call_count: if is_silent { rng.random_range(5..60) } else { rng.random_range(30..400) },
+            fault_count: rng.random_range(1..if is_silent { 10 } else { 30 }),
+            faults: swarm(rng, fault_share, Fault::WEIGHTED),
+            habits: Habits {
+                actions,
+                size_max: pick(rng, &[40, 40, 1_500, 1_500, 20_000, 20_000, 300_000]),
+                reply_share: if is_silent { 0.0 } else { pick(rng, &[0.0, 0.3, 0.9]) },
+                partial_read_share: pick(rng, &[0.0, 0.0, 0.1]),
+            },
+            scheduling: Scheduling {
+                step_max: pick(rng, &[2, 30, 400]),
+                batch_max: pick(rng, &[1, 4, 32]),
+                handshake_cost: pick(rng, &[100, 1_000]),
+                misrouted: pick(rng, &[0.0, 0.0, 0.05, 1.0]),
+            },
+            config: draw_config(rng, is_silent),
+            is_balanced,
+            offers_preferred_address: is_balanced && rng.random_bool(0.3),
+            tls_pool_delay: pick(rng, &[None, None, None, None, Some(50), Some(80 * MS)]),
+            has_long_certificate: rng.random_bool(0.2),
+            is_post_quantum: rng.random_bool(0.3),
+            resumes: rng.random_bool(0.5),
+            retries: rng.random_bool(0.2),
+            keeps_restart_hints: rng.random_bool(0.4),
+            has_narrow_links: rng.random_bool(0.15),
+            is_audited_often: rng.random_bool(0.3),
+        }
+    }
+
+    pub fn terms(&self) -> Terms {
+        Terms {
+            transport: self.config.transport.clone(),
+            is_memory_tight: self.config.memory_budget < 1 << 30,
+            is_admission_tight: self.config.connections_max.min(self.config.handshakes_max) < AMPLE,
+        }
+    }
+}
+
+/// More connections than any run makes, floods included.
+pub(super) const AMPLE: u32 = 1024;
+
+fn draw_config(rng: &mut StdRng, is_silent: bool) -> EndpointConfig {
+    let mut config = EndpointConfig::default();
+    config.transport = draw_transport(rng, is_silent);
+    config.connections_max = if rng.random_bool(0.05) { 3 } else { AMPLE };
+    config.handshakes_max = if rng.random_bool(0.1) { 4 } else { AMPLE };
+    config.issue_address_tokens = rng.random_bool(0.7);
+    // Too long for any run to reach, since closing the holdouts would need an excuse of its own.
+    config.retired_secret_grace = Duration::from_secs(3600);
+    if rng.random_bool(0.1) {
+        config.memory_budget = pick(rng, &[20_000, 200_000]);
+    }
+    if !is_silent {
+        config.rotate_reset_key_every = Duration::from_millis(pick(rng, &[150, 1_000, 3_600_000]));
+        config.audit_period = Duration::from_millis(pick(rng, &[500, 10_000]));
+        config.shuffle_per_s = pick(rng, &[0, 0, 0, 20]);
+    }
+    config
+}
+
+fn draw_transport(rng: &mut StdRng, is_silent: bool) -> TransportConfig {
+    let mut transport = TransportConfig::default();
+    if is_silent {
+        (transport.keep_alive, transport.idle_timeout) = (None, Duration::from_secs(120));
+    } else {
+        transport.idle_timeout = Duration::from_secs(pick(rng, &[4, 10, 30]));
+    }
+    transport.bidirectional_streams = pick(rng, &[1, 3, 128]);
+    transport.unidirectional_streams = pick(rng, &[1, 3, 128]);
+    transport.stream_window = pick(rng, &[2_000, 8_000, 32 << 10, 32 << 10, 1 << 20]);
+    transport.stream_window_max = pick(rng, &[transport.stream_window, 8 << 20]);
+    transport.backlog_max = pick(rng, &[10_000, 256 << 10]);
+    transport.update_keys_every_packets = pick(rng, &[3, 30, 4_000_000]);
+    transport.datagram_size_max = pick(rng, &[1200, 1472, 1472]);
+    transport.ecn = rng.random_bool(0.25);
+    transport
+}

@@ -1,0 +1,204 @@
+//! One seed's run: a timeline of dials, calls and faults, and then the demand that all finishes.
+
+mod faults;
+mod finale;
+mod fleet;
+mod mix;
+mod newcomers;
+mod weather;
+
+pub(crate) use mix::pick;
+pub(crate) use weather::dial_of;
+
+use crate::app::{App, Surroundings};
+use crate::check::{Intent, Recorder, Verdict, Violation, demand};
+use crate::world::{HostId, MS, World};
+use fleet::{Disk, Process};
+use mix::Mix;
+use moorline_core::tls::{ClientTls, ServerTls};
+use moorline_core::{Instant, Micros};
+use newcomers::Dials;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
+use std::sync::Arc;
+use weather::Weather;
+
+/// Many times what the busiest sound run takes. Two ends that answer each other for ever reach it.
+const EVENTS_MAX: u64 = 5_000_000;
+
+/// How one seed's run went.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// The first promise that was broken, if any was.
+    pub violation: Option<Violation>,
+    /// How often each rare event was reached.
+    pub reached: BTreeMap<&'static str, u64>,
+    /// All that happened up to the violation or the end, if it was asked for.
+    pub trace: String,
+}
+
+/// Runs one seed. The same seed always gives the same report.
+pub fn run_seed(seed: u64, is_traced: bool) -> Report {
+    let mut run = Run::new(seed, is_traced);
+    let verdict = catch_unwind(AssertUnwindSafe(|| run.play())).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        Err(Violation { rule: "panic", detail: text.unwrap_or_default().into() })
+    });
+    run.recorder.report(verdict);
+    Report {
+        violation: run.recorder.verdict().err(),
+        reached: run.recorder.with_checker(|checker| checker.reached.clone()),
+        trace: run.recorder.take_trace(),
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    Dial(Intent),
+    Call,
+    Fault,
+    Audit,
+    Resume(HostId),
+    Relieve(HostId),
+    Restart(HostId, Disk),
+}
+
+struct Run {
+    rng: StdRng,
+    mix: Mix,
+    world: World,
+    recorder: Recorder,
+    weather: Rc<RefCell<Weather>>,
+    surroundings: Surroundings,
+    server_tls: ServerTls,
+    client_tls: ClientTls,
+    /// By host. The gateways come first.
+    processes: Vec<Process>,
+    dials: Dials,
+    roll_steps: u8,
+    timeline: BTreeMap<(Instant, u32), Step>,
+    steps_scheduled: u32,
+}
+
+fn fork(rng: &mut StdRng) -> StdRng {
+    StdRng::from_rng(rng)
+}
+
+impl Run {
+    fn new(seed: u64, is_traced: bool) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mix = Mix::draw(&mut rng);
+        let mut world = World::new(rng.random());
+        let threads = world.threads().clone();
+        let recorder = Recorder::new(threads.clone(), mix.terms(), is_traced);
+        recorder.remark(format_args!("seed {seed}: {mix:?}"));
+        let gateways = (0..mix.gateways as u8).map(HostId).collect();
+        let weather = Rc::new(RefCell::new(Weather::new(fork(&mut rng), recorder.clone(), gateways)));
+        world.set_network(weather.clone());
+        world.scheduling = mix.scheduling.clone();
+        let client = fleet::credentials(mix.has_long_certificate).client();
+        Self {
+            surroundings: Surroundings { recorder: recorder.clone(), threads, habits: Arc::new(mix.habits.clone()) },
+            server_tls: fleet::server_tls(&mix),
+            client_tls: client.post_quantum(mix.is_post_quantum).build().expect("the settings are valid"),
+            rng,
+            mix,
+            world,
+            recorder,
+            weather,
+            processes: Vec::new(),
+            dials: Dials::default(),
+            roll_steps: 0,
+            timeline: BTreeMap::new(),
+            steps_scheduled: 0,
+        }
+    }
+
+    fn play(&mut self) -> Verdict {
+        self.start_hosts();
+        self.plan();
+        let end = self.world.now() + self.mix.span;
+        while let Some(((at, _), step)) = self.timeline.pop_first().filter(|((at, _), _)| *at <= end) {
+            self.pass(at - self.world.now())?;
+            self.take(step);
+        }
+        self.finale()
+    }
+
+    /// Spreads the steps over the run. Many come within microseconds of another, so that threads race.
+    fn plan(&mut self) {
+        let Mix { span, dials, call_count, fault_count, .. } = self.mix;
+        let fault_count = if self.mix.faults.is_empty() { 0 } else { fault_count };
+        let audit_count = if self.mix.is_audited_often { 30 } else { 0 };
+        self.schedule(MS, Step::Dial(Intent::Good));
+        let mut moments = vec![MS];
+        let kinds = [(Step::Dial(Intent::Good), dials - 1), (Step::Call, call_count), (Step::Fault, fault_count)];
+        for (step, count) in kinds.into_iter().chain([(Step::Audit, audit_count)]) {
+            for _ in 0..count {
+                let gap_max = pick(&mut self.rng, &[None, None, Some(self.mix.scheduling.step_max * 6), Some(40 * MS)]);
+                let moment = match gap_max {
+                    Some(gap_max) => pick(&mut self.rng, &moments) + self.rng.random_range(0..gap_max),
+                    None => self.rng.random_range(0..span),
+                };
+                moments.push(moment);
+                self.schedule(moment, step);
+            }
+        }
+    }
+
+    fn schedule(&mut self, delay: Micros, step: Step) {
+        self.steps_scheduled += 1;
+        self.timeline.insert((self.world.now() + delay, self.steps_scheduled), step);
+    }
+
+    fn take(&mut self, step: Step) {
+        match step {
+            Step::Dial(intent) => {
+                let gateway = self.random_host(true);
+                self.dial(intent, gateway);
+            }
+            Step::Call => self.call(),
+            Step::Fault => {
+                let fault = pick(&mut self.rng, &self.mix.faults);
+                self.inflict(fault);
+            }
+            Step::Audit => self.audit(),
+            Step::Resume(host) => self.resume(host),
+            Step::Relieve(host) => self.relieve(host),
+            Step::Restart(host, disk) => self.restart(host, disk),
+        }
+    }
+
+    fn apps(&self) -> Vec<App> {
+        self.dials.lock().unwrap().iter().flat_map(|dialed| dialed.apps.clone()).collect()
+    }
+
+    fn call(&mut self) {
+        let apps: Vec<_> = self.apps().into_iter().filter(App::is_worth_calling).collect();
+        if apps.is_empty() {
+            return;
+        }
+        let (app, other) = (pick(&mut self.rng, &apps), pick(&mut self.rng, &apps));
+        if self.rng.random_bool(0.1) { app.act_from(&other) } else { app.act() }
+    }
+
+    fn audit(&mut self) {
+        for host in self.hosts() {
+            if !self.process(host).is_paused {
+                self.world.visit_partitions(host, |partition, now, _| _ = partition.audit_all(now));
+                self.recorder.report(self.judge_audits(host));
+            }
+        }
+    }
+
+    fn pass(&mut self, span: Micros) -> Verdict {
+        let is_endless = self.world.run_until(span, |world| world.events() > EVENTS_MAX);
+        self.recorder.verdict()?;
+        demand!(!is_endless, "P5 livelock", "the run has taken {EVENTS_MAX} events");
+        Ok(())
+    }
+}

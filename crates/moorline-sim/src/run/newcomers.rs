@@ -1,0 +1,153 @@
+//! Everyone who knocks at a gateway: good phones, bad ones, and strangers with junk.
+
+use super::fleet::credentials;
+use super::mix::pick;
+use super::weather::{FLEET_ADDRESS, Link, dial_of};
+use super::{Run, fork};
+use crate::app::{App, AppHandler, Stage, inject_panic};
+use crate::check::{Call, End, Fate, Intent, Observation, Recorder};
+use crate::world::{Credentials, Datagram, HostId, MS};
+use moorline_core::keys::LevelKeys;
+use moorline_core::wire::{self, Frame, LongType, Writer};
+use moorline_core::{Admission, Dial, Handler, Route, Service, Side, Turn};
+use rand::rngs::StdRng;
+use rand::{Rng, RngCore};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::{Arc, Mutex};
+
+/// The certificate hook panics for this name.
+pub(super) const PANICKING_NAME: &str = "panic.gateway.test";
+
+pub(super) struct Dialed {
+    pub intent: Intent,
+    /// By side.
+    pub apps: [App; 2],
+    recorder: Recorder,
+}
+
+/// Every dial so far, from 1.
+pub(super) type Dials = Arc<Mutex<Vec<Dialed>>>;
+
+pub(super) struct GatewayService {
+    pub dials: Dials,
+    pub retries: bool,
+}
+
+impl Service for GatewayService {
+    fn accept(&self, connection: &mut Turn<'_>) -> Box<dyn Handler> {
+        let end = End::server(dial_of(connection.route().remote.ip()));
+        let dials = self.dials.lock().unwrap();
+        let dialed = &dials[usize::from(end.dial) - 1];
+        if dialed.intent == Intent::PanicsInAccept {
+            dialed.recorder.note_call(end, Call::Panicking);
+            drop(dials);
+            inject_panic();
+        }
+        Box::new(AppHandler(dialed.apps[Side::Server as usize].clone()))
+    }
+
+    fn admit(&self, _remote: SocketAddr, address_validated: bool) -> Admission {
+        if self.retries && !address_validated { Admission::Retry } else { Admission::Accept }
+    }
+}
+
+impl Run {
+    pub(super) fn random_host(&mut self, is_gateway: bool) -> HostId {
+        let hosts: Vec<_> = self.hosts().filter(|&host| self.is_gateway(host) == is_gateway).collect();
+        pick(&mut self.rng, &hosts)
+    }
+
+    pub(super) fn dial_badly(&mut self) {
+        use Intent::*;
+        let hook = if self.mix.tls_pool_delay.is_some() { PanicsInHook } else { WrongProtocol };
+        let intents = [WrongProtocol, DistrustsCertificate, hook, FallsSilent, AbortsMidway, PanicsInAccept];
+        let (intent, gateway) = (pick(&mut self.rng, &intents), self.random_host(true));
+        self.dial(intent, gateway);
+    }
+
+    pub(super) fn dial(&mut self, intent: Intent, gateway: HostId) {
+        let phone = self.random_host(false);
+        if self.process(phone).is_dead {
+            return;
+        }
+        let is_balanced = self.mix.is_balanced && intent != Intent::Probe;
+        let (remote, gateways) = match is_balanced {
+            true => (FLEET_ADDRESS, self.gateways().collect()),
+            false => (gateway.address(), vec![gateway]),
+        };
+        let link = Link::draw(&mut self.rng, self.mix.has_narrow_links);
+        let midway = self.rng.random_range(1..4 * link.one_way);
+        let silent_from = (intent == Intent::FallsSilent).then(|| self.world.now() + midway);
+        self.weather.borrow_mut().links.push(link);
+        let dial = self.weather.borrow().links.len() as u8;
+        self.weather.borrow_mut().link(dial).silent_from = silent_from;
+        self.recorder.note(Observation::Dialed { dial, hosts: [vec![phone], gateways].concat(), intent });
+        if self.mix.tls_pool_delay.is_some_and(|delay| delay > MS) {
+            // A slow hook holds up the handshake as a slow path would.
+            self.recorder.note(Observation::Disturbed { dial, fate: Fate::Jostled });
+        }
+        let apps = [End::client(dial), End::server(dial)].map(|end| {
+            let app = App::new(self.surroundings.clone(), end, fork(&mut self.rng), self.mix.partitions);
+            app.advance(if intent == Intent::Probe { Stage::Finishing } else { Stage::Random });
+            app
+        });
+        let handler = Box::new(AppHandler(apps[0].clone()));
+        self.dials.lock().unwrap().push(Dialed { intent, apps, recorder: self.recorder.clone() });
+
+        let own = credentials(self.mix.has_long_certificate);
+        let tls = match intent {
+            Intent::WrongProtocol => own.client().alpn(["other"]).build(),
+            Intent::DistrustsCertificate => credentials(!self.mix.has_long_certificate).client().build(),
+            _ => Ok(self.client_tls.clone()),
+        };
+        let name = if intent == Intent::PanicsInHook { PANICKING_NAME } else { Credentials::NAME };
+        let route = Route { remote, local: Some(phone.ip(dial, 1)) };
+        let dialing = Dial::new(tls.expect("the settings are valid"), route, name);
+        let handle = self.world.endpoint(phone).dial(dialing, handler).expect("a phone has room");
+        if intent == Intent::AbortsMidway {
+            let recorder = self.recorder.clone();
+            self.world.threads().spawn(midway, async move {
+                recorder.note_call(End::client(dial), Call::Closing { code: 0 });
+                handle.abort(0, "changed its mind").ok();
+            });
+        }
+    }
+
+    /// Sends a gateway many datagrams that only look like handshakes.
+    pub(super) fn flood(&mut self) {
+        let gateway = self.random_host(true);
+        let count = pick(&mut self.rng, &[1, 5, 60]);
+        if count > 5 {
+            self.strain(gateway, 100 * MS);
+        }
+        for _ in 0..count {
+            let from = (Ipv4Addr::new(100, 255, 0, self.rng.random()), self.rng.random_range(1..=u16::MAX)).into();
+            let datagram = Datagram::new(from, gateway.address(), junk(&mut self.rng));
+            self.world.inject(self.rng.random_range(0..20 * MS), datagram);
+        }
+    }
+}
+
+fn junk(rng: &mut StdRng) -> Vec<u8> {
+    let mut bytes = vec![0; wire::DATAGRAM_SIZE_MIN];
+    rng.fill_bytes(&mut bytes);
+    let (id, noise): ([u8; 8], [u8; 32]) = (rng.random(), rng.random());
+    let frame = match rng.random_range(0..7) {
+        0 => return bytes,
+        1 => return bytes[..rng.random_range(0..64)].into(),
+        2 => Frame::Ping,
+        3 => Frame::HandshakeDone,
+        // A ClientHello whose rest never comes, and one that is nonsense.
+        4 => Frame::Crypto { offset: 0, data: &[1, 0, 8, 0, 3, 3] },
+        5 => Frame::Crypto { offset: 0, data: &[1, 0, 0, 2, 9, 9] },
+        _ => Frame::Crypto { offset: rng.random_range(0..1 << 20), data: &noise },
+    };
+    bytes.fill(0);
+    let mut writer = Writer::new(&mut bytes);
+    let token = if rng.random_bool(0.2) { &noise[..] } else { &[] };
+    let number_offset = wire::write_long_header(&mut writer, LongType::Initial, &id, &id, token, 0, 1);
+    frame.write(&mut writer);
+    wire::set_long_length(&mut bytes, number_offset);
+    LevelKeys::initial(Side::Client, &id).seal(0, &mut bytes, number_offset);
+    bytes
+}

@@ -1,0 +1,81 @@
+//! What code outside the event loop can do to it: read its clock, wake a thread, start one.
+
+use super::HostId;
+use moorline_core::{Instant, Micros, TlsPool};
+use std::pin::Pin;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::task::{Wake, Waker};
+
+pub(super) type Task = Pin<Box<dyn Future<Output = ()> + Send>>;
+
+#[derive(Clone, Copy)]
+pub(super) enum Thread {
+    Worker(HostId, usize),
+    Task(usize),
+}
+
+pub(super) enum Request {
+    Wake(Thread),
+    Spawn(Micros, Task),
+}
+
+#[derive(Default)]
+struct Shared {
+    now: AtomicU64,
+    requests: Mutex<Vec<Request>>,
+}
+
+/// The world's clock and its application threads, for use from handlers and taps.
+#[derive(Clone, Default)]
+pub struct Threads(Arc<Shared>);
+
+impl Threads {
+    /// The virtual time.
+    pub fn now(&self) -> Instant {
+        Instant(self.0.now.load(Relaxed))
+    }
+
+    /// Runs `task` as an application thread, from `delay` on. It is polled again only when it is woken.
+    pub fn spawn(&self, delay: Micros, task: impl Future<Output = ()> + Send + 'static) {
+        self.request(Request::Spawn(delay, Box::pin(task)));
+    }
+
+    /// A TLS pool whose every job takes `delay`.
+    pub fn tls_pool(&self, delay: Micros) -> Arc<dyn TlsPool> {
+        Arc::new(Pool(self.clone(), delay))
+    }
+
+    pub(super) fn set_now(&self, now: Instant) {
+        self.0.now.store(now.0, Relaxed);
+    }
+
+    pub(super) fn waker(&self, thread: Thread) -> Waker {
+        Arc::new(Alarm(self.clone(), thread)).into()
+    }
+
+    pub(super) fn take_requests(&self) -> Vec<Request> {
+        std::mem::take(&mut self.0.requests.lock().unwrap())
+    }
+
+    fn request(&self, request: Request) {
+        self.0.requests.lock().unwrap().push(request);
+    }
+}
+
+struct Alarm(Threads, Thread);
+
+impl Wake for Alarm {
+    fn wake(self: Arc<Self>) {
+        self.0.request(Request::Wake(self.1));
+    }
+}
+
+struct Pool(Threads, Micros);
+
+impl TlsPool for Pool {
+    fn run(&self, job: Box<dyn FnOnce() + Send>) -> bool {
+        self.0.spawn(self.1, async { job() });
+        true
+    }
+}
