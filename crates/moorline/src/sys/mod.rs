@@ -48,7 +48,6 @@ pub(crate) struct Ready {
 
 impl Ready {
     pub const ALL: Self = Self { established: true, handshake: true, writable: true };
-    pub const NONE: Self = Self { established: false, handshake: false, writable: false };
 }
 
 /// The state of a socket's receive queue.

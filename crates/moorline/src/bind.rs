@@ -1,0 +1,129 @@
+//! What starting a server and starting a client have in common.
+
+use crate::sys::{Backend, SocketOptions};
+use crate::tls_pool::ThreadPool;
+use moorline_core::keys::ENVELOPE_OVERHEAD_V6;
+use moorline_core::wire::DATAGRAM_SIZE_MIN;
+use moorline_core::{ConfigError, EndpointConfig, EndpointSetup, TapFactory};
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use thiserror::Error;
+
+const WORKERS_MAX: usize = 256;
+/// What Ethernet carries over IPv4. A peer may send this much however little we send.
+const ETHERNET_PAYLOAD: usize = 1472;
+
+/// Why a server or a client could not start.
+#[derive(Debug, Error)]
+#[non_exhaustive]
+pub enum BindError {
+    /// Another server or program has the address.
+    #[error("cannot bind {0}: the address is already in use")]
+    InUse(SocketAddr),
+    /// The system refused a socket or a thread.
+    #[error("cannot bind {address}: {error}")]
+    System {
+        /// The address asked for.
+        address: SocketAddr,
+        /// What the system said.
+        error: io::Error,
+    },
+    /// A setting is unusable.
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+}
+
+impl BindError {
+    pub(crate) fn at(address: SocketAddr) -> impl Fn(io::Error) -> Self + Copy {
+        move |error| match error.kind() {
+            io::ErrorKind::AddrInUse => Self::InUse(address),
+            _ => Self::System { address, error },
+        }
+    }
+}
+
+/// Puts something between a worker and its back end. Tests inject socket faults with it.
+pub(crate) type Decorator = Arc<dyn Fn(Box<dyn Backend>) -> Box<dyn Backend> + Send + Sync>;
+
+pub(crate) struct Settings {
+    pub workers: usize,
+    pub pin: bool,
+    pub config: EndpointConfig,
+    pub portable_sockets: bool,
+    pub taps: Option<Arc<dyn TapFactory>>,
+    pub decorate: Decorator,
+}
+
+impl Settings {
+    pub fn new(workers: usize) -> Self {
+        Self {
+            workers: workers.min(WORKERS_MAX),
+            pin: false,
+            config: EndpointConfig::default(),
+            portable_sockets: false,
+            taps: None,
+            decorate: Arc::new(|backend| backend),
+        }
+    }
+
+    /// Checks the settings, and says what they need from the sockets.
+    pub fn socket_options(&self, local_addresses: bool) -> Result<SocketOptions, ConfigError> {
+        if !(1..=WORKERS_MAX).contains(&self.workers) {
+            return Err(ConfigError(format!("workers must be from 1 to {WORKERS_MAX}").into()));
+        }
+        self.config.validate()?;
+        Ok(SocketOptions { portable: self.portable_sockets, local_addresses, ecn: self.config.transport.ecn })
+    }
+
+    /// The largest datagram that a worker must be able to receive.
+    pub fn receive_size_max(&self) -> usize {
+        usize::from(self.config.transport.datagram_size_max).max(ETHERNET_PAYLOAD) + ENVELOPE_OVERHEAD_V6
+    }
+
+    pub fn endpoint_setup(&self, backends: &[Box<dyn Backend>], options: SocketOptions) -> EndpointSetup {
+        let mut setup = EndpointSetup::new(self.workers);
+        setup.config = self.config.clone();
+        if options.is_portable() {
+            // These sockets cannot forbid fragmentation, so an MTU probe would prove nothing.
+            setup.config.transport.datagram_size_max = DATAGRAM_SIZE_MIN as u16;
+            setup.config.transport.ecn = false;
+        }
+        setup.wakers = backends.iter().map(|backend| backend.waker()).collect();
+        setup.tls_pool = Some(Arc::new(ThreadPool::new()));
+        setup.taps = self.taps.clone();
+        setup
+    }
+}
+
+/// The builder methods that servers and clients share.
+macro_rules! shared_builder_methods {
+    () => {
+        /// Whether to pin each worker to one of the CPUs that the calling thread may use, in order. Off,
+        /// since a library shares its cores. Pin when they are yours: it cuts delay under load. Linux only.
+        pub fn pin(mut self, pin: bool) -> Self {
+            self.settings.pin = pin;
+            self
+        }
+
+        /// Replaces the default limits and timeouts.
+        pub fn config(mut self, config: moorline_core::EndpointConfig) -> Self {
+            self.settings.config = config;
+            self
+        }
+
+        /// Whether to use, on Linux too, the plain sockets that other platforms get. They have no
+        /// batching, steering, ECN, MTU discovery or choice of source address. Off.
+        pub fn portable_sockets(mut self, portable: bool) -> Self {
+            self.settings.portable_sockets = portable;
+            self
+        }
+
+        /// Shows each connection's packets and events to an observer.
+        pub fn taps(mut self, taps: std::sync::Arc<dyn moorline_core::TapFactory>) -> Self {
+            self.settings.taps = Some(taps);
+            self
+        }
+    };
+}
+pub(crate) use shared_builder_methods;

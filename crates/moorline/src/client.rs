@@ -1,0 +1,155 @@
+//! The side that makes connections.
+
+use crate::bind::{BindError, Settings, shared_builder_methods};
+use crate::link::Link;
+use crate::sys;
+use crate::worker::{Bindings, Crew, Port, Rebinder, Worker};
+use moorline_core::tls::ClientTls;
+use moorline_core::{ConfigError, ConnectionRef, Dial, DialError, Endpoint, Handler};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
+use std::{fmt, io};
+
+type MakeLink = Box<dyn Fn(usize) -> Box<dyn Link>>;
+
+/// Sets up a [`Client`].
+#[must_use]
+pub struct ClientBuilder {
+    pub(crate) settings: Settings,
+    tls: ClientTls,
+    source_addresses: bool,
+    auto_rebind: bool,
+    links: Option<MakeLink>,
+}
+
+impl ClientBuilder {
+    /// The number of threads, each with its own port and its own share of the connections. 1.
+    pub fn workers(mut self, workers: usize) -> Self {
+        self.settings.workers = workers;
+        self
+    }
+
+    shared_builder_methods!();
+
+    /// Whether each connection may name its own source address in its [`Dial`], so that one wildcard
+    /// socket can play many hosts. Off. Linux only.
+    pub fn source_addresses(mut self, allow: bool) -> Self {
+        self.source_addresses = allow;
+        self
+    }
+
+    /// Whether to move to a new port when socket calls keep failing, or when probes go unanswered
+    /// and nothing at all arrives. On.
+    pub fn auto_rebind(mut self, rebind: bool) -> Self {
+        self.auto_rebind = rebind;
+        self
+    }
+
+    /// Puts a simulated network in front of each worker's socket. `make` is given the worker's index.
+    pub fn link(mut self, make: impl Fn(usize) -> Box<dyn Link> + 'static) -> Self {
+        self.links = Some(Box::new(make));
+        self
+    }
+
+    /// Binds the address and starts the workers. Those after the first take any free port.
+    pub fn bind(self, address: SocketAddr) -> Result<Client, BindError> {
+        let options = self.settings.socket_options(self.source_addresses)?;
+        if self.source_addresses && options.is_portable() {
+            return Err(ConfigError("portable sockets cannot choose their source address".into()).into());
+        }
+        let failed = BindError::at(address);
+        let sockets = Bindings::bind(address, self.settings.workers, options).map_err(failed)?;
+        let local_addr = sys::local_addr(&sockets[0]).map_err(failed)?;
+        let backends = sockets.into_iter().map(|socket| sys::open(socket, options));
+        let backends = backends.collect::<io::Result<Vec<_>>>().map_err(failed)?;
+
+        let mut setup = self.settings.endpoint_setup(&backends, options);
+        // A move would change the connection's port.
+        setup.config.balance_load = false;
+        let wakers = setup.wakers.clone();
+        let (endpoint, partitions) = Endpoint::new(setup)?;
+
+        let bindings = Arc::new(Bindings::new(local_addr, wakers.clone(), options));
+        let workers = partitions.into_iter().zip(backends).enumerate().map(|(index, (partition, backend))| {
+            let link = self.links.as_ref().map(|make| make(index));
+            let port = Port::new((self.settings.decorate)(backend), self.settings.receive_size_max(), link);
+            let mut worker = Worker::new(partition, port);
+            worker.rebinder = Some(Rebinder::new(bindings.clone(), index, self.auto_rebind));
+            worker
+        });
+        let crew = Crew::start(endpoint, wakers, workers.collect(), self.settings.pin).map_err(failed)?;
+        Ok(Client { crew, bindings, tls: self.tls })
+    }
+}
+
+/// A running client, which can hold many connections. Dropping it ends them all at once, as
+/// [`Client::shut_down`] does.
+#[must_use = "dropping a client ends its connections"]
+pub struct Client {
+    crew: Crew,
+    bindings: Arc<Bindings>,
+    tls: ClientTls,
+}
+
+impl Client {
+    /// A client with default settings on any free port, for IPv4 and, if the host has it, IPv6.
+    pub fn new(tls: ClientTls) -> Result<Self, BindError> {
+        let dual_stack = Self::builder(tls.clone()).bind((Ipv6Addr::UNSPECIFIED, 0).into());
+        dual_stack.or_else(|_| Self::builder(tls).bind((Ipv4Addr::UNSPECIFIED, 0).into()))
+    }
+
+    /// Starts setting one up.
+    pub fn builder(tls: ClientTls) -> ClientBuilder {
+        ClientBuilder { settings: Settings::new(1), tls, source_addresses: false, auto_rebind: true, links: None }
+    }
+
+    /// Starts a connection to a server whose certificate must be valid for `server_name`. The handler
+    /// learns the outcome, by `on_established` or `on_closed`.
+    pub fn dial(
+        &self,
+        remote: SocketAddr,
+        server_name: &str,
+        handler: impl Handler,
+    ) -> Result<ConnectionRef, DialError> {
+        self.endpoint().dial(Dial::new(self.tls.clone(), as_it_will_answer(remote), server_name), Box::new(handler))
+    }
+
+    /// Its metrics, and [`Endpoint::dial`] for a connection with settings of its own.
+    pub fn endpoint(&self) -> &Endpoint {
+        self.crew.endpoint()
+    }
+
+    /// Goes over to new sockets, as after a change of network, and migrates every connection to
+    /// them. If they cannot be bound, the old ones stay in use.
+    pub fn rebind(&self, address: SocketAddr) -> io::Result<()> {
+        self.bindings.rebind(address, self.endpoint())
+    }
+
+    /// The address that the first worker is bound to now.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.bindings.local_addr()
+    }
+
+    /// Why calls on a socket keep failing, while they do. A [`Client::rebind`] may cure it.
+    pub fn socket_error(&self) -> Option<io::ErrorKind> {
+        self.bindings.error()
+    }
+
+    /// Ends every connection now, without waiting for delivery. It returns once the servers have been told.
+    pub fn shut_down(self) {}
+}
+
+/// The system takes a wildcard destination to mean this host, which then answers from loopback.
+fn as_it_will_answer(remote: SocketAddr) -> SocketAddr {
+    match sys::canonical(remote) {
+        SocketAddr::V4(v4) if v4.ip().is_unspecified() => (Ipv4Addr::LOCALHOST, v4.port()).into(),
+        SocketAddr::V6(v6) if v6.ip().is_unspecified() => (Ipv6Addr::LOCALHOST, v6.port()).into(),
+        remote => remote,
+    }
+}
+
+impl fmt::Debug for Client {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Client").field("local_addr", &self.local_addr()).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,198 @@
+//! The side that accepts connections.
+
+use crate::bind::{BindError, Settings, shared_builder_methods};
+use crate::hints::{Hints, OwnFile};
+use crate::sys::{self, AddressLock};
+use crate::worker::{Crew, Port, Worker};
+use moorline_core::keys::{Identity, Keyring};
+use moorline_core::tls::ServerTls;
+use moorline_core::{ConfigError, Endpoint, Metric, Service};
+use socket2::Socket;
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fmt, io, thread};
+
+/// Sets up a [`Server`].
+#[must_use]
+pub struct ServerBuilder {
+    pub(crate) settings: Settings,
+    tls: ServerTls,
+    keyring: Option<Keyring>,
+    gateway_id: Option<u16>,
+    siblings: Option<HashMap<u16, SocketAddr>>,
+    restart_hints: bool,
+    state_dir: Option<PathBuf>,
+}
+
+impl ServerBuilder {
+    /// The number of threads, each with its own share of the connections. One for each available CPU.
+    pub fn workers(mut self, workers: usize) -> Self {
+        self.settings.workers = workers;
+        self
+    }
+
+    shared_builder_methods!();
+
+    /// The secrets behind connection IDs, resets, tokens and tickets. Without a keyring they are
+    /// random, and after a restart the old connections end only by timeout.
+    pub fn keyring(mut self, keyring: Keyring) -> Self {
+        self.keyring = Some(keyring);
+        self
+    }
+
+    /// This server's number among those that share its keyring. No two live servers may have the
+    /// same one. Without a number, the host name, address and port tell them apart.
+    pub fn gateway_id(mut self, id: u16) -> Self {
+        self.gateway_id = Some(id);
+        self
+    }
+
+    /// The other gateways' own addresses, by number. Packets for their connections are then forwarded
+    /// to them. It needs a keyring and a number.
+    pub fn siblings(mut self, siblings: HashMap<u16, SocketAddr>) -> Self {
+        self.siblings = Some(siblings);
+        self
+    }
+
+    /// Whether to keep each peer's address and connection ID in a file, so that after a crash the next
+    /// server on this address can reset them all at once. On, but it does nothing without a keyring.
+    pub fn restart_hints(mut self, keep: bool) -> Self {
+        self.restart_hints = keep;
+        self
+    }
+
+    /// Where restart hints are kept: `/dev/shm/moorline-UID` on Linux, and under the temporary
+    /// directory elsewhere. Choose a file system in memory, since the workers write to it.
+    pub fn state_dir(mut self, path: impl Into<PathBuf>) -> Self {
+        self.state_dir = Some(path.into());
+        self
+    }
+
+    /// Binds the address and starts the workers, which give each established connection to `service`.
+    pub fn serve(self, address: SocketAddr, service: impl Service) -> Result<Server, BindError> {
+        let options = self.settings.socket_options(address.ip().is_unspecified())?;
+        if self.siblings.is_some() && (self.keyring.is_none() || self.gateway_id.is_none()) {
+            return Err(ConfigError("forwarding to siblings needs a keyring and a gateway number".into()).into());
+        }
+        let failed = BindError::at(address);
+        let (lock, socket) = lock_and_bind(address, options).map_err(failed)?;
+        let local_addr = sys::local_addr(&socket).map_err(failed)?;
+        let (backends, steer) = sys::open_shared(socket, self.settings.workers, options).map_err(failed)?;
+        let hints = self.open_hints(local_addr)?;
+
+        let mut setup = self.settings.endpoint_setup(&backends, options);
+        setup.server = Some((self.tls, Arc::new(service)));
+        setup.hints = hints.as_ref().map(|hints| hints.recorder.clone() as _);
+        setup.identity = self.gateway_id.map_or_else(|| unnumbered(local_addr), Identity::Numbered);
+        setup.keyring = self.keyring.unwrap_or(setup.keyring);
+        let wakers = setup.wakers.clone();
+        let (endpoint, partitions) = Endpoint::new(setup)?;
+        steer(&endpoint.steering()).map_err(failed)?;
+        self.siblings.into_iter().for_each(|siblings| endpoint.set_siblings(siblings));
+
+        let (hint_file, replays) = hints.map(|hints| (hints.file, hints.replays)).unzip();
+        let mut replays = replays.into_iter().flatten();
+        let workers = partitions.into_iter().zip(backends).map(|(partition, backend)| {
+            let port = Port::new((self.settings.decorate)(backend), self.settings.receive_size_max(), None);
+            let mut worker = Worker::new(partition, port);
+            worker.replay = replays.next();
+            worker
+        });
+        let crew = Crew::start(endpoint, wakers, workers.collect(), self.settings.pin).map_err(failed)?;
+        Ok(Server { crew, local_addr, _hint_file: hint_file, _lock: lock })
+    }
+
+    fn open_hints(&self, address: SocketAddr) -> Result<Option<Hints>, ConfigError> {
+        if !self.restart_hints || self.keyring.is_none() {
+            return Ok(None);
+        }
+        let directory = self.state_dir.clone().unwrap_or_else(sys::default_state_dir);
+        match Hints::open(&directory, address, self.gateway_id, self.settings.workers) {
+            Ok(hints) => Ok(Some(hints)),
+            Err(error) => {
+                let message = format!("cannot keep restart hints in {}: {error}", directory.display());
+                if self.state_dir.is_some() {
+                    return Err(ConfigError(message.into()));
+                }
+                tracing::warn!("{message}");
+                Ok(None)
+            }
+        }
+    }
+}
+
+fn lock_and_bind(address: SocketAddr, options: sys::SocketOptions) -> io::Result<(AddressLock, Socket)> {
+    if address.port() != 0 {
+        return Ok((AddressLock::take(address)?, sys::bind(address, options)?));
+    }
+    let socket = sys::bind(address, options)?;
+    Ok((AddressLock::take(sys::local_addr(&socket)?)?, socket))
+}
+
+fn unnumbered(address: SocketAddr) -> Identity {
+    Identity::Unnumbered([gethostname::gethostname().as_encoded_bytes(), format!(" {address}").as_bytes()].concat())
+}
+
+/// A running server. Dropping it ends every connection at once, as [`Server::shut_down`] does.
+#[must_use = "dropping a server shuts it down"]
+pub struct Server {
+    // Dropped in this order: the lock goes only once nothing can send.
+    crew: Crew,
+    local_addr: SocketAddr,
+    _hint_file: Option<OwnFile>,
+    _lock: AddressLock,
+}
+
+impl Server {
+    /// Starts setting one up.
+    pub fn builder(tls: ServerTls) -> ServerBuilder {
+        ServerBuilder {
+            settings: Settings::new(thread::available_parallelism().map_or(1, usize::from)),
+            tls,
+            keyring: None,
+            gateway_id: None,
+            siblings: None,
+            restart_hints: true,
+            state_dir: None,
+        }
+    }
+
+    /// The address that it is bound to.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.local_addr
+    }
+
+    /// Its metrics, and the settings that can change while it runs.
+    pub fn endpoint(&self) -> &Endpoint {
+        self.crew.endpoint()
+    }
+
+    /// Refuses new connections from now on. The established ones carry on.
+    pub fn stop(&self) {
+        self.endpoint().stop_accepting();
+    }
+
+    /// Refuses new connections, and closes the established ones gracefully with code 0: `per_second`
+    /// of them, or more if the deadline needs it. Those left at the deadline are aborted.
+    ///
+    /// It blocks until none is left, so a handler must call [`Endpoint::drain`] instead.
+    pub fn drain(&self, per_second: u32, deadline: Duration) {
+        self.endpoint().drain(per_second, deadline, 0);
+        while !self.crew.is_finished() || self.endpoint().total(Metric::Connections) != 0 {
+            thread::sleep(Duration::from_millis(5));
+        }
+    }
+
+    /// Ends every connection now, without waiting for delivery. It returns once the peers have been
+    /// told and the address is free.
+    pub fn shut_down(self) {}
+}
+
+impl fmt::Debug for Server {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Server").field("local_addr", &self.local_addr).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,9 @@
+//! Servers and clients on loopback. These are unit tests so that they can inject socket faults.
+
+mod faulty;
+mod lifecycle;
+mod links;
+mod restarts;
+mod socket_faults;
+mod support;
+mod traffic;

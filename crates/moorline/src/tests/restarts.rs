@@ -1,0 +1,98 @@
+use super::faulty::Faults;
+use super::support::*;
+use crate::*;
+use std::fs;
+use std::net::SocketAddr;
+use std::path::Path;
+use tempfile::TempDir;
+
+const PHONES: usize = 100;
+
+fn keyed_server(state: &Path) -> ServerBuilder {
+    server().workers(2).keyring(Keyring::single([9; 32])).state_dir(state)
+}
+
+/// A state directory with a copy of the hints in `state`, as a kill would leave them.
+fn snapshot(state: &Path) -> TempDir {
+    let copy = tempfile::tempdir().unwrap();
+    for entry in fs::read_dir(state).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), copy.path().join(entry.file_name())).unwrap();
+    }
+    copy
+}
+
+/// Phones that never speak first, and whose server has gone without a word.
+struct Orphans {
+    phones: Vec<Phone>,
+    address: SocketAddr,
+    state: TempDir,
+    _client: Client,
+}
+
+fn orphans() -> Orphans {
+    let (live_state, faults) = (tempfile::tempdir().unwrap(), Faults::default());
+    let mut builder = keyed_server(live_state.path());
+    builder.settings.decorate = faults.decorator();
+    let server = builder.serve(ANY_PORT, echo).unwrap();
+    let client = client().config(configured(|config| config.transport.keep_alive = None)).bind(ANY_PORT).unwrap();
+    let phones = Phone::crowd(&client, &server, PHONES);
+    phones.iter().for_each(|phone| phone.expect_echo(1));
+    client.rebind(ANY_PORT).unwrap();
+    phones.iter().for_each(|phone| phone.expect_echo(1));
+    eventually(|| faults.calls_during(std::time::Duration::from_millis(200)) < 50);
+    faults.change(|plan| plan.black_hole = true);
+    let (address, state) = (server.local_addr(), snapshot(live_state.path()));
+    drop(server);
+    assert_eq!(fs::read_dir(live_state.path()).unwrap().count(), 0, "an orderly stop leaves no hints");
+    Orphans { phones, address, state, _client: client }
+}
+
+#[test]
+fn a_restarted_server_resets_silent_phones_even_if_the_first_resets_are_lost() {
+    let Orphans { phones, address, state, _client } = orphans();
+    let (mut builder, faults) = (keyed_server(state.path()).workers(3), Faults::default());
+    faults.change(|plan| plan.black_hole = true);
+    builder.settings.decorate = faults.decorator();
+    let server = builder.serve(address, echo).unwrap();
+    eventually(|| server.endpoint().total(Metric::ResetsSent) > 0);
+    faults.change(|plan| plan.black_hole = false);
+    assert!(phones.iter().all(|phone| phone.ending() == ConnectionError::Reset));
+    eventually(|| fs::read_dir(state.path()).unwrap().count() == 1);
+}
+
+#[test]
+fn with_corrupt_hints_a_phone_is_reset_when_it_speaks() {
+    let Orphans { phones, address, state, _client } = orphans();
+    for entry in fs::read_dir(state.path()).unwrap() {
+        fs::write(entry.unwrap().path(), (0..10_007u32).map(|index| (index * index) as u8).collect::<Vec<_>>())
+            .unwrap();
+    }
+    let _server = keyed_server(state.path()).serve(address, echo).unwrap();
+    phones[0].ask(100);
+    assert_eq!(phones[0].ending(), ConnectionError::Reset);
+    assert!(phones[1].connection.is_open());
+}
+
+#[test]
+fn stale_hints_never_reset_a_new_connection_from_the_same_address() {
+    let Orphans { address, state, _client: client, .. } = orphans();
+    let server = keyed_server(state.path()).serve(address, echo).unwrap();
+    let newcomers = Phone::crowd(&client, &server, PHONES);
+    eventually(|| fs::read_dir(state.path()).unwrap().count() == 1);
+    newcomers.iter().for_each(|phone| phone.expect_echo(10));
+}
+
+#[test]
+fn nothing_is_written_without_a_keyring_or_when_hints_are_off() {
+    let state = tempfile::tempdir().unwrap();
+    let builders = [server().state_dir(state.path()), keyed_server(state.path()).restart_hints(false)];
+    let _servers = builders.map(|builder| builder.serve(ANY_PORT, echo).unwrap());
+    assert_eq!(fs::read_dir(state.path()).unwrap().count(), 0);
+}
+
+#[test]
+fn an_unusable_state_directory_is_named() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let error = keyed_server(file.path()).serve(ANY_PORT, echo).unwrap_err().to_string();
+    assert!(error.contains("restart hints") && error.contains(file.path().to_str().unwrap()), "{error}");
+}

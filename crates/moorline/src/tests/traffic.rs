@@ -1,0 +1,111 @@
+use super::support::*;
+use crate::*;
+use std::net::SocketAddr;
+
+#[test]
+fn echoes_come_back_on_either_back_end_with_any_number_of_workers() {
+    for (portable, workers) in [(false, 1), (false, 3), (true, 1), (true, 3)] {
+        let server = server().portable_sockets(portable).workers(workers).serve(ANY_PORT, echo).unwrap();
+        let client = client().portable_sockets(portable).workers(workers).bind(ANY_PORT).unwrap();
+        let phones = Phone::crowd(&client, &server, 24);
+        for (index, phone) in phones.iter().enumerate() {
+            phone.ask(index * 10_000);
+        }
+        phones.iter().enumerate().for_each(|(index, phone)| phone.expect_reply(index * 10_000));
+    }
+}
+
+#[test]
+fn a_portable_server_serves_connections_that_move_to_its_other_workers() {
+    let mover = |connection: &mut Turn<'_>| {
+        connection.move_to(1);
+        Echo
+    };
+    let server = server().portable_sockets(true).workers(2).serve(ANY_PORT, mover).unwrap();
+    let client = client().bind(ANY_PORT).unwrap();
+    let phone = Phone::connect(&client, server.local_addr());
+    eventually(|| server.endpoint().total(Metric::PartitionMoves) == 1);
+    phone.expect_echo(100_000);
+}
+
+#[test]
+fn a_dual_stack_server_and_client_talk_over_both_families_without_migrating() {
+    for portable in [false, true] {
+        let server = server().portable_sockets(portable).serve("[::]:0".parse().unwrap(), echo).unwrap();
+        let client = Client::new(client_tls()).unwrap();
+        for host in ["127.0.0.1", "::1"] {
+            Phone::connect(&client, SocketAddr::new(host.parse().unwrap(), server.local_addr().port()))
+                .expect_echo(9_000);
+        }
+        assert_eq!([server.endpoint(), client.endpoint()].map(|end| end.total(Metric::PathChanges)), [0, 0]);
+    }
+}
+
+#[test]
+fn a_mapped_or_wildcard_address_can_be_dialled() {
+    let server = server().serve("0.0.0.0:0".parse().unwrap(), echo).unwrap();
+    let client = Client::new(client_tls()).unwrap();
+    for host in ["::ffff:127.0.0.1", "0.0.0.0"] {
+        client.dial(SocketAddr::new(host.parse().unwrap(), server.local_addr().port()), "localhost", Echo).unwrap();
+    }
+    eventually(|| server.endpoint().total(Metric::HandshakesCompleted) == 2);
+}
+
+#[test]
+fn connections_survive_rebinds_and_still_reach_their_own_worker() {
+    for portable in [false, true] {
+        let config = configured(|config| config.balance_load = false);
+        let server = server().workers(4).config(config).serve(ANY_PORT, echo).unwrap();
+        let client = client().portable_sockets(portable).workers(2).bind(ANY_PORT).unwrap();
+        let phones = Phone::crowd(&client, &server, 32);
+        for round in 1..=3 {
+            phones.iter().for_each(|phone| phone.expect_echo(10));
+            phones.iter().for_each(|phone| phone.ask(3_000));
+            client.rebind(ANY_PORT).unwrap();
+            phones.iter().for_each(|phone| phone.expect_reply(3_000));
+            eventually(|| server.endpoint().total(Metric::PathChanges) >= round * 32);
+        }
+        assert_eq!(server.endpoint().total(Metric::Misrouted), 0);
+    }
+}
+
+#[cfg(target_os = "linux")]
+mod linux {
+    use super::*;
+    use crate::sys::Cpus;
+    use std::sync::mpsc::channel;
+
+    #[test]
+    fn each_reply_leaves_from_the_address_dialled_to_the_source_chosen() {
+        for wildcard in ["0.0.0.0:0", "[::]:0"] {
+            let (sender, routes) = channel();
+            let service = move |connection: &mut Turn<'_>| {
+                sender.send(connection.route()).unwrap();
+                Echo
+            };
+            let server = server().serve(wildcard.parse().unwrap(), service).unwrap();
+            let client = client().source_addresses(true).bind(wildcard.parse().unwrap()).unwrap();
+            for (from, to) in [([127, 0, 1, 2], [127, 0, 0, 2]), ([127, 0, 1, 3], [127, 0, 0, 3])] {
+                let route = Route { remote: (to, server.local_addr().port()).into(), local: Some(from.into()) };
+                Phone::connect(&client, route).expect_echo(5_000);
+                let seen = Route { remote: (from, client.local_addr().port()).into(), local: Some(to.into()) };
+                assert_eq!(routes.recv().unwrap(), seen);
+            }
+        }
+    }
+
+    #[test]
+    fn pinned_workers_take_the_allowed_cpus_in_order() {
+        let (sender, placements) = channel();
+        let service = move |connection: &mut Turn<'_>| {
+            sender.send((connection.partition(), Cpus::allowed())).unwrap();
+            Echo
+        };
+        let server = server().workers(3).pin(true).serve(ANY_PORT, service).unwrap();
+        let client = client().bind(ANY_PORT).unwrap();
+        Phone::crowd(&client, &server, 12).iter().for_each(|phone| phone.expect_echo(1));
+        for (worker, cpus) in placements.iter().take(12) {
+            assert_eq!(cpus, Cpus::allowed().for_worker(worker));
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! Threads for TLS sessions whose hooks may be slow (Rule 5).
+
+use crate::sys::Cpus;
+use moorline_core::TlsPool;
+use std::collections::VecDeque;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::thread;
+use std::time::Duration;
+
+/// Hooks mostly wait, for a database or a key server, so there can be more threads than cores.
+const THREADS_MAX: usize = 32;
+const WAITING_MAX: usize = 1024;
+const IDLE_LIFETIME: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+struct State {
+    jobs: VecDeque<Box<dyn FnOnce() + Send>>,
+    threads: usize,
+    idle: usize,
+    closed: bool,
+}
+
+struct Shared {
+    state: Mutex<State>,
+    changed: Condvar,
+    /// Those of the pool's creator: a new thread would otherwise inherit its worker's one CPU.
+    cpus: Cpus,
+}
+
+/// A bounded pool that has threads only while it has work.
+pub(crate) struct ThreadPool(Arc<Shared>);
+
+impl ThreadPool {
+    pub fn new() -> Self {
+        Self(Arc::new(Shared { state: Mutex::default(), changed: Condvar::new(), cpus: Cpus::allowed() }))
+    }
+}
+
+impl TlsPool for ThreadPool {
+    fn run(&self, job: Box<dyn FnOnce() + Send>) -> bool {
+        let mut state = self.0.state();
+        if state.jobs.len() >= state.idle && state.threads < THREADS_MAX {
+            let shared = self.0.clone();
+            let spawned = thread::Builder::new().name("moorline-tls".into()).spawn(move || shared.work());
+            state.threads += usize::from(spawned.is_ok());
+        }
+        if state.threads == 0 || state.jobs.len() >= WAITING_MAX {
+            return false;
+        }
+        state.jobs.push_back(job);
+        self.0.changed.notify_one();
+        true
+    }
+}
+
+impl Drop for ThreadPool {
+    fn drop(&mut self) {
+        self.0.state().closed = true;
+        self.0.changed.notify_all();
+    }
+}
+
+impl Shared {
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn work(&self) {
+        self.cpus.confine_this_thread();
+        while let Some(job) = self.next_job() {
+            catch_unwind(AssertUnwindSafe(job)).ok();
+        }
+    }
+
+    fn next_job(&self) -> Option<Box<dyn FnOnce() + Send>> {
+        let mut state = self.state();
+        state.idle += 1;
+        let has_nothing = |state: &mut State| state.jobs.is_empty() && !state.closed;
+        let waited = self.changed.wait_timeout_while(state, IDLE_LIFETIME, has_nothing);
+        let (mut state, _) = waited.unwrap_or_else(PoisonError::into_inner);
+        let job = state.jobs.pop_front();
+        state.idle -= 1;
+        state.threads -= usize::from(job.is_none());
+        job
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::sync::{RwLock, mpsc};
+
+    #[test]
+    fn a_full_pool_refuses_work_and_still_runs_all_that_it_took() {
+        let (pool, gate, (done, results)) = (ThreadPool::new(), Arc::new(RwLock::new(())), mpsc::channel());
+        assert_eq!(pool.0.state().threads, 0);
+        let closed_gate = gate.write().unwrap();
+        let offer = |_: &usize| {
+            let (gate, done) = (gate.clone(), done.clone());
+            pool.run(Box::new(move || done.send(gate.read().is_ok()).unwrap()))
+        };
+        let taken = (0..2 * WAITING_MAX).filter(offer).count();
+        assert!((WAITING_MAX..=WAITING_MAX + THREADS_MAX).contains(&taken));
+        assert_eq!(pool.0.state().threads, THREADS_MAX);
+        drop((closed_gate, done));
+        assert_eq!(results.iter().count(), taken);
+    }
+}

@@ -1,0 +1,252 @@
+//! The thread that drives one partition.
+//!
+//! A turn is: drain the handshake socket, serve established traffic, spend a slice on new
+//! handshakes, rest. Every step is bounded, so that no kind of work can starve another.
+
+mod crew;
+mod load;
+mod port;
+mod rebind;
+mod rhythm;
+mod sender;
+
+pub(crate) use crew::Crew;
+pub(crate) use port::Port;
+pub(crate) use rebind::{Bindings, Rebinder};
+
+use crate::hints::Replay;
+use crate::sys::{self, Lane, Ready};
+use crew::Signals;
+use load::LoadMeter;
+use moorline_core::{Instant, Metric, Micros, Outbox, Partition};
+use port::Traffic;
+use rhythm::{Rest, Rhythm};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::thread;
+use std::time::{Duration, SystemTime};
+
+/// The batches that one turn takes from each socket.
+const ESTABLISHED_BATCHES: usize = 8;
+const HANDSHAKE_BATCHES: usize = 2;
+/// The outboxes that may be filled before the socket is read again.
+const RUNS_PER_BATCH: usize = 4;
+/// The longest that established traffic waits for new TLS work, give or take one handshake.
+const HANDSHAKE_SLICE: Micros = 500;
+/// With no time to spare, new handshakes get one part for this many of established traffic.
+const HANDSHAKE_FLOOR_RATIO: Micros = 9;
+/// How long a stopping worker waits for a blocked socket to take the last closes.
+const LAST_FLUSH: Micros = 250_000;
+const AFTER_PANIC: Duration = Duration::from_millis(10);
+
+/// What a partition still has to send after its share of a turn.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Backlog {
+    None,
+    /// Bulk data or upkeep, which nobody else waits behind.
+    Elastic,
+    /// A packet each for many connections.
+    Crowd,
+}
+
+pub(crate) struct Worker {
+    partition: Partition,
+    port: Port,
+    /// A server's resets for the connections of its predecessor.
+    pub replay: Option<Replay>,
+    /// A client's way to a new socket.
+    pub rebinder: Option<Rebinder>,
+    outbox: Outbox,
+    now: Instant,
+    ready: Ready,
+    rhythm: Rhythm,
+    meter: LoadMeter,
+    /// The time and the traffic at the end of the last rest.
+    awake_since: (Instant, Traffic),
+    /// Time that new handshakes have earned, or overdrawn, while there was none to spare.
+    handshake_credit: i64,
+}
+
+impl Worker {
+    pub fn new(partition: Partition, port: Port) -> Self {
+        let now = sys::now();
+        Self {
+            partition,
+            port,
+            replay: None,
+            rebinder: None,
+            outbox: Outbox::default(),
+            now,
+            ready: Ready::ALL,
+            rhythm: Rhythm::default(),
+            meter: LoadMeter::new(now),
+            awake_since: (now, Traffic::default()),
+            handshake_credit: 0,
+        }
+    }
+
+    /// Works until told to stop and the last close has left. The sockets are returned still open.
+    fn run(mut self, signals: &Signals) -> Port {
+        self.report_load();
+        loop {
+            match catch_unwind(AssertUnwindSafe(|| self.step(signals))) {
+                Ok(true) => {}
+                Ok(false) => break,
+                // The partition contains its connections' panics. Not even another may end the worker (P4).
+                Err(_) => {
+                    self.partition.metrics().add(Metric::Panics, 1);
+                    if signals.is_stopping() {
+                        break;
+                    }
+                    self.outbox.clear();
+                    self.port.deliver(|_| {});
+                    thread::sleep(AFTER_PANIC);
+                    self.now = sys::now();
+                }
+            }
+        }
+        let deadline = self.now + LAST_FLUSH;
+        while self.port.is_blocked() && sys::now() < deadline {
+            thread::sleep(Duration::from_millis(1));
+            self.port.resume(self.partition.metrics());
+        }
+        self.port
+    }
+
+    /// One turn and the rest after it. Returns whether to go on.
+    fn step(&mut self, signals: &Signals) -> bool {
+        let caught_up = self.turn();
+        let finished = self.partition.is_finished();
+        signals.set_finished(self.partition.index(), finished);
+        if finished && signals.is_stopping() {
+            return false;
+        }
+        self.ready = Ready::ALL;
+        if caught_up {
+            self.rest();
+        }
+        true
+    }
+
+    /// Returns whether everything is done.
+    fn turn(&mut self) -> bool {
+        let start = self.now;
+        if self.meter.is_due(start) {
+            self.report_load();
+        }
+        if self.ready.writable {
+            self.port.resume(self.partition.metrics());
+        }
+        // First, so that a phone's Finished is read before the data that it sent next.
+        let handshakes_drained =
+            !self.ready.handshake || (0..HANDSHAKE_BATCHES).any(|_| !self.receive(Lane::Handshake));
+        let (mut drained, mut backlog) = (!self.ready.established, Backlog::None);
+        for _ in 0..ESTABLISHED_BATCHES {
+            drained = drained || !self.receive(Lane::Established);
+            backlog = self.run_partition();
+            if drained {
+                break;
+            }
+        }
+        self.meter.note_turn(start, self.now, drained, backlog == Backlog::Crowd);
+        let caught_up = drained && backlog == Backlog::None;
+        let handshakes_done = self.start_handshakes(caught_up, self.now - start);
+        self.replay_hints();
+        if let Some(rebinder) = &mut self.rebinder {
+            rebinder.check(self.now, &self.port, &mut self.partition);
+        }
+        let released = self.release_link();
+        caught_up && handshakes_drained && handshakes_done && !released
+    }
+
+    /// Returns whether more may wait.
+    fn receive(&mut self, lane: Lane) -> bool {
+        let more = self.port.receive(self.now, lane, self.partition.metrics());
+        self.deliver();
+        more
+    }
+
+    fn deliver(&mut self) -> bool {
+        self.port.deliver(|batch| self.partition.receive(self.now, batch, &mut self.outbox))
+    }
+
+    /// Returns whether the partition was given anything.
+    fn release_link(&mut self) -> bool {
+        // The link must have seen all that was sent before it says when it is next due.
+        self.flush();
+        self.port.release(self.now);
+        let delivered = self.deliver();
+        self.flush();
+        delivered
+    }
+
+    fn run_partition(&mut self) -> Backlog {
+        let mut transmits = 0;
+        for _ in 0..RUNS_PER_BATCH {
+            let more = self.partition.run(self.now, &mut self.outbox);
+            transmits = self.outbox.transmits().len();
+            self.flush();
+            self.now = sys::now();
+            if !more {
+                return Backlog::None;
+            }
+        }
+        if transmits >= sys::BATCH { Backlog::Crowd } else { Backlog::Elastic }
+    }
+
+    /// Gives new TLS work its share (Rule 5). Returns whether there is nothing left of it.
+    fn start_handshakes(&mut self, time_to_spare: bool, worked: Micros) -> bool {
+        if self.partition.handshakes_waiting() == 0 {
+            return true;
+        }
+        let (start, slice) = (self.now, HANDSHAKE_SLICE as i64);
+        let earned =
+            if time_to_spare { slice } else { self.handshake_credit + (worked / HANDSHAKE_FLOOR_RATIO) as i64 };
+        let allowed = earned.min(slice);
+        while ((self.now - start) as i64) < allowed && self.partition.start_handshake(self.now, &mut self.outbox) {
+            self.now = sys::now();
+        }
+        self.handshake_credit = allowed - (self.now - start) as i64;
+        self.run_partition() == Backlog::None && self.partition.handshakes_waiting() == 0
+    }
+
+    fn replay_hints(&mut self) {
+        let Some(replay) = &mut self.replay else { return };
+        replay.send_due(self.now, &mut self.partition, &mut self.outbox);
+        self.replay.take_if(|replay| replay.is_done());
+    }
+
+    fn flush(&mut self) {
+        // Checked here, so that the first packet with a new connection ID leaves from the new socket.
+        if let Some(socket) = self.rebinder.as_ref().and_then(Rebinder::take_socket) {
+            self.port.replace_socket(socket);
+        }
+        self.port.send(self.now, &mut self.outbox, self.partition.metrics());
+    }
+
+    fn report_load(&mut self) {
+        let queue = self.port.inspect_queues(self.partition.metrics());
+        self.partition.set_load(self.meter.report(self.now, self.port.traffic, queue));
+        self.partition.set_unix_time(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs());
+    }
+
+    fn rest(&mut self) {
+        let ((woke, before), traffic) = (self.awake_since, self.port.traffic);
+        let gathered = (traffic.datagrams_in - before.datagrams_in).max(traffic.transmits_out - before.transmits_out);
+        let connections = self.partition.metrics().get(Metric::Connections);
+        match self.rhythm.rest(self.now, self.now - woke, gathered, connections) {
+            Rest::Pause(pause) => thread::sleep(Duration::from_micros(pause)),
+            Rest::Sleep if self.partition.prepare_to_sleep() => {
+                self.ready = self.port.sleep(self.now, self.deadline(), self.partition.metrics());
+            }
+            Rest::Sleep | Rest::Skip => {}
+        }
+        let now = sys::now();
+        self.meter.note_rest(now - self.now);
+        (self.now, self.awake_since) = (now, (now, traffic));
+    }
+
+    fn deadline(&self) -> Instant {
+        let replay = self.replay.as_ref().map_or(Instant::NEVER, Replay::deadline);
+        self.partition.next_deadline().min(self.meter.deadline()).min(replay)
+    }
+}

@@ -1,0 +1,106 @@
+//! Whether a worker with nothing to do should sleep until woken, or pause for a fixed time.
+//!
+//! Waking a thread costs several times what a packet does. Once wake-ups come faster than pauses
+//! would, pausing is cheaper, and nobody has to wake the worker at all. But a peer that waits for
+//! each answer also wakes it often, and a pause would only slow that peer down. So pauses must
+//! prove that they gather more than one thing at a time.
+
+use moorline_core::{Instant, Micros};
+
+/// The longest pause, and so the most that it adds to a message's delay.
+const PAUSE: Micros = 500;
+/// A shorter pause than this saves less than it costs.
+const PAUSE_MIN: Micros = 100;
+/// The choice is made again after this many rests.
+const WINDOW: u64 = 16;
+/// How long to keep sleeping after pauses that gathered nothing. This keeps the trials below 1% of a lone
+/// peer's round trips.
+const RETRIAL_DELAY: Micros = 250_000;
+/// Fewer connections than this are never made to wait.
+const CONNECTIONS_MIN: u64 = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Rest {
+    Sleep,
+    Pause(Micros),
+    /// The last turn was so long that a batch has already gathered.
+    Skip,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Rhythm {
+    pausing: bool,
+    on_trial: bool,
+    next_trial: Instant,
+    window_start: Instant,
+    rests: u64,
+    gathered: u64,
+}
+
+impl Rhythm {
+    /// Chooses the rest after `worked` microseconds that dealt with `gathered` datagrams.
+    pub fn rest(&mut self, now: Instant, worked: Micros, gathered: u64, connections: u64) -> Rest {
+        self.rests += 1;
+        self.gathered += gathered;
+        if self.rests == WINDOW {
+            self.choose(now, connections);
+            (self.window_start, self.rests, self.gathered) = (now, 0, 0);
+        }
+        match PAUSE.saturating_sub(worked / 4) {
+            _ if !self.pausing => Rest::Sleep,
+            pause @ PAUSE_MIN.. => Rest::Pause(pause),
+            _ => Rest::Skip,
+        }
+    }
+
+    fn choose(&mut self, now: Instant, connections: u64) {
+        if self.pausing {
+            self.pausing = connections >= CONNECTIONS_MIN && self.gathered >= WINDOW * 3 / 2;
+            if !self.pausing && self.on_trial {
+                self.next_trial = now + RETRIAL_DELAY;
+            }
+            self.on_trial = false;
+        } else {
+            let wakes_often = now - self.window_start < WINDOW * PAUSE * 3 / 4;
+            self.pausing = wakes_often && connections >= CONNECTIONS_MIN && now >= self.next_trial;
+            self.on_trial = true;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The share of rests that are pauses, when a sleep lasts `gap` and a pause gathers `per_pause`.
+    fn pause_share(rhythm: &mut Rhythm, now: &mut Instant, gap: Micros, per_pause: u64, connections: u64) -> f64 {
+        let (mut gathered, mut pauses) = (1, 0);
+        for _ in 0..100_000 {
+            (*now, gathered) = match rhythm.rest(*now, 10, gathered, connections) {
+                Rest::Pause(pause) => {
+                    pauses += 1;
+                    (*now + pause, per_pause)
+                }
+                _ => (*now + gap, 1),
+            };
+        }
+        f64::from(pauses) / 100_000.0
+    }
+
+    #[test]
+    fn a_crowd_is_batched_until_it_goes_quiet() {
+        let (mut rhythm, mut now) = (Rhythm::default(), Instant(0));
+        assert!(pause_share(&mut rhythm, &mut now, 50, 10, 10_000) > 0.99);
+        assert!(pause_share(&mut rhythm, &mut now, 2_000, 0, 10_000) < 0.001);
+    }
+
+    #[test]
+    fn a_peer_that_waits_for_each_answer_is_hardly_ever_paused() {
+        assert!(pause_share(&mut Rhythm::default(), &mut Instant(0), 50, 1, 10_000) < 0.005);
+    }
+
+    #[test]
+    fn a_few_connections_are_never_paused() {
+        assert_eq!(pause_share(&mut Rhythm::default(), &mut Instant(0), 50, 10, 3), 0.0);
+    }
+}

@@ -1,0 +1,123 @@
+//! Getting transmits out through a socket that may block, fail or refuse an option.
+
+use crate::sys::{self, BATCH, Backend};
+use moorline_core::{Ecn, Metric, Metrics, Outbox, Transmit};
+use smallvec::SmallVec;
+use std::io::{self, ErrorKind};
+use std::mem;
+
+/// What waits for a blocked socket. Any more is lost, as it would be in a router's queue.
+const HELD_BYTES_MAX: usize = 1 << 20;
+
+type Transmits<'a> = SmallVec<[Transmit<'a>; 2 * BATCH]>;
+
+/// The options that the socket has not refused so far.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Offloads {
+    segments: bool,
+    ecn: bool,
+}
+
+impl Offloads {
+    fn apply(self, transmit: Transmit<'_>) -> impl Iterator<Item = Transmit<'_>> {
+        let ecn = if self.ecn { transmit.ecn } else { Ecn::NotEct };
+        let piece = if self.segments { usize::MAX } else { transmit.segment_size };
+        transmit.bytes.chunks(piece).map(move |bytes| Transmit { bytes, ecn, ..transmit })
+    }
+
+    /// What is left to try for this transmit, the smallest sacrifice first.
+    fn fallbacks(self, transmit: Transmit<'_>) -> impl Iterator<Item = Self> {
+        let (is_train, is_marked) = (transmit.bytes.len() > transmit.segment_size, transmit.ecn != Ecn::NotEct);
+        let singly = is_train.then_some(Self { segments: false, ..self });
+        let unmarked = is_marked.then_some(Self { ecn: false, ..self });
+        let plain = (is_train && is_marked).then_some(Self { segments: false, ecn: false });
+        [singly, unmarked, plain].into_iter().flatten()
+    }
+}
+
+pub(super) struct Sender {
+    offloads: Offloads,
+    held: Outbox,
+    held_bytes: usize,
+}
+
+impl Sender {
+    pub fn new(backend: &dyn Backend) -> Self {
+        let offloads = Offloads { segments: backend.can_segment(), ecn: true };
+        Self { offloads, held: Outbox::default(), held_bytes: 0 }
+    }
+
+    /// Whether datagrams wait for the socket to become writable.
+    pub fn is_blocked(&self) -> bool {
+        !self.held.is_empty()
+    }
+
+    /// Sends, holds or loses everything in the outbox. Returns the last error that lost a transmit.
+    pub fn send(&mut self, backend: &mut dyn Backend, outbox: &Outbox, metrics: &Metrics) -> Option<io::Error> {
+        if self.is_blocked() {
+            outbox.transmits().for_each(|transmit| self.hold(transmit, metrics));
+            return None;
+        }
+        let mut queue = Transmits::new();
+        outbox.transmits().for_each(|transmit| queue.extend(self.offloads.apply(transmit)));
+        let (mut next, mut loss) = (0, None);
+        while next < queue.len() {
+            let offloads = self.offloads;
+            match backend.send(&queue[next..]).or_else(|error| self.recover(backend, queue[next], error, metrics)) {
+                Ok(sent) => next += sent,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                Err(error) => (next, loss) = (next + 1, Some(error)),
+            }
+            if self.offloads != offloads {
+                // The trial sent the first piece of the transmit that had failed.
+                queue = queue[next - 1..].iter().flat_map(|&transmit| self.offloads.apply(transmit)).collect();
+                next = 1;
+            }
+        }
+        queue[next..].iter().for_each(|&transmit| self.hold(transmit, metrics));
+        loss
+    }
+
+    /// Tries again with what is held.
+    pub fn resume(&mut self, backend: &mut dyn Backend, metrics: &Metrics) -> Option<io::Error> {
+        let held = mem::take(&mut self.held);
+        self.held_bytes = 0;
+        self.send(backend, &held, metrics)
+    }
+
+    fn hold(&mut self, transmit: Transmit<'_>, metrics: &Metrics) {
+        if self.held_bytes >= HELD_BYTES_MAX {
+            return metrics.add(Metric::SocketErrors, 1);
+        }
+        self.held_bytes += transmit.bytes.len();
+        transmit.datagrams().for_each(|datagram| self.held.push(transmit.route, transmit.ecn, datagram));
+    }
+
+    fn recover(
+        &mut self,
+        backend: &mut dyn Backend,
+        transmit: Transmit<'_>,
+        error: io::Error,
+        metrics: &Metrics,
+    ) -> io::Result<usize> {
+        if error.kind() == ErrorKind::WouldBlock {
+            return Err(error);
+        }
+        metrics.add(Metric::SocketErrors, 1);
+        // The error may have been ICMP's answer to an earlier datagram, for another peer.
+        let error = match backend.send(&[transmit]) {
+            Err(error) if sys::may_be_refused_option(&error) => error,
+            result => return result,
+        };
+        // An option is given up only when doing without it works, so one bad address cannot cause that.
+        for offloads in self.offloads.fallbacks(transmit) {
+            if offloads.apply(transmit).next().is_some_and(|piece| backend.send(&[piece]).is_ok()) {
+                tracing::warn!(%error, ?offloads, "the socket refused an option, which is now off");
+                metrics.add(Metric::OffloadFallbacks, 1);
+                self.offloads = offloads;
+                return Ok(1);
+            }
+        }
+        Err(error)
+    }
+}
