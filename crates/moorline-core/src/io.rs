@@ -78,6 +78,8 @@ pub struct Outbox {
     buffer: Vec<u8>,
     used: usize,
     trains: Vec<Train>,
+    /// The trains before this index take no more.
+    ended: usize,
 }
 
 impl Outbox {
@@ -110,7 +112,7 @@ impl Outbox {
 
     /// Forgets everything.
     pub fn clear(&mut self) {
-        self.used = 0;
+        (self.used, self.ended) = (0, 0);
         self.trains.clear();
     }
 
@@ -118,6 +120,12 @@ impl Outbox {
     pub fn push(&mut self, route: Route, ecn: Ecn, datagram: &[u8]) {
         self.space(datagram.len()).copy_from_slice(datagram);
         self.commit(route, ecn, datagram.len());
+    }
+
+    /// Makes the next datagram start a new transmit. Between loopback or virtual interfaces a train
+    /// stays whole, and is steered by its first datagram, so it must not mix connections.
+    pub fn end_train(&mut self) {
+        self.ended = self.trains.len();
     }
 
     /// Room in which to build the next datagram.
@@ -132,7 +140,7 @@ impl Outbox {
     pub(crate) fn commit(&mut self, route: Route, ecn: Ecn, size: usize) {
         let range = self.used..self.used + size;
         self.used = range.end;
-        match self.trains.last_mut() {
+        match self.trains[self.ended..].last_mut() {
             Some(train) if train.route == route && train.ecn == ecn && train.takes(size) => train.range.end = range.end,
             _ if size == 0 => {}
             _ => self.trains.push(Train { range, segment_size: size, route, ecn }),

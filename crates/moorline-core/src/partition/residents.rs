@@ -104,6 +104,7 @@ impl Residents {
     pub fn run_next(&mut self, cx: &mut Context, out: &mut Outbox) -> bool {
         let Some(slot) = self.ready.pop_front() else { return false };
         self.seats[slot as usize].queued = false;
+        out.end_train();
         self.with(cx, slot, |connection, cx| connection.step(cx, out));
         true
     }

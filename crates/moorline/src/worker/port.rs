@@ -24,7 +24,10 @@ impl Passed {
     fn taker(&mut self, ecn: Ecn) -> impl FnMut(Way, Route, &[u8]) {
         move |way, route, datagram| match way {
             Way::In => self.inward.push(route, ecn, datagram),
-            Way::Out => self.outward.push(route, ecn, datagram),
+            Way::Out => {
+                self.outward.end_train();
+                self.outward.push(route, ecn, datagram);
+            }
         }
     }
 }

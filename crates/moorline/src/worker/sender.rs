@@ -90,6 +90,7 @@ impl Sender {
             return metrics.add(Metric::SocketErrors, 1);
         }
         self.held_bytes += transmit.bytes.len();
+        self.held.end_train();
         transmit.datagrams().for_each(|datagram| self.held.push(transmit.route, transmit.ecn, datagram));
     }
 
