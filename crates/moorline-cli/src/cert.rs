@@ -36,7 +36,8 @@ pub fn write_self_signed(names: &[String], cert: &Path, key: &Path) -> Result<()
     create(cert, 0o644, &made.cert.pem())
 }
 
-fn create(path: &Path, mode: u32, text: &str) -> Result<()> {
+/// Writes a file that must not exist yet.
+pub fn create(path: &Path, mode: u32, text: &str) -> Result<()> {
     let file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path);
     file.and_then(|mut file| file.write_all(text.as_bytes()))
         .with_context(|| format!("cannot write {}", path.display()))

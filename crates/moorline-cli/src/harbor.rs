@@ -11,8 +11,6 @@ pub const CODE_TOO_SLOW: u64 = 1;
 pub const CODE_BAD_HEADER: u64 = 2;
 /// The empty message with which a gateway confirms that a phone has joined a room.
 pub const JOINED: &[u8] = &[0, 0];
-/// The longest room message, with its length.
-pub const FRAMED_MESSAGE_MAX: usize = 2 + u16::MAX as usize;
 /// A tick record's sequence number and timestamp.
 pub const RECORD_HEAD_LEN: usize = 16;
 
@@ -101,7 +99,8 @@ pub fn unix_ns() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_nanos() as u64)
 }
 
-const PATTERN_PERIOD: usize = 251;
+/// The pattern repeats after this many bytes.
+pub const PATTERN_PERIOD: usize = 251;
 /// The most that [`pattern`] gives at once.
 pub const PATTERN_RUN_MAX: usize = 64 << 10;
 

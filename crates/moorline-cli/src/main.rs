@@ -1,8 +1,11 @@
 //! The `moorline` program: a Harbor gateway, simulated phones and operators' tools.
 
 mod cert;
+mod gateway;
 #[allow(dead_code)]
 mod harbor;
+mod keys;
+mod top;
 
 use clap::{Parser, Subcommand};
 use std::io::{self, IsTerminal};
@@ -25,6 +28,13 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Serve phones with the Harbor protocol
+    Gateway(gateway::Arguments),
+    /// Watch a gateway or a fleet live
+    Top(top::Arguments),
+    /// Create and roll a fleet's keyring
+    #[command(subcommand)]
+    Keys(keys::Arguments),
     /// Make a self-signed certificate for development
     Cert(cert::Arguments),
 }
@@ -32,6 +42,9 @@ enum Command {
 impl Command {
     fn run(self) -> anyhow::Result<ExitCode> {
         match self {
+            Self::Gateway(arguments) => gateway::run(arguments),
+            Self::Top(arguments) => top::run(arguments),
+            Self::Keys(arguments) => keys::run(arguments),
             Self::Cert(arguments) => cert::run(arguments),
         }
     }

@@ -8,6 +8,7 @@ mod client;
 pub mod files;
 mod hints;
 mod link;
+mod prometheus;
 mod server;
 mod sys;
 #[cfg(test)]
@@ -22,6 +23,7 @@ pub use link::{Link, Way};
 pub use moorline_core::keys::{Keyring, Secret, Stage};
 pub use moorline_core::tls::{ClientTls, ClientTlsBuilder, PeerInfo, ServerTls, ServerTlsBuilder};
 pub use moorline_core::*;
+pub use prometheus::prometheus;
 pub use rustls;
 pub use server::{Server, ServerBuilder};
 pub use sys::now;

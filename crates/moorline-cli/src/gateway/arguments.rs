@@ -1,0 +1,105 @@
+//! The gateway's flags.
+
+use crate::harbor;
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use humantime::parse_duration;
+use moorline::EndpointConfig;
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
+
+#[derive(clap::Args)]
+#[command(after_help = "SIGHUP reloads the keyring, the certificate and the gateway list. SIGTERM or Ctrl-C drains.")]
+pub struct Arguments {
+    /// The UDP address that phones dial
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:4433")]
+    pub listen: SocketAddr,
+    /// The certificate chain, in PEM
+    #[arg(long, value_name = "FILE", default_value = "cert.pem")]
+    pub cert: PathBuf,
+    /// Its private key, in PEM
+    #[arg(long, value_name = "FILE", default_value = "key.pem")]
+    pub key: PathBuf,
+    /// A keyring from `moorline keys`, or 64 hex digits [default: a random secret, lost on restart]
+    #[arg(long, value_name = "FILE")]
+    pub secret_file: Option<PathBuf>,
+    /// Transport threads [default: one for each usable core]
+    #[arg(long, value_name = "COUNT")]
+    pub workers: Option<NonZeroUsize>,
+    /// Do not pin each worker to a core
+    #[arg(long)]
+    pub no_pin: bool,
+    /// Serve Prometheus text at /metrics on this TCP address
+    #[arg(long, value_name = "ADDRESS")]
+    pub metrics: Option<SocketAddr>,
+
+    /// This gateway's number, unique in its fleet
+    #[arg(long, value_name = "NUMBER", help_heading = "Fleet")]
+    pub id: Option<u16>,
+    /// The fleet's gateways, one `NUMBER ADDRESS:PORT` a line. Their phones' packets are forwarded to them
+    #[arg(long, value_name = "FILE", requires_all = ["id", "secret_file"], help_heading = "Fleet")]
+    pub gateways: Option<PathBuf>,
+    /// This gateway's own address, to which phones are invited. One for IPv4 and one for IPv6 at most
+    #[arg(long, value_name = "ADDRESS", help_heading = "Fleet")]
+    preferred_address: Vec<SocketAddr>,
+
+    /// The most stream bytes that all phones together may have held
+    #[arg(long, value_name = "SIZE", default_value = "1GiB", help_heading = "Limits")]
+    memory_budget: ByteSize,
+    /// Refuse newcomers past this many connections
+    #[arg(long, value_name = "COUNT", default_value_t = EndpointConfig::default().connections_max, help_heading = "Limits")]
+    max_connections: u32,
+
+    /// Abort the connections that a drain has not closed by then
+    #[arg(long, value_name = "TIME", default_value = "25s", value_parser = parse_duration, help_heading = "Stopping")]
+    pub drain_timeout: Duration,
+    /// Connections that a drain closes each second, or more if its timeout needs it
+    #[arg(long, value_name = "COUNT", default_value_t = 5000, value_parser = clap::value_parser!(u32).range(1..), help_heading = "Stopping")]
+    pub drain_per_s: u32,
+    /// Where to keep the lock and the restart hints
+    #[arg(long, value_name = "DIRECTORY", help_heading = "Stopping")]
+    pub state_dir: Option<PathBuf>,
+    /// Keep no file of phones' addresses from which to tell them of a restart
+    #[arg(long, help_heading = "Stopping")]
+    pub no_restart_hints: bool,
+
+    /// How long a reset-key epoch lasts
+    #[arg(long, value_name = "TIME", default_value = "1h", value_parser = parse_duration, help_heading = "Churn")]
+    rotate_reset_key_every: Duration,
+    /// Start a key update after this many packets on a connection
+    #[arg(long, value_name = "COUNT", default_value_t = EndpointConfig::default().transport.update_keys_every_packets, help_heading = "Churn")]
+    update_keys_every_packets: u64,
+    /// Move this many random connections a second to another worker, besides any moves for load
+    #[arg(long, value_name = "COUNT", default_value_t = 0, help_heading = "Churn")]
+    shuffle_per_s: u32,
+}
+
+impl Arguments {
+    /// The transport settings that these flags and the Harbor protocol ask for.
+    pub fn config(&self) -> Result<EndpointConfig> {
+        let mut config = EndpointConfig::default();
+        config.transport.bidirectional_streams = 128;
+        config.transport.unidirectional_streams = 0;
+        config.transport.accept_datagrams = false;
+        config.transport.backlog_max = 256 << 10;
+        config.transport.overflow_code = harbor::CODE_TOO_SLOW;
+        config.transport.update_keys_every_packets = self.update_keys_every_packets;
+        config.connections_max = self.max_connections;
+        config.memory_budget = self.memory_budget.as_u64();
+        config.rotate_reset_key_every = self.rotate_reset_key_every;
+        config.shuffle_per_s = self.shuffle_per_s;
+        for &address in &self.preferred_address {
+            let can_be_dialled = !address.ip().is_unspecified() && address.port() != 0;
+            ensure!(can_be_dialled, "--preferred-address {address} is not an address that a phone can dial");
+            let repeated = match address {
+                SocketAddr::V4(address) => config.preferred_address_v4.replace(address).is_some(),
+                SocketAddr::V6(address) => config.preferred_address_v6.replace(address).is_some(),
+            };
+            ensure!(!repeated, "--preferred-address takes one IPv4 and one IPv6 address at most");
+        }
+        config.validate()?;
+        Ok(config)
+    }
+}

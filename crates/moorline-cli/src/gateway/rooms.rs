@@ -1,0 +1,69 @@
+//! Who is in which room.
+//!
+//! A member holds its room, so a message takes one shared lock, its own room's. The table is
+//! locked only to join and leave, and always before a room.
+
+use super::Recipient;
+use moorline::{Bytes, ConnectionRef, StreamId};
+use parking_lot::{Mutex, RwLock};
+use smallvec::SmallVec;
+use std::collections::HashMap;
+use std::sync::Arc;
+
+/// Enough that a join seldom waits behind one into a large and busy room.
+const SHARDS: usize = 256;
+
+pub struct Rooms([Mutex<HashMap<u64, Arc<Room>>>; SHARDS]);
+
+pub struct Room {
+    number: u64,
+    /// Most rooms are small, and then need no second allocation or cache miss.
+    members: RwLock<SmallVec<[Recipient; 4]>>,
+}
+
+impl Default for Rooms {
+    fn default() -> Self {
+        Self(std::array::from_fn(|_| Mutex::default()))
+    }
+}
+
+impl Rooms {
+    pub fn join(&self, number: u64, member: Recipient) -> Arc<Room> {
+        let mut shard = self.shard(number).lock();
+        let room = shard.entry(number).or_insert_with(|| Arc::new(Room { number, members: RwLock::default() }));
+        room.members.write().push(member);
+        room.clone()
+    }
+
+    /// Once this returns, every message that the member will ever get is in its connection's queue.
+    pub fn leave(&self, room: &Room, member: &Recipient) {
+        let mut shard = self.shard(room.number).lock();
+        let mut members = room.members.write();
+        if let Some(place) = members.iter().position(|other| other == member) {
+            members.swap_remove(place);
+        }
+        if members.is_empty() {
+            shard.remove(&room.number);
+        }
+    }
+
+    fn shard(&self, number: u64) -> &Mutex<HashMap<u64, Arc<Room>>> {
+        // Fibonacci hashing, since phones choose the numbers and may vary only their high bits.
+        &self.0[(number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - SHARDS.ilog2())) as usize]
+    }
+}
+
+impl Room {
+    /// Gives whole messages to every member but their sender. It never waits for a member: one
+    /// that is too far behind has its own stream reset, and one that has gone is about to leave.
+    pub fn relay(&self, sender: &ConnectionRef, stream: StreamId, messages: Bytes) {
+        let members = self.members.read();
+        let mut others = members.iter().filter(|member| member.stream != stream || member.connection != *sender);
+        // One member gets the buffer itself, so a room of two never counts references.
+        let Some(last) = others.next_back() else { return };
+        for member in others {
+            let _ = member.connection.post(member.stream, messages.clone());
+        }
+        let _ = last.connection.post(last.stream, messages);
+    }
+}

@@ -1,0 +1,144 @@
+//! A timer wheel of whole milliseconds, with no allocation for a timer that repeats.
+
+use slab::Slab;
+
+/// Longer than most periods, so that few timers are passed over before they are due.
+const SLOTS: u64 = 1 << 14;
+const NONE: u32 = u32::MAX;
+
+/// Names a timer until it is removed.
+#[derive(Clone, Copy)]
+pub struct Key(u32);
+
+struct Timer<T> {
+    due_ms: u64,
+    previous: u32,
+    next: u32,
+    value: T,
+}
+
+pub struct Wheel<T> {
+    timers: Slab<Timer<T>>,
+    /// Each slot is a doubly linked list, so that a timer due in a month can be removed today.
+    heads: Vec<u32>,
+    /// The first millisecond that has not been stepped through.
+    cursor_ms: u64,
+}
+
+impl<T> Wheel<T> {
+    pub fn new() -> Self {
+        Self { timers: Slab::new(), heads: vec![NONE; SLOTS as usize], cursor_ms: 0 }
+    }
+
+    /// Adds a timer that fires at `now_ms`, or in the next step if that one is past.
+    pub fn insert(&mut self, now_ms: u64, value: T) -> Key {
+        if self.timers.is_empty() {
+            self.cursor_ms = self.cursor_ms.max(now_ms);
+        }
+        let timer = Timer { due_ms: now_ms.max(self.cursor_ms), previous: NONE, next: NONE, value };
+        let key = self.timers.insert(timer) as u32;
+        self.link(key);
+        Key(key)
+    }
+
+    pub fn remove(&mut self, Key(key): Key) {
+        let Timer { due_ms, previous, next, .. } = self.timers.remove(key as usize);
+        match previous {
+            NONE => self.heads[slot(due_ms)] = next,
+            _ => self.timers[previous as usize].next = next,
+        }
+        if next != NONE {
+            self.timers[next as usize].previous = previous;
+        }
+    }
+
+    /// The first millisecond in which a timer may be due.
+    pub fn next_step_ms(&self) -> Option<u64> {
+        if self.timers.is_empty() {
+            return None;
+        }
+        (self.cursor_ms..).find(|&at| self.heads[slot(at)] != NONE)
+    }
+
+    /// Fires the timers due in `step_ms`, which comes from [`Self::next_step_ms`]. `fire` returns
+    /// the timer's period, at least 1.
+    pub fn step(&mut self, step_ms: u64, mut fire: impl FnMut(&mut T) -> u32) {
+        self.cursor_ms = step_ms + 1;
+        let mut key = std::mem::replace(&mut self.heads[slot(step_ms)], NONE);
+        while key != NONE {
+            let timer = &mut self.timers[key as usize];
+            let next = timer.next;
+            if timer.due_ms == step_ms {
+                timer.due_ms += u64::from(fire(&mut timer.value));
+            }
+            self.link(key);
+            key = next;
+        }
+    }
+
+    fn link(&mut self, key: u32) {
+        let timer = &mut self.timers[key as usize];
+        let next = std::mem::replace(&mut self.heads[slot(timer.due_ms)], key);
+        (timer.previous, timer.next) = (NONE, next);
+        if next != NONE {
+            self.timers[next as usize].previous = key;
+        }
+    }
+}
+
+fn slot(at_ms: u64) -> usize {
+    (at_ms % SLOTS) as usize
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each timer's value is its period. Returns when each period fired.
+    fn run_until(wheel: &mut Wheel<u32>, end_ms: u64) -> Vec<(u64, u32)> {
+        let mut fired = Vec::new();
+        while let Some(at) = wheel.next_step_ms().filter(|&at| at <= end_ms) {
+            wheel.step(at, |&mut period| {
+                fired.push((at, period));
+                period
+            });
+        }
+        fired.sort();
+        fired
+    }
+
+    #[test]
+    fn timers_fire_once_a_period_however_long_it_is() {
+        let periods = [1, 1000, SLOTS as u32, 40_000, u32::MAX];
+        let mut wheel = Wheel::new();
+        let mut expected = Vec::new();
+        for period in periods {
+            wheel.insert(5, period);
+            expected.extend((5..=100_000).step_by(period as usize).map(|at| (at, period)));
+        }
+        expected.sort();
+        assert_eq!(run_until(&mut wheel, 100_000), expected);
+    }
+
+    #[test]
+    fn a_removed_timer_takes_no_neighbour_with_it() {
+        for removed in 0..3 {
+            let mut wheel = Wheel::new();
+            let keys = [10, 11, 12].map(|period| wheel.insert(0, period));
+            wheel.remove(keys[removed]);
+            let left: Vec<_> =
+                (10..13).filter(|&period| period != 10 + removed as u32).map(|period| (0, period)).collect();
+            assert_eq!(run_until(&mut wheel, 9), left);
+        }
+    }
+
+    #[test]
+    fn an_empty_wheel_has_no_step_and_a_late_timer_takes_the_next() {
+        let mut wheel = Wheel::new();
+        assert_eq!(wheel.next_step_ms(), None);
+        wheel.insert(1_000_000, 50);
+        assert_eq!(run_until(&mut wheel, 1_000_000), [(1_000_000, 50)]);
+        wheel.insert(1_000_000, 70);
+        assert_eq!(run_until(&mut wheel, 1_000_060), [(1_000_001, 70), (1_000_050, 50)]);
+    }
+}
