@@ -40,6 +40,7 @@ impl Connection {
             for packet in acked.drain(..).rev() {
                 self.on_packet_acked(cx.now, level, &packet);
             }
+            self.recovery.pace(cx.now, 0);
             self.tap(cx.now, |connection| TapEvent::Recovery(connection.stats()));
         }
         cx.acked = acked;

@@ -92,8 +92,12 @@ impl Recovery {
         let window = self.window();
         self.in_flight += u64::from(packet.size);
         self.window_is_used = 2 * (self.in_flight + unsent) >= window;
-        self.pacer.on_sent(now, packet.size, window, self.rtt.smoothed(), self.congestion.in_slow_start());
+        self.pace(now, packet.size);
         self.mtu.on_sent(packet);
+    }
+
+    fn pace(&mut self, now: Instant, size: u16) {
+        self.pacer.update(now, size, self.window(), self.rtt.smoothed(), self.congestion.in_slow_start());
     }
 
     /// Forgets what was learnt about the old path (RFC 9000 9.4).

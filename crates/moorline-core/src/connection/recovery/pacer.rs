@@ -12,14 +12,18 @@ pub(crate) struct Pacer {
     drained_ns: u64,
     /// When the next packet may leave.
     pub release: Instant,
+    ns_per_byte: f32,
 }
 
 impl Pacer {
-    pub fn on_sent(&mut self, now: Instant, size: u16, window: u64, rtt: Micros, slow_start: bool) {
-        let gain = if slow_start { 2.0 } else { 1.25 };
-        let ns_per_byte = rtt as f32 * 1e3 / (window as f32 * gain);
-        self.drained_ns = self.drained_ns.max(now.0.saturating_mul(1000)) + (f32::from(size) * ns_per_byte) as u64;
-        let burst_ns = (INITIAL_WINDOW as f32 * ns_per_byte).max(BURST_NS_MIN) as u64;
+    /// Charges `size` bytes, which may be none, and takes the rate from the window and round trip as they are now.
+    pub fn update(&mut self, now: Instant, size: u16, window: u64, rtt: Micros, slow_start: bool) {
+        let (now_ns, gain) = (now.0.saturating_mul(1000), if slow_start { 2.0 } else { 1.25 });
+        // The debt is in bytes. Kept as time, a flight paced by the initial guess of 333 ms would hold up a fast path.
+        let debt = if self.drained_ns > now_ns { (self.drained_ns - now_ns) as f32 / self.ns_per_byte } else { 0.0 };
+        self.ns_per_byte = rtt as f32 * 1e3 / (window as f32 * gain);
+        self.drained_ns = now_ns + ((debt + f32::from(size)) * self.ns_per_byte) as u64;
+        let burst_ns = (INITIAL_WINDOW as f32 * self.ns_per_byte).max(BURST_NS_MIN) as u64;
         self.release = Instant(self.drained_ns.saturating_sub(burst_ns) / 1000);
     }
 }
