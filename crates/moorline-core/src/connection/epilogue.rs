@@ -5,6 +5,7 @@ use super::recovery::{FrameSink, Notice, SentFrame};
 use crate::tls::Session;
 use crate::wire::{Frame, Level};
 use crate::{Code, TransportError};
+use std::net::SocketAddr;
 
 const NEW_SESSION_TICKET: u8 = 4;
 const UNEXPECTED_MESSAGE: Code = Code::from_tls_alert(10);
@@ -19,6 +20,8 @@ pub(super) struct Epilogue {
     pub session: Option<Box<Session>>,
     /// The name under which a client files address tokens.
     pub server_name: Box<str>,
+    /// The address that a client dialled and the server's preferred one, if it has tried that.
+    pub server_addresses: Option<Box<[SocketAddr; 2]>>,
 }
 
 impl Epilogue {
@@ -30,6 +33,7 @@ impl Epilogue {
             token_notice: Notice::Acked,
             session: None,
             server_name: server_name.into(),
+            server_addresses: None,
         })
     }
 

@@ -97,11 +97,6 @@ impl Path {
         route.remote == self.route.remote && (route.local == self.route.local || self.route.local.is_none())
     }
 
-    /// Whether a client may listen to `route` (RFC 9000 9).
-    pub fn knows_server(&self, route: Route) -> bool {
-        route.remote == self.route.remote || self.validation().is_some_and(|trying| trying.route.remote == route.remote)
-    }
-
     fn run_errand(&mut self, errand: Errand) {
         let errands = &mut self.trial.get_or_insert_default().errands;
         if errands.len() == ERRANDS_MAX {
@@ -177,9 +172,18 @@ impl Connection {
         }
     }
 
-    /// RFC 9000 9.6.
+    /// Whether a client may listen to `route` (RFC 9000 9).
+    pub(super) fn knows_server(&self, route: Route) -> bool {
+        let addresses = || self.epilogue.as_ref()?.server_addresses.as_deref();
+        route.remote == self.path.route.remote || addresses().is_some_and(|both| both.contains(&route.remote))
+    }
+
+    /// RFC 9000 9.6. The server goes on sending from the old address until it sees the move.
     pub(super) fn try_preferred_address(&mut self, now: Instant, remote: std::net::SocketAddr) {
         if remote != self.path.route.remote && self.peer_ids.next().is_some() {
+            if let Some(epilogue) = &mut self.epilogue {
+                epilogue.server_addresses = Some(Box::new([self.path.route.remote, remote]));
+            }
             self.validate(now, Route { remote, ..self.path.route }, self.path.route);
         }
     }

@@ -27,7 +27,7 @@ impl Connection {
         let arrival = Arrival { route: datagram.route, ecn: datagram.ecn, size: datagram.bytes.len(), id };
         let on_path = self.path.is_on(arrival.route);
         let listens = match self.side {
-            Side::Client => self.path.knows_server(arrival.route),
+            Side::Client => self.knows_server(arrival.route),
             // The address must hold still until the handshake is confirmed (RFC 9000 9).
             Side::Server => on_path || self.handshake.is_none(),
         };
