@@ -15,6 +15,8 @@ const REFUSE_AFTER: Micros = 400 * MILLISECOND;
 /// An Initial this old has been repeated or given up.
 const STALE_AFTER: Micros = 2000 * MILLISECOND;
 const WAITING_MAX: usize = 2048;
+/// A flight's datagrams leave together, so few others come between them.
+const SEQUEL_DISTANCE_MAX: usize = 8;
 /// RFC 9000 7.2.
 const FIRST_ID_LEN_MIN: usize = 8;
 const ANSWER_SIZE_MAX: usize = 256;
@@ -55,7 +57,11 @@ impl Partition {
             // It may not be sent a second Retry (RFC 9000 8.1.2).
             AddressToken::InvalidRetry => return self.turn_away(route, &knock, Code::INVALID_TOKEN, out),
         }
-        match self.decide(route, knock.validated) {
+        // A ClientHello may span datagrams. Half a verdict would leave a handshake that can never finish.
+        let is_sequel =
+            self.waiting.iter().rev().take(SEQUEL_DISTANCE_MAX).any(|it| it.knock.destination == destination);
+        let is_let_in = is_sequel && self.waiting.len() < WAITING_MAX;
+        match if is_let_in { Admission::Accept } else { self.decide(route, knock.validated) } {
             Admission::Refuse => self.turn_away(route, &knock, Code::CONNECTION_REFUSED, out),
             Admission::Retry if !knock.validated => self.send_retry(route, &knock, out),
             _ => {
