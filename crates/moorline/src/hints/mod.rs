@@ -11,7 +11,7 @@ mod replay;
 
 pub(crate) use replay::Replay;
 
-use crate::sys::{self, MappedFile};
+use crate::sys;
 use moorline_core::{RestartHints, Route};
 use record::{Hint, RECORD_LEN};
 use std::fs::{self, File};
@@ -28,19 +28,28 @@ const EXTENSION: &str = ".hints";
 /// Another address's unlocked file is deleted after this long, since its server is not coming back.
 const ABANDONED_AFTER: Duration = Duration::from_secs(86_400);
 
-/// Writes this process's hints, one record for each slot.
-pub(crate) struct Recorder(MappedFile);
+/// Writes this process's hints, one record for each slot. The file is not mapped into memory, because
+/// then anyone who truncated it would kill the server with SIGBUS.
+pub(crate) struct Recorder(File);
+
+impl Recorder {
+    fn write(&self, slot: u32, record: &[u8; RECORD_LEN]) {
+        if let Err(error) = sys::write_at(&self.0, record, u64::from(slot) * RECORD_LEN as u64) {
+            tracing::debug!(%error, "cannot write a restart hint");
+        }
+    }
+}
 
 impl RestartHints for Recorder {
     fn record(&self, slot: u32, route: Route, id: &[u8]) {
         match id.try_into() {
-            Ok(id) => self.0.write(slot as usize, &Hint { route, id }.encode()),
+            Ok(id) => self.write(slot, &Hint { route, id }.encode()),
             Err(_) => self.forget(slot),
         }
     }
 
     fn forget(&self, slot: u32) {
-        self.0.write(slot as usize, &[0; RECORD_LEN]);
+        self.write(slot, &[0; RECORD_LEN]);
     }
 }
 
@@ -73,7 +82,7 @@ impl Hints {
         let opened = sys::create_private_file(&path)?;
         let file = OwnFile(path);
         opened.try_lock()?;
-        let recorder = Arc::new(Recorder(MappedFile::new(opened, SLOTS * RECORD_LEN)?));
+        let recorder = Arc::new(Recorder(opened));
         Ok(Self { recorder, file, replays: Replay::share(&old_hints, old_files, workers) })
     }
 }

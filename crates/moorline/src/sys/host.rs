@@ -93,5 +93,13 @@ pub(crate) fn create_private_file(path: &Path) -> io::Result<std::fs::File> {
     let mut options = std::fs::File::options();
     #[cfg(unix)]
     std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
-    options.read(true).write(true).create_new(true).open(path)
+    options.write(true).create_new(true).open(path)
+}
+
+/// Writes at an offset, which many threads may do at once.
+pub(crate) fn write_at(file: &std::fs::File, bytes: &[u8], offset: u64) -> io::Result<usize> {
+    #[cfg(unix)]
+    return std::os::unix::fs::FileExt::write_at(file, bytes, offset);
+    #[cfg(windows)]
+    std::os::windows::fs::FileExt::seek_write(file, bytes, offset)
 }

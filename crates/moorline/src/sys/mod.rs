@@ -8,15 +8,13 @@ mod host;
 mod inbox;
 #[cfg(target_os = "linux")]
 mod linux;
-mod mapped;
 mod portable;
 #[cfg(test)]
 mod tests;
 
 pub use clock::now;
-pub(crate) use host::{AddressLock, Cpus, create_private_file, default_state_dir, make_private_dir};
+pub(crate) use host::{AddressLock, Cpus, create_private_file, default_state_dir, make_private_dir, write_at};
 pub(crate) use inbox::Inbox;
-pub(crate) use mapped::MappedFile;
 
 use moorline_core::Transmit;
 use moorline_core::keys::Steering;

@@ -96,3 +96,15 @@ fn an_unusable_state_directory_is_named() {
     let error = keyed_server(file.path()).serve(ANY_PORT, echo).unwrap_err().to_string();
     assert!(error.contains("restart hints") && error.contains(file.path().to_str().unwrap()), "{error}");
 }
+
+#[test]
+fn a_hint_file_that_is_emptied_under_a_live_server_does_it_no_harm() {
+    let state = tempfile::tempdir().unwrap();
+    let server = keyed_server(state.path()).serve(ANY_PORT, echo).unwrap();
+    let client = client().bind(ANY_PORT).unwrap();
+    let mut phones = Phone::crowd(&client, &server, 5);
+    let path = fs::read_dir(state.path()).unwrap().next().unwrap().unwrap().path();
+    fs::write(path, []).unwrap();
+    phones.extend(Phone::crowd(&client, &server, 5));
+    phones.iter().for_each(|phone| phone.expect_echo(10));
+}
