@@ -27,6 +27,9 @@ pub trait Service: Send + Sync + 'static {
 
     /// Hears of a handshake that failed. It affects no other connection.
     fn on_handshake_failed(&self, _remote: SocketAddr, _error: &ConnectionError) {}
+
+    /// Hears once that the endpoint was stopped, drained or shut down, on the thread that did it.
+    fn on_stopped(&self) {}
 }
 
 impl<H: Handler, F: Fn(&mut Turn<'_>) -> H + Send + Sync + 'static> Service for F {

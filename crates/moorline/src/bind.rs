@@ -1,5 +1,6 @@
 //! What starting a server and starting a client have in common.
 
+use crate::qlog;
 use crate::sys::{Backend, SocketOptions};
 use crate::tls_pool::ThreadPool;
 use moorline_core::keys::ENVELOPE_OVERHEAD_V6;
@@ -7,6 +8,7 @@ use moorline_core::wire::DATAGRAM_SIZE_MIN;
 use moorline_core::{ConfigError, EndpointConfig, EndpointSetup, TapFactory};
 use std::io;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 use thiserror::Error;
 
@@ -52,6 +54,7 @@ pub(crate) struct Settings {
     pub config: EndpointConfig,
     pub portable_sockets: bool,
     pub taps: Option<Arc<dyn TapFactory>>,
+    pub qlog_dir: Option<PathBuf>,
     pub decorate: Decorator,
 }
 
@@ -63,6 +66,7 @@ impl Settings {
             config: EndpointConfig::default(),
             portable_sockets: false,
             taps: None,
+            qlog_dir: qlog::default_directory(),
             decorate: Arc::new(|backend| backend),
         }
     }
@@ -81,7 +85,11 @@ impl Settings {
         usize::from(self.config.transport.datagram_size_max).max(ETHERNET_PAYLOAD) + ENVELOPE_OVERHEAD_V6
     }
 
-    pub fn endpoint_setup(&self, backends: &[Box<dyn Backend>], options: SocketOptions) -> EndpointSetup {
+    pub fn endpoint_setup(
+        &self,
+        backends: &[Box<dyn Backend>],
+        options: SocketOptions,
+    ) -> Result<EndpointSetup, ConfigError> {
         let mut setup = EndpointSetup::new(self.workers);
         setup.config = self.config.clone();
         if options.is_portable() {
@@ -91,8 +99,11 @@ impl Settings {
         }
         setup.wakers = backends.iter().map(|backend| backend.waker()).collect();
         setup.tls_pool = Some(Arc::new(ThreadPool::new()));
-        setup.taps = self.taps.clone();
-        setup
+        setup.taps = match (&self.taps, &self.qlog_dir) {
+            (None, Some(directory)) => Some(qlog::taps(directory)?),
+            (taps, _) => taps.clone(),
+        };
+        Ok(setup)
     }
 }
 
@@ -119,7 +130,14 @@ macro_rules! shared_builder_methods {
             self
         }
 
-        /// Shows each connection's packets and events to an observer.
+        /// Writes a qlog trace of each connection into this directory. The default is the `QLOGDIR`
+        /// environment variable, or else none. It is slow, so it suits a few connections.
+        pub fn qlog_dir(mut self, path: impl Into<std::path::PathBuf>) -> Self {
+            self.settings.qlog_dir = Some(path.into());
+            self
+        }
+
+        /// Shows each connection's packets and events to an observer, in place of any qlog trace.
         pub fn taps(mut self, taps: std::sync::Arc<dyn moorline_core::TapFactory>) -> Self {
             self.settings.taps = Some(taps);
             self

@@ -63,7 +63,7 @@ impl ClientBuilder {
         let backends = sockets.into_iter().map(|socket| sys::open(socket, options));
         let backends = backends.collect::<io::Result<Vec<_>>>().map_err(failed)?;
 
-        let mut setup = self.settings.endpoint_setup(&backends, options);
+        let mut setup = self.settings.endpoint_setup(&backends, options)?;
         // A move would change the connection's port.
         setup.config.balance_load = false;
         let wakers = setup.wakers.clone();

@@ -1,4 +1,11 @@
 //! A QUIC v1 transport for gateways that hold very many phones.
+//!
+//! Start from [`Server::builder`] or [`Client::new`]. There are two ways to use a connection:
+//!
+//! - **Async handles.** [`ServerBuilder::listen`] and [`Client::connect`] give a [`Connection`], whose
+//!   streams work on any thread or executor and implement tokio's read and write traits.
+//! - **Handlers.** [`ServerBuilder::serve`] and [`Client::dial`] run a [`Handler`] on the connection's own
+//!   worker, where it borrows what arrives and replies in the same turn. This is the fast path.
 
 #![deny(unsafe_code)]
 #![warn(missing_docs)]
@@ -6,19 +13,24 @@
 mod bind;
 mod client;
 pub mod files;
+mod handles;
 mod hints;
 mod link;
 mod prometheus;
+mod qlog;
 mod server;
 mod sys;
 #[cfg(test)]
 mod tests;
 mod tls_pool;
+#[cfg(feature = "platform-trust")]
+mod trust;
 mod worker;
 
 pub use bind::BindError;
 pub use bytes::Bytes;
 pub use client::{Client, ClientBuilder};
+pub use handles::*;
 pub use link::{Link, Way};
 pub use moorline_core::keys::{Keyring, Secret, Stage};
 pub use moorline_core::tls::{ClientTls, ClientTlsBuilder, PeerInfo, ServerTls, ServerTlsBuilder};
@@ -27,3 +39,5 @@ pub use prometheus::prometheus;
 pub use rustls;
 pub use server::{Server, ServerBuilder};
 pub use sys::now;
+#[cfg(feature = "platform-trust")]
+pub use trust::platform_trust;

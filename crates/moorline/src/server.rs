@@ -83,7 +83,7 @@ impl ServerBuilder {
         let (backends, steer) = sys::open_shared(socket, self.settings.workers, options).map_err(failed)?;
         let hints = self.open_hints(local_addr)?;
 
-        let mut setup = self.settings.endpoint_setup(&backends, options);
+        let mut setup = self.settings.endpoint_setup(&backends, options)?;
         setup.server = Some((self.tls, Arc::new(service)));
         setup.hints = hints.as_ref().map(|hints| hints.recorder.clone() as _);
         setup.identity = self.gateway_id.map_or_else(|| unnumbered(local_addr), Identity::Numbered);

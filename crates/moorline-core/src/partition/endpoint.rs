@@ -17,7 +17,7 @@ use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::task::Waker;
 use std::time::Duration;
 
@@ -129,6 +129,8 @@ struct Shared {
     settings: Mutex<Settings>,
     settings_version: AtomicU64,
     accepting: AtomicBool,
+    /// Weak, because a service may hold connections, which hold the endpoint.
+    service: Option<Weak<dyn Service>>,
     stopped: AtomicBool,
     reset_tokens: ResetTokens,
     dialling: Mutex<Dialling>,
@@ -166,6 +168,7 @@ impl Endpoint {
             }),
             settings_version: AtomicU64::new(0),
             accepting: AtomicBool::new(service.is_some()),
+            service: service.as_ref().map(Arc::downgrade),
             stopped: AtomicBool::new(false),
             reset_tokens: ResetTokens::new(),
             dialling: Mutex::new(Dialling {
@@ -211,7 +214,11 @@ impl Endpoint {
 
     /// Refuses new connections from now on. Established ones carry on.
     pub fn stop_accepting(&self) {
-        self.0.accepting.store(false, Release);
+        if self.0.accepting.swap(false, Release)
+            && let Some(service) = self.0.service.as_ref().and_then(Weak::upgrade)
+        {
+            service.on_stopped();
+        }
     }
 
     /// Whether this is a server that has not been stopped.

@@ -1,0 +1,63 @@
+//! The Harbor gateway as an ordinary tokio program, with a task for each stream.
+//!
+//!     harbor_async --listen 127.0.0.1:4433 --cert cert.pem --key key.pem --workers 4 --secret-file secret
+
+mod rooms;
+mod streams;
+mod ticks;
+
+use anyhow::Context;
+use clap::Parser;
+use moorline::{Connection, Listener, Server, ServerTls};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use streams::Gateway;
+
+/// A gateway for the Harbor protocol, on Moorline's async handles.
+#[derive(Parser)]
+struct Flags {
+    /// The UDP address to listen on.
+    #[arg(long)]
+    listen: SocketAddr,
+    /// The certificate chain, in PEM.
+    #[arg(long)]
+    cert: PathBuf,
+    /// Its private key, in PEM.
+    #[arg(long)]
+    key: PathBuf,
+    /// The number of transport threads.
+    #[arg(long, default_value_t = 1)]
+    workers: usize,
+    /// A keyring, or a secret of 64 hex digits.
+    #[arg(long)]
+    secret_file: Option<PathBuf>,
+}
+
+fn read(path: &Path) -> anyhow::Result<Vec<u8>> {
+    std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+fn listen(flags: &Flags) -> anyhow::Result<Listener> {
+    let tls = ServerTls::from_pem(&read(&flags.cert)?, &read(&flags.key)?)?.alpn(["harbor/1"]).build()?;
+    let mut server = Server::builder(tls).workers(flags.workers).pin(true);
+    if let Some(path) = &flags.secret_file {
+        server = server.keyring(moorline::files::read_keyring(path)?);
+    }
+    Ok(server.listen(flags.listen)?)
+}
+
+async fn attend(gateway: &'static Gateway, phone: Connection) {
+    while let Ok((send, recv)) = phone.accept_bi().await {
+        tokio::spawn(gateway.serve(send, recv));
+    }
+}
+
+#[tokio::main]
+async fn main() -> anyhow::Result<()> {
+    let listener = listen(&Flags::parse())?;
+    let gateway = Box::leak(Box::new(Gateway::start()));
+    while let Ok(phone) = listener.accept().await {
+        tokio::spawn(attend(gateway, phone));
+    }
+    Ok(())
+}

@@ -1,0 +1,136 @@
+//! The four kinds of stream.
+
+use crate::rooms::Rooms;
+use crate::ticks::Ticker;
+use bytes::{Buf, Bytes, BytesMut};
+use moorline::{ReadError, RecvStream, SendError, SendStream};
+use std::sync::{Arc, LazyLock};
+use tokio::io::AsyncReadExt;
+
+const PATTERN_PERIOD: usize = 251;
+
+/// Whole periods of the pattern, enough for the largest tick record.
+pub static PATTERN: LazyLock<Vec<u8>> =
+    LazyLock::new(|| (0..262 * PATTERN_PERIOD).map(|index| (index % PATTERN_PERIOD) as u8).collect());
+
+/// Why a stream is reset and stopped, as the protocol's code.
+#[derive(Clone, Copy)]
+enum Fault {
+    PhoneGaveUp = 0,
+    TooSlow = 1,
+    BadHeader = 2,
+}
+
+impl From<SendError> for Fault {
+    fn from(error: SendError) -> Self {
+        if error == SendError::Overflow { Self::TooSlow } else { Self::PhoneGaveUp }
+    }
+}
+
+impl From<ReadError> for Fault {
+    fn from(_: ReadError) -> Self {
+        Self::PhoneGaveUp
+    }
+}
+
+impl From<std::io::Error> for Fault {
+    fn from(error: std::io::Error) -> Self {
+        if error.kind() == std::io::ErrorKind::UnexpectedEof { Self::BadHeader } else { Self::PhoneGaveUp }
+    }
+}
+
+pub struct Gateway {
+    rooms: Rooms,
+    ticker: Ticker,
+}
+
+impl Gateway {
+    pub fn start() -> Self {
+        Self { rooms: Rooms::default(), ticker: Ticker::start() }
+    }
+
+    pub async fn serve(&self, mut send: SendStream, mut recv: RecvStream) {
+        if let Err(fault) = self.dispatch(&mut send, &mut recv).await {
+            send.reset(fault as u64);
+            recv.stop(fault as u64);
+        }
+    }
+
+    async fn dispatch(&self, send: &mut SendStream, recv: &mut RecvStream) -> Result<(), Fault> {
+        match recv.read_u8().await? {
+            b'E' => echo(send, recv).await?,
+            b'R' => self.relay(recv.read_u64().await?, send, recv).await?,
+            b'T' => self.tick(recv.read_u32().await?, recv.read_u16().await?, send, recv).await?,
+            b'D' => download(recv.read_u64().await?, send).await?,
+            _ => return Err(Fault::BadHeader),
+        }
+        send.finish()?;
+        while recv.recv().await?.is_some() {}
+        Ok(())
+    }
+
+    async fn relay(&self, room: u64, send: &mut SendStream, recv: &mut RecvStream) -> Result<(), Fault> {
+        let seat = self.rooms.join(room, send.poster());
+        let mut partial = BytesMut::new();
+        while let Some(mut data) = recv_while_sending(send, recv).await? {
+            if partial.is_empty() && whole_messages(&data) == data.len() {
+                seat.tell_others(data);
+                continue;
+            }
+            partial.extend_from_slice(&data);
+            data = partial.split_to(whole_messages(&partial)).freeze();
+            if !data.is_empty() {
+                seat.tell_others(data);
+            }
+        }
+        Ok(())
+    }
+
+    async fn tick(&self, period_ms: u32, size: u16, send: &mut SendStream, recv: &mut RecvStream) -> Result<(), Fault> {
+        if period_ms == 0 || size < 16 {
+            return Err(Fault::BadHeader);
+        }
+        let reader = Arc::new(send.poster());
+        self.ticker.subscribe(Arc::downgrade(&reader), period_ms, size);
+        while recv_while_sending(send, recv).await?.is_some() {}
+        Ok(())
+    }
+}
+
+async fn echo(send: &mut SendStream, recv: &mut RecvStream) -> Result<(), Fault> {
+    while let Some(mut data) = recv.recv().await? {
+        send.send_bytes(&mut data).await?;
+    }
+    Ok(())
+}
+
+async fn download(mut left: u64, send: &mut SendStream) -> Result<(), Fault> {
+    send.set_priority(-1);
+    while left > 0 {
+        let size = left.min(PATTERN.len() as u64);
+        send.send_bytes(&mut Bytes::from_static(&PATTERN[..size as usize])).await?;
+        left -= size;
+    }
+    Ok(())
+}
+
+/// The phone's next bytes, unless what others post to it overflows first.
+async fn recv_while_sending(send: &mut SendStream, recv: &mut RecvStream) -> Result<Option<Bytes>, Fault> {
+    tokio::select! {
+        biased;
+        Err(error) = send.delivered() => Err(error.into()),
+        data = recv.recv() => Ok(data?),
+    }
+}
+
+/// The length of the whole messages at the front of `bytes`.
+fn whole_messages(bytes: &[u8]) -> usize {
+    let mut rest = bytes;
+    loop {
+        let mut body = rest;
+        match body.try_get_u16().ok().and_then(|length| body.get(length.into()..)) {
+            Some(after) => rest = after,
+            None => return bytes.len() - rest.len(),
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! One stream's received bytes, between the worker and the reader.
+//!
+//! The peer earns credit only for bytes that were read, so the stream's window bounds an inbox.
+
+use super::lock;
+use crate::ReadError;
+use bytes::BytesMut;
+use std::collections::VecDeque;
+use std::mem::take;
+use std::sync::Mutex;
+use std::task::{Poll, Waker};
+
+/// Arrivals are joined up to this size, so that tiny messages cost no more than their bytes.
+const CHUNK_SIZE: usize = 32 << 10;
+
+/// Bytes that were read still count against the memory budget until their credit is returned, which
+/// the next arrival does for free. A stream that falls quiet may be left owing less than this.
+const QUIET_DEBT_MAX: usize = 1 << 10;
+
+pub(super) struct Inbox(Mutex<State>);
+
+struct State {
+    /// The oldest unread bytes. Empty only if `later` is, and then it holds no memory.
+    first: BytesMut,
+    later: VecDeque<BytesMut>,
+    /// Bytes read whose credit has not been returned.
+    owed: usize,
+    /// The debt at which the reader returns credit itself, because the peer may be waiting for it.
+    debt_max: usize,
+    end: Option<Result<(), Box<ReadError>>>,
+    reader: Option<Waker>,
+}
+
+/// What a read took, and the credit that the reader must now return.
+pub(super) struct Taken<T> {
+    pub value: T,
+    pub credit: usize,
+}
+
+impl Inbox {
+    pub fn new(stream_window: u32) -> Self {
+        let debt_max = (stream_window as usize / 4).max(1);
+        let (first, later) = Default::default();
+        Self(Mutex::new(State { first, later, owed: 0, debt_max, end: None, reader: None }))
+    }
+
+    /// Adds bytes. Returns the credit that the worker must now return.
+    pub fn fill(&self, data: &[u8], fin: bool) -> usize {
+        self.update(|state| {
+            state.append(data);
+            if fin {
+                state.end.get_or_insert(Ok(()));
+            }
+            take(&mut state.owed)
+        })
+    }
+
+    /// Ends the stream at once, dropping what is unread. Returns the credit for all that it held.
+    pub fn discard(&self, error: ReadError) -> usize {
+        self.update(|state| {
+            state.end = Some(Err(error.into()));
+            let later: usize = take(&mut state.later).iter().map(BytesMut::len).sum();
+            take(&mut state.owed) + take(&mut state.first).len() + later
+        })
+    }
+
+    /// Ends the stream after what is unread, unless it has an end already.
+    pub fn cut_off(&self, error: ReadError) {
+        self.update(|state| _ = state.end.get_or_insert_with(|| Err(error.into())));
+    }
+
+    /// Lets `read` take bytes off the front of the oldest chunk. `None` is the end of the stream.
+    pub fn poll_read<T>(
+        &self,
+        waker: Option<&Waker>,
+        read: impl FnOnce(&mut BytesMut) -> T,
+    ) -> Poll<Result<Option<Taken<T>>, ReadError>> {
+        let state = &mut *lock(&self.0);
+        if state.first.is_empty() {
+            if let Some(end) = &state.end {
+                return Poll::Ready(end.clone().map(|()| None).map_err(|error| *error));
+            }
+            if let Some(waker) = waker {
+                state.reader = Some(waker.clone());
+            }
+            return Poll::Pending;
+        }
+        let before = state.first.len();
+        let value = read(&mut state.first);
+        state.owed += before - state.first.len();
+        if state.first.is_empty() {
+            state.first = state.later.pop_front().unwrap_or_default();
+        }
+        let debt_max = if state.first.is_empty() { state.debt_max.min(QUIET_DEBT_MAX) } else { state.debt_max };
+        let credit = if state.owed >= debt_max { take(&mut state.owed) } else { 0 };
+        Poll::Ready(Ok(Some(Taken { value, credit })))
+    }
+
+    /// Wakes the reader outside the lock, which it is about to want.
+    fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = lock(&self.0);
+        let result = change(&mut state);
+        let reader = state.reader.take();
+        drop(state);
+        if let Some(reader) = reader {
+            reader.wake();
+        }
+        result
+    }
+}
+
+impl State {
+    fn append(&mut self, data: &[u8]) {
+        let last = self.later.back_mut().unwrap_or(&mut self.first);
+        if last.is_empty() {
+            // An exact fit becomes `Bytes` with no second allocation.
+            *last = data.into();
+        } else if data.is_empty() || last.len() + data.len() <= CHUNK_SIZE {
+            last.extend_from_slice(data);
+        } else {
+            self.later.push_back(data.into());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read_chunk(inbox: &Inbox) -> Taken<BytesMut> {
+        match inbox.poll_read(None, take) {
+            Poll::Ready(Ok(Some(taken))) => taken,
+            _ => panic!("nothing to read"),
+        }
+    }
+
+    #[test]
+    fn tiny_messages_cost_little_more_than_their_bytes_and_nothing_once_read() {
+        let inbox = Inbox::new(1 << 20);
+        let held = || {
+            let state = lock(&inbox.0);
+            state.first.capacity() + state.later.iter().map(BytesMut::capacity).sum::<usize>()
+        };
+        (0..100_000).for_each(|_| _ = inbox.fill(b"ten bytes!", false));
+        assert!((1_000_000..1_400_000).contains(&held()), "{} bytes held", held());
+        let mut read = 0;
+        while read < 1_000_000 {
+            read += read_chunk(&inbox).value.len();
+        }
+        assert_eq!(held(), 0);
+    }
+
+    #[test]
+    fn each_byte_earns_credit_once_whoever_returns_it() {
+        let inbox = Inbox::new(32 << 10);
+        assert_eq!(inbox.fill(&[0; 100], false), 0);
+        assert_eq!(read_chunk(&inbox).credit, 0, "a small debt waits for the next arrival");
+        assert_eq!(inbox.fill(&[0; 5000], false), 100);
+        assert_eq!(read_chunk(&inbox).credit, 5000);
+        assert_eq!(inbox.fill(&[0; 70], false), 0);
+        assert_eq!(inbox.discard(ReadError::Reset(3)), 70);
+    }
+}

@@ -1,0 +1,168 @@
+//! Accepting [`Connection`]s.
+
+use super::Connection;
+use super::bridge::Bridge;
+use super::queue::{Ended, Queue};
+use super::shared::Shared;
+use crate::{Admission, BindError, ConnectionError, Endpoint, Handler, Server, ServerBuilder, Service, Turn};
+use std::fmt;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+use thiserror::Error;
+use tokio::sync::oneshot;
+
+const FAILURES_MAX: usize = 256;
+
+/// The listener was stopped, and has nothing more to give.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
+#[error("the listener was stopped")]
+pub struct Stopped;
+
+/// One newcomer that did not become a connection.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct HandshakeFailure {
+    /// The address that it claimed.
+    pub remote: SocketAddr,
+    /// What went wrong.
+    pub error: ConnectionError,
+}
+
+/// Whom a [`Listener`] lets in.
+pub struct ListenerOptions {
+    backlog: usize,
+    admit: Box<dyn Fn(SocketAddr, bool) -> Admission + Send + Sync>,
+}
+
+impl Default for ListenerOptions {
+    fn default() -> Self {
+        Self { backlog: 1024, admit: Box::new(|_, _| Admission::Accept) }
+    }
+}
+
+impl ListenerOptions {
+    /// Newcomers are refused while this many connections wait for `accept`. Handshakes already
+    /// under way still finish. 1,024 by default, and at least 1.
+    pub fn backlog(self, connections: usize) -> Self {
+        Self { backlog: connections.max(1), ..self }
+    }
+
+    /// Decides on each newcomer before any TLS work, from its address and whether it has proved
+    /// that address. It runs on a worker, so it must be quick.
+    pub fn admit(self, hook: impl Fn(SocketAddr, bool) -> Admission + Send + Sync + 'static) -> Self {
+        Self { admit: Box::new(hook), ..self }
+    }
+}
+
+impl ServerBuilder {
+    /// Starts a server whose connections are taken with [`Listener::accept`].
+    pub fn listen(self, address: SocketAddr) -> Result<Listener, BindError> {
+        self.listen_with(address, ListenerOptions::default())
+    }
+
+    /// Like [`Self::listen`], with a backlog or an admission hook of one's own.
+    pub fn listen_with(self, address: SocketAddr, options: ListenerOptions) -> Result<Listener, BindError> {
+        let arrivals = Arc::new(Arrivals::default());
+        let server = self.serve(address, Door { options, arrivals: arrivals.clone() })?;
+        Ok(Listener { server: Arc::new(server), arrivals })
+    }
+}
+
+/// A server that hands out [`Connection`]s. Dropping it ends them all at once.
+///
+/// Every `async` method is cancel-safe, and any number of tasks may call them.
+pub struct Listener {
+    server: Arc<Server>,
+    arrivals: Arc<Arrivals>,
+}
+
+impl Listener {
+    /// The next established connection. A failed handshake never shows here.
+    pub async fn accept(&self) -> Result<Connection, Stopped> {
+        self.arrivals.connections.pop().await.map_err(|Ended| Stopped)
+    }
+
+    /// [`Self::accept`] without waiting.
+    pub fn try_accept(&self) -> Result<Option<Connection>, Stopped> {
+        self.arrivals.connections.try_pop().map_err(|Ended| Stopped)
+    }
+
+    /// The next handshake that failed. Only the newest 256 wait to be read; the metrics count all.
+    pub async fn handshake_failure(&self) -> Result<HandshakeFailure, Stopped> {
+        self.arrivals.failures.pop().await.map_err(|Ended| Stopped)
+    }
+
+    /// The address that it listens on.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.server.local_addr()
+    }
+
+    /// Metrics, and settings that can change while it runs.
+    pub fn endpoint(&self) -> &Endpoint {
+        self.server.endpoint()
+    }
+
+    /// Refuses newcomers from now on. Established connections go on, and those that were waiting
+    /// can still be accepted.
+    pub fn stop(&self) {
+        self.server.stop();
+    }
+
+    /// Stops, then closes the connections gracefully with code 0, `per_second` at a time or as much
+    /// faster as `deadline` needs. Returns when all have ended. Cancelling does not halt it.
+    pub async fn drain(&self, per_second: u32, deadline: Duration) {
+        let (server, (done, drained)) = (self.server.clone(), oneshot::channel());
+        std::thread::spawn(move || {
+            server.drain(per_second, deadline);
+            drop(server);
+            _ = done.send(());
+        });
+        _ = drained.await;
+    }
+}
+
+impl fmt::Debug for Listener {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Listener").field("address", &self.local_addr()).finish_non_exhaustive()
+    }
+}
+
+#[derive(Default)]
+struct Arrivals {
+    connections: Queue<Connection>,
+    failures: Queue<HandshakeFailure>,
+}
+
+/// The service behind a listener.
+struct Door {
+    options: ListenerOptions,
+    arrivals: Arc<Arrivals>,
+}
+
+impl Service for Door {
+    fn accept(&self, turn: &mut Turn<'_>) -> Box<dyn Handler> {
+        let shared = Arc::new(Shared::default());
+        let bridge = Bridge::new(shared.clone());
+        bridge.establish(turn);
+        // A stopped listener drops it, which closes it.
+        self.arrivals.connections.push(Connection::new(turn.handle(), shared));
+        Box::new(bridge)
+    }
+
+    fn admit(&self, remote: SocketAddr, address_validated: bool) -> Admission {
+        if self.arrivals.connections.len() >= self.options.backlog {
+            return Admission::Refuse;
+        }
+        (self.options.admit)(remote, address_validated)
+    }
+
+    fn on_handshake_failed(&self, remote: SocketAddr, error: &ConnectionError) {
+        self.arrivals.failures.push_evicting(HandshakeFailure { remote, error: error.clone() }, FAILURES_MAX);
+    }
+
+    fn on_stopped(&self) {
+        self.arrivals.connections.end();
+        self.arrivals.failures.end();
+    }
+}

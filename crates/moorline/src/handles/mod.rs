@@ -1,0 +1,28 @@
+//! The second way in: handles that any thread or task can hold.
+//!
+//! One [`Handler`](crate::Handler), the bridge, runs on the connection's worker and files what
+//! arrives where the handles find it. What the handles do goes back through the connection's queue.
+//! Nothing here needs a tokio runtime.
+
+mod bridge;
+mod connect;
+mod connection;
+mod inbox;
+mod listener;
+mod queue;
+mod recv_stream;
+mod send_stream;
+mod shared;
+
+pub use connect::ConnectError;
+pub use connection::Connection;
+pub use listener::{HandshakeFailure, Listener, ListenerOptions, Stopped};
+pub use recv_stream::{RecvStream, RecvToEndError};
+pub use send_stream::{Poster, SendStream};
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+/// No update under these locks can be left half done, so a poisoned one is still sound.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

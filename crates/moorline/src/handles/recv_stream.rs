@@ -1,0 +1,142 @@
+//! The receiving half of a stream.
+
+use super::bridge::Request;
+use super::inbox::{Inbox, Taken};
+use super::shared::Hold;
+use crate::{ReadError, StreamId};
+use bytes::{Buf, Bytes, BytesMut};
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker, ready};
+use std::{fmt, io};
+use thiserror::Error;
+use tokio::io::{AsyncRead, ReadBuf};
+
+/// Why a whole stream was not read.
+#[derive(Clone, Debug, PartialEq, Eq, Error)]
+#[non_exhaustive]
+pub enum RecvToEndError {
+    /// It ended before its FIN.
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    /// It was longer than the caller allowed.
+    #[error("the stream is longer than the limit of {0} bytes")]
+    TooLong(usize),
+}
+
+/// The receiving half of a stream. Dropping it before the end asks the peer to stop, with
+/// [`dropped_code`](crate::TransportConfig::dropped_code).
+///
+/// Only the peer's FIN reads as the end. Bytes that arrived before the connection ended stay
+/// readable, while a reset discards them. Through [`AsyncRead`], the [`io::Error`] holds a [`ReadError`].
+pub struct RecvStream {
+    id: StreamId,
+    inbox: Arc<Inbox>,
+    released: bool,
+    hold: Arc<Hold>,
+}
+
+impl RecvStream {
+    pub(super) fn new(id: StreamId, inbox: Arc<Inbox>, hold: Arc<Hold>) -> Self {
+        Self { id, inbox, released: false, hold }
+    }
+
+    /// The stream's number.
+    pub fn id(&self) -> StreamId {
+        self.id
+    }
+
+    /// The next bytes, never empty, in the buffer that they were stored in. `None` is the end of the
+    /// stream. Pieces do not follow the sender's calls. Cancel-safe.
+    pub async fn recv(&mut self) -> Result<Option<Bytes>, ReadError> {
+        poll_fn(|context| self.poll_recv(context)).await
+    }
+
+    /// [`Self::recv`] for hand-written futures.
+    pub fn poll_recv(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<Bytes>, ReadError>> {
+        self.read(Some(context.waker()), take_chunk)
+    }
+
+    /// [`Self::recv`] without waiting: `Pending` means that nothing is there yet.
+    pub fn try_recv(&mut self) -> Poll<Result<Option<Bytes>, ReadError>> {
+        self.read(None, take_chunk)
+    }
+
+    /// The rest of the stream, if that is at most `limit` bytes.
+    /// Not cancel-safe: what was read so far is lost.
+    pub async fn recv_to_end(&mut self, limit: usize) -> Result<Vec<u8>, RecvToEndError> {
+        let mut all = Vec::new();
+        while let Some(chunk) = self.recv().await? {
+            if chunk.len() > limit - all.len() {
+                return Err(RecvToEndError::TooLong(limit));
+            }
+            all.extend_from_slice(&chunk);
+        }
+        Ok(all)
+    }
+
+    /// Discards the rest, and asks the peer to stop sending.
+    pub fn stop(mut self, code: u64) {
+        self.release(code);
+    }
+
+    fn read<T>(
+        &mut self,
+        waker: Option<&Waker>,
+        read: impl FnOnce(&mut BytesMut) -> T,
+    ) -> Poll<Result<Option<T>, ReadError>> {
+        Poll::Ready(match ready!(self.inbox.poll_read(waker, read)) {
+            Ok(Some(Taken { value, credit })) => {
+                if credit > 0 {
+                    _ = self.hold.connection.return_credit(self.id, credit);
+                }
+                Ok(Some(value))
+            }
+            end => {
+                self.release(self.hold.established().dropped_code);
+                end.map(|_| None)
+            }
+        })
+    }
+
+    /// Gives up the stream's place within the limit that the peer was given.
+    fn release(&mut self, code: u64) {
+        if !std::mem::replace(&mut self.released, true) {
+            _ = self.hold.connection.message(Box::new(Request::Release { stream: self.id, code }));
+        }
+    }
+}
+
+fn take_chunk(chunk: &mut BytesMut) -> Bytes {
+    std::mem::take(chunk).freeze()
+}
+
+impl AsyncRead for RecvStream {
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        let copy = |chunk: &mut BytesMut| {
+            let size = chunk.len().min(buffer.remaining());
+            buffer.put_slice(&chunk[..size]);
+            chunk.advance(size);
+        };
+        self.get_mut().read(Some(context.waker()), copy).map_ok(drop).map_err(|error| {
+            let kind = match error {
+                ReadError::Connection(_) => io::ErrorKind::ConnectionAborted,
+                _ => io::ErrorKind::ConnectionReset,
+            };
+            io::Error::new(kind, error)
+        })
+    }
+}
+
+impl Drop for RecvStream {
+    fn drop(&mut self) {
+        self.release(self.hold.established().dropped_code);
+    }
+}
+
+impl fmt::Debug for RecvStream {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "RecvStream({})", self.id)
+    }
+}

@@ -1,0 +1,169 @@
+//! The sending half of a stream.
+
+use super::shared::Hold;
+use crate::{Blocked, ConnectionError, ConnectionRef, Gone, SendError, StreamId, StreamWriter};
+use bytes::Bytes;
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::{fmt, io};
+use tokio::io::AsyncWrite;
+
+/// The sending half of a stream. Only [`Self::finish`] ends it cleanly: dropping it before that
+/// resets it, with [`dropped_code`](crate::TransportConfig::dropped_code).
+///
+/// A send takes only what can leave promptly, so there is nothing to flush. Through [`AsyncWrite`],
+/// `shutdown` is `finish`, and the [`io::Error`] holds a [`SendError`].
+pub struct SendStream {
+    id: StreamId,
+    /// Dropped before `hold`, so that an unfinished stream is reset before the connection closes.
+    writer: Result<StreamWriter, Box<SendError>>,
+    finished: bool,
+    hold: Arc<Hold>,
+}
+
+impl SendStream {
+    pub(super) fn new(id: StreamId, writer: Result<StreamWriter, Box<SendError>>, hold: Arc<Hold>) -> Self {
+        Self { id, writer, finished: false, hold }
+    }
+
+    /// The stream's number.
+    pub fn id(&self) -> StreamId {
+        self.id
+    }
+
+    /// Waits until some of `data` can leave, and says how much it took. Cancel-safe.
+    pub async fn send(&mut self, data: &[u8]) -> Result<usize, SendError> {
+        let writer = self.writer()?;
+        poll_fn(|context| writer.poll_send(context, data)).await
+    }
+
+    /// Takes as much of `data` as can leave now, which may be none.
+    pub fn try_send(&mut self, data: &[u8]) -> Result<usize, SendError> {
+        self.writer()?.try_send(data)
+    }
+
+    /// Sends all of `data`. Not cancel-safe: an unknown part of it has been taken.
+    pub async fn send_all(&mut self, mut data: &[u8]) -> Result<(), SendError> {
+        loop {
+            data = &data[self.send(data).await?..];
+            if data.is_empty() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Sends all of `data` without copying it. Cancel-safe: what was not taken is left in `data`.
+    pub async fn send_bytes(&mut self, data: &mut Bytes) -> Result<(), SendError> {
+        let writer = self.writer()?;
+        loop {
+            poll_fn(|context| writer.poll_send_bytes(context, data)).await?;
+            if data.is_empty() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Queues a whole message without waiting, for a sender that a slow reader must not hold up.
+    /// If more than [`backlog_max`](crate::TransportConfig::backlog_max) bytes come to wait, the stream
+    /// is reset and later calls give [`SendError::Overflow`].
+    pub fn post(&mut self, message: Bytes) -> Result<(), SendError> {
+        self.writer()?.post(message)
+    }
+
+    /// A handle with which any number of threads can post to this stream.
+    pub fn poster(&self) -> Poster {
+        Poster { connection: self.hold.connection.clone(), stream: self.id }
+    }
+
+    /// Ends the stream after what it has taken. Success does not promise delivery: [`Self::delivered`] does.
+    pub fn finish(&mut self) -> Result<(), SendError> {
+        if !self.finished {
+            self.writer()?.finish()?;
+            self.finished = true;
+        }
+        Ok(())
+    }
+
+    /// Waits for the stream's outcome. `Ok` means that it was finished, and that the peer's transport
+    /// acknowledged all of it; the peer's application may not have read it yet. Before `finish`, this
+    /// waits for a failure. Cancel-safe.
+    pub async fn delivered(&mut self) -> Result<(), SendError> {
+        let writer = self.writer()?;
+        poll_fn(|context| writer.poll_ended(context)).await
+    }
+
+    /// Abandons the stream. The reader gets `code` in place of whatever it has not read.
+    pub fn reset(&mut self, code: u64) {
+        if let Ok(writer) = &mut self.writer {
+            writer.reset(code);
+        }
+    }
+
+    /// Streams of higher priority are admitted first, and none starves. The default is 0.
+    pub fn set_priority(&self, priority: i8) {
+        let stream = self.id;
+        _ = self.hold.connection.run(move |turn| turn.set_priority(stream, priority));
+    }
+
+    /// Why the stream's data is not leaving and for how long, or `None` if nothing holds it back.
+    /// Cancel-safe.
+    pub async fn blocked(&self) -> Result<Option<Blocked>, ConnectionError> {
+        let stream = self.id;
+        self.hold.ask(move |turn| turn.blocked(stream)).await
+    }
+
+    fn writer(&mut self) -> Result<&mut StreamWriter, SendError> {
+        self.writer.as_mut().map_err(|error| (**error).clone())
+    }
+}
+
+fn io_error(error: SendError) -> io::Error {
+    let kind = match error {
+        SendError::Connection(_) => io::ErrorKind::ConnectionAborted,
+        _ => io::ErrorKind::BrokenPipe,
+    };
+    io::Error::new(kind, error)
+}
+
+impl AsyncWrite for SendStream {
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, data: &[u8]) -> Poll<io::Result<usize>> {
+        self.get_mut().writer().map_err(io_error)?.poll_send(context, data).map_err(io_error)
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(self.get_mut().finish().map_err(io_error))
+    }
+}
+
+impl fmt::Debug for SendStream {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "SendStream({})", self.id)
+    }
+}
+
+/// Posts to one stream from any thread, for fan-out. It keeps neither stream nor connection open.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct Poster {
+    connection: ConnectionRef,
+    stream: StreamId,
+}
+
+impl Poster {
+    /// Like [`SendStream::post`], but it only knows of the connection's end. A message for a stream that
+    /// has ended is dropped, and the stream's owner learns of an overflow from [`SendStream::delivered`].
+    pub fn post(&self, message: Bytes) -> Result<(), Gone> {
+        self.connection.post(self.stream, message)
+    }
+}
+
+impl fmt::Debug for Poster {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Poster({})", self.stream)
+    }
+}
