@@ -1,0 +1,6 @@
+//! Failures that other QUIC stacks have had, each as a short story on a virtual clock.
+
+#[path = "../harness/mod.rs"]
+mod harness;
+
+mod wakeups;
