@@ -1,6 +1,7 @@
 //! The `moorline` program: a Harbor gateway, simulated phones and operators' tools.
 
 mod cert;
+mod connect;
 mod gateway;
 #[allow(dead_code)]
 mod harbor;
@@ -32,6 +33,8 @@ enum Command {
     Gateway(gateway::Arguments),
     /// Watch a gateway or a fleet live
     Top(top::Arguments),
+    /// Pipe standard input and output through a stream
+    Connect(connect::Arguments),
     /// Create and roll a fleet's keyring
     #[command(subcommand)]
     Keys(keys::Arguments),
@@ -44,6 +47,7 @@ impl Command {
         match self {
             Self::Gateway(arguments) => gateway::run(arguments),
             Self::Top(arguments) => top::run(arguments),
+            Self::Connect(arguments) => connect::run(arguments),
             Self::Keys(arguments) => keys::run(arguments),
             Self::Cert(arguments) => cert::run(arguments),
         }

@@ -34,6 +34,9 @@ pub struct Arguments {
     /// Serve Prometheus text at /metrics on this TCP address
     #[arg(long, value_name = "ADDRESS")]
     pub metrics: Option<SocketAddr>,
+    /// Write a qlog trace of every connection in this directory, which is slow
+    #[arg(long, value_name = "DIRECTORY", env = "QLOGDIR")]
+    pub qlog_dir: Option<PathBuf>,
 
     /// This gateway's number, unique in its fleet
     #[arg(long, value_name = "NUMBER", help_heading = "Fleet")]

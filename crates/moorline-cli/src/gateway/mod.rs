@@ -87,6 +87,9 @@ fn start(arguments: &Arguments, settings: Settings) -> Result<Server> {
     if let Some(directory) = &arguments.state_dir {
         builder = builder.state_dir(directory);
     }
+    if let Some(directory) = &arguments.qlog_dir {
+        builder = builder.qlog_dir(directory);
+    }
     let accept = move |connection: &mut Turn<'_>| phone::Phone::new(connection.handle(), shared.clone());
     Ok(builder.serve(arguments.listen, accept)?)
 }

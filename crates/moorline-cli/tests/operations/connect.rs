@@ -1,0 +1,45 @@
+//! `moorline connect`.
+
+use crate::site::{Gateway, Site, pattern};
+use std::fs;
+use std::net::UdpSocket;
+
+#[test]
+fn standard_input_comes_back_from_an_echo() {
+    let site = Site::new();
+    let gateway = site.gateway("");
+    let data = pattern(1 << 20);
+    for trust in ["--ca cert.pem", "--pin cert.pem --server-name anything"] {
+        let output = site.run(&format!("connect {} {trust}", gateway.address), &[b"E", &data[..]].concat());
+        assert!(output.status.success() && output.stdout == data, "{}", String::from_utf8_lossy(&output.stderr));
+    }
+}
+
+#[test]
+fn a_failure_is_explained() {
+    let site = Site::new();
+    site.succeed("cert --cert other.pem --key other.key");
+    let (gateway, silent) = (site.gateway(""), UdpSocket::bind("127.0.0.1:0").unwrap());
+    for (address, flags, explanation) in [
+        (gateway.address, "--ca other.pem", "No trusted authority"),
+        (gateway.address, "--pin other.pem", "not the pinned one"),
+        (gateway.address, "--ca cert.pem --server-name elsewhere", "must be valid for \"elsewhere\""),
+        (gateway.address, "--ca cert.pem --alpn h3", "does not speak \"h3\""),
+        (gateway.address, "--ca cert.pem", "with code 2"),
+        (silent.local_addr().unwrap(), "--ca cert.pem --timeout 200ms", "No answer came"),
+    ] {
+        let error = site.fail(&format!("connect {address} {flags}"));
+        assert!(error.contains(explanation), "{flags}: {error}");
+    }
+}
+
+#[test]
+fn traces_and_keys_are_written_when_the_environment_asks() {
+    let site = Site::new();
+    let mut command = site.gateway_command("127.0.0.1:0".parse().unwrap(), "");
+    command.env("QLOGDIR", "traces").env("SSLKEYLOGFILE", "keys.log");
+    let gateway = Gateway::start(command);
+    assert!(site.run(&format!("connect {} --ca cert.pem", gateway.address), b"Ehello").status.success());
+    assert!(fs::read_to_string(site.path("keys.log")).unwrap().contains("SERVER_TRAFFIC_SECRET_0"));
+    assert_eq!(site.path("traces").read_dir().unwrap().count(), 1);
+}

@@ -1,0 +1,127 @@
+//! Starting, reloading, draining and restarting a gateway.
+
+use crate::site::{Gateway, Site, assert_echoes, block_on, open};
+use moorline::ConnectionError;
+use rustix::process::Signal;
+use std::fs;
+use std::net::{TcpListener, UdpSocket};
+
+#[test]
+fn a_gateway_that_cannot_start_says_why_in_one_line() {
+    let site = Site::new();
+    site.succeed("cert --cert other.pem --key other.key");
+    site.write("short", "abcd\n");
+    site.write("list", "1 nowhere\n");
+    let (udp, tcp) = (UdpSocket::bind("127.0.0.1:0").unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (udp_address, tcp_address) = (udp.local_addr().unwrap(), tcp.local_addr().unwrap());
+    for (flags, cause) in [
+        ("--cert missing.pem", "cannot read the certificate missing.pem"),
+        ("--cert short", "cannot use short with key.pem"),
+        ("--key other.key", "match"),
+        ("--secret-file short", "short: a secret is 64 hex digits, but this one has 4"),
+        ("--secret-file keyring --id 1 --gateways list", "list: line 1: \"nowhere\""),
+        ("--max-connections 0", "connections_max"),
+        ("--preferred-address 0.0.0.0:1", "not an address that a phone can dial"),
+        (&format!("--metrics {tcp_address}"), "cannot serve metrics"),
+        (&format!("--listen {udp_address}"), "in use"),
+    ] {
+        let listen = if flags.contains("--listen") { "" } else { "--listen 127.0.0.1:0" };
+        let error = site.fail(&format!("gateway --state-dir state --workers 1 {listen} {flags}"));
+        assert!(error.contains(cause) && error.lines().count() == 1, "{flags}: {error}");
+    }
+}
+
+#[test]
+fn a_second_gateway_cannot_share_the_first_ones_port() {
+    let site = Site::new();
+    let first = site.gateway("");
+    let error = site.fail(&format!("gateway --listen {} --secret-file keyring --state-dir state", first.address));
+    assert!(error.contains(&first.address.port().to_string()), "{error}");
+}
+
+#[test]
+fn a_connection_lives_through_a_whole_roll_of_the_secret() {
+    let site = Site::new();
+    let (gateway, client) = (site.gateway(""), site.client());
+    block_on(async {
+        let connection = gateway.connect(&client).await;
+        for stage in ["config_id=\"1\",stage=\"accepted\"", "config_id=\"1\",stage=\"minting\"", "stage=\"retired\""] {
+            site.succeed("keys roll keyring");
+            gateway.signal(Signal::HUP);
+            gateway.await_log("reloaded");
+            assert!(gateway.page().contains(stage));
+            assert_echoes(&connection).await;
+            assert_echoes(&gateway.connect(&client).await).await;
+        }
+    });
+}
+
+#[test]
+fn a_reload_with_one_bad_file_changes_nothing() {
+    let site = Site::new();
+    site.write("list", "1 127.0.0.1:1\n");
+    let (gateway, old_client) = (site.gateway("--id 1 --gateways list"), site.client());
+    let first_keyring = fs::read(site.path("keyring")).unwrap();
+    for name in ["cert.pem", "key.pem", "keyring"] {
+        fs::remove_file(site.path(name)).unwrap();
+    }
+    site.succeed("cert");
+    site.succeed("keys create keyring");
+    block_on(async {
+        gateway.signal(Signal::HUP);
+        assert!(gateway.await_log("reload refused").contains("the keyring cannot follow the one in use"));
+        site.write("keyring", first_keyring);
+        site.succeed("keys roll keyring");
+        site.write("list", "1 127.0.0.1:1\n2\n");
+        gateway.signal(Signal::HUP);
+        assert!(gateway.await_log("reload refused").contains("list: line 2"));
+        assert_eq!(gateway.metric("reloads_refused_total"), 2);
+        assert!(!gateway.page().contains("config_id=\"1\""));
+        assert!(site.client().connect(gateway.address, "localhost").await.is_err());
+        let connection = gateway.connect(&old_client).await;
+
+        site.write("list", "1 127.0.0.1:1\n");
+        gateway.signal(Signal::HUP);
+        gateway.await_log("reloaded");
+        assert_echoes(&gateway.connect(&site.client()).await).await;
+        assert_echoes(&connection).await;
+    });
+}
+
+#[test]
+fn sigterm_closes_every_connection_explicitly_and_exits() {
+    let site = Site::new();
+    let (mut gateway, client) = (site.gateway(""), site.client());
+    block_on(async {
+        let mut phones = Vec::new();
+        for _ in 0..10 {
+            let connection = gateway.connect(&client).await;
+            let mut ticks = open(&connection, &[b"T", &5u32.to_be_bytes(), &16u16.to_be_bytes()]).await;
+            ticks.1.recv().await.unwrap();
+            phones.push((connection, ticks));
+        }
+        gateway.signal(Signal::TERM);
+        for (connection, _ticks) in &phones {
+            assert!(matches!(connection.closed().await, ConnectionError::PeerClosed { code: 0, .. }));
+        }
+    });
+    assert!(gateway.await_exit().success());
+}
+
+#[test]
+fn a_restarted_gateway_resets_its_old_connections_with_or_without_hints() {
+    for flags in ["", "--no-restart-hints"] {
+        let site = Site::new();
+        let (gateway, client) = (site.gateway(flags), site.client());
+        block_on(async {
+            let connection = gateway.connect(&client).await;
+            assert_echoes(&connection).await;
+            let address = gateway.address;
+            drop(gateway);
+            let _restarted = Gateway::start(site.gateway_command(address, flags));
+            let stream = connection.open_bi().await;
+            let _poked = stream.map(|(mut send, recv)| (send.try_send(b"Eanyone there?"), send, recv));
+            assert_eq!(connection.closed().await, ConnectionError::Reset, "{flags}");
+        });
+    }
+}

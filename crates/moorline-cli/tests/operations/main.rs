@@ -1,0 +1,8 @@
+//! The gateway and the operators' tools, run as processes on loopback.
+
+mod connect;
+mod keys;
+mod lifecycle;
+mod protocol;
+mod site;
+mod top;

@@ -1,0 +1,175 @@
+//! A directory with a certificate and a keyring, and gateways that run in it.
+
+use moorline::{Client, ClientTls, Connection, RecvStream, SendStream};
+use std::io::{BufRead, BufReader, Write};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitStatus, Output, Stdio};
+use std::sync::mpsc::{Receiver, channel};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+/// Only a hang takes this long.
+pub const PATIENCE: Duration = Duration::from_secs(20);
+
+pub struct Site(tempfile::TempDir);
+
+impl Site {
+    pub fn new() -> Self {
+        let site = Self(tempfile::tempdir().unwrap());
+        site.succeed("cert");
+        site.succeed("keys create keyring");
+        site
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    pub fn write(&self, name: &str, text: impl AsRef<[u8]>) {
+        fs::write(self.path(name), text).unwrap();
+    }
+
+    pub fn command(&self, words: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_moorline"));
+        command.args(words.split_whitespace()).current_dir(self.0.path()).env_remove("MOORLINE_LOG");
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        command
+    }
+
+    pub fn run(&self, words: &str, input: &[u8]) -> Output {
+        let mut child = self.command(words).spawn().unwrap();
+        let mut stdin = child.stdin.take().unwrap();
+        thread::scope(|scope| {
+            scope.spawn(move || stdin.write_all(input));
+            child.wait_with_output().unwrap()
+        })
+    }
+
+    /// Returns its standard output.
+    pub fn succeed(&self, words: &str) -> String {
+        let output = self.run(words, b"");
+        assert!(output.status.success(), "{words}: {}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    /// Returns its standard error.
+    pub fn fail(&self, words: &str) -> String {
+        let output = self.run(words, b"");
+        assert_eq!(output.status.code(), Some(1), "{words}: {output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    }
+
+    pub fn gateway(&self, flags: &str) -> Gateway {
+        Gateway::start(self.gateway_command("127.0.0.1:0".parse().unwrap(), flags))
+    }
+
+    pub fn gateway_command(&self, listen: SocketAddr, flags: &str) -> Command {
+        let common = "--workers 2 --no-pin --secret-file keyring --state-dir state --metrics 127.0.0.1:0";
+        self.command(&format!("gateway --listen {listen} {common} {flags}"))
+    }
+
+    pub fn client(&self) -> Client {
+        let tls = ClientTls::trusting_pem(&fs::read(self.path("cert.pem")).unwrap()).unwrap();
+        Client::builder(tls.alpn(["harbor/1"]).build().unwrap()).bind("127.0.0.1:0".parse().unwrap()).unwrap()
+    }
+}
+
+/// A running gateway, which is killed when this is dropped.
+pub struct Gateway {
+    pub address: SocketAddr,
+    pub metrics: SocketAddr,
+    child: Child,
+    log: Receiver<String>,
+}
+
+impl Gateway {
+    pub fn start(mut command: Command) -> Self {
+        let mut child = command.spawn().unwrap();
+        let (lines, log) = channel();
+        let stderr = BufReader::new(child.stderr.take().unwrap());
+        thread::spawn(move || {
+            stderr
+                .lines()
+                .map_while(Result::ok)
+                .inspect(|line| eprintln!("{line}"))
+                .try_for_each(|line| lines.send(line))
+        });
+        let unknown = SocketAddr::from(([127, 0, 0, 1], 0));
+        let mut gateway = Self { address: unknown, metrics: unknown, child, log };
+        let first_word = |text: String| text.split([' ', '/']).next().unwrap().parse().unwrap();
+        gateway.metrics = first_word(gateway.await_log("metrics at http://"));
+        gateway.address = first_word(gateway.await_log("listening on "));
+        gateway
+    }
+
+    /// Waits for a line with this text, and returns what follows it.
+    pub fn await_log(&self, text: &str) -> String {
+        loop {
+            let line = self.log.recv_timeout(PATIENCE).unwrap_or_else(|_| panic!("the gateway never logged {text:?}"));
+            if let Some((_, rest)) = line.split_once(text) {
+                return rest.into();
+            }
+        }
+    }
+
+    pub fn signal(&self, signal: rustix::process::Signal) {
+        rustix::process::kill_process(rustix::process::Pid::from_child(&self.child), signal).unwrap();
+    }
+
+    pub fn await_exit(&mut self) -> ExitStatus {
+        let deadline = Instant::now() + PATIENCE;
+        while Instant::now() < deadline {
+            if let Some(status) = self.child.try_wait().unwrap() {
+                return status;
+            }
+            thread::sleep(Duration::from_millis(10));
+        }
+        panic!("the gateway did not exit");
+    }
+
+    pub fn page(&self) -> String {
+        let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+        agent.get(format!("http://{}/metrics", self.metrics)).call().unwrap().body_mut().read_to_string().unwrap()
+    }
+
+    pub fn metric(&self, name: &str) -> u64 {
+        let page = self.page();
+        let value = page.lines().find_map(|line| line.strip_prefix(&format!("moorline_{name} ")));
+        value.unwrap_or_else(|| panic!("no {name} in {page}")).parse().unwrap()
+    }
+
+    pub async fn connect(&self, client: &Client) -> Connection {
+        client.connect(self.address, "localhost").await.unwrap()
+    }
+}
+
+impl Drop for Gateway {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+/// Runs a test's body, and fails it if it hangs.
+pub fn block_on(body: impl Future<Output = ()>) {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    runtime.block_on(async { tokio::time::timeout(2 * PATIENCE, body).await.expect("the test hung") });
+}
+
+/// Opens a stream that starts with these parts.
+pub async fn open(connection: &Connection, parts: &[&[u8]]) -> (SendStream, RecvStream) {
+    let (mut send, recv) = connection.open_bi().await.unwrap();
+    send.send_all(&parts.concat()).await.unwrap();
+    (send, recv)
+}
+
+pub async fn assert_echoes(connection: &Connection) {
+    let (mut send, mut recv) = open(connection, &[b"Ehello"]).await;
+    send.finish().unwrap();
+    assert_eq!(recv.recv_to_end(100).await.unwrap(), b"hello");
+}
+
+pub fn pattern(len: usize) -> Vec<u8> {
+    (0..len).map(|index| (index % 251) as u8).collect()
+}

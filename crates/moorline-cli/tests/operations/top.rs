@@ -1,0 +1,31 @@
+//! `moorline top`.
+
+use crate::site::{Site, assert_echoes, block_on};
+
+fn row<'a>(screen: &'a str, name: &str) -> Vec<&'a str> {
+    let row = screen.lines().find_map(|line| line.strip_prefix(name));
+    row.unwrap_or_else(|| panic!("no {name} in {screen}")).split_whitespace().collect()
+}
+
+#[test]
+fn it_shows_a_gateways_workers_a_fleets_sum_and_who_is_down() {
+    let site = Site::new();
+    let (one, other, client) = (site.gateway(""), site.gateway(""), site.client());
+    block_on(async {
+        let connections = [one.connect(&client).await, one.connect(&client).await, other.connect(&client).await];
+        for connection in &connections {
+            assert_echoes(connection).await;
+        }
+        let screen = site.succeed(&format!("top --once --interval 50ms {}", one.metrics));
+        assert_eq!(["0 ", "1 "].map(|worker| row(&screen, worker)[0].parse::<u32>().unwrap()).iter().sum::<u32>(), 2);
+
+        let (both, dead) = (format!("top --once --interval 50ms {} {}", one.metrics, other.metrics), other.metrics);
+        assert_eq!(row(&site.succeed(&both), "all 2 of 2")[0], "3");
+
+        other.signal(rustix::process::Signal::STOP);
+        let output = site.run(&both, b"");
+        let screen = String::from_utf8(output.stdout).unwrap();
+        assert_eq!((row(&screen, "all 1 of 2")[0], row(&screen, &dead.to_string())[0]), ("2", "DOWN:"));
+        assert!(!output.status.success());
+    });
+}
