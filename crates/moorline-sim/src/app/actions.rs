@@ -77,7 +77,7 @@ pub(super) struct Mail {
 
 impl State {
     pub(super) fn draw_action(&mut self) -> Action {
-        pick(&mut self.rng, &self.habits.actions)
+        self.habits.actions.draw(&mut self.rng).unwrap_or(Action::Send)
     }
 
     /// Does `action` through the handles where it can, and otherwise in a turn, for which it may have to ask.

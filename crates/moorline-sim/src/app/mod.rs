@@ -10,6 +10,7 @@ pub(crate) use actions::Action;
 pub(crate) use handler::{AppHandler, inject_panic};
 
 use crate::check::{Call, End, Recorder};
+use crate::run::Weighted;
 use crate::world::Threads;
 use moorline_core::{ConnectionRef, Direction, StreamId, Turn};
 use rand::Rng;
@@ -26,8 +27,7 @@ const CLOSE_CODE: u64 = 13;
 /// How the applications of one run behave.
 #[derive(Clone, Debug)]
 pub(crate) struct Habits {
-    /// Each action that they use, repeated by its weight.
-    pub actions: Vec<Action>,
+    pub actions: Weighted<Action>,
     pub size_max: usize,
     pub reply_share: f64,
     pub partial_read_share: f64,

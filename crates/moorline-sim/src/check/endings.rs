@@ -73,6 +73,12 @@ impl Checker {
     fn explains_failure(&self, end: End, error: &ConnectionError) -> bool {
         let (party, peer) = (self.party(end), self.party(end.peer()));
         match error {
+            // A gateway ends a connection whose largest unread stream is too far on to be stopped.
+            ConnectionError::Failed(error) | ConnectionError::PeerFailed(error)
+                if error.reason.contains("memory budget") =>
+            {
+                self.terms.is_memory_tight
+            }
             ConnectionError::PeerFailed(error) if error.code == Code::INTERNAL_ERROR => peer.has_panicked,
             // An application's close takes this form until the handshake is confirmed (RFC 9000 10.2.3).
             ConnectionError::PeerFailed(error) if error.code == Code::APPLICATION_ERROR => !peer.close_codes.is_empty(),

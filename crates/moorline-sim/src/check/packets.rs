@@ -23,6 +23,7 @@ pub(super) struct Wire {
     /// Known once it has shown itself to be the connection that the phone talks to.
     end: Option<End>,
     is_confirmed: bool,
+    has_ended: bool,
     pub last_received_at: Instant,
     pub route: Option<Route>,
     received_route: Option<Route>,
@@ -46,6 +47,7 @@ impl Wire {
             side,
             end: None,
             is_confirmed: false,
+            has_ended: false,
             last_received_at: Instant::default(),
             route: None,
             received_route: None,
@@ -110,6 +112,7 @@ impl Checker {
             TapEvent::Received(packet) => self.on_packet_received(tap, packet)?,
             TapEvent::Lost { level, number } => _ = self.wires[tap].outstanding.remove(&(*level, *number)),
             TapEvent::Closed(_) => {
+                self.wires[tap].has_ended = true;
                 // A server's application hears nothing of a connection whose handshake fails.
                 let server = self.wires[tap].end.filter(|end| end.side == Side::Server);
                 if let Some(end) = server.filter(|&end| self.party(end).life == Life::Unborn) {
@@ -188,15 +191,14 @@ impl Checker {
             }
         }
         let Some(end) = wire.end else { return Ok(()) };
-        if packet.level == Level::OneRtt {
-            self.on_decrypted(tap, end, packet)?;
-        }
-        frames(packet).try_for_each(|frame| self.on_frame_received(tap, end, packet.level, frame))
+        frames(packet).try_for_each(|frame| self.on_frame_received(tap, end, packet.level, frame))?;
+        if packet.level == Level::OneRtt { self.on_decrypted(tap, end, packet) } else { Ok(()) }
     }
 
     fn on_decrypted(&mut self, tap: usize, end: End, packet: &TapPacket<'_>) -> Verdict {
         let (wire, number) = (&mut self.wires[tap], packet.number);
-        demand!(wire.received.insert(number), "P3 once", "{end} processed packet {number} twice");
+        // A connection that has ended looks only for a close, and keeps no record.
+        demand!(wire.received.insert(number) || wire.has_ended, "P3 once", "{end} processed packet {number} twice");
         let is_awaited = wire.awaited_acknowledgement > wire.acknowledged_until || number < wire.acknowledged_until;
         if wire.is_confirmed && !wire.is_validating() && !is_awaited && frames(packet).any(|f| f.is_ack_eliciting()) {
             wire.awaited_acknowledgement = number + 1;

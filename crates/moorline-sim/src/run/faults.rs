@@ -66,7 +66,7 @@ impl Run {
         let either = pick(&mut self.rng, &[gateway, phone]);
         match fault {
             Fault::Storm => self.weather.borrow_mut().storm = Storm::draw(&mut self.rng, self.world.now() + span),
-            Fault::NetworkChange => self.world.endpoint(phone).network_changed(),
+            Fault::NetworkChange => self.change_network(phone),
             Fault::Replay => self.replay(),
             Fault::StaleHints if !self.process(gateway).is_paused => self.reset_from_hints(gateway),
             Fault::BadHandshake => {
@@ -105,7 +105,7 @@ impl Run {
                 self.schedule(span.min(SECOND) + MS, Step::Dial(Intent::Good));
             }
             Fault::PhoneRestart => self.restart(phone, Disk::Empty),
-            Fault::Drain if !self.process(gateway).is_draining => {
+            Fault::Drain if !self.process(gateway).is_draining && !self.process(gateway).is_dead => {
                 self.process(gateway).is_draining = true;
                 self.note_host(gateway, HostEvent::Strained(true));
                 self.note_host(gateway, HostEvent::Draining);
@@ -149,6 +149,14 @@ impl Run {
                     self.recorder.reach("forged reset");
                 }
             }
+        }
+    }
+
+    /// A phone's socket is replaced. Its connections then share one address, which can name only one dial.
+    fn change_network(&mut self, phone: HostId) {
+        if let [dial] = self.process(phone).dials[..] {
+            self.world.set_default_ip(phone, phone.ip(dial, self.rng.random()));
+            self.world.endpoint(phone).network_changed();
         }
     }
 

@@ -38,6 +38,8 @@ pub(super) struct Process {
     pub is_draining: bool,
     /// Its keyring is not the fleet's.
     pub is_estranged: bool,
+    /// What a phone has dialled.
+    pub dials: Vec<u8>,
     /// Every hint that its host has ever recorded. None is forgotten, so most are stale and some are live.
     pub hints: Arc<Hints>,
 }

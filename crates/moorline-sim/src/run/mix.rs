@@ -22,8 +22,7 @@ pub(super) struct Mix {
     pub span: Micros,
     pub call_count: usize,
     pub fault_count: usize,
-    /// Each fault that may occur, repeated by its weight.
-    pub faults: Vec<Fault>,
+    pub faults: Weighted<Fault>,
     pub habits: Habits,
     pub scheduling: Scheduling,
     pub config: EndpointConfig,
@@ -46,15 +45,21 @@ pub(crate) fn pick<T: Clone>(rng: &mut StdRng, choices: &[T]) -> T {
     choices.choose(rng).expect("there is a choice").clone()
 }
 
-/// Keeps each choice with probability `share`, and repeats it by its weight.
-fn swarm<T: Copy>(rng: &mut StdRng, share: f64, weighted: &[(T, usize)]) -> Vec<T> {
-    let mut kept = Vec::new();
-    for &(choice, weight) in weighted {
-        if rng.random_bool(share) {
-            kept.extend(std::iter::repeat_n(choice, weight * rng.random_range(1..=3)));
-        }
+/// Choices, each with its weight.
+#[derive(Clone, Debug)]
+pub(crate) struct Weighted<T>(Vec<(T, usize)>);
+
+impl<T: Copy> Weighted<T> {
+    /// Keeps each of `all` with probability `share`, and varies its weight.
+    fn subset(rng: &mut StdRng, share: f64, all: &[(T, usize)]) -> Self {
+        let keep = |&(choice, weight)| rng.random_bool(share).then(|| (choice, weight * rng.random_range(1..=3)));
+        Self(all.iter().filter_map(keep).collect())
     }
-    kept
+
+    /// `None` if there is no choice.
+    pub fn draw(&self, rng: &mut StdRng) -> Option<T> {
+        self.0.choose_weighted(rng, |&(_, weight)| weight).ok().map(|&(choice, _)| choice)
+    }
 }
 
 impl Mix {
@@ -64,8 +69,8 @@ impl Mix {
         let is_balanced = gateways > 1 && rng.random_bool(0.7);
         let fault_share = pick(rng, &[0.0, 0.1, 0.1, 0.25, 0.25, 0.5, 1.0]);
         let action_share = pick(rng, &[0.25, 0.5, 0.75, 1.0]);
-        let mut actions = swarm(rng, action_share, Action::WEIGHTED);
-        actions.extend([Action::Open, Action::Send, Action::Send]);
+        let mut actions = Weighted::subset(rng, action_share, Action::WEIGHTED);
+        actions.0.extend([(Action::Open, 2), (Action::Send, 4)]);
         Self {
             gateways,
             partitions: pick(rng, &[1, 2, 2, 3, 4]),
@@ -74,7 +79,7 @@ impl Mix {
             span: if is_silent { pick(rng, &[5, 20]) * SECOND } else { pick(rng, &[300, 2_000, 6_000]) * MS },
             call_count: if is_silent { rng.random_range(5..60) } else { rng.random_range(30..400) },
             fault_count: rng.random_range(1..if is_silent { 10 } else { 30 }),
-            faults: swarm(rng, fault_share, Fault::WEIGHTED),
+            faults: Weighted::subset(rng, fault_share, Fault::WEIGHTED),
             habits: Habits {
                 actions,
                 size_max: pick(rng, &[40, 40, 1_500, 1_500, 20_000, 20_000, 300_000]),

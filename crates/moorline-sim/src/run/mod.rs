@@ -7,7 +7,7 @@ mod mix;
 mod newcomers;
 mod weather;
 
-pub(crate) use mix::pick;
+pub(crate) use mix::{Weighted, pick};
 pub(crate) use weather::dial_of;
 
 use crate::app::{App, Surroundings};
@@ -132,7 +132,7 @@ impl Run {
     /// Spreads the steps over the run. Many come within microseconds of another, so that threads race.
     fn plan(&mut self) {
         let Mix { span, dials, call_count, fault_count, .. } = self.mix;
-        let fault_count = if self.mix.faults.is_empty() { 0 } else { fault_count };
+
         let audit_count = if self.mix.is_audited_often { 30 } else { 0 };
         self.schedule(MS, Step::Dial(Intent::Good));
         let mut moments = vec![MS];
@@ -163,8 +163,9 @@ impl Run {
             }
             Step::Call => self.call(),
             Step::Fault => {
-                let fault = pick(&mut self.rng, &self.mix.faults);
-                self.inflict(fault);
+                if let Some(fault) = self.mix.faults.draw(&mut self.rng) {
+                    self.inflict(fault);
+                }
             }
             Step::Audit => self.audit(),
             Step::Resume(host) => self.resume(host),

@@ -81,6 +81,7 @@ impl Run {
         self.weather.borrow_mut().links.push(link);
         let dial = self.weather.borrow().links.len() as u8;
         self.weather.borrow_mut().link(dial).silent_from = silent_from;
+        self.process(phone).dials.push(dial);
         self.recorder.note(Observation::Dialed { dial, hosts: [vec![phone], gateways].concat(), intent });
         if self.mix.tls_pool_delay.is_some_and(|delay| delay > MS) {
             // A slow hook holds up the handshake as a slow path would.

@@ -36,6 +36,7 @@ pub(super) struct Host {
     pub endpoint: Endpoint,
     /// Empty while the process is dead.
     pub workers: Vec<Worker>,
+    pub default_ip: IpAddr,
     pub is_server: bool,
     pub is_paused: bool,
     pub wall_clock_error_s: i64,

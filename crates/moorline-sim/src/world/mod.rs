@@ -19,7 +19,7 @@ use moorline_core::{Endpoint, EndpointSetup, Instant, Micros, Outbox, Partition}
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::task::Context;
 use threads::{Request, Task, Thread};
 use worker::{Next, Worker};
@@ -166,6 +166,11 @@ impl World {
         }
     }
 
+    /// Changes the address that a host sends from when a route names none, until its next restart.
+    pub fn set_default_ip(&mut self, host: HostId, ip: IpAddr) {
+        self.host(host).default_ip = ip;
+    }
+
     /// Puts a host's wall clock this far from the true time.
     pub fn set_wall_clock_error(&mut self, host: HostId, seconds: i64) {
         self.host(host).wall_clock_error_s = seconds;
@@ -227,7 +232,7 @@ impl World {
         let is_server = setup.server.is_some();
         let (endpoint, partitions) = Endpoint::new(setup).expect("the setup is valid");
         let workers = partitions.into_iter().map(Worker::new).collect();
-        Host { endpoint, workers, is_server, is_paused: false, wall_clock_error_s: 0 }
+        Host { endpoint, workers, default_ip: id.address().ip(), is_server, is_paused: false, wall_clock_error_s: 0 }
     }
 
     fn soon_after(&mut self, moment: Instant) -> Instant {
@@ -301,9 +306,9 @@ impl World {
     }
 
     fn flush(&mut self, host: HostId, worker: usize) {
-        let (now, port) = (self.now(), self.host(host).port_of(worker));
+        let (now, default_ip, port) = (self.now(), self.host(host).default_ip, self.host(host).port_of(worker));
         for transmit in self.out.transmits() {
-            let from = SocketAddr::new(transmit.route.local.unwrap_or(host.address().ip()), port);
+            let from = SocketAddr::new(transmit.route.local.unwrap_or(default_ip), port);
             for bytes in transmit.datagrams() {
                 let datagram =
                     Datagram { ecn: transmit.ecn, ..Datagram::new(from, transmit.route.remote, bytes.into()) };
