@@ -81,10 +81,10 @@ impl Streams {
     }
 
     /// Takes all of a message. Returns false, having taken nothing, if too much would then wait.
-    pub fn post(&mut self, id: StreamId, source: &Source<'_>, room: Room, unsent_max: u64) -> Result<bool, SendError> {
+    pub fn post(&mut self, id: StreamId, source: &Source<'_>, room: Room, backlog_max: u64) -> Result<bool, SendError> {
         let (position, len) = (self.open_position(id)?, source.as_slice().len());
         let send = &self.table.streams()[position].send;
-        if send.written() - send.sent() + len as u64 > unsent_max {
+        if send.backlog() + len as u64 > backlog_max {
             return Ok(false);
         }
         let taken = self.reserve(position, len as u64, room);
