@@ -38,8 +38,9 @@ pub(super) struct ReceiveHalf {
     limit: u64,
     rare: Option<Box<Rare>>,
     window: u32,
-    /// Consumed bytes whose credit the application has yet to return.
-    withheld: u32,
+    /// Consumed bytes whose credit the application has yet to return. It is below zero during an
+    /// `on_data` call that has returned the credit for bytes which it is about to take.
+    withheld: i32,
     /// When the limit last rose, in milliseconds.
     raised_at: u32,
     reader: Reader,
@@ -91,7 +92,11 @@ impl ReceiveHalf {
     }
 
     pub fn held(&self) -> u64 {
-        self.assembler().map_or(0, Assembler::held) + u64::from(self.withheld)
+        self.assembler().map_or(0, Assembler::held) + self.withheld()
+    }
+
+    fn withheld(&self) -> u64 {
+        self.withheld.max(0) as u64
     }
 
     pub fn size_is_final(&self) -> bool {
@@ -187,7 +192,7 @@ impl ReceiveHalf {
     fn consume(&mut self, len: usize, ended: bool) {
         self.consumed += len as u64;
         if self.defers_credit {
-            self.withheld += len as u32;
+            self.withheld = self.withheld.saturating_add(len as i32).max(0);
         }
         if ended {
             self.after_last_event();
@@ -205,13 +210,13 @@ impl ReceiveHalf {
     }
 
     pub fn release(&mut self, len: usize) {
-        self.withheld = self.withheld.saturating_sub(len.try_into().unwrap_or(u32::MAX));
+        self.withheld = self.withheld.saturating_sub(len.try_into().unwrap_or(i32::MAX));
     }
 
     /// The one place where stream credit is returned: when half the window is free, or when the peer
     /// has run into the limit, since the reader may be waiting for the rest of a message.
     pub fn return_credit(&mut self, growth: Growth) {
-        let released = self.consumed - u64::from(self.withheld);
+        let released = self.consumed - self.withheld();
         let gain = (released + u64::from(self.window)).saturating_sub(self.limit);
         let half_is_free = gain * 2 >= u64::from(self.window);
         if gain == 0 || !(half_is_free || self.highest == self.limit) || self.size_is_final || !self.is_reading() {
