@@ -41,6 +41,8 @@ struct Knock {
 
 impl Partition {
     pub(super) fn on_newcomer(&mut self, datagram: &Incoming<'_>, out: &mut Outbox) {
+        // A partition that has slept must not judge by the memory that was held back then.
+        self.keep_to_budget();
         let (cx, route) = (&self.cx, datagram.route);
         let header = Header::parse(datagram.bytes).filter(|_| datagram.bytes.len() >= DATAGRAM_SIZE_MIN);
         let (Some(Header::Long { destination, source, token, number_offset, length, .. }), Some(_)) =
