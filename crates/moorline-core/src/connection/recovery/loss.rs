@@ -52,7 +52,9 @@ impl Connection {
         if let (Level::Handshake, Some(handshake)) = (level, &mut self.handshake) {
             handshake.peer_has_validated_us = true;
         }
-        if self.is_validated_by_peer() {
+        // A server that is busy with a slow certificate hook answers every probe, and that is no progress.
+        let is_progress = level == Level::OneRtt || acked.iter().any(|packet| !packet.frames.is_empty());
+        if self.is_validated_by_peer() && (is_progress || !self.established) {
             self.recovery.backoff = 0;
         }
         let recovery = &mut self.recovery;
