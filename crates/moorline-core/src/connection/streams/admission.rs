@@ -42,9 +42,10 @@ pub(crate) enum Admitted {
 impl Streams {
     fn ceiling(&self, room: Room) -> Ceiling {
         let kept_back = if room.idle && self.totals.unsent == 0 { 0 } else { CREDIT_KEPT_BACK };
+        let reach = |beyond: u64| self.sent + (room.free + beyond).saturating_sub(self.totals.lost);
         Ceiling {
-            small: self.send_limit.min(self.sent + room.free + room.beyond),
-            bulk: self.send_limit.saturating_sub(kept_back).min(self.sent + room.free + room.beyond / 2),
+            small: self.send_limit.min(reach(room.beyond)),
+            bulk: self.send_limit.saturating_sub(kept_back).min(reach(room.beyond / 2)),
         }
     }
 

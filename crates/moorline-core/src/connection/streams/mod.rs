@@ -65,6 +65,7 @@ impl Stream {
         Totals {
             held: self.send.held() + self.receive.held(),
             unsent: self.send.accepted() - self.send.sent(),
+            lost: self.send.lost(),
             out_of_credit: self.send.is_out_of_credit().into(),
             undelivered: self.send.is_undelivered().into(),
         }
@@ -77,6 +78,8 @@ struct Totals {
     held: u64,
     /// Accepted bytes that have not left yet.
     unsent: u64,
+    /// Bytes that must be sent again, and go ahead of those.
+    lost: u64,
     out_of_credit: u32,
     undelivered: u32,
 }
@@ -85,6 +88,7 @@ impl Totals {
     fn replace(&mut self, before: Self, after: Self) {
         self.held = self.held + after.held - before.held;
         self.unsent = self.unsent + after.unsent - before.unsent;
+        self.lost = self.lost + after.lost - before.lost;
         self.out_of_credit = self.out_of_credit + after.out_of_credit - before.out_of_credit;
         self.undelivered = self.undelivered + after.undelivered - before.undelivered;
     }

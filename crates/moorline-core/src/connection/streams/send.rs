@@ -96,6 +96,10 @@ impl SendHalf {
         self.writer_waits || self.backlog() > 0
     }
 
+    pub fn lost(&self) -> u64 {
+        self.buffer.lost_len()
+    }
+
     pub fn has_lost_data(&self) -> bool {
         self.buffer.next_lost().is_some()
     }

@@ -127,6 +127,10 @@ impl SendBuffer {
         self.bulk.as_ref()?.lost.first()
     }
 
+    pub fn lost_len(&self) -> u64 {
+        self.bulk.as_ref().map_or(0, |bulk| bulk.lost.iter().map(|range| range.end - range.start).sum())
+    }
+
     pub fn on_resent(&mut self, range: Range<u64>) {
         if let Some(bulk) = &mut self.bulk {
             bulk.lost.remove(range);
