@@ -1,7 +1,7 @@
 //! P1, apart from its deadline: in order, exactly once, or an explicit error at both ends.
 
 use super::content::is_stream_content;
-use super::ledger::{Flow, Life, ReadEnd};
+use super::ledger::{Life, ReadEnd};
 use super::{Checker, End, Verdict, datagram_bytes, demand};
 use moorline_core::{ReadError, SendError, StreamId};
 
@@ -112,7 +112,7 @@ impl Checker {
                 Life::Established if !party.close_codes.is_empty() => Some(format!("{end} is still closing")),
                 Life::Established if party.timer.is_some() => Some(format!("{end}'s timer has not fired")),
                 Life::Established => {
-                    let (stream, flow) = party.flows.iter().find(|(_, flow)| !is_settled(flow))?;
+                    let (stream, flow) = party.flows.iter().find(|(_, flow)| !flow.is_settled())?;
                     Some(format!("stream {stream} from {end} is stuck: {flow:?}"))
                 }
             }
@@ -129,14 +129,5 @@ impl Checker {
             }
         }
         Ok(())
-    }
-}
-
-fn is_settled(flow: &Flow) -> bool {
-    let reader_knows = flow.read_end.is_some() || flow.is_abandoned_by_reader();
-    if flow.is_finished || flow.is_cancelled() || flow.is_abandoned_by_reader() {
-        flow.has_outcome && reader_knows
-    } else {
-        flow.read == flow.accepted
     }
 }

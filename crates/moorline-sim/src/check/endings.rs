@@ -1,6 +1,6 @@
 //! Every connection that fails or ends must have a cause of its own (P2, P4, P5).
 
-use super::ledger::Life;
+use super::ledger::{Flow, Life};
 use super::{Checker, DRAIN_CODE, End, Intent, Verdict, demand};
 use moorline_core::{Code, ConnectionError, Side};
 
@@ -63,7 +63,8 @@ impl Checker {
         demand!(silence + super::SLACK >= idle_timeout, "P5 needless end", "{end} timed out after only {silence} us");
         // Probes back off, so the last ones fall in the later part of the silence.
         let were_probes_lost = self.harmed_until(end) >= wire.last_received_at + silence / 8;
-        let is_truly_idle = self.terms.transport.keep_alive.is_none() && !wire.awaits_acknowledgement();
+        let is_truly_idle =
+            self.terms.transport.keep_alive.is_none() && self.party(end).flows.values().all(Flow::is_settled);
         let has_cause = self.party(end.peer()).is_over() || were_probes_lost || is_truly_idle;
         demand!(has_cause, "P5 needless end", "{end} timed out on a path that works");
         self.reach("ended by timeout");

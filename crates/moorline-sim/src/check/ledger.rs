@@ -107,6 +107,15 @@ impl Flow {
         !self.reset_codes.is_empty() || self.has_failed || self.is_cancelled_on_wire
     }
 
+    /// Whether all that has been asked of it so far is done.
+    pub fn is_settled(&self) -> bool {
+        if self.is_finished || self.is_cancelled() || self.is_abandoned_by_reader() {
+            self.has_outcome && (self.read_end.is_some() || self.is_abandoned_by_reader())
+        } else {
+            self.read == self.accepted
+        }
+    }
+
     pub fn is_abandoned_by_reader(&self) -> bool {
         !self.stop_codes.is_empty() || self.has_reader_overflowed
     }

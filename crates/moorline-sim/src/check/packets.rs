@@ -75,10 +75,6 @@ impl Wire {
         self.is_confirmed && !self.is_validating() && self.outstanding.values().all(|&sent_at| sent_at > trouble)
     }
 
-    pub fn awaits_acknowledgement(&self) -> bool {
-        !self.outstanding.is_empty()
-    }
-
     fn confirm(&mut self) {
         self.is_confirmed = true;
         self.outstanding.retain(|(level, _), _| *level == Level::OneRtt);
@@ -184,7 +180,7 @@ impl Checker {
             self.bind(tap, End::server(dial_of(packet.route.remote.ip())));
         }
         let (now, wire) = (self.now, &mut self.wires[tap]);
-        wire.last_received_at = now;
+        wire.last_received_at = if wire.has_ended { wire.last_received_at } else { now };
         for frame in frames(packet) {
             if let Frame::Ack(ack) = frame {
                 wire.on_ack(now, packet.level, &ack);
@@ -205,7 +201,9 @@ impl Checker {
             let within = wire.max_ack_delay + ACK_SLACK;
             self.expect(end, within, Deadline::Acknowledges(number));
         }
-        if is_change(&mut self.wires[tap].received_route, packet.route) {
+        // Datagrams that reach different partitions can pass each other, and the sender cannot tell that from loss.
+        let is_reordered = self.wires[tap].received.last() != Some(&number);
+        if is_change(&mut self.wires[tap].received_route, packet.route) || is_reordered {
             self.disturb(end, Fate::Jostled);
         }
         if self.party(end.peer()).tap.is_some_and(|peer| self.wires[peer].undecrypted.contains_key(&number)) {
@@ -220,7 +218,13 @@ impl Checker {
     fn on_frame_received(&mut self, tap: usize, end: End, level: Level, frame: Frame<'_>) -> Verdict {
         let wire = &mut self.wires[tap];
         match frame {
-            Frame::HandshakeDone => wire.confirm(),
+            Frame::HandshakeDone if !wire.is_confirmed => {
+                wire.confirm();
+                // A server keeps only a few of the 1-RTT packets that overtake a troubled handshake.
+                if self.troubled_until(end) >= self.pair(end).dialed_at {
+                    self.disturb(end, Fate::Jostled);
+                }
+            }
             Frame::PathResponse(data) => {
                 if let Some(&(validated, _)) = wire.challenges.iter().find(|(_, sent)| *sent == data) {
                     wire.challenges.retain(|(route, _)| *route != validated);

@@ -71,10 +71,12 @@ impl Checker {
         if let Some(issued) = self.reset_in(datagram).filter(|issued| issued.issuer == receiver.peer()) {
             let is_from_peer =
                 self.wire(receiver).and_then(|wire| wire.route).is_some_and(|r| r.remote == datagram.from);
+            // A reset names no gateway, so one that a balancer gives to a sibling cannot be forwarded.
+            let is_at_owner = datagram.receiver() == self.host_of(receiver);
             let party = self.party_mut(receiver);
             if !party.retired.contains(&issued.sequence) {
                 party.has_true_reset = true;
-                if party.is_open() && party.destination == Some(issued.id) && is_from_peer {
+                if party.is_open() && party.destination == Some(issued.id) && is_from_peer && is_at_owner {
                     self.expect(receiver, SLACK, Deadline::HeedsReset(issued.id));
                 }
             }
