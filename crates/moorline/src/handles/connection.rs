@@ -65,7 +65,7 @@ impl Connection {
     /// Queues an unreliable datagram (RFC 9221). Success does not promise that it leaves or arrives.
     ///
     /// The size limit is the path's first one, about 1,150 bytes, until [`Self::datagram_size_max`]
-    /// has reported a larger.
+    /// has reported a larger one.
     pub fn send_datagram(&self, data: Bytes) -> Result<(), DatagramError> {
         match self.0.shared.datagram_size_max.load(Relaxed) {
             0 => Err(DatagramError::Unsupported),
@@ -99,17 +99,17 @@ impl Connection {
         &self.0.established().peer
     }
 
-    /// The path now in use.
+    /// The path that was last validated.
     pub fn route(&self) -> Route {
         lock(&self.0.shared.route).expect("the route is published with the handshake")
     }
 
-    /// The peer's present address.
+    /// The peer's address on that path.
     pub fn remote_addr(&self) -> SocketAddr {
         self.route().remote
     }
 
-    /// The next change of path. Only the newest four wait to be read.
+    /// The next change of path, once the new one is validated. Only the newest four wait to be read.
     pub async fn path_changed(&self) -> Result<Route, ConnectionError> {
         self.pop(&self.0.shared.path_changes).await
     }

@@ -125,7 +125,10 @@ pub async fn echo(connection: Connection) {
                     _ = send.finish();
                 }
             })),
-            Ok(datagram) = connection.recv_datagram() => connection.send_datagram(datagram).unwrap(),
+            Ok(datagram) = connection.recv_datagram() => {
+                _ = connection.datagram_size_max().await;
+                _ = connection.send_datagram(datagram);
+            }
             else => return,
         }
     }

@@ -1,0 +1,10 @@
+//! The async handles, over loopback.
+
+mod connections;
+mod endings;
+mod listening;
+mod opening;
+mod qlog;
+mod quinn_peer;
+mod streams;
+mod support;

@@ -1,0 +1,272 @@
+//! Our client against a quinn server, and a quinn client against our server.
+
+use crate::support::*;
+use moorline::rustls::crypto::{CryptoProvider, aws_lc_rs};
+use moorline::rustls::{self, CipherSuite, RootCertStore};
+use moorline::{Bytes, Client, Connection, ConnectionError, Listener, Metric, Server};
+use quinn::crypto::rustls::{HandshakeData, QuicClientConfig, QuicServerConfig};
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::Arc;
+
+const NAME: &str = "gateway.example";
+const ALPN: &[u8] = b"test/1";
+
+/// What the handshake is to use. quinn knows no other group. Our client offers no other suite, and our
+/// server and quinn both put it first, since rustls needs AES-128 beside it for Initial packets.
+#[derive(Clone)]
+struct Terms {
+    suite: CipherSuite,
+    group: &'static dyn rustls::crypto::SupportedKxGroup,
+    address: SocketAddr,
+    client_certificate: bool,
+}
+
+const PLAIN: Terms = Terms {
+    suite: CipherSuite::TLS13_AES_128_GCM_SHA256,
+    group: aws_lc_rs::kx_group::X25519,
+    address: ANY_PORT,
+    client_certificate: false,
+};
+
+enum Ours {
+    Client(Client),
+    Server(Listener),
+}
+
+struct Peers {
+    ours: Ours,
+    theirs: quinn::Endpoint,
+    server_identity: Identity,
+    client_identity: Identity,
+}
+
+fn roots(identity: &Identity) -> Arc<RootCertStore> {
+    let mut roots = RootCertStore::empty();
+    roots.add(identity.certificate.clone()).unwrap();
+    Arc::new(roots)
+}
+
+impl Terms {
+    fn provider(&self) -> Arc<CryptoProvider> {
+        let mut provider = CryptoProvider { kx_groups: vec![self.group], ..aws_lc_rs::default_provider() };
+        provider.cipher_suites.sort_by_key(|suite| suite.suite() != self.suite);
+        Arc::new(provider)
+    }
+
+    fn with_our_client(&self) -> Peers {
+        let (server, client) = (Identity::named(NAME), Identity::named("phone"));
+        let tls = rustls::ServerConfig::builder_with_provider(self.provider()).with_safe_default_protocol_versions();
+        let (tls, mut ours) = (tls.unwrap(), server.client().alpn([ALPN]).cipher_suites(&[self.suite]));
+        let tls = if self.client_certificate {
+            ours = ours.client_certificate(client.chain(), client.key());
+            let verifier = rustls::server::WebPkiClientVerifier::builder_with_provider(roots(&client), self.provider());
+            tls.with_client_cert_verifier(verifier.build().unwrap())
+        } else {
+            tls.with_no_client_auth()
+        };
+        let mut tls = tls.with_single_cert(server.chain(), server.key()).unwrap();
+        tls.alpn_protocols = vec![ALPN.into()];
+        let tls = QuicServerConfig::try_from(tls).unwrap();
+        Peers {
+            ours: Ours::Client(Client::builder(ours.build().unwrap()).bind(self.address).unwrap()),
+            theirs: quinn::Endpoint::server(quinn::ServerConfig::with_crypto(Arc::new(tls)), self.address).unwrap(),
+            server_identity: server,
+            client_identity: client,
+        }
+    }
+
+    fn with_our_server(&self) -> Peers {
+        let (server, client) = (Identity::named(NAME), Identity::named("phone"));
+        // The client trusts only the certificate that SNI selects.
+        let mut ours = Identity::named("other.example").server().alpn([ALPN]).cipher_suites(&[self.suite, PLAIN.suite]);
+        ours = ours.certificate_for(NAME, server.chain(), server.key());
+        let tls = rustls::ClientConfig::builder_with_provider(self.provider()).with_safe_default_protocol_versions();
+        let tls = tls.unwrap().with_root_certificates(roots(&server));
+        let mut tls = if self.client_certificate {
+            ours = ours.require_client_certificates(client.chain());
+            tls.with_client_auth_cert(client.chain(), client.key()).unwrap()
+        } else {
+            tls.with_no_client_auth()
+        };
+        tls.alpn_protocols = vec![ALPN.into()];
+        let tls = QuicClientConfig::try_from(tls).unwrap();
+        let mut theirs = quinn::Endpoint::client(self.address).unwrap();
+        theirs.set_default_client_config(quinn::ClientConfig::new(Arc::new(tls)));
+        let listener = Server::builder(ours.build().unwrap()).workers(2).listen(self.address).unwrap();
+        Peers { ours: Ours::Server(listener), theirs, server_identity: server, client_identity: client }
+    }
+
+    fn both_roles(&self) -> [Peers; 2] {
+        [self.with_our_client(), self.with_our_server()]
+    }
+
+    async fn check_transfer(&self) {
+        for peers in self.both_roles() {
+            let (ours, theirs) = peers.connect().await;
+            exchange(&ours, &theirs, 300_000).await;
+        }
+    }
+}
+
+impl Peers {
+    async fn connect(&self) -> (Connection, quinn::Connection) {
+        let connecting = async {
+            match &self.ours {
+                Ours::Client(client) => tokio::join!(
+                    async { client.connect(self.theirs.local_addr().unwrap(), NAME).await.unwrap() },
+                    async { self.theirs.accept().await.unwrap().await.unwrap() },
+                ),
+                Ours::Server(listener) => tokio::join!(async { listener.accept().await.unwrap() }, async {
+                    self.theirs.connect(listener.local_addr(), NAME).unwrap().await.unwrap()
+                }),
+            }
+        };
+        patiently(connecting).await
+    }
+
+    fn total(&self, metric: Metric) -> u64 {
+        match &self.ours {
+            Ours::Client(client) => client.endpoint().total(metric),
+            Ours::Server(listener) => listener.endpoint().total(metric),
+        }
+    }
+}
+
+/// Has quinn echo `size` bytes on our stream, and then sends as many on a stream of quinn's.
+async fn exchange(ours: &Connection, theirs: &quinn::Connection, size: usize) {
+    let their_part = async {
+        let (mut send, mut recv) = theirs.accept_bi().await.unwrap();
+        tokio::io::copy(&mut recv, &mut send).await.unwrap();
+        send.finish().unwrap();
+        let mut send = theirs.open_uni().await.unwrap();
+        send.write_all(&pattern(size)).await.unwrap();
+        send.finish().unwrap();
+    };
+    let our_part = async {
+        check_echo(ours, size).await;
+        assert!(ours.accept_uni().await.unwrap().recv_to_end(size).await.unwrap() == pattern(size));
+    };
+    patiently(async { tokio::join!(their_part, our_part) }).await;
+}
+
+#[tokio::test]
+async fn each_cipher_suite_carries_streams() {
+    use CipherSuite::*;
+    for suite in [TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384, TLS13_CHACHA20_POLY1305_SHA256] {
+        Terms { suite, ..PLAIN }.check_transfer().await;
+    }
+}
+
+#[tokio::test]
+async fn the_post_quantum_hybrid_carries_streams() {
+    Terms { group: aws_lc_rs::kx_group::X25519MLKEM768, ..PLAIN }.check_transfer().await;
+}
+
+#[tokio::test]
+async fn ipv6_carries_streams() {
+    Terms { address: "[::1]:0".parse().unwrap(), ..PLAIN }.check_transfer().await;
+}
+
+#[tokio::test]
+async fn keys_update_from_either_end() {
+    for peers in PLAIN.both_roles() {
+        let (ours, theirs) = peers.connect().await;
+        let updates = async || ours.stats().await.unwrap().key_updates;
+        for ours_starts in [true, false, true, false] {
+            let before = updates().await;
+            if ours_starts {
+                ours.update_keys();
+            }
+            // Too few packets for either end's own schedule, and slow enough for RFC 9001 6.5.
+            until(async || {
+                tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+                if !ours_starts {
+                    theirs.force_key_update();
+                }
+                exchange(&ours, &theirs, 10).await;
+                updates().await > before
+            })
+            .await;
+        }
+        exchange(&ours, &theirs, 100_000).await;
+    }
+}
+
+#[tokio::test]
+async fn a_client_changes_address_again_and_again() {
+    for peers in PLAIN.both_roles() {
+        let (ours, theirs) = peers.connect().await;
+        exchange(&ours, &theirs, 100).await;
+        for _ in 0..8 {
+            match &peers.ours {
+                Ours::Client(client) => client.rebind(ANY_PORT).unwrap(),
+                Ours::Server(_) => peers.theirs.rebind(UdpSocket::bind(ANY_PORT).unwrap()).unwrap(),
+            }
+            exchange(&ours, &theirs, 20_000).await;
+            match &peers.ours {
+                Ours::Client(client) => assert_eq!(theirs.remote_address(), client.local_addr()),
+                Ours::Server(_) => {
+                    let route = patiently(ours.path_changed()).await.unwrap();
+                    assert_eq!(route.remote, peers.theirs.local_addr().unwrap());
+                }
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn datagrams_pass_both_ways() {
+    for peers in PLAIN.both_roles() {
+        let (ours, theirs) = peers.connect().await;
+        for size in [0, 1, 1100] {
+            let datagram = Bytes::from(pattern(size));
+            ours.send_datagram(datagram.clone()).unwrap();
+            theirs.send_datagram(patiently(theirs.read_datagram()).await.unwrap()).unwrap();
+            assert_eq!(patiently(ours.recv_datagram()).await.unwrap(), datagram);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_second_connection_resumes_the_first() {
+    for peers in PLAIN.both_roles() {
+        for resumed in [false, true] {
+            let (ours, theirs) = peers.connect().await;
+            exchange(&ours, &theirs, 100).await;
+            assert_eq!(ours.peer().resumed, resumed);
+        }
+        assert_eq!(peers.total(Metric::HandshakesResumed), 1);
+    }
+}
+
+#[tokio::test]
+async fn each_end_sees_the_others_certificate_and_the_name_and_protocol() {
+    for peers in (Terms { client_certificate: true, ..PLAIN }).both_roles() {
+        let (ours, theirs) = peers.connect().await;
+        let our_view = ours.peer().certificates.as_deref().unwrap().to_vec();
+        let their_view = *theirs.peer_identity().unwrap().downcast().unwrap();
+        let their_terms = theirs.handshake_data().unwrap().downcast::<HandshakeData>().unwrap();
+        let (views, name) = match peers.ours {
+            Ours::Client(_) => ((our_view, their_view), their_terms.server_name.as_deref()),
+            Ours::Server(_) => ((their_view, our_view), ours.peer().server_name.as_deref()),
+        };
+        assert_eq!(views, (peers.server_identity.chain(), peers.client_identity.chain()));
+        assert_eq!((name, ours.peer().alpn.as_deref()), (Some(NAME), Some(ALPN)));
+    }
+}
+
+#[tokio::test]
+async fn a_close_carries_its_code_and_reason_from_either_end() {
+    for peers in PLAIN.both_roles() {
+        let (ours, theirs) = peers.connect().await;
+        exchange(&ours, &theirs, 100).await;
+        theirs.close(5u32.into(), b"theirs");
+        assert_eq!(patiently(ours.closed()).await, ConnectionError::PeerClosed { code: 5, reason: "theirs".into() });
+
+        let (ours, theirs) = peers.connect().await;
+        exchange(&ours, &theirs, 100).await;
+        assert_eq!(patiently(ours.close(6, "ours")).await, Ok(()));
+        let close = quinn::ApplicationClose { error_code: 6u32.into(), reason: "ours".into() };
+        assert_eq!(patiently(theirs.closed()).await, quinn::ConnectionError::ApplicationClosed(close));
+    }
+}
