@@ -2,10 +2,12 @@
 
 mod cert;
 mod connect;
+mod demo;
+mod fleet;
 mod gateway;
-#[allow(dead_code)]
 mod harbor;
 mod keys;
+mod phones;
 mod top;
 
 use clap::{Parser, Subcommand};
@@ -29,6 +31,12 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run gateways and phones through loss, rebinding, key changes and a kill, in about 20 s
+    Demo,
+    /// Play a workload against gateways with simulated phones, checking every byte
+    Phones(phones::Arguments),
+    /// Start many gateways on this machine, load them, and kill and pause some
+    Fleet(fleet::Arguments),
     /// Serve phones with the Harbor protocol
     Gateway(gateway::Arguments),
     /// Watch a gateway or a fleet live
@@ -45,6 +53,9 @@ enum Command {
 impl Command {
     fn run(self) -> anyhow::Result<ExitCode> {
         match self {
+            Self::Demo => demo::run(),
+            Self::Phones(arguments) => phones::run(arguments),
+            Self::Fleet(arguments) => fleet::run(arguments),
             Self::Gateway(arguments) => gateway::run(arguments),
             Self::Top(arguments) => top::run(arguments),
             Self::Connect(arguments) => connect::run(arguments),

@@ -38,16 +38,14 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     ensure!(arguments.interval >= Duration::from_millis(10), "--interval must be at least 10ms");
     let addresses = arguments.all_addresses()?;
-    let agent: ureq::Agent =
-        ureq::Agent::config_builder().timeout_global(Some(SCRAPE_TIMEOUT)).proxy(None).max_redirects(0).build().into();
     let is_live = !arguments.once && io::stdout().is_terminal();
 
     let mut started = Instant::now();
-    let mut earlier = scrape_all(&agent, &addresses);
+    let mut earlier = scrape_all(&addresses);
     loop {
         thread::sleep(arguments.interval.saturating_sub(started.elapsed()));
         started = Instant::now();
-        let latest = scrape_all(&agent, &addresses);
+        let latest = scrape_all(&addresses);
         let watched: Vec<_> = (addresses.iter().zip(&earlier).zip(&latest))
             .map(|((address, earlier), latest)| Watched {
                 address,
@@ -86,14 +84,17 @@ impl Arguments {
 }
 
 /// All at once, so that dead gateways cost one timeout together.
-fn scrape_all(agent: &ureq::Agent, addresses: &[String]) -> Vec<Result<Sample>> {
+fn scrape_all(addresses: &[String]) -> Vec<Result<Sample>> {
     thread::scope(|scope| {
-        let scrapes: Vec<_> = addresses.iter().map(|address| scope.spawn(|| scrape(agent, address))).collect();
+        let scrapes: Vec<_> = addresses.iter().map(|address| scope.spawn(|| scrape(address))).collect();
         scrapes.into_iter().map(|scrape| scrape.join().expect("a scrape does not panic")).collect()
     })
 }
 
-fn scrape(agent: &ureq::Agent, address: &str) -> Result<Sample> {
+/// Reads one gateway's metrics.
+pub fn scrape(address: &str) -> Result<Sample> {
+    let agent: ureq::Agent =
+        ureq::Agent::config_builder().timeout_global(Some(SCRAPE_TIMEOUT)).proxy(None).max_redirects(0).build().into();
     let host = address.trim_start_matches("http://").trim_end_matches("/metrics");
     let page = agent.get(format!("http://{host}/metrics")).call()?.body_mut().read_to_string()?;
     Sample::parse(&page, Instant::now()).context("not a Moorline gateway's metrics")

@@ -1,0 +1,82 @@
+//! `moorline demo`: the whole job in about 20 seconds, with no set-up.
+
+mod promises;
+
+use crate::fleet::Fleet;
+use crate::fleet::counters::Counters;
+use crate::phones::conductor::{News, Outage};
+use crate::phones::results::Record;
+use crate::phones::results::stats::Second;
+use crate::phones::session::{Tuning, describe};
+use crate::phones::supervisor::Placement;
+use crate::phones::workload::{Action, Event, Workload};
+use crate::phones::world::World;
+use anyhow::Result;
+use moorline::Metric;
+use std::num::NonZeroUsize;
+use std::process::ExitCode;
+
+const GATEWAYS: usize = 3;
+const GATEWAY_FLAGS: [&str; 6] =
+    ["--rotate-reset-key-every", "2s", "--update-keys-every-packets", "200", "--shuffle-per-s", "50"];
+
+pub fn run() -> Result<ExitCode> {
+    let workload = Workload::parse(include_str!("workload.toml"))?;
+    let network = &workload.network;
+    println!(
+        "Starting {GATEWAYS} gateways as separate processes, and {} phones for each, over real UDP on loopback.\n\
+         The phones' network loses {}% of packets, reorders and duplicates some, and has a {} ms round trip.\n\
+         One gateway will be killed, and all will be flooded with handshakes. Every byte is checked.\n",
+        workload.phones,
+        network.loss * 100.0,
+        network.delay_ms * 2.0,
+    );
+    let fleet = Fleet {
+        gateways: GATEWAYS,
+        workers: 2,
+        flags: GATEWAY_FLAGS.map(Into::into).into(),
+        placement: Placement::default(),
+        tuning: Tuning { threads: NonZeroUsize::new(1), ..Tuning::default() },
+    };
+    let kill = Outage { gateway: 1, event: Event::outage(Action::Kill, 4.2, 1.0) };
+    let (results, counters) = fleet.play(workload, vec![kill], show_progress)?;
+    println!();
+    Ok(promises::print(&results, &counters))
+}
+
+fn show_progress(news: News<'_>, world: &World, record: &Record, counters: &mut Counters) {
+    if let Some(line) = describe(news, world, record) {
+        return println!("     -- {line}");
+    }
+    let Some(index) = record.samples.len().checked_sub(2) else {
+        println!("{:-^16}{:-^38}{:-^52}", "", " in this second ", " so far ");
+        return println!(
+            "time      phones  messages  p99 ms  handshakes  faults  rebinds  rotations  key updates   moves   resets"
+        );
+    };
+    let mut second = Second::default();
+    for crew in &world.crews {
+        crew.stats.lock().seconds().get(index).inspect(|part| second.add(part));
+    }
+    for gateway in 0..GATEWAYS {
+        // One that is down keeps its last figures.
+        _ = counters.refresh(gateway);
+    }
+    let [rebinds, rotations, updates, moves, resets] = [
+        Metric::PathChanges,
+        Metric::ResetKeyRotations,
+        Metric::KeyUpdates,
+        Metric::PartitionMoves,
+        Metric::ResetsSent,
+    ]
+    .map(|metric| counters.total(metric));
+    println!(
+        "{:>2} s{:>12}{:>10}{:>8.1}{:>12}{:>8}{rebinds:>9}{rotations:>11}{updates:>13}{moves:>8}{resets:>9}",
+        index + 1,
+        world.in_service(),
+        second.delay.count(),
+        second.delay.quantile_ms(0.99),
+        second.handshakes,
+        second.faults,
+    );
+}

@@ -1,0 +1,83 @@
+//! The demo's last lines: one for each promise, with the evidence.
+
+use crate::fleet::counters::Counters;
+use crate::phones::results::Results;
+use crate::phones::results::stats::{FAULTS, Group};
+use crate::phones::workload::Action;
+use moorline::Metric;
+use std::process::ExitCode;
+
+struct Line {
+    promise: &'static str,
+    /// Whether the run met what the promise is about. Without that, having no faults shows nothing.
+    was_tested: bool,
+    faults: u64,
+    evidence: String,
+}
+
+fn lines(results: &Results, counters: &Counters) -> [Line; 5] {
+    let Results { world, stats, verdict, .. } = results;
+    let [wrong, stalled, hung, closes, stream_resets, failed] = FAULTS.map(|(group, _)| stats.total(group));
+    let [rotations, updates, moves, rebinds, repairs] = [
+        Metric::ResetKeyRotations,
+        Metric::KeyUpdates,
+        Metric::PartitionMoves,
+        Metric::PathChanges,
+        Metric::AuditRepairs,
+    ]
+    .map(|metric| counters.total(metric));
+    let (messages, bad) = (verdict.delay.count(), stats.total(Group::BadHandshake));
+    let [reset, timed_out] =
+        ["stateless_reset_after_kill", "idle_timeout_after_kill"].map(|cause| stats.of(Group::ExpectedEnd, cause));
+    let [good, refused] = ["succeeded", "refused"].map(|outcome| stats.of(Group::Handshake, outcome));
+    let floods = world.workload.events.iter().filter(|event| event.action == Action::Flood);
+    let flooded = floods.flat_map(|flood| stats.seconds().iter().skip(flood.at_s as usize).take(flood.for_s as usize));
+    let during_flood: u64 = flooded.map(|second| second.delay.count()).sum();
+    [
+        Line {
+            promise: "P1 bytes arrive in order, exactly once",
+            was_tested: messages > 0,
+            faults: wrong + stalled + stream_resets + repairs,
+            evidence: format!("{messages} messages checked: {wrong} wrong, {stalled} stalled, {repairs} audit repairs"),
+        },
+        Line {
+            promise: "P2 resets are genuine, nothing hangs",
+            was_tested: reset > 0 && rotations > 0,
+            faults: hung + closes,
+            evidence: format!("the kill: {reset} reset, {timed_out} timed out, {hung} hung; {closes} other closes"),
+        },
+        Line {
+            promise: "P3 changes of key or ID lose nothing",
+            was_tested: updates > 0 && rebinds > 0 && moves > 0,
+            faults: wrong + closes,
+            evidence: format!("{updates} key updates, {rotations} rotations, {rebinds} rebinds, {moves} moves"),
+        },
+        Line {
+            promise: "P4 a bad handshake harms only itself",
+            was_tested: bad > 0 && good > 0,
+            faults: failed + u64::from(verdict.accepting_stopped),
+            evidence: format!("{bad} bad handshakes; {good} good ones succeeded, {failed} failed"),
+        },
+        Line {
+            promise: "P5 a flood stalls no established stream",
+            was_tested: during_flood > 0,
+            faults: stalled,
+            evidence: format!("{during_flood} messages delivered during it, {refused} newcomers refused"),
+        },
+    ]
+}
+
+pub fn print(results: &Results, counters: &Counters) -> ExitCode {
+    let lines = lines(results, counters);
+    results.stats.examples.values().for_each(|example| println!("fault: {example}"));
+    results.verdict.broken.iter().for_each(|broken| println!("broken: {broken}"));
+    for Line { promise, was_tested, faults, evidence } in &lines {
+        let verdict = match (faults, was_tested) {
+            (1.., _) => "BROKEN",
+            (0, false) => "UNTESTED",
+            (0, true) => "kept",
+        };
+        println!("{promise:<41}{verdict}  ({evidence})");
+    }
+    if lines.iter().all(|line| line.was_tested) { results.exit_code() } else { ExitCode::FAILURE }
+}

@@ -1,0 +1,284 @@
+//! Conducts one run: first answers, ramp, measured period, drain and farewell.
+
+use super::clock::{self, MS, Micros, SECOND, from_secs};
+use super::dial::{Dialer, Greeting, Greetings, HANG_LIMIT, Manner, endpoint_config};
+use super::director::{Director, Task};
+use super::handshakes::{Errand, Visitor};
+use super::phone::Order;
+use super::results::{Record, Sample};
+use super::supervisor::{Supervisor, Usage};
+use super::workload::{Action, Event};
+use super::world::World;
+use anyhow::{Context, Result, bail, ensure};
+use moorline::{Client, ConnectionError, Metric, Route};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::ops::Range;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+const STARTUP_LIMIT: Micros = 20 * SECOND;
+const PROBE_EVERY: Micros = 200 * MS;
+/// The ramp is given up when it has gained fewer than 1% of the phones in this long.
+const RAMP_PATIENCE: Micros = 20 * SECOND;
+/// Each gateway gets at most 25,000 farewells a second, and each of our threads sends at most 10,000.
+const FAREWELL_GAP_AT_GATEWAY: Micros = 40;
+const FAREWELL_GAP_AT_THREAD: Micros = 100;
+/// A look at its debts costs a phone far less than this.
+const REVIEW_GAP: Micros = 10;
+
+/// A kill or a pause of one of the supervised gateways.
+pub struct Outage {
+    pub gateway: usize,
+    pub event: Event,
+}
+
+/// What a run does besides its workload.
+#[derive(Default)]
+pub struct Plan {
+    pub outages: Vec<Outage>,
+    /// How long the drain and the farewell may each take, if not the default.
+    pub drain_limit: Option<Micros>,
+}
+
+/// What an onlooker is told while a run goes on. It hears of an outage just before the signal is sent.
+#[derive(Clone, Copy)]
+pub enum News<'a> {
+    RampEnded,
+    /// After each second of the measured period.
+    Sampled,
+    Began(&'a Outage),
+    Ended(&'a Outage),
+}
+
+pub type Onlooker<'a> = &'a mut dyn FnMut(News<'_>, &World, &Record);
+
+struct Conductor<'a> {
+    world: &'static World,
+    dialer: &'static Dialer,
+    supervisor: Option<&'a mut Supervisor>,
+    interrupted: &'a AtomicBool,
+    onlooker: Onlooker<'a>,
+    record: Record,
+}
+
+/// A flag that is raised, in place of dying, when the process is asked to end.
+pub fn catch_interrupts() -> Result<Arc<AtomicBool>> {
+    let flag = Arc::default();
+    for signal in [SIGINT, SIGTERM, SIGHUP] {
+        signal_hook::flag::register(signal, Arc::clone(&flag))?;
+    }
+    Ok(flag)
+}
+
+pub fn conduct(
+    world: &'static World,
+    greetings: Greetings,
+    plan: &Plan,
+    supervisor: Option<&mut Supervisor>,
+    interrupted: &AtomicBool,
+    onlooker: Onlooker<'_>,
+) -> Result<Record> {
+    let any_ipv6 = world.targets.iter().any(|target| target.address.is_ipv6());
+    let wildcard: IpAddr = if any_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
+    let client = Client::builder(greetings.tls(Greeting::Full))
+        .workers(world.crews.len())
+        .config(endpoint_config())
+        .source_addresses(world.addresses.is_some())
+        .auto_rebind(false)
+        .link(move |index| Box::new(Director::new(world, index)))
+        .bind(SocketAddr::new(wildcard, 0))
+        .context("cannot open the phones' sockets")?;
+    let dialer = world.dialer.get_or_init(|| Dialer::new(client.endpoint().clone(), greetings));
+    let mut conductor = Conductor { world, dialer, supervisor, interrupted, onlooker, record: Record::default() };
+    conductor.await_answers()?;
+    // A crash during the run is a result, not a failure to run.
+    conductor.play(plan).or_else(|error| if conductor.record.crash.is_some() { Ok(()) } else { Err(error) })?;
+    conductor.record.own_audit_repairs = dialer.endpoint.total(Metric::AuditRepairs);
+    conductor.record.own_panics = dialer.endpoint.total(Metric::Panics);
+    client.shut_down();
+    Ok(conductor.record)
+}
+
+impl Conductor<'_> {
+    /// Waits until `done`, which it returns, or the deadline. Fails if the run cannot go on.
+    fn wait(&mut self, deadline: Micros, mut done: impl FnMut(&World) -> bool) -> Result<bool> {
+        loop {
+            ensure!(!self.interrupted.load(SeqCst), "interrupted");
+            if let Some(crash) = self.supervisor.as_mut().and_then(|supervisor| supervisor.find_crash()) {
+                bail!("{}", self.record.crash.insert(crash));
+            }
+            let (now, done) = (clock::now(), done(self.world));
+            if done || now >= deadline {
+                return Ok(done);
+            }
+            std::thread::sleep(Duration::from_micros((deadline - now).min(20 * MS)));
+        }
+    }
+
+    fn sleep_until(&mut self, deadline: Micros) -> Result<()> {
+        self.wait(deadline, |_| false).map(drop)
+    }
+
+    /// Dials each gateway until it completes a handshake, so that a wrong address or certificate
+    /// gives one error and not a run full of faults.
+    fn await_answers(&mut self) -> Result<()> {
+        let (world, deadline) = (self.world, clock::now() + STARTUP_LIMIT);
+        let (sender, answers) = mpsc::channel();
+        let mut silent: Vec<usize> = (0..world.targets.len()).collect();
+        let mut pause = PROBE_EVERY;
+        while let Some(&first) = silent.first() {
+            if clock::now() > deadline {
+                // One that is down now may be back later.
+                let may_be_out = world.setting.expect_outages && silent.len() < world.targets.len();
+                ensure!(may_be_out, "no answer from {}", world.targets[first].address);
+                break;
+            }
+            for &gateway in &silent {
+                let (source, errand) = (world.lease(), Errand::Probe(gateway, sender.clone()));
+                let route = Route { remote: world.targets[gateway].address, local: world.ip(source) };
+                self.dialer.dial((Greeting::Full, Manner::Reader), route, 0, Visitor { world, errand, source })?;
+            }
+            self.sleep_until(clock::now() + pause)?;
+            pause += pause / 4;
+            for (gateway, answer) in answers.try_iter() {
+                match answer {
+                    Err(ConnectionError::HandshakeTimedOut) => continue,
+                    Err(ConnectionError::PeerFailed(error)) if error.code == moorline::Code::CONNECTION_REFUSED => {}
+                    other => other.with_context(|| format!("no handshake with {}", world.targets[gateway].address))?,
+                }
+                silent.retain(|&other| other != gateway);
+            }
+        }
+        Ok(())
+    }
+
+    fn play(&mut self, plan: &Plan) -> Result<()> {
+        self.record.before = self.sample();
+        self.ramp()?;
+        let start = clock::now() + SECOND;
+        let window = start..start + from_secs(self.world.workload.duration_s);
+        self.world.window.get_or_init(|| window.clone());
+        for crew in &self.world.crews {
+            crew.stats.lock().window = window.clone();
+            crew.agenda.lock().push(start, Task::Start);
+        }
+        self.measure(&window, &plan.outages)?;
+        self.drain(&window, plan)
+    }
+
+    fn ramp(&mut self) -> Result<()> {
+        let (world, phones) = (self.world, self.world.roles.len());
+        let began = *world.ramp_began.get_or_init(clock::now);
+        let mut goal = 0;
+        while goal < phones {
+            goal = phones.min(world.in_service() + phones.div_ceil(100));
+            let gained = self.wait(clock::now() + RAMP_PATIENCE, |world| world.in_service() >= goal)?;
+            self.record.ramp_complete = gained && goal == phones;
+            if !gained || clock::now() > began + 3 * RAMP_PATIENCE + phones as Micros * MS {
+                break;
+            }
+        }
+        self.record.ramp = clock::now() - began;
+        (self.onlooker)(News::RampEnded, world, &self.record);
+        Ok(())
+    }
+
+    fn sample(&self) -> Sample {
+        let total = |metric| self.dialer.endpoint.total(metric);
+        let gateways = self.supervisor.iter().flat_map(|supervisor| &supervisor.gateways);
+        Sample {
+            at: clock::now(),
+            in_service: self.world.in_service(),
+            gateways: gateways.map(|gateway| gateway.usage()).collect(),
+            own: Usage::of(std::process::id()),
+            own_drops: total(Metric::DroppedBySocket) + total(Metric::DroppedByHandshakeSocket),
+            packets_out: total(Metric::DatagramsSent),
+            packets_in: total(Metric::DatagramsReceived),
+        }
+    }
+
+    fn measure(&mut self, window: &Range<Micros>, outages: &[Outage]) -> Result<()> {
+        let seconds = window.clone().step_by(SECOND as usize).chain([window.end]);
+        let mut steps: Vec<_> = seconds.map(|at| (at, News::Sampled)).collect();
+        for outage in outages {
+            let span = outage.event.span(window.start);
+            steps.extend([(span.start, News::Began(outage)), (span.end, News::Ended(outage))]);
+        }
+        steps.sort_by_key(|step| step.0);
+        for (at, step) in steps {
+            self.sleep_until(at)?;
+            if let News::Sampled = step {
+                self.record.samples.push(self.sample());
+            }
+            (self.onlooker)(step, self.world, &self.record);
+            match step {
+                News::Began(outage) => self.set_outage(outage, true)?,
+                News::Ended(outage) => self.set_outage(outage, false)?,
+                News::RampEnded | News::Sampled => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn set_outage(&mut self, outage: &Outage, begins: bool) -> Result<()> {
+        let gateway = &mut self.supervisor.as_mut().context("no gateway was started here")?.gateways[outage.gateway];
+        let (history, now) = (&self.world.targets[outage.gateway].history, clock::now());
+        if outage.event.action == Action::Pause {
+            history.lock().pauses.extend(begins.then(|| now..now + from_secs(outage.event.for_s)));
+            gateway.set_paused(begins)
+        } else if begins {
+            history.lock().kill(now);
+            gateway.kill()
+        } else {
+            history.lock().restart(now);
+            gateway.start()
+        }
+    }
+
+    /// Has every phone review its standing, each thread's `gap` apart. Returns when the last will.
+    fn sweep(&self, gap: Micros) -> Micros {
+        let (crews, now) = (&self.world.crews, clock::now());
+        for (role, crew) in crews.iter().enumerate() {
+            crew.agenda.lock().push(now, Task::Sweep { role, gap, order: Order::Review, share_of: None });
+        }
+        now + gap * self.world.roles.len().div_ceil(crews.len()) as Micros
+    }
+
+    fn drain(&mut self, window: &Range<Micros>, plan: &Plan) -> Result<()> {
+        let (world, workload) = (self.world, self.world.workload);
+        // After lost packets, backed-off probes can take most of an idle timeout to get through.
+        let is_gentle = workload.network.loss == 0.0 && workload.events.is_empty() && plan.outages.is_empty();
+        let default_limit = if world.setting.expect_outages {
+            HANG_LIMIT
+        } else if is_gentle {
+            10 * SECOND
+        } else {
+            35 * SECOND
+        };
+        let limit = plan.drain_limit.unwrap_or(default_limit);
+        let blackouts = workload.events.iter().filter(|event| event.action == Action::Blackout);
+        let calm = blackouts.map(|event| event.span(window.start).end).fold(clock::now(), Micros::max);
+        let last_kill = world.targets.iter().filter_map(|target| Some(target.history.lock().kills.last()?.start)).max();
+        let deadline = (calm + limit).max(last_kill.map_or(0, |kill| kill + HANG_LIMIT + SECOND));
+
+        // A late thread may still be sending what was due before the window's end.
+        self.sleep_until(clock::now() + 200 * MS)?;
+        world.drain_deadline.get_or_init(|| deadline);
+        let swept = self.sweep(REVIEW_GAP);
+        // The time that phones take to come back from a kill is part of the result.
+        let are_back = |world: &World| last_kill.is_none() || world.in_service() == world.roles.len();
+        self.wait(deadline.max(swept) + 2 * SECOND, |world| world.unsettled.load(SeqCst) == 0 && are_back(world))?;
+        self.record.drain = clock::now() - window.end;
+
+        world.farewell_limit.get_or_init(|| limit);
+        let gap = FAREWELL_GAP_AT_GATEWAY * world.crews.len() as Micros / world.targets.len() as Micros;
+        let swept = self.sweep(gap.max(FAREWELL_GAP_AT_THREAD));
+        // Each phone ends within `limit` of its turn. Only a thread that is far behind makes that late.
+        self.wait(swept + 2 * limit + 10 * SECOND, |world| world.live.load(SeqCst) == 0)?;
+        self.record.unjudged = world.live.load(SeqCst);
+        Ok(())
+    }
+}

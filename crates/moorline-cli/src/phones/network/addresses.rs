@@ -1,0 +1,85 @@
+//! The source addresses that phones lease.
+
+use crate::phones::clock::{MS, Micros};
+use anyhow::{Result, ensure};
+use ipnet::Ipv4Net;
+use std::net::{IpAddr, Ipv4Addr};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicUsize};
+
+/// Addresses beyond one a phone, for handshakes in flight and so that a freed one rests before reuse.
+const SPARE_MIN: usize = 1 << 10;
+const SPARE_MAX: usize = 1 << 20;
+
+const FREE: u32 = 0;
+const LEASED: u32 = 1;
+
+/// One address of the pool.
+#[derive(Clone, Copy)]
+pub struct Lease(u32);
+
+pub struct Addresses {
+    first: u32,
+    origin: Micros,
+    /// `FREE`, or `LEASED` plus the milliseconds from `origin` until which it loses every packet.
+    states: Box<[AtomicU32]>,
+    next: AtomicUsize,
+}
+
+impl Addresses {
+    pub fn new(range: Ipv4Net, phones: usize, origin: Micros) -> Result<Self> {
+        // Leaves out the network's own address, the first host (usually the gateway's) and broadcast.
+        let hosts = (range.hostmask().to_bits() as usize).saturating_sub(2);
+        ensure!(
+            hosts >= phones + SPARE_MIN,
+            "{range} is too small: {phones} phones need {} addresses",
+            phones + SPARE_MIN
+        );
+        let states = (0..hosts.min(phones + SPARE_MAX)).map(|_| AtomicU32::new(FREE)).collect();
+        Ok(Self { first: range.network().to_bits() + 2, origin, states, next: AtomicUsize::new(0) })
+    }
+
+    /// `None` if no free address turned up.
+    pub fn lease(&self) -> Option<Lease> {
+        let candidates = (0..self.states.len()).map(|_| self.next.fetch_add(1, Relaxed) % self.states.len());
+        let mut won =
+            candidates.filter(|&index| self.states[index].compare_exchange(FREE, LEASED, Relaxed, Relaxed).is_ok());
+        won.next().map(|index| Lease(index as u32))
+    }
+
+    pub fn free(&self, lease: Lease) {
+        self.states[lease.0 as usize].store(FREE, Relaxed);
+    }
+
+    pub fn darken(&self, lease: Lease, until: Micros) {
+        self.states[lease.0 as usize].store(LEASED + (until.saturating_sub(self.origin) / MS) as u32, Relaxed);
+    }
+
+    pub fn ip(&self, lease: Lease) -> IpAddr {
+        Ipv4Addr::from_bits(self.first + lease.0).into()
+    }
+
+    /// Until when an address loses every packet, or `None` if nobody has it.
+    pub fn dark_until(&self, address: Ipv4Addr) -> Option<Micros> {
+        let state = self.states.get(address.to_bits().wrapping_sub(self.first) as usize)?.load(Relaxed);
+        state.checked_sub(LEASED).map(|ms| self.origin + Micros::from(ms) * MS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_address_has_one_holder_until_it_is_freed() {
+        let pool = Addresses::new("10.1.0.0/21".parse().unwrap(), 10, 0).unwrap();
+        let leases: Vec<_> = std::iter::from_fn(|| pool.lease()).collect();
+        assert_eq!(leases.len(), 2045);
+        assert_eq!(pool.ip(leases[2044]), Ipv4Addr::new(10, 1, 7, 254));
+        pool.darken(leases[7], 5 * MS);
+        assert_eq!(pool.dark_until(Ipv4Addr::new(10, 1, 0, 9)), Some(5 * MS));
+        pool.free(leases[7]);
+        assert_eq!(pool.dark_until(Ipv4Addr::new(10, 1, 0, 9)), None);
+        assert_eq!(pool.lease().map(|lease| lease.0), Some(7));
+    }
+}

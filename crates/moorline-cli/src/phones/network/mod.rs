@@ -1,0 +1,98 @@
+//! The simulated network at one worker's socket.
+
+pub mod addresses;
+pub mod junk;
+mod lane;
+
+use super::clock::{Micros, NEVER};
+use super::rng::Rng;
+use super::world::World;
+use lane::Lane;
+use moorline::{Route, Way};
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+
+/// Sends a datagram on its way.
+pub type Pass<'a> = &'a mut dyn FnMut(Way, Route, &[u8]);
+
+/// A source address from which nothing leaves: that of a phone that has vanished. Like the next, it
+/// only marks packets for [`Network`] and never reaches a socket.
+pub const VOID: IpAddr = IpAddr::V4(Ipv4Addr::new(0, 0, 0, 1));
+/// A source address from which only the first Initial leaves: that of an abandoned handshake.
+pub const ABANDONING: IpAddr = IpAddr::V4(Ipv4Addr::new(0, 0, 0, 2));
+
+/// Phones whose addresses are this far apart share their bursts of loss and their order of packets.
+const LANES: usize = 1 << 16;
+
+pub struct Network {
+    world: &'static World,
+    rng: Rng,
+    /// Out and in. Empty if the workload's network is perfect.
+    lanes: Vec<[Lane; 2]>,
+    /// By when they are due, then by arrival.
+    held: BTreeMap<(Micros, u64), (Way, Route, Vec<u8>)>,
+    held_ever: u64,
+    /// Until when the whole socket loses every packet, where phones share it.
+    pub dark_until: Micros,
+    /// How many Initials from [`ABANDONING`] are yet to leave.
+    pub abandoned_initials: u32,
+}
+
+impl Network {
+    pub fn new(world: &'static World, rng: Rng) -> Self {
+        let lanes = vec![Default::default(); if world.workload.network.is_perfect() { 0 } else { LANES }];
+        Self { world, rng, lanes, held: BTreeMap::new(), held_ever: 0, dark_until: 0, abandoned_initials: 0 }
+    }
+
+    pub fn carry(&mut self, now: Micros, way: Way, route: Route, datagram: &[u8], pass: Pass<'_>) {
+        match route.local {
+            Some(ABANDONING) if self.abandoned_initials > 0 && junk::is_initial(datagram) => {
+                self.abandoned_initials -= 1;
+                self.send_as_stranger(route.remote, datagram, pass);
+            }
+            Some(VOID | ABANDONING) => {}
+            _ if self.is_cut(now, way, route) => {}
+            _ if self.lanes.is_empty() => pass(way, route, datagram),
+            local => {
+                let address = if let Some(IpAddr::V4(address)) = local { address.to_bits() as usize } else { 0 };
+                let lane = &mut self.lanes[address % LANES][usize::from(matches!(way, Way::In))];
+                for due in lane.carry(&self.world.workload.network, now, &mut self.rng).into_iter().flatten() {
+                    if due <= now {
+                        pass(way, route, datagram);
+                    } else {
+                        self.held_ever += 1;
+                        self.held.insert((due, self.held_ever), (way, route, datagram.to_vec()));
+                    }
+                }
+            }
+        }
+    }
+
+    /// Whether the phone is in a blackout, or has left the address that a packet is for.
+    fn is_cut(&self, now: Micros, way: Way, route: Route) -> bool {
+        let (Some(addresses), Some(IpAddr::V4(local))) = (&self.world.addresses, route.local) else {
+            return now < self.dark_until;
+        };
+        // A phone's CONNECTION_CLOSE leaves just after it has given its address back.
+        addresses.dark_until(local).map_or(matches!(way, Way::In), |until| now < until)
+    }
+
+    /// Sends from an address at which nobody listens for the answer.
+    pub fn send_as_stranger(&self, remote: SocketAddr, datagram: &[u8], pass: Pass<'_>) {
+        let mut source = self.world.lease();
+        pass(Way::Out, Route { remote, local: self.world.ip(source) }, datagram);
+        self.world.free(&mut source);
+    }
+
+    /// Passes what is due, and returns when more will be.
+    pub fn release(&mut self, now: Micros, pass: Pass<'_>) -> Micros {
+        while let Some(entry) = self.held.first_entry() {
+            if entry.key().0 > now {
+                return entry.key().0;
+            }
+            let (way, route, datagram) = entry.remove();
+            pass(way, route, &datagram);
+        }
+        NEVER
+    }
+}

@@ -1,0 +1,123 @@
+//! Checks what arrives on a phone's streams, and records what the checkers find.
+
+use super::Phone;
+use crate::harbor::CODE_TOO_SLOW;
+use crate::phones::check::{Finding, Wrong};
+use crate::phones::clock::{Micros, SECOND, to_secs};
+use crate::phones::results::stats::Group;
+use crate::phones::stream::Check;
+use crate::phones::workload::Kind;
+use moorline::Turn;
+
+/// A tick stream on a clean path that is this much overdue went silent, even if it comes back.
+const TICK_SILENCE: Micros = 10 * SECOND;
+
+/// Why a stream is over.
+pub enum End {
+    Finished,
+    Reset(u64),
+    Wrong(Wrong),
+}
+
+impl Phone {
+    pub(super) fn read(&mut self, connection: &mut Turn<'_>, index: usize, data: &[u8], fin: bool) {
+        let (now, stream, mut findings) = (connection.now().0, &mut self.streams[index], Vec::new());
+        let checked = stream.feed(data, fin, &mut findings);
+        let (kind, opened, last_heard) = (stream.kind(), stream.opened, stream.heard);
+        if !data.is_empty() {
+            stream.heard = now;
+        }
+        match &self.streams[index].check {
+            Check::Download(_) => {
+                self.world.stats(connection).at(now, |second| second.download_bytes += data.len() as u64)
+            }
+            Check::Tick(tick) if now > last_heard + tick.period + TICK_SILENCE && self.path_worked(last_heard) => {
+                let detail = format_args!("silent for {:.1} s", to_secs(now - last_heard));
+                self.report(connection, Group::Stalled, "tick_then_recovered".into(), detail);
+            }
+            _ => {}
+        }
+        for finding in findings {
+            match finding {
+                Finding::Delivered(scheduled) => self.delivered(connection, kind, scheduled),
+                Finding::Tick { unix, slip } => self.ticked(connection, unix, slip, opened),
+                Finding::Joined => {
+                    self.send_only_message(connection, self.places[index].source.into());
+                    self.advance(connection);
+                }
+                Finding::Wrong(wrong) => self.wrong(connection, kind, wrong),
+            }
+        }
+        match checked {
+            Err(wrong) => self.end_stream(connection, index, End::Wrong(wrong)),
+            Ok(()) if fin => self.end_stream(connection, index, End::Finished),
+            Ok(()) => {}
+        }
+    }
+
+    /// Whether none of this phone's packets have been lost or held up on purpose since then.
+    fn path_worked(&self, since: Micros) -> bool {
+        let is_clean = self.world.workload.network.loss == 0.0 && !self.world.setting.expect_outages;
+        is_clean && since > self.dark().end && !self.target().history.lock().was_out_since(since)
+    }
+
+    fn delivered(&self, connection: &Turn<'_>, kind: Kind, scheduled: Micros) {
+        let crossings = if kind == Kind::Tick { 1 } else { 2 };
+        let (now, path_delay) = (connection.now().0, crossings * self.world.workload.network.delay());
+        let delay = now.saturating_sub(scheduled + path_delay);
+        let is_measured = self.world.stats(connection).delivered(kind, scheduled, now, delay);
+        // A room message also depends on its sender's path, which is not known here.
+        if delay > SECOND && is_measured && matches!(kind, Kind::Echo | Kind::Tick) && self.path_worked(scheduled) {
+            let cause =
+                format!("{}_{}", kind.name(), if self.moved.is_some() { "after_a_move" } else { "never_moved" });
+            self.report(connection, Group::Late, cause, format_args!("took {:.3} s", to_secs(delay)));
+        }
+    }
+
+    fn ticked(&self, connection: &Turn<'_>, unix: Micros, slip: Micros, opened: Micros) {
+        let (now, world, target) = (connection.now().0, self.world, self.target());
+        // Only on loopback is the gateway's clock known to be ours.
+        let made = if !target.address.ip().is_loopback() {
+            now.saturating_sub(world.workload.network.delay() + target.delay_over_quickest(unix, now))
+        } else if (opened..now + 2 * SECOND).contains(&(unix + SECOND).wrapping_sub(world.unix_origin)) {
+            unix.saturating_sub(world.unix_origin).min(now)
+        } else {
+            return self.wrong(connection, Kind::Tick, Wrong::BadBytes);
+        };
+        self.delivered(connection, Kind::Tick, made);
+        let mut stats = world.stats(connection);
+        if stats.window.contains(&made) {
+            stats.tick_slip.record(slip);
+        }
+    }
+
+    fn wrong(&self, connection: &Turn<'_>, kind: Kind, wrong: Wrong) {
+        self.report(connection, Group::Wrong, format!("{}_{}", kind.name(), wrong.name()), "failed its check");
+    }
+
+    pub(super) fn end_stream(&mut self, connection: &mut Turn<'_>, index: usize, end: End) {
+        let (place, stream) = (self.places.remove(index), self.streams.remove(index));
+        let kind = stream.kind();
+        match end {
+            End::Finished if kind == Kind::Download => self.delivered(connection, kind, stream.opened),
+            End::Finished => {}
+            End::Wrong(wrong) => self.wrong(connection, kind, wrong),
+            // A gateway over its memory budget may shed any stream that is not being read.
+            End::Reset(CODE_TOO_SLOW) if !self.reads() => {
+                self.count(connection, Group::ExpectedEnd, "non_reader_fell_behind")
+            }
+            End::Reset(CODE_TOO_SLOW) if matches!(kind, Kind::Room | Kind::Tick) => {
+                self.count(connection, Group::ExpectedEnd, "reader_fell_behind");
+            }
+            End::Reset(code) => {
+                self.report(connection, Group::UnexpectedReset, format!("{}_code_{code}", kind.name()), "reset")
+            }
+        }
+        if let (End::Reset(_) | End::Wrong(_), Some(id)) = (end, place.id) {
+            connection.reset(id, 0);
+            connection.stop(id, 0);
+            self.restart_source(connection, place.source.into());
+        }
+        self.close_if_farewell_is_answered(connection);
+    }
+}

@@ -1,0 +1,155 @@
+//! What `phones`, `fleet` and `demo` have in common: the flags of a run, and its course from a
+//! workload to a printed verdict.
+
+use super::clock::{from_secs, to_secs};
+use super::conductor::{self, News, Onlooker, Outage, Plan};
+use super::dial::Greetings;
+use super::results::{Record, Results, table};
+use super::supervisor::{Cpus, SERVER_NAME, Supervisor};
+use super::workload::{Action, Workload};
+use super::world::{Setting, World};
+use anyhow::{Context, Result, ensure};
+use ipnet::Ipv4Net;
+use serde_json::Value;
+use std::fs::File;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
+
+/// Which workload to play, and where its results go.
+#[derive(clap::Args)]
+pub struct Script {
+    /// The workload file
+    #[arg(value_name = "WORKLOAD.toml")]
+    workload: PathBuf,
+    /// Phones for each gateway, in place of the workload's; churn and floods scale with it
+    #[arg(long, value_name = "N")]
+    phones: Option<NonZeroUsize>,
+    /// Seconds to measure, in place of the workload's
+    #[arg(long, value_name = "SECONDS")]
+    duration: Option<f64>,
+    /// The seed, in place of the workload's
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Also write the result here, with a timeline
+    #[arg(long, value_name = "FILE")]
+    json: Option<PathBuf>,
+}
+
+impl Script {
+    pub fn load(&self) -> Result<Workload> {
+        let mut workload = Workload::load(&self.workload)?;
+        workload.scale_to(self.phones.map_or(workload.phones, NonZeroUsize::get));
+        workload.duration_s = self.duration.unwrap_or(workload.duration_s);
+        workload.seed = self.seed.unwrap_or(workload.seed);
+        workload.events.retain(|event| event.at_s < workload.duration_s);
+        workload.validate()?;
+        // Better to find out now than after the run.
+        self.create_json()?;
+        Ok(workload)
+    }
+
+    fn create_json(&self) -> Result<Option<File>> {
+        let create = |path: &PathBuf| File::create(path).with_context(|| format!("cannot write {}", path.display()));
+        self.json.as_ref().map(create).transpose()
+    }
+
+    /// Prints the table and a last line of JSON, with what the gateways counted if that is known.
+    pub fn publish(&self, results: &Results, gateway_counters: Value) -> Result<()> {
+        let mut summary = results.summary(&self.workload.file_stem().unwrap_or_default().to_string_lossy());
+        summary["gateway_counters"] = gateway_counters;
+        table::print(&summary);
+        println!("{summary}");
+        summary["timeline"] = results.timeline();
+        self.create_json()?.map(|file| serde_json::to_writer(std::io::BufWriter::new(file), &summary)).transpose()?;
+        Ok(())
+    }
+}
+
+/// How the phones are run.
+#[derive(clap::Args, Default)]
+pub struct Tuning {
+    /// Threads for the phones [default: half the CPUs, from 2 to 8]
+    #[arg(long, value_name = "N")]
+    pub threads: Option<NonZeroUsize>,
+    /// Local addresses to give each phone its own [default: 127.0.0.0/8 on loopback, otherwise phones share ports]
+    #[arg(long, value_name = "CIDR")]
+    pub source_range: Option<Ipv4Net>,
+    /// Have phones share ports, and rebind by changing socket, even on loopback
+    #[arg(long, conflicts_with = "source_range")]
+    pub share_ports: bool,
+    /// Handshakes in flight during the ramp; raise it on a path with a long round trip [default: 128]
+    #[arg(long, value_name = "N")]
+    pub ramp_window: Option<NonZeroUsize>,
+    /// Seconds that phones wait at the end for what they are owed [default: 10, or 35 with loss or events]
+    #[arg(long, value_name = "SECONDS")]
+    pub drain: Option<u32>,
+}
+
+/// The gateways that a run plays against.
+pub enum Opponents<'a> {
+    Supervised { supervisor: &'a mut Supervisor, outages: Vec<Outage>, cpus: Option<Cpus> },
+    Outside { addresses: Vec<SocketAddr>, greetings: Greetings, expect_outages: bool },
+}
+
+impl Tuning {
+    pub fn play(
+        &self,
+        workload: Workload,
+        opponents: Opponents<'_>,
+        interrupted: &AtomicBool,
+        onlooker: Onlooker<'_>,
+    ) -> Result<Results> {
+        let (gateways, greetings, supervisor, outages, expect_outages) = match opponents {
+            Opponents::Supervised { supervisor, outages, cpus } => {
+                cpus.as_ref().map(Cpus::leave).transpose()?;
+                let greetings = Greetings::new(&std::fs::read(supervisor.path("cert.pem"))?, SERVER_NAME)?;
+                let addresses = supervisor.gateways.iter().map(|gateway| gateway.address).collect();
+                (addresses, greetings, Some(supervisor), outages, false)
+            }
+            Opponents::Outside { addresses, greetings, expect_outages } => {
+                (addresses, greetings, None, Vec::new(), expect_outages)
+            }
+        };
+        let phones = workload.phones * gateways.len();
+        ensure!(phones <= 8_000_000, "{phones} phones are too many for one process, which takes 8 million");
+        let are_ipv4 = gateways.iter().all(SocketAddr::is_ipv4);
+        ensure!(are_ipv4 || self.source_range.is_none(), "--source-range needs gateways with IPv4 addresses");
+        let on_loopback = are_ipv4 && !self.share_ports && gateways.iter().all(|gateway| gateway.ip().is_loopback());
+        let source_range = self.source_range.or(on_loopback.then(|| Ipv4Net::new_assert(Ipv4Addr::LOCALHOST, 8)));
+        let half_the_cpus = std::thread::available_parallelism()?.get() / 2;
+        let threads = self.threads.map_or(half_the_cpus.clamp(2, 8), NonZeroUsize::get).min(phones);
+        let ramp_window = self.ramp_window.map_or(128, NonZeroUsize::get);
+        let world = World::create(workload, Setting { gateways, threads, source_range, expect_outages, ramp_window })?;
+        let plan = Plan { outages, drain_limit: self.drain.map(|seconds| from_secs(seconds.into())) };
+        let record = conductor::conduct(world, greetings, &plan, supervisor, interrupted, onlooker)?;
+        Ok(Results::new(world, record))
+    }
+}
+
+/// A line on a step of a run, for all but its seconds.
+pub fn describe(news: News<'_>, world: &World, record: &Record) -> Option<String> {
+    let (outage, verb) = match news {
+        News::Sampled => return None,
+        News::RampEnded => {
+            let (served, phones, seconds) = (world.in_service(), world.roles.len(), to_secs(record.ramp));
+            return Some(format!("{served} of {phones} phones in service after {seconds:.1} s"));
+        }
+        News::Began(outage) => (outage, if outage.event.action == Action::Kill { "killed" } else { "paused" }),
+        News::Ended(outage) => (outage, if outage.event.action == Action::Kill { "restarted" } else { "resumed" }),
+    };
+    Some(format!("{verb} gateway {}", outage.gateway))
+}
+
+/// The onlooker of `phones` and `fleet`, whose standard output is kept for the result.
+pub fn log_progress(news: News<'_>, world: &World, record: &Record) {
+    let seconds = record.samples.len().saturating_sub(1);
+    match describe(news, world, record) {
+        Some(line) => tracing::info!("{line}"),
+        None if seconds > 0 && seconds.is_multiple_of(10) => {
+            tracing::info!("{seconds} s: {} phones in service", world.in_service());
+        }
+        None => {}
+    }
+}

@@ -1,0 +1,147 @@
+//! Gateways as child processes: their files, their starts, kills and pauses, and what they use.
+//! None outlives this process, however it ends.
+
+mod cpus;
+mod usage;
+
+pub use cpus::Cpus;
+pub use usage::Usage;
+
+use crate::cert::write_self_signed;
+use anyhow::{Context, Result};
+use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
+use std::ffi::OsString;
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use tempfile::TempDir;
+
+/// The name in the certificate that is made for the gateways.
+pub const SERVER_NAME: &str = "localhost";
+
+/// Where gateways that are started here run.
+#[derive(clap::Args, Default)]
+pub struct Placement {
+    /// CPUs for the gateways, such as 4-7; the phones keep off them
+    #[arg(long, value_name = "LIST")]
+    pub gateway_cpus: Option<Cpus>,
+    /// The first gateway's port on 127.0.0.1, with the others after it [default: any free ports]
+    #[arg(long)]
+    pub port: Option<u16>,
+}
+
+pub struct Supervisor {
+    pub gateways: Vec<Gateway>,
+    cpus: Option<Cpus>,
+    /// Declared last, so that it is removed only once the gateways have ended.
+    files: TempDir,
+}
+
+pub struct Gateway {
+    pub address: SocketAddr,
+    /// Holds the port until the first start. Without this check, a gateway that shares ports could
+    /// split the load with a stranger.
+    reservation: Option<UdpSocket>,
+    command: Option<Command>,
+    child: Option<Child>,
+    /// Up to the last kill.
+    earlier: Usage,
+}
+
+impl Supervisor {
+    /// Makes a certificate and a secret, and finds `count` ports.
+    pub fn new(count: usize, placement: &Placement) -> Result<Self> {
+        let files = tempfile::Builder::new().prefix("moorline-").tempdir().context("cannot make a temporary folder")?;
+        let path = |name| files.path().join(name);
+        write_self_signed(&[SERVER_NAME.to_owned()], &path("cert.pem"), &path("key.pem"))?;
+        let secret = format!("{:032x}{:032x}\n", rand::random::<u128>(), rand::random::<u128>());
+        crate::cert::create(&path("secret"), 0o600, &secret)?;
+        let reserve = |index: usize| {
+            let port = placement.port.map_or(Ok(0), |first| u16::try_from(usize::from(first) + index));
+            let port = port.context("the gateways' ports would pass 65535")?;
+            let socket =
+                UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).with_context(|| format!("port {port} is not free"))?;
+            let address = socket.local_addr()?;
+            Ok(Gateway { address, reservation: Some(socket), command: None, child: None, earlier: Usage::default() })
+        };
+        Ok(Self { gateways: (0..count).map(reserve).collect::<Result<_>>()?, cpus: placement.gateway_cpus, files })
+    }
+
+    /// A path in the folder that is removed at the end.
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.files.path().join(name)
+    }
+
+    /// Starts a gateway as `words`, followed by the flags that every Harbor gateway takes.
+    pub fn launch(&mut self, index: usize, words: &[OsString], workers: usize) -> Result<()> {
+        let (program, arguments) = words.split_first().context("no gateway command")?;
+        let mut command = Command::new(program);
+        command.args(arguments).arg("--listen").arg(self.gateways[index].address.to_string());
+        command.arg("--workers").arg(workers.to_string());
+        for (flag, name) in [("--cert", "cert.pem"), ("--key", "key.pem"), ("--secret-file", "secret")] {
+            command.arg(flag).arg(self.path(name));
+        }
+        // In a group of its own it does not get the terminal's Ctrl-C, which would look like a crash.
+        command.stdin(Stdio::null()).stdout(std::io::stderr()).process_group(0);
+        let cpus = self.cpus;
+        // SAFETY: the closure makes two system calls, and neither allocates nor takes a lock.
+        unsafe {
+            command.pre_exec(move || {
+                set_parent_process_death_signal(Some(Signal::KILL))?;
+                cpus.as_ref().map_or(Ok(()), Cpus::enter)
+            });
+        }
+        self.gateways[index].command = Some(command);
+        self.gateways[index].start()
+    }
+
+    /// Describes a gateway that has ended by itself, if there is one.
+    pub fn find_crash(&mut self) -> Option<String> {
+        self.gateways.iter_mut().find_map(|gateway| {
+            let status = gateway.child.as_mut()?.try_wait().ok()??;
+            gateway.child = None;
+            Some(format!("the gateway at {} ended by itself ({status})", gateway.address))
+        })
+    }
+}
+
+impl Gateway {
+    /// Call it on the main thread: a child is killed when the thread that started it ends.
+    pub fn start(&mut self) -> Result<()> {
+        let command = self.command.as_mut().context("the gateway was never launched")?;
+        self.reservation = None;
+        self.child = Some(command.spawn().with_context(|| format!("cannot start {:?}", command.get_program()))?);
+        Ok(())
+    }
+
+    pub fn kill(&mut self) -> Result<()> {
+        self.earlier = Usage { rss: 0, ..self.usage() };
+        self.signal(Signal::KILL)?;
+        self.child.take().map(|mut child| child.wait()).transpose()?;
+        Ok(())
+    }
+
+    pub fn set_paused(&self, paused: bool) -> Result<()> {
+        self.signal(if paused { Signal::STOP } else { Signal::CONT })
+    }
+
+    fn signal(&self, signal: Signal) -> Result<()> {
+        let Some(child) = &self.child else { return Ok(()) };
+        kill_process(Pid::from_child(child), signal)
+            .with_context(|| format!("cannot signal the gateway at {}", self.address))
+    }
+
+    /// Over all its lives.
+    pub fn usage(&self) -> Usage {
+        self.earlier.followed_by(self.child.as_ref().map_or_else(Usage::default, |child| Usage::of(child.id())))
+    }
+}
+
+impl Drop for Gateway {
+    fn drop(&mut self) {
+        if let Err(error) = self.kill() {
+            tracing::warn!("{error:#}");
+        }
+    }
+}

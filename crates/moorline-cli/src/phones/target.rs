@@ -1,0 +1,63 @@
+//! One gateway as the phones know it: its address, its outages and how many it serves.
+
+use super::clock::{Micros, NEVER};
+use parking_lot::Mutex;
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
+
+pub struct Target {
+    pub address: SocketAddr,
+    pub history: Mutex<History>,
+    /// The least that our clock has read ahead of a tick's timestamp.
+    clock_gap: AtomicI64,
+}
+
+#[derive(Default)]
+pub struct History {
+    /// From each kill to its restart, which is `NEVER` until it happens.
+    pub kills: Vec<Range<Micros>>,
+    pub pauses: Vec<Range<Micros>>,
+    /// Phones that the present process serves.
+    pub in_service: usize,
+}
+
+impl History {
+    pub fn kill(&mut self, now: Micros) {
+        self.kills.push(now..NEVER);
+        self.in_service = 0;
+    }
+
+    pub fn restart(&mut self, now: Micros) {
+        if let Some(kill) = self.kills.last_mut() {
+            kill.end = now;
+        }
+    }
+
+    /// When the process that answered a handshake at this moment was killed.
+    pub fn killed_since(&self, answered: Micros) -> Option<Micros> {
+        self.kills.iter().find(|kill| answered < kill.end).map(|kill| kill.start)
+    }
+
+    /// Whether the gateway has been down or paused at any time since then.
+    pub fn was_out_since(&self, since: Micros) -> bool {
+        self.kills.iter().chain(&self.pauses).any(|outage| since < outage.end)
+    }
+}
+
+impl Target {
+    pub fn new(address: SocketAddr) -> Self {
+        Self { address, history: Mutex::default(), clock_gap: AtomicI64::new(i64::MAX) }
+    }
+
+    /// How much longer a tick took than the quickest so far: all that is known of a gateway whose
+    /// clock is not ours.
+    pub fn delay_over_quickest(&self, stamp: Micros, arrived: Micros) -> Micros {
+        let gap = arrived as i64 - stamp as i64;
+        if gap < self.clock_gap.load(Relaxed) {
+            self.clock_gap.fetch_min(gap, Relaxed);
+        }
+        gap.abs_diff(self.clock_gap.load(Relaxed))
+    }
+}

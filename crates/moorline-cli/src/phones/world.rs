@@ -1,0 +1,159 @@
+//! What the conductor, the directors and the phones share during a run.
+
+use super::cast::{self, Part};
+use super::clock::{self, Micros, NEVER};
+use super::dial::Dialer;
+use super::director::Agenda;
+use super::network::addresses::{Addresses, Lease};
+use super::results::stats::Stats;
+use super::target::Target;
+use super::workload::{Action, Workload};
+use crate::harbor::unix_ns;
+use anyhow::Result;
+use ipnet::Ipv4Net;
+use moorline::{ConnectionRef, Turn};
+use parking_lot::{Mutex, MutexGuard};
+use std::net::{IpAddr, SocketAddr};
+use std::ops::Range;
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicUsize;
+
+/// The choices of a run that are not in its workload.
+pub struct Setting {
+    pub gateways: Vec<SocketAddr>,
+    pub threads: usize,
+    /// Without one, phones share their worker's address and port.
+    pub source_range: Option<Ipv4Net>,
+    /// Gateways are killed or cut off at times that the run is not told.
+    pub expect_outages: bool,
+    /// Handshakes that the ramp may have in flight on a perfect network.
+    pub ramp_window: usize,
+}
+
+pub struct World {
+    pub workload: &'static Workload,
+    pub setting: Setting,
+    pub targets: Vec<Target>,
+    /// Role `n` belongs to crew `n % threads`.
+    pub roles: Vec<Role>,
+    pub crews: Vec<Crew>,
+    pub addresses: Option<Addresses>,
+    /// The Unix time at which our clock read zero.
+    pub unix_origin: Micros,
+    /// Set once the client exists.
+    pub dialer: OnceLock<Dialer>,
+    /// Set once the gateways answer: the ramp may begin.
+    pub ramp_began: OnceLock<Micros>,
+    /// The measured period. Phones send from the ramp until its end.
+    pub window: OnceLock<Range<Micros>>,
+    /// Set once phones are to wait for what they are owed: until when.
+    pub drain_deadline: OnceLock<Micros>,
+    /// Set once phones are to finish their streams: how long the answers may take.
+    pub farewell_limit: OnceLock<Micros>,
+    /// Phones that hold a connection or are dialling.
+    pub live: AtomicUsize,
+    /// Those of them that have not yet been paid or judged in the drain.
+    pub unsettled: AtomicUsize,
+}
+
+/// A part, and the state that passes from each phone that plays it to the next.
+pub struct Role {
+    pub part: Part,
+    pub state: Mutex<RoleState>,
+}
+
+#[derive(Default)]
+pub struct RoleState {
+    pub connection: Option<ConnectionRef>,
+    /// Dials that have failed in a row.
+    pub failures: u32,
+    /// How many of its gateway's kills it has come back from.
+    pub recovered: usize,
+    /// Its latest blackout.
+    pub dark: Range<Micros>,
+}
+
+/// What belongs to one worker thread. Others seldom take these locks.
+#[derive(Default)]
+#[repr(align(128))]
+pub struct Crew {
+    pub stats: Mutex<Stats>,
+    pub agenda: Mutex<Agenda>,
+    pub dialling: AtomicUsize,
+}
+
+impl World {
+    /// The world lasts as long as the process, so that a million phones need not count references to it.
+    pub fn create(workload: Workload, setting: Setting) -> Result<&'static Self> {
+        let workload: &'static Workload = Box::leak(Box::new(workload));
+        let mut casts: Vec<_> = (0..setting.gateways.len()).map(|gateway| cast::draw(workload, gateway)).collect();
+        let mut roles = Vec::with_capacity(casts.len() * workload.phones);
+        for _ in 0..workload.phones {
+            roles.extend(casts.iter_mut().filter_map(Vec::pop).map(|part| Role { part, state: Mutex::default() }));
+        }
+        let addresses =
+            setting.source_range.map(|range| Addresses::new(range, roles.len(), clock::now())).transpose()?;
+        Ok(Box::leak(Box::new(Self {
+            workload,
+            targets: setting.gateways.iter().copied().map(Target::new).collect(),
+            roles,
+            crews: (0..setting.threads).map(|_| Crew::default()).collect(),
+            addresses,
+            setting,
+            unix_origin: unix_ns() / 1_000 - clock::now(),
+            dialer: OnceLock::new(),
+            ramp_began: OnceLock::new(),
+            window: OnceLock::new(),
+            drain_deadline: OnceLock::new(),
+            farewell_limit: OnceLock::new(),
+            live: AtomicUsize::new(0),
+            unsettled: AtomicUsize::new(0),
+        })))
+    }
+
+    pub fn crew_of(&self, role: usize) -> &Crew {
+        &self.crews[role % self.crews.len()]
+    }
+
+    /// The figures of the thread that a connection is on.
+    pub fn stats(&self, connection: &Turn<'_>) -> MutexGuard<'_, Stats> {
+        self.crews[connection.partition()].stats.lock()
+    }
+
+    pub fn in_service(&self) -> usize {
+        self.targets.iter().map(|target| target.history.lock().in_service).sum()
+    }
+
+    /// When phones stop sending.
+    pub fn cutoff(&self) -> Micros {
+        self.window.get().map_or(NEVER, |window| window.end)
+    }
+
+    /// What the surges under way multiply send rates by.
+    pub fn surge_factor(&self, at: Micros) -> f64 {
+        let Some(window) = self.window.get() else { return 1.0 };
+        let surges = self.workload.events.iter().filter(|event| event.action == Action::Surge);
+        surges.filter(|surge| surge.span(window.start).contains(&at)).map(|surge| surge.factor).product()
+    }
+
+    /// A new source address. `None` where phones have none of their own, or all are taken.
+    pub fn lease(&self) -> Option<Lease> {
+        self.addresses.as_ref()?.lease()
+    }
+
+    pub fn ip(&self, lease: Option<Lease>) -> Option<IpAddr> {
+        Some(self.addresses.as_ref()?.ip(lease?))
+    }
+
+    pub fn darken(&self, lease: Option<Lease>, until: Micros) {
+        if let Some((addresses, lease)) = self.addresses.as_ref().zip(lease) {
+            addresses.darken(lease, until);
+        }
+    }
+
+    pub fn free(&self, lease: &mut Option<Lease>) {
+        if let Some((addresses, lease)) = self.addresses.as_ref().zip(lease.take()) {
+            addresses.free(lease);
+        }
+    }
+}
