@@ -1,0 +1,94 @@
+//! Rule 3: the allowance that writers on other threads share, and their wake-ups.
+
+use crate::scene::{Bell, Scene, check, spawn};
+use moorline_core::{ConnectionError, Direction, SendError, StreamWriter};
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+
+const WINDOW: u32 = 32 << 10;
+const BULK: &[u8] = &[7; WINDOW as usize];
+
+fn send_waiting(writer: &mut StreamWriter, data: &[u8]) -> Result<usize, SendError> {
+    let bell = Arc::<Bell>::default();
+    let waker = Waker::from(bell.clone());
+    loop {
+        match writer.poll_send(&mut Context::from_waker(&waker), data) {
+            Poll::Ready(outcome) => return outcome,
+            Poll::Pending => bell.wait(),
+        }
+    }
+}
+
+/// A writer is stuck, and what frees it arrives just as it begins to wait.
+fn stuck_writer_is_woken(stream_window: u32) {
+    let mut scene = Scene::new(stream_window);
+    let mut writer = scene.writer();
+    assert!(writer.try_send(BULK).unwrap() > 0);
+    scene.owner.run();
+    assert_eq!(writer.try_send(BULK), Ok(0));
+    scene.owner.send_to(&mut scene.client);
+    scene.client.run();
+
+    let endpoint = scene.owner.partition.endpoint().clone();
+    let caller = spawn(move || {
+        assert!(send_waiting(&mut writer, BULK).unwrap() > 0);
+        endpoint.shut_down();
+        writer
+    });
+    scene.client.send_to(&mut scene.owner);
+    scene.owner.serve();
+    caller.join().unwrap();
+}
+
+#[test]
+fn a_writer_out_of_stream_credit_is_woken_by_more() {
+    check(2, || stuck_writer_is_woken(100));
+}
+
+#[test]
+fn a_writer_out_of_allowance_is_woken_by_an_acknowledgement() {
+    check(2, || stuck_writer_is_woken(WINDOW));
+}
+
+#[test]
+fn a_waiting_writer_gets_the_connections_own_error() {
+    check(3, || {
+        let mut scene = Scene::new(100);
+        let mut writer = scene.writer();
+        assert_eq!(writer.try_send(BULK), Ok(100));
+        scene.connection.abort(0, "").unwrap();
+        let caller = spawn(move || send_waiting(&mut writer, BULK));
+        scene.owner.run();
+        assert_eq!(caller.join().unwrap(), Err(SendError::Connection(ConnectionError::Closed { delivered: false })));
+    });
+}
+
+#[test]
+fn two_writers_and_the_owner_never_take_more_than_one_would_get() {
+    check(2, || {
+        let mut scene = Scene::new(WINDOW);
+        let writers = [scene.writer(), scene.writer()];
+        // The congestion window, and half of what may wait beyond it.
+        let allowance = scene.turn(|turn| turn.stats().congestion_window) as usize * 5 / 4;
+        let callers = writers.map(|mut writer| spawn(move || (writer.try_send(&BULK[..6000]).unwrap(), writer)));
+        let own = scene.turn(|turn| turn.open_stream(Direction::Unidirectional).map(|id| turn.send(id, BULK)));
+        let theirs = callers.map(|caller| caller.join().unwrap());
+        let taken = own.unwrap().unwrap() + theirs[0].0 + theirs[1].0;
+        assert!((allowance - 1200..=allowance).contains(&taken), "{taken} of {allowance}");
+    });
+}
+
+#[test]
+fn a_close_that_races_a_send_delivers_whatever_was_taken() {
+    check(3, || {
+        let mut scene = Scene::new(WINDOW);
+        let mut writer = scene.writer();
+        scene.connection.close(0, "").unwrap();
+        let caller = spawn(move || (writer.try_send(&BULK[..2400]).unwrap_or(0), writer));
+        scene.owner.run();
+        let (taken, _writer) = caller.join().unwrap();
+        scene.settle();
+        assert_eq!(scene.at_server.lock().unwrap().end, Some(ConnectionError::Closed { delivered: true }));
+        assert_eq!(scene.at_client.lock().unwrap().bytes.len(), taken);
+    });
+}
