@@ -129,7 +129,7 @@ impl Streams {
         if send.writer().is_some() {
             return Err(SendError::NotOpen);
         }
-        let offsets = (send.written(), send.limit());
+        let offsets = (send.accepted(), send.written(), send.limit());
         let (writer, hold) = StreamWriter::new(connection, id, self.allowance.share(), offsets, code);
         self.update_at(position, |stream| stream.send.attach_writer(hold));
         Ok(writer)

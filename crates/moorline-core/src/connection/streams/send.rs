@@ -171,6 +171,9 @@ impl SendHalf {
     /// Moves `len` bytes of the backlog, which all limits cover, to the accepted ones.
     pub fn accept(&mut self, len: u64) {
         self.accepted += len;
+        if let Some(writer) = self.writer() {
+            writer.publish_accepted(self.accepted);
+        }
     }
 
     pub fn finish(&mut self) -> Result<(), SendError> {

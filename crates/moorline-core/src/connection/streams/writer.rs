@@ -15,6 +15,8 @@ use std::task::{Context, Poll, Waker};
 struct Link {
     /// The peer's flow-control limit for the stream.
     limit: AtomicU64,
+    /// Where the stream's backlog begins.
+    accepted: AtomicU64,
     /// Whether `waiting` holds an outcome, so that a send need not lock to find out.
     ended: AtomicBool,
     waiting: Mutex<Waiting>,
@@ -34,6 +36,10 @@ pub(crate) struct WriterHold(Arc<Link>);
 impl WriterHold {
     pub fn publish_limit(&self, limit: u64) {
         self.0.limit.store(limit, Release);
+    }
+
+    pub fn publish_accepted(&self, accepted: u64) {
+        self.0.accepted.store(accepted, Release);
     }
 
     pub fn wake(&self) {
@@ -79,6 +85,8 @@ pub struct StreamWriter {
     link: Arc<Link>,
     offer: Arc<Offer>,
     written: u64,
+    /// Where the last posted message ends. Until that has left the backlog, a send could not leave soon.
+    posted: u64,
     dropped_code: u64,
     /// Why it takes no more, if that was the caller's own doing.
     shut: Option<SendError>,
@@ -89,12 +97,14 @@ impl StreamWriter {
         connection: ConnectionRef,
         stream: StreamId,
         offer: Arc<Offer>,
-        (written, limit): (u64, u64),
+        (accepted, written, limit): (u64, u64, u64),
         dropped_code: u64,
     ) -> (Self, WriterHold) {
         let waiting = Mutex::new(Waiting::default());
-        let link = Arc::new(Link { limit: AtomicU64::new(limit), ended: AtomicBool::new(false), waiting });
-        (Self { connection, stream, link: link.clone(), offer, written, dropped_code, shut: None }, WriterHold(link))
+        let (limit, accepted) = (AtomicU64::new(limit), AtomicU64::new(accepted));
+        let link = Arc::new(Link { limit, accepted, ended: AtomicBool::new(false), waiting });
+        let hold = WriterHold(link.clone());
+        (Self { connection, stream, link, offer, written, posted: written, dropped_code, shut: None }, hold)
     }
 
     /// The stream's ID.
@@ -127,7 +137,10 @@ impl StreamWriter {
     /// Puts a whole message in the stream's backlog, as [`Turn::post`](crate::Turn::post) does.
     pub fn post(&mut self, data: Bytes) -> Result<(), SendError> {
         self.check_open()?;
-        self.written += data.len() as u64;
+        if !data.is_empty() {
+            self.written += data.len() as u64;
+            self.posted = self.written;
+        }
         self.connection.post(self.stream, data).map_err(|_| self.failure())
     }
 
@@ -176,6 +189,9 @@ impl StreamWriter {
 
     fn send_with(&mut self, len: usize, first: impl FnOnce(usize) -> Bytes) -> Result<usize, SendError> {
         self.check_open()?;
+        if self.link.accepted.load(Acquire) < self.posted {
+            return Ok(0);
+        }
         let credit = self.link.limit.load(Acquire).saturating_sub(self.written);
         let taken = self.offer.take(credit.min(len as u64), len as u64 <= SMALL_WRITE_MAX);
         if taken > 0 {
