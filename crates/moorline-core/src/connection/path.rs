@@ -97,6 +97,15 @@ impl Path {
         route.remote == self.route.remote && (route.local == self.route.local || self.route.local.is_none())
     }
 
+    /// Changes our address under everything that is in progress, as a NAT does.
+    pub fn rebind(&mut self, local: Option<IpAddr>) {
+        self.route.local = local;
+        if let Some(Trial { validation, errands }) = self.trial.as_deref_mut() {
+            validation.iter_mut().for_each(|validation| validation.route.local = local);
+            errands.iter_mut().for_each(|errand| errand.route.local = local);
+        }
+    }
+
     fn run_errand(&mut self, errand: Errand) {
         let errands = &mut self.trial.get_or_insert_default().errands;
         if errands.len() == ERRANDS_MAX {

@@ -212,7 +212,7 @@ impl<'a> Turn<'a> {
     /// On a client, for tests: changes the source address as a NAT would, and sends a packet.
     pub fn rebind_silently(&mut self, local: Option<IpAddr>) {
         if self.side() == Side::Client {
-            self.connection.path.route.local = local;
+            self.connection.path.rebind(local);
             self.ping();
         }
     }
