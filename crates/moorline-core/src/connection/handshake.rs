@@ -10,9 +10,9 @@ use crate::{Code, ConnectionError, Ecn, Instant, Metric, Route, Side, TransportC
 use std::net::{IpAddr, SocketAddr};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-/// Packets kept because they overtook their keys.
-const EARLY_PACKETS_MAX: usize = 8;
-const EARLY_BYTES_MAX: usize = 8 << 10;
+/// Packets kept because they overtook their keys: a client's whole first window, which it sends with its Finished.
+const EARLY_PACKETS_MAX: usize = 16;
+const EARLY_BYTES_MAX: usize = 14_720;
 
 /// The Initial or the Handshake level, until its keys are dropped.
 pub(super) struct EarlyLevel {
