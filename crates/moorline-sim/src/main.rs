@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::process::ExitCode;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 /// Moorline's deterministic simulator. It exits with 1 if a promise is broken.
 #[derive(Parser)]
@@ -55,6 +55,7 @@ fn replay(out: &mut impl Write, seed: u64) -> io::Result<bool> {
 #[derive(Default)]
 struct Tally {
     passed: u64,
+    slowest: (Duration, u64),
     failures: BTreeMap<u64, moorline_sim::Violation>,
     /// For each event: the seeds that reached it, and the times in all.
     reached: BTreeMap<&'static str, (u64, u64)>,
@@ -64,8 +65,10 @@ fn sweep(out: &mut impl Write, seeds: Range<u64>, failures_max: usize) -> io::Re
     let (started, failed, tally) = (Instant::now(), AtomicUsize::new(0), Mutex::new(Tally::default()));
     // Seeds start in order, so the lowest that fails is always among those reported.
     seeds.take_while(|_| failed.load(Relaxed) < failures_max).par_bridge().for_each(|seed| {
+        let began = Instant::now();
         let report = run_seed(seed, false);
-        let mut tally = tally.lock().unwrap();
+        let (took, mut tally) = (began.elapsed(), tally.lock().unwrap());
+        tally.slowest = tally.slowest.max((took, seed));
         for (event, times) in report.reached {
             let counts = tally.reached.entry(event).or_default();
             *counts = (counts.0 + u64::from(times > 0), counts.1 + times);
@@ -76,7 +79,7 @@ fn sweep(out: &mut impl Write, seeds: Range<u64>, failures_max: usize) -> io::Re
         }
         failed.store(tally.failures.len(), Relaxed);
     });
-    let Tally { passed, failures, reached } = tally.into_inner().unwrap();
+    let Tally { passed, slowest: (longest, slowest), failures, reached } = tally.into_inner().unwrap();
     writeln!(out, "{:>8} {:>12}  event", "seeds", "times")?;
     for (event, (seeds, times)) in reached {
         writeln!(out, "{seeds:>8} {times:>12}  {event}")?;
@@ -84,6 +87,7 @@ fn sweep(out: &mut impl Write, seeds: Range<u64>, failures_max: usize) -> io::Re
     for (seed, violation) in &failures {
         writeln!(out, "seed {seed} failed: {violation}")?;
     }
-    writeln!(out, "{passed} passed and {} failed in {:.1?}", failures.len(), started.elapsed())?;
+    let (failed, took) = (failures.len(), started.elapsed());
+    writeln!(out, "{passed} passed and {failed} failed in {took:.1?}; the slowest, {slowest}, took {longest:.1?}")?;
     Ok(failures.is_empty())
 }

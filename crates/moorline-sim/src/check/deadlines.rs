@@ -1,6 +1,6 @@
 //! Everything that must happen by a time, P1's deadline first.
 
-use super::ledger::{Flow, Life};
+use super::ledger::{Flow, Life, Party};
 use super::{Checker, End, SLACK, Taken, Verdict, demand};
 use moorline_core::wire::ConnectionId;
 use moorline_core::{Instant, Micros, StreamId};
@@ -78,7 +78,7 @@ impl Checker {
         if taken == Taken::Posted {
             flow.posted_until = until;
         } else if self.path_works(sender) {
-            self.expect(sender, self.allowance(sender), Deadline::Leaves { stream, until, fin: false });
+            self.expect(sender, self.allowance(sender, self.now), Deadline::Leaves { stream, until, fin: false });
         }
         self.watch_progress(sender);
     }
@@ -90,8 +90,8 @@ impl Checker {
         let (until, is_behind_posts) = (flow.accepted, flow.left < flow.posted_until);
         let is_caught_up = self.troubled_until(sender) < self.pair(sender).dialed_at
             || self.party(sender).flows.values().all(|flow| flow.read == flow.accepted || flow.has_outcome);
-        if self.path_works(sender) && is_caught_up && !is_behind_posts {
-            self.expect(sender, self.allowance(sender), Deadline::Leaves { stream, until, fin: true });
+        if self.party(sender).is_open() && self.path_works(sender) && is_caught_up && !is_behind_posts {
+            self.expect(sender, self.allowance(sender, self.now), Deadline::Leaves { stream, until, fin: true });
         }
         self.watch_progress(sender);
     }
@@ -111,16 +111,16 @@ impl Checker {
     }
 
     /// One round trip and 50 ms.
-    fn allowance(&self, sender: End) -> Micros {
+    fn allowance(&self, sender: End, since: Instant) -> Micros {
         let measured = self.wire(sender).map_or(0, |wire| wire.round_trip());
-        measured.max(self.pair(sender).transit.iter().sum()) + SLACK
+        measured.max(self.pair(sender).transits.iter().map(|transits| transits.longest_since(since)).sum()) + SLACK
     }
 
     fn judge_departure(&mut self, sender: End, since: Instant, stream: StreamId, until: u64, fin: bool) -> Verdict {
         if !self.has_worked_since(sender, since) || self.flow(sender, stream).is_cancelled() {
             return Ok(());
         }
-        let (allowance, waited) = (self.allowance(sender), self.now - since);
+        let (allowance, waited) = (self.allowance(sender, since), self.now - since);
         let flow = self.flow(sender, stream);
         if flow.left >= until && (flow.has_fin_left || !fin) {
             self.reach("judged: a send against P1's deadline");
@@ -143,10 +143,10 @@ impl Checker {
         if party.is_progress_watched || party.life != Life::Established {
             return;
         }
-        if let Some((&stream, _)) = party.flows.iter().find(|(_, flow)| has_frame_to_send(flow)) {
+        if let Some((&stream, _)) = party.flows.iter().find(|(_, flow)| has_frame_to_send(party, flow)) {
             self.party_mut(sender).is_progress_watched = true;
             let witness = self.path_works(sender).then_some(stream);
-            self.expect(sender, 2 * self.allowance(sender), Deadline::Advances(witness));
+            self.expect(sender, 2 * self.allowance(sender, self.now), Deadline::Advances(witness));
         }
     }
 
@@ -154,7 +154,7 @@ impl Checker {
         if let Some(stream) = witness.filter(|_| self.has_worked_since(sender, since)) {
             let party = self.party(sender);
             let flow = &party.flows[&stream];
-            let has_moved = party.last_stream_frame_at >= since || !has_frame_to_send(flow);
+            let has_moved = party.last_stream_frame_at >= since || !has_frame_to_send(party, flow);
             demand!(has_moved, "P5 stall", "{sender} has sent nothing since {since:?} of stream {stream}: {flow:?}");
             self.reach("judged: progress of waiting data");
         }
@@ -164,7 +164,9 @@ impl Checker {
     }
 }
 
-fn has_frame_to_send(flow: &Flow) -> bool {
-    let has_fin = flow.is_finished && !flow.has_fin_left && flow.left == flow.accepted;
-    !flow.is_cancelled() && (flow.left < flow.accepted.min(flow.credit) || has_fin)
+fn has_frame_to_send(sender: &Party, flow: &Flow) -> bool {
+    // What is queued behind a close is refused, and the close says so.
+    let (owed, is_finished) = if sender.is_open() { (flow.accepted, flow.is_finished) } else { flow.owed_at_close };
+    let has_fin = is_finished && !flow.has_fin_left && flow.left == owed;
+    !flow.is_cancelled() && (flow.left < owed.min(flow.credit) || has_fin)
 }

@@ -18,8 +18,24 @@ pub(super) struct Pair {
     pub troubled_at: Instant,
     /// The last time that it lost one, other than for its size.
     pub harmed_at: Instant,
-    /// The latest transit time from each side.
-    pub transit: [Micros; 2],
+    /// By the sender's side.
+    pub transits: [Transits; 2],
+}
+
+/// The arrival and transit time of each datagram that was slower than all later ones.
+#[derive(Default)]
+pub(super) struct Transits(Vec<(Instant, Micros)>);
+
+impl Transits {
+    pub fn add(&mut self, now: Instant, transit: Micros) {
+        while self.0.pop_if(|(_, earlier)| *earlier <= transit).is_some() {}
+        self.0.push((now + transit, transit));
+    }
+
+    /// Of the datagrams that were on the path at any time from `since` on, or else of the last one.
+    pub fn longest_since(&self, since: Instant) -> Micros {
+        self.0.iter().find(|(arrival, _)| *arrival >= since).or(self.0.last()).map_or(0, |&(_, transit)| transit)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -108,7 +108,7 @@ impl Checker {
                     ends: Default::default(),
                     troubled_at: Instant::default(),
                     harmed_at: Instant::default(),
-                    transit: [0; 2],
+                    transits: Default::default(),
                 });
             }
             Observation::Call(end, call) => self.on_call(end, call)?,
@@ -116,10 +116,13 @@ impl Checker {
             Observation::Emitted { sender, datagram, fate, transit } => {
                 self.on_emitted(sender, datagram)?;
                 if let Some(sender) = sender {
-                    self.pair_mut(sender).transit[sender.side as usize] = transit;
+                    let now = self.now;
+                    self.pair_mut(sender).transits[sender.side as usize].add(now, transit);
                     self.disturb(sender, fate);
-                    if fate >= Fate::TooBig {
-                        self.excuse_packets(sender, self.now);
+                    match fate {
+                        Fate::Clean => {}
+                        Fate::Jostled => self.mark_jostled(sender),
+                        Fate::TooBig | Fate::Harmed => self.excuse_packets(sender, now),
                     }
                 }
             }

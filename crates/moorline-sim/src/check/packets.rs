@@ -13,6 +13,8 @@ use std::collections::{BTreeMap, BTreeSet};
 const TRANSIT_MAX: Micros = SECOND;
 /// The default of RFC 9000 18.2, which is what Moorline advertises.
 const MAX_ACK_DELAY: Micros = 25 * MS;
+/// A receiver need not remember for ever which packets it lacks (RFC 9000 13.2.3).
+const REORDERING_MAX: u64 = 60;
 /// For a worker to wake, and for its timers' granularity.
 const ACK_SLACK: Micros = 15 * MS;
 
@@ -21,7 +23,7 @@ pub(super) struct Wire {
     pub host: HostId,
     side: Side,
     /// Known once it has shown itself to be the connection that the phone talks to.
-    end: Option<End>,
+    pub end: Option<End>,
     is_confirmed: bool,
     has_ended: bool,
     pub last_received_at: Instant,
@@ -31,6 +33,8 @@ pub(super) struct Wire {
     outstanding: BTreeMap<(Level, u64), Instant>,
     /// 1-RTT packets that the network has spared and the peer has not yet decrypted.
     undecrypted: BTreeMap<u64, Instant>,
+    /// Those of them that the network has held up a little.
+    jostled: BTreeSet<u64>,
     received: BTreeSet<u64>,
     acknowledged_until: u64,
     awaited_acknowledgement: u64,
@@ -53,6 +57,7 @@ impl Wire {
             received_route: None,
             outstanding: BTreeMap::new(),
             undecrypted: BTreeMap::new(),
+            jostled: BTreeSet::new(),
             received: BTreeSet::new(),
             acknowledged_until: 0,
             awaited_acknowledgement: 0,
@@ -109,21 +114,26 @@ impl Checker {
             TapEvent::Lost { level, number } => _ = self.wires[tap].outstanding.remove(&(*level, *number)),
             TapEvent::Closed(_) => {
                 self.wires[tap].has_ended = true;
-                // A server's application hears nothing of a connection whose handshake fails.
-                let server = self.wires[tap].end.filter(|end| end.side == Side::Server);
-                if let Some(end) = server.filter(|&end| self.party(end).life == Life::Unborn) {
-                    self.party_mut(end).life = Life::Closed;
-                }
+                self.note_failed_handshake(tap);
             }
             TapEvent::Recovery(_) => {}
         }
         Ok(())
     }
 
+    /// A server's application hears nothing of a connection whose handshake fails.
+    fn note_failed_handshake(&mut self, tap: usize) {
+        let server = self.wires[tap].end.filter(|end| end.side == Side::Server && self.wires[tap].has_ended);
+        if let Some(end) = server.filter(|&end| self.party(end).life == Life::Unborn) {
+            self.party_mut(end).life = Life::Closed;
+        }
+    }
+
     fn bind(&mut self, tap: usize, end: End) {
         if self.wires[tap].end.is_none() && end.dial != 0 {
             self.wires[tap].end = Some(end);
             self.party_mut(end).tap = Some(tap);
+            self.note_failed_handshake(tap);
         }
     }
 
@@ -136,7 +146,7 @@ impl Checker {
             wire.outstanding.insert((packet.level, packet.number), now);
         }
         let Some(end) = wire.end.filter(|_| packet.level == Level::OneRtt) else { return Ok(()) };
-        if wire.is_confirmed {
+        if wire.is_confirmed && !wire.has_ended {
             wire.undecrypted.insert(packet.number, now);
             self.expect(end, TRANSIT_MAX, Deadline::Decrypted(packet.number));
         }
@@ -206,11 +216,13 @@ impl Checker {
         if is_change(&mut self.wires[tap].received_route, packet.route) || is_reordered {
             self.disturb(end, Fate::Jostled);
         }
-        if self.party(end.peer()).tap.is_some_and(|peer| self.wires[peer].undecrypted.contains_key(&number)) {
-            self.reach("judged: an unharmed packet was decrypted");
+        let Some(sender) = self.party(end.peer()).tap.map(|tap| &mut self.wires[tap]) else { return Ok(()) };
+        while let Some(&passed) = sender.jostled.first().filter(|&&jostled| jostled + REORDERING_MAX < number) {
+            sender.jostled.remove(&passed);
+            sender.undecrypted.remove(&passed);
         }
-        if let Some(peer) = self.party(end.peer()).tap {
-            self.wires[peer].undecrypted.remove(&number);
+        if sender.undecrypted.remove(&number).is_some() {
+            self.reach("judged: an unharmed packet was decrypted");
         }
         Ok(())
     }
@@ -255,6 +267,16 @@ impl Checker {
             while let Some(last) = self.wires[tap].undecrypted.last_entry().filter(|last| *last.get() >= since) {
                 last.remove();
             }
+        }
+    }
+
+    /// The network has held up some of what `sender` has just sent.
+    pub(super) fn mark_jostled(&mut self, sender: End) {
+        if let Some(tap) = self.party(sender).tap {
+            let Wire { undecrypted, jostled, .. } = &mut self.wires[tap];
+            jostled.extend(
+                undecrypted.iter().rev().take_while(|(_, sent_at)| **sent_at == self.now).map(|(number, _)| number),
+            );
         }
     }
 

@@ -29,7 +29,7 @@ impl Recorder {
     pub fn note(&self, observation: Observation<'_>) {
         let mut record = self.up_to_date();
         if record.verdict.is_ok() {
-            if let Some(line) = record.trace.as_ref().and_then(|_| trace::describe(&observation)) {
+            if let Some(line) = record.trace.as_ref().and_then(|_| trace::describe(&record.checker, &observation)) {
                 record.write(self.threads.now(), format_args!("{line}"));
             }
             record.verdict = record.checker.observe(observation);

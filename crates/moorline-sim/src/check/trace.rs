@@ -1,24 +1,18 @@
 //! Observations as lines for people. They hold no key material, so a seed always gives the same lines.
 
 use super::packets::frames;
-use super::{Fate, HostEvent, Observation};
+use super::{Checker, Fate, HostEvent, Observation};
 use moorline_core::wire::Frame;
 use moorline_core::{TapEvent, TapPacket};
 
-pub(super) fn describe(observation: &Observation<'_>) -> Option<String> {
+pub(super) fn describe(checker: &Checker, observation: &Observation<'_>) -> Option<String> {
     Some(match observation {
         Observation::Dialed { dial, hosts, intent } => format!("dial {dial}: {intent:?}, over {hosts:?}"),
         Observation::Call(end, call) => format!("{end}: {call:?}"),
-        Observation::Tapped { tap, event } => match event {
-            TapEvent::Sent(packet) => format!("  tap {tap} sends {}", describe_packet(packet)),
-            TapEvent::Received(packet) => format!("  tap {tap} gets  {}", describe_packet(packet)),
-            TapEvent::Lost { level, number } => format!("  tap {tap} gives up {level:?} {number}"),
-            TapEvent::Recovery(stats) => format!(
-                "  tap {tap} has window {}, in flight {}, RTT {:?}",
-                stats.congestion_window, stats.bytes_in_flight, stats.rtt
-            ),
-            TapEvent::Closed(error) => format!("  tap {tap} ends: {error}"),
-        },
+        Observation::Tapped { tap, event } => {
+            let who = checker.wires[*tap].end.map_or_else(|| format!("tap {tap}"), |end| end.to_string());
+            format!("  {who} {}", describe_event(event))
+        }
         Observation::Emitted { fate: Fate::Clean, datagram, .. } if datagram.bytes.len() > 43 => return None,
         Observation::Emitted { datagram, fate, .. } => {
             format!("    network: {} bytes, {} to {}: {fate:?}", datagram.bytes.len(), datagram.from, datagram.to)
@@ -28,6 +22,18 @@ pub(super) fn describe(observation: &Observation<'_>) -> Option<String> {
         Observation::Host(host, HostEvent::Keyed(_)) => format!("{host:?}: has a new keyring"),
         Observation::Host(host, event) => format!("{host:?}: {event:?}"),
     })
+}
+
+fn describe_event(event: &TapEvent<'_>) -> String {
+    match event {
+        TapEvent::Sent(packet) => format!("sends {}", describe_packet(packet)),
+        TapEvent::Received(packet) => format!("gets  {}", describe_packet(packet)),
+        TapEvent::Lost { level, number } => format!("gives up {level:?} {number}"),
+        TapEvent::Recovery(stats) => {
+            format!("has window {}, in flight {}, RTT {:?}", stats.congestion_window, stats.bytes_in_flight, stats.rtt)
+        }
+        TapEvent::Closed(error) => format!("ends: {error}"),
+    }
 }
 
 fn describe_packet(packet: &TapPacket<'_>) -> String {

@@ -184,7 +184,10 @@ impl Run {
             return;
         }
         let (app, other) = (pick(&mut self.rng, &apps), pick(&mut self.rng, &apps));
-        if self.rng.random_bool(0.1) { app.act_from(&other) } else { app.act() }
+        // Several calls in a row reach the connection's queue before its owner has seen the first.
+        for _ in 0..pick(&mut self.rng, &[1, 1, 1, 1, 2, 6]) {
+            if self.rng.random_bool(0.1) { app.act_from(&other) } else { app.act() }
+        }
     }
 
     fn audit(&mut self) {
