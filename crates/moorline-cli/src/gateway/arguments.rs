@@ -61,7 +61,7 @@ pub struct Arguments {
     /// Connections that a drain closes each second, or more if its timeout needs it
     #[arg(long, value_name = "COUNT", default_value_t = 5000, value_parser = clap::value_parser!(u32).range(1..), help_heading = "Stopping")]
     pub drain_per_s: u32,
-    /// Where to keep the lock and the restart hints
+    /// Where to keep restart hints [default: /dev/shm/moorline-UID]
     #[arg(long, value_name = "DIRECTORY", help_heading = "Stopping")]
     pub state_dir: Option<PathBuf>,
     /// Keep no file of phones' addresses from which to tell them of a restart
