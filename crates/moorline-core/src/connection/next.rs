@@ -11,7 +11,9 @@ use std::time::Duration;
 
 /// The amplification budget that surely covers a packet with an ACK or a close.
 const ACK_PACKET_SIZE: u64 = 128;
-const CLOSE_PACKET_SIZE: u64 = 400;
+pub(super) const CLOSE_PACKET_SIZE: u64 = 400;
+/// The same for a 1-RTT close with no ACK or reason, which the smallest packet of a moved peer pays for.
+const BARE_CLOSE_PACKET_SIZE: u64 = 64;
 
 /// What the partition must do with a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,7 +100,8 @@ impl Connection {
 
     pub(super) fn plan(&self, now: Instant) -> Plan {
         if let Phase::Ended(ending) = &self.phase {
-            let sends = ending.owes_close && self.path.budget() >= CLOSE_PACKET_SIZE;
+            let size = if self.handshake.is_some() { CLOSE_PACKET_SIZE } else { BARE_CLOSE_PACKET_SIZE };
+            let sends = ending.owes_close && self.path.budget() >= size;
             return if sends { Plan::Close } else { Plan::Nothing { until: Instant::NEVER } };
         }
         let mut until = Instant::NEVER;

@@ -1,5 +1,6 @@
 //! The network path: the amplification limit, migration and path validation (RFC 9000 8 and 9).
 
+use super::lifecycle::Phase;
 use super::recovery::{FrameSink, Rtt};
 use super::{Connection, Context};
 use crate::wire::{self, ConnectionId, DATAGRAM_SIZE_MIN, Frame, Level, TAG_LEN};
@@ -166,6 +167,19 @@ impl Connection {
             // If the packet was a copy, this draws a newer one from the real peer (RFC 9000 9.3.3).
             let frame = Frame::PathChallenge(cx.rng.next_u64());
             self.path.run_errand(Errand { route: validated, id: old_id, frame, budget: PADDED });
+        }
+    }
+
+    /// The client moved while our close was on its way, so the close follows it, within the
+    /// amplification limit (RFC 9000 10.2.1).
+    pub(super) fn redirect_close(&mut self, cx: &mut Context, route: Route, size: usize, peer_changed_id: bool) {
+        if peer_changed_id {
+            self.change_peer_id(cx, |ids| ids.advance());
+        }
+        self.path = Path::new(route, false);
+        self.path.on_received(size);
+        if let Phase::Ended(ending) = &mut self.phase {
+            ending.owes_close = ending.farewell.is_some();
         }
     }
 

@@ -188,6 +188,10 @@ impl Connection {
         self.tap(cx.now, |_| TapEvent::Received(TapPacket { level, number, size, route, frames }));
         if self.has_ended() {
             self.look_for_close(cx, frames);
+            if self.side == Side::Server && is_newest && !self.path.is_on(route) {
+                let changed_id = self.note_id_in_use(arrival);
+                self.redirect_close(cx, route, arrival.size, changed_id);
+            }
             return Ok(true);
         }
         self.on_peer_heard(cx, level);
@@ -219,10 +223,15 @@ impl Connection {
         }
     }
 
+    /// Returns whether the peer has gone over to another of our IDs.
+    fn note_id_in_use(&mut self, arrival: Arrival) -> bool {
+        let id_in_use = arrival.id.map_or(self.id_in_use, IdInUse::from);
+        std::mem::replace(&mut self.id_in_use, id_in_use) != id_in_use
+    }
+
     /// The newest non-probing packet says where the peer is, and which of our IDs it uses.
     fn on_newest_packet(&mut self, cx: &mut Context, packet: &[u8], arrival: Arrival) {
-        let id_in_use = arrival.id.map_or(self.id_in_use, IdInUse::from);
-        let changed_id = std::mem::replace(&mut self.id_in_use, id_in_use) != id_in_use;
+        let changed_id = self.note_id_in_use(arrival);
         if self.side == Side::Client {
             return;
         }

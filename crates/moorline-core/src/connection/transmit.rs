@@ -1,7 +1,7 @@
 //! A datagram's way out: its packets are drafted, padded, sealed and recorded.
 
 use super::lifecycle::Phase;
-use super::next::Plan;
+use super::next::{CLOSE_PACKET_SIZE, Plan};
 use super::recovery::{FrameSink, SentFrame, SentFrames, SentPacket};
 use super::{Connection, Context, LEVELS};
 use crate::wire::{self, ConnectionId, DATAGRAM_SIZE_MIN, Frame, LOCAL_ID_LEN, Level, LongType, TAG_LEN, Writer};
@@ -205,7 +205,7 @@ impl Connection {
             }
             Plan::MtuProbe(_) => !sink.put(Frame::Ping, SentFrame::MtuProbe),
             // The peer learns what arrived, so that its streams end as delivered.
-            Plan::Close => level == Level::OneRtt,
+            Plan::Close => level == Level::OneRtt && self.path.budget() >= CLOSE_PACKET_SIZE,
             _ => with_ack,
         };
         let space = self.space_mut(level).filter(|_| with_ack);
