@@ -50,6 +50,11 @@ impl Rtt {
         self.smoothed.into()
     }
 
+    /// The average takes many samples to forget a queue that has drained, and pacing by it would waste the window.
+    pub fn for_pacing(&self) -> Micros {
+        self.smoothed.min(self.latest).into()
+    }
+
     pub fn min(&self) -> Micros {
         self.min.min(self.smoothed).into()
     }
