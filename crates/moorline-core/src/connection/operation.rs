@@ -7,7 +7,7 @@ use super::{Connection, Context};
 use crate::keys::IdContents;
 use crate::partition::{Cost, Queued};
 use crate::wire::ResetToken;
-use crate::{Incoming, Metric, Route, SendError, StreamId, Turn};
+use crate::{ConnectionError, Incoming, Metric, Route, SendError, StreamId, Turn};
 use bytes::Bytes;
 use std::any::Any;
 
@@ -59,7 +59,7 @@ impl Connection {
             }
             Operation::Reset(reset) => self.check_for_reset(cx, Some(reset.0), reset.1),
             // Whoever queued the rest hears of the connection's end instead.
-            _ if self.has_ended() => {}
+            _ if self.has_ended() => self.forgo(&operation),
             Operation::Send { stream, data } => self.streams.send_reserved(stream, &Source::Shared(&data)),
             // A stream that refuses a post has failed, which its handler or writer is told.
             Operation::Post { stream, data } => _ = self.post(cx, stream, &Source::Shared(&data)),
@@ -74,6 +74,16 @@ impl Connection {
                 Ok(()) => self.continue_handshake(cx),
                 Err(error) => self.fail(cx, error),
             },
+        }
+    }
+
+    /// An operation came too late. If it held data, the close can no longer claim that all was delivered.
+    pub(super) fn forgo(&mut self, operation: &Operation) {
+        if let (Operation::Post { .. } | Operation::Overflow(_) | Operation::Finish(_), Phase::Ended(ending)) =
+            (operation, &mut self.phase)
+            && let ConnectionError::Closed { delivered } = &mut ending.error
+        {
+            *delivered = false;
         }
     }
 

@@ -117,6 +117,8 @@ impl Connection {
         self.dispatch(cx, EVENTS_PER_TURN + 8 * self.streams.len());
         self.streams.fail_writers(&error);
         let abandoned = cx.endpoint.directory().close(self.key);
+        abandoned.iter().for_each(|operation| self.forgo(operation));
+        let error = if let Phase::Ended(ending) = &self.phase { ending.error.clone() } else { error };
         self.call(cx, |handler, turn| handler.on_closed(turn, &error));
         if let Some(service) = cx.service.clone().filter(|_| self.side == Side::Server && !self.established) {
             self.guarded(cx, |connection, _| service.on_handshake_failed(connection.path.route.remote, &error));
