@@ -1,7 +1,7 @@
 //! The calls that an application chooses among.
 
 use super::{CLOSE_CODE, STOP_CODE, Stage, State};
-use crate::check::{Call, datagram_bytes};
+use crate::check::{Call, Fate, Observation, datagram_bytes};
 use crate::run::pick;
 use crate::world::{HostId, MS};
 use moorline_core::{Direction, Side, StreamId, Turn};
@@ -182,6 +182,10 @@ impl State {
             (Action::RebindSilently, ..) if self.end.side == Side::Client => {
                 let address = self.next_address(turn);
                 turn.rebind_silently(address);
+                // A handshake needs its addresses to hold still (RFC 9000 9).
+                if !self.is_confirmed {
+                    self.recorder.note(Observation::Disturbed { dial: self.end.dial, fate: Fate::Harmed });
+                }
             }
             (Action::Panic, ..) => {
                 self.note(Call::Panicking);

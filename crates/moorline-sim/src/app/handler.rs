@@ -35,6 +35,10 @@ impl Handler for AppHandler {
         }
     }
 
+    fn on_confirmed(&mut self, _: &mut Turn<'_>) {
+        self.0.state().is_confirmed = true;
+    }
+
     fn on_stream_opened(&mut self, turn: &mut Turn<'_>, stream: StreamId) {
         self.0.state().adopt(turn, stream);
     }

@@ -66,6 +66,7 @@ struct State {
     stage: Stage,
     /// From the connection's establishment on, and kept after its end, as a careless application would.
     handle: Option<ConnectionRef>,
+    is_confirmed: bool,
     is_closed: bool,
     sendings: BTreeMap<StreamId, Sending>,
     readings: BTreeMap<StreamId, Reading>,
@@ -100,6 +101,7 @@ impl App {
                 partitions,
                 stage: Stage::Random,
                 handle: None,
+                is_confirmed: false,
                 is_closed: false,
                 sendings: BTreeMap::new(),
                 readings: BTreeMap::new(),
