@@ -1,7 +1,7 @@
 //! The end of a run. First phones fall silent and wait for what they are owed. Only after that has
 //! been judged do they send FINs, which might otherwise shake a wedged stream loose.
 
-use super::Phone;
+use super::{EARLY, Phone};
 use crate::phones::clock::{MS, Micros, NEVER, SECOND, to_secs};
 use crate::phones::dial::HANG_LIMIT;
 use crate::phones::results::stats::Group;
@@ -39,7 +39,7 @@ impl Phone {
         let (now, world, last) = (connection.now().0, self.world, self.due.len() - 1);
         let Some(&deadline) = world.drain_deadline.get() else { return };
         self.due[last] = match (self.standing, world.farewell_limit.get()) {
-            (Standing::Parting, _) if now < self.due[last] => return,
+            (Standing::Parting, _) if now + EARLY < self.due[last] => return,
             (Standing::Parting, _) => {
                 self.judge_debts(connection);
                 return self.close(connection);

@@ -5,7 +5,7 @@ mod reading;
 mod sending;
 
 use super::cast::Part;
-use super::clock::{Micros, NEVER, SECOND, to_secs};
+use super::clock::{MS, Micros, NEVER, SECOND, to_secs};
 use super::dial::{HANG_LIMIT, KEEP_ALIVE};
 use super::director::Task;
 use super::handshakes::{Attempt, cause, could_be_an_outage};
@@ -22,6 +22,10 @@ use std::any::Any;
 use std::fmt::Display;
 use std::ops::Range;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+
+/// The transport's timers fire up to this late, so a phone sets its own that much early. Otherwise every
+/// delay would include the wait for a timer's tick.
+const EARLY: Micros = MS;
 
 /// What a director can tell a phone.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -129,7 +133,7 @@ impl Phone {
     }
 
     fn arm_timer(&self, connection: &mut Turn<'_>) {
-        connection.set_timer(self.due.iter().copied().min().filter(|&at| at != NEVER).map(Instant));
+        connection.set_timer(self.due.iter().copied().min().filter(|&at| at != NEVER).map(|at| Instant(at.saturating_sub(EARLY))));
     }
 
     /// Counts a broken promise, or a clue to one, with what has lately happened to the connection.
@@ -311,7 +315,7 @@ impl Handler for Phone {
 
     fn on_timer(&mut self, connection: &mut Turn<'_>) {
         self.send_what_is_due(connection);
-        if self.due.last().is_some_and(|&review| review <= connection.now().0) {
+        if self.due.last().is_some_and(|&review| review <= connection.now().0 + EARLY) {
             self.review(connection);
         }
         self.arm_timer(connection);

@@ -1,6 +1,6 @@
 //! Opens a phone's streams, and sends on a schedule that does not wait for the gateway.
 
-use super::Phone;
+use super::{EARLY, Phone};
 use crate::phones::clock::{self, Micros, NEVER, SECOND, from_secs};
 use crate::phones::results::stats::Group;
 use crate::phones::stream::{Place, Stream};
@@ -90,7 +90,7 @@ impl Phone {
     pub(super) fn send_what_is_due(&mut self, connection: &mut Turn<'_>) {
         let now = connection.now().0;
         for source in 0..self.part.population.streams.len() {
-            while let Some(at) = Some(self.due[source]).filter(|&at| at <= now) {
+            while let Some(at) = Some(self.due[source]).filter(|&at| at <= now + EARLY) {
                 let spec = self.spec(source);
                 if at >= self.world.cutoff() {
                     self.due[source] = NEVER;
@@ -100,7 +100,7 @@ impl Phone {
                     self.schedule(source, at, false);
                     // A surge with a factor below 1 thins the schedule.
                     if spec.kind == Kind::Download || !self.rng.chance(1.0 - self.world.surge_factor(at)) {
-                        self.send(connection, source, at);
+                        self.send(connection, source, at.min(now));
                     }
                 }
             }
