@@ -52,8 +52,13 @@ impl Connection {
     pub(super) fn write_datagrams(&mut self, sink: &mut FrameSink<'_>) {
         let Some(mut datagrams) = self.datagrams.take() else { return };
         let limit = self.datagram_size_max().unwrap_or(0);
-        // One that no longer fits the path is dropped, as the network would have.
-        while datagrams.queue.front().is_some_and(|data| data.len() > limit || sink.put_once(Frame::Datagram(data))) {
+        while let Some(data) = datagrams.queue.front() {
+            if data.len() > limit {
+                // The path has narrowed, so it is dropped. The packet that was planned for it still needs a frame.
+                self.owes_ping = true;
+            } else if !sink.put_once(Frame::Datagram(data)) {
+                break;
+            }
             datagrams.pop();
         }
         self.datagrams = Some(datagrams).filter(|datagrams| !datagrams.queue.is_empty());
