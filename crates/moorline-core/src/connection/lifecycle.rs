@@ -189,13 +189,18 @@ impl Connection {
     }
 
     /// RFC 9000 10.1.
+    fn idle_timeout(&self) -> Micros {
+        (Micros::from(self.idle_timeout_ms) * MILLISECOND).max(3 * self.recovery.probe_timeout())
+    }
+
     pub(super) fn idle_deadline(&self) -> Instant {
-        self.idle_since + (Micros::from(self.idle_timeout_ms) * MILLISECOND).max(3 * self.recovery.probe_timeout())
+        self.idle_since + self.idle_timeout()
     }
 
     /// Without keep-alives, a sender that waits for credit must still show that it is there.
     pub(super) fn keep_alive_deadline(&self) -> Instant {
-        let longest = Micros::from(self.idle_timeout_ms) * MILLISECOND / 3;
+        // Not the negotiated timeout alone, or a peer could ask for a PING in every tick.
+        let longest = self.idle_timeout() / 3;
         let interval = match self.config.keep_alive {
             _ if self.handshake.is_some() || self.space.sent.probes > 0 => return Instant::NEVER,
             Some(interval) => micros(interval).min(longest),
