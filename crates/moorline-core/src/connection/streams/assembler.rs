@@ -2,6 +2,7 @@
 
 use crate::range_set::RangeSet;
 use crate::{Code, TransportError};
+use std::ops::Range;
 
 /// More holes than an honest peer can leave in the largest window.
 const GAPS_MAX: usize = 4096;
@@ -66,8 +67,8 @@ impl Assembler {
         }
     }
 
-    /// Bytes held, holes included.
+    /// Bytes held, with the holes and the record of them.
     pub fn held(&self) -> u64 {
-        self.base + self.buffer.len() as u64 - self.read
+        self.base + (self.buffer.len() + self.beyond.len() * size_of::<Range<u64>>()) as u64 - self.read
     }
 }
