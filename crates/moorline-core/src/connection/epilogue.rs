@@ -8,6 +8,7 @@ use crate::{Code, TransportError};
 use std::net::SocketAddr;
 
 const NEW_SESSION_TICKET: u8 = 4;
+const CERTIFICATE_REQUEST: u8 = 13;
 const UNEXPECTED_MESSAGE: Code = Code::from_tls_alert(10);
 
 /// A server drops this once all of it is acknowledged. A client keeps it, as tickets can come at any time.
@@ -22,6 +23,8 @@ pub(super) struct Epilogue {
     pub server_name: Box<str>,
     /// The address that a client dialled and the server's preferred one, if it has tried that.
     pub server_addresses: Option<Box<[SocketAddr; 2]>>,
+    /// The address that a client dialled, if the server there forbids migration.
+    pub no_migration_at: Option<Box<SocketAddr>>,
 }
 
 impl Epilogue {
@@ -34,6 +37,7 @@ impl Epilogue {
             session: None,
             server_name: server_name.into(),
             server_addresses: None,
+            no_migration_at: None,
         })
     }
 
@@ -75,8 +79,11 @@ impl Epilogue {
         self.crypto.on_frame(offset, data)?;
         while let &[kind, high, middle, low, ref body @ ..] = self.crypto.incoming.readable() {
             let len = u32::from_be_bytes([0, high, middle, low]) as usize;
-            if kind != NEW_SESSION_TICKET {
-                return Err(Self::unexpected_message());
+            match kind {
+                NEW_SESSION_TICKET => {}
+                // RFC 9001 4.4.
+                CERTIFICATE_REQUEST => return Err(Code::PROTOCOL_VIOLATION.because("a late certificate request")),
+                _ => return Err(Self::unexpected_message()),
             }
             if body.len() < len {
                 break;

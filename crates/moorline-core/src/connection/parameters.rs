@@ -51,6 +51,9 @@ impl Connection {
         handshake.preferred_address = peer.preferred_address.as_ref().and_then(|preferred| {
             if over_ipv6 { preferred.v6.map(SocketAddr::V6) } else { preferred.v4.map(SocketAddr::V4) }
         });
+        if let (Some(epilogue), Side::Client, true) = (&mut self.epilogue, self.side, peer.disable_active_migration) {
+            epilogue.no_migration_at = Some(Box::new(self.path.route.remote));
+        }
         if peer.max_idle_timeout_ms > 0 {
             self.idle_timeout_ms = u64::from(self.idle_timeout_ms).min(peer.max_idle_timeout_ms) as u32;
         }

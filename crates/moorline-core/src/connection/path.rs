@@ -188,11 +188,18 @@ impl Connection {
         if let Some(handshake) = &mut self.handshake {
             handshake.migration = Some(local);
         } else if self.side == Side::Client && !self.has_ended() {
-            let (old, route) = (self.path.route, Route { local, ..self.path.route });
+            let old = self.path.route;
+            let route = if self.may_change_address() { Route { local, ..old } } else { old };
             self.change_peer_id(cx, |ids| ids.advance());
             self.switch_to(cx, route);
             self.validate(cx.now, route, old);
         }
+    }
+
+    /// RFC 9000 9 and 18.2. A server's ban does not cover its preferred address.
+    pub(super) fn may_change_address(&self) -> bool {
+        let banned = self.epilogue.as_ref().and_then(|epilogue| epilogue.no_migration_at.as_deref());
+        self.side == Side::Client && self.handshake.is_none() && banned != Some(&self.path.route.remote)
     }
 
     /// Whether a client may listen to `route` (RFC 9000 9).

@@ -90,7 +90,10 @@ impl Connection {
         while let Some(header) = Header::parse(rest) {
             let (kind, destination, source, number_offset, length) = match header {
                 // A server's Initial carries no token (RFC 9000 17.2.2).
-                Header::Long { token: [_, ..], .. } if self.side == Side::Client => break,
+                Header::Long { token: [_, ..], length, .. } if self.side == Side::Client => {
+                    rest = &mut rest[length..];
+                    continue;
+                }
                 Header::Long { kind, destination, source, number_offset, length, .. } => {
                     (kind, destination, source, number_offset, length)
                 }
@@ -219,7 +222,7 @@ impl Connection {
         // After an outage the next probe may be many seconds away, though the path is evidently back.
         let overdue = || self.space.sent.last_eliciting + self.recovery.probe_timeout() <= cx.now;
         if self.recovery.backoff > 0 && self.handshake.is_none() && !self.space.sent.is_empty() && overdue() {
-            self.probe(Level::OneRtt, 1);
+            self.probe(cx.now, Level::OneRtt, 1);
         }
     }
 

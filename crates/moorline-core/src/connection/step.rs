@@ -53,7 +53,7 @@ impl Connection {
                 Timer::Recovery(level) => self.on_recovery_timer(cx, level),
                 Timer::KeepAlive => {
                     self.streams.repeat_blocked();
-                    self.probe(Level::OneRtt, 1);
+                    self.probe(cx.now, Level::OneRtt, 1);
                 }
                 Timer::Application => {
                     self.application_timer = Instant::NEVER;

@@ -205,6 +205,7 @@ impl<'a> Turn<'a> {
     }
 
     /// On a client: moves to another source address under a fresh ID, and validates the new path.
+    /// If the server forbids migration, the address stays as it is.
     pub fn migrate(&mut self, local: Option<IpAddr>) {
         self.connection.migrate(self.cx, local);
     }

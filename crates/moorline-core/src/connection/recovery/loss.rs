@@ -8,6 +8,8 @@ use crate::{Instant, Metric, Micros, Side, TapEvent, TransportError};
 
 /// RFC 9002 7.6.1.
 const PERSISTENT_CONGESTION_TIMEOUTS: u64 = 3;
+/// What unanswered probes may add to the bytes in flight.
+const PROBE_BYTES_MAX: u64 = 64 << 10;
 /// A client that has had this many probe timeouts in a row, for this long, suspects its network.
 const SUSPICIOUS_BACKOFF: u8 = 3;
 const SUSPICIOUS_SILENCE: Micros = 2 * crate::SECOND;
@@ -139,13 +141,15 @@ impl Connection {
     /// they went to an address or under keys that no longer count.
     pub(in crate::connection) fn abandon_in_flight(&mut self, now: Instant, level: Level) {
         let packets = self.space_mut(level).map(|space| space.sent.take_all()).unwrap_or_default();
-        for packet in &packets {
-            self.give_up_on(level, packet);
-            if packet.is_mtu_probe() {
-                self.recovery.mtu.on_lost(now, std::slice::from_ref(packet));
-            }
-        }
+        packets.iter().for_each(|packet| self.abandon(now, level, packet));
         self.recovery.backoff = 0;
+    }
+
+    fn abandon(&mut self, now: Instant, level: Level, packet: &SentPacket) {
+        self.give_up_on(level, packet);
+        if packet.is_mtu_probe() {
+            self.recovery.mtu.on_lost(now, std::slice::from_ref(packet));
+        }
     }
 
     /// The rule for every frame's acknowledgement and loss (RFC 9000 13.3). A probe repeats frames that
@@ -226,23 +230,31 @@ impl Connection {
             self.recovery.ecn.iter_mut().for_each(|ecn| ecn.on_silence());
         }
         let silent = self.recovery.backoff >= SUSPICIOUS_BACKOFF && cx.now - self.last_received >= SUSPICIOUS_SILENCE;
-        cx.suspects_network |= silent && self.side == Side::Client && self.handshake.is_none();
+        cx.suspects_network |= silent && self.may_change_address();
         // Other spaces share the datagram (RFC 9002 6.2.4). A server that has dropped its handshake
         // keys hears only the 1-RTT packet.
         for other in LEVELS {
             let waits = self.space(other).is_some_and(|space| !space.sent.is_empty());
             if other == level || waits || (other == Level::OneRtt && self.established) {
-                self.probe(other, if self.recovery.backoff > 1 { 2 } else { 1 });
+                self.probe(cx.now, other, if self.recovery.backoff > 1 { 2 } else { 1 });
             }
         }
     }
 
     /// Lets `count` packets past the congestion window, filled with the oldest unacknowledged frames.
-    pub(in crate::connection) fn probe(&mut self, level: Level, count: u8) {
+    pub(in crate::connection) fn probe(&mut self, now: Instant, level: Level, count: u8) {
         let budget = match level {
             Level::OneRtt => u64::from(count) * u64::from(self.recovery.mtu.size),
             _ => u64::MAX,
         };
+        // A peer that talks but never acknowledges would make probes pile up for ever. So far beyond the
+        // window, each takes the place of the packets that it repeats (RFC 9002 6.2.4).
+        let floor = self.recovery.in_flight.saturating_sub(budget).max(self.recovery.window() + PROBE_BYTES_MAX);
+        while self.recovery.in_flight > floor
+            && let Some(oldest) = self.space_mut(level).and_then(|space| space.sent.take_oldest())
+        {
+            self.abandon(now, level, &oldest);
+        }
         let Some(space) = self.space_mut(level) else { return };
         space.sent.probes = count;
         let mut size = 0;

@@ -200,6 +200,10 @@ impl SentPackets {
         }
     }
 
+    pub fn take_oldest(&mut self) -> Option<SentPacket> {
+        self.in_flight.pop_front()
+    }
+
     pub fn take_all(&mut self) -> VecDeque<SentPacket> {
         (self.loss_time, self.probes) = (Instant::NEVER, 0);
         std::mem::take(&mut self.in_flight)
