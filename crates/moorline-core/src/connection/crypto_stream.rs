@@ -12,11 +12,13 @@ pub(super) struct CryptoStream {
     outgoing: SendBuffer,
     sent: u64,
     pub incoming: Assembler,
+    /// TLS has gone on to the next level.
+    finished: bool,
 }
 
 impl Default for CryptoStream {
     fn default() -> Self {
-        Self { outgoing: SendBuffer::default(), sent: 0, incoming: Assembler::starting_at(0) }
+        Self { outgoing: SendBuffer::default(), sent: 0, incoming: Assembler::starting_at(0), finished: false }
     }
 }
 
@@ -26,7 +28,21 @@ impl CryptoStream {
         if offset + data.len() as u64 > read + BUFFERED_MAX {
             return Err(Code::CRYPTO_BUFFER_EXCEEDED.because("too much handshake data out of order"));
         }
-        self.incoming.insert(offset, data).map(drop)
+        self.incoming.insert(offset, data)?;
+        self.check_nothing_follows_the_end()
+    }
+
+    pub fn finish_reading(&mut self) -> Result<(), TransportError> {
+        self.finished = true;
+        self.check_nothing_follows_the_end()
+    }
+
+    /// RFC 9001 4.1.3.
+    fn check_nothing_follows_the_end(&self) -> Result<(), TransportError> {
+        if self.finished && self.incoming.held() > 0 {
+            return Err(Code::PROTOCOL_VIOLATION.because("TLS data beyond the end of an encryption level"));
+        }
+        Ok(())
     }
 
     pub fn take_readable(&mut self) -> Vec<u8> {

@@ -163,9 +163,13 @@ impl Connection {
                 (Output::Crypto(level, bytes), _) => self.crypto_mut(level).into_iter().for_each(|it| it.queue(&bytes)),
                 (Output::HandshakeKeys(keys), Some(handshake)) => {
                     (handshake.levels[1], handshake.has_new_keys) = (EarlyLevel::new(keys), true);
+                    self.crypto_mut(Level::Initial).map_or(Ok(()), CryptoStream::finish_reading)?;
                 }
                 (Output::HandshakeKeys(_), None) => {}
-                (Output::OneRttKeys(keys), _) => self.keys = Some(keys),
+                (Output::OneRttKeys(keys), _) => {
+                    self.crypto_mut(Level::Handshake).map_or(Ok(()), CryptoStream::finish_reading)?;
+                    self.keys = Some(keys);
+                }
                 (Output::PeerParameters(bytes), _) => self.take_peer_parameters(cx, &bytes)?,
                 (Output::Complete(peer), _) => self.establish(cx, peer),
             }

@@ -8,7 +8,7 @@ use crate::wire::Level;
 use crate::{Code, Side, TransportError};
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::quic::{ClientConnection, Connection, KeyChange, ServerConnection, Space, Version};
-use rustls::{AlertDescription, HandshakeKind};
+use rustls::{AlertDescription, Error, HandshakeKind, PeerMisbehaved};
 use std::sync::Arc;
 
 /// What the handshake established about the peer.
@@ -109,11 +109,18 @@ impl Session {
             Level::OneRtt => Space::ApplicationData,
         };
         self.secrets.collect(|| self.tls.read_hs_in_space(bytes, space)).map_err(|error| {
-            let alert = self.tls.alert().unwrap_or(match error {
-                rustls::Error::InvalidMessage(_) => AlertDescription::DecodeError,
-                _ => AlertDescription::HandshakeFailure,
-            });
-            Code::from_tls_alert(alert.into()).because(error.to_string())
+            let code = |alert: AlertDescription| Code::from_tls_alert(alert.into());
+            let code = match (&error, self.tls.alert()) {
+                // QUIC has its own codes for these two (RFC 9001 4.6.1 and 8.1).
+                (Error::PeerMisbehaved(PeerMisbehaved::InvalidMaxEarlyDataSize), _) => Code::PROTOCOL_VIOLATION,
+                (Error::PeerMisbehaved(PeerMisbehaved::SelectedUnofferedApplicationProtocol), _) => {
+                    code(AlertDescription::NoApplicationProtocol)
+                }
+                (_, Some(alert)) => code(alert),
+                (Error::InvalidMessage(_), None) => code(AlertDescription::DecodeError),
+                (_, None) => code(AlertDescription::HandshakeFailure),
+            };
+            code.because(error.to_string())
         })
     }
 
