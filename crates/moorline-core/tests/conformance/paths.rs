@@ -1,0 +1,37 @@
+//! Changes of path.
+
+use crate::harness::*;
+
+#[test]
+fn a_client_keeps_its_address_if_the_server_forbids_migration() {
+    for forbidden in [false, true] {
+        let (mut world, raw, client) =
+            World::with_raw_server(|_| {}, |setup| setup.parameters.disable_active_migration = forbidden);
+        world.turn(&client, |turn| turn.migrate(Some([10, 9, 9, 9].into())));
+        world[raw].deaf = true;
+        world.turn(&client, |turn| turn.ping());
+        world.run_for(10 * SECOND);
+        let moved = world.wire.iter().any(|it| it.to == world[raw].address && it.from != world[CLIENT].address);
+        assert_eq!((moved, world[CLIENT].partition(0).take_network_suspicion()), (!forbidden, !forbidden));
+    }
+}
+
+#[test]
+fn a_waiting_datagram_that_a_new_path_is_too_narrow_for_is_dropped() {
+    let (mut world, raw, server) =
+        World::with_raw_client(|_| {}, |setup| setup.parameters.max_datagram_frame_size = 9000);
+    world.upload(&server, 100_000);
+    world.run_for(SECOND);
+    world[raw].move_to("10.9.9.9:1".parse().unwrap());
+    // Padding lifts the amplification limit, and the frame after it makes the server follow.
+    let padded = [&[0; 1200][..], &RawPeer::encode(&[Frame::Ping])].concat();
+    let moving = world[raw].seal(Level::OneRtt, &padded);
+    let size = world.turn(&server, |turn| turn.datagram_size_max()).unwrap();
+    assert!(size > 1200);
+    server.connection.send_datagram(vec![0; size].into()).unwrap();
+    world[SERVER].steer_to = server.connection.partition();
+    world.deliver(moving);
+    world.run_for(SECOND);
+    assert_eq!(server.error(), None);
+    assert!(!world[raw].has_received(|frame| matches!(frame, Frame::Datagram(_))));
+}
