@@ -25,7 +25,14 @@ struct Arguments {
     #[command(subcommand)]
     command: Command,
     /// What to log on standard error, such as `warn` or `info,moorline_core=debug`
-    #[arg(long, global = true, env = "MOORLINE_LOG", value_name = "FILTER", default_value = "info", display_order = 999)]
+    #[arg(
+        long,
+        global = true,
+        env = "MOORLINE_LOG",
+        value_name = "FILTER",
+        default_value = "info",
+        display_order = 999
+    )]
     log: Targets,
 }
 

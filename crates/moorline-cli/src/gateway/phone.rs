@@ -162,9 +162,14 @@ impl Phone {
 /// Returns how many bytes went back, and whether the stream is over. The rest stays unread, which
 /// slows the phone, and is offered again once the stream is writable.
 fn echo(connection: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> (usize, bool) {
-    let Ok(taken) = connection.send(stream, data) else {
-        connection.stop(stream, CODE_ABANDONED);
-        return (data.len(), true);
+    let taken = match connection.send(stream, data) {
+        Ok(taken) => taken,
+        // In a drain, a stop or reset would take with it the echoes that were already accepted.
+        Err(SendError::Connection(_)) => return (0, false),
+        Err(_) => {
+            connection.stop(stream, CODE_ABANDONED);
+            return (data.len(), true);
+        }
     };
     let is_over = fin && taken == data.len();
     if is_over {
@@ -224,7 +229,7 @@ impl Handler for Phone {
 
     fn on_send_ended(&mut self, connection: &mut Turn<'_>, stream: StreamId, outcome: Result<(), SendError>) {
         match outcome {
-            Ok(()) => {}
+            Ok(()) | Err(SendError::Connection(_)) => {}
             Err(SendError::Overflow) => self.abandon(connection, stream, harbor::CODE_TOO_SLOW),
             Err(_) => self.abandon(connection, stream, CODE_ABANDONED),
         }

@@ -1,10 +1,11 @@
 //! Starting, reloading, draining and restarting a gateway.
 
 use crate::site::{Gateway, Site, assert_echoes, block_on, open};
-use moorline::ConnectionError;
+use moorline::{ConnectionError, ReadError, RecvToEndError, SendError};
 use rustix::process::Signal;
 use std::fs;
 use std::net::{TcpListener, UdpSocket};
+use tokio::io::AsyncReadExt;
 
 #[test]
 fn a_gateway_that_cannot_start_says_why_in_one_line() {
@@ -106,6 +107,31 @@ fn sigterm_closes_every_connection_explicitly_and_exits() {
         }
     });
     assert!(gateway.await_exit().success());
+}
+
+#[test]
+fn a_drain_ends_a_busy_echo_with_its_connection_and_not_with_a_reset() {
+    let site = Site::new();
+    let (gateway, client) = (site.gateway(""), site.client());
+    block_on(async {
+        let connection = gateway.connect(&client).await;
+        let (mut send, mut recv) = open(&connection, &[b"E"]).await;
+        let writing = async {
+            loop {
+                if let Err(error) = send.send_all(&[7; 10_000]).await {
+                    return error;
+                }
+            }
+        };
+        let reading = async {
+            recv.read_exact(&mut vec![0; 1 << 20]).await.unwrap();
+            gateway.signal(Signal::TERM);
+            recv.recv_to_end(usize::MAX).await.unwrap_err()
+        };
+        let errors = tokio::join!(writing, reading);
+        let is_explicit = matches!(errors, (SendError::Connection(_), RecvToEndError::Read(ReadError::Connection(_))));
+        assert!(is_explicit, "{errors:?}");
+    });
 }
 
 #[test]
