@@ -4,4 +4,6 @@
 #[allow(dead_code, unused_imports)]
 mod targets;
 
-libfuzzer_sys::fuzz_target!(|bytes: &[u8]| _ = targets::newcomers(bytes));
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    targets::newcomers(bytes);
+});
