@@ -21,7 +21,7 @@ pub struct Plan {
     pub dead: Option<ErrorKind>,
     /// The socket is never writable.
     pub blocked: bool,
-    /// Sends succeed but go nowhere, until the socket is replaced.
+    /// Calls succeed but nothing gets through, until the socket is replaced.
     pub black_hole: bool,
     /// Every batch is filled up with junk from here.
     pub junk_from: Option<Route>,
@@ -74,6 +74,9 @@ impl Backend for Faulty {
     fn receive(&mut self, lane: Lane, inbox: &mut Inbox) -> io::Result<()> {
         let (error, junk_from) = self.faults.call(|plan| (plan.dead.or_else(|| plan.receive.pop()), plan.junk_from));
         error.map_or_else(|| self.inner.receive(lane, inbox), |kind| Err(kind.into()))?;
+        if self.faults.lock().0.black_hole {
+            inbox.clear();
+        }
         if let Some(route) = junk_from {
             (inbox.len()..BATCH).for_each(|index| inbox.push(route, Ecn::NotEct, &[0x55; 20][..index % 20]));
         }
