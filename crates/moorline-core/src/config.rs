@@ -99,7 +99,8 @@ pub struct EndpointConfig {
     /// Newcomers are refused past this many connections. 2 million, and at most 2^24.
     pub connections_max: u32,
     /// Unfinished handshakes, about 12 KB each. Past a quarter of this, newcomers must first prove
-    /// their address with a Retry. Past all of it they are refused. 16,384.
+    /// their address with a Retry, and handshakes older than 3 s make way for them. Past all of it they
+    /// are refused. 16,384.
     pub handshakes_max: u32,
     /// Stream bytes that all connections together may hold. Past a half, windows stop growing. Past
     /// three quarters, newcomers are refused. Past all of it, the largest holders are reset. 1 GiB.

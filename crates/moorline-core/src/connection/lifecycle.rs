@@ -134,6 +134,11 @@ impl Connection {
         }
     }
 
+    /// Brings the handshake's deadline forward to now.
+    pub fn expire_handshake(&mut self, cx: &mut Context) {
+        self.handshake.iter_mut().for_each(|handshake| handshake.deadline = cx.now);
+    }
+
     pub(super) fn end_silently(&mut self, cx: &mut Context, error: ConnectionError) {
         self.end(cx, error, None);
     }

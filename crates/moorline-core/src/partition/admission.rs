@@ -14,6 +14,8 @@ const RETRY_AFTER: Micros = 100 * MILLISECOND;
 const REFUSE_AFTER: Micros = 400 * MILLISECOND;
 /// An Initial this old has been repeated or given up.
 const STALE_AFTER: Micros = 2000 * MILLISECOND;
+/// When unfinished handshakes crowd the table, each gets only this long: enough to repeat a lost flight.
+const CROWDED_PATIENCE: Micros = 3000 * MILLISECOND;
 const WAITING_MAX: usize = 2048;
 /// A flight's datagrams leave together, so few others come between them.
 const SEQUEL_DISTANCE_MAX: usize = 8;
@@ -26,6 +28,12 @@ pub(super) struct Waiting {
     parcel: Parcel,
     since: Instant,
     knock: Knock,
+}
+
+/// An admitted handshake, which may have finished since.
+pub(super) struct Begun {
+    at: Instant,
+    destination: ConnectionId,
 }
 
 /// What an Initial's header says.
@@ -43,6 +51,7 @@ impl Partition {
     pub(super) fn on_newcomer(&mut self, datagram: &Incoming<'_>, out: &mut Outbox) {
         // A partition that has slept must not judge by the memory that was held back then.
         self.keep_to_budget();
+        self.make_room();
         let (cx, route) = (&self.cx, datagram.route);
         let header = Header::parse(datagram.bytes).filter(|_| datagram.bytes.len() >= DATAGRAM_SIZE_MIN);
         let (Some(Header::Long { destination, source, token, number_offset, length, .. }), Some(_)) =
@@ -78,6 +87,25 @@ impl Partition {
         (self.cx.endpoint.config().handshakes_max as usize).div_ceil(self.cx.endpoint.partitions())
     }
 
+    fn is_crowded(&self) -> bool {
+        self.cx.handshakes.len() + self.waiting.len() > self.handshakes_max() / 4
+    }
+
+    /// Times out the oldest handshake early. Otherwise a flood's abandoned ones would fill the table,
+    /// and keep everyone out until their deadlines.
+    fn make_room(&mut self) {
+        while let Some(oldest) = self.begun.front() {
+            let unfinished = self.cx.handshakes.get(&oldest.destination).copied();
+            if unfinished.is_some() && !(self.is_crowded() && self.cx.now - oldest.at > CROWDED_PATIENCE) {
+                return;
+            }
+            self.begun.pop_front();
+            if let Some(key) = unfinished {
+                return self.residents.with(&mut self.cx, key.slot, Connection::expire_handshake);
+            }
+        }
+    }
+
     fn has_room(&self) -> bool {
         self.cx.endpoint.is_accepting() && self.cx.handshakes.len() < self.handshakes_max()
     }
@@ -93,9 +121,11 @@ impl Partition {
             |service: &dyn crate::Service| catch_unwind(AssertUnwindSafe(|| service.admit(route.remote, validated)));
         match self.cx.service.as_deref().map(ask) {
             Some(Ok(Admission::Accept)) => {
-                let unfinished = self.cx.handshakes.len() + self.waiting.len();
-                let busy = waited > RETRY_AFTER || unfinished > self.handshakes_max() / 4;
-                if busy { Admission::Retry } else { Admission::Accept }
+                if waited > RETRY_AFTER || self.is_crowded() {
+                    Admission::Retry
+                } else {
+                    Admission::Accept
+                }
             }
             Some(Ok(verdict)) => verdict,
             Some(Err(_)) | None => Admission::Refuse,
@@ -147,6 +177,7 @@ impl Partition {
         let newcomer = Newcomer { route, destination, source, before_retry, validated, keys };
         let connection = Connection::accept(cx, key, tls, newcomer);
         self.residents.insert(cx, connection);
+        self.begun.push_back(Begun { at: cx.now, destination });
         Some(key)
     }
 

@@ -56,6 +56,8 @@ pub struct Partition {
     /// `None` on a client.
     tls: Option<ServerTls>,
     waiting: VecDeque<admission::Waiting>,
+    /// Oldest first.
+    begun: VecDeque<admission::Begun>,
     reset_limiter: resets::ResetLimiter,
     load: Load,
     upkeep: upkeep::Upkeep,
@@ -97,6 +99,7 @@ impl Partition {
             delivery: Delivery::default(),
             tls: settings.tls,
             waiting: VecDeque::new(),
+            begun: VecDeque::new(),
             load: Load::default(),
             upkeep: upkeep::Upkeep::new(first_epoch),
             sweep: audit::Sweep::default(),

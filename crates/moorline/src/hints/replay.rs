@@ -7,8 +7,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 /// A worker sends this many resets in each interval: about as many as it can do handshakes.
-const BURST: usize = 32;
+const BURST: usize = 16;
 const INTERVAL: Micros = 2_000;
+/// Only a trickle while handshakes wait, since a phone that is refused backs off for seconds.
+const TRICKLE: usize = 1;
+const WAITING_MAX: usize = 32;
 /// Every reset is sent twice, in case one is lost.
 const PASSES: u32 = 2;
 const BETWEEN_PASSES: Micros = 500_000;
@@ -52,7 +55,8 @@ impl Replay {
         if now < self.due {
             return;
         }
-        let end = self.len().min(self.next + BURST);
+        let burst = if partition.handshakes_waiting() < WAITING_MAX { BURST } else { TRICKLE };
+        let end = self.len().min(self.next + burst);
         for hint in &self.hints[self.next..end] {
             partition.reset_from_hint(hint.route, &hint.id, outbox);
         }
