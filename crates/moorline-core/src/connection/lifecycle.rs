@@ -134,9 +134,10 @@ impl Connection {
         }
     }
 
-    /// Brings the handshake's deadline forward to now.
+    /// Ends an unfinished handshake now, as its deadline would have.
     pub fn expire_handshake(&mut self, cx: &mut Context) {
-        self.handshake.iter_mut().for_each(|handshake| handshake.deadline = cx.now);
+        self.end_silently(cx, ConnectionError::HandshakeTimedOut);
+        self.tell_end(cx);
     }
 
     pub(super) fn end_silently(&mut self, cx: &mut Context, error: ConnectionError) {

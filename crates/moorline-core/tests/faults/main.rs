@@ -3,5 +3,6 @@
 #[path = "../harness/mod.rs"]
 mod harness;
 
+mod crowding;
 mod moved_close;
 mod wakeups;
