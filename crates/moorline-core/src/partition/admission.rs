@@ -5,7 +5,7 @@ use crate::connection::{Connection, Newcomer, Parcel};
 use crate::keys::{self, AddressToken, LevelKeys};
 use crate::wire::{self, ConnectionId, DATAGRAM_SIZE_MIN, Frame, Header, LongType, TAG_LEN, Writer};
 use crate::{Admission, Code, Ecn, Incoming, Instant, MILLISECOND, Metric, Micros, Outbox, Route, Side};
-use rand::{Rng, RngCore};
+use rand::RngCore;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 /// When the oldest newcomer has waited this long, later ones must prove their address.
@@ -19,6 +19,8 @@ const CROWDED_PATIENCE: Micros = 3000 * MILLISECOND;
 const WAITING_MAX: usize = 2048;
 /// A flight's datagrams leave together, so few others come between them.
 const SEQUEL_DISTANCE_MAX: usize = 8;
+/// Datagrams that one verdict lets in. A post-quantum ClientHello with a ticket takes up to three.
+const FLIGHT_MAX: u8 = 4;
 /// RFC 9000 7.2.
 const FIRST_ID_LEN_MIN: usize = 8;
 const ANSWER_SIZE_MAX: usize = 256;
@@ -28,6 +30,8 @@ pub(super) struct Waiting {
     parcel: Parcel,
     since: Instant,
     knock: Knock,
+    /// How many more datagrams may follow it on the same verdict.
+    sequels_left: u8,
 }
 
 /// An admitted handshake, which may have finished since.
@@ -69,17 +73,23 @@ impl Partition {
             AddressToken::InvalidRetry => return self.turn_away(route, &knock, Code::INVALID_TOKEN, out),
         }
         // A ClientHello may span datagrams. Half a verdict would leave a handshake that can never finish.
-        let is_sequel =
-            self.waiting.iter().rev().take(SEQUEL_DISTANCE_MAX).any(|it| it.knock.destination == destination);
-        let is_let_in = is_sequel && self.waiting.len() < WAITING_MAX;
-        match if is_let_in { Admission::Accept } else { self.decide(route, knock.validated) } {
+        let sequels_left = self.sequels_left_after(route, &destination);
+        match sequels_left.map_or_else(|| self.decide(route, knock.validated), |_| Admission::Accept) {
             Admission::Refuse => self.turn_away(route, &knock, Code::CONNECTION_REFUSED, out),
             Admission::Retry if !knock.validated => self.send_retry(route, &knock, out),
             _ => {
                 let parcel = Parcel { bytes: datagram.bytes.to_vec(), route, ecn: datagram.ecn };
-                self.waiting.push_back(Waiting { parcel, since: self.cx.now, knock });
+                let sequels_left = sequels_left.unwrap_or(FLIGHT_MAX - 1);
+                self.waiting.push_back(Waiting { parcel, since: self.cx.now, knock, sequels_left });
             }
         }
+    }
+
+    /// `None` unless a datagram that was just let in vouches for this one.
+    fn sequels_left_after(&self, route: Route, destination: &ConnectionId) -> Option<u8> {
+        let mut recent = self.waiting.iter().rev().take(SEQUEL_DISTANCE_MAX);
+        let earlier = recent.find(|it| it.knock.destination == *destination && it.parcel.route == route)?;
+        earlier.sequels_left.checked_sub(1).filter(|_| self.waiting.len() < WAITING_MAX)
     }
 
     /// This partition's share of the endpoint's unfinished handshakes.
@@ -141,7 +151,8 @@ impl Partition {
     /// rations this, and the partition turns newcomers away when they have had to wait too long.
     pub fn start_handshake(&mut self, now: Instant, out: &mut Outbox) -> bool {
         self.advance_to(now);
-        let Some(Waiting { parcel: Parcel { mut bytes, route, ecn }, since, knock }) = self.waiting.pop_front() else {
+        let Some(Waiting { parcel: Parcel { mut bytes, route, ecn }, since, knock, .. }) = self.waiting.pop_front()
+        else {
             return false;
         };
         // A ClientHello may span datagrams, and an earlier one may have begun the connection.
@@ -184,7 +195,9 @@ impl Partition {
     /// RFC 9000 17.2.5.
     fn send_retry(&mut self, route: Route, knock: &Knock, out: &mut Outbox) {
         let cx = &mut self.cx;
-        let retry_id = ConnectionId::new(&cx.rng.random::<[u8; 16]>()).unwrap_or_default();
+        // It names no connection, but a QUIC-LB balancer must bring the answer back to this gateway.
+        let (slot, tag, mut counter) = (cx.rng.next_u32() >> 8, cx.rng.next_u64() >> 24, cx.rng.next_u32());
+        let retry_id = cx.keys.mint(cx.epoch, slot, tag, &mut counter, &cx.endpoint.steering(), cx.partition).id;
         let token = cx.keys.retry_token(&mut cx.rng, cx.unix_s, route.remote, &knock.destination, &retry_id);
         let packet = out.space(ANSWER_SIZE_MAX);
         let mut writer = Writer::new(packet);

@@ -1,0 +1,52 @@
+//! What a newcomer's first datagrams can and cannot earn.
+
+use crate::harness::*;
+use moorline_core::Admission;
+use moorline_core::keys::{FleetKeys, Identity, Keyring};
+use moorline_core::wire::Header;
+
+/// A server that has accepted a first datagram which still waits, and would turn away any other.
+fn with_one_waiting(verdict: Admission) -> (World, Datagram) {
+    let mut world = World::pair(|_| {});
+    (world[SERVER].handshake_interval, world[SERVER].steer_to) = (SECOND, Some(0));
+    let first = [(); 2].map(|()| {
+        let raw = world.add_raw_client(world[SERVER].address, |setup| setup.deaf = true);
+        let first = world[raw].outbox.remove(0);
+        world.deliver(first.clone());
+        first
+    });
+    world[SERVER].set_admission(verdict);
+    assert_eq!(world[SERVER].partition(0).handshakes_waiting(), 1);
+    (world, first[1].clone())
+}
+
+#[test]
+fn an_admitted_id_does_not_let_in_another_address() {
+    let (mut world, first) = with_one_waiting(Admission::Refuse);
+    let from = world.new_address();
+    world.deliver(Datagram { from, ..first });
+    assert_eq!(world[SERVER].count(Metric::HandshakesRefused), 1);
+}
+
+#[test]
+fn an_admitted_id_lets_in_one_flight_and_not_a_flood() {
+    let (mut world, first) = with_one_waiting(Admission::Retry);
+    (0..100).for_each(|_| world.deliver(first.clone()));
+    assert_eq!(world[SERVER].partition(0).handshakes_waiting(), 4);
+    assert_eq!(world[SERVER].count(Metric::RetriesSent), 97);
+}
+
+#[test]
+fn a_balancer_can_route_the_answer_to_a_retry() {
+    let keyring = Keyring::single([3; 32]);
+    let mut world = World::new();
+    world.add_server(|setup| (setup.keyring, setup.identity) = (keyring.clone(), Identity::Numbered(77)));
+    world.add_client(|_| {});
+    world[SERVER].set_admission(Admission::Retry);
+    let (client, server) = world.connect();
+    world.expect_working(&client, &server);
+    let first = world.sent_by(SERVER).next().unwrap();
+    let Some(Header::Retry { source, .. }) = Header::parse(&first.bytes) else { panic!("no Retry") };
+    let balancer = FleetKeys::new(&keyring, &Identity::Numbered(0));
+    assert_eq!(balancer.decode(&source).map(|id| id.gateway), Some(77));
+}
