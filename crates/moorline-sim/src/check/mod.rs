@@ -119,10 +119,8 @@ impl Checker {
                     let now = self.now;
                     self.pair_mut(sender).transits[sender.side as usize].add(now, transit);
                     self.disturb(sender, fate);
-                    match fate {
-                        Fate::Clean => {}
-                        Fate::Jostled => self.mark_jostled(sender),
-                        Fate::TooBig | Fate::Harmed => self.excuse_packets(sender, now),
+                    if fate >= Fate::TooBig {
+                        self.excuse_packets(sender, now);
                     }
                 }
             }
@@ -183,6 +181,7 @@ impl Checker {
             HostEvent::Keyed(keyring) => machine.secrets = keyring.secrets().to_vec(),
             HostEvent::Down => machine.down_until = Instant::NEVER,
             HostEvent::Up => machine.down_until = machine.down_until.min(now),
+            HostEvent::Backlogged => machine.down_until = machine.down_until.max(now),
             HostEvent::Strained(true) => machine.strained_until = Instant::NEVER,
             HostEvent::Strained(false) => machine.strained_until = machine.strained_until.min(now),
             HostEvent::WallClockStepped => machine.wall_clock_stepped_at = now,

@@ -112,6 +112,8 @@ pub(crate) enum HostEvent<'a> {
     /// It is paused, dead, or unable to forward for its siblings.
     Down,
     Up,
+    /// Its workers are behind with their sockets, which delays its paths as a pause does.
+    Backlogged,
     /// Every connection on it is lost.
     Killed,
     /// Whether it has reason to turn newcomers away.

@@ -2,7 +2,7 @@
 
 use super::deadlines::Deadline;
 use super::ledger::Life;
-use super::{Checker, End, Fate, Verdict, demand};
+use super::{Checker, End, Fate, SLACK, Verdict, demand};
 use crate::run::dial_of;
 use crate::world::{HostId, MS, SECOND};
 use moorline_core::wire::{Ack, Frame, Level, Reader};
@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 const TRANSIT_MAX: Micros = SECOND;
 /// The default of RFC 9000 18.2, which is what Moorline advertises.
 const MAX_ACK_DELAY: Micros = 25 * MS;
-/// A receiver need not remember for ever which packets it lacks (RFC 9000 13.2.3).
+/// A packet may be dropped once this many have passed it (RFC 9000 13.2.3), or wait with it in a connection's queue.
 const REORDERING_MAX: u64 = 60;
 /// For a worker to wake, and for its timers' granularity.
 const ACK_SLACK: Micros = 15 * MS;
@@ -33,8 +33,8 @@ pub(super) struct Wire {
     outstanding: BTreeMap<(Level, u64), Instant>,
     /// 1-RTT packets that the network has spared and the peer has not yet decrypted.
     undecrypted: BTreeMap<u64, Instant>,
-    /// Those of them that the network has held up a little.
-    jostled: BTreeSet<u64>,
+    /// Packets numbered below this were part of a flight so large that a gateway may have dropped some.
+    excused_below: u64,
     received: BTreeSet<u64>,
     acknowledged_until: u64,
     awaited_acknowledgement: u64,
@@ -57,7 +57,7 @@ impl Wire {
             received_route: None,
             outstanding: BTreeMap::new(),
             undecrypted: BTreeMap::new(),
-            jostled: BTreeSet::new(),
+            excused_below: 0,
             received: BTreeSet::new(),
             acknowledged_until: 0,
             awaited_acknowledgement: 0,
@@ -148,6 +148,9 @@ impl Checker {
         let Some(end) = wire.end.filter(|_| packet.level == Level::OneRtt) else { return Ok(()) };
         if wire.is_confirmed && !wire.has_ended {
             wire.undecrypted.insert(packet.number, now);
+            if wire.outstanding.len() as u64 > REORDERING_MAX {
+                wire.excused_below = packet.number + 1;
+            }
             self.expect(end, TRANSIT_MAX, Deadline::Decrypted(packet.number));
         }
         if frames(packet).any(|frame| !frame.is_probing()) && is_change(&mut self.wires[tap].route, packet.route) {
@@ -217,13 +220,16 @@ impl Checker {
             self.disturb(end, Fate::Jostled);
         }
         let Some(sender) = self.party(end.peer()).tap.map(|tap| &mut self.wires[tap]) else { return Ok(()) };
-        while let Some(&passed) = sender.jostled.first().filter(|&&jostled| jostled + REORDERING_MAX < number) {
-            sender.jostled.remove(&passed);
-            sender.undecrypted.remove(&passed);
-        }
-        if sender.undecrypted.remove(&number).is_some() {
+        if let Some(sent_at) = sender.undecrypted.remove(&number) {
+            // Only a packet that was sent soon after can have passed one that is still on its way.
+            let far_behind = sender.undecrypted.range(..number.saturating_sub(REORDERING_MAX)).next_back();
+            if let Some((&passed, _)) = far_behind.filter(|(_, earlier)| sent_at - **earlier <= SLACK) {
+                sender.excused_below = sender.excused_below.max(passed + 1);
+            }
+
             self.reach("judged: an unharmed packet was decrypted");
         }
+
         Ok(())
     }
 
@@ -270,19 +276,11 @@ impl Checker {
         }
     }
 
-    /// The network has held up some of what `sender` has just sent.
-    pub(super) fn mark_jostled(&mut self, sender: End) {
-        if let Some(tap) = self.party(sender).tap {
-            let Wire { undecrypted, jostled, .. } = &mut self.wires[tap];
-            jostled.extend(
-                undecrypted.iter().rev().take_while(|(_, sent_at)| **sent_at == self.now).map(|(number, _)| number),
-            );
-        }
-    }
-
     pub(super) fn judge_decryption(&mut self, sender: End, since: Instant, number: u64) -> Verdict {
         let is_missing = self.party(sender).tap.and_then(|tap| self.wires[tap].undecrypted.remove(&number)).is_some();
-        let is_excused = !self.party(sender.peer()).is_open() || self.down_until(sender) >= since;
+        let is_excused = !self.party(sender.peer()).is_open()
+            || self.down_until(sender) >= since
+            || self.wire(sender).is_some_and(|wire| number < wire.excused_below);
         demand!(!is_missing || is_excused, "P3 decrypt", "{sender}'s packet {number} arrived whole and was dropped");
         Ok(())
     }

@@ -70,6 +70,10 @@ impl Mix {
         let fault_share = pick(rng, &[0.0, 0.1, 0.1, 0.25, 0.25, 0.5, 1.0]);
         let action_share = pick(rng, &[0.25, 0.5, 0.75, 1.0]);
         let mut actions = Weighted::subset(rng, action_share, Action::WEIGHTED);
+        // In most runs connections live to the end, or few would get far.
+        if rng.random_bool(0.7) {
+            actions.0.retain(|(action, _)| !matches!(action, Action::Close | Action::Abort | Action::Panic));
+        }
         actions.0.extend([(Action::Open, 2), (Action::Send, 4)]);
         Self {
             gateways,

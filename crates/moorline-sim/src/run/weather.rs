@@ -1,7 +1,7 @@
 //! The network of a seeded run: a link and a NAT for each dial, a balancer, and whatever storm is on.
 
 use super::mix::pick;
-use crate::check::{End, Fate, Observation, Recorder};
+use crate::check::{End, Fate, HostEvent, Observation, Recorder};
 use crate::world::{Datagram, HostId, MS, Network, SECOND};
 use moorline_core::wire::LOCAL_ID_LEN;
 use moorline_core::{Ecn, Instant, Micros, Side};
@@ -19,6 +19,8 @@ const PUBLIC_PREFIX: u8 = 100;
 const PORT_BLOCK: u16 = 8;
 /// Less than any three probe timeouts, for which old keys are kept (RFC 9001 6.5).
 const JOSTLE_MAX: Micros = 30 * MS;
+/// A host whose datagrams wait longer than this in its sockets has more than its workers can carry.
+const BACKLOG_MIN: Micros = 10 * MS;
 const QUEUE_MAX: Micros = 200 * MS;
 
 fn octets(ip: IpAddr) -> [u8; 4] {
@@ -250,6 +252,12 @@ impl Network for Weather {
             }
         };
         self.recorder.note(Observation::Emitted { sender: Some(sender), datagram: &sent, fate, transit });
+    }
+
+    fn on_read(&mut self, host: HostId, waited: Micros) {
+        if waited > BACKLOG_MIN {
+            self.recorder.note(Observation::Host(host, HostEvent::Backlogged));
+        }
     }
 
     fn admit(&mut self, _now: Instant, datagram: &mut Datagram) -> bool {

@@ -284,7 +284,7 @@ impl World {
         let Some(host) = self.hosts.get_mut(usize::from(id.0)).filter(|host| !host.workers.is_empty()) else { return };
         let is_misrouted = host.is_server && !datagram.is_long() && self.rng.random_bool(self.scheduling.misrouted);
         let worker = if is_misrouted { self.rng.random_range(0..host.workers.len()) } else { host.steer(&datagram) };
-        host.workers[worker].enqueue(datagram);
+        host.workers[worker].enqueue(self.threads.now(), datagram);
         self.wake_worker(id, worker);
     }
 
@@ -294,6 +294,9 @@ impl World {
         let Some(worker) = host.workers.get_mut(index).filter(|worker| worker.ticket == ticket) else { return };
         if host.is_paused {
             return;
+        }
+        if let Some(arrival) = worker.about_to_read() {
+            self.network.on_read(id, now - arrival);
         }
         let unix_s = (UNIX_START_S + now.0 / SECOND).saturating_add_signed(host.wall_clock_error_s);
         let next = match worker.step(now, unix_s, &self.scheduling, &mut self.out) {

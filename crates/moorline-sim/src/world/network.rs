@@ -49,6 +49,9 @@ pub trait Network {
     fn admit(&mut self, _now: Instant, _datagram: &mut Datagram) -> bool {
         true
     }
+
+    /// Hears how long the oldest datagram of a batch lay in a host's socket before a worker read it.
+    fn on_read(&mut self, _host: HostId, _waited: Micros) {}
 }
 
 impl<F: FnMut(Instant, &mut Datagram) -> Option<Micros>> Network for F {
@@ -67,5 +70,9 @@ impl<N: Network> Network for Rc<RefCell<N>> {
 
     fn admit(&mut self, now: Instant, datagram: &mut Datagram) -> bool {
         self.borrow_mut().admit(now, datagram)
+    }
+
+    fn on_read(&mut self, host: HostId, waited: Micros) {
+        self.borrow_mut().on_read(host, waited);
     }
 }

@@ -25,7 +25,7 @@ pub(super) struct Worker {
     pub ticket: u64,
     /// Rounds of the loop since it last slept, received, sent or started a handshake.
     pub fruitless_rounds: u32,
-    inbox: VecDeque<Datagram>,
+    inbox: VecDeque<(Instant, Datagram)>,
     phase: Phase,
     /// The clock is read once a round, so it is a little stale by the round's end, as on a real thread.
     reading: Instant,
@@ -51,10 +51,15 @@ impl Worker {
         }
     }
 
-    pub fn enqueue(&mut self, datagram: Datagram) {
+    pub fn enqueue(&mut self, now: Instant, datagram: Datagram) {
         if self.inbox.len() < Self::INBOX_MAX {
-            self.inbox.push_back(datagram);
+            self.inbox.push_back((now, datagram));
         }
+    }
+
+    /// When the first datagram that its next step will read arrived.
+    pub fn about_to_read(&self) -> Option<Instant> {
+        self.inbox.front().filter(|_| matches!(self.phase, Phase::Receive | Phase::Asleep)).map(|(arrival, _)| *arrival)
     }
 
     /// True if it was asleep, and so needs a step.
@@ -116,7 +121,7 @@ impl Worker {
         let mut datagrams: Vec<_> = self.inbox.drain(..batch_max.min(self.inbox.len())).collect();
         let mut batch: Vec<_> = datagrams
             .iter_mut()
-            .map(|Datagram { from, to, ecn, bytes, .. }| Incoming {
+            .map(|(_, Datagram { from, to, ecn, bytes, .. })| Incoming {
                 bytes,
                 route: Route { remote: *from, local: Some(to.ip()) },
                 ecn: *ecn,

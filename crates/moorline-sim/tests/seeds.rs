@@ -1,0 +1,69 @@
+//! The seeds that every change must pass.
+
+use moorline_sim::{Report, run_seed};
+use rayon::prelude::*;
+use std::process::Command;
+
+fn run_and_pass(seeds: Vec<u64>) -> Vec<Report> {
+    let reports: Vec<_> = seeds.par_iter().map(|&seed| run_seed(seed, false)).collect();
+    let failure = |(seed, report): (&u64, &Report)| Some(format!("seed {seed}: {}", report.violation.as_ref()?));
+    let failures: Vec<_> = seeds.iter().zip(&reports).filter_map(failure).collect();
+    assert!(failures.is_empty(), "replay with `moorline-sim --seed N`:\n{}", failures.join("\n"));
+    reports
+}
+
+#[test]
+fn a_fixed_set_of_seeds_keeps_every_promise_and_reaches_the_rare_events() {
+    let reports = run_and_pass((0..1000).collect());
+    let events = [
+        "judged: a send against P1's deadline",
+        "judged: progress of waiting data",
+        "judged: an unharmed packet was decrypted",
+        "judged: a reset owed after a restart",
+        "empty send",
+        "FIN alone",
+        "forged reset",
+        "ended by reset",
+        "ended by timeout",
+        "blocked on stream credit",
+        "blocked on stream slots",
+        "partition_moves_total",
+        "key_updates_total",
+        "id_reissues_total",
+        "path_changes_total",
+        "envelopes_opened_total",
+        "retries_sent_total",
+        "handshakes_refused_total",
+        "stream_overflows_total",
+    ];
+    for event in events {
+        let is_reached = reports.iter().any(|report| report.reached.get(event).is_some_and(|&times| times > 0));
+        assert!(is_reached, "no seed reached {event:?}");
+    }
+}
+
+#[test]
+fn every_seed_that_ever_failed_passes() {
+    let lines = include_str!("failed_seeds.txt").lines().filter(|line| !line.starts_with('#'));
+    run_and_pass(lines.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap()).collect());
+}
+
+#[test]
+fn a_seed_repeats_exactly_whether_or_not_it_is_traced() {
+    (0..100).into_par_iter().for_each(|seed| {
+        let (first, second) = (run_seed(seed, true), run_seed(seed, true));
+        assert_eq!(first.trace.lines().zip(second.trace.lines()).find(|(a, b)| a != b), None, "seed {seed}");
+        assert_eq!(first.trace.len(), second.trace.len(), "seed {seed}");
+        assert_eq!(run_seed(seed, false), Report { trace: String::new(), ..first }, "seed {seed}");
+    });
+}
+
+#[test]
+fn the_program_replays_a_seed_as_the_library_does_and_refuses_an_empty_range() {
+    let run = |arguments: [&str; 2]| Command::new(env!("CARGO_BIN_EXE_moorline-sim")).args(arguments).output().unwrap();
+    let replay = run(["--seed", "7"]);
+    assert!(replay.status.success());
+    assert_eq!(String::from_utf8(replay.stdout).unwrap(), run_seed(7, true).trace + "seed 7 passed\n");
+    assert!(String::from_utf8(run(["--seeds", "3..8"]).stdout).unwrap().contains("5 passed and 0 failed"));
+    assert_eq!(run(["--seeds", "8..3"]).status.code(), Some(2));
+}
