@@ -249,6 +249,7 @@ impl Connection {
         }
         if !same_hosts(previous, route) {
             self.recovery.on_new_path(Rtt::guess(rtt));
+            self.adapt_ack_frequency(0, true);
         }
         self.call(cx, |handler, turn| handler.on_path_changed(turn, route));
     }

@@ -77,8 +77,8 @@ impl AckFrequency {
         Ok(())
     }
 
-    /// Takes the outcome of an ACK, and decides what to ask for.
-    pub fn observe(&mut self, acked: usize, any_lost: bool, window_packets: u64) {
+    /// Takes the outcome of an ACK, and decides what to ask for. Returns whether that is now more ACKs.
+    pub fn observe(&mut self, acked: usize, any_lost: bool, window_packets: u64) -> bool {
         let clean = self.clean_packets.saturating_add(acked.try_into().unwrap_or(u16::MAX));
         self.clean_packets = if any_lost { 0 } else { clean };
         let wanted = if self.clean_packets >= CLEAN_PACKETS_BEFORE_THINNING {
@@ -88,10 +88,12 @@ impl AckFrequency {
         } else {
             (1, self.peer_default_delay)
         };
+        let is_prompter = self.supported && wanted < self.requested;
         if self.supported && wanted != self.requested {
             (self.requested, self.notice) = (wanted, Notice::Unsent);
             self.sequence += 1;
         }
+        is_prompter
     }
 
     /// The request rides on a packet that is leaving anyway.

@@ -35,18 +35,27 @@ impl Connection {
             let next_acked = acked.iter().rev().map(|packet| packet.number).find(|&n| Some(n) > largest_before);
             let silence = largest_before.filter(|_| had_sample).map(|last| last..next_acked.unwrap_or(ack.largest));
             let any_lost = self.detect_losses(cx, level, silence.unwrap_or(0..0));
+            for packet in acked.iter().rev() {
+                self.on_packet_acked(cx.now, level, packet);
+            }
             if level == Level::OneRtt {
-                let window_packets = self.recovery.window() / u64::from(self.recovery.mtu.size);
-                self.recovery.ack_frequency.observe(acked.len(), any_lost, window_packets);
+                self.adapt_ack_frequency(acked.len(), any_lost);
             }
-            for packet in acked.drain(..).rev() {
-                self.on_packet_acked(cx.now, level, &packet);
-            }
+            acked.clear();
             self.recovery.pace(cx.now, 0);
             self.tap(cx.now, |connection| TapEvent::Recovery(connection.stats()));
         }
         cx.acked = acked;
         Ok(())
+    }
+
+    /// A window that has shrunk may be full of packets whose ACK the peer still holds back. So the request for
+    /// prompter ACKs passes it, as one packet may when recovery begins (RFC 9002 7.3.2).
+    pub(in crate::connection) fn adapt_ack_frequency(&mut self, acked: usize, is_troubled: bool) {
+        let window_packets = self.recovery.window() / u64::from(self.recovery.mtu.size);
+        if self.recovery.ack_frequency.observe(acked, is_troubled, window_packets) && !self.recovery.window_is_open() {
+            self.space.sent.probes = self.space.sent.probes.max(1);
+        }
     }
 
     /// `acked` is in descending order.
