@@ -1,0 +1,211 @@
+"""Gateways and phones as processes in the lab's network."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+from http.client import HTTPConnection
+from pathlib import Path
+from typing import Any
+
+import network
+from network import FLEET_IP, METRICS_PORT, PORT
+
+CHURN = "--rotate-reset-key-every 2s --update-keys-every-packets 200 --shuffle-per-s 200"
+
+
+@dataclass
+class Options:
+    moorline: Path
+    gateways: int
+    phones: int
+    workers: int
+
+
+def wait_until(what: str, condition: Callable[[], bool], timeout_s: float = 60) -> None:
+    deadline = time.monotonic() + timeout_s
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"gave up waiting until {what}")
+        time.sleep(0.05)
+
+
+def total(metrics: dict[str, int], name: str) -> int:
+    """One series, or the sum over a family's labels."""
+    values = [value for series, value in metrics.items() if name in (series, series.split("{")[0])]
+    if not values:
+        raise KeyError(name)
+    return sum(values)
+
+
+@dataclass
+class Gateway:
+    fleet: "Fleet"
+    number: int
+    flags: str
+    clock_offset_s: int = 0
+    probes: int = 0
+    process: subprocess.Popen[bytes] = field(init=False)
+
+    def file(self, name: str) -> Path:
+        return self.fleet.directory / f"{name}-{self.number}"
+
+    def start(self) -> None:
+        words = (
+            f"gateway --listen 0.0.0.0:{PORT} --id {self.number} --workers {self.fleet.options.workers} --no-pin "
+            f"--secret-file {self.file('keyring').name} --gateways {self.file('list').name} "
+            f"--state-dir {self.file('state').name} --metrics {network.own_ip(self.number)}:{METRICS_PORT} {self.flags}"
+        )
+        self.probes = 0
+        self.process = self.fleet.spawn(f"gateway{self.number}", words, self.file("log"), self.fake_clock())
+        wait_until(f"gateway {self.number} is up", self.is_up)
+
+    def fake_clock(self) -> list[str]:
+        if not self.clock_offset_s:
+            return []
+        # The `faketime` program would fork, and signals would then miss the gateway.
+        library = subprocess.check_output(["faketime", "now", "printenv", "LD_PRELOAD"], text=True).strip()
+        return ["env", f"LD_PRELOAD={library}", f"FAKETIME={self.clock_offset_s:+}", "DONT_FAKE_MONOTONIC=1"]
+
+    def is_up(self) -> bool:
+        with contextlib.suppress(ConnectionError):
+            return bool(self.metrics())
+        return False
+
+    def metrics(self) -> dict[str, int]:
+        with contextlib.closing(HTTPConnection(network.own_ip(self.number), METRICS_PORT, timeout=5)) as connection:
+            connection.request("GET", "/metrics")
+            lines = connection.getresponse().read().decode().splitlines()
+        pairs = (line.removeprefix("moorline_").rsplit(" ", 1) for line in lines if not line.startswith("#"))
+        return {name: int(value) for name, value in pairs}
+
+    def count(self, name: str) -> int:
+        return total(self.metrics(), name)
+
+    def phones(self) -> int:
+        """From counters, since the `connections` gauge misses one that is moving between workers."""
+        metrics = self.metrics()
+        return total(metrics, "handshakes_completed_total") - total(metrics, "connections_ended_total")
+
+    def connections_ended(self) -> int:
+        return self.count("connections_ended_total") - self.probes
+
+    def cpu_s(self) -> float:
+        threads = Path(f"/proc/{self.process.pid}/task").glob("*/schedstat")
+        return sum(int(thread.read_text().split()[0]) for thread in threads) / 1e9
+
+    def reload(self) -> None:
+        before = self.count("reloads_total")
+        self.process.send_signal(signal.SIGHUP)
+        wait_until(f"gateway {self.number} has reloaded", lambda: self.count("reloads_total") > before)
+
+    def take_keyring(self) -> None:
+        shutil.copy(self.fleet.directory / "keyring", self.file("keyring"))
+
+    def take_list(self, ips: dict[int, str]) -> None:
+        self.file("list").write_text("".join(f"{number} {ip}:{PORT}\n" for number, ip in ips.items()))
+
+    def stop(self, how: signal.Signals) -> int:
+        self.process.send_signal(how)
+        return self.process.wait(timeout=60)
+
+
+class Fleet(contextlib.ExitStack):
+    """Leaving it kills every process that it started."""
+
+    def __init__(self, options: Options, directory: Path) -> None:
+        super().__init__()
+        self.options, self.directory = options, directory
+        self.numbers = list(range(1, options.gateways + 1))
+        self.gateways: list[Gateway] = []
+
+    def run(self, words: str) -> None:
+        command = [str(self.options.moorline), *words.split()]
+        subprocess.run(command, cwd=self.directory, check=True, stdout=subprocess.DEVNULL)
+
+    def spawn(
+        self, namespace: str, words: str, log: Path, wrapper: Iterable[str] = (), stdin: int = subprocess.DEVNULL
+    ) -> subprocess.Popen[bytes]:
+        command = [*network.inside(namespace), *wrapper, os.fspath(self.options.moorline), *words.split()]
+        with log.open("ab") as output:
+            process = subprocess.Popen(command, cwd=self.directory, stdin=stdin, stdout=output, stderr=output)
+        self.callback(process.wait)
+        self.callback(process.kill)
+        return process
+
+    def start(self, flags: str = CHURN, preferred: bool = False, clock_offsets_s: tuple[int, ...] = (0,)) -> None:
+        self.run("cert")
+        self.run("keys create keyring")
+        network.balance_over(self.numbers)
+        for number in self.numbers:
+            own = f" --preferred-address {network.own_ip(number)}:{PORT}" if preferred else ""
+            gateway = Gateway(self, number, flags + own, clock_offsets_s[(number - 1) % len(clock_offsets_s)])
+            gateway.take_keyring()
+            gateway.take_list({sibling: network.own_ip(sibling) for sibling in self.numbers})
+            gateway.start()
+            self.gateways.append(gateway)
+
+    def others(self, gateway: Gateway) -> list[Gateway]:
+        return [other for other in self.gateways if other is not gateway]
+
+    def balance_without(self, gateway: Gateway | None) -> None:
+        network.balance_over([other.number for other in self.gateways if other is not gateway])
+
+    def count(self, name: str) -> int:
+        return sum(gateway.count(name) for gateway in self.gateways)
+
+    def phones(self) -> int:
+        return sum(gateway.phones() for gateway in self.gateways)
+
+    def wait_for_phones(self) -> None:
+        wait_until("every phone is connected", lambda: self.phones() == self.options.phones)
+
+
+class Phones:
+    """`moorline phones` at the fleet's address. No phone leaves, so every lost connection is accounted for.
+
+    There are no rooms, since a room is on one gateway and the balancer would split its members.
+    """
+
+    def __init__(
+        self, fleet: Fleet, duration_s: int, rebind_every_s: float = 10, ticks: bool = True, outages: bool = False
+    ) -> None:
+        count = fleet.options.phones
+        tick = '{ kind = "tick", period_ms = 1000, bytes = [32, 96] },' if ticks else ""
+        (fleet.directory / "workload.toml").write_text(f"""
+            phones = {count}
+            duration_s = {duration_s}
+            [[population]]
+            name = "player"
+            share = 1.0
+            streams = [
+              {{ kind = "echo", hz = 4, bytes = [32, 200] }},
+              {{ kind = "echo", hz = 0.1, bytes = [64, 4096], fresh = true }},
+              {{ kind = "download", bytes = [20000, 200000], every_s = 300 }},
+              {tick}
+            ]
+            [churn]
+            rebinds_per_s = {count / rebind_every_s}
+        """)
+        self.log = fleet.directory / "phones.log"
+        self.json = fleet.directory / "phones.json"
+        words = (
+            f"phones workload.toml --connect {FLEET_IP}:{PORT} --ca cert.pem --source-range {network.PHONE_RANGE} "
+            f"--threads {max(2, len(os.sched_getaffinity(0)) // 2)} --json {self.json.name} {'--expect-outages' if outages else ''}"
+        )
+        self.process = fleet.spawn(network.PHONES, words, self.log)
+        fleet.wait_for_phones()
+        # Before its phones dial, the program makes and closes connections to see that the fleet is up.
+        for gateway in fleet.gateways:
+            gateway.probes = gateway.count('connections_ended_total{cause="peer"}')
+
+    def finish(self) -> dict[str, Any]:
+        status = self.process.wait(timeout=180)
+        if not self.json.exists():
+            raise RuntimeError(f"the phones did not run:\n{self.log.read_text()}")
+        return {**json.loads(self.json.read_text()), "exit_status": status}
