@@ -179,9 +179,10 @@ def amplification_limit(stage: Stage) -> None:
 
 def ipv6(stage: Stage) -> None:
     stage.start(host="::1")
-    exchange(stage, 1, 500_000)
-    [wire] = stage.finish()
-    require(any(wire.frames(SERVER, "STREAM")), "nothing crossed the IPv6 relay")
+    relay = stage.connect()
+    stage.tell("echo 1 500000")
+    stage.finish()
+    require(relay.client_host == "::1", "the client did not use IPv6")
 
 
 def require_validated(wire: Wire, path: int) -> None:

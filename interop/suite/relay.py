@@ -60,6 +60,10 @@ class Relay:
     def port(self) -> int:
         return int(self._front.getsockname()[1])
 
+    @property
+    def client_host(self) -> str:
+        return str(self._clients[-1][0])
+
     def rebind(self, host: str, after: int) -> None:
         """Gives the client a new port on `host` once it has sent `after` more datagrams."""
         self._rebinds[self._counts[Side.CLIENT] + after] = host
