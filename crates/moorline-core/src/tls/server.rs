@@ -38,7 +38,7 @@ impl ServerTls {
             protocols: Protocols::default(),
             resumption: None,
             key_log: None,
-            cipher_suites: CIPHER_SUITES.to_vec(),
+            cipher_suites: None,
         }
     }
 
@@ -108,7 +108,7 @@ pub struct ServerTlsBuilder {
     protocols: Protocols,
     resumption: Option<bool>,
     key_log: Option<Arc<dyn KeyLog>>,
-    cipher_suites: Vec<CipherSuite>,
+    cipher_suites: Option<Vec<CipherSuite>>,
 }
 
 impl ServerTlsBuilder {
@@ -158,10 +158,10 @@ impl ServerTlsBuilder {
         Self { key_log: Some(log), ..self }
     }
 
-    /// The TLS 1.3 cipher suites to accept, by default all three. The client's order decides among them.
-    /// They must include AES-128-GCM, which every QUIC endpoint needs for its Initial packets.
+    /// The TLS 1.3 cipher suites to accept, most preferred first. They must include AES-128-GCM, which every QUIC
+    /// endpoint needs for its Initial packets. By default all three are accepted, and the client's order decides.
     pub fn cipher_suites(self, suites: &[CipherSuite]) -> Self {
-        Self { cipher_suites: suites.to_vec(), ..self }
+        Self { cipher_suites: Some(suites.to_vec()), ..self }
     }
 
     /// Checks the settings and loads the keys.
@@ -169,8 +169,9 @@ impl ServerTlsBuilder {
     /// # Errors
     /// If a key does not match its certificate, or a setting is unusable.
     pub fn build(self) -> Result<ServerTls, ConfigError> {
-        let provider = Arc::new(provider(&self.cipher_suites, true)?);
-        if !self.cipher_suites.contains(&CipherSuite::TLS13_AES_128_GCM_SHA256) {
+        let suites = self.cipher_suites.as_deref().unwrap_or(&CIPHER_SUITES);
+        let provider = Arc::new(provider(suites, true)?);
+        if !suites.contains(&CipherSuite::TLS13_AES_128_GCM_SHA256) {
             return Err(ConfigError("a server's cipher suites must include TLS13_AES_128_GCM_SHA256".into()));
         }
         let has_slow_hooks = self.resolver.is_some() || matches!(self.clients, ClientCheck::Custom(_));
@@ -182,6 +183,7 @@ impl ServerTlsBuilder {
             .map_err(|cause| unusable("cannot set up TLS", cause))?
             .with_client_cert_verifier(verifier)
             .with_cert_resolver(self.resolver.unwrap_or_else(|| Arc::new(certificates)));
+        config.ignore_client_order = self.cipher_suites.is_some();
         config.alpn_protocols = self.protocols.for_rustls()?;
         config.key_log = Arc::new(Collector(self.key_log));
         config.session_storage = Arc::new(NoServerSessionStorage {});

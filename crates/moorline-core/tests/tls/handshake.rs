@@ -39,6 +39,21 @@ fn every_suite_key_exchange_and_kind_of_certificate_connects() {
 }
 
 #[test]
+fn the_clients_order_of_suites_decides_unless_the_server_gives_its_own() {
+    let identity = Identity::new(NAME);
+    let [aes_128, aes_256, chacha20] = SUITES;
+    let client = identity.client().cipher_suites(&[aes_256, aes_128, chacha20]).build().unwrap();
+    for (server, chosen) in
+        [(identity.server(), aes_256), (identity.server().cipher_suites(&[chacha20, aes_128]), chacha20)]
+    {
+        let mut pair = Pair::start(&client, &server.build().unwrap(), NAME, b"");
+        pair.server.feed(Level::Initial, &pair.client.unsent[0].1).unwrap();
+        // After the ServerHello's header, version, random and empty session ID.
+        assert_eq!(pair.server.unsent[0].1[39..41], u16::from(chosen).to_be_bytes());
+    }
+}
+
+#[test]
 fn bytes_may_arrive_one_at_a_time() {
     let pair = started().finish(1).unwrap();
     assert_eq!(pair.client.parameters.as_deref(), Some(&b"the server's"[..]));
