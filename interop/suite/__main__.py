@@ -34,7 +34,7 @@ def parse_options() -> argparse.Namespace:
     if options.write_docs and not (whole and options.subject == "moorline"):
         parser.error("--write-docs needs the whole matrix for Moorline")
     if options.subject == "quinn":
-        # quinn cannot be made to refuse AES.
+        # The quinn peer has no preference among ciphers.
         options.cases = [case for case in options.cases if case != "chacha20"]
     return options
 

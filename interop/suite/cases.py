@@ -13,6 +13,10 @@ from .stage import Stage, require
 from .wire import Wire
 
 CLIENT, SERVER = Side.CLIENT, Side.SERVER
+# Two cases on a clean path are bound by aioquic's CPU time, and must not fail on a busy machine.
+BULK_TIMEOUT_S = 120
+# Some stacks, ours too, make one early update unasked.
+KEY_UPDATES_MIN = 2
 # For each connection, the datagrams of the client and of the server that are harmed. A fixed list reaches
 # every flight, where a random 30% would sometimes outlast a handshake timeout through nobody's fault.
 HANDSHAKE_HARMS = [([], [0]), ([], [1, 2]), ([2, 3], []), ([4], [3, 4, 5]), ([0], []), ([1], [1]), ([1, 3, 5], [2, 4])]
@@ -51,6 +55,7 @@ def handshake(stage: Stage) -> None:
 
 def transfer(stage: Stage) -> None:
     stage.start()
+    stage.answer_timeout_s = BULK_TIMEOUT_S
     exchange(stage, 3, 2_000_000)
     [wire] = stage.finish()
     for side in Side:
@@ -61,6 +66,7 @@ def transfer(stage: Stage) -> None:
 
 def multiplexing(stage: Stage) -> None:
     stage.start()
+    stage.answer_timeout_s = BULK_TIMEOUT_S
     exchange(stage, 2000, 32)
     [wire] = stage.finish()
     require(len({frame.fields[0] for _, frame in wire.frames(SERVER, "STREAM")}) == 2000, "streams are missing")
@@ -102,12 +108,12 @@ def long_rtt(stage: Stage) -> None:
     require(early, "the client's probe timeout never fired")
 
 
-def black_hole(stage: Stage) -> None:
+def black_hole(seconds: float, stage: Stage) -> None:
     ends: list[float] = []
 
     def impair(datagram: Datagram) -> None:
         if datagram.index == 200 and not ends:
-            ends.append(datagram.time + 2)
+            ends.append(datagram.time + seconds)
         if ends and datagram.time < ends[0]:
             drop(datagram)
 
@@ -135,7 +141,7 @@ def resumption(stage: Stage) -> None:
 
 
 def chacha20(stage: Stage) -> None:
-    stage.start({stage.ours: "--chacha20"})
+    stage.start(dict.fromkeys(Side, "--chacha20"))
     exchange(stage, 1, 500_000)
     [wire] = stage.finish()
     require(wire.server_hello().cipher_suite == CipherSuite.TLS_CHACHA20_POLY1305_SHA256, "another cipher was chosen")
@@ -143,18 +149,23 @@ def chacha20(stage: Stage) -> None:
 
 def key_update(by_us: bool, stage: Stage) -> None:
     starter = stage.ours if by_us else stage.ours.other
+
+    def followed_updates(wire: Wire) -> int:
+        first_users = {packet.generation: packet.datagram.sender for packet in reversed(wire.packets)}
+        followed = {packet.generation for packet in wire.sent_by(starter.other)} - {0}
+        return sum(first_users[generation] is starter for generation in followed)
+
     stage.start({starter: "--update-keys"})
     stage.connect()
-    for _ in range(6):
-        # RFC 9001 6.5: an end may take three probe timeouts to be ready for the next update.
-        time.sleep(0.4)
-        stage.tell("echo 1 150000")
-    [wire] = stage.finish()
-    first_users = {packet.generation: packet.datagram.sender for packet in reversed(wire.packets)}
-    followed = {packet.generation for packet in wire.sent_by(starter.other)}
-    updates = sum(user is starter and generation in followed for generation, user in first_users.items() if generation)
-    # Some stacks, ours too, make one early update unasked.
-    require(updates >= 2, f"{updates} updates by the {starter} were followed")
+    # RFC 9001 6.5: updates are three probe timeouts apart, which can be seconds on a busy machine.
+    for _ in range(8):
+        for _ in range(6):
+            time.sleep(0.4)
+            stage.tell("echo 1 150000")
+        if followed_updates(*stage.wires()) >= KEY_UPDATES_MIN:
+            break
+    updates = followed_updates(*stage.finish())
+    require(updates >= KEY_UPDATES_MIN, f"{updates} updates by the {starter} were followed")
 
 
 def amplification_limit(stage: Stage) -> None:
@@ -258,7 +269,10 @@ CASES = {
     "handshake-corruption": Case(partial(harmed_handshakes, corrupt), "The same seven, with a byte changed."),
     "transfer-corruption": Case(partial(harmed_transfer, corrupt), "1 MB each way with 2% corrupted."),
     "long-rtt": Case(long_rtt, "A round trip of 1.5 s, so that the client repeats its Initial."),
-    "black-hole": Case(black_hole, "Nothing passes for 2 s in the middle of a transfer."),
+    "black-hole": Case(partial(black_hole, 2), "Nothing passes for 2 s in the middle of a transfer."),
+    "long-outage": Case(
+        partial(black_hole, 5), "The same for 5 s, in which Moorline's client tries a new port if allowed."
+    ),
     "retry": Case(retry, "The server sends a Retry."),
     "resumption": Case(resumption, "The second connection's ServerHello accepts a pre-shared key."),
     "chacha20": Case(chacha20, "The ServerHello names ChaCha20, and 500 KB pass each way."),

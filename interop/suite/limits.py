@@ -31,9 +31,10 @@ LIMITS = [
     Limit(
         "quiche",
         SERVER,
-        ("rebind-address",),
-        "does not send again all the data that was in flight to a client's old address, so the stream stalls",
-        symptom="echo: no answer",
+        ("rebind-address", "black-hole", "long-outage"),
+        "does not send again all the data that was in flight to a client's old address, so the stream stalls."
+        " A long outage leads there too, because Moorline's client then tries a new port unless `auto_rebind` is off",
+        symptom="echo after a change of address: no answer",
     ),
     Limit(
         "MsQuic",
@@ -42,6 +43,13 @@ LIMITS = [
         "changes its connection ID between two Initials if half of a ClientHello comes late, and a client must then"
         " discard the second (RFC 9000 7.2). Use `post_quantum(false)` with this server, as its other cells do",
         symptom="connect",
+    ),
+    Limit(
+        "quic-go",
+        SERVER,
+        ("amplification",),
+        "tests the amplification limit without counting the datagram that it is about to send. The connection works",
+        symptom="over the limit",
     ),
     Limit("aioquic", SERVER, ("stateless-reset",), "sends no stateless resets"),
     Limit("quic-go", BOTH, ("migration",), "has no migration in this version, and says so in its transport parameters"),

@@ -68,11 +68,9 @@ class Relay:
         """Gives the client a new port on `host` once it has sent `after` more datagrams."""
         self._rebinds[self._counts[Side.CLIENT] + after] = host
 
-    def stop(self) -> None:
+    def close(self) -> None:
         self._stopping.set()
         self._thread.join()
-
-    def close(self) -> None:
         for opened in (self._front, *self._backs):
             opened.close()
         self._selector.close()

@@ -37,6 +37,7 @@ class Stage:
 
     def __init__(self, programs: dict[Side, list[str]], ours: Side, port: int, folder: Path) -> None:
         self.ours = ours
+        self.answer_timeout_s = ANSWER_TIMEOUT_S
         self._programs, self._folder = programs, folder
         self._server = "127.0.0.1", port
         self._processes: dict[Side, subprocess.Popen[bytes]] = {}
@@ -77,12 +78,13 @@ class Stage:
         assert client.stdin
         client.stdin.write(f"{command}\n".encode())
         answer = self._answer(Side.CLIENT)
-        require(answer == expected, f"{command.split()[0]}: {answer}")
+        moved = " after a change of address" if any(datagram.path for datagram in self._relays[-1].record) else ""
+        require(answer == expected, f"{command.split()[0]}{moved}: {answer}")
 
     def finish(self) -> list[Wire]:
         """Ends both programs, and returns each connection's packets. Neither end may have met an error."""
         time.sleep(LAST_PACKETS_S)
-        wires = self._wires()
+        wires = self.wires()
         for wire in wires:
             for side in Side:
                 for _, frame in wire.frames(side, "TRANSPORT_CLOSE"):
@@ -92,21 +94,19 @@ class Stage:
         return wires
 
     def write_traces(self) -> None:
-        for index, wire in enumerate(self._wires()):
+        for index, wire in enumerate(self.wires()):
             (self._folder / f"connection-{index}.txt").write_text(wire.trace())
 
     def close(self) -> None:
         self._cleanup.close()
         for relay in self._relays:
-            relay.stop()
             relay.close()
 
-    def _wires(self) -> list[Wire]:
-        for relay in self._relays:
-            relay.stop()
+    def wires(self) -> list[Wire]:
+        """Each connection's packets so far."""
         key_log = self._folder / "keys.log"
         key_log.touch()
-        return [Wire(relay.record, key_log.read_text()) for relay in self._relays]
+        return [Wire(list(relay.record), key_log.read_text()) for relay in self._relays]
 
     def _address(self, port: int) -> str:
         host = self._server[0]
@@ -131,6 +131,6 @@ class Stage:
     def _answer(self, side: Side) -> str:
         output = self._processes[side].stdout
         assert output
-        if not select.select([output], [], [], ANSWER_TIMEOUT_S)[0]:
+        if not select.select([output], [], [], self.answer_timeout_s)[0]:
             return "no answer"
         return output.readline().decode().strip() or f"the {side} exited"

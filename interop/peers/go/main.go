@@ -34,6 +34,7 @@ var (
 	key        = flag.String("key", "key.pem", "the server's private key")
 	retry      = flag.Bool("retry", false, "answer every newcomer with a Retry")
 	updateKeys = flag.Bool("update-keys", false, "start a key update every 100 packets")
+	_          = flag.Bool("chacha20", false, "no effect: the server follows a client that prefers ChaCha20")
 	background = context.Background()
 )
 

@@ -13,7 +13,7 @@ from aioquic.asyncio.server import serve
 from aioquic.quic import events
 from aioquic.quic.configuration import QuicConfiguration
 from aioquic.quic.connection import QuicConnection
-from aioquic.tls import SessionTicket
+from aioquic.tls import CipherSuite, SessionTicket
 
 Kind = TypeVar("Kind")
 
@@ -147,9 +147,12 @@ def main() -> None:
     parser.add_argument("--key", default="key.pem")
     parser.add_argument("--retry", action="store_true")
     parser.add_argument("--update-keys", action="store_true")
+    parser.add_argument("--chacha20", action="store_true")
     options = parser.parse_args()
     is_client = options.role == "client"
     config = QuicConfiguration(is_client=is_client, alpn_protocols=["echo"], max_datagram_frame_size=65_535)
+    if options.chacha20:
+        config.cipher_suites = [CipherSuite.TLS_CHACHA20_POLY1305_SHA256]
     asyncio.run((run_client if is_client else run_server)(options, config))
 
 

@@ -42,7 +42,7 @@ pub struct Options {
     /// Start a key update with every stream.
     #[arg(long)]
     pub update_keys: bool,
-    /// Allow no other cipher (Moorline only).
+    /// Prefer ChaCha20. Of the other stacks, only a server that would overrule the client needs to act on this.
     #[arg(long)]
     pub chacha20: bool,
     /// Offer no post-quantum key, so that the ClientHello fits one datagram (Moorline and quinn only).

@@ -32,6 +32,10 @@ impl Stack for S2n {
         let mut tls = tls::default::Server::builder()
             .with_certificate(Path::new(&options.cert), Path::new(&options.key))?
             .with_application_protocols([ALPN])?;
+        if options.chacha20 {
+            let policy = s2n_tls::security::Policy::from_version("CloudFront-TLS-1-2-2021-Chacha20-Boosted")?;
+            tls.config_mut().set_security_policy(&policy)?;
+        }
         let valid_from = SystemTime::now() - Duration::from_secs(60);
         tls.config_mut().enable_session_tickets(true)?.add_session_ticket_key(b"echo", &RESET_SECRET, valid_from)?;
         let mut server = s2n_quic::Server::builder()
