@@ -39,3 +39,26 @@ fn a_link_delays_and_loses_in_both_directions() {
     phone.expect_echo(50_000);
     assert!([server.endpoint(), client.endpoint()].iter().all(|end| end.total(Metric::PacketsLost) > 0));
 }
+
+/// Panics at its fourth datagram.
+struct Brittle(u32);
+
+impl Link for Brittle {
+    fn carry(&mut self, _: Instant, way: Way, route: Route, datagram: &[u8], pass: &mut dyn FnMut(Way, Route, &[u8])) {
+        self.0 += 1;
+        assert_ne!(self.0, 4);
+        pass(way, route, datagram);
+    }
+
+    fn release(&mut self, _: Instant, _: &mut dyn FnMut(Way, Route, &[u8])) -> Instant {
+        Instant::NEVER
+    }
+}
+
+#[test]
+fn a_panic_outside_any_connection_does_not_end_the_worker() {
+    let server = server().serve(ANY_PORT, echo).unwrap();
+    let client = client().link(|_| Box::new(Brittle(0))).bind(ANY_PORT).unwrap();
+    Phone::connect(&client, server.local_addr()).expect_echo(5_000);
+    assert_eq!(client.endpoint().total(Metric::Panics), 1);
+}

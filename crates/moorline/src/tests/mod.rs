@@ -4,6 +4,7 @@ mod faulty;
 mod lifecycle;
 mod links;
 mod restarts;
+mod slow_hooks;
 mod socket_faults;
 mod support;
 mod traffic;

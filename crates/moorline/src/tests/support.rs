@@ -10,14 +10,17 @@ pub const ANY_PORT: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCA
 const PATIENCE: Duration = Duration::from_secs(20);
 
 /// The certificate and its key, as PEM.
-static IDENTITY: LazyLock<(String, String)> = LazyLock::new(|| {
+pub static IDENTITY: LazyLock<(String, String)> = LazyLock::new(|| {
     let identity = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
     (identity.cert.pem(), identity.signing_key.serialize_pem())
 });
 
+pub fn server_tls() -> ServerTlsBuilder {
+    ServerTls::from_pem(IDENTITY.0.as_bytes(), IDENTITY.1.as_bytes()).unwrap()
+}
+
 pub fn server() -> ServerBuilder {
-    let tls = ServerTls::from_pem(IDENTITY.0.as_bytes(), IDENTITY.1.as_bytes()).unwrap().build().unwrap();
-    Server::builder(tls).workers(1)
+    Server::builder(server_tls().build().unwrap()).workers(1)
 }
 
 pub fn client_tls() -> ClientTls {

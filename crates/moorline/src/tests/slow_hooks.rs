@@ -1,0 +1,40 @@
+use super::support::*;
+use crate::*;
+use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, RwLock};
+
+/// Answers only while nobody holds the gate.
+#[derive(Debug)]
+struct Gated {
+    key: Arc<CertifiedKey>,
+    gate: RwLock<()>,
+    calls: AtomicUsize,
+}
+
+impl ResolvesServerCert for Gated {
+    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        self.calls.fetch_add(1, SeqCst);
+        self.gate.read().ok().map(|_| self.key.clone())
+    }
+}
+
+#[test]
+fn a_certificate_hook_that_blocks_holds_up_no_established_connection() {
+    let chain = moorline_core::tls::certificates_from_pem(IDENTITY.0.as_bytes()).unwrap();
+    let key = moorline_core::tls::private_key_from_pem(IDENTITY.1.as_bytes()).unwrap();
+    let key = CertifiedKey::from_der(chain, key, &rustls::crypto::aws_lc_rs::default_provider()).unwrap();
+    let hook = Arc::new(Gated { key: Arc::new(key), gate: RwLock::new(()), calls: AtomicUsize::new(0) });
+    let tls = server_tls().resolver(hook.clone()).build().unwrap();
+    let server = Server::builder(tls).workers(1).serve(ANY_PORT, echo).unwrap();
+    let client = client().bind(ANY_PORT).unwrap();
+    let established = Phone::connect(&client, server.local_addr());
+
+    let closed_gate = hook.gate.write().unwrap();
+    let _newcomers = [(); 3].map(|()| Phone::dial(&client, server.local_addr()));
+    eventually(|| hook.calls.load(SeqCst) == 4);
+    established.expect_echo(50_000);
+    drop(closed_gate);
+    eventually(|| server.endpoint().total(Metric::HandshakesCompleted) == 4);
+}
