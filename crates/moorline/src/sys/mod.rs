@@ -77,6 +77,7 @@ pub(crate) trait Backend: Send {
 
 /// What an endpoint needs from its sockets.
 #[derive(Clone, Copy, Debug, Default)]
+#[cfg_attr(not(target_os = "linux"), expect(dead_code))]
 pub(crate) struct SocketOptions {
     /// Use only calls that every platform has. The other options are then ignored.
     pub portable: bool,
