@@ -194,6 +194,12 @@ impl Connection {
         self.streams.held()
     }
 
+    /// Whether the peer has stopped reading a stream on which bytes wait.
+    pub fn peer_is_deaf(&self, now: Instant) -> bool {
+        const PATIENCE_MS: u32 = 1_000;
+        self.streams.is_unread_for((now.0 / 1_000) as u32, PATIENCE_MS)
+    }
+
     /// The secret under which the ID that the peer uses was minted.
     pub fn config_in_use(&self) -> u8 {
         self.id_in_use.config_id

@@ -1,11 +1,13 @@
 //! A partition's slow duties: following the settings and the epoch, and keeping to the memory budget.
 
 use super::Partition;
-use crate::connection::Context;
+use crate::connection::{Connection, Context};
 use crate::keys::Stage;
 use crate::{Instant, MILLISECOND, Metric, Micros, micros};
 
 const MEMORY_CHECK_EVERY: Micros = 10 * MILLISECOND;
+/// A search for deaf peers reads every connection, and may find none.
+const DEAF_SEARCH_EVERY: Micros = 200 * MILLISECOND;
 /// A QUIC-LB config ID has three bits.
 const CONFIG_IDS: usize = 8;
 
@@ -17,6 +19,7 @@ pub(super) struct Upkeep {
     pub next_epoch: Instant,
     retired_since: [Instant; CONFIG_IDS],
     next_memory_check: Instant,
+    next_deaf_search: Instant,
     pub memory_is_short: bool,
 }
 
@@ -29,6 +32,7 @@ impl Upkeep {
             next_epoch: Instant::default(),
             retired_since: [Instant::NEVER; CONFIG_IDS],
             next_memory_check: Instant::default(),
+            next_deaf_search: Instant::default(),
             memory_is_short: false,
         }
     }
@@ -72,7 +76,8 @@ impl Partition {
         self.upkeep.next_epoch = Instant((passed + 1).saturating_mul(length));
     }
 
-    /// Rule 3: first windows stop growing, then newcomers are refused, then the largest holders go.
+    /// Rule 3: first windows stop growing, then newcomers are refused, then the largest holders go. Peers
+    /// that have stopped reading go before newcomers are refused, or they could keep everybody out for good.
     pub(super) fn keep_to_budget(&mut self) {
         if self.cx.now < self.upkeep.next_memory_check {
             return;
@@ -80,23 +85,38 @@ impl Partition {
         self.upkeep.next_memory_check = self.cx.now + MEMORY_CHECK_EVERY;
         let endpoint = &self.cx.endpoint;
         let (held, budget) = (endpoint.total(Metric::HeldBytes), endpoint.config().memory_budget);
-        (self.cx.windows_may_grow, self.upkeep.memory_is_short) = (held <= budget / 2, held > budget / 4 * 3);
+        self.cx.windows_may_grow = held <= budget / 2;
+        let now = self.cx.now;
+        if now >= self.upkeep.next_deaf_search && held > budget / 8 * 5 {
+            self.upkeep.next_deaf_search = now + DEAF_SEARCH_EVERY;
+            self.evict_above(budget / 8 * 5, |connection| connection.peer_is_deaf(now));
+        }
+        self.evict_above(budget, |_| true);
+        self.upkeep.memory_is_short = self.cx.endpoint.total(Metric::HeldBytes) > budget / 4 * 3;
+    }
+
+    /// Ends the largest streams of `eligible` connections, if the endpoint holds more than `ceiling`.
+    fn evict_above(&mut self, ceiling: u64, eligible: impl Fn(&Connection) -> bool) {
+        let held = self.cx.endpoint.total(Metric::HeldBytes);
         // Only a partition that holds more than its share gives any up, and enough to last a while.
-        let share = budget / endpoint.partitions() as u64;
+        let share = ceiling / self.cx.endpoint.partitions() as u64;
         let held_here = |partition: &Self| partition.cx.metrics.get(Metric::HeldBytes);
-        if held <= budget || held_here(self) <= share {
+        if held <= ceiling || held_here(self) <= share {
             return;
         }
-        let target = held_here(self).saturating_sub(held - budget).max(share) / 16 * 15;
-        let holdings = |slot| Some((self.residents.get(slot)?.held(), slot)).filter(|&(held, _)| held > 0);
-        let mut largest: std::collections::BinaryHeap<_> = (0..self.residents.slots()).filter_map(holdings).collect();
+        let target = held_here(self).saturating_sub(held - ceiling).max(share) / 16 * 15;
+        let holding = |partition: &Self, slot| {
+            let connection = partition.residents.get(slot).filter(|it| it.held() > 0 && eligible(it))?;
+            Some((connection.held(), slot))
+        };
+        let slots = 0..self.residents.slots();
+        let mut largest: std::collections::BinaryHeap<_> = slots.filter_map(|slot| holding(self, slot)).collect();
         while let Some((before, slot)) = largest.pop().filter(|_| held_here(self) > target) {
             self.residents.with(&mut self.cx, slot, |connection, cx| {
                 connection.evict(cx);
                 connection.tell_end(cx);
             });
-            let left = self.residents.get(slot).map_or(0, |connection| connection.held());
-            largest.extend(Some((left, slot)).filter(|_| (1..before).contains(&left)));
+            largest.extend(holding(self, slot).filter(|&(left, _)| left < before));
         }
     }
 }

@@ -4,5 +4,6 @@
 mod harness;
 
 mod crowding;
+mod deaf_peers;
 mod moved_close;
 mod wakeups;

@@ -298,6 +298,16 @@ impl Streams {
         })
     }
 
+    /// Whether bytes have waited this long for the peer to read a stream.
+    pub fn is_unread_for(&self, now_ms: u32, span_ms: u32) -> bool {
+        let lacks_credit = |stream: &&Stream| stream.is_waiting() && stream.send.credit() == 0;
+        self.table
+            .streams()
+            .iter()
+            .filter(lacks_credit)
+            .any(|stream| now_ms.wrapping_sub(stream.waiting_since) >= span_ms)
+    }
+
     pub fn has_events(&self) -> bool {
         self.table.any(Interest::Event) || self.ours.iter().any(Ours::has_event)
     }
