@@ -28,12 +28,15 @@ pub fn run(Arguments { names, cert, key }: Arguments) -> Result<ExitCode> {
 
 /// Writes a new certificate and its key. Neither file may exist yet.
 pub fn write_self_signed(names: &[String], cert: &Path, key: &Path) -> Result<()> {
-    let made = rcgen::generate_simple_self_signed(names).context("cannot make a certificate for these names")?;
+    // rcgen's default is P-384, which makes a handshake much dearer.
+    let pair = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
+    let made = rcgen::CertificateParams::new(names).and_then(|parameters| parameters.self_signed(&pair));
+    let made = made.context("cannot make a certificate for these names")?;
     for path in [cert, key] {
         ensure!(!path.exists(), "{} already exists: remove it or name another file", path.display());
     }
-    create(key, 0o600, &made.signing_key.serialize_pem())?;
-    create(cert, 0o644, &made.cert.pem())
+    create(key, 0o600, &pair.serialize_pem())?;
+    create(cert, 0o644, &made.pem())
 }
 
 /// Writes a file that must not exist yet.
@@ -41,4 +44,16 @@ pub fn create(path: &Path, mode: u32, text: &str) -> Result<()> {
     let file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path);
     file.and_then(|mut file| file.write_all(text.as_bytes()))
         .with_context(|| format!("cannot write {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_key_is_p256() {
+        let folder = tempfile::tempdir().unwrap();
+        let [cert, key] = ["cert", "key"].map(|name| folder.path().join(name));
+        super::write_self_signed(&["localhost".into()], &cert, &key).unwrap();
+        let pair = rcgen::KeyPair::from_pem(&std::fs::read_to_string(key).unwrap()).unwrap();
+        assert_eq!(pair.algorithm(), &rcgen::PKCS_ECDSA_P256_SHA256);
+    }
 }
