@@ -53,7 +53,7 @@ impl Gateway {
             let (zero, start) = (black_box(0), std::time::Instant::now());
             for batch in order.chunks(BATCH) {
                 if touch {
-                    black_box(batch.iter().fold(0, |sum, index| sum ^ self.connections[*index].touch()));
+                    batch.iter().for_each(|index| self.connections[*index].prefetch());
                 }
                 // Each index waits for the last result, or the processor would overlap the cache
                 // misses, which it cannot do across a real packet's other work.

@@ -13,6 +13,7 @@ mod io;
 pub mod keys;
 mod metrics;
 mod partition;
+mod prefetch;
 mod range_set;
 mod stream_id;
 mod sync;

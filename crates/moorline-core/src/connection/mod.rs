@@ -121,6 +121,14 @@ impl Connection {
         }
     }
 
+    /// Starts to load what the connection points to, and will probably use next.
+    pub fn prefetch_parts(&self) {
+        self.keys.iter().for_each(OneRttKeys::prefetch);
+        self.space.sent.prefetch();
+        self.streams.prefetch();
+        self.handler.iter().for_each(|handler| crate::prefetch::prefetch(&**handler));
+    }
+
     fn publish(&mut self) {
         if self.streams.has_writers() {
             self.streams.publish(self.is_open().then(|| self.recovery.room()));

@@ -213,11 +213,7 @@ impl Connection {
         if let Phase::Ended(ending) = &self.phase {
             ending.farewell.iter().for_each(|farewell| farewell.write(level, sink));
         } else if eliciting {
-            self.write_eliciting(level, sink);
-            // A probe asks for its answer at once, where the peer understands that.
-            if is_probe && level == Level::OneRtt && self.recovery.ack_frequency.is_supported() {
-                sink.put_once(Frame::ImmediateAck);
-            }
+            self.write_eliciting(level, is_probe, sink);
             if is_probe && !sink.ack_eliciting {
                 sink.put_once(Frame::Ping);
             }
@@ -225,7 +221,7 @@ impl Connection {
         acknowledged_below
     }
 
-    fn write_eliciting(&mut self, level: Level, sink: &mut FrameSink<'_>) {
+    fn write_eliciting(&mut self, level: Level, is_probe: bool, sink: &mut FrameSink<'_>) {
         if level != Level::OneRtt {
             return self.crypto_mut(level).into_iter().for_each(|crypto| crypto.write_frames(sink));
         }
@@ -235,12 +231,20 @@ impl Connection {
         self.local_ids.write_frames(sink);
         self.peer_ids.write_frames(sink);
         self.recovery.ack_frequency.write(sink);
+        let prompts = is_probe || self.recovery.ack_frequency.is_prompt_due(self.recovery.window());
+        if prompts {
+            self.recovery.ack_frequency.prompt(sink);
+        }
         // Datagrams and streams take turns at going first, so that neither starves the other.
         if self.space.sent.next_number().is_multiple_of(2) {
             self.write_datagrams(sink);
         }
         self.streams.write_frames(sink);
         self.write_datagrams(sink);
+        let has_fin = sink.frames.iter().any(|frame| matches!(frame, SentFrame::Stream { fin: true, .. }));
+        if !prompts && self.recovery.ack_frequency.wants_final_prompt(has_fin) && self.streams.unsent() == 0 {
+            self.recovery.ack_frequency.prompt(sink);
+        }
         self.owes_ping = self.owes_ping && !sink.ack_eliciting && !sink.put_once(Frame::Ping);
     }
 

@@ -175,6 +175,10 @@ impl<O: Queued, M> Directory<O, M> {
         Some(&self.chunks.get(slot as usize / SLOTS_PER_CHUNK)?.get()?[slot as usize % SLOTS_PER_CHUNK])
     }
 
+    pub fn prefetch(&self, slot: u32) {
+        self.slot(slot).into_iter().for_each(crate::prefetch::prefetch);
+    }
+
     fn state(&self, key: Key) -> Option<State> {
         Some(self.slot(key.slot)?.state()).filter(|state| state.0 != 0 && state.tag() == key.tag)
     }

@@ -118,7 +118,8 @@ impl Partition {
         self.keep_to_budget();
         self.shuffle();
         self.continue_drain();
-        for _ in 0..TURNS_PER_RUN {
+        for turn in 0..TURNS_PER_RUN {
+            self.residents.look_ahead(&self.cx, turn == 0, |ahead| self.residents.ready().get(ahead).copied());
             if out.is_full() || !self.residents.run_next(&mut self.cx, out) {
                 break;
             }
@@ -131,6 +132,7 @@ impl Partition {
     fn collect_mail(&mut self) {
         let mut delivery = std::mem::take(&mut self.delivery);
         self.cx.endpoint.directory().collect(self.cx.partition, &mut delivery);
+        delivery.wakes.iter().for_each(|&slot| self.residents.prefetch_seat(slot));
         delivery.mail.drain(..).for_each(|mail| self.on_mail(mail));
         // A wake-up for a connection that has moved on is not needed: it got a turn when it arrived.
         delivery.wakes.drain(..).for_each(|slot| self.residents.schedule(slot));

@@ -4,9 +4,14 @@ use super::directory::Key;
 use super::endpoint::Mail;
 use super::wheel::Wheel;
 use crate::connection::{Connection, Context, Next};
+use crate::prefetch::prefetch;
 use crate::{Code, Instant, Metric, Outbox};
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+
+/// A connection takes longer to serve than memory takes to answer, so a short lead is enough.
+const STATE_AHEAD: usize = 2;
+const PARTS_AHEAD: usize = 1;
 
 /// What the partition notes about a connection. It travels with it.
 pub(crate) struct Bookkeeping {
@@ -98,6 +103,23 @@ impl Residents {
 
     pub fn next_deadline(&self) -> Instant {
         self.wheel.next_deadline()
+    }
+
+    pub fn prefetch_seat(&self, slot: u32) {
+        self.seats.get(slot as usize).into_iter().for_each(prefetch);
+    }
+
+    /// Called before each of a run of connections is used, with the slot that is `n` places ahead.
+    /// Each is loaded in two steps, since the second needs the pointers that the first brings.
+    #[inline]
+    pub fn look_ahead(&self, cx: &Context, starting: bool, slot_at: impl Fn(usize) -> Option<u32>) {
+        let newly_within = |distance| (if starting { 0 } else { distance }..=distance).filter_map(&slot_at);
+        for slot in newly_within(STATE_AHEAD) {
+            self.get(slot).into_iter().for_each(prefetch);
+            self.wheel.prefetch(slot);
+            cx.endpoint.directory().prefetch(slot);
+        }
+        newly_within(PARTS_AHEAD).filter_map(|slot| self.get(slot)).for_each(Connection::prefetch_parts);
     }
 
     /// Gives the connection at the head of the run queue its turn. Returns false if there is none.

@@ -11,6 +11,8 @@ use rand::RngCore;
 /// Room for a Version Negotiation packet with the longest IDs that any version allows.
 const NEGOTIATION_SIZE_MAX: usize = 600;
 
+const DECODED_TOGETHER: usize = 64;
+
 /// The destination ID, if it is of the length that we issue.
 fn local_id(datagram: &[u8]) -> Option<&[u8]> {
     match datagram {
@@ -33,12 +35,18 @@ impl Partition {
         self.advance_to(now);
         self.cx.metrics.add(Metric::DatagramsReceived, batch.len() as u64);
         self.cx.metrics.add(Metric::BytesReceived, batch.iter().map(|datagram| datagram.bytes.len() as u64).sum());
-        for datagram in batch {
-            if keys::is_envelope(datagram.bytes) {
-                self.open_envelope(datagram, out);
-            } else {
-                let id = self.decode(datagram.bytes);
-                self.route(datagram, id, out);
+        for batch in batch.chunks_mut(DECODED_TOGETHER) {
+            let mut ids = [None; DECODED_TOGETHER];
+            for (id, datagram) in ids.iter_mut().zip(&*batch) {
+                *id = self.decode(datagram.bytes).inspect(|id| self.residents.prefetch_seat(id.slot));
+            }
+            for (index, datagram) in batch.iter_mut().enumerate() {
+                self.residents.look_ahead(&self.cx, index == 0, |ahead| Some(ids.get(index + ahead)?.as_ref()?.slot));
+                if keys::is_envelope(datagram.bytes) {
+                    self.open_envelope(datagram, out);
+                } else {
+                    self.route(datagram, ids[index], out);
+                }
             }
         }
     }

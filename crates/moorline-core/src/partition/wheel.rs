@@ -48,6 +48,10 @@ impl Wheel {
         }
     }
 
+    pub fn prefetch(&self, slot: u32) {
+        self.entries.get(slot as usize).into_iter().for_each(crate::prefetch::prefetch);
+    }
+
     pub fn cancel(&mut self, slot: u32) {
         if (slot as usize) < self.entries.len() {
             self.unlink(slot);

@@ -9,8 +9,10 @@ use crate::{Code, MILLISECOND, Micros, TransportError};
 /// Fewer ACKs make a lost last packet dearer, so a path must first carry this many without a loss.
 const CLEAN_PACKETS_BEFORE_THINNING: u16 = 200;
 /// Long enough for a game's own packets to carry nearly every ACK.
-const THINNED_DELAY: u32 = 100 * MILLISECOND as u32;
-const THRESHOLD_MAX: u64 = 32;
+const THINNED_DELAY: u32 = 150 * MILLISECOND as u32;
+const THINNED_THRESHOLD: u16 = 63;
+/// A burst this large asks for its last packet to be acknowledged at once, in case that one is lost.
+const BURST_BYTES: u32 = 4096;
 
 #[derive(Debug)]
 pub(crate) struct AckFrequency {
@@ -23,6 +25,8 @@ pub(crate) struct AckFrequency {
     /// The threshold and delay last asked for.
     requested: (u16, u32),
     sequence: u32,
+    /// Sent since the last packet that asked for an immediate ACK.
+    unprompted_bytes: u32,
     clean_packets: u16,
     notice: Notice,
     supported: bool,
@@ -37,6 +41,7 @@ impl Default for AckFrequency {
             peer_default_delay: 0,
             requested: (1, 0),
             sequence: 0,
+            unprompted_bytes: 0,
             clean_packets: 0,
             notice: Notice::Acked,
             supported: false,
@@ -49,10 +54,6 @@ impl AckFrequency {
         let delay = (peer.max_ack_delay_ms * MILLISECOND) as u32;
         (self.peer_delay, self.peer_default_delay, self.requested) = (delay, delay, (1, delay));
         self.supported = peer.min_ack_delay_us.is_some();
-    }
-
-    pub fn is_supported(&self) -> bool {
-        self.supported
     }
 
     pub fn peer_delay(&self) -> Micros {
@@ -78,13 +79,11 @@ impl AckFrequency {
     }
 
     /// Takes the outcome of an ACK, and decides what to ask for. Returns whether that is now more ACKs.
-    pub fn observe(&mut self, acked: usize, any_lost: bool, window_packets: u64) -> bool {
+    pub fn observe(&mut self, acked: usize, any_lost: bool) -> bool {
         let clean = self.clean_packets.saturating_add(acked.try_into().unwrap_or(u16::MAX));
         self.clean_packets = if any_lost { 0 } else { clean };
         let wanted = if self.clean_packets >= CLEAN_PACKETS_BEFORE_THINNING {
-            // At least two ACKs a window keep the sender moving. Powers of two keep requests rare.
-            let threshold = 1 << (window_packets / 2).clamp(2, THRESHOLD_MAX).ilog2();
-            (threshold - 1, THINNED_DELAY.max(self.peer_default_delay))
+            (THINNED_THRESHOLD, THINNED_DELAY.max(self.peer_default_delay))
         } else {
             (1, self.peer_default_delay)
         };
@@ -110,6 +109,31 @@ impl AckFrequency {
         };
         if sink.put(frame, SentFrame::AckFrequency(self.sequence)) {
             (self.notice, self.peer_delay) = (Notice::Sent, self.peer_delay.max(delay));
+        }
+    }
+
+    /// Whether the peer may be holding ACKs for longer than usual.
+    fn is_thinned(&self) -> bool {
+        self.requested.0 > 1 || (self.sequence > 0 && self.notice != Notice::Acked)
+    }
+
+    pub fn on_sent(&mut self, size: u16, in_flight: u64) {
+        self.unprompted_bytes = in_flight.min(u64::from(self.unprompted_bytes) + u64::from(size)) as u32;
+    }
+
+    /// The peer counts packets and the window counts bytes, so we ask for an ACK every third of a window.
+    pub fn is_prompt_due(&self, window: u64) -> bool {
+        self.is_thinned() && u64::from(self.unprompted_bytes) >= window / 3
+    }
+
+    /// Whether to ask in the last packet that there is to send. Somebody may be waiting for a FIN's ACK.
+    pub fn wants_final_prompt(&self, has_fin: bool) -> bool {
+        self.is_thinned() && (has_fin || self.unprompted_bytes >= BURST_BYTES)
+    }
+
+    pub fn prompt(&mut self, sink: &mut FrameSink<'_>) {
+        if self.supported && sink.put_once(Frame::ImmediateAck) {
+            self.unprompted_bytes = 0;
         }
     }
 

@@ -52,8 +52,7 @@ impl Connection {
     /// A window that has shrunk may be full of packets whose ACK the peer still holds back. So the request for
     /// prompter ACKs passes it, as one packet may when recovery begins (RFC 9002 7.3.2).
     pub(in crate::connection) fn adapt_ack_frequency(&mut self, acked: usize, is_troubled: bool) {
-        let window_packets = self.recovery.window() / u64::from(self.recovery.mtu.size);
-        if self.recovery.ack_frequency.observe(acked, is_troubled, window_packets) && !self.recovery.window_is_open() {
+        if self.recovery.ack_frequency.observe(acked, is_troubled) && !self.recovery.window_is_open() {
             self.space.sent.probes = self.space.sent.probes.max(1);
         }
     }

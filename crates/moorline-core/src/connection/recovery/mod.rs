@@ -94,6 +94,7 @@ impl Recovery {
         self.window_is_used = 2 * (self.in_flight + unsent) >= window;
         self.pace(now, packet.size);
         self.mtu.on_sent(packet);
+        self.ack_frequency.on_sent(packet.size, self.in_flight);
     }
 
     fn pace(&mut self, now: Instant, size: u16) {

@@ -1,6 +1,7 @@
 //! The record of packets that wait for an acknowledgement.
 
 use super::rtt::Rtt;
+use crate::prefetch::prefetch;
 use crate::wire::{Frame, Writer};
 use crate::{Code, Direction, Instant, StreamId, TransportError};
 use smallvec::SmallVec;
@@ -9,6 +10,8 @@ use std::ops::Range;
 
 /// RFC 9002 6.1.1.
 const PACKET_THRESHOLD: u64 = 3;
+/// What a phone in a match has in flight.
+const PREFETCHED_MAX: usize = 4;
 
 /// Where a frame that must arrive stands.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -156,6 +159,10 @@ impl SentPackets {
 
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &SentPacket> {
         self.in_flight.iter()
+    }
+
+    pub fn prefetch(&self) {
+        self.in_flight.iter().take(PREFETCHED_MAX).for_each(prefetch);
     }
 
     pub fn push(&mut self, packet: SentPacket) {

@@ -22,6 +22,7 @@ pub(crate) use send_buffer::{SendBuffer, Source};
 pub use writer::StreamWriter;
 
 use super::recovery::Notice;
+use crate::prefetch::prefetch;
 use crate::wire::TransportParameters;
 use crate::{ConnectionError, Direction, ReadError, SendError, Side, StreamId, TransportConfig};
 use allowance::Allowance;
@@ -110,6 +111,8 @@ pub(crate) struct Streams {
     owes_limit: bool,
     blocked_notice: Notice,
     side: Side,
+    /// The positions of the last two streams that changed, which are the likeliest to change next.
+    recent: [u32; 2],
     rotation: admission::Rotation,
     ours: [Ours; 2],
     theirs: [Theirs; 2],
@@ -156,6 +159,7 @@ impl Streams {
             owes_limit: false,
             blocked_notice: Notice::Unsent,
             side,
+            recent: [0; 2],
             rotation: admission::Rotation::default(),
             ours: Default::default(),
             theirs: [Theirs::new(config.bidirectional_streams), Theirs::new(config.unidirectional_streams)],
@@ -182,6 +186,9 @@ impl Streams {
 
     #[inline]
     fn update_at<R>(&mut self, position: usize, change: impl FnOnce(&mut Stream) -> R) -> R {
+        if self.recent[0] != position as u32 {
+            self.recent = [position as u32, self.recent[0]];
+        }
         let stream = self.table.stream_mut(position);
         let (before, was_waiting) = (stream.totals(), stream.is_waiting());
         let (sent, accepted, highest) = (stream.send.sent(), stream.send.accepted(), stream.receive.highest());
@@ -205,6 +212,10 @@ impl Streams {
         let interests = stream.interests();
         self.table.file(position, interests);
         result
+    }
+
+    pub fn prefetch(&self) {
+        self.recent.iter().filter_map(|&position| self.table.streams().get(position as usize)).for_each(prefetch);
     }
 
     fn update_all(&mut self, mut change: impl FnMut(&mut Stream)) {

@@ -68,11 +68,6 @@ impl PacketKey {
         let key = UnboundKey::new(algorithm, &self.key[..suite.key_len()]).expect(KEY_FITS);
         PacketCipher { key: LessSafeKey::new(key), iv: self.iv }
     }
-
-    /// Reads its first and last byte.
-    pub(super) fn touch(&self) -> u8 {
-        self.key[0] ^ self.iv[IV_LEN - 1]
-    }
 }
 
 pub(crate) struct PacketCipher {
@@ -91,11 +86,6 @@ impl PacketCipher {
     /// Decrypts `body`, which ends with the tag, in place. False if it is not authentic.
     pub(crate) fn open(&self, number: u64, header: &[u8], body: &mut [u8]) -> bool {
         self.key.open_in_place(self.nonce(number), Aad::from(header), body).is_ok()
-    }
-
-    /// The schedule itself is behind a pointer that only aws-lc can follow.
-    pub(super) fn touch(&self) -> u8 {
-        self.iv[0]
     }
 
     /// RFC 9001 5.3.

@@ -3,6 +3,7 @@
 use super::cipher::{HeaderKey, PacketCipher, PacketKey};
 use super::protection::{self, Opened, Unmasked};
 use super::suite::{DirectionKeys, Suite, TrafficSecret, TrafficSecrets};
+use crate::prefetch::prefetch;
 use crate::time::SECOND;
 use crate::{Code, Instant, Micros, TransportError};
 use std::hint::black_box;
@@ -176,13 +177,11 @@ impl Generations {
     }
 
     #[inline]
-    pub(super) fn touch(&self) -> u8 {
-        if let Some(cached) = &self.schedules {
-            let headers = cached.sending_header.0[0] ^ cached.receiving_header.0[0];
-            return headers ^ cached.receiving.touch() ^ cached.sending.touch();
+    pub(super) fn prefetch(&self) {
+        match &self.schedules {
+            Some(schedules) => prefetch(&**schedules),
+            None => [&self.raw.sending, &self.raw.receiving].into_iter().for_each(prefetch),
         }
-        let Raw { sending, receiving, .. } = &*self.raw;
-        sending.header.0[0] ^ sending.packet.touch() ^ receiving.header.0[0] ^ receiving.packet.touch()
     }
 }
 

@@ -203,11 +203,10 @@ impl OneRttKeys {
         self.keys.rest();
     }
 
-    /// Reads the memory that the next packet will need, so that it is in the cache by then. The value
-    /// means nothing: pass it to [`std::hint::black_box`].
+    /// Starts to load the memory that the next packet will need.
     #[inline]
-    pub fn touch(&self) -> u8 {
-        self.keys.touch()
+    pub fn prefetch(&self) {
+        self.keys.prefetch();
     }
 
     /// AES-128 keys from given secrets, for benchmarks that cannot wait for a million handshakes.
