@@ -4,6 +4,7 @@
 //! room table and the tick thread. One more thread serves signals and metrics.
 
 mod arguments;
+mod gathering;
 mod long_message;
 mod metrics;
 mod phone;

@@ -1,6 +1,7 @@
 //! One phone's streams, served on its connection's worker.
 
 use super::Recipient;
+use super::gathering::Gathering;
 use super::long_message::{Budget, LongMessage};
 use super::rooms::{Room, Rooms};
 use super::ticker::Ticker;
@@ -26,6 +27,7 @@ pub struct Phone {
     /// request that arrives whole, with its FIN, never gets an entry.
     streams: SmallVec<[(StreamId, Role); 8]>,
     long_messages: Vec<LongMessage>,
+    gathering: Gathering,
     connection: ConnectionRef,
     shared: Arc<Shared>,
 }
@@ -44,7 +46,13 @@ enum Role {
 
 impl Phone {
     pub fn new(connection: ConnectionRef, shared: Arc<Shared>) -> Self {
-        Self { streams: SmallVec::new(), long_messages: Vec::new(), connection, shared }
+        Self {
+            streams: SmallVec::new(),
+            long_messages: Vec::new(),
+            gathering: Gathering::default(),
+            connection,
+            shared,
+        }
     }
 
     fn find(&self, stream: StreamId) -> Option<usize> {
@@ -101,7 +109,7 @@ impl Phone {
 
     /// Relays the whole messages in `data`. Returns how many bytes it took, or `None` if there is
     /// no memory in which to gather a long one.
-    fn relay(&mut self, connection: &Turn<'_>, index: usize, data: &[u8]) -> Option<usize> {
+    fn relay(&mut self, connection: &mut Turn<'_>, index: usize, data: &[u8]) -> Option<usize> {
         let (stream, Role::Room(room)) = &self.streams[index] else { return Some(0) };
         let mut rest = data;
         if let Some(place) = self.long_messages.iter().position(|message| message.stream() == *stream) {
@@ -113,6 +121,7 @@ impl Phone {
         let (whole, partial) = rest.split_at(harbor::whole_messages_len(rest));
         if !whole.is_empty() {
             room.relay(&self.connection, *stream, Bytes::copy_from_slice(whole));
+            self.gathering.on_message(connection, *stream, room);
         }
         // The start of a message stays unread with the transport, unless the rest would then
         // never be given the credit to arrive.
@@ -245,4 +254,4 @@ impl Drop for Phone {
     }
 }
 
-const _: () = assert!(size_of::<Phone>() <= 256, "a phone with 8 streams should fit four cache lines");
+const _: () = assert!(size_of::<Phone>() <= 320, "a phone with 8 streams should fit five cache lines");

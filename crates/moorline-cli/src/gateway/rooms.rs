@@ -12,6 +12,8 @@ use std::sync::Arc;
 
 /// Enough that a join seldom waits behind one into a large and busy room.
 const SHARDS: usize = 256;
+/// A larger room stays spread out, so that every core shares its fan-out.
+const GATHERED_MAX: usize = 16;
 
 pub struct Rooms([Mutex<HashMap<u64, Arc<Room>>>; SHARDS]);
 
@@ -54,6 +56,12 @@ impl Rooms {
 }
 
 impl Room {
+    /// The partition on which a small room gathers: its first member's.
+    pub fn home(&self) -> Option<usize> {
+        let members = self.members.read();
+        members.first().filter(|_| members.len() <= GATHERED_MAX)?.connection.partition()
+    }
+
     /// Gives whole messages to every member but their sender. It never waits for a member: one
     /// that is too far behind has its own stream reset, and one that has gone is about to leave.
     pub fn relay(&self, sender: &ConnectionRef, stream: StreamId, messages: Bytes) {

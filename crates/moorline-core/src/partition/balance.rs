@@ -7,7 +7,7 @@ use rand::Rng;
 const CHECK_EVERY: Micros = 250 * MILLISECOND;
 /// A move costs a few packets, so only a busy partition that stays well above another gives up work.
 const BUSY_PERMILLE: u64 = 600;
-const GAP_PERMILLE: u64 = 150;
+const GAP_PERMILLE: u64 = 80;
 const CHECKS_BEFORE_MOVING: u8 = 4;
 const CANDIDATES: usize = 512;
 /// A connection's work says little until it has been counted this long.

@@ -8,9 +8,10 @@ use crate::time::SECOND;
 use crate::{Code, Instant, Micros, TransportError};
 use std::hint::black_box;
 
-/// A connection is busy when this many packets pass within [`BUSY_SPAN`].
+/// A connection is busy when this many packets pass within [`BUSY_SPAN`]. At a lower rate its schedules
+/// would leave the cache between packets, and fetching them costs more than expanding the keys.
 const BUSY_PACKETS: u8 = 32;
-const BUSY_SPAN: Micros = SECOND;
+const BUSY_SPAN: Micros = SECOND / 64;
 
 /// Which receiving keys a packet needs.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -204,7 +205,7 @@ mod tests {
     #[test]
     fn schedules_are_held_only_while_the_connection_is_busy() {
         let mut keys = keys();
-        let held = [(0, 20), (10, 100), (20, 2)].map(|(second, per_second)| {
+        let held = [(0, 100), (10, 4000), (20, 2)].map(|(second, per_second)| {
             send(&mut keys, second * SECOND, per_second);
             keys.rest();
             keys.schedules.is_some()
