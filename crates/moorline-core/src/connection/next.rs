@@ -48,6 +48,7 @@ pub(super) enum Timer {
     Flush,
     Validation,
     Recovery(Level),
+    Repeat,
     KeepAlive,
     Application,
 }
@@ -91,6 +92,7 @@ impl Connection {
             (flush, Timer::Flush),
             (self.validation_deadline(), Timer::Validation),
             (recovery, Timer::Recovery(level)),
+            (self.space.sent.repeat_time, Timer::Repeat),
             (self.keep_alive_deadline(), Timer::KeepAlive),
             (self.application_timer, Timer::Application),
         ];

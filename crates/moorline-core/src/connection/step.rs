@@ -51,6 +51,7 @@ impl Connection {
                 Timer::Flush => self.end_flushing(cx),
                 Timer::Validation => self.on_validation_failed(cx),
                 Timer::Recovery(level) => self.on_recovery_timer(cx, level),
+                Timer::Repeat => self.repeat_overdue(cx.now),
                 Timer::KeepAlive => {
                     self.streams.repeat_blocked();
                     self.probe(cx.now, Level::OneRtt, 1);

@@ -5,7 +5,7 @@ use super::next::{CLOSE_PACKET_SIZE, Plan};
 use super::recovery::{FrameSink, SentFrame, SentFrames, SentPacket};
 use super::{Connection, Context, LEVELS};
 use crate::wire::{self, ConnectionId, DATAGRAM_SIZE_MIN, Frame, LOCAL_ID_LEN, Level, LongType, TAG_LEN, Writer};
-use crate::{Ecn, Metric, Outbox, Route, Side, TapEvent, TapPacket};
+use crate::{Ecn, Instant, Metric, Outbox, Route, Side, TapEvent, TapPacket};
 use rand::RngCore;
 use std::ops::Range;
 
@@ -24,6 +24,7 @@ struct Draft {
     /// Its frames, if it elicits an acknowledgement and counts as in flight.
     tracked: Option<SentFrames>,
     acknowledged_below: u64,
+    repeat_after_ms: u16,
 }
 
 impl Draft {
@@ -186,6 +187,7 @@ impl Connection {
             payload: payload_start..payload_start + sink.writer.position(),
             tracked: tracked.then_some(sink.frames),
             acknowledged_below,
+            repeat_after_ms: sink.repeat_after_ms,
         })
     }
 
@@ -213,7 +215,7 @@ impl Connection {
         if let Phase::Ended(ending) = &self.phase {
             ending.farewell.iter().for_each(|farewell| farewell.write(level, sink));
         } else if eliciting {
-            self.write_eliciting(level, is_probe, sink);
+            self.write_eliciting(cx.now, level, is_probe, sink);
             if is_probe && !sink.ack_eliciting {
                 sink.put_once(Frame::Ping);
             }
@@ -221,7 +223,7 @@ impl Connection {
         acknowledged_below
     }
 
-    fn write_eliciting(&mut self, level: Level, is_probe: bool, sink: &mut FrameSink<'_>) {
+    fn write_eliciting(&mut self, now: Instant, level: Level, is_probe: bool, sink: &mut FrameSink<'_>) {
         if level != Level::OneRtt {
             return self.crypto_mut(level).into_iter().for_each(|crypto| crypto.write_frames(sink));
         }
@@ -239,8 +241,12 @@ impl Connection {
         if self.space.sent.next_number().is_multiple_of(2) {
             self.write_datagrams(sink);
         }
+        let unsent = self.streams.unsent();
         self.streams.write_frames(sink);
         self.write_datagrams(sink);
+        if unsent > 0 && self.streams.unsent() == 0 {
+            sink.repeat_after_ms = self.plan_repeat(now, sink);
+        }
         let has_fin = sink.frames.iter().any(|frame| matches!(frame, SentFrame::Stream { fin: true, .. }));
         if !prompts && self.recovery.ack_frequency.wants_final_prompt(has_fin) && self.streams.unsent() == 0 {
             self.recovery.ack_frequency.prompt(sink);
@@ -250,7 +256,7 @@ impl Connection {
 
     /// Returns the offset of the packet's end.
     fn seal(&mut self, cx: &mut Context, draft: Draft, datagram: &mut [u8], route: Route, ecn: Ecn) -> usize {
-        let (end, Draft { level, number, start, number_offset, payload, tracked, acknowledged_below }) =
+        let (end, Draft { level, number, start, number_offset, payload, tracked, acknowledged_below, repeat_after_ms }) =
             (draft.end(), draft);
         let (size, frames) = (end - start, &datagram[payload]);
         self.tap(cx.now, |_| TapEvent::Sent(TapPacket { level, number, size, route, frames }));
@@ -263,7 +269,15 @@ impl Connection {
         }
         if let Some(frames) = tracked {
             let ecn_marked = ecn != Ecn::NotEct;
-            let packet = SentPacket { number, time: cx.now, acknowledged_below, size: size as u16, ecn_marked, frames };
+            let packet = SentPacket {
+                number,
+                time: cx.now,
+                acknowledged_below,
+                size: size as u16,
+                repeat_after_ms,
+                ecn_marked,
+                frames,
+            };
             self.recovery.on_sent(cx.now, &packet, self.streams.unsent());
             self.space_mut(level).into_iter().zip([packet]).for_each(|(space, packet)| space.sent.push(packet));
             // Only the first send restarts the idle timer, or a dead peer would be kept for ever (RFC 9000 10.1).

@@ -133,7 +133,9 @@ impl Phone {
     }
 
     fn arm_timer(&self, connection: &mut Turn<'_>) {
-        connection.set_timer(self.due.iter().copied().min().filter(|&at| at != NEVER).map(|at| Instant(at.saturating_sub(EARLY))));
+        connection.set_timer(
+            self.due.iter().copied().min().filter(|&at| at != NEVER).map(|at| Instant(at.saturating_sub(EARLY))),
+        );
     }
 
     /// Counts a broken promise, or a clue to one, with what has lately happened to the connection.

@@ -113,7 +113,7 @@ impl AckFrequency {
     }
 
     /// Whether the peer may be holding ACKs for longer than usual.
-    fn is_thinned(&self) -> bool {
+    pub fn is_thinned(&self) -> bool {
         self.requested.0 > 1 || (self.sequence > 0 && self.notice != Notice::Acked)
     }
 
@@ -131,10 +131,13 @@ impl AckFrequency {
         self.is_thinned() && (has_fin || self.unprompted_bytes >= BURST_BYTES)
     }
 
-    pub fn prompt(&mut self, sink: &mut FrameSink<'_>) {
-        if self.supported && sink.put_once(Frame::ImmediateAck) {
+    /// Asks for an immediate ACK, and returns whether it could.
+    pub fn prompt(&mut self, sink: &mut FrameSink<'_>) -> bool {
+        let prompted = self.supported && sink.put_once(Frame::ImmediateAck);
+        if prompted {
             self.unprompted_bytes = 0;
         }
+        prompted
     }
 
     pub fn on_settled(&mut self, sequence: u32, acked: bool) {

@@ -162,7 +162,7 @@ impl Connection {
 
     /// The rule for every frame's acknowledgement and loss (RFC 9000 13.3). A probe repeats frames that
     /// are still in flight, so each may be settled more than once, in any order.
-    fn settle(&mut self, level: Level, frame: SentFrame, acked: bool) {
+    pub(super) fn settle(&mut self, level: Level, frame: SentFrame, acked: bool) {
         let streams = &mut self.streams;
         match frame {
             SentFrame::Stream { stream, offset, len, fin } => streams.on_data_settled(stream, offset, len, fin, acked),

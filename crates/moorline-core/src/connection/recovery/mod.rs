@@ -7,6 +7,7 @@ mod loss;
 mod mtu;
 mod pacer;
 mod received;
+mod repeat;
 mod rtt;
 mod sent;
 

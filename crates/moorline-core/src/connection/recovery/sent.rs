@@ -1,9 +1,10 @@
 //! The record of packets that wait for an acknowledgement.
 
+use super::repeat::IN_FLIGHT_MAX;
 use super::rtt::Rtt;
 use crate::prefetch::prefetch;
 use crate::wire::{Frame, Writer};
-use crate::{Code, Direction, Instant, StreamId, TransportError};
+use crate::{Code, Direction, Instant, MILLISECOND, StreamId, TransportError};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -56,11 +57,12 @@ pub(crate) struct FrameSink<'a> {
     pub writer: Writer<'a>,
     pub frames: SentFrames,
     pub ack_eliciting: bool,
+    pub repeat_after_ms: u16,
 }
 
 impl<'a> FrameSink<'a> {
     pub fn new(buffer: &'a mut [u8]) -> Self {
-        Self { writer: Writer::new(buffer), frames: SentFrames::new(), ack_eliciting: false }
+        Self { writer: Writer::new(buffer), frames: SentFrames::new(), ack_eliciting: false, repeat_after_ms: 0 }
     }
 
     /// Writes a frame and remembers it. Returns whether it fitted.
@@ -89,11 +91,21 @@ pub(crate) struct SentPacket {
     /// One more than the largest number that its ACK frame covered, or 0.
     pub acknowledged_below: u64,
     pub size: u16,
+    /// When to send its frames again without waiting for a loss, or 0.
+    pub repeat_after_ms: u16,
     pub ecn_marked: bool,
     pub frames: SentFrames,
 }
 
 impl SentPacket {
+    fn repeat_time(&self) -> Instant {
+        if self.repeat_after_ms == 0 {
+            Instant::NEVER
+        } else {
+            self.time + u64::from(self.repeat_after_ms) * MILLISECOND
+        }
+    }
+
     pub fn is_mtu_probe(&self) -> bool {
         matches!(self.frames[..], [SentFrame::MtuProbe])
     }
@@ -111,6 +123,8 @@ pub(crate) struct SentPackets {
     pub last_eliciting: Instant,
     /// When the next packet is lost by the time threshold.
     pub loss_time: Instant,
+    /// When the next packet is to be repeated.
+    pub repeat_time: Instant,
     /// Probes that may leave whatever the congestion window says.
     pub probes: u8,
 }
@@ -124,6 +138,7 @@ impl Default for SentPackets {
             skipped: u64::MAX,
             last_eliciting: Instant::default(),
             loss_time: Instant::NEVER,
+            repeat_time: Instant::NEVER,
             probes: 0,
         }
     }
@@ -153,6 +168,10 @@ impl SentPackets {
         self.acked_below.checked_sub(1)
     }
 
+    pub fn len(&self) -> usize {
+        self.in_flight.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.in_flight.is_empty()
     }
@@ -168,7 +187,26 @@ impl SentPackets {
     pub fn push(&mut self, packet: SentPacket) {
         self.last_eliciting = packet.time;
         self.probes = self.probes.saturating_sub(1);
+        self.repeat_time = self.repeat_time.min(packet.repeat_time());
         self.in_flight.push_back(packet);
+    }
+
+    /// The frames of the packets whose time to be repeated has come.
+    pub fn take_repeats(&mut self, now: Instant) -> SentFrames {
+        let mut frames = SentFrames::new();
+        for packet in self.in_flight.iter_mut().take(IN_FLIGHT_MAX).filter(|packet| packet.repeat_time() <= now) {
+            packet.repeat_after_ms = 0;
+            frames.extend_from_slice(&packet.frames);
+        }
+        self.find_next_repeat();
+        frames
+    }
+
+    fn find_next_repeat(&mut self) {
+        if self.repeat_time != Instant::NEVER {
+            let times = self.in_flight.iter().take(IN_FLIGHT_MAX).map(SentPacket::repeat_time);
+            self.repeat_time = times.min().unwrap_or(Instant::NEVER);
+        }
     }
 
     /// Moves the packets that `ranges`, in descending order, acknowledge for the first time to `acked`.
@@ -201,6 +239,7 @@ impl SentPackets {
             }
             lost.extend(self.in_flight.pop_front());
         }
+        self.find_next_repeat();
         if self.in_flight.is_empty() {
             // Most connections are quiet, and a fresh allocation is warmer than a kept one.
             self.in_flight = VecDeque::new();
@@ -212,7 +251,7 @@ impl SentPackets {
     }
 
     pub fn take_all(&mut self) -> VecDeque<SentPacket> {
-        (self.loss_time, self.probes) = (Instant::NEVER, 0);
+        (self.loss_time, self.repeat_time, self.probes) = (Instant::NEVER, Instant::NEVER, 0);
         std::mem::take(&mut self.in_flight)
     }
 }
