@@ -22,9 +22,6 @@ impl Connection {
         if recovery.rtt.min() < RTT_MIN || sent.len() >= IN_FLIGHT_MAX || recovery.ack_frequency.is_thinned() {
             return 0;
         }
-        if recovery.packets_lost > 0 {
-            return (recovery.rtt.min() / 4).div_ceil(MILLISECOND) as u16;
-        }
         // A packet that travels alone would draw an ACK of its own anyway, so asking for it costs nothing.
         let ack_delay = recovery.ack_frequency.peer_delay();
         let prompted = now - sent.last_eliciting > ack_delay && recovery.ack_frequency.prompt(sink);
