@@ -41,3 +41,8 @@ pub use server::{Server, ServerBuilder};
 pub use sys::now;
 #[cfg(feature = "platform-trust")]
 pub use trust::platform_trust;
+
+/// Keeps the guide's programs compiling.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/library.md")]
+struct Guide;

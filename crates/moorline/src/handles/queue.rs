@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Mutex;
 use tokio::sync::Notify;
+use tokio::task::coop;
 
 /// The queue has ended and is empty.
 pub(super) struct Ended;
@@ -67,6 +68,8 @@ impl<T> Queue<T> {
 
     /// Cancel-safe: a waiter that is dropped after its wake-up passes that on to the next.
     pub async fn pop(&self) -> Result<T, Ended> {
+        // A queue that is never empty must not keep other tasks from running.
+        coop::consume_budget().await;
         loop {
             let mut changed = pin!(self.changed.notified());
             changed.as_mut().enable();

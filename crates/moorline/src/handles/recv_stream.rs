@@ -12,6 +12,7 @@ use std::task::{Context, Poll, Waker, ready};
 use std::{fmt, io};
 use thiserror::Error;
 use tokio::io::{AsyncRead, ReadBuf};
+use tokio::task::coop;
 
 /// Why a whole stream was not read.
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
@@ -55,7 +56,7 @@ impl RecvStream {
 
     /// [`Self::recv`] for hand-written futures.
     pub fn poll_recv(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<Bytes>, ReadError>> {
-        self.read(Some(context.waker()), take_chunk)
+        self.read_fairly(context, take_chunk)
     }
 
     /// [`Self::recv`] without waiting: `Pending` means that nothing is there yet.
@@ -79,6 +80,18 @@ impl RecvStream {
     /// Discards the rest, and asks the peer to stop sending.
     pub fn stop(mut self, code: u64) {
         self.release(code);
+    }
+
+    /// The worker may refill the inbox as fast as it is read, and the task must still yield now and then.
+    fn read_fairly<T>(
+        &mut self,
+        context: &mut Context<'_>,
+        read: impl FnOnce(&mut BytesMut) -> T,
+    ) -> Poll<Result<Option<T>, ReadError>> {
+        let budget = ready!(coop::poll_proceed(context));
+        let outcome = ready!(self.read(Some(context.waker()), read));
+        budget.made_progress();
+        Poll::Ready(outcome)
     }
 
     fn read<T>(
@@ -119,7 +132,7 @@ impl AsyncRead for RecvStream {
             buffer.put_slice(&chunk[..size]);
             chunk.advance(size);
         };
-        self.get_mut().read(Some(context.waker()), copy).map_ok(drop).map_err(|error| {
+        self.get_mut().read_fairly(context, copy).map_ok(drop).map_err(|error| {
             let kind = match error {
                 ReadError::Connection(_) => io::ErrorKind::ConnectionAborted,
                 _ => io::ErrorKind::ConnectionReset,

@@ -88,6 +88,21 @@ async fn a_paused_reader_blocks_only_its_own_stream_of_tiny_messages() {
 }
 
 #[tokio::test]
+async fn a_reader_that_always_has_data_lets_other_tasks_run() {
+    let ends = Ends::new();
+    let (client, server) = ends.connect().await;
+    let mut send = client.open_uni().await.unwrap();
+    send.send_all(&pattern(1000)).await.unwrap();
+    send.finish().unwrap();
+    patiently(send.delivered()).await.unwrap();
+    let mut recv = server.accept_uni().await.unwrap();
+    let other = tokio::spawn(async {});
+    while !other.is_finished() {
+        recv.read_u8().await.expect("the other task has not had a turn in 1,000 reads");
+    }
+}
+
+#[tokio::test]
 async fn reset_and_stop_carry_their_codes() {
     let ends = Ends::new();
     let (client, server) = ends.connect().await;
