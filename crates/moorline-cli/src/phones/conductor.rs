@@ -85,6 +85,7 @@ pub fn conduct(
     let wildcard: IpAddr = if any_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
     let client = Client::builder(greetings.tls(Greeting::Full))
         .workers(world.crews.len())
+        .pin(world.setting.pin)
         .config(endpoint_config())
         .source_addresses(world.addresses.is_some())
         .auto_rebind(false)

@@ -101,6 +101,8 @@ impl Tuning {
         interrupted: &AtomicBool,
         onlooker: Onlooker<'_>,
     ) -> Result<Results> {
+        // Only someone who has set CPUs aside for the gateways has said that the others are ours.
+        let pin = matches!(opponents, Opponents::Supervised { cpus: Some(_), .. });
         let (gateways, greetings, supervisor, outages, expect_outages) = match opponents {
             Opponents::Supervised { supervisor, outages, cpus } => {
                 cpus.as_ref().map(Cpus::leave).transpose()?;
@@ -121,7 +123,8 @@ impl Tuning {
         let half_the_cpus = std::thread::available_parallelism()?.get() / 2;
         let threads = self.threads.map_or(half_the_cpus.clamp(2, 8), NonZeroUsize::get).min(phones);
         let ramp_window = self.ramp_window.map_or(128, NonZeroUsize::get);
-        let world = World::create(workload, Setting { gateways, threads, source_range, expect_outages, ramp_window })?;
+        let world =
+            World::create(workload, Setting { gateways, threads, pin, source_range, expect_outages, ramp_window })?;
         let plan = Plan { outages, drain_limit: self.drain.map(|seconds| from_secs(seconds.into())) };
         let record = conductor::conduct(world, greetings, &plan, supervisor, interrupted, onlooker)?;
         Ok(Results::new(world, record))

@@ -22,6 +22,8 @@ use std::sync::atomic::AtomicUsize;
 pub struct Setting {
     pub gateways: Vec<SocketAddr>,
     pub threads: usize,
+    /// Whether each thread keeps to a CPU of its own.
+    pub pin: bool,
     /// Without one, phones share their worker's address and port.
     pub source_range: Option<Ipv4Net>,
     /// Gateways are killed or cut off at times that the run is not told.

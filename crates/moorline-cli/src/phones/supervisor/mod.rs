@@ -23,7 +23,7 @@ pub const SERVER_NAME: &str = "localhost";
 /// Where gateways that are started here run.
 #[derive(clap::Args, Default)]
 pub struct Placement {
-    /// CPUs for the gateways, such as 4-7; the phones keep off them
+    /// CPUs for the gateways, such as 4-7; the phones' threads are pinned to the others
     #[arg(long, value_name = "LIST")]
     pub gateway_cpus: Option<Cpus>,
     /// The first gateway's port on 127.0.0.1, with the others after it [default: any free ports]
