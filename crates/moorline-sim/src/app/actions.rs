@@ -105,6 +105,12 @@ impl State {
                     None => _ = handle.stop(stream, STOP_CODE),
                 }
             }
+            (Action::ResumeReading, _, Some(stream))
+                if turn.is_none() && self.readings[&stream].owed.is_some() && self.rng.random() =>
+            {
+                let owed = self.readings.entry(stream).or_default().owed.replace(0);
+                handle.return_credit(stream, owed.unwrap_or(0)).ok();
+            }
             (Action::PauseReading, _, Some(stream)) => self.readings.entry(stream).or_default().is_paused = true,
             (Action::SendDatagram, ..) => {
                 self.datagrams_sent += 1;

@@ -2,7 +2,7 @@
 
 use super::ledger::{Flow, Life};
 use super::{Checker, DRAIN_CODE, End, Intent, Verdict, demand};
-use moorline_core::{Code, ConnectionError, Side};
+use moorline_core::{Code, ConnectionError, Instant, Side};
 
 impl Checker {
     pub(super) fn on_established(&mut self, end: End) -> Verdict {
@@ -83,6 +83,15 @@ impl Checker {
             ConnectionError::PeerFailed(error) if error.code == Code::INTERNAL_ERROR => peer.has_panicked,
             // An application's close takes this form until the handshake is confirmed (RFC 9000 10.2.3).
             ConnectionError::PeerFailed(error) if error.code == Code::APPLICATION_ERROR => !peer.close_codes.is_empty(),
+            ConnectionError::Failed(error) | ConnectionError::PeerFailed(error)
+                if error.reason.contains("retired secret") =>
+            {
+                self.was_harmed(end) || peer.is_over()
+            }
+            ConnectionError::PeerFailed(error) if error.code == Code::NO_ERROR => {
+                self.latest(end, |machine| machine.shut_down_at) >= self.pair(end).dialed_at
+            }
+            ConnectionError::EndpointStopped => self.down_until(end) == Instant::NEVER,
             ConnectionError::HandshakeTimedOut => party.life == Life::Established && self.was_harmed(end),
             _ => false,
         }

@@ -143,6 +143,7 @@ pub(super) struct Machine {
     pub down_until: Instant,
     pub strained_until: Instant,
     pub wall_clock_stepped_at: Instant,
+    pub shut_down_at: Instant,
     pub is_draining: bool,
     pub secrets: Vec<Secret>,
 }

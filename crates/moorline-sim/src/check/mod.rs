@@ -185,12 +185,13 @@ impl Checker {
             HostEvent::Strained(true) => machine.strained_until = Instant::NEVER,
             HostEvent::Strained(false) => machine.strained_until = machine.strained_until.min(now),
             HostEvent::WallClockStepped => machine.wall_clock_stepped_at = now,
+            HostEvent::ShuttingDown => (machine.shut_down_at, machine.down_until) = (Instant::NEVER, Instant::NEVER),
             HostEvent::Draining => {
                 machine.is_draining = true;
                 residents.into_iter().for_each(|end| self.on_closing(end, DRAIN_CODE));
             }
             HostEvent::Killed => {
-                machine.is_draining = false;
+                (machine.is_draining, machine.shut_down_at) = (false, machine.shut_down_at.min(now));
                 for end in residents {
                     if !self.party(end).is_over() {
                         self.party_mut(end).life = Life::Lost;

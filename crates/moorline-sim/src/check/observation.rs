@@ -119,6 +119,7 @@ pub(crate) enum HostEvent<'a> {
     /// Whether it has reason to turn newcomers away.
     Strained(bool),
     Draining,
+    ShuttingDown,
     WallClockStepped,
 }
 

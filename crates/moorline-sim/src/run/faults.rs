@@ -33,6 +33,7 @@ pub(super) enum Fault {
     GatewayRestart,
     PhoneRestart,
     Drain,
+    ShutDown,
 }
 
 impl Fault {
@@ -55,6 +56,7 @@ impl Fault {
         (Self::GatewayRestart, 2),
         (Self::PhoneRestart, 1),
         (Self::Drain, 1),
+        (Self::ShutDown, 1),
     ];
 }
 
@@ -80,12 +82,10 @@ impl Run {
                 let load = Load { busy_permille: 1000, queue_delay: 20 * MS, overloaded: self.rng.random() };
                 let busy = self.rng.random_range(0..=self.mix.partitions);
                 self.strain(gateway, span);
-                // Either all partitions, or one, from which connections may then move.
-                self.world.visit_partitions(gateway, |partition, _, _| {
-                    if busy == partition.index() || busy == partition.endpoint().partitions() {
-                        partition.set_load(load);
-                    }
-                });
+                // Connections move for load only after several reports.
+                for delay in (0..span).step_by(150 * MS as usize) {
+                    self.schedule(delay, Step::ReportLoad(gateway, busy, load));
+                }
             }
             Fault::Pause => {
                 self.process(either).is_paused = true;
@@ -112,7 +112,13 @@ impl Run {
                 self.world.endpoint(gateway).drain(5, Duration::from_micros(span), DRAIN_CODE);
                 self.schedule(span + SECOND, Step::Restart(gateway, Disk::Current));
             }
-            Fault::StaleHints | Fault::Drain => {}
+            Fault::ShutDown if !self.process(gateway).is_dead => {
+                self.process(gateway).is_shut_down = true;
+                self.note_host(gateway, HostEvent::ShuttingDown);
+                self.world.endpoint(gateway).shut_down();
+                self.schedule(span.min(SECOND), Step::Restart(gateway, Disk::Current));
+            }
+            Fault::StaleHints | Fault::Drain | Fault::ShutDown => {}
             Fault::SingleLoss | Fault::Outage | Fault::MtuChange | Fault::NatRebinding | Fault::ForgedReset => {
                 let dials = self.weather.borrow().links.len() as u8;
                 if dials > 0 {
@@ -172,6 +178,15 @@ impl Run {
     pub(super) fn strain(&mut self, gateway: HostId, span: Micros) {
         self.note_host(gateway, HostEvent::Strained(true));
         self.schedule(span, Step::Relieve(gateway));
+    }
+
+    /// Loads partition `busy`, or all of them if there is no such partition.
+    pub(super) fn report_load(&mut self, gateway: HostId, busy: usize, load: Load) {
+        self.world.visit_partitions(gateway, |partition, _, _| {
+            if busy == partition.index() || busy == partition.endpoint().partitions() {
+                partition.set_load(load);
+            }
+        });
     }
 
     pub(super) fn relieve(&mut self, gateway: HostId) {

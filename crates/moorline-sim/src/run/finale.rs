@@ -36,7 +36,8 @@ impl Run {
         self.timeline.clear();
         self.weather.borrow_mut().heal();
         for host in self.hosts() {
-            if self.process(host).is_dead || self.process(host).is_draining || self.splits_fleet(host) {
+            let process = self.process(host);
+            if process.is_dead || process.is_draining || process.is_shut_down || self.splits_fleet(host) {
                 self.restart(host, Disk::Current);
             }
             self.resume(host);

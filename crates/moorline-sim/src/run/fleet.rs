@@ -36,6 +36,7 @@ pub(super) struct Process {
     pub is_dead: bool,
     pub is_paused: bool,
     pub is_draining: bool,
+    pub is_shut_down: bool,
     /// Its keyring is not the fleet's.
     pub is_estranged: bool,
     /// What a phone has dialled.
@@ -167,7 +168,7 @@ impl Run {
         self.introduce_siblings(host);
         let is_estranged = disk == Disk::Empty || disk == Disk::Old && self.roll_steps > 0;
         *self.process(host) = Process { is_estranged, hints: self.process(host).hints.clone(), ..Process::default() };
-        self.note_host(host, HostEvent::Strained(false));
+        self.relieve(host);
         self.announce_if_up(host);
         self.reset_from_hints(host);
     }
@@ -178,7 +179,7 @@ impl Run {
     }
 
     pub(super) fn announce_if_up(&mut self, host: HostId) {
-        if !self.splits_fleet(host) && !self.process(host).is_dead {
+        if !self.splits_fleet(host) && !self.process(host).is_dead && !self.process(host).is_shut_down {
             self.note_host(host, HostEvent::Up);
         }
     }

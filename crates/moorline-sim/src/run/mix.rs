@@ -10,6 +10,7 @@ use moorline_core::{EndpointConfig, Micros, TransportConfig};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
+use rustls::CipherSuite;
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
@@ -32,6 +33,7 @@ pub(super) struct Mix {
     /// How long the TLS pool takes over a job. With none, TLS runs on the workers.
     pub tls_pool_delay: Option<Micros>,
     pub has_long_certificate: bool,
+    pub cipher_suite: CipherSuite,
     pub is_post_quantum: bool,
     pub resumes: bool,
     pub retries: bool,
@@ -101,6 +103,14 @@ impl Mix {
             offers_preferred_address: is_balanced && rng.random_bool(0.3),
             tls_pool_delay: pick(rng, &[None, None, None, None, Some(50), Some(80 * MS)]),
             has_long_certificate: rng.random_bool(0.2),
+            cipher_suite: pick(
+                rng,
+                &[
+                    CipherSuite::TLS13_AES_128_GCM_SHA256,
+                    CipherSuite::TLS13_AES_256_GCM_SHA384,
+                    CipherSuite::TLS13_CHACHA20_POLY1305_SHA256,
+                ],
+            ),
             is_post_quantum: rng.random_bool(0.3),
             resumes: rng.random_bool(0.5),
             retries: rng.random_bool(0.2),
@@ -128,14 +138,14 @@ fn draw_config(rng: &mut StdRng, is_silent: bool) -> EndpointConfig {
     config.connections_max = if rng.random_bool(0.05) { 3 } else { AMPLE };
     config.handshakes_max = if rng.random_bool(0.1) { 4 } else { AMPLE };
     config.issue_address_tokens = rng.random_bool(0.7);
-    // Too long for any run to reach, since closing the holdouts would need an excuse of its own.
-    config.retired_secret_grace = Duration::from_secs(3600);
+
     if rng.random_bool(0.1) {
-        config.memory_budget = pick(rng, &[20_000, 200_000]);
+        config.memory_budget = pick(rng, &[4_000, 20_000, 200_000]);
     }
     if !is_silent {
         config.rotate_reset_key_every = Duration::from_millis(pick(rng, &[150, 1_000, 3_600_000]));
         config.audit_period = Duration::from_millis(pick(rng, &[500, 10_000]));
+        config.retired_secret_grace = 2 * config.audit_period + Duration::from_secs(2);
         config.shuffle_per_s = pick(rng, &[0, 0, 0, 20]);
     }
     config

@@ -16,7 +16,7 @@ use crate::world::{HostId, MS, World};
 use fleet::{Disk, Process};
 use mix::Mix;
 use moorline_core::tls::{ClientTls, ServerTls};
-use moorline_core::{Instant, Micros};
+use moorline_core::{Instant, Load, Micros};
 use newcomers::Dials;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -63,6 +63,7 @@ enum Step {
     Fault,
     Audit,
     Resume(HostId),
+    ReportLoad(HostId, usize, Load),
     Relieve(HostId),
     Restart(HostId, Disk),
 }
@@ -100,7 +101,7 @@ impl Run {
         let weather = Rc::new(RefCell::new(Weather::new(fork(&mut rng), recorder.clone(), gateways)));
         world.set_network(weather.clone());
         world.scheduling = mix.scheduling.clone();
-        let client = fleet::credentials(mix.has_long_certificate).client();
+        let client = fleet::credentials(mix.has_long_certificate).client().cipher_suites(&[mix.cipher_suite]);
         Self {
             surroundings: Surroundings { recorder: recorder.clone(), threads, habits: Arc::new(mix.habits.clone()) },
             server_tls: fleet::server_tls(&mix),
@@ -169,6 +170,7 @@ impl Run {
             }
             Step::Audit => self.audit(),
             Step::Resume(host) => self.resume(host),
+            Step::ReportLoad(host, busy, load) => self.report_load(host, busy, load),
             Step::Relieve(host) => self.relieve(host),
             Step::Restart(host, disk) => self.restart(host, disk),
         }
