@@ -221,12 +221,9 @@ impl Connection {
     pub(super) fn on_path_challenge(&mut self, route: Route, token: u64, size: usize) {
         let route = if self.path.is_on(route) { self.path.route } else { route };
         let id = *self.peer_ids.next().unwrap_or(self.peer_ids.current());
-        // However many challenges one packet holds, it earns one budget.
-        let errands = self.path.trial.iter().flat_map(|trial| &trial.errands);
-        if route == self.path.route || !errands.into_iter().any(|errand| errand.route == route) {
-            let budget = PADDED.min(AMPLIFICATION * size as u64);
-            self.path.run_errand(Errand { route, id, frame: Frame::PathResponse(token), budget });
-        }
+        // All of a route's errands fit the smallest budget and leave in one packet, so budgets never add up.
+        let budget = PADDED.min(AMPLIFICATION * size as u64);
+        self.path.run_errand(Errand { route, id, frame: Frame::PathResponse(token), budget });
     }
 
     pub(super) fn on_path_response(&mut self, cx: &mut Context, token: u64) {

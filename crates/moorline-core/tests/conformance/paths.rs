@@ -35,3 +35,17 @@ fn a_waiting_datagram_that_a_new_path_is_too_narrow_for_is_dropped() {
     assert_eq!(server.error(), None);
     assert!(!world[raw].has_received(|frame| matches!(frame, Frame::Datagram(_))));
 }
+
+#[test]
+fn two_challenges_from_a_new_address_are_both_answered_within_the_amplification_limit() {
+    let (mut world, raw, _) = World::with_raw_client(|_| {}, |_| {});
+    world[raw].move_to("10.9.9.9:1".parse().unwrap());
+    world[raw].received.clear();
+    world[raw].acks = false;
+    world[raw].send(&[Frame::PathChallenge(1), Frame::PathChallenge(2)]);
+    let size = world[raw].outbox[0].bytes.len();
+    world.run_for(RTT);
+    let answers: Vec<_> = world[raw].received.iter().filter(|datagram| datagram.to == world[raw].address).collect();
+    assert!(answers.iter().map(|datagram| datagram.bytes.len()).sum::<usize>() <= 3 * size);
+    assert!([1, 2].iter().all(|&token| answers.iter().any(|it| it.has(|frame| frame == Frame::PathResponse(token)))));
+}
