@@ -42,13 +42,17 @@ impl RangeSet {
         self.0.get(self.0.partition_point(|held| held.end <= value)).is_some_and(|held| held.start <= value)
     }
 
-    /// Removes the lowest range if it reaches `edge`, and returns how far that extends `edge`.
-    pub fn absorb(&mut self, mut edge: u64) -> u64 {
-        while let Some(first) = self.first().filter(|first| first.start <= edge) {
-            edge = edge.max(first.end);
-            self.0.remove(0);
-        }
-        edge
+    /// Removes the ranges that start at or before `edge`, and returns how far they extend `edge`.
+    pub fn absorb(&mut self, edge: u64) -> u64 {
+        let reached = self.0.partition_point(|held| held.start <= edge);
+        if reached == 0 { edge } else { self.0.drain(..reached).fold(edge, |edge, held| edge.max(held.end)) }
+    }
+
+    /// The parts of `range` that are in the set.
+    pub fn within(&self, range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        let from = self.0[self.0.partition_point(|held| held.end <= range.start)..].iter();
+        let overlapping = from.take_while(move |held| held.start < range.end);
+        overlapping.map(move |held| held.start.max(range.start)..held.end.min(range.end))
     }
 
     pub fn pop_first(&mut self) -> Option<Range<u64>> {

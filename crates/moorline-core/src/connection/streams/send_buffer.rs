@@ -42,6 +42,20 @@ struct Bulk {
     /// Acknowledged beyond `start`.
     acked: RangeSet,
     lost: RangeSet,
+    /// The bytes in `lost`. Adding them up for each frame would let a peer's scattered ACKs stall a worker.
+    lost_len: u64,
+}
+
+impl Bulk {
+    fn set_lost(&mut self, range: Range<u64>, is_lost: bool) {
+        self.lost_len -= self.lost.within(range.clone()).map(|part| part.end - part.start).sum::<u64>();
+        if is_lost {
+            self.lost_len += range.end - range.start;
+            self.lost.insert(range);
+        } else {
+            self.lost.remove(range);
+        }
+    }
 }
 
 impl SendBuffer {
@@ -96,7 +110,7 @@ impl SendBuffer {
         }
         if let Some(bulk) = &mut self.bulk {
             self.start = bulk.acked.absorb(self.start);
-            bulk.lost.remove(range);
+            bulk.set_lost(range, false);
             while let Some((end, chunk)) = bulk.chunks.front_mut() {
                 if *end > self.start {
                     chunk.advance(chunk.len() - (*end - self.start) as usize);
@@ -115,10 +129,10 @@ impl SendBuffer {
     pub fn on_lost(&mut self, range: Range<u64>) {
         let range = range.start.max(self.start)..range.end;
         if !range.is_empty() {
-            let Bulk { acked, lost, .. } = &mut **self.bulk.get_or_insert_default();
-            lost.insert(range.clone());
-            let overlapping = acked.iter().skip_while(|acked| acked.end <= range.start);
-            overlapping.take_while(|acked| acked.start < range.end).for_each(|acked| lost.remove(acked));
+            let bulk = self.bulk.get_or_insert_default();
+            let arrived: Vec<_> = bulk.acked.within(range.clone()).collect();
+            bulk.set_lost(range, true);
+            arrived.into_iter().for_each(|part| bulk.set_lost(part, false));
         }
     }
 
@@ -128,12 +142,12 @@ impl SendBuffer {
     }
 
     pub fn lost_len(&self) -> u64 {
-        self.bulk.as_ref().map_or(0, |bulk| bulk.lost.iter().map(|range| range.end - range.start).sum())
+        self.bulk.as_ref().map_or(0, |bulk| bulk.lost_len)
     }
 
     pub fn on_resent(&mut self, range: Range<u64>) {
         if let Some(bulk) = &mut self.bulk {
-            bulk.lost.remove(range);
+            bulk.set_lost(range, false);
         }
     }
 
@@ -173,6 +187,8 @@ mod tests {
                 let mut held = vec![0; buffer.len() as usize];
                 buffer.copy(buffer.start, &mut held);
                 assert_eq!(held, written[buffer.start as usize..]);
+                let lost = buffer.bulk.iter().flat_map(|bulk| bulk.lost.iter());
+                assert_eq!(buffer.lost_len(), lost.map(|range| range.end - range.start).sum());
                 assert!(buffer.next_lost().into_iter().flatten().all(|offset| !acked[offset as usize]));
             }
             buffer.on_acked(0..buffer.end);
