@@ -60,6 +60,14 @@ impl State {
         }
     }
 
+    /// Enough to open the congestion window and raise the MTU.
+    pub fn start_bulk(&mut self, turn: &mut Turn<'_>) {
+        let data = content(0, 40_000);
+        if let Some(stream) = turn.open_stream(Direction::Unidirectional) {
+            _ = turn.post(stream, &data).map(|()| self.note_written(stream, data.len()));
+        }
+    }
+
     fn note_written(&mut self, stream: StreamId, len: usize) {
         if !self.send_ended.contains(&stream) {
             *self.written.entry(stream).or_default() += len as u64;

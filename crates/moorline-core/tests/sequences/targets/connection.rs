@@ -1,6 +1,6 @@
 //! Frames, application calls, faults and time, in any order, for one connection at either end.
 
-use super::application::{Application, content};
+use super::application::{Application, State, content};
 use super::frames::{Speaker, choose_parameters, early_frame, has_keys, is_from};
 use super::harness::*;
 use super::script::Script;
@@ -75,19 +75,37 @@ impl Run {
             application.state().connection = world[SUBJECT].endpoint.dial(dial, Box::new(handler)).ok();
             raw
         };
-        // Some scripts begin in mid-handshake.
-        world.run_for(world.one_way * script.pick(&[6, 6, 6, 6, 3, 2, 1, 0]));
-        Self { world, raw, speaker: Speaker::new(peer_side), application, first_limits }
+        let mut run = Self { world, raw, speaker: Speaker::new(peer_side), application, first_limits };
+        // Some scripts begin in mid-handshake, and some after a transfer.
+        let (trips, is_warm) = script.pick(&[
+            (6, false),
+            (6, true),
+            (6, true),
+            (6, false),
+            (3, false),
+            (2, false),
+            (1, false),
+            (0, false),
+        ]);
+        run.world.run_for(run.world.one_way * trips);
+        if is_warm {
+            run.in_turn(State::start_bulk);
+            run.world.quieten();
+        }
+        run
+    }
+
+    fn in_turn(&self, job: impl FnOnce(&mut State, &mut Turn<'_>) + Send + 'static) {
+        let (application, connection) = (self.application.clone(), self.application.state().connection.clone());
+        _ = connection.map(|connection| connection.run(move |turn| job(&mut application.state(), turn)));
     }
 
     fn step(&mut self, script: &mut Script<'_>) {
         match script.below(16) {
             0..=4 => self.send_frames(script),
             5..=8 => {
-                let (application, stream, call) = (self.application.clone(), script.stream(), script.bytes(7).to_vec());
-                let job = move |turn: &mut Turn<'_>| application.state().call(turn, stream, &mut Script(&call));
-                let connection = self.application.state().connection.clone();
-                _ = connection.map(|connection| connection.run(job));
+                let (stream, call) = (script.stream(), script.bytes(7).to_vec());
+                self.in_turn(move |state, turn| state.call(turn, stream, &mut Script(&call)));
             }
             9 => self.application.state().reflexes.push_back(script.bytes(7).to_vec()),
             10 => self.world.run_for(script.span()),
