@@ -20,7 +20,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         prog="python3 scripts/fleet_lab",
         description=__doc__,
-        epilog="scenarios:\n" + "\n".join(f"  {name:15}{scenario.__doc__}" for name, scenario in BY_NAME.items()),
+        epilog="scenarios:\n" + "\n".join(f"  {name:16}{scenario.__doc__}" for name, scenario in BY_NAME.items()),
         formatter_class=argparse.RawDescriptionHelpFormatter,
     )
     parser.add_argument("scenarios", nargs="*", metavar="SCENARIO", help="default: all")

@@ -106,9 +106,9 @@ def crash(fleet: Fleet, victim: Gateway, down_s: float) -> int:
     return lost
 
 
-def kill(fleet: Fleet, verdict: Verdict) -> None:
+def kill(fleet: Fleet, verdict: Verdict, preferred: bool = False) -> None:
     """A gateway is killed and is back after 3 s. Its phones are reset, and no others notice."""
-    fleet.start()
+    fleet.start(preferred=preferred)
     phones, victim = Phones(fleet, duration_s=35, outages=True), fleet.gateways[1]
     time.sleep(10)
     lost = crash(fleet, victim, 3)
@@ -118,6 +118,11 @@ def kill(fleet: Fleet, verdict: Verdict) -> None:
     fleet.wait_for_phones()
     verdict.unharmed(fleet.others(victim))
     verdict.finish(fleet, phones, {"stateless_reset": lost})
+
+
+def kill_preferred(fleet: Fleet, verdict: Verdict) -> None:
+    """The same, with phones at their gateway's own address, from which the resets must then come."""
+    kill(fleet, verdict, preferred=True)
 
 
 def loss(fleet: Fleet, verdict: Verdict) -> None:
@@ -257,4 +262,16 @@ def miswired(fleet: Fleet, verdict: Verdict) -> None:
     verdict.equal("made-up envelopes counted", owner.count("envelopes_dropped_total"), 1000)
 
 
-ALL = [still, forwarding, preferred, full_packets, miswired, kill, loss, roll, roll_and_kill, deploy]
+ALL: list[Callable[[Fleet, Verdict], None]] = [
+    still,
+    forwarding,
+    preferred,
+    full_packets,
+    miswired,
+    kill,
+    kill_preferred,
+    loss,
+    roll,
+    roll_and_kill,
+    deploy,
+]
