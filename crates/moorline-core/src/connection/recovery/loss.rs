@@ -68,8 +68,8 @@ impl Connection {
             self.recovery.backoff = 0;
         }
         let recovery = &mut self.recovery;
-        // A clock that ran backwards gives no sample.
-        if let Some(newest) = acked.first().filter(|packet| packet.number == ack.largest && packet.time <= now) {
+        // A clock that ran backwards gives no sample. The partition makes it stand still instead.
+        if let Some(newest) = acked.first().filter(|packet| packet.number == ack.largest && packet.time < now) {
             let claimed = ack.delay.saturating_mul(1 << recovery.peer_ack_delay_exponent);
             let delay = if level == Level::OneRtt { claimed.min(recovery.ack_frequency.peer_delay()) } else { 0 };
             recovery.rtt.sample(now - newest.time, delay);
