@@ -34,6 +34,8 @@ impl Connection {
         if !listens {
             return cx.metrics.count(Metric::DroppedUnroutable);
         }
+        // A packet that lay in the socket through a suspend says nothing about the peer today.
+        self.check_idle(cx);
         if on_path {
             self.path.on_received(arrival.size);
         }
