@@ -7,6 +7,8 @@ use crate::{ConnectionRef, SendError, StreamId};
 
 /// Connection credit that bulk streams leave to messages while anything is on its way.
 const CREDIT_KEPT_BACK: u64 = 4096;
+/// Headers and tags are less than one byte in this many of a full packet.
+const HEADER_SHARE: u64 = 16;
 /// One turn in this many ignores priority, so that no stream starves.
 const FAIR_TURN_EVERY: u8 = 8;
 
@@ -42,7 +44,9 @@ pub(crate) enum Admitted {
 impl Streams {
     fn ceiling(&self, room: Room) -> Ceiling {
         let kept_back = if room.idle && self.totals.unsent == 0 { 0 } else { CREDIT_KEPT_BACK };
-        let reach = |beyond: u64| self.sent + (room.free + beyond).saturating_sub(self.totals.lost);
+        // Headers take a part of the window too. Uncounted, they would use up what is kept for messages.
+        let free = room.free - room.free / HEADER_SHARE;
+        let reach = |beyond: u64| self.sent + (free + beyond).saturating_sub(self.totals.lost);
         Ceiling {
             small: self.send_limit.min(reach(room.beyond)),
             bulk: self.send_limit.saturating_sub(kept_back).min(reach(room.beyond / 2)),
