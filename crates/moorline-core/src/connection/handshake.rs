@@ -75,6 +75,8 @@ pub(super) struct Handshake {
     pub preferred_address: Option<SocketAddr>,
     /// A migration that must wait for confirmation (RFC 9000 9).
     pub migration: Option<Option<IpAddr>>,
+    /// A key update that must wait for it too (RFC 9001 6.1).
+    pub key_update: bool,
 }
 
 impl Handshake {
@@ -103,6 +105,7 @@ impl Handshake {
             peer_id_limit: 0,
             preferred_address: None,
             migration: None,
+            key_update: false,
         })
     }
 
@@ -198,6 +201,9 @@ impl Connection {
         self.drop_level(Level::Initial);
         self.drop_level(Level::Handshake);
         let Some(handshake) = self.handshake.take() else { return };
+        if handshake.key_update {
+            self.update_keys();
+        }
         match self.side {
             Side::Server => {
                 cx.handshakes.remove(handshake.initial_id());
@@ -213,6 +219,16 @@ impl Connection {
                 }
                 self.call(cx, |handler, turn| handler.on_confirmed(turn));
             }
+        }
+    }
+
+    /// Asks for new 1-RTT keys, and for a packet that will carry them.
+    pub(super) fn update_keys(&mut self) {
+        if let Some(handshake) = &mut self.handshake {
+            handshake.key_update = true;
+        } else if let Some(keys) = &mut self.keys {
+            keys.request_update();
+            self.owes_ping = true;
         }
     }
 

@@ -200,8 +200,13 @@ impl<'a> Turn<'a> {
 
     /// Replaces the packet keys as soon as the protocol allows.
     pub fn update_keys(&mut self) {
-        self.connection.keys.iter_mut().for_each(|keys| keys.request_update());
-        self.ping();
+        self.connection.update_keys();
+    }
+
+    /// Lowers the cipher's limits, so that tests can reach them.
+    #[doc(hidden)]
+    pub fn lower_key_limits(&mut self, packets_per_key: u64, failures: u64) {
+        self.connection.keys.iter_mut().for_each(|keys| keys.lower_limits(packets_per_key, failures));
     }
 
     /// On a client: moves to another source address under a fresh ID, and validates the new path.
