@@ -16,6 +16,8 @@ const REFUSE_AFTER: Micros = 400 * MILLISECOND;
 const STALE_AFTER: Micros = 2000 * MILLISECOND;
 /// When unfinished handshakes crowd the table, each gets only this long: enough to repeat a lost flight.
 const CROWDED_PATIENCE: Micros = 3000 * MILLISECOND;
+/// Fewer handshakes than this say little about how fast the queue moves.
+const SAMPLE_MIN: usize = 8;
 const WAITING_MAX: usize = 2048;
 /// A flight's datagrams leave together, so few others come between them.
 const SEQUEL_DISTANCE_MAX: usize = 8;
@@ -30,6 +32,8 @@ pub(super) struct Waiting {
     parcel: Parcel,
     since: Instant,
     knock: Knock,
+    /// How many were waiting when it came.
+    ahead: usize,
     /// How many more datagrams may follow it on the same verdict.
     sequels_left: u8,
 }
@@ -80,7 +84,8 @@ impl Partition {
             _ => {
                 let parcel = Parcel { bytes: datagram.bytes.to_vec(), route, ecn: datagram.ecn };
                 let sequels_left = sequels_left.unwrap_or(FLIGHT_MAX - 1);
-                self.waiting.push_back(Waiting { parcel, since: self.cx.now, knock, sequels_left });
+                let ahead = self.waiting.len();
+                self.waiting.push_back(Waiting { parcel, since: self.cx.now, knock, ahead, sequels_left });
             }
         }
     }
@@ -120,8 +125,17 @@ impl Partition {
         self.cx.endpoint.is_accepting() && self.cx.handshakes.len() < self.handshakes_max()
     }
 
+    /// The oldest newcomer's wait, or more if the queue has grown behind it. Otherwise a growing queue
+    /// would take in clients that give up, or repeat their Initials and are refused, before their turn.
+    fn expected_wait(&self) -> Micros {
+        let Some(oldest) = self.waiting.front() else { return 0 };
+        let waited = self.cx.now - oldest.since;
+        let growth = waited * self.waiting.len() as u64 / oldest.ahead.max(SAMPLE_MIN) as u64;
+        if waited > RETRY_AFTER { waited.max(growth) } else { waited }
+    }
+
     fn decide(&self, route: Route, validated: bool) -> Admission {
-        let waited = self.waiting.front().map_or(0, |oldest| self.cx.now - oldest.since);
+        let waited = self.expected_wait();
         let swamped = waited > REFUSE_AFTER || self.waiting.len() >= WAITING_MAX;
         let strained = self.load.overloaded || self.upkeep.memory_is_short || self.cx.endpoint.directory().is_full();
         if swamped || strained || !self.has_room() {
