@@ -3,7 +3,16 @@
 #[path = "../harness/mod.rs"]
 mod harness;
 
+mod clocks;
+mod closing;
+mod cores;
 mod crowding;
 mod deaf_peers;
+mod handshakes;
+mod ids;
+mod key_updates;
+mod migration;
 mod moved_close;
+mod overload;
+mod resets;
 mod wakeups;

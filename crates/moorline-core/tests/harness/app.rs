@@ -60,7 +60,7 @@ pub struct App {
 
 impl App {
     pub fn log(&self) -> MutexGuard<'_, Log> {
-        self.log.lock().unwrap()
+        self.log.try_lock().expect("the test holds the log already")
     }
 
     pub fn read(&self, stream: StreamId) -> Reading {

@@ -163,7 +163,12 @@ impl Host {
             })
             .collect();
         worker.partition.receive(now, &mut batch, &mut self.out);
-        if worker.next_handshake <= now && worker.partition.start_handshake(now, &mut self.out) {
+        // Only an Initial that begins a connection costs TLS work.
+        let before = worker.partition.metrics().get(Metric::Connections);
+        if worker.next_handshake <= now
+            && worker.partition.start_handshake(now, &mut self.out)
+            && worker.partition.metrics().get(Metric::Connections) > before
+        {
             worker.next_handshake = now + self.handshake_interval;
         }
         self.flush(sent, false);

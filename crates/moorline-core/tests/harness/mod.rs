@@ -29,3 +29,37 @@ pub const MS: Micros = 1_000;
 pub const SECOND: Micros = 1_000_000;
 /// The link's round trip, unless a test changes [`World::one_way`].
 pub const RTT: Micros = 20 * MS;
+
+/// Every order of `items`.
+pub fn permutations<T: Copy>(items: &[T]) -> Vec<Vec<T>> {
+    let starting_with = |first: usize| {
+        let rest = [&items[..first], &items[first + 1..]].concat();
+        permutations(&rest).into_iter().map(move |order| [vec![items[first]], order].concat())
+    };
+    if items.is_empty() { vec![Vec::new()] } else { (0..items.len()).flat_map(starting_with).collect() }
+}
+
+pub fn is_data(frame: Frame<'_>) -> bool {
+    matches!(frame, Frame::Stream { .. })
+}
+
+pub fn is_fin(frame: Frame<'_>) -> bool {
+    matches!(frame, Frame::Stream { fin: true, .. })
+}
+
+pub fn is_crypto(frame: Frame<'_>) -> bool {
+    matches!(frame, Frame::Crypto { .. })
+}
+
+pub fn is_challenge(frame: Frame<'_>) -> bool {
+    matches!(frame, Frame::PathChallenge(_))
+}
+
+pub fn is_close(frame: Frame<'_>) -> bool {
+    matches!(frame, Frame::TransportClose { .. } | Frame::ApplicationClose { .. })
+}
+
+/// The client's unidirectional stream with this index.
+pub fn client_stream(index: u64) -> StreamId {
+    StreamId::new(Side::Client, Unidirectional, index)
+}

@@ -177,6 +177,22 @@ impl World {
         self.turn(app, move |turn| log.lock().unwrap().push(turn, stream));
     }
 
+    /// Lets a paused application read a stream again.
+    pub fn resume(&mut self, app: &App, stream: StreamId) {
+        app.log().paused = false;
+        self.turn(app, move |turn| turn.resume_reading(stream));
+    }
+
+    /// Sends on a stream until the congestion window is full, with nothing left unsent.
+    pub fn fill_window(&mut self, app: &App, stream: StreamId) {
+        while let stats = self.stats(app)
+            && stats.bytes_in_flight < stats.congestion_window
+        {
+            assert_eq!(self.turn(app, move |turn| turn.send(stream, &[0; 1000])), Ok(1000));
+            self.run_for(MS);
+        }
+    }
+
     /// Starts sending `len` bytes of [`pattern`] and a FIN on a new stream.
     #[track_caller]
     pub fn upload(&mut self, app: &App, len: usize) -> StreamId {

@@ -1,8 +1,11 @@
 //! The clock and the link.
 
-use super::{Credentials, Datagram, Fate, Host, HostId, RTT, RawId, RawPeer, SECOND};
+use super::{Credentials, Datagram, Fate, Frame, Host, HostId, RTT, RawId, RawPeer, SECOND};
 use moorline_core::{Instant, Micros};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::ops::{Index, IndexMut};
 
 /// Far more rounds than any backlog takes. Past it, a worker spins.
@@ -68,6 +71,12 @@ impl World {
         self.treat(usize::MAX, Fate::Lose, matches);
     }
 
+    /// Gives each datagram `fate` by chance, with the same choices in every run.
+    pub fn treat_at_random(&mut self, share: f64, fate: Fate) {
+        let mut rng = StdRng::seed_from_u64(1);
+        self.set_link(move |_| if rng.random_bool(share) { fate } else { Fate::Pass });
+    }
+
     /// Hands a datagram to its addressee at once, past the link, and lets that act on it.
     pub fn deliver(&mut self, datagram: Datagram) {
         self.launch(0, datagram);
@@ -103,6 +112,15 @@ impl World {
     /// What a host has sent from its present address.
     pub fn sent_by(&self, host: HostId) -> impl DoubleEndedIterator<Item = &Datagram> {
         self.wire.iter().filter(move |datagram| datagram.from == self[host].address)
+    }
+
+    pub fn bytes_sent_to(&self, address: SocketAddr) -> usize {
+        self.wire.iter().filter(|datagram| datagram.to == address).map(|datagram| datagram.bytes.len()).sum()
+    }
+
+    /// Every frame on the wire, in order.
+    pub fn frames(&self) -> impl Iterator<Item = Frame<'_>> {
+        self.wire.iter().flat_map(Datagram::frames)
     }
 
     fn next_event(&self) -> Instant {

@@ -1,0 +1,59 @@
+//! Suspend and clocks.
+
+use crate::harness::*;
+use moorline_core::SendError;
+
+/// F72
+#[test]
+fn a_client_that_slept_past_the_idle_timeout_reports_it_before_taking_a_write() {
+    for packet_waits in [false, true] {
+        let (mut world, client, server) = World::connected(|_| {});
+        let stream = world.open(&client);
+        let mut writer = world.turn(&client, move |turn| turn.writer(stream)).unwrap();
+        world[CLIENT].paused = true;
+        if packet_waits {
+            world.turn(&server, |turn| turn.ping());
+            world.run_for(RTT);
+        }
+        world.lose(|_| true);
+        world.run_for(600 * SECOND);
+
+        world[CLIENT].paused = false;
+        world.run_for(0);
+        assert_eq!(client.error(), Some(ConnectionError::TimedOut), "a packet waits: {packet_waits}");
+        assert_eq!(writer.try_send(b"late"), Err(SendError::Connection(ConnectionError::TimedOut)));
+    }
+}
+
+/// F73
+#[test]
+fn an_acknowledgement_stamped_before_its_packet_gives_no_rtt_sample() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let before = world.stats(&client);
+    let stream = world.upload(&client, 100);
+    world[CLIENT].clock_lag = 500 * MS;
+    world.expect(3 * RTT, |_| client.send_end(stream) == Some(Ok(())));
+    let after = world.stats(&client);
+    assert_eq!((after.rtt, after.rtt_min), (before.rtt, before.rtt_min));
+
+    world[CLIENT].clock_lag = 0;
+    world.expect_working(&client, &server);
+}
+
+/// F73
+#[test]
+fn steps_of_the_wall_clock_disturb_neither_timers_nor_reset_tokens() {
+    for step_s in [-86_400, 86_400] {
+        let (mut world, client, server) = World::connected(|_| {});
+        let due = world.now + SECOND;
+        world.turn(&server, move |turn| turn.set_timer(Some(due)));
+        world[SERVER].unix_origin_s = world[SERVER].unix_origin_s.saturating_add_signed(step_s);
+        world.expect_working(&client, &server);
+        world.expect(2 * SECOND, |_| !server.log().timers.is_empty());
+        assert!((due..due + 2 * MS).contains(&world.now));
+
+        world.restart_server(|_| {});
+        world.turn(&client, |turn| turn.ping());
+        world.expect(RTT, |_| client.error() == Some(ConnectionError::Reset));
+    }
+}

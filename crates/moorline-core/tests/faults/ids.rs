@@ -1,0 +1,79 @@
+//! Connection IDs.
+
+use crate::harness::*;
+use std::collections::BTreeSet;
+
+/// Delivers NEW_CONNECTION_ID frames one at a time, each a sequence number and a Retire Prior To.
+fn issue(world: &mut World, raw: RawId, ids: &[(u64, u64)]) {
+    for &(sequence, retire_prior_to) in ids {
+        let frame = world[raw].new_id(sequence, retire_prior_to);
+        world[raw].send(&[frame]);
+        world.quieten();
+    }
+}
+
+fn retired(raw: &RawPeer) -> Vec<u64> {
+    raw.frames().filter_map(|frame| if let Frame::RetireConnectionId(it) = frame { Some(it) } else { None }).collect()
+}
+
+fn used(raw: &RawPeer) -> BTreeSet<u64> {
+    (0..10).filter(|&sequence| raw.received.iter().any(|datagram| datagram.is_for(&raw.id(sequence)))).collect()
+}
+
+/// F28
+#[test]
+fn ids_that_arrive_below_retire_prior_to_are_retired_once_and_never_used() {
+    let (mut world, raw, client) = World::with_raw_server(|_| {}, |_| {});
+    world[raw].received.clear();
+    issue(&mut world, raw, &[(3, 3), (1, 0), (2, 0), (1, 0)]);
+    assert_eq!((retired(&world[raw]), used(&world[raw]), client.error()), (vec![0, 1, 2], [3].into(), None));
+}
+
+/// F29
+#[test]
+fn retirement_reaches_across_ids_that_have_not_arrived() {
+    let (mut world, raw, client) = World::with_raw_server(|_| {}, |_| {});
+    assert_eq!(world[raw].peer_parameters.active_connection_id_limit, 4);
+    world[raw].received.clear();
+    issue(&mut world, raw, &[(7, 4), (4, 1), (5, 2), (6, 3), (1, 0), (2, 0), (3, 0)]);
+    assert_eq!(retired(&world[raw]), [0, 1, 2, 3]);
+
+    for _ in 0..3 {
+        world.turn(&client, |turn| turn.migrate(None));
+        world.quieten();
+    }
+    assert_eq!((used(&world[raw]), client.error()), ([4, 5, 6, 7].into(), None));
+}
+
+/// F30
+#[test]
+fn a_retired_id_is_replaced_once_and_the_peers_limit_is_never_passed() {
+    let (mut world, raw, server) = World::with_raw_client(|_| {}, |raw| raw.parameters.active_connection_id_limit = 2);
+    let mut retire_prior_to = 0;
+    let mut retired = 0;
+    for round in 0..20 {
+        if round % 2 == 0 {
+            server.connection.move_to(round / 2).unwrap();
+            world.quieten();
+        }
+        let asked =
+            |frame| if let Frame::NewConnectionId { retire_prior_to, .. } = frame { retire_prior_to } else { 0 };
+        retire_prior_to = world[raw].frames().map(asked).fold(retire_prior_to, u64::max);
+        assert_eq!(world[raw].peer_ids.range(retired.max(retire_prior_to)..).count(), 2);
+
+        // It rebinds under the newest ID, and retires all others twice.
+        let (&newest, &(id, _)) = world[raw].peer_ids.last_key_value().unwrap();
+        (world[raw].address, world[raw].destination) = (world.new_address(), id);
+        for sequence in (retired..newest).chain(retired..newest) {
+            world[raw].send(&[Frame::RetireConnectionId(sequence)]);
+            world.run_for(RTT);
+        }
+        retired = newest;
+        world.quieten();
+        assert_eq!(world[raw].peer_ids.range(retired..).count(), 2);
+    }
+    assert!(retire_prior_to > 20 && server.error().is_none());
+
+    world[raw].send(&[Frame::RetireConnectionId(retired + 2)]);
+    world.expect(RTT, |world| world[raw].close_code() == Some(Code::PROTOCOL_VIOLATION));
+}

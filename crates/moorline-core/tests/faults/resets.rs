@@ -1,0 +1,229 @@
+//! Stateless resets.
+
+use crate::harness::*;
+use moorline_core::keys::{Identity, Keyring};
+use moorline_core::wire::{ConnectionId, ResetToken};
+use std::collections::HashMap;
+use std::time::Duration;
+
+/// Sends a packet of `size` bytes to `id`, and returns what answers it.
+fn answers_to(world: &mut World, server: HostId, id: &[u8], size: usize) -> Vec<Datagram> {
+    let mut bytes = [&[0x40], id].concat();
+    bytes.resize(size, 0x55);
+    let stranger = world.new_address();
+    world.wire.clear();
+    world.deliver(Datagram::new(stranger, world[server].address, bytes));
+    world.wire.iter().filter(|datagram| datagram.to == stranger).cloned().collect()
+}
+
+/// F20
+#[test]
+fn every_id_keeps_its_token_whenever_the_key_rotates_during_a_move() {
+    for wait in (0..60).step_by(3) {
+        let (mut world, raw, server) = World::with_raw_client(
+            |config| (config.rotate_reset_key_every, config.audit_period) = [60, 25].map(Duration::from_millis).into(),
+            |_| {},
+        );
+        // The peer retires the old IDs only now and then, so each outlives several rotations.
+        let mut retired = 0;
+        for partition in 0..3 {
+            world.treat(2, Fate::Lose, |datagram| datagram.has(|it| matches!(it, Frame::NewConnectionId { .. })));
+            let (&newest, &(id, _)) = world[raw].peer_ids.last_key_value().unwrap();
+            world[raw].destination = id;
+            let retirements: Vec<_> = (retired..newest).map(Frame::RetireConnectionId).collect();
+            world[raw].send(&[&retirements[..], &[Frame::Ping]].concat());
+            retired = newest;
+            world.run_for(wait * MS);
+            server.connection.move_to(partition).unwrap();
+            world.run_for(500 * MS);
+        }
+        let (mut issued, mut repeats) = (HashMap::new(), 0);
+        for frame in world.frames() {
+            if let Frame::NewConnectionId { sequence, .. } = frame {
+                repeats += usize::from(issued.contains_key(&sequence));
+                assert_eq!(*issued.entry(sequence).or_insert(frame), frame);
+            }
+        }
+        assert!(repeats > 0 && world[SERVER].count(Metric::ResetKeyRotations) > 20);
+        assert_eq!((server.error(), world[SERVER].count(Metric::ResetsSent)), (None, 0));
+
+        world.restart_server(|_| {});
+        for (id, token) in world[raw].peer_ids.clone().into_values() {
+            assert_eq!(ResetToken::tail_of(&answers_to(&mut world, SERVER, &id, 60)[0].bytes), token);
+        }
+    }
+}
+
+/// F21
+#[test]
+fn a_server_restarted_with_its_secret_resets_within_a_round_trip() {
+    let (mut world, client, _) = World::connected(|_| {});
+    world.restart_server(|_| {});
+    world.upload(&client, 100);
+    world.expect(RTT, |_| client.error() == Some(ConnectionError::Reset));
+}
+
+/// F21
+#[test]
+fn a_server_restarted_with_another_secret_leaves_its_client_to_time_out_on_time() {
+    let (mut world, client, _) = World::connected(|_| {});
+    world.restart_server(|setup| setup.keyring = Keyring::single([8; 32]));
+    for _ in 0..30 {
+        world.upload(&client, 100);
+        world.run_for(SECOND - 1);
+    }
+    assert_eq!(client.error(), None);
+    world.expect(2 * MS, |_| client.error() == Some(ConnectionError::TimedOut));
+}
+
+/// F22
+#[test]
+fn the_tokens_of_the_handshake_and_of_later_ids_both_reset_and_silence_the_client() {
+    for migrations in [0, 1] {
+        let (mut world, client, _) = World::connected(|_| {});
+        for _ in 0..migrations {
+            world.turn(&client, |turn| turn.migrate(None));
+            world.quieten();
+        }
+        world.restart_server(|_| {});
+        world.upload(&client, 5000);
+        world.expect(RTT, |_| client.error() == Some(ConnectionError::Reset));
+        world.wire.clear();
+        world.run_for(60 * SECOND);
+        assert_eq!((world.sent_by(CLIENT).count(), world[CLIENT].count(Metric::Connections)), (0, 0));
+    }
+}
+
+/// F22
+#[test]
+fn a_server_recognises_its_clients_reset() {
+    let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
+    let new_id = world[raw].new_id(1, 1);
+    world[raw].send(&[new_id]);
+    world.quieten();
+    let token = world[raw].reset_token(1);
+    world[SERVER].steer_to = server.connection.partition().map(|owner| 1 - owner);
+    send_reset(&mut world, raw, &[0x41; 20], token);
+    assert_eq!(server.error(), Some(ConnectionError::Reset));
+}
+
+fn send_reset(world: &mut World, raw: RawId, noise: &[u8], token: ResetToken) {
+    world.deliver(Datagram::new(world[raw].address, world[raw].remote, [noise, &token.0].concat()));
+}
+
+/// F23
+#[test]
+fn tokens_that_are_retired_unused_or_one_bit_off_are_ignored() {
+    let (mut world, raw, client) = World::with_raw_server(|_| {}, |_| {});
+    for (sequence, retire_prior_to) in [(1, 1), (2, 2), (3, 2)] {
+        let new_id = world[raw].new_id(sequence, retire_prior_to);
+        world[raw].send(&[new_id]);
+        world.quieten();
+    }
+    let [retired, in_use, unused] = [1, 2, 3].map(|sequence| world[raw].reset_token(sequence));
+    let one_bit_off = (0..128).map(|bit| ResetToken((u128::from_le_bytes(in_use.0) ^ 1 << bit).to_le_bytes()));
+    for token in one_bit_off.chain([retired, unused]) {
+        send_reset(&mut world, raw, &[0x41; 20], token);
+        let addressed = [&[0x41], &world[raw].destination[..], &[0; 9]].concat();
+        send_reset(&mut world, raw, &addressed, token);
+    }
+    let stream = world.upload(&client, 100);
+    world.expect(2 * RTT, |_| client.send_end(stream) == Some(Ok(())));
+
+    send_reset(&mut world, raw, &[0x41; 20], in_use);
+    assert_eq!(client.error(), Some(ConnectionError::Reset));
+}
+
+/// A restarted server, and an ID that its predecessor issued.
+fn with_dead_id() -> (World, ConnectionId) {
+    let (mut world, raw, _) = World::with_raw_client(|_| {}, |_| {});
+    world.restart_server(|_| {});
+    let id = world[raw].destination;
+    (world, id)
+}
+
+/// F24
+#[test]
+fn resets_between_two_endpoints_with_no_state_shrink_and_die_out() {
+    let (mut world, id) = with_dead_id();
+    let twin = world.add_server(|_| {});
+    // At worst each reset's random bytes are again an ID that the other end would reset.
+    world.set_link(move |datagram| {
+        datagram.bytes[1..=id.len()].copy_from_slice(&id);
+        Fate::Pass
+    });
+    world.wire.clear();
+    world.deliver(Datagram::new(world[twin].address, world[SERVER].address, [&[0x40], &id[..], &[0; 1182]].concat()));
+    world.run_for(10 * SECOND);
+    let sizes: Vec<_> = world.wire.iter().map(|datagram| datagram.bytes.len()).collect();
+    assert!(sizes[0] < 1200 && sizes.is_sorted_by(|one, next| one > next) && sizes.last() == Some(&21), "{sizes:?}");
+}
+
+/// F25
+#[test]
+fn a_bare_ping_is_large_enough_to_draw_a_reset_whatever_the_servers_id_length() {
+    for id_len in 0..=20 {
+        let (mut world, raw, client) = World::with_raw_server(|_| {}, |raw| raw.id_len = id_len);
+        world[raw].deaf = true;
+        world.turn(&client, |turn| turn.ping());
+        let size = world.wire.last().unwrap().bytes.len();
+        assert!(size >= world[raw].destination.len() + 22);
+        let token = world[raw].reset_token(0);
+        send_reset(&mut world, raw, &vec![0x41; size - 1 - 16], token);
+        assert_eq!(client.error(), Some(ConnectionError::Reset));
+    }
+}
+
+/// F25
+#[test]
+fn a_small_datagram_draws_a_reset_one_byte_shorter_or_none() {
+    let (mut world, id) = with_dead_id();
+    for size in 0..=43 {
+        let answers = answers_to(&mut world, SERVER, &id, size);
+        let shapes: Vec<_> = answers.iter().map(|reset| (reset.bytes.len(), reset.bytes[0] >> 6)).collect();
+        assert_eq!(shapes, Vec::from_iter((size > 21).then(|| (size - 1, 0b01))));
+    }
+}
+
+/// F26
+#[test]
+fn a_reset_is_recognised_whatever_its_random_bytes_look_like() {
+    let long = |first: u8, version: u8, id: &[u8], rest: &[u8]| {
+        [&[first, 0, 0, 0, version, id.len() as u8], id, &[0], rest].concat()
+    };
+    for (id_len, shape) in [0, 8].into_iter().flat_map(|id_len| (0..16).map(move |shape| (id_len, shape))) {
+        let (mut world, raw, client) = World::with_raw_server(|_| {}, |raw| raw.id_len = id_len);
+        let id = &[&world[raw].destination[..], &[9; 17]][shape / 8].to_vec();
+        let handshake = long(0xe0, 1, id, &[&[30][..], &[1; 30]].concat());
+        let noise = match shape % 8 {
+            0 => [&[0x40], &id[..], &[1; 9]].concat(),
+            1 => long(0xc0, 1, id, &[0, 20, 1, 1, 1, 1]),
+            2 => long(0xf0, 1, id, b"a retry token"),
+            3 => [&handshake[..], &handshake, &[0x40], id].concat(),
+            4 => long(0xc0, 0, id, &[]),
+            5 => long(0xc0, 9, id, &[0; 1200]),
+            6 => [&[0], &id[..], &[1; 60]].concat(),
+            _ => vec![0x40; 5],
+        };
+        let token = world[raw].reset_token(0);
+        send_reset(&mut world, raw, &noise, token);
+        assert_eq!(client.error(), Some(ConnectionError::Reset), "shape {shape}");
+    }
+}
+
+/// F27
+#[test]
+fn a_sibling_with_the_same_secret_never_gives_a_live_token_away() {
+    let unnumbered = |host: &str| Identity::Unnumbered(host.into());
+    for (one, other) in [(Identity::Numbered(1), Identity::Numbered(2)), (unnumbered("a"), unnumbered("b"))] {
+        let mut world = World::new();
+        world.add_server(|setup| setup.identity = one);
+        let sibling = world.add_server(|setup| setup.identity = other);
+        let (raw, _) = world.connect_raw(|_| {});
+        for (id, token) in world[raw].peer_ids.clone().into_values() {
+            let answers = answers_to(&mut world, sibling, &id, 100);
+            assert!(answers.iter().all(|answer| ResetToken::tail_of(&answer.bytes) != token));
+        }
+        assert_eq!(world[sibling].count(Metric::DatagramsReceived), 3);
+    }
+}
