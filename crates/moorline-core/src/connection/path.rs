@@ -29,6 +29,8 @@ pub(super) struct Path {
 struct Trial {
     validation: Option<Validation>,
     errands: Vec<Errand>,
+    /// The route that has been shown the next spare ID.
+    spare_seen_by: Option<Route>,
 }
 
 struct Validation {
@@ -93,15 +95,15 @@ impl Path {
         self.trial.as_ref()?.validation.as_ref()
     }
 
-    /// Whether a packet that came by `route` is on this path. A socket may not say which address it reached.
+    /// Whether a packet that came by `route` is on this path.
     pub fn is_on(&self, route: Route) -> bool {
-        route.remote == self.route.remote && (route.local == self.route.local || self.route.local.is_none())
+        covers(self.route, route)
     }
 
     /// Changes our address under everything that is in progress, as a NAT does.
     pub fn rebind(&mut self, local: Option<IpAddr>) {
         self.route.local = local;
-        if let Some(Trial { validation, errands }) = self.trial.as_deref_mut() {
+        if let Some(Trial { validation, errands, .. }) = self.trial.as_deref_mut() {
             validation.iter_mut().for_each(|validation| validation.route.local = local);
             errands.iter_mut().for_each(|errand| errand.route.local = local);
         }
@@ -121,7 +123,8 @@ impl Path {
     }
 
     fn tidy(&mut self) {
-        self.trial.take_if(|trial| trial.validation.is_none() && trial.errands.is_empty());
+        self.trial
+            .take_if(|trial| trial.validation.is_none() && trial.errands.is_empty() && trial.spare_seen_by.is_none());
     }
 }
 
@@ -139,9 +142,25 @@ impl Connection {
         }));
     }
 
+    /// The ID for packets by another route. No two routes see the same one while spares last (RFC 9000 9.5).
+    fn spare_for(&mut self, route: Route) -> ConnectionId {
+        let seen_by = &mut self.path.trial.get_or_insert_default().spare_seen_by;
+        if !seen_by.is_some_and(|seen_by| covers(seen_by, route)) && seen_by.replace(route).is_some() {
+            self.peer_ids.discard_next();
+        }
+        *self.peer_ids.next().unwrap_or(self.peer_ids.current())
+    }
+
+    fn take_spare_for(&mut self, cx: &Context, route: Route) {
+        self.spare_for(route);
+        self.change_peer_id(cx, |ids| ids.advance());
+    }
+
     /// What is in flight went where nobody may be listening, so it is sent again at once.
     fn switch_to(&mut self, cx: &mut Context, route: Route) {
         let old = std::mem::replace(&mut self.path.route, route);
+        self.path.trial.iter_mut().for_each(|trial| _ = trial.spare_seen_by.take_if(|seen| covers(*seen, route)));
+        self.path.tidy();
         self.abandon_in_flight(cx.now, Level::OneRtt);
         if !same_hosts(old, route) {
             self.recovery.mtu.restart();
@@ -154,7 +173,7 @@ impl Connection {
         let unanswered = self.path.validation().and_then(|validation| validation.previous);
         let (validated, old_id) = (unanswered.unwrap_or(self.path.route), *self.peer_ids.current());
         if peer_changed_id {
-            self.change_peer_id(cx, |ids| ids.advance());
+            self.take_spare_for(cx, route);
         }
         self.switch_to(cx, route);
         self.path.budget = (route.remote != validated.remote).then_some(0);
@@ -174,7 +193,7 @@ impl Connection {
     /// amplification limit (RFC 9000 10.2.1).
     pub(super) fn redirect_close(&mut self, cx: &mut Context, route: Route, size: usize, peer_changed_id: bool) {
         if peer_changed_id {
-            self.change_peer_id(cx, |ids| ids.advance());
+            self.take_spare_for(cx, route);
         }
         self.path = Path::new(route, false);
         self.path.on_received(size);
@@ -190,7 +209,7 @@ impl Connection {
         } else if self.side == Side::Client && !self.has_ended() {
             let old = self.path.route;
             let route = if self.may_change_address() { Route { local, ..old } } else { old };
-            self.change_peer_id(cx, |ids| ids.advance());
+            self.take_spare_for(cx, route);
             self.switch_to(cx, route);
             self.validate(cx.now, route, old);
         }
@@ -214,13 +233,15 @@ impl Connection {
             if let Some(epilogue) = &mut self.epilogue {
                 epilogue.server_addresses = Some(Box::new([self.path.route.remote, remote]));
             }
-            self.validate(now, Route { remote, ..self.path.route }, self.path.route);
+            let route = Route { remote, ..self.path.route };
+            self.spare_for(route);
+            self.validate(now, route, self.path.route);
         }
     }
 
     pub(super) fn on_path_challenge(&mut self, route: Route, token: u64, size: usize) {
         let route = if self.path.is_on(route) { self.path.route } else { route };
-        let id = *self.peer_ids.next().unwrap_or(self.peer_ids.current());
+        let id = if route == self.path.route { *self.peer_ids.current() } else { self.spare_for(route) };
         // All of a route's errands fit the smallest budget and leave in one packet, so budgets never add up.
         let budget = PADDED.min(AMPLIFICATION * size as u64);
         self.path.run_errand(Errand { route, id, frame: Frame::PathResponse(token), budget });
@@ -240,7 +261,7 @@ impl Connection {
         let Some(previous) = previous else { return };
         self.path.set_validated();
         if route != self.path.route {
-            self.change_peer_id(cx, |ids| ids.advance());
+            self.take_spare_for(cx, route);
             self.switch_to(cx, route);
             self.owes_ping = true;
         }
@@ -308,6 +329,11 @@ impl Connection {
         }
         self.path.tidy();
     }
+}
+
+/// Whether a packet that came by `arrived` is on `ours`, which may leave our address to the socket.
+fn covers(ours: Route, arrived: Route) -> bool {
+    ours.remote == arrived.remote && (ours.local == arrived.local || ours.local.is_none())
 }
 
 /// A change of port alone is a NAT's doing, and leaves the path as it was (RFC 9000 9.4).

@@ -100,6 +100,14 @@ impl PeerIds {
         }
     }
 
+    /// Retires [`Self::next`], unless it is the last spare: a used ID is still better than the current one.
+    pub fn discard_next(&mut self) {
+        if self.spare.len() > 1 {
+            let used = self.spare.remove(0);
+            self.retire(used.sequence);
+        }
+    }
+
     fn retire(&mut self, sequence: u64) {
         self.retired.insert(sequence..sequence + 1);
         self.retiring.push((sequence, true));
