@@ -1,8 +1,13 @@
 //! Rules of the RFCs that only a dishonest peer puts to the test, and the bounds on what it can make us hold.
 
+mod address_validation;
 mod admission;
+mod closing;
+mod connection_ids;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod limits;
+mod path_validation;
 mod paths;
+mod timers;
 mod tls;

@@ -3,21 +3,12 @@
 use crate::harness::*;
 use std::collections::BTreeSet;
 
-/// Delivers NEW_CONNECTION_ID frames one at a time, each a sequence number and a Retire Prior To.
-fn issue(world: &mut World, raw: RawId, ids: &[(u64, u64)]) {
-    for &(sequence, retire_prior_to) in ids {
-        let frame = world[raw].new_id(sequence, retire_prior_to);
-        world[raw].send(&[frame]);
-        world.quieten();
-    }
-}
-
 fn retired(raw: &RawPeer) -> Vec<u64> {
     raw.frames().filter_map(|frame| if let Frame::RetireConnectionId(it) = frame { Some(it) } else { None }).collect()
 }
 
 fn used(raw: &RawPeer) -> BTreeSet<u64> {
-    (0..10).filter(|&sequence| raw.received.iter().any(|datagram| datagram.is_for(&raw.id(sequence)))).collect()
+    raw.ids_used_at(raw.address)
 }
 
 /// F28
@@ -25,7 +16,7 @@ fn used(raw: &RawPeer) -> BTreeSet<u64> {
 fn ids_that_arrive_below_retire_prior_to_are_retired_once_and_never_used() {
     let (mut world, raw, client) = World::with_raw_server(|_| {}, |_| {});
     world[raw].received.clear();
-    issue(&mut world, raw, &[(3, 3), (1, 0), (2, 0), (1, 0)]);
+    world.issue_ids(raw, &[(3, 3), (1, 0), (2, 0), (1, 0)]);
     assert_eq!((retired(&world[raw]), used(&world[raw]), client.error()), (vec![0, 1, 2], [3].into(), None));
 }
 
@@ -35,7 +26,7 @@ fn retirement_reaches_across_ids_that_have_not_arrived() {
     let (mut world, raw, client) = World::with_raw_server(|_| {}, |_| {});
     assert_eq!(world[raw].peer_parameters.active_connection_id_limit, 4);
     world[raw].received.clear();
-    issue(&mut world, raw, &[(7, 4), (4, 1), (5, 2), (6, 3), (1, 0), (2, 0), (3, 0)]);
+    world.issue_ids(raw, &[(7, 4), (4, 1), (5, 2), (6, 3), (1, 0), (2, 0), (3, 0)]);
     assert_eq!(retired(&world[raw]), [0, 1, 2, 3]);
 
     for _ in 0..3 {

@@ -98,9 +98,7 @@ fn the_tokens_of_the_handshake_and_of_later_ids_both_reset_and_silence_the_clien
 #[test]
 fn a_server_recognises_its_clients_reset() {
     let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
-    let new_id = world[raw].new_id(1, 1);
-    world[raw].send(&[new_id]);
-    world.quieten();
+    world.issue_ids(raw, &[(1, 1)]);
     let token = world[raw].reset_token(1);
     world[SERVER].steer_to = server.connection.partition().map(|owner| 1 - owner);
     send_reset(&mut world, raw, &[0x41; 20], token);
@@ -115,11 +113,7 @@ fn send_reset(world: &mut World, raw: RawId, noise: &[u8], token: ResetToken) {
 #[test]
 fn tokens_that_are_retired_unused_or_one_bit_off_are_ignored() {
     let (mut world, raw, client) = World::with_raw_server(|_| {}, |_| {});
-    for (sequence, retire_prior_to) in [(1, 1), (2, 2), (3, 2)] {
-        let new_id = world[raw].new_id(sequence, retire_prior_to);
-        world[raw].send(&[new_id]);
-        world.quieten();
-    }
+    world.issue_ids(raw, &[(1, 1), (2, 2), (3, 2)]);
     let [retired, in_use, unused] = [1, 2, 3].map(|sequence| world[raw].reset_token(sequence));
     let one_bit_off = (0..128).map(|bit| ResetToken((u128::from_le_bytes(in_use.0) ^ 1 << bit).to_le_bytes()));
     for token in one_bit_off.chain([retired, unused]) {

@@ -6,7 +6,7 @@ use moorline_core::keys::{LevelKeys, OneRttKeys};
 use moorline_core::tls::{ClientTls, Output, ServerTls, Session};
 use moorline_core::wire::*;
 use moorline_core::{Code, Instant, Side, StreamId};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::ops::Range;
 
@@ -25,6 +25,8 @@ pub struct RawSetup {
     pub id_len: usize,
     /// What a client's first Initial carries.
     pub token: Vec<u8>,
+    /// What its Initials are padded to.
+    pub initial_size: usize,
     /// The start of [`RawPeer::deaf`].
     pub deaf: bool,
 }
@@ -41,7 +43,7 @@ impl Default for RawSetup {
             active_connection_id_limit: 8,
             ..TransportParameters::default()
         };
-        Self { parameters, id_len: 8, token: Vec::new(), deaf: false }
+        Self { parameters, id_len: 8, token: Vec::new(), initial_size: DATAGRAM_SIZE_MIN, deaf: false }
     }
 }
 
@@ -189,7 +191,7 @@ impl RawPeer {
             };
             writer.bytes(payload);
         });
-        let size = (bytes.len() + TAG_LEN).max(if level == Level::Initial { DATAGRAM_SIZE_MIN } else { 0 });
+        let size = (bytes.len() + TAG_LEN).max(if level == Level::Initial { self.setup.initial_size } else { 0 });
         // Padding goes first, so that the payload may end in mid-frame.
         bytes.splice(offset + NUMBER_LEN..offset + NUMBER_LEN, vec![0; size - TAG_LEN - bytes.len()]);
         bytes.resize(size, 0);
@@ -221,6 +223,12 @@ impl RawPeer {
     pub fn close_code(&self) -> Option<Code> {
         self.frames()
             .find_map(|frame| if let Frame::TransportClose { code, .. } = frame { Some(Code(code)) } else { None })
+    }
+
+    /// Which of its first IDs the datagrams to `address` were sent to.
+    pub fn ids_used_at(&self, address: SocketAddr) -> BTreeSet<u64> {
+        let arrived = || self.received.iter().filter(|datagram| datagram.to == address);
+        (0..20).filter(|&sequence| arrived().any(|datagram| datagram.is_for(&self.id(sequence)))).collect()
     }
 
     /// The highest offset that has arrived on a stream.

@@ -73,6 +73,15 @@ impl World {
         (raw, self[SERVER].accepted().pop().unwrap())
     }
 
+    /// A raw peer issues IDs one at a time, each a sequence number and a Retire Prior To.
+    pub fn issue_ids(&mut self, raw: RawId, ids: &[(u64, u64)]) {
+        for &(sequence, retire_prior_to) in ids {
+            let frame = self[raw].new_id(sequence, retire_prior_to);
+            self[raw].send(&[frame]);
+            self.quieten();
+        }
+    }
+
     /// Long enough for a handshake and all that trails it.
     pub fn quieten(&mut self) {
         self.run_for(12 * self.one_way + 100 * MS);
