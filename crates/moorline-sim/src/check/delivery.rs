@@ -8,6 +8,9 @@ use moorline_core::{ReadError, SendError, StreamId};
 impl Checker {
     pub(super) fn on_read(&mut self, reader: End, stream: StreamId, data: &[u8], fin: bool) -> Verdict {
         demand!(self.party(reader).life == Life::Established, "P1 order", "{reader} read with no connection");
+        if !data.is_empty() {
+            self.last_read_at = self.now;
+        }
         let flow = self.flow(reader.peer(), stream);
         let (offset, after) = (flow.read, flow.read + data.len() as u64);
         demand!(flow.read_end.is_none(), "P1 once", "{reader} read from stream {stream} after its end");

@@ -77,6 +77,8 @@ pub(crate) struct Checker {
     tokens: HashMap<[u8; 16], ConnectionId>,
     deadlines: BTreeMap<(Instant, u64), (End, Instant, Deadline)>,
     deadlines_set: u64,
+    /// When any application last read stream bytes.
+    pub last_read_at: Instant,
     /// How often each rule was put to the test, and each rare event reached.
     pub reached: BTreeMap<&'static str, u64>,
 }
@@ -93,6 +95,7 @@ impl Checker {
             tokens: HashMap::new(),
             deadlines: BTreeMap::new(),
             deadlines_set: 0,
+            last_read_at: Instant::default(),
             reached: BTreeMap::new(),
         }
     }

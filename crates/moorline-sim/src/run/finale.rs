@@ -75,7 +75,9 @@ impl Run {
         let (start, mut pause, mut was_clear) = (self.world.now(), 50 * MS, false);
         loop {
             let found = obstacle(self);
-            if found.is_none() && was_clear || found.is_some() && self.world.now() - start > patience {
+            // A small window on a long path is slow, not stuck.
+            let waited = self.world.now() - start.max(self.recorder.with_checker(|checker| checker.last_read_at));
+            if found.is_none() && was_clear || found.is_some() && waited > patience {
                 return Ok(found);
             }
             was_clear = found.is_none();
