@@ -3,6 +3,7 @@
 #[path = "../harness/mod.rs"]
 mod harness;
 
+mod black_hole;
 mod clocks;
 mod closing;
 mod cores;

@@ -29,6 +29,7 @@ fn an_idle_server_sleeps() {
     eventually(|| faults.calls_during(HALF_SECOND) < 100);
 }
 
+/// F15
 #[test]
 fn a_blocked_socket_is_not_spun_on_and_sending_resumes_with_it() {
     let (server, faults) = faulty_server(EndpointConfig::default());
@@ -42,6 +43,7 @@ fn a_blocked_socket_is_not_spun_on_and_sending_resumes_with_it() {
     assert_eq!(server.endpoint().total(Metric::SocketErrors), 0);
 }
 
+/// F15
 #[test]
 fn the_idle_timer_runs_while_the_socket_is_blocked() {
     let server = server().serve(ANY_PORT, echo).unwrap();
@@ -53,6 +55,7 @@ fn the_idle_timer_runs_while_the_socket_is_blocked() {
     assert_eq!(phone.ending(), ConnectionError::TimedOut);
 }
 
+/// F64
 #[cfg(target_os = "linux")]
 #[test]
 fn a_refused_option_is_given_up_once_with_nothing_lost() {
@@ -71,6 +74,7 @@ fn a_refused_option_is_given_up_once_with_nothing_lost() {
     }
 }
 
+/// F65
 #[test]
 fn a_destination_that_always_fails_hurts_only_its_own_connection() {
     for kind in [ErrorKind::HostUnreachable, ErrorKind::PermissionDenied, ErrorKind::InvalidInput] {
@@ -92,6 +96,7 @@ fn a_destination_that_always_fails_hurts_only_its_own_connection() {
     }
 }
 
+/// F65
 #[test]
 fn sends_that_fail_for_a_while_are_lost_packets() {
     let (server, faults) = faulty_server(EndpointConfig::default());
@@ -104,6 +109,7 @@ fn sends_that_fail_for_a_while_are_lost_packets() {
     phone.expect_reply(5_000);
 }
 
+/// F66
 #[test]
 fn an_error_left_by_icmp_costs_no_packet() {
     let (server, faults) = faulty_server(EndpointConfig::default());
@@ -118,6 +124,7 @@ fn an_error_left_by_icmp_costs_no_packet() {
     assert_eq!([Metric::SocketErrors, Metric::PacketsLost].map(|metric| server.endpoint().total(metric)), [3, 0]);
 }
 
+/// F71
 #[test]
 fn a_socket_that_is_never_empty_starves_neither_streams_nor_handshakes() {
     let (server, faults) = faulty_server(EndpointConfig::default());
@@ -128,6 +135,7 @@ fn a_socket_that_is_never_empty_starves_neither_streams_nor_handshakes() {
     assert!(server.endpoint().total(Metric::DroppedUnroutable) > 1_000);
 }
 
+/// F74
 #[test]
 fn a_dead_socket_is_reported_and_a_later_rebind_carries_the_connection_on() {
     let server = server().serve(ANY_PORT, echo).unwrap();
