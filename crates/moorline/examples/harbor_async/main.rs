@@ -34,9 +34,6 @@ struct Flags {
     /// A keyring, or a secret of 64 hex digits.
     #[arg(long)]
     secret_file: Option<PathBuf>,
-    /// Run the tasks on one shared runtime with this many threads, not on one beside each worker.
-    #[arg(long)]
-    task_threads: Option<usize>,
 }
 
 fn read(path: &Path) -> anyhow::Result<Vec<u8>> {
@@ -58,35 +55,13 @@ async fn attend(gateway: &'static Gateway, phone: Connection) {
     }
 }
 
-/// A single-threaded runtime on the core of transport worker `index`.
-fn runtime_beside(index: usize) -> anyhow::Result<tokio::runtime::Handle> {
-    use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-    let allowed = sched_getaffinity(None)?;
-    let cpu = (0..CpuSet::MAX_CPU).filter(|cpu| allowed.is_set(*cpu)).cycle().nth(index).context("no CPU")?;
-    let runtime = tokio::runtime::Builder::new_current_thread().build()?;
-    let handle = runtime.handle().clone();
-    std::thread::Builder::new().name(format!("tasks-{index}")).spawn(move || {
-        let mut one = CpuSet::new();
-        one.set(cpu);
-        _ = sched_setaffinity(None, &one);
-        runtime.block_on(std::future::pending::<()>());
-    })?;
-    Ok(handle)
-}
-
-fn main() -> anyhow::Result<()> {
-    let flags = Flags::parse();
-    let listener = listen(&flags)?;
+// The tasks are a small part of the work. More threads for them only interrupt the transport's more often.
+#[tokio::main(worker_threads = 1)]
+async fn main() -> anyhow::Result<()> {
+    let listener = listen(&Flags::parse())?;
     let gateway = Box::leak(Box::new(Gateway::start()));
-    let shared = tokio::runtime::Builder::new_multi_thread().worker_threads(flags.task_threads.unwrap_or(1)).build()?;
-    let runtimes = match flags.task_threads {
-        Some(_) => vec![shared.handle().clone(); flags.workers],
-        None => (0..flags.workers).map(runtime_beside).collect::<Result<_, _>>()?,
-    };
-    runtimes[0].block_on(async {
-        while let Ok(phone) = listener.accept().await {
-            runtimes[phone.partition().unwrap_or(0)].spawn(attend(gateway, phone));
-        }
-    });
+    while let Ok(phone) = listener.accept().await {
+        tokio::spawn(attend(gateway, phone));
+    }
     Ok(())
 }
