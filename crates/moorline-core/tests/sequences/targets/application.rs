@@ -49,13 +49,14 @@ impl State {
             (14, _) => turn.defer_credit(stream),
             (15, _) => turn.return_credit(stream, data.len()),
             (16, _) => self.writers.extend(turn.writer(stream).map(|writer| (stream, writer))),
-            (17, _) => _ = turn.send_datagram(&data[..data.len().min(turn.datagram_size_max().unwrap_or(0))]),
             (18, _) => turn.update_keys(),
             (19, _) => turn.move_to(script.below(2)),
             (20, _) => turn.set_timer(Some(turn.now() + script.span())),
-            (21, _) => turn.migrate(script.flag().then(|| [10, 9, 9, 9].into())),
             (22, _) if script.rarely() => turn.close(script.varint(), &"é".repeat(script.below(200))),
             (23, _) if script.rarely() => turn.abort(script.varint(), ""),
+            (17, _) => _ = turn.send_datagram(&data),
+            (22, _) => _ = turn.send_datagram(&vec![0; turn.datagram_size_max().unwrap_or(0)]),
+            (21, _) => turn.migrate(script.pick(&[Some([10, 9, 9, 9].into()), None])),
             _ => _ = (turn.blocked(stream), turn.unread(stream), turn.stats()),
         }
     }

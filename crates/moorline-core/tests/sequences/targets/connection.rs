@@ -104,8 +104,13 @@ impl Run {
         match script.below(16) {
             0..=4 => self.send_frames(script),
             5..=8 => {
-                let (stream, call) = (script.stream(), script.bytes(7).to_vec());
-                self.in_turn(move |state, turn| state.call(turn, stream, &mut Script(&call)));
+                let (stream, call) = (script.stream(), script.bytes(15).to_vec());
+                self.in_turn(move |state, turn| {
+                    let calls = &mut Script(&call);
+                    while !calls.is_over() {
+                        state.call(turn, stream, calls);
+                    }
+                });
             }
             9 => self.application.state().reflexes.push_back(script.bytes(7).to_vec()),
             10 => self.world.run_for(script.span()),
