@@ -42,6 +42,8 @@ pub(super) struct Waiting {
 pub(super) struct Begun {
     at: Instant,
     destination: ConnectionId,
+    /// A client can use one ID again and again, which must not keep this record at the front.
+    key: super::Key,
 }
 
 /// What an Initial's header says.
@@ -110,7 +112,7 @@ impl Partition {
     /// and keep everyone out until their deadlines.
     fn make_room(&mut self) {
         while let Some(oldest) = self.begun.front() {
-            let unfinished = self.cx.handshakes.get(&oldest.destination).copied();
+            let unfinished = self.cx.handshakes.get(&oldest.destination).copied().filter(|&key| key == oldest.key);
             if unfinished.is_some() && !(self.is_crowded() && self.cx.now - oldest.at > CROWDED_PATIENCE) {
                 return;
             }
@@ -202,7 +204,7 @@ impl Partition {
         let newcomer = Newcomer { route, destination, source, before_retry, validated, keys };
         let connection = Connection::accept(cx, key, tls, newcomer);
         self.residents.insert(cx, connection);
-        self.begun.push_back(Begun { at: cx.now, destination });
+        self.begun.push_back(Begun { at: cx.now, destination, key });
         Some(key)
     }
 

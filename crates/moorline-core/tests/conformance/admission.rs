@@ -50,3 +50,26 @@ fn a_balancer_can_route_the_answer_to_a_retry() {
     let balancer = FleetKeys::new(&keyring, &Identity::Numbered(0));
     assert_eq!(balancer.decode(&source).map(|id| id.gateway), Some(77));
 }
+
+#[test]
+fn a_handshake_does_not_inherit_the_age_of_an_earlier_one_with_its_id() {
+    let mut world = World::pair(|config| config.handshakes_max = 16);
+    world[SERVER].steer_to = Some(0);
+    let knock = |world: &mut World| {
+        let raw = world.add_raw_client(world[SERVER].address, |setup| setup.deaf = true);
+        let first = world[raw].outbox[0].clone();
+        world.run_for(RTT);
+        (raw, first)
+    };
+    knock(&mut world);
+    let (raw, first) = knock(&mut world);
+    let close = Frame::TransportClose { code: 0, frame_type: 0, reason: &[] };
+    world[raw].send_payload(Level::Initial, &RawPeer::encode(&[close]));
+    world.expect(5 * SECOND, |world| world[SERVER].count(Metric::Handshakes) == 1);
+    world.run_for(SECOND);
+
+    world.deliver(first);
+    // The table is now crowded, so handshakes that are really old make way. That is the first alone.
+    (0..3).for_each(|_| _ = knock(&mut world));
+    assert_eq!(world[SERVER].count(Metric::HandshakeFailedTimeout), 1);
+}
