@@ -55,6 +55,14 @@ impl Partition {
         self.for_all(Connection::stop);
     }
 
+    /// A connection that was on its way here ends as those did that were here.
+    pub(super) fn stop_latecomer(&mut self, connection: &mut Connection) {
+        if let Some(drain) = self.drain.as_ref().filter(|drain| drain.deadline <= self.cx.now) {
+            connection.abort(&mut self.cx, drain.code, REASON);
+        }
+        connection.stop(&mut self.cx);
+    }
+
     /// Whether the endpoint has been drained or shut down, and this partition has nothing left to do.
     pub fn is_finished(&self) -> bool {
         (self.stopped || self.drain.is_some()) && self.residents.len() == 0

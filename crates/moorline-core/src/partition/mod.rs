@@ -150,7 +150,7 @@ impl Partition {
         };
         connection.on_arrival(&self.cx);
         if self.stopped {
-            connection.stop(&mut self.cx);
+            self.stop_latecomer(&mut connection);
         }
         self.residents.insert(&mut self.cx, connection);
     }
