@@ -32,7 +32,7 @@ metrics! {
     Connections "connections" "Connections held, handshakes and closing ones included.",
     Handshakes "handshakes_in_progress" "Handshakes begun and not finished.",
     HeldBytes "held_bytes" "Stream bytes held against the memory budget.",
-    LoadPermille "load_permille" "Thousandths of the time that the worker was busy.",
+    LoadPermille "load_permille" "Thousandths of the time that the worker was busy, apart from new handshakes in its spare time.",
     QueueDelayMicros "queue_delay_microseconds" "How long work has lately waited for the worker.",
     DatagramsReceived "datagrams_received_total" "UDP datagrams received.",
     DatagramsSent "datagrams_sent_total" "UDP datagrams sent by connections.",

@@ -9,6 +9,8 @@ const CHECK_EVERY: Micros = 250 * MILLISECOND;
 const BUSY_PERMILLE: u64 = 600;
 const GAP_PERMILLE: u64 = 80;
 const CHECKS_BEFORE_MOVING: u8 = 4;
+/// Busy time stops at the whole of it, so a partition whose work waits this long counts as a gap busier.
+const BEHIND: Micros = 20 * MILLISECOND;
 const CANDIDATES: usize = 512;
 /// A connection's work says little until it has been counted this long.
 const OBSERVED_MIN: Micros = 200 * MILLISECOND;
@@ -66,8 +68,13 @@ impl Partition {
         }
         let datagrams = self.cx.metrics.get(Metric::DatagramsSent) + self.cx.metrics.get(Metric::DatagramsReceived);
         let rate = (datagrams - self.balance.datagrams_at_check) as f64 / elapsed as f64;
-        let load = u64::from(self.load.busy_permille);
-        let loads = (0..endpoint.partitions()).map(|index| (endpoint.metrics(index).get(Metric::LoadPermille), index));
+        let load_of = |index| {
+            let metrics = endpoint.metrics(index);
+            let is_behind = metrics.get(Metric::QueueDelayMicros) >= BEHIND;
+            metrics.get(Metric::LoadPermille) + if is_behind { GAP_PERMILLE } else { 0 }
+        };
+        let load = load_of(self.cx.partition);
+        let loads = (0..endpoint.partitions()).map(|index| (load_of(index), index));
         let (least, idlest) = loads.min().unwrap_or_default();
         let uneven = load >= BUSY_PERMILLE && load >= least + GAP_PERMILLE;
         let uneven_checks = if uneven { self.balance.uneven_checks + 1 } else { 0 } % CHECKS_BEFORE_MOVING;

@@ -39,7 +39,7 @@ const TURNS_PER_RUN: usize = 256;
 /// How a partition's thread is coping, as that thread measures it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Load {
-    /// Thousandths of the time that it was working.
+    /// Thousandths of the time that it was working, apart from new handshakes in its spare time.
     pub busy_permille: u32,
     /// How long work has lately waited for it.
     pub queue_delay: Micros,

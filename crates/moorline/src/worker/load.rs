@@ -20,7 +20,7 @@ const DATAGRAM_OVERHEAD: u64 = 768;
 pub(super) struct LoadMeter {
     period_start: Instant,
     traffic_before: Traffic,
-    rested: Micros,
+    spare: Micros,
     longest_turn: Micros,
     caught_up: bool,
     /// Since when connections have been waiting for a turn without a break.
@@ -37,8 +37,10 @@ impl LoadMeter {
         Self { period_start: now, ..Self::default() }
     }
 
-    pub fn note_rest(&mut self, rested: Micros) {
-        self.rested += rested;
+    /// Rest, or new handshakes done instead. If those counted as load, a rush of them would make all
+    /// workers look alike, and none would relieve the one that is behind.
+    pub fn note_spare(&mut self, spare: Micros) {
+        self.spare += spare;
     }
 
     /// `drained`: the established socket was left empty. `crowded`: many connections still wait to send.
@@ -60,7 +62,7 @@ impl LoadMeter {
     /// Ends the period. `queue` has the established socket's backlog, and its drops in the period.
     pub fn report(&mut self, now: Instant, traffic: Traffic, queue: Queue) -> Load {
         let elapsed = (now - self.period_start).max(1);
-        let busy_permille = (elapsed.saturating_sub(self.rested) * 1000 / elapsed) as u32;
+        let busy_permille = (elapsed.saturating_sub(self.spare) * 1000 / elapsed) as u32;
         let behind = !self.caught_up && self.longest_turn > 0;
         let queue_delay = if behind {
             let drained = traffic.bytes_in - self.traffic_before.bytes_in
@@ -72,7 +74,7 @@ impl LoadMeter {
         };
         self.judge(behind && (queue_delay >= STRAINED_DELAY || queue.drops > 0), queue_delay);
         (self.period_start, self.traffic_before) = (now, traffic);
-        (self.rested, self.longest_turn, self.caught_up) = (0, 0, false);
+        (self.spare, self.longest_turn, self.caught_up) = (0, 0, false);
         self.reported_busy = busy_permille >= 10 || self.overloaded;
         Load { busy_permille, queue_delay, overloaded: self.overloaded }
     }

@@ -206,7 +206,11 @@ impl Worker {
             self.now = sys::now();
         }
         self.handshake_credit = allowed - (self.now - start) as i64;
-        self.run_partition() == Backlog::None && self.partition.handshakes_waiting() == 0
+        let backlog = self.run_partition();
+        if time_to_spare {
+            self.meter.note_spare(self.now - start);
+        }
+        backlog == Backlog::None && self.partition.handshakes_waiting() == 0
     }
 
     fn replay_hints(&mut self) {
@@ -241,7 +245,7 @@ impl Worker {
             Rest::Sleep | Rest::Skip => {}
         }
         let now = sys::now();
-        self.meter.note_rest(now - self.now);
+        self.meter.note_spare(now - self.now);
         (self.now, self.awake_since) = (now, (now, traffic));
     }
 
