@@ -28,10 +28,12 @@ with builds. Seconds from the restart until that share of the phones was back in
 |---|---|---|---|---|---|
 | 15,000 | off | 2.3 | 9.7 | 10.0 | 0 |
 | 15,000 | on | 0.8 | **1.8** | 2.3 | 0 |
+| 30,000 | on | 1.3 | 4.0 | 6.0 | 1,912 |
 | 50,000 | off | 3.5 | 15.7 | 23.5 | 40,060 |
 | 50,000 | on | 3.2 | 12.6 | 20.8 | 59,561 |
+| 50,000 | on, with the balancing below | 3.3 | 12.6 | 13.6 | 52,570 |
 
-The last run was invalid, because the referee's own lag passed its limit. In all four, the old connections
+The last two runs were invalid, because the referee's own lag passed its limit. In all, the old connections
 ended by reset and none by timeout. Hints stay, on by default.
 
 **At 50,000 phones the aim of 3 s is missed, and hints cannot help.** That load took 3.5 to 3.8 of the 4
@@ -39,6 +41,14 @@ cores before the kill. The busiest phones come back first, and bring most of the
 gateway did 12,600 handshakes in its first second, 9,100 in its second, and then about 3,000 a second
 in the time that established traffic left. Three seconds needs 17,000 a second throughout. The way there
 is cheaper packets and handshakes, or more cores.
+
+## Balancing during the rush
+
+At 50,000 phones p50 stayed at 2 ms while p99 passed 1 s, which pointed at one worker falling behind. The
+balancer could not see that: handshakes take all spare time, so every worker reported a full load. Load now
+leaves out handshakes done in spare time, and a worker whose work waits 20 ms counts as busier. In one run
+each, socket drops fell from 133,445 to 4,739, and messages more than 1 s late from 91,385 to 219. The run at
+30,000 phones has this too.
 
 ## A mapped file, or a system call
 

@@ -32,16 +32,18 @@ with builds. Delay is in ms, over all established traffic. The first two builds 
 | first | 1.6 | 10.3 | 17.9 | 2,562 | 340 MiB | yes |
 | old handshakes make way | 1.6 | 9.6 | 41.5 | 3,139 | 290 MiB | no |
 | the same, release build | 1.6 | 12.2 | 27.0 | 2,918 | 288 MiB | no |
+| with balancing on established load | 1.7 | 38.2 | 782 | 3,066 | 302 MiB | no |
 
-In the invalid runs the referee's own send lag, which its figures include, was 4 and 8 ms at p99. Nothing
-was wrong, stalled or dropped by a socket in any run, and no good handshake failed or timed out.
+In the invalid runs the referee's own send lag, which its figures include, was 4, 8 and 27 ms at p99, and in
+the last its own sockets overflowed. So a p99 within 10 ms is not yet shown by a valid run. Nothing was wrong, stalled
+or dropped by the gateway's sockets in any run, and no good handshake failed or timed out.
 
 **Abandoned handshakes filled the table.** The flood's half-finished ones answer a Retry and then hold a place
 for their whole 10 s. Near the flood's end 15,364 of 16,384 places were taken, and completions had at times fallen
 from 5,000 a second to 2,300. Now, once the table is a quarter full, each newcomer times out one handshake older
 than 3 s, which is long enough to repeat a lost flight.
 
-**The flood's first four seconds are its worst.** In the last run p99 was 15 to 33 ms in those, and 4 to 7 ms in
+**The flood's first four seconds are its worst.** In the third run p99 was 15 to 33 ms in those, and 4 to 7 ms in
 each later second. Resident memory grows by 85 MiB in the same seconds, so first-touch page faults are the
 suspect, but the referee lags most then too, and that has not been told apart. Delay is back to normal in the
 first second after the flood. Phones that were refused take up to 4 s more, by their own backoff.
