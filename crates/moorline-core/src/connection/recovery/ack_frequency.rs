@@ -1,7 +1,7 @@
 //! The ACK-frequency extension (draft-ietf-quic-ack-frequency): what we ask of the peer, and what
 //! it has asked of us.
 
-use super::received::{AckPolicy, MIN_ACK_DELAY};
+use super::received::{AckPolicy, MAX_ACK_DELAY, MIN_ACK_DELAY};
 use super::sent::{FrameSink, Notice, SentFrame};
 use crate::wire::{Frame, TransportParameters};
 use crate::{Code, MILLISECOND, Micros, TransportError};
@@ -122,8 +122,11 @@ impl AckFrequency {
     }
 
     /// The peer counts packets and the window counts bytes, so we ask for an ACK every third of a window.
-    pub fn is_prompt_due(&self, window: u64) -> bool {
-        self.is_thinned() && u64::from(self.unprompted_bytes) >= window / 3
+    /// On a long path we ask sooner, because accepted bytes beyond the window wait for the first of those ACKs (P1).
+    pub fn is_prompt_due(&self, window: u64, rtt: Micros) -> bool {
+        let unprompted = u64::from(self.unprompted_bytes);
+        let is_overdue = self.unprompted_bytes >= BURST_BYTES && unprompted * rtt >= window * MAX_ACK_DELAY;
+        self.is_thinned() && (unprompted >= window / 3 || is_overdue)
     }
 
     /// Whether to ask in the last packet that there is to send. Somebody may be waiting for a FIN's ACK.
