@@ -53,7 +53,10 @@ impl Gateway {
             let (zero, start) = (black_box(0), std::time::Instant::now());
             for batch in order.chunks(BATCH) {
                 if touch {
-                    batch.iter().for_each(|index| self.connections[*index].prefetch());
+                    for index in batch {
+                        self.connections[*index].prefetch_for_opening();
+                        self.connections[*index].prefetch_for_sealing();
+                    }
                 }
                 // Each index waits for the last result, or the processor would overlap the cache
                 // misses, which it cannot do across a real packet's other work.

@@ -13,3 +13,11 @@ pub(crate) fn prefetch<T: ?Sized>(value: &T) {
         branches::prefetch_read_data::<u8, 0>(start.wrapping_sub(before).wrapping_add(offset));
     }
 }
+
+/// Starts to load the place where the next item would be appended to `items`.
+#[inline]
+pub(crate) fn prefetch_after<T>(items: &[T]) {
+    let end = items.as_ptr_range().end.cast::<u8>();
+    branches::prefetch_read_data::<u8, 0>(end);
+    branches::prefetch_read_data::<u8, 0>(end.wrapping_add(CACHE_LINE));
+}

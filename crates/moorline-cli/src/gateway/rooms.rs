@@ -66,6 +66,14 @@ impl Room {
     /// that is too far behind has its own stream reset, and one that has gone is about to leave.
     pub fn relay(&self, sender: &ConnectionRef, stream: StreamId, messages: Bytes) {
         let members = self.members.read();
+        // Looking at every member first lets their cache misses overlap.
+        if !members
+            .iter()
+            .take(GATHERED_MAX)
+            .fold(members.len() > GATHERED_MAX, |any, member| any | member.connection.is_open())
+        {
+            return;
+        }
         let mut others = members.iter().filter(|member| member.stream != stream || member.connection != *sender);
         // One member gets the buffer itself, so a room of two never counts references.
         let Some(last) = others.next_back() else { return };

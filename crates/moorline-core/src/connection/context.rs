@@ -27,6 +27,7 @@ pub(crate) struct Context {
     /// This partition's unconfirmed server connections, by the ID that their client made up.
     pub handshakes: HashMap<ConnectionId, Key>,
     pub windows_may_grow: bool,
+    pub has_time_to_spare: bool,
     pub suspects_network: bool,
     /// Scratch space for processing an ACK.
     pub acked: Vec<SentPacket>,

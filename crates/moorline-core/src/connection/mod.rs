@@ -52,6 +52,8 @@ use streams::{Growth, Streams};
 const LEVELS: [Level; 3] = [Level::Initial, Level::Handshake, Level::OneRtt];
 /// A longer address token would leave an Initial too little room for its frames.
 const TOKEN_LEN_MAX: usize = 800;
+/// Datagrams since the auditor's last visit.
+const BUSY_DATAGRAMS: u32 = 24;
 
 /// Which of our IDs the peer sends to.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -64,6 +66,13 @@ impl From<IdContents> for IdInUse {
     fn from(id: IdContents) -> Self {
         Self { config_id: id.config_id, counter: id.counter }
     }
+}
+
+/// What a connection is about to be used for.
+#[derive(Clone, Copy)]
+pub(crate) enum Use {
+    Packet,
+    Turn,
 }
 
 pub(crate) struct Connection {
@@ -106,6 +115,7 @@ pub(crate) struct Connection {
 impl Connection {
     /// The guard calls this before it lends the connection out.
     pub fn enter(&mut self, cx: &Context) {
+        self.streams.keeps_buffers = self.is_busy();
         self.streams.growth = Growth {
             window_max: if cx.windows_may_grow { self.config.stream_window_max } else { 0 },
             within_ms: (2 * self.recovery.rtt.smoothed() / MILLISECOND) as u32 + 2,
@@ -122,11 +132,22 @@ impl Connection {
     }
 
     /// Starts to load what the connection points to, and will probably use next.
-    pub fn prefetch_parts(&self) {
-        self.keys.iter().for_each(OneRttKeys::prefetch);
-        self.space.sent.prefetch();
+    pub fn prefetch_parts(&self, next_use: Use) {
+        self.space.sent.prefetch(next_use);
         self.streams.prefetch();
-        self.handler.iter().for_each(|handler| crate::prefetch::prefetch(&**handler));
+        match (next_use, &self.keys, &self.handler) {
+            (Use::Packet, Some(keys), Some(handler)) => {
+                keys.prefetch_for_opening();
+                crate::prefetch::prefetch(&**handler);
+            }
+            (Use::Turn, Some(keys), _) => keys.prefetch_for_sealing(),
+            _ => {}
+        }
+    }
+
+    /// A busy connection keeps its emptied buffers until the auditor comes. A quiet one holds none.
+    fn is_busy(&self) -> bool {
+        self.books.work >= BUSY_DATAGRAMS
     }
 
     fn publish(&mut self) {
@@ -243,6 +264,7 @@ impl Connection {
         self.local_ids.compare(cx.stamp());
         self.keys.iter_mut().for_each(OneRttKeys::rest);
         self.space.received.shrink();
+        self.space.sent.shrink();
         self.streams.audit() & self.audit_in_flight()
     }
 

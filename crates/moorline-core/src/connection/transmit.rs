@@ -5,7 +5,7 @@ use super::next::{CLOSE_PACKET_SIZE, Plan};
 use super::recovery::{FrameSink, SentFrame, SentFrames, SentPacket};
 use super::{Connection, Context, LEVELS};
 use crate::wire::{self, ConnectionId, DATAGRAM_SIZE_MIN, Frame, LOCAL_ID_LEN, Level, LongType, TAG_LEN, Writer};
-use crate::{Ecn, Instant, Metric, Outbox, Route, Side, TapEvent, TapPacket};
+use crate::{Ecn, Metric, Outbox, Route, Side, TapEvent, TapPacket};
 use rand::RngCore;
 use std::ops::Range;
 
@@ -215,7 +215,7 @@ impl Connection {
         if let Phase::Ended(ending) = &self.phase {
             ending.farewell.iter().for_each(|farewell| farewell.write(level, sink));
         } else if eliciting {
-            self.write_eliciting(cx.now, level, is_probe, sink);
+            self.write_eliciting(cx, level, is_probe, sink);
             if is_probe && !sink.ack_eliciting {
                 sink.put_once(Frame::Ping);
             }
@@ -223,7 +223,7 @@ impl Connection {
         acknowledged_below
     }
 
-    fn write_eliciting(&mut self, now: Instant, level: Level, is_probe: bool, sink: &mut FrameSink<'_>) {
+    fn write_eliciting(&mut self, cx: &Context, level: Level, is_probe: bool, sink: &mut FrameSink<'_>) {
         if level != Level::OneRtt {
             return self.crypto_mut(level).into_iter().for_each(|crypto| crypto.write_frames(sink));
         }
@@ -246,7 +246,7 @@ impl Connection {
         self.streams.write_frames(sink);
         self.write_datagrams(sink);
         if unsent > 0 && self.streams.unsent() == 0 {
-            sink.repeat_after_ms = self.plan_repeat(now, sink);
+            sink.repeat_after_ms = self.plan_repeat(cx, sink);
         }
         let has_fin = sink.frames.iter().any(|frame| matches!(frame, SentFrame::Stream { fin: true, .. }));
         if !prompts && self.recovery.ack_frequency.wants_final_prompt(has_fin) && self.streams.unsent() == 0 {

@@ -100,7 +100,7 @@ impl<O> Queue<O> {
     }
 }
 
-#[repr(align(64))]
+#[repr(align(128))]
 struct Slot<O> {
     state: AtomicU64,
     queue: Mutex<Queue<O>>,
@@ -124,12 +124,14 @@ impl<O> Slot<O> {
 pub(crate) struct Delivery<M> {
     /// Connections with something in their queues.
     pub wakes: Vec<u32>,
+    /// The same, where that is a post, which may wait a little for company.
+    pub posts: Vec<u32>,
     pub mail: Vec<M>,
 }
 
 impl<M> Default for Delivery<M> {
     fn default() -> Self {
-        Self { wakes: Vec::new(), mail: Vec::new() }
+        Self { wakes: Vec::new(), posts: Vec::new(), mail: Vec::new() }
     }
 }
 
@@ -245,7 +247,8 @@ impl<O: Queued, M> Directory<O, M> {
         if !state.has(State::SCHEDULED) {
             slot.set(State(state.0 | State::SCHEDULED), &queue);
             let mut tray = lock(&self.inboxes[state.owner()].tray);
-            tray.delivery.wakes.push(key.slot);
+            let Delivery { wakes, posts, .. } = &mut tray.delivery;
+            if matches!(cost, Cost::Posted(_)) { posts } else { wakes }.push(key.slot);
             drop(queue);
             self.rouse(state.owner(), tray);
         }
@@ -318,7 +321,8 @@ impl<O: Queued, M> Directory<O, M> {
     /// Returns false if something has come. Otherwise the next arrival calls the waker.
     pub fn prepare_to_sleep(&self, partition: usize) -> bool {
         let mut tray = lock(&self.inboxes[partition].tray);
-        tray.sleeping = tray.delivery.wakes.is_empty() && tray.delivery.mail.is_empty();
+        let Delivery { wakes, posts, mail } = &tray.delivery;
+        tray.sleeping = wakes.is_empty() && posts.is_empty() && mail.is_empty();
         tray.sleeping
     }
 

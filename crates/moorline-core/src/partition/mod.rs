@@ -10,6 +10,7 @@ mod directory;
 mod drain;
 mod endpoint;
 mod handle;
+mod linger;
 mod reset_tokens;
 mod resets;
 mod residents;
@@ -22,7 +23,7 @@ pub use endpoint::{Dial, Endpoint, EndpointSetup};
 pub use handle::ConnectionRef;
 pub(crate) use residents::Bookkeeping;
 
-use crate::connection::{Connection, Context};
+use crate::connection::{Connection, Context, Use};
 use crate::tls::ServerTls;
 use crate::{Instant, Metric, Metrics, Micros, Outbox, Service};
 use directory::Delivery;
@@ -35,6 +36,9 @@ use std::sync::Arc;
 
 /// Turns in one call of [`Partition::run`], so that the sockets are never left for long.
 const TURNS_PER_RUN: usize = 256;
+/// With more newcomers than this waiting, the thread is busy whatever its established connections do.
+const HANDSHAKES_FILL_SPARE_TIME: usize = 16;
+const SPARE_TIME_BELOW_PERMILLE: u32 = 650;
 
 /// How a partition's thread is coping, as that thread measures it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -60,6 +64,7 @@ pub struct Partition {
     begun: VecDeque<admission::Begun>,
     reset_limiter: resets::ResetLimiter,
     load: Load,
+    linger: linger::Linger,
     upkeep: upkeep::Upkeep,
     sweep: audit::Sweep,
     balance: balance::Balance,
@@ -92,6 +97,7 @@ impl Partition {
                 rng,
                 handshakes: HashMap::new(),
                 windows_may_grow: true,
+                has_time_to_spare: true,
                 suspects_network: false,
                 acked: Vec::new(),
             },
@@ -101,6 +107,7 @@ impl Partition {
             waiting: VecDeque::new(),
             begun: VecDeque::new(),
             load: Load::default(),
+            linger: linger::Linger::default(),
             upkeep: upkeep::Upkeep::new(first_epoch),
             sweep: audit::Sweep::default(),
             balance: balance::Balance::default(),
@@ -119,7 +126,8 @@ impl Partition {
         self.shuffle();
         self.continue_drain();
         for turn in 0..TURNS_PER_RUN {
-            self.residents.look_ahead(&self.cx, turn == 0, |ahead| self.residents.ready().get(ahead).copied());
+            self.residents
+                .look_ahead(&self.cx, Use::Turn, turn == 0, |ahead| self.residents.ready().get(ahead).copied());
             if out.is_full() || !self.residents.run_next(&mut self.cx, out) {
                 break;
             }
@@ -132,10 +140,11 @@ impl Partition {
     fn collect_mail(&mut self) {
         let mut delivery = std::mem::take(&mut self.delivery);
         self.cx.endpoint.directory().collect(self.cx.partition, &mut delivery);
-        delivery.wakes.iter().for_each(|&slot| self.residents.prefetch_seat(slot));
         delivery.mail.drain(..).for_each(|mail| self.on_mail(mail));
         // A wake-up for a connection that has moved on is not needed: it got a turn when it arrived.
         delivery.wakes.drain(..).for_each(|slot| self.residents.schedule(slot));
+        delivery.posts.drain(..).for_each(|slot| self.linger.push(self.cx.now, slot));
+        self.linger.take_due(self.cx.now).for_each(|slot| self.residents.schedule(slot));
         self.delivery = delivery;
     }
 
@@ -165,7 +174,8 @@ impl Partition {
             return self.cx.now;
         }
         let drain = self.drain.as_ref().map_or(Instant::NEVER, |drain| drain.next_step);
-        self.residents.next_deadline().min(self.sweep.due).min(self.shuffle_deadline()).min(drain)
+        let timers = self.residents.next_deadline().min(self.linger.deadline());
+        timers.min(self.sweep.due).min(self.shuffle_deadline()).min(drain)
     }
 
     /// Returns true if the thread may sleep until [`Self::next_deadline`] or a datagram, in which case
@@ -183,6 +193,8 @@ impl Partition {
     /// Reports how the thread is coping. About every 50 ms is enough.
     pub fn set_load(&mut self, load: Load) {
         self.load = load;
+        self.linger.adapt(load, self.waiting.len() > HANDSHAKES_FILL_SPARE_TIME);
+        self.cx.has_time_to_spare = load.busy_permille < SPARE_TIME_BELOW_PERMILLE;
         self.cx.metrics.set(Metric::LoadPermille, load.busy_permille.into());
         self.cx.metrics.set(Metric::QueueDelayMicros, load.queue_delay);
         self.balance_load();

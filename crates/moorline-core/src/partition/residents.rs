@@ -3,7 +3,7 @@
 use super::directory::Key;
 use super::endpoint::Mail;
 use super::wheel::Wheel;
-use crate::connection::{Connection, Context, Next};
+use crate::connection::{Connection, Context, Next, Use};
 use crate::prefetch::prefetch;
 use crate::{Code, Instant, Metric, Outbox};
 use std::collections::VecDeque;
@@ -112,14 +112,16 @@ impl Residents {
     /// Called before each of a run of connections is used, with the slot that is `n` places ahead.
     /// Each is loaded in two steps, since the second needs the pointers that the first brings.
     #[inline]
-    pub fn look_ahead(&self, cx: &Context, starting: bool, slot_at: impl Fn(usize) -> Option<u32>) {
+    pub fn look_ahead(&self, cx: &Context, next_use: Use, starting: bool, slot_at: impl Fn(usize) -> Option<u32>) {
         let newly_within = |distance| (if starting { 0 } else { distance }..=distance).filter_map(&slot_at);
         for slot in newly_within(STATE_AHEAD) {
             self.get(slot).into_iter().for_each(prefetch);
             self.wheel.prefetch(slot);
             cx.endpoint.directory().prefetch(slot);
         }
-        newly_within(PARTS_AHEAD).filter_map(|slot| self.get(slot)).for_each(Connection::prefetch_parts);
+        newly_within(PARTS_AHEAD)
+            .filter_map(|slot| self.get(slot))
+            .for_each(|connection| connection.prefetch_parts(next_use));
     }
 
     /// Gives the connection at the head of the run queue its turn. Returns false if there is none.

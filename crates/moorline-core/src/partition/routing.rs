@@ -2,7 +2,7 @@
 
 use super::Partition;
 use super::directory::{Key, Refusal};
-use crate::connection::{Operation, Parcel};
+use crate::connection::{Operation, Parcel, Use};
 use crate::keys::{self, ENVELOPE_OVERHEAD_V6, IdContents};
 use crate::wire::{self, DATAGRAM_SIZE_MIN, Header, LOCAL_ID_LEN, LongType, ResetToken, Writer};
 use crate::{Ecn, Incoming, Instant, Metric, Outbox, Route};
@@ -41,7 +41,9 @@ impl Partition {
                 *id = self.decode(datagram.bytes).inspect(|id| self.residents.prefetch_seat(id.slot));
             }
             for (index, datagram) in batch.iter_mut().enumerate() {
-                self.residents.look_ahead(&self.cx, index == 0, |ahead| Some(ids.get(index + ahead)?.as_ref()?.slot));
+                self.residents.look_ahead(&self.cx, Use::Packet, index == 0, |ahead| {
+                    Some(ids.get(index + ahead)?.as_ref()?.slot)
+                });
                 if keys::is_envelope(datagram.bytes) {
                     self.open_envelope(datagram, out);
                 } else {

@@ -9,6 +9,8 @@ use moorline_core::{Instant, Micros};
 
 /// The longest pause, and so the most that it adds to a message's delay.
 const PAUSE: Micros = 500;
+/// Work and pause together should not pass this, since a message waits for half of it on average.
+const CYCLE: Micros = 1_000;
 /// A shorter pause than this saves less than it costs.
 const PAUSE_MIN: Micros = 100;
 /// The choice is made again after this many rests.
@@ -46,7 +48,7 @@ impl Rhythm {
             self.choose(now, connections);
             (self.window_start, self.rests, self.gathered) = (now, 0, 0);
         }
-        match PAUSE.saturating_sub(worked / 4) {
+        match PAUSE.min(CYCLE.saturating_sub(worked)) {
             _ if !self.pausing => Rest::Sleep,
             pause @ PAUSE_MIN.. => Rest::Pause(pause),
             _ => Rest::Skip,

@@ -6,8 +6,10 @@ use super::sent::{FrameSink, Notice, SentFrame};
 use crate::wire::{Frame, TransportParameters};
 use crate::{Code, MILLISECOND, Micros, TransportError};
 
-/// Fewer ACKs make a lost last packet dearer, so a path must first carry this many without a loss.
-const CLEAN_PACKETS_BEFORE_THINNING: u16 = 200;
+/// Fewer ACKs make a lost last packet dearer, so a path must first carry some packets without a loss,
+/// and many more once it has lost one.
+const CLEAN_PACKETS_AT_FIRST: u16 = 48;
+const CLEAN_PACKETS_AFTER_LOSS: u16 = 400;
 /// Long enough for a game's own packets to carry nearly every ACK.
 const THINNED_DELAY: u32 = 150 * MILLISECOND as u32;
 const THINNED_THRESHOLD: u16 = 63;
@@ -27,7 +29,9 @@ pub(crate) struct AckFrequency {
     sequence: u32,
     /// Sent since the last packet that asked for an immediate ACK.
     unprompted_bytes: u32,
-    clean_packets: u16,
+    /// Packets that must still arrive without a loss before ACKs are thinned.
+    probation: u16,
+    has_lost: bool,
     notice: Notice,
     supported: bool,
 }
@@ -42,7 +46,8 @@ impl Default for AckFrequency {
             requested: (1, 0),
             sequence: 0,
             unprompted_bytes: 0,
-            clean_packets: 0,
+            probation: CLEAN_PACKETS_AT_FIRST,
+            has_lost: false,
             notice: Notice::Acked,
             supported: false,
         }
@@ -80,9 +85,10 @@ impl AckFrequency {
 
     /// Takes the outcome of an ACK, and decides what to ask for. Returns whether that is now more ACKs.
     pub fn observe(&mut self, acked: usize, any_lost: bool) -> bool {
-        let clean = self.clean_packets.saturating_add(acked.try_into().unwrap_or(u16::MAX));
-        self.clean_packets = if any_lost { 0 } else { clean };
-        let wanted = if self.clean_packets >= CLEAN_PACKETS_BEFORE_THINNING {
+        let left = self.probation.saturating_sub(acked.try_into().unwrap_or(u16::MAX));
+        self.probation = if any_lost { CLEAN_PACKETS_AFTER_LOSS } else { left };
+        self.has_lost |= any_lost;
+        let wanted = if self.probation == 0 {
             (THINNED_THRESHOLD, THINNED_DELAY.max(self.peer_default_delay))
         } else {
             (1, self.peer_default_delay)
@@ -113,8 +119,12 @@ impl AckFrequency {
     }
 
     /// Whether the peer may be holding ACKs for longer than usual.
-    pub fn is_thinned(&self) -> bool {
+    fn is_thinned(&self) -> bool {
         self.requested.0 > 1 || (self.sequence > 0 && self.notice != Notice::Acked)
+    }
+
+    pub fn has_lately_lost(&self) -> bool {
+        self.has_lost && self.probation > 0
     }
 
     pub fn on_sent(&mut self, size: u16, in_flight: u64) {

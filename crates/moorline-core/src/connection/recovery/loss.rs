@@ -42,6 +42,9 @@ impl Connection {
                 self.adapt_ack_frequency(acked.len(), any_lost);
             }
             acked.clear();
+            if !self.is_busy() {
+                self.space.sent.free_if_empty();
+            }
             self.recovery.pace(cx.now, 0);
             self.tap(cx.now, |connection| TapEvent::Recovery(connection.stats()));
         }

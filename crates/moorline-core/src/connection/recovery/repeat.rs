@@ -5,7 +5,7 @@
 //! and the pacer, declares nothing lost, and is never repeated itself.
 
 use super::{FrameSink, SentFrames};
-use crate::connection::Connection;
+use crate::connection::{Connection, Context};
 use crate::{Instant, MILLISECOND, Micros};
 
 /// On a shorter path the probe timeout is soon enough, and scheduling noise would cause repeats.
@@ -17,14 +17,18 @@ const MARGIN: Micros = 2 * MILLISECOND;
 impl Connection {
     /// Takes a packet that holds the last of the new data. Returns the milliseconds after which to repeat
     /// it, or 0 for never.
-    pub(in crate::connection) fn plan_repeat(&mut self, now: Instant, sink: &mut FrameSink<'_>) -> u16 {
+    pub(in crate::connection) fn plan_repeat(&mut self, cx: &Context, sink: &mut FrameSink<'_>) -> u16 {
         let (sent, recovery) = (&self.space.sent, &mut self.recovery);
-        if recovery.rtt.min() < RTT_MIN || sent.len() >= IN_FLIGHT_MAX || recovery.ack_frequency.is_thinned() {
+        if recovery.rtt.min() < RTT_MIN || sent.len() >= IN_FLIGHT_MAX {
             return 0;
+        }
+        // On a path that loses packets, spare time buys a second copy before the first can be missed.
+        if cx.has_time_to_spare && recovery.ack_frequency.has_lately_lost() {
+            return (recovery.rtt.min() / 4).div_ceil(MILLISECOND) as u16;
         }
         // A packet that travels alone would draw an ACK of its own anyway, so asking for it costs nothing.
         let ack_delay = recovery.ack_frequency.peer_delay();
-        let prompted = now - sent.last_eliciting > ack_delay && recovery.ack_frequency.prompt(sink);
+        let prompted = cx.now - sent.last_eliciting > ack_delay && recovery.ack_frequency.prompt(sink);
         let wait = recovery.rtt.smoothed() * 9 / 8 + MARGIN + if prompted { 0 } else { ack_delay };
         wait.div_ceil(MILLISECOND).try_into().unwrap_or(0)
     }

@@ -2,7 +2,8 @@
 
 use super::repeat::IN_FLIGHT_MAX;
 use super::rtt::Rtt;
-use crate::prefetch::prefetch;
+use crate::connection::Use;
+use crate::prefetch::{prefetch, prefetch_after};
 use crate::wire::{Frame, Writer};
 use crate::{Code, Direction, Instant, MILLISECOND, StreamId, TransportError};
 use smallvec::SmallVec;
@@ -180,8 +181,22 @@ impl SentPackets {
         self.in_flight.iter()
     }
 
-    pub fn prefetch(&self) {
-        self.in_flight.iter().take(PREFETCHED_MAX).for_each(prefetch);
+    pub fn prefetch(&self, next_use: Use) {
+        match (next_use, self.in_flight.back()) {
+            (Use::Packet, _) => self.in_flight.iter().take(PREFETCHED_MAX).for_each(prefetch),
+            (Use::Turn, Some(last)) => prefetch_after(std::slice::from_ref(last)),
+            (Use::Turn, None) => {}
+        }
+    }
+
+    pub fn shrink(&mut self) {
+        self.in_flight.shrink_to(2 * self.in_flight.len());
+    }
+
+    pub fn free_if_empty(&mut self) {
+        if self.in_flight.is_empty() {
+            self.in_flight = VecDeque::new();
+        }
     }
 
     pub fn push(&mut self, packet: SentPacket) {
@@ -240,10 +255,6 @@ impl SentPackets {
             lost.extend(self.in_flight.pop_front());
         }
         self.find_next_repeat();
-        if self.in_flight.is_empty() {
-            // Most connections are quiet, and a fresh allocation is warmer than a kept one.
-            self.in_flight = VecDeque::new();
-        }
     }
 
     pub fn take_oldest(&mut self) -> Option<SentPacket> {

@@ -154,13 +154,17 @@ impl Streams {
     }
 
     pub fn on_data_settled(&mut self, id: StreamId, offset: u64, len: u16, fin: bool, acked: bool) {
-        let range = offset..offset + u64::from(len);
-        self.update(
-            id,
-            |Stream { send, .. }| {
-                if acked { send.on_data_acked(range, fin) } else { send.on_data_lost(range, fin) }
-            },
-        );
+        let (range, keeps_buffers) = (offset..offset + u64::from(len), self.keeps_buffers);
+        self.update(id, |Stream { send, .. }| {
+            if acked {
+                send.on_data_acked(range, fin)
+            } else {
+                send.on_data_lost(range, fin)
+            }
+            if !keeps_buffers {
+                send.free_if_empty();
+            }
+        });
     }
 
     pub fn on_reset_settled(&mut self, id: StreamId, acked: bool) {

@@ -108,6 +108,7 @@ pub(crate) struct Streams {
     receive_limit: u64,
     /// The time, and what follows from it. The connection sets it before each use.
     pub growth: Growth,
+    pub keeps_buffers: bool,
     owes_limit: bool,
     blocked_notice: Notice,
     side: Side,
@@ -156,6 +157,7 @@ impl Streams {
             received: 0,
             receive_limit: Self::CONNECTION_WINDOW,
             growth: Growth::default(),
+            keeps_buffers: false,
             owes_limit: false,
             blocked_notice: Notice::Unsent,
             side,
@@ -393,6 +395,7 @@ impl Streams {
                 self.departures.push(stream.id, stream.totals().unsent as usize, false);
             }
         }
+        self.update_all(|stream| stream.send.free_if_empty());
         self.table.shrink();
         right
     }

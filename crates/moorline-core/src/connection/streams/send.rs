@@ -259,6 +259,10 @@ impl SendHalf {
         }
     }
 
+    pub fn free_if_empty(&mut self) {
+        self.buffer.free_if_empty();
+    }
+
     pub fn on_data_lost(&mut self, range: Range<u64>, fin: bool) {
         self.buffer.on_lost(range);
         if fin && self.state == State::Finished(Notice::Sent) {

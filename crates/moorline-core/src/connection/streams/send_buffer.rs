@@ -23,7 +23,6 @@ impl Source<'_> {
     }
 }
 
-/// Holds no memory while everything is acknowledged.
 #[derive(Debug, Default)]
 pub(crate) struct SendBuffer {
     /// Everything before this offset is acknowledged.
@@ -120,7 +119,8 @@ impl SendBuffer {
             }
         }
         if self.len() == 0 {
-            self.discard();
+            self.bulk = None;
+            self.tail.clear();
         } else if let Some(done) = self.tail.len().checked_sub(self.len() as usize) {
             self.tail.drain(..done);
         }
@@ -148,6 +148,12 @@ impl SendBuffer {
     pub fn on_resent(&mut self, range: Range<u64>) {
         if let Some(bulk) = &mut self.bulk {
             bulk.set_lost(range, false);
+        }
+    }
+
+    pub fn free_if_empty(&mut self) {
+        if self.len() == 0 {
+            self.discard();
         }
     }
 
@@ -192,6 +198,7 @@ mod tests {
                 assert!(buffer.next_lost().into_iter().flatten().all(|offset| !acked[offset as usize]));
             }
             buffer.on_acked(0..buffer.end);
+            buffer.free_if_empty();
             assert!(buffer.len() == 0 && buffer.bulk.is_none() && buffer.tail.capacity() == 0);
         }
     }

@@ -4,7 +4,7 @@ use super::kdf::Kdf;
 use super::suite::Suite;
 use crate::wire::TAG_LEN;
 use aes::cipher::{BlockCipherEncrypt, KeyInit};
-use aws_lc_rs::aead::{self, Aad, LessSafeKey, Nonce, UnboundKey, quic};
+use ring::aead::{self, Aad, LessSafeKey, Nonce, UnboundKey, quic};
 use zeroize::Zeroize;
 
 pub(super) const KEY_LEN_MAX: usize = 32;

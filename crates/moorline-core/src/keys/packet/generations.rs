@@ -8,10 +8,9 @@ use crate::time::SECOND;
 use crate::{Code, Instant, Micros, TransportError};
 use std::hint::black_box;
 
-/// A connection is busy when this many packets pass within [`BUSY_SPAN`]. At a lower rate its schedules
-/// would leave the cache between packets, and fetching them costs more than expanding the keys.
+/// A connection is busy when this many packets pass within [`BUSY_SPAN`].
 const BUSY_PACKETS: u8 = 32;
-const BUSY_SPAN: Micros = SECOND / 64;
+const BUSY_SPAN: Micros = SECOND;
 
 /// Which receiving keys a packet needs.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -46,10 +45,8 @@ struct Raw {
 
 /// With copies of the header keys, so that a busy connection never reads [`Raw`].
 struct Schedules {
-    sending_header: HeaderKey,
-    sending: PacketCipher,
-    receiving_header: HeaderKey,
-    receiving: PacketCipher,
+    sending: (HeaderKey, PacketCipher),
+    receiving: (HeaderKey, PacketCipher),
 }
 
 impl Raw {
@@ -79,7 +76,7 @@ impl Generations {
     pub(super) fn seal(&mut self, number: u64, packet: &mut [u8], number_offset: usize) {
         self.packets = self.packets.saturating_add(1);
         if let Some(schedules) = &self.schedules {
-            protection::seal(self.suite, &schedules.sending_header, &schedules.sending, number, packet, number_offset);
+            protection::seal(self.suite, &schedules.sending.0, &schedules.sending.1, number, packet, number_offset);
         } else {
             let DirectionKeys { header, packet: key } = &self.raw.sending;
             protection::seal(self.suite, header, &key.expand(self.suite), number, packet, number_offset);
@@ -87,7 +84,7 @@ impl Generations {
     }
 
     pub(super) fn unmask<'a>(&self, packet: &'a mut [u8], number_offset: usize, expected: u64) -> Option<Unmasked<'a>> {
-        let header = self.schedules.as_ref().map_or(&self.raw.receiving.header, |cached| &cached.receiving_header);
+        let header = self.schedules.as_ref().map_or(&self.raw.receiving.header, |cached| &cached.receiving.0);
         Unmasked::new(self.suite, header, packet, number_offset, expected)
     }
 
@@ -100,7 +97,7 @@ impl Generations {
         let schedules = self.schedules.as_ref().filter(|_| generation == Generation::Current);
         let expanded = schedules.is_none();
         let opened = match schedules {
-            Some(schedules) => packet.open(&schedules.receiving),
+            Some(schedules) => packet.open(&schedules.receiving.1),
             None => packet.open(&self.raw.receiving_key(generation, self.suite).expand(self.suite)),
         };
         if opened.is_none() {
@@ -127,14 +124,14 @@ impl Generations {
     pub(super) fn advance_sending(&mut self) {
         self.raw.sending.packet = self.raw.sending_secret.advance(self.suite);
         if let Some(schedules) = &mut self.schedules {
-            schedules.sending = self.raw.sending.packet.expand(self.suite);
+            schedules.sending.1 = self.raw.sending.packet.expand(self.suite);
         }
     }
 
     pub(super) fn advance_receiving(&mut self) {
         let next = self.raw.next.take().expect("the next keys have just opened a packet");
         if let Some(schedules) = &mut self.schedules {
-            schedules.receiving = next.expand(self.suite);
+            schedules.receiving.1 = next.expand(self.suite);
         }
         self.raw.previous = Some(std::mem::replace(&mut self.raw.receiving.packet, next));
     }
@@ -161,13 +158,9 @@ impl Generations {
             return;
         }
         self.was_busy = true;
+        let expand = |keys: &DirectionKeys| (keys.header.clone(), keys.packet.expand(self.suite));
         self.schedules.get_or_insert_with(|| {
-            Box::new(Schedules {
-                sending_header: self.raw.sending.header.clone(),
-                sending: self.raw.sending.packet.expand(self.suite),
-                receiving_header: self.raw.receiving.header.clone(),
-                receiving: self.raw.receiving.packet.expand(self.suite),
-            })
+            Box::new(Schedules { sending: expand(&self.raw.sending), receiving: expand(&self.raw.receiving) })
         });
     }
 
@@ -178,10 +171,18 @@ impl Generations {
     }
 
     #[inline]
-    pub(super) fn prefetch(&self) {
+    pub(super) fn prefetch_for_opening(&self) {
         match &self.schedules {
-            Some(schedules) => prefetch(&**schedules),
-            None => [&self.raw.sending, &self.raw.receiving].into_iter().for_each(prefetch),
+            Some(schedules) => prefetch(&schedules.receiving),
+            None => prefetch(&self.raw.receiving),
+        }
+    }
+
+    #[inline]
+    pub(super) fn prefetch_for_sealing(&self) {
+        match &self.schedules {
+            Some(schedules) => prefetch(&schedules.sending),
+            None => prefetch(&self.raw.sending),
         }
     }
 }
@@ -205,7 +206,7 @@ mod tests {
     #[test]
     fn schedules_are_held_only_while_the_connection_is_busy() {
         let mut keys = keys();
-        let held = [(0, 100), (10, 4000), (20, 2)].map(|(second, per_second)| {
+        let held = [(0, 20), (10, 100), (20, 2)].map(|(second, per_second)| {
             send(&mut keys, second * SECOND, per_second);
             keys.rest();
             keys.schedules.is_some()

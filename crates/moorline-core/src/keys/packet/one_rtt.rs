@@ -203,10 +203,16 @@ impl OneRttKeys {
         self.keys.rest();
     }
 
-    /// Starts to load the memory that the next packet will need.
+    /// Starts to load the memory that the next [`Self::open`] will need.
     #[inline]
-    pub fn prefetch(&self) {
-        self.keys.prefetch();
+    pub fn prefetch_for_opening(&self) {
+        self.keys.prefetch_for_opening();
+    }
+
+    /// Starts to load the memory that the next [`Self::seal`] will need.
+    #[inline]
+    pub fn prefetch_for_sealing(&self) {
+        self.keys.prefetch_for_sealing();
     }
 
     /// AES-128 keys from given secrets, for benchmarks that cannot wait for a million handshakes.
