@@ -112,10 +112,13 @@ impl Streams {
     }
 
     pub fn has_frames(&self) -> bool {
-        !self.departures.is_empty() || self.table.any(Interest::Control) || self.has_connection_control()
+        !self.departures.is_empty()
+            || self.totals.lost > 0
+            || self.table.any(Interest::Control)
+            || self.has_connection_control()
     }
 
-    /// Fills the packet: control frames and retransmissions first, then accepted bytes in order.
+    /// Fills the packet: control frames, then retransmissions, then accepted bytes in order.
     pub fn write_frames(&mut self, sink: &mut FrameSink<'_>) {
         if self.has_connection_control() {
             self.write_connection_control(sink);
@@ -125,6 +128,15 @@ impl Streams {
                 receive.write_control(*id, sink);
                 send.write_control(*id, sink);
                 receive.has_control() || send.has_control()
+            });
+            if unfinished {
+                return;
+            }
+        }
+        while let Some(position) = { self.table.filed_under(Interest::Retransmission, 0).next() } {
+            let unfinished = self.update_at(position, |Stream { id, send, .. }| {
+                send.write_lost(*id, sink);
+                send.has_lost_data()
             });
             if unfinished {
                 return;

@@ -49,6 +49,7 @@ impl Stream {
         let Self { send, receive, .. } = self;
         [
             send.has_control() || receive.has_control(),
+            send.has_lost_data(),
             send.wants_admission() && send.credit() > 0,
             send.has_outcome() || receive.has_event() || self.is_over(),
         ]

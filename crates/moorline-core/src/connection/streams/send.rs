@@ -117,11 +117,10 @@ impl SendHalf {
         self.state == State::Finished(Notice::Unsent) && self.sent == self.buffer.end()
     }
 
-    /// Whether it has a frame to send, other than accepted bytes for the first time.
+    /// Whether it has a frame to send, other than data.
     pub fn has_control(&self) -> bool {
         self.state == State::Reset(Notice::Unsent)
             || self.owes_fin()
-            || self.has_lost_data()
             || (self.is_out_of_credit() && self.blocked_notice == Notice::Unsent)
     }
 
@@ -206,17 +205,13 @@ impl SendHalf {
         self.blocked_notice = Notice::Unsent;
     }
 
-    /// Writes as many control frames and retransmissions as fit.
+    /// Writes as many control frames as fit.
     pub fn write_control(&mut self, stream: StreamId, sink: &mut FrameSink<'_>) {
         if let (State::Reset(Notice::Unsent), Some(Rare { reset: Some((code, _)), .. })) =
             (self.state, self.rare.as_deref())
             && sink.put(Frame::ResetStream { stream, code: *code, final_size: self.sent }, SentFrame::Reset(stream))
         {
             self.state = State::Reset(Notice::Sent);
-        }
-        while let Some(lost) = self.buffer.next_lost() {
-            let Some(len) = self.write_range(stream, lost.clone(), sink) else { return };
-            self.buffer.on_resent(lost.start..lost.start + len);
         }
         if self.owes_fin() {
             self.write_range(stream, self.sent..self.sent, sink);
@@ -226,6 +221,14 @@ impl SendHalf {
             && sink.put(Frame::StreamDataBlocked { stream, limit: self.limit }, SentFrame::StreamDataBlocked(stream))
         {
             self.blocked_notice = Notice::Sent;
+        }
+    }
+
+    /// Writes as many lost bytes as fit.
+    pub fn write_lost(&mut self, stream: StreamId, sink: &mut FrameSink<'_>) {
+        while let Some(lost) = self.buffer.next_lost() {
+            let Some(len) = self.write_range(stream, lost.clone(), sink) else { return };
+            self.buffer.on_resent(lost.start..lost.start + len);
         }
     }
 

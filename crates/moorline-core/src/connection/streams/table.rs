@@ -7,8 +7,10 @@ use smallvec::SmallVec;
 /// Why a stream needs attention.
 #[derive(Clone, Copy)]
 pub(super) enum Interest {
-    /// It has a control frame or a retransmission to send.
+    /// It has a small frame to send.
     Control,
+    /// It has lost bytes to send again.
+    Retransmission,
     /// It has stream credit, and waits for room in the connection.
     Admission,
     /// The handler must hear of it, or it must be freed.
@@ -16,7 +18,7 @@ pub(super) enum Interest {
 }
 
 /// One flag for each [`Interest`].
-pub(super) type Interests = [bool; 3];
+pub(super) type Interests = [bool; 4];
 
 /// A stream ID above a small number, in one word, so that a few fit in one cache line.
 #[derive(Clone, Copy, Debug)]
@@ -44,7 +46,7 @@ impl Tagged {
 #[derive(Default)]
 pub(super) struct Table {
     /// For each 64 positions, a bit set for each interest.
-    marks: SmallVec<[[u64; 3]; 1]>,
+    marks: SmallVec<[[u64; 4]; 1]>,
     streams: Vec<Stream>,
     /// Each stream's position, sorted by ID. Searching this touches no other stream's memory.
     index: SmallVec<[Tagged; 10]>,
@@ -75,7 +77,7 @@ impl Table {
             self.streams.reserve_exact((position / 4).max(2));
         }
         if position / 64 == self.marks.len() {
-            self.marks.push([0; 3]);
+            self.marks.push(Default::default());
         }
         let (Ok(at) | Err(at)) = self.search(stream.id);
         self.index.insert(at, Tagged::new(stream.id, position));
@@ -86,7 +88,7 @@ impl Table {
     pub fn remove(&mut self, position: usize) {
         let last = self.streams.len() - 1;
         self.file(position, self.filed(last));
-        self.file(last, [false; 3]);
+        self.file(last, Interests::default());
         self.marks.truncate(last.div_ceil(64));
         let removed = self.streams.swap_remove(position);
         if let Ok(at) = self.search(removed.id) {
