@@ -55,7 +55,7 @@ async fn attend(gateway: &'static Gateway, phone: Connection) {
     }
 }
 
-// The tasks are a small part of the work. More threads for them only interrupt the transport's more often.
+// The tasks are a small part of the work. On the workers' cores, more threads for them lengthen the tails.
 #[tokio::main(worker_threads = 1)]
 async fn main() -> anyhow::Result<()> {
     let listener = listen(&Flags::parse())?;
