@@ -59,8 +59,7 @@ impl Checker {
         let wire = self.wire(end).expect("an established connection has sent packets");
         let silence = self.now - wire.last_received_at;
         let idle_timeout = self.terms.transport.idle_timeout.as_micros() as u64;
-        // The connection read the clock a little before its tap did.
-        demand!(silence + super::SLACK >= idle_timeout, "P5 needless end", "{end} timed out after only {silence} us");
+        demand!(silence >= idle_timeout, "P5 needless end", "{end} timed out after only {silence} us");
         // Probes back off, so the last ones fall in the later part of the silence.
         let were_probes_lost = self.harmed_until(end) >= wire.last_received_at + silence / 8;
         let is_truly_idle =

@@ -115,7 +115,7 @@ impl Checker {
                 });
             }
             Observation::Call(end, call) => self.on_call(end, call)?,
-            Observation::Tapped { tap, event } => self.on_tapped(tap, event)?,
+            Observation::Tapped { tap, reading, event } => self.on_tapped(tap, reading, event)?,
             Observation::Emitted { sender, datagram, fate, transit } => {
                 self.on_emitted(sender, datagram)?;
                 if let Some(sender) = sender {

@@ -130,8 +130,10 @@ pub(crate) enum Observation<'a> {
         intent: Intent,
     },
     Call(End, Call<'a>),
+    /// `reading` is the time that the connection's worker was last given, which a pause can leave far behind.
     Tapped {
         tap: usize,
+        reading: Instant,
         event: &'a TapEvent<'a>,
     },
     /// A datagram left a host. `transit` is its time on the path, without any added disorder.

@@ -107,10 +107,10 @@ pub(super) fn frames<'a>(packet: &TapPacket<'a>) -> impl Iterator<Item = Frame<'
 }
 
 impl Checker {
-    pub(super) fn on_tapped(&mut self, tap: usize, event: &TapEvent<'_>) -> Verdict {
+    pub(super) fn on_tapped(&mut self, tap: usize, reading: Instant, event: &TapEvent<'_>) -> Verdict {
         match event {
             TapEvent::Sent(packet) => self.on_packet_sent(tap, packet)?,
-            TapEvent::Received(packet) => self.on_packet_received(tap, packet)?,
+            TapEvent::Received(packet) => self.on_packet_received(tap, reading, packet)?,
             TapEvent::Lost { level, number } => _ = self.wires[tap].outstanding.remove(&(*level, *number)),
             TapEvent::Closed(_) => {
                 self.wires[tap].has_ended = true;
@@ -187,13 +187,13 @@ impl Checker {
         Ok(())
     }
 
-    fn on_packet_received(&mut self, tap: usize, packet: &TapPacket<'_>) -> Verdict {
+    fn on_packet_received(&mut self, tap: usize, reading: Instant, packet: &TapPacket<'_>) -> Verdict {
         // Only the server whose Initial the phone took can read its Handshake packets.
         if self.wires[tap].side == Side::Server && packet.level == Level::Handshake {
             self.bind(tap, End::server(dial_of(packet.route.remote.ip())));
         }
         let (now, wire) = (self.now, &mut self.wires[tap]);
-        wire.last_received_at = if wire.has_ended { wire.last_received_at } else { now };
+        wire.last_received_at = if wire.has_ended { wire.last_received_at } else { reading };
         for frame in frames(packet) {
             if let Frame::Ack(ack) = frame {
                 wire.on_ack(now, packet.level, &ack);

@@ -108,7 +108,7 @@ impl TapFactory for Taps {
 struct WireTap(Recorder, usize);
 
 impl Tap for WireTap {
-    fn on_event(&mut self, _now: Instant, event: TapEvent<'_>) {
-        self.0.note(Observation::Tapped { tap: self.1, event: &event });
+    fn on_event(&mut self, reading: Instant, event: TapEvent<'_>) {
+        self.0.note(Observation::Tapped { tap: self.1, reading, event: &event });
     }
 }
