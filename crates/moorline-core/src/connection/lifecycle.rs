@@ -9,6 +9,9 @@ use crate::{
 
 /// Short enough for the close to fit three times in the smallest datagram.
 const REASON_LEN_MAX: usize = 256;
+/// Keep-alives come this often while packets are unanswered. Otherwise a run of losses would back the
+/// probe timer off so far that a stream stayed silent for many seconds (P5).
+const UNANSWERED_KEEP_ALIVE: Micros = 2 * crate::SECOND;
 const NO_APPLICATION_PROTOCOL: Code = Code::from_tls_alert(120);
 
 pub(super) enum Phase {
@@ -215,6 +218,8 @@ impl Connection {
         };
         // The client's turn comes first, since its packets also hold its NAT open.
         let interval = if self.side == Side::Server { interval * 3 / 2 } else { interval };
+        let retry = UNANSWERED_KEEP_ALIVE.max(2 * self.recovery.probe_timeout());
+        let interval = if self.space.sent.is_empty() { interval } else { interval.min(retry) };
         self.last_received.max(self.space.sent.last_eliciting) + interval
     }
 }

@@ -10,7 +10,7 @@ use crate::{BlockReason, Blocked, Instant, StreamId};
 use std::time::Duration;
 
 /// The amplification budget that surely covers a packet with an ACK or a close.
-const ACK_PACKET_SIZE: u64 = 128;
+pub(super) const ACK_PACKET_SIZE: u16 = 128;
 pub(super) const CLOSE_PACKET_SIZE: u64 = 400;
 /// The same for a 1-RTT close with no ACK or reason, which the smallest packet of a moved peer pays for.
 const BARE_CLOSE_PACKET_SIZE: u64 = 64;
@@ -122,7 +122,7 @@ impl Connection {
                 ack_deadline = ack_deadline.min(space.received.deadline);
             }
         }
-        if (has_frames || has_probes) && self.path.affords_full_packet(self.recovery.mtu.size) {
+        if (has_frames || has_probes) && self.path.affords(self.recovery.mtu.size) {
             let (open, release) = (self.recovery.window_is_open(), self.recovery.pacer.release);
             let window = open && release <= now;
             if has_probes || window {
@@ -135,7 +135,7 @@ impl Connection {
             }
         }
         match ack_deadline {
-            _ if self.path.budget() < ACK_PACKET_SIZE => Plan::Nothing { until },
+            _ if !self.path.affords(ACK_PACKET_SIZE) => Plan::Nothing { until },
             deadline if deadline <= now => Plan::Acks,
             deadline => Plan::Nothing { until: until.min(deadline) },
         }
@@ -167,7 +167,7 @@ impl Connection {
             BlockReason::StreamCredit
         } else if wait.connection_credit {
             BlockReason::ConnectionCredit
-        } else if !self.path.affords_full_packet(self.recovery.mtu.size) {
+        } else if !self.path.affords(self.recovery.mtu.size) {
             BlockReason::PathValidation
         } else if wait.retransmission || self.recovery.backoff > 0 {
             BlockReason::LossRecovery

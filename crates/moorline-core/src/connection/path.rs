@@ -1,7 +1,7 @@
 //! The network path: the amplification limit, migration and path validation (RFC 9000 8 and 9).
 
 use super::lifecycle::Phase;
-use super::recovery::{FrameSink, Rtt};
+use super::recovery::{FrameSink, MAX_ACK_DELAY, Rtt};
 use super::{Connection, Context};
 use crate::wire::{self, ConnectionId, DATAGRAM_SIZE_MIN, Frame, Level, TAG_LEN};
 use crate::{Instant, Metric, Route, Side};
@@ -75,7 +75,9 @@ impl Path {
         self.budget.map_or(u64::MAX, u64::from)
     }
 
-    pub fn affords_full_packet(&self, size: u16) -> bool {
+    /// An ACK must leave budget for challenges too: a quiet peer that has its ACK sends nothing more,
+    /// so nothing would earn the bytes to repeat a lost one.
+    pub fn affords(&self, size: u16) -> bool {
         self.budget() >= u64::from(size) + if self.trial.is_some() { KEPT_FOR_CHALLENGES } else { 0 }
     }
 
@@ -320,7 +322,9 @@ impl Connection {
                 validation.challenges.remove(0);
             }
             validation.challenges.push(Challenge { token, sent: cx.now, padded: packet.size_max >= DATAGRAM_SIZE_MIN });
-            validation.next_challenge = cx.now + (self.recovery.probe_timeout() << validation.attempts.min(8));
+            // A response is never held back, however long the peer has been asked to hold ACKs (RFC 9000 8.2.2).
+            let timeout = self.recovery.rtt.probe_timeout() + MAX_ACK_DELAY;
+            validation.next_challenge = cx.now + (timeout << validation.attempts.min(8));
             validation.attempts = validation.attempts.saturating_add(1);
         }
         // Only a non-probing packet makes the server follow, or come back (RFC 9000 9.3).

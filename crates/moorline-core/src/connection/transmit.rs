@@ -1,7 +1,7 @@
 //! A datagram's way out: its packets are drafted, padded, sealed and recorded.
 
 use super::lifecycle::Phase;
-use super::next::{CLOSE_PACKET_SIZE, Plan};
+use super::next::{ACK_PACKET_SIZE, CLOSE_PACKET_SIZE, Plan};
 use super::recovery::{FrameSink, SentFrame, SentFrames, SentPacket};
 use super::{Connection, Context, LEVELS};
 use crate::wire::{self, ConnectionId, DATAGRAM_SIZE_MIN, Frame, LOCAL_ID_LEN, Level, LongType, TAG_LEN, Writer};
@@ -203,7 +203,7 @@ impl Connection {
         let with_ack = match plan {
             Plan::Path(packet) => {
                 self.write_path_frames(cx, packet, sink);
-                packet.route == self.path.route && self.space.received.has_news()
+                packet.route == self.path.route && self.space.received.has_news() && self.path.affords(ACK_PACKET_SIZE)
             }
             Plan::MtuProbe(_) => !sink.put(Frame::Ping, SentFrame::MtuProbe),
             // The peer learns what arrived, so that its streams end as delivered.
