@@ -234,7 +234,9 @@ impl<'a> Turn<'a> {
     }
 
     /// Moves the connection, with its handler, to that partition (modulo their number) after this turn.
+    /// From then on it is moved for load only when moving others is not enough.
     pub fn move_to(&mut self, partition: usize) {
+        self.connection.books.is_placed = true;
         self.connection.move_to(self.cx, partition);
     }
 

@@ -4,12 +4,15 @@ use super::Partition;
 use crate::{Instant, MILLISECOND, Metric, Micros, SECOND};
 use rand::Rng;
 
-const CHECK_EVERY: Micros = 250 * MILLISECOND;
-/// A move costs a few packets, so only a busy partition that stays well above another gives up work.
-const BUSY_PERMILLE: u64 = 600;
-const GAP_PERMILLE: u64 = 80;
-const CHECKS_BEFORE_MOVING: u8 = 4;
-/// Busy time stops at the whole of it, so a partition whose work waits this long counts as a gap busier.
+const CHECK_EVERY: Micros = 500 * MILLISECOND;
+/// A move costs a few packets, so only a busy partition that stays above another gives up work.
+const BUSY_PERMILLE: f64 = 600.0;
+const GAP_PERMILLE: f64 = 35.0;
+/// Connections that the application placed are moved only for a gap that others have not closed.
+const WIDE_GAP_PERMILLE: f64 = 150.0;
+/// Loads are averaged over about this many reports, so that one download moves nobody.
+const SMOOTHING: f64 = 16.0;
+/// Busy time stops at the whole of it, so a partition whose work waits this long counts as a wide gap busier.
 const BEHIND: Micros = 20 * MILLISECOND;
 const CANDIDATES: usize = 512;
 /// A connection's work says little until it has been counted this long.
@@ -19,7 +22,8 @@ const OBSERVED_MIN: Micros = 200 * MILLISECOND;
 pub(super) struct Balance {
     last_check: Instant,
     datagrams_at_check: u64,
-    uneven_checks: u8,
+    /// Each partition's smoothed load.
+    loads: Vec<f64>,
     last_shuffle: Option<Instant>,
 }
 
@@ -48,7 +52,7 @@ impl Partition {
         let Some(interval) = self.shuffle_interval() else { return };
         let now = self.cx.now;
         // What a pause has left undone is not made up for.
-        let earliest = Instant(now.0.saturating_sub(interval + CHECK_EVERY));
+        let earliest = Instant(now.0.saturating_sub(interval + CHECK_EVERY / 2));
         let mut last = self.balance.last_shuffle.unwrap_or(now).max(earliest);
         while last + interval <= now {
             last = last + interval;
@@ -59,37 +63,37 @@ impl Partition {
         self.balance.last_shuffle = Some(last);
     }
 
-    /// Gives the idlest partition a quarter of the difference, measured in datagrams.
+    /// Gives the idlest partition an eighth of the difference, measured in datagrams.
     pub(super) fn balance_load(&mut self) {
         let (now, endpoint) = (self.cx.now, self.cx.endpoint.clone());
+        self.balance.loads.resize(endpoint.partitions(), 0.0);
+        for (index, smoothed) in self.balance.loads.iter_mut().enumerate() {
+            let metrics = endpoint.metrics(index);
+            let penalty = if metrics.get(Metric::QueueDelayMicros) >= BEHIND { WIDE_GAP_PERMILLE } else { 0.0 };
+            *smoothed += (metrics.get(Metric::LoadPermille) as f64 + penalty - *smoothed) / SMOOTHING;
+        }
         let elapsed = now - self.balance.last_check;
         if elapsed < CHECK_EVERY || !endpoint.config().balance_load || !self.may_move() {
             return;
         }
         let datagrams = self.cx.metrics.get(Metric::DatagramsSent) + self.cx.metrics.get(Metric::DatagramsReceived);
         let rate = (datagrams - self.balance.datagrams_at_check) as f64 / elapsed as f64;
-        let load_of = |index| {
-            let metrics = endpoint.metrics(index);
-            let is_behind = metrics.get(Metric::QueueDelayMicros) >= BEHIND;
-            metrics.get(Metric::LoadPermille) + if is_behind { GAP_PERMILLE } else { 0 }
-        };
-        let load = load_of(self.cx.partition);
-        let loads = (0..endpoint.partitions()).map(|index| (load_of(index), index));
-        let (least, idlest) = loads.min().unwrap_or_default();
-        let uneven = load >= BUSY_PERMILLE && load >= least + GAP_PERMILLE;
-        let uneven_checks = if uneven { self.balance.uneven_checks + 1 } else { 0 } % CHECKS_BEFORE_MOVING;
-        self.balance = Balance { last_check: now, datagrams_at_check: datagrams, uneven_checks, ..self.balance };
-        if !uneven || uneven_checks != 0 {
+        (self.balance.last_check, self.balance.datagrams_at_check) = (now, datagrams);
+        let loads = &self.balance.loads;
+        let idlest = (0..loads.len()).min_by(|&one, &other| loads[one].total_cmp(&loads[other])).unwrap_or(0);
+        let (load, least) = (loads[self.cx.partition], loads[idlest]);
+        if load < BUSY_PERMILLE || load < least + GAP_PERMILLE {
             return;
         }
-        let gap = rate * (load - least) as f64 / load as f64;
+        let (gap, moves_placed) = (rate * (load - least) / load, load >= least + WIDE_GAP_PERMILLE);
         let mut moved = 0.0;
         for _ in 0..CANDIDATES {
-            let Some(slot) = self.random_resident().filter(|_| moved < gap / 4.0) else { break };
+            let Some(slot) = self.random_resident().filter(|_| moved < gap / 8.0) else { break };
             let Some(books) = self.residents.get(slot).map(|connection| &connection.books) else { break };
             let work = f64::from(books.work) / (now - books.work_since).max(OBSERVED_MIN) as f64;
             // A quiet connection is not worth its move, and one that is most of the gap would only reverse it.
-            if work >= rate / self.residents.len() as f64 / 2.0 && moved + work <= gap / 2.0 {
+            let is_worth_it = work >= rate / self.residents.len() as f64 / 2.0 && moved + work <= gap / 2.0;
+            if is_worth_it && (moves_placed || !books.is_placed) {
                 moved += work;
                 self.residents.with(&mut self.cx, slot, |connection, cx| connection.move_to(cx, idlest));
             }

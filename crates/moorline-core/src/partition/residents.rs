@@ -20,11 +20,13 @@ pub(crate) struct Bookkeeping {
     /// Datagrams sent and received since `work_since`.
     pub work: u32,
     pub work_since: Instant,
+    /// The application has chosen its partition.
+    pub is_placed: bool,
 }
 
 impl Bookkeeping {
     pub fn new(now: Instant) -> Self {
-        Self { held: 0, work: 0, work_since: now }
+        Self { held: 0, work: 0, work_since: now, is_placed: false }
     }
 }
 

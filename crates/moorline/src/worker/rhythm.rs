@@ -10,7 +10,7 @@ use moorline_core::{Instant, Micros};
 /// The longest pause, and so the most that it adds to a message's delay.
 const PAUSE: Micros = 500;
 /// Work and pause together should not pass this, since a message waits for half of it on average.
-const CYCLE: Micros = 1_000;
+const CYCLE: Micros = 800;
 /// A shorter pause than this saves less than it costs.
 const PAUSE_MIN: Micros = 100;
 /// The choice is made again after this many rests.
@@ -53,6 +53,10 @@ impl Rhythm {
             pause @ PAUSE_MIN.. => Rest::Pause(pause),
             _ => Rest::Skip,
         }
+    }
+
+    pub fn is_pausing(&self) -> bool {
+        self.pausing
     }
 
     fn choose(&mut self, now: Instant, connections: u64) {

@@ -11,7 +11,7 @@ use crate::{Code, MILLISECOND, Micros, TransportError};
 const CLEAN_PACKETS_AT_FIRST: u16 = 48;
 const CLEAN_PACKETS_AFTER_LOSS: u16 = 400;
 /// Long enough for a game's own packets to carry nearly every ACK.
-const THINNED_DELAY: u32 = 150 * MILLISECOND as u32;
+const THINNED_DELAY: u32 = 250 * MILLISECOND as u32;
 const THINNED_THRESHOLD: u16 = 63;
 /// A burst this large asks for its last packet to be acknowledged at once, in case that one is lost.
 const BURST_BYTES: u32 = 4096;
