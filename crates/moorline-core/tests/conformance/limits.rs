@@ -92,3 +92,20 @@ fn handshake_data_may_be_32_kib_ahead_and_no_more() {
         assert_eq!(world[raw].close_code(), (failures > 0).then_some(Code::CRYPTO_BUFFER_EXCEEDED));
     }
 }
+
+#[test]
+fn bounding_probes_leaves_a_packet_to_measure_a_much_longer_round_trip_by() {
+    let mut world = World::new();
+    world.one_way = 50;
+    let mut world = world.with_pair(|_| {});
+    let (raw, server) = world.connect_raw(|setup| setup.parameters.max_ack_delay_ms = 0);
+    // Only our packets are slowed, and each of the peer's draws a probe meanwhile.
+    let peer = world[raw].address;
+    world.treat(usize::MAX, Fate::Delay(400 * MS), move |datagram| datagram.to == peer);
+    let stream = world.upload(&server, 5000);
+    for _ in 0..250 {
+        world[raw].send(&[Frame::Ping]);
+        world.run_for(2 * MS);
+    }
+    world.expect(5 * SECOND, |_| server.send_end(stream) == Some(Ok(())));
+}

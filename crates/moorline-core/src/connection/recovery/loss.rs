@@ -259,12 +259,13 @@ impl Connection {
             _ => u64::MAX,
         };
         // A peer that talks but never acknowledges would make probes pile up for ever. So far beyond the
-        // window, each takes the place of the packets that it repeats (RFC 9002 6.2.4).
+        // window, each takes the place of the last (RFC 9002 6.2.4). The oldest stay, to be timed if they
+        // are only late.
         let floor = self.recovery.in_flight.saturating_sub(budget).max(self.recovery.window() + PROBE_BYTES_MAX);
         while self.recovery.in_flight > floor
-            && let Some(oldest) = self.space_mut(level).and_then(|space| space.sent.take_oldest())
+            && let Some(newest) = self.space_mut(level).and_then(|space| space.sent.take_newest())
         {
-            self.abandon(now, level, &oldest);
+            self.abandon(now, level, &newest);
         }
         let Some(space) = self.space_mut(level) else { return };
         space.sent.probes = count;

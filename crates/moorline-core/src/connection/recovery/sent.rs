@@ -257,8 +257,8 @@ impl SentPackets {
         self.find_next_repeat();
     }
 
-    pub fn take_oldest(&mut self) -> Option<SentPacket> {
-        self.in_flight.pop_front()
+    pub fn take_newest(&mut self) -> Option<SentPacket> {
+        self.in_flight.pop_back()
     }
 
     pub fn take_all(&mut self) -> VecDeque<SentPacket> {
