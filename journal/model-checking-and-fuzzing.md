@@ -39,7 +39,7 @@ Random bytes in a packet nearly always end the connection at the first frame. So
 script, and the peer remembers enough to stay mostly legal. The targets reuse the fault tests' link and raw
 peer. Each run includes a handshake, so they make only 100 to 400 runs a second.
 
-"Nothing panicked" would have found neither fault below. Each script ends by healing the network and
+Neither fault below is a panic. Each script ends by healing the network and
 demanding that all accepted bytes leave, and then by falling silent and demanding that nothing is left.
 
 - A peer that offered a 1 ms idle timeout and a 16 s ACK delay drew 47,000 keep-alives.
