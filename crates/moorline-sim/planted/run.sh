@@ -11,7 +11,7 @@ if ((${#patches[@]} == 0)); then patches=("$here"/*.patch); fi
 
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
-cp -r "$root/Cargo.toml" "$root/Cargo.lock" "$root/crates" "$scratch"
+cp -R "$root/Cargo.toml" "$root/Cargo.lock" "$root/crates" "$scratch"
 export CARGO_TARGET_DIR="$root/target/planted" RUSTFLAGS="--cap-lints allow"
 
 status=0
