@@ -91,7 +91,9 @@ impl ServerBuilder {
         let wakers = setup.wakers.clone();
         let (endpoint, partitions) = Endpoint::new(setup)?;
         steer(&endpoint.steering()).map_err(failed)?;
-        self.siblings.into_iter().for_each(|siblings| endpoint.set_siblings(siblings));
+        if let Some(siblings) = self.siblings {
+            endpoint.set_siblings(siblings);
+        }
 
         let (hint_file, replays) = hints.map(|hints| (hints.file, hints.replays)).unzip();
         let mut replays = replays.into_iter().flatten();

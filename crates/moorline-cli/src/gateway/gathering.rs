@@ -28,7 +28,9 @@ impl Gathering {
         self.messages += u8::from(stream == self.followed);
         if self.messages == BUSY_MESSAGES {
             (self.messages, self.since_ms) = (0, now_ms);
-            room.home().into_iter().for_each(|home| connection.move_to(home));
+            if let Some(home) = room.home() {
+                connection.move_to(home);
+            }
         }
     }
 }

@@ -157,13 +157,16 @@ impl Connection {
 
     pub(super) fn on_tls_step(&mut self, cx: &mut Context, step: TlsStep) -> Result<(), TransportError> {
         step.result?;
-        self.handshake
-            .iter_mut()
-            .zip([step.session])
-            .for_each(|(handshake, session)| handshake.session = Some(session));
+        if let Some(handshake) = &mut self.handshake {
+            handshake.session = Some(step.session);
+        }
         for output in step.outputs {
             match (output, &mut self.handshake) {
-                (Output::Crypto(level, bytes), _) => self.crypto_mut(level).into_iter().for_each(|it| it.queue(&bytes)),
+                (Output::Crypto(level, bytes), _) => {
+                    if let Some(crypto) = self.crypto_mut(level) {
+                        crypto.queue(&bytes);
+                    }
+                }
                 (Output::HandshakeKeys(keys), Some(handshake)) => {
                     (handshake.levels[1], handshake.has_new_keys) = (EarlyLevel::new(keys), true);
                     self.crypto_mut(Level::Initial).map_or(Ok(()), CryptoStream::finish_reading)?;
@@ -258,7 +261,9 @@ impl Connection {
             return;
         }
         (handshake.retry_id, handshake.token) = (Some(source), token.to_vec());
-        handshake.levels[0].iter_mut().for_each(|initial| initial.keys = LevelKeys::initial(Side::Client, &source));
+        if let Some(initial) = &mut handshake.levels[0] {
+            initial.keys = LevelKeys::initial(Side::Client, &source);
+        }
         self.peer_ids.set_handshake_id(source);
         self.abandon_in_flight(now, Level::Initial);
     }

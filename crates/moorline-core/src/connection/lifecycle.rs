@@ -62,7 +62,9 @@ impl Farewell {
             (true, _) => Frame::TransportClose { code: Code::APPLICATION_ERROR.0, frame_type: 0, reason: &[] },
             (false, _) => Frame::TransportClose { code, frame_type: 0, reason },
         };
-        _ = sink.put_once(frame(self.code, self.reason.as_bytes())) || sink.put_once(frame(self.code, &[]));
+        if !sink.put_once(frame(self.code, self.reason.as_bytes())) {
+            sink.put_once(frame(self.code, &[]));
+        }
     }
 }
 
@@ -169,7 +171,9 @@ impl Connection {
         tracing::debug!(remote = %self.path.route.remote, established = self.established, %error, "connection ended");
         self.tap(cx.now, |_| TapEvent::Closed(&error));
         self.streams.publish(None);
-        self.handshake.iter_mut().for_each(|handshake| handshake.shed());
+        if let Some(handshake) = &mut self.handshake {
+            handshake.shed();
+        }
         let timed_out = matches!(error, ConnectionError::TimedOut | ConnectionError::HandshakeTimedOut);
         self.phase = Phase::Ended(Box::new(Ending {
             error,

@@ -200,7 +200,9 @@ impl Connection {
     fn tap<'a>(&mut self, now: Instant, event: impl FnOnce(&Self) -> TapEvent<'a>) {
         if self.tap.is_some() {
             let event = event(self);
-            self.tap.iter_mut().zip([event]).for_each(|(tap, event)| tap.on_event(now, event));
+            if let Some(tap) = &mut self.tap {
+                tap.on_event(now, event);
+            }
         }
     }
 
@@ -226,7 +228,7 @@ impl Connection {
     /// Whether the peer has stopped reading a stream on which bytes wait.
     pub fn peer_is_deaf(&self, now: Instant) -> bool {
         const PATIENCE_MS: u32 = 1_000;
-        self.streams.is_unread_for((now.0 / 1_000) as u32, PATIENCE_MS)
+        self.streams.is_unread_for((now.0 / MILLISECOND) as u32, PATIENCE_MS)
     }
 
     /// The secret under which the ID that the peer uses was minted.
@@ -262,7 +264,9 @@ impl Connection {
     /// starts on new IDs if the keys have rotated, and gives back memory that is not in use.
     pub fn audit(&mut self, cx: &Context) -> bool {
         self.local_ids.compare(cx.stamp());
-        self.keys.iter_mut().for_each(OneRttKeys::rest);
+        if let Some(keys) = &mut self.keys {
+            keys.rest();
+        }
         self.space.received.shrink();
         self.space.sent.shrink();
         self.streams.audit() & self.audit_in_flight()

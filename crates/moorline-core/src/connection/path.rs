@@ -106,7 +106,9 @@ impl Path {
     pub fn rebind(&mut self, local: Option<IpAddr>) {
         self.route.local = local;
         if let Some(Trial { validation, errands, .. }) = self.trial.as_deref_mut() {
-            validation.iter_mut().for_each(|validation| validation.route.local = local);
+            if let Some(validation) = validation {
+                validation.route.local = local;
+            }
             errands.iter_mut().for_each(|errand| errand.route.local = local);
         }
     }
@@ -161,7 +163,9 @@ impl Connection {
     /// What is in flight went where nobody may be listening, so it is sent again at once.
     fn switch_to(&mut self, cx: &mut Context, route: Route) {
         let old = std::mem::replace(&mut self.path.route, route);
-        self.path.trial.iter_mut().for_each(|trial| _ = trial.spare_seen_by.take_if(|seen| covers(*seen, route)));
+        if let Some(trial) = &mut self.path.trial {
+            trial.spare_seen_by.take_if(|seen| covers(*seen, route));
+        }
         self.path.tidy();
         self.abandon_in_flight(cx.now, Level::OneRtt);
         if !same_hosts(old, route) {

@@ -113,8 +113,13 @@ impl Connection {
             _ => RESETTABLE_SIZE,
         };
         draft.pad_to(size_min, datagram);
-        let validator = self.recovery.ecn.as_mut().filter(|ecn| ecn.marks() && draft.tracked.is_some());
-        let ecn = validator.map(|ecn| ecn.on_marked()).map_or(Ecn::NotEct, |()| Ecn::Ect0);
+        let ecn = match &mut self.recovery.ecn {
+            Some(validator) if validator.marks() && draft.tracked.is_some() => {
+                validator.on_marked();
+                Ecn::Ect0
+            }
+            _ => Ecn::NotEct,
+        };
         (self.seal(cx, draft, datagram, route, ecn), ecn)
     }
 
@@ -134,8 +139,13 @@ impl Connection {
             last.pad_to(if padded { DATAGRAM_SIZE_MIN } else { RESETTABLE_SIZE }, datagram);
         }
         let route = self.path.route;
-        let size = drafts.into_iter().fold(0, |_, draft| self.seal(cx, draft, datagram, route, Ecn::NotEct));
-        self.handshake.iter_mut().for_each(|handshake| handshake.last_sent = cx.now);
+        let mut size = 0;
+        for draft in drafts {
+            size = self.seal(cx, draft, datagram, route, Ecn::NotEct);
+        }
+        if let Some(handshake) = &mut self.handshake {
+            handshake.last_sent = cx.now;
+        }
         // RFC 9001 4.9.1. A close must stay readable at every level.
         if drops_initial && !self.has_ended() {
             self.drop_level(Level::Initial);
@@ -199,21 +209,26 @@ impl Connection {
             Plan::Frames { window } => is_probe || (window && self.has_frames(level)),
             _ => false,
         };
-        let with_ack = space.received.deadline <= cx.now || (eliciting && space.received.has_news());
+        let ack_is_due = space.received.deadline <= cx.now || (eliciting && space.received.has_news());
         let with_ack = match plan {
             Plan::Path(packet) => {
                 self.write_path_frames(cx, packet, sink);
                 packet.route == self.path.route && self.space.received.has_news() && self.path.affords(ACK_PACKET_SIZE)
             }
-            Plan::MtuProbe(_) => !sink.put(Frame::Ping, SentFrame::MtuProbe),
+            Plan::MtuProbe(_) => {
+                sink.put(Frame::Ping, SentFrame::MtuProbe);
+                false
+            }
             // The peer learns what arrived, so that its streams end as delivered.
             Plan::Close => level == Level::OneRtt && self.path.budget() >= CLOSE_PACKET_SIZE,
-            _ => with_ack,
+            _ => ack_is_due,
         };
         let space = self.space_mut(level).filter(|_| with_ack);
         let acknowledged_below = space.map_or(0, |space| space.received.write(cx.now, &mut sink.writer));
         if let Phase::Ended(ending) = &self.phase {
-            ending.farewell.iter().for_each(|farewell| farewell.write(level, sink));
+            if let Some(farewell) = &ending.farewell {
+                farewell.write(level, sink);
+            }
         } else if eliciting {
             self.write_eliciting(cx, level, is_probe, sink);
             if is_probe && !sink.ack_eliciting {
@@ -225,7 +240,10 @@ impl Connection {
 
     fn write_eliciting(&mut self, cx: &Context, level: Level, is_probe: bool, sink: &mut FrameSink<'_>) {
         if level != Level::OneRtt {
-            return self.crypto_mut(level).into_iter().for_each(|crypto| crypto.write_frames(sink));
+            if let Some(crypto) = self.crypto_mut(level) {
+                crypto.write_frames(sink);
+            }
+            return;
         }
         if let Some(epilogue) = &mut self.epilogue {
             epilogue.write_frames(sink);
@@ -252,7 +270,9 @@ impl Connection {
         if !prompts && self.recovery.ack_frequency.wants_final_prompt(has_fin) && self.streams.unsent() == 0 {
             self.recovery.ack_frequency.prompt(sink);
         }
-        self.owes_ping = self.owes_ping && !sink.ack_eliciting && !sink.put_once(Frame::Ping);
+        if self.owes_ping && (sink.ack_eliciting || sink.put_once(Frame::Ping)) {
+            self.owes_ping = false;
+        }
     }
 
     /// Returns the offset of the packet's end.
@@ -280,7 +300,9 @@ impl Connection {
                 frames,
             };
             self.recovery.on_sent(cx.now, &packet, self.streams.unsent());
-            self.space_mut(level).into_iter().zip([packet]).for_each(|(space, packet)| space.sent.push(packet));
+            if let Some(space) = self.space_mut(level) {
+                space.sent.push(packet);
+            }
             // Only the first send restarts the idle timer, or a dead peer would be kept for ever (RFC 9000 10.1).
             if !std::mem::replace(&mut self.sent_since_received, true) {
                 self.idle_since = cx.now;

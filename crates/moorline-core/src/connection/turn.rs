@@ -206,7 +206,9 @@ impl<'a> Turn<'a> {
     /// Lowers the cipher's limits, so that tests can reach them.
     #[doc(hidden)]
     pub fn lower_key_limits(&mut self, packets_per_key: u64, failures: u64) {
-        self.connection.keys.iter_mut().for_each(|keys| keys.lower_limits(packets_per_key, failures));
+        if let Some(keys) = &mut self.connection.keys {
+            keys.lower_limits(packets_per_key, failures);
+        }
     }
 
     /// On a client: moves to another source address under a fresh ID, and validates the new path.

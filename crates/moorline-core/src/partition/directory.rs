@@ -178,7 +178,9 @@ impl<O: Queued, M> Directory<O, M> {
     }
 
     pub fn prefetch(&self, slot: u32) {
-        self.slot(slot).into_iter().for_each(crate::prefetch::prefetch);
+        if let Some(slot) = self.slot(slot) {
+            crate::prefetch::prefetch(slot);
+        }
     }
 
     fn state(&self, key: Key) -> Option<State> {
@@ -195,10 +197,14 @@ impl<O: Queued, M> Directory<O, M> {
     /// Makes a connection exist. Operations wait in its queue until its owner has set it up.
     pub fn register(&self, random: u64, owner: usize) -> Option<Key> {
         let mut free = lock(&self.free);
-        let index = free.returned.pop().or_else(|| {
-            free.never_used += u32::from(free.never_used <= self.capacity);
-            Some(free.never_used - 1).filter(|&index| index < self.capacity)
-        })?;
+        let index = match free.returned.pop() {
+            Some(index) => index,
+            None if free.never_used < self.capacity => {
+                free.never_used += 1;
+                free.never_used - 1
+            }
+            None => return None,
+        };
         let new_slot = |_| Slot { state: AtomicU64::new(0), queue: Mutex::new(Queue::default()) };
         let chunk = &self.chunks[index as usize / SLOTS_PER_CHUNK];
         let slot =
@@ -248,7 +254,8 @@ impl<O: Queued, M> Directory<O, M> {
             slot.set(State(state.0 | State::SCHEDULED), &queue);
             let mut tray = lock(&self.inboxes[state.owner()].tray);
             let Delivery { wakes, posts, .. } = &mut tray.delivery;
-            if matches!(cost, Cost::Posted(_)) { posts } else { wakes }.push(key.slot);
+            let list = if matches!(cost, Cost::Posted(_)) { posts } else { wakes };
+            list.push(key.slot);
             drop(queue);
             self.rouse(state.owner(), tray);
         }

@@ -108,7 +108,9 @@ impl Residents {
     }
 
     pub fn prefetch_seat(&self, slot: u32) {
-        self.seats.get(slot as usize).into_iter().for_each(prefetch);
+        if let Some(seat) = self.seats.get(slot as usize) {
+            prefetch(seat);
+        }
     }
 
     /// Called before each of a run of connections is used, with the slot that is `n` places ahead.
@@ -117,7 +119,9 @@ impl Residents {
     pub fn look_ahead(&self, cx: &Context, next_use: Use, starting: bool, slot_at: impl Fn(usize) -> Option<u32>) {
         let newly_within = |distance| (if starting { 0 } else { distance }..=distance).filter_map(&slot_at);
         for slot in newly_within(STATE_AHEAD) {
-            self.get(slot).into_iter().for_each(prefetch);
+            if let Some(connection) = self.get(slot) {
+                prefetch(connection);
+            }
             self.wheel.prefetch(slot);
             cx.endpoint.directory().prefetch(slot);
         }

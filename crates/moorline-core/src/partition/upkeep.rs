@@ -16,7 +16,7 @@ pub(super) struct Upkeep {
     first_epoch: u16,
     /// Epochs are counted from the clock's origin, so partitions agree without sharing anything.
     epochs_passed: Option<u64>,
-    pub next_epoch: Instant,
+    next_epoch: Instant,
     retired_since: [Instant; CONFIG_IDS],
     next_memory_check: Instant,
     next_deaf_search: Instant,

@@ -49,7 +49,9 @@ impl Wheel {
     }
 
     pub fn prefetch(&self, slot: u32) {
-        self.entries.get(slot as usize).into_iter().for_each(crate::prefetch::prefetch);
+        if let Some(entry) = self.entries.get(slot as usize) {
+            crate::prefetch::prefetch(entry);
+        }
     }
 
     pub fn cancel(&mut self, slot: u32) {

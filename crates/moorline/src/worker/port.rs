@@ -151,7 +151,9 @@ impl Port {
 
     fn after_send(&mut self, loss: Option<io::Error>) {
         self.failed_sends = if loss.is_some() { self.failed_sends.saturating_add(1) } else { 0 };
-        loss.into_iter().for_each(|error| self.note(error));
+        if let Some(error) = loss {
+            self.note(error);
+        }
     }
 
     fn note(&mut self, error: io::Error) {

@@ -106,7 +106,9 @@ impl LocalIds {
         for Announcement { sequence, retire_prior_to, issued, unsent } in &mut self.unacknowledged {
             let (sequence, retire_prior_to) = (*sequence, *retire_prior_to);
             let frame = Frame::NewConnectionId { sequence, retire_prior_to, id: issued.id, token: issued.token };
-            *unsent = *unsent && !sink.put(frame, SentFrame::NewId(sequence));
+            if *unsent && sink.put(frame, SentFrame::NewId(sequence)) {
+                *unsent = false;
+            }
         }
     }
 

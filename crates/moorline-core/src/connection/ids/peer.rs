@@ -123,7 +123,9 @@ impl PeerIds {
 
     pub fn write_frames(&mut self, sink: &mut FrameSink<'_>) {
         for (sequence, unsent) in &mut self.retiring {
-            *unsent = *unsent && !sink.put(Frame::RetireConnectionId(*sequence), SentFrame::RetireId(*sequence));
+            if *unsent && sink.put(Frame::RetireConnectionId(*sequence), SentFrame::RetireId(*sequence)) {
+                *unsent = false;
+            }
         }
     }
 

@@ -113,7 +113,9 @@ impl Connection {
     /// Returns whether any packet was lost to congestion. None numbered within `silence` was acknowledged.
     fn detect_losses(&mut self, cx: &mut Context, level: Level, silence: std::ops::Range<u64>) -> bool {
         let (rtt, mut lost) = (self.recovery.rtt, Vec::new());
-        self.space_mut(level).into_iter().for_each(|space| space.sent.take_lost(cx.now, &rtt, &mut lost));
+        if let Some(space) = self.space_mut(level) {
+            space.sent.take_lost(cx.now, &rtt, &mut lost);
+        }
         if lost.is_empty() {
             return false;
         }
@@ -170,13 +172,23 @@ impl Connection {
         match frame {
             SentFrame::Stream { stream, offset, len, fin } => streams.on_data_settled(stream, offset, len, fin, acked),
             SentFrame::Crypto { offset, len } => {
-                self.crypto_mut(level).into_iter().for_each(|crypto| crypto.on_settled(offset, len, acked));
+                if let Some(crypto) = self.crypto_mut(level) {
+                    crypto.on_settled(offset, len, acked);
+                }
             }
             SentFrame::Reset(stream) => streams.on_reset_settled(stream, acked),
             SentFrame::NewId(sequence) => self.local_ids.on_settled(sequence, acked),
             SentFrame::RetireId(sequence) => self.peer_ids.on_retirement_settled(sequence, acked),
-            SentFrame::HandshakeDone => self.epilogue.iter_mut().for_each(|rest| rest.on_done_settled(acked)),
-            SentFrame::NewToken => self.epilogue.iter_mut().for_each(|rest| rest.on_token_settled(acked)),
+            SentFrame::HandshakeDone => {
+                if let Some(epilogue) = &mut self.epilogue {
+                    epilogue.on_done_settled(acked);
+                }
+            }
+            SentFrame::NewToken => {
+                if let Some(epilogue) = &mut self.epilogue {
+                    epilogue.on_token_settled(acked);
+                }
+            }
             SentFrame::AckFrequency(sequence) => self.recovery.ack_frequency.on_settled(sequence, acked),
             SentFrame::Stop(stream) if !acked => streams.on_stop_lost(stream),
             SentFrame::MaxData if !acked => streams.on_max_data_lost(),
@@ -237,8 +249,10 @@ impl Connection {
         }
         cx.metrics.count(Metric::ProbeTimeouts);
         self.recovery.backoff = self.recovery.backoff.saturating_add(1);
-        if self.recovery.backoff > 1 {
-            self.recovery.ecn.iter_mut().for_each(|ecn| ecn.on_silence());
+        if self.recovery.backoff > 1
+            && let Some(ecn) = &mut self.recovery.ecn
+        {
+            ecn.on_silence();
         }
         let silent = self.recovery.backoff >= SUSPICIOUS_BACKOFF && cx.now - self.last_received >= SUSPICIOUS_SILENCE;
         cx.suspects_network |= silent && self.may_change_address();

@@ -106,6 +106,8 @@ impl Recovery {
     pub fn on_new_path(&mut self, rtt: Rtt) {
         (self.rtt, self.congestion, self.pacer) = (rtt, Cubic::default(), Pacer::default());
         self.mtu.restart();
-        self.ecn.iter_mut().for_each(|ecn| ecn.on_new_path());
+        if let Some(ecn) = &mut self.ecn {
+            ecn.on_new_path();
+        }
     }
 }

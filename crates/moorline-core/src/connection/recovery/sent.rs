@@ -68,7 +68,11 @@ impl<'a> FrameSink<'a> {
 
     /// Writes a frame and remembers it. Returns whether it fitted.
     pub fn put(&mut self, frame: Frame<'_>, record: SentFrame) -> bool {
-        frame.write(&mut self.writer).then(|| self.record(record)).is_some()
+        let fitted = frame.write(&mut self.writer);
+        if fitted {
+            self.record(record);
+        }
+        fitted
     }
 
     /// Writes a frame that is never sent again. Returns whether it fitted.

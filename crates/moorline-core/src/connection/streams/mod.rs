@@ -362,7 +362,11 @@ impl Streams {
             if send.held() >= receive.held() {
                 return send.reset(code, SendError::Overflow);
             }
-            (!receive.size_is_final()).then(|| receive.overflow(code)).is_some()
+            if receive.size_is_final() {
+                return false;
+            }
+            receive.overflow(code);
+            true
         };
         self.update(id, evict).unwrap_or(false)
     }

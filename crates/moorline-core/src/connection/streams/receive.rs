@@ -181,7 +181,9 @@ impl ReceiveHalf {
 
     pub fn end_read(&mut self, mut assembler: Option<Assembler>, taken: usize, ended: bool) {
         if self.is_reading() {
-            assembler.iter_mut().for_each(|assembler| assembler.consume(taken));
+            if let Some(assembler) = &mut assembler {
+                assembler.consume(taken);
+            }
             self.rare = assembler
                 .filter(|assembler| assembler.held() > 0)
                 .map(|assembler| Box::new(Rare { assembler: Some(assembler), ..Rare::default() }));

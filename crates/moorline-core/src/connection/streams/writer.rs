@@ -58,7 +58,9 @@ impl WriterHold {
         change(&mut waiting);
         let waker = waiting.waker.take();
         drop(waiting);
-        waker.into_iter().for_each(Waker::wake);
+        if let Some(waker) = waker {
+            waker.wake();
+        }
     }
 }
 
@@ -161,13 +163,11 @@ impl StreamWriter {
     /// Waits until the peer has acknowledged every byte and the FIN, or the stream has failed.
     pub fn poll_ended(&mut self, context: &mut Context<'_>) -> Poll<Result<(), SendError>> {
         let mut waiting = lock(&self.link.waiting);
-        waiting.outcome.clone().map_or_else(
-            || {
-                waiting.waker = Some(context.waker().clone());
-                Poll::Pending
-            },
-            Poll::Ready,
-        )
+        if let Some(outcome) = &waiting.outcome {
+            return Poll::Ready(outcome.clone());
+        }
+        waiting.waker = Some(context.waker().clone());
+        Poll::Pending
     }
 
     fn check_open(&self) -> Result<(), SendError> {
