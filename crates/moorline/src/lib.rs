@@ -19,6 +19,7 @@ mod link;
 mod prometheus;
 mod qlog;
 mod server;
+mod sync;
 mod sys;
 #[cfg(test)]
 mod tests;

@@ -1,5 +1,6 @@
 //! Threads for TLS sessions whose hooks may be slow (Rule 5).
 
+use crate::sync::lock;
 use crate::sys::Cpus;
 use moorline_core::TlsPool;
 use std::collections::VecDeque;
@@ -63,7 +64,7 @@ impl Drop for ThreadPool {
 
 impl Shared {
     fn state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.state)
     }
 
     fn work(&self) {

@@ -1,8 +1,8 @@
 //! The handler behind every set of handles.
 
 use super::inbox::Inbox;
-use super::lock;
 use super::shared::{Established, Halves, Shared};
+use crate::sync::lock;
 use crate::{Code, ConnectionError, Direction, Handler, ReadError, Route, StreamId, Turn};
 use bytes::Bytes;
 use std::any::Any;

@@ -1,10 +1,10 @@
 //! An established connection.
 
 use super::bridge::Request;
-use super::lock;
 use super::queue::{Ended, Queue};
 use super::shared::{Halves, Hold, Shared};
 use super::{RecvStream, SendStream};
+use crate::sync::lock;
 use crate::{ConnectionError, ConnectionRef, DatagramError, Direction, PeerInfo, Route, Stats};
 use bytes::Bytes;
 use std::fmt;

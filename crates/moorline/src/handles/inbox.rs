@@ -2,8 +2,8 @@
 //!
 //! The peer earns credit only for bytes that were read, so the stream's window bounds an inbox.
 
-use super::lock;
 use crate::ReadError;
+use crate::sync::lock;
 use bytes::BytesMut;
 use std::collections::VecDeque;
 use std::mem::take;

@@ -19,10 +19,3 @@ pub use connection::Connection;
 pub use listener::{HandshakeFailure, Listener, ListenerOptions, Stopped};
 pub use recv_stream::{RecvStream, RecvToEndError};
 pub use send_stream::{Poster, SendStream};
-
-use std::sync::{Mutex, MutexGuard, PoisonError};
-
-/// No update under these locks can be left half done, so a poisoned one is still sound.
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}

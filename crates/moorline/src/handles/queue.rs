@@ -1,6 +1,6 @@
 //! Things that a worker has for any number of waiting tasks.
 
-use super::lock;
+use crate::sync::lock;
 use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Mutex;

@@ -1,8 +1,8 @@
 //! What a connection's handles and its bridge both see.
 
 use super::inbox::Inbox;
-use super::lock;
 use super::queue::Queue;
+use crate::sync::lock;
 use crate::{ConnectionError, ConnectionRef, PeerInfo, Route, SendError, StreamId, StreamWriter, Turn};
 use bytes::Bytes;
 use std::collections::BTreeMap;

@@ -1,13 +1,14 @@
 //! Replacing a client's sockets, on request or because they seem dead.
 
 use super::Port;
+use crate::sync::lock;
 use crate::sys::{self, SocketOptions};
 use moorline_core::{Endpoint, Instant, Micros, Partition};
 use socket2::Socket;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering::*};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::Waker;
 
 /// Probe timeouts blame the socket only if nothing at all has arrived on it for this long.
@@ -62,7 +63,7 @@ impl Bindings {
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.state)
     }
 }
 

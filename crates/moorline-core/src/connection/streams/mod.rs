@@ -8,15 +8,18 @@ mod allowance;
 mod assembler;
 mod counts;
 mod departures;
+mod events;
 mod frames;
 mod receive;
 mod send;
 mod send_buffer;
+mod stream;
 mod table;
 mod writer;
 
 pub(crate) use admission::{Admitted, Room};
 pub(crate) use assembler::Assembler;
+pub(crate) use events::StreamEvent;
 pub(crate) use receive::Growth;
 pub(crate) use send_buffer::{SendBuffer, Source};
 pub use writer::StreamWriter;
@@ -24,77 +27,18 @@ pub use writer::StreamWriter;
 use super::recovery::Notice;
 use crate::prefetch::prefetch;
 use crate::wire::TransportParameters;
-use crate::{ConnectionError, Direction, ReadError, SendError, Side, StreamId, TransportConfig};
+use crate::{ConnectionError, Direction, SendError, Side, StreamId, TransportConfig};
 use allowance::Allowance;
 use counts::{Ours, Theirs};
 use departures::Departures;
 use receive::ReceiveHalf;
 use send::SendHalf;
-use table::{Interest, Interests, Table};
+use stream::{Stream, Totals};
+use table::Table;
 
 /// A write of up to about one packet is a message, not bulk.
 const SMALL_WRITE_MAX: u64 = 1200;
 const DIRECTIONS: [Direction; 2] = [Direction::Bidirectional, Direction::Unidirectional];
-
-struct Stream {
-    id: StreamId,
-    send: SendHalf,
-    receive: ReceiveHalf,
-    /// When it last sent, or began to have something to send, in milliseconds.
-    waiting_since: u32,
-}
-
-impl Stream {
-    fn interests(&self) -> Interests {
-        let Self { send, receive, .. } = self;
-        [
-            send.has_control() || receive.has_control(),
-            send.has_lost_data(),
-            send.wants_admission() && send.credit() > 0,
-            send.has_outcome() || receive.has_event() || self.is_over(),
-        ]
-    }
-
-    fn is_over(&self) -> bool {
-        self.send.is_over() && self.receive.is_over()
-    }
-
-    fn is_waiting(&self) -> bool {
-        self.send.wants_admission() || self.send.sent() < self.send.accepted() || self.send.has_lost_data()
-    }
-
-    fn totals(&self) -> Totals {
-        Totals {
-            held: self.send.held() + self.receive.held(),
-            unsent: self.send.accepted() - self.send.sent(),
-            lost: self.send.lost(),
-            out_of_credit: self.send.is_out_of_credit().into(),
-            undelivered: self.send.is_undelivered().into(),
-        }
-    }
-}
-
-/// Sums over the open streams.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-struct Totals {
-    held: u64,
-    /// Accepted bytes that have not left yet.
-    unsent: u64,
-    /// Bytes that must be sent again, and go ahead of those.
-    lost: u64,
-    out_of_credit: u32,
-    undelivered: u32,
-}
-
-impl Totals {
-    fn replace(&mut self, before: Self, after: Self) {
-        self.held = self.held + after.held - before.held;
-        self.unsent = self.unsent + after.unsent - before.unsent;
-        self.lost = self.lost + after.lost - before.lost;
-        self.out_of_credit = self.out_of_credit + after.out_of_credit - before.out_of_credit;
-        self.undelivered = self.undelivered + after.undelivered - before.undelivered;
-    }
-}
 
 pub(crate) struct Streams {
     table: Table,
@@ -122,15 +66,6 @@ pub(crate) struct Streams {
     /// our unidirectional ones, and its own.
     window: u32,
     peer_windows: [u64; 3],
-}
-
-/// Something that the handler must hear of.
-pub(crate) enum StreamEvent {
-    /// Bytes to offer, and whether they are the last. Report back through [`Streams::end_read`].
-    Readable(StreamId, Option<Assembler>, bool),
-    ReadFailed(StreamId, ReadError),
-    SendEnded(StreamId, Result<(), SendError>),
-    Available(Direction),
 }
 
 /// What one stream waits for.
@@ -292,14 +227,6 @@ impl Streams {
         self.get(id).map_or((&[], false), |stream| stream.receive.unread())
     }
 
-    pub fn after_direct_read(&mut self, id: StreamId, offered: &[u8], taken: usize, fin: bool) {
-        self.update(id, |stream| stream.receive.after_direct_read(offered, taken, fin));
-    }
-
-    pub fn end_read(&mut self, id: StreamId, assembler: Option<Assembler>, taken: usize, ended: bool) {
-        self.update(id, |stream| stream.receive.end_read(assembler, taken, ended));
-    }
-
     pub fn wait_of(&self, id: StreamId) -> Option<Wait> {
         let stream = self.get(id).filter(|stream| stream.is_waiting())?;
         let only_unaccepted = stream.send.sent() == stream.send.accepted() && !stream.send.has_lost_data();
@@ -320,37 +247,6 @@ impl Streams {
             .iter()
             .filter(lacks_credit)
             .any(|stream| now_ms.wrapping_sub(stream.waiting_since) >= span_ms)
-    }
-
-    pub fn has_events(&self) -> bool {
-        self.table.any(Interest::Event) || self.ours.iter().any(Ours::has_event)
-    }
-
-    /// The next event for the handler. Streams that are over are freed on the way.
-    pub fn next_event(&mut self) -> Option<StreamEvent> {
-        while let Some(position) = { self.table.filed_under(Interest::Event, 0).next() } {
-            let event = self.update_at(position, |Stream { id, send, receive, .. }| {
-                let readable = receive.begin_read().map(|(bytes, fin)| StreamEvent::Readable(*id, bytes, fin));
-                readable
-                    .or_else(|| Some(StreamEvent::ReadFailed(*id, receive.take_failure()?)))
-                    .or_else(|| Some(StreamEvent::SendEnded(*id, send.take_outcome()?)))
-            });
-            if event.is_some() {
-                return event;
-            }
-            self.free(position);
-        }
-        DIRECTIONS.into_iter().find(|&direction| self.ours[direction as usize].take_event()).map(StreamEvent::Available)
-    }
-
-    fn free(&mut self, position: usize) {
-        let id = self.table.streams()[position].id;
-        self.table.remove(position);
-        if id.initiator() == self.side {
-            self.ours[id.direction() as usize].on_freed();
-        } else {
-            self.theirs[id.direction() as usize].on_freed();
-        }
     }
 
     /// Ends the half that holds the most. Returns false if that cannot be done with an error at both

@@ -1,0 +1,66 @@
+//! One stream: its two halves, and what they add to the connection's sets and totals.
+
+use super::receive::ReceiveHalf;
+use super::send::SendHalf;
+use super::table::Interests;
+use crate::StreamId;
+
+pub(super) struct Stream {
+    pub id: StreamId,
+    pub send: SendHalf,
+    pub receive: ReceiveHalf,
+    /// When it last sent, or began to have something to send, in milliseconds.
+    pub waiting_since: u32,
+}
+
+impl Stream {
+    pub fn interests(&self) -> Interests {
+        let Self { send, receive, .. } = self;
+        [
+            send.has_control() || receive.has_control(),
+            send.has_lost_data(),
+            send.wants_admission() && send.credit() > 0,
+            send.has_outcome() || receive.has_event() || self.is_over(),
+        ]
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.send.is_over() && self.receive.is_over()
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.send.wants_admission() || self.send.sent() < self.send.accepted() || self.send.has_lost_data()
+    }
+
+    pub fn totals(&self) -> Totals {
+        Totals {
+            held: self.send.held() + self.receive.held(),
+            unsent: self.send.accepted() - self.send.sent(),
+            lost: self.send.lost(),
+            out_of_credit: self.send.is_out_of_credit().into(),
+            undelivered: self.send.is_undelivered().into(),
+        }
+    }
+}
+
+/// Sums over the open streams.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Totals {
+    pub held: u64,
+    /// Accepted bytes that have not left yet.
+    pub unsent: u64,
+    /// Bytes that must be sent again, and go ahead of those.
+    pub lost: u64,
+    pub out_of_credit: u32,
+    pub undelivered: u32,
+}
+
+impl Totals {
+    pub fn replace(&mut self, before: Self, after: Self) {
+        self.held = self.held + after.held - before.held;
+        self.unsent = self.unsent + after.unsent - before.unsent;
+        self.lost = self.lost + after.lost - before.lost;
+        self.out_of_credit = self.out_of_credit + after.out_of_credit - before.out_of_credit;
+        self.undelivered = self.undelivered + after.undelivered - before.undelivered;
+    }
+}
