@@ -28,8 +28,6 @@ use std::time::{Duration, SystemTime};
 /// The batches that one turn takes from each socket.
 const ESTABLISHED_BATCHES: usize = 8;
 const HANDSHAKE_BATCHES: usize = 2;
-/// A handshake runs so much code that it is far cheaper straight after another, so they gather this long.
-const HANDSHAKE_GATHERING: Micros = 4_000;
 /// The outboxes that may be filled before the socket is read again.
 const RUNS_PER_BATCH: usize = 4;
 /// The longest that established traffic waits for new TLS work, give or take one handshake.
@@ -66,7 +64,6 @@ pub(crate) struct Worker {
     awake_since: (Instant, Traffic),
     /// Time that new handshakes have earned, or overdrawn, while there was none to spare.
     handshake_credit: i64,
-    next_handshakes: Instant,
 }
 
 impl Worker {
@@ -84,7 +81,6 @@ impl Worker {
             meter: LoadMeter::new(now),
             awake_since: (now, Traffic::default()),
             handshake_credit: 0,
-            next_handshakes: now,
         }
     }
 
@@ -141,9 +137,8 @@ impl Worker {
             self.port.resume(self.partition.metrics());
         }
         // First, so that a phone's Finished is read before the data that it sent next.
-        let handshakes_drained = !self.ready.handshake
-            || (self.rhythm.is_pausing() && start < self.next_handshakes)
-            || self.receive_handshakes();
+        let handshakes_drained =
+            !self.ready.handshake || (0..HANDSHAKE_BATCHES).any(|_| !self.receive(Lane::Handshake));
         let (mut drained, mut backlog) = (!self.ready.established, Backlog::None);
         for _ in 0..ESTABLISHED_BATCHES {
             drained = drained || !self.receive(Lane::Established);
@@ -161,14 +156,6 @@ impl Worker {
         }
         let released = self.release_link();
         caught_up && handshakes_drained && handshakes_done && !released
-    }
-
-    /// Returns whether it emptied the socket. While that keeps up, a busy worker comes back only now and then.
-    fn receive_handshakes(&mut self) -> bool {
-        let keeps_up = self.partition.handshakes_waiting() == 0;
-        let drained = (0..HANDSHAKE_BATCHES).any(|_| !self.receive(Lane::Handshake));
-        self.next_handshakes = self.now + if drained && keeps_up { HANDSHAKE_GATHERING } else { 0 };
-        drained
     }
 
     /// Returns whether more may wait.

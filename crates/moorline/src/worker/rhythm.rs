@@ -55,10 +55,6 @@ impl Rhythm {
         }
     }
 
-    pub fn is_pausing(&self) -> bool {
-        self.pausing
-    }
-
     fn choose(&mut self, now: Instant, connections: u64) {
         if self.pausing {
             self.pausing = connections >= CONNECTIONS_MIN && self.gathered >= WINDOW * 3 / 2;
