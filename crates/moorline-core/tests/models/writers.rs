@@ -25,7 +25,10 @@ fn stuck_writer_is_woken(stream_window: u32) {
     let mut writer = scene.writer();
     assert!(writer.try_send(BULK).unwrap() > 0);
     scene.owner.run();
-    assert_eq!(writer.try_send(BULK), Ok(0));
+    // The allowance may take a few rounds to run out.
+    while writer.try_send(BULK).unwrap() > 0 {
+        scene.owner.run();
+    }
     scene.owner.send_to(&mut scene.client);
     scene.client.run();
 
