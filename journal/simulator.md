@@ -29,7 +29,8 @@ cores. They held 860,016 handshake completions, 1,971,132 moves, 1,748,541 key u
 6,788 resets owed after a restart, and 4,590,284 sends were judged against P1's deadline.
 
 Each of the five earlier sweeps of 100,000 or 200,000 fresh seeds had exactly one failure: three faults of the
-transport and two of the checker. So rarer faults probably remain, and longer sweeps are worth their time.
+transport and two of the checker. A later one of 200,000 showed one more of the checker. So rarer faults probably
+remain, and longer sweeps are worth their time.
 
 ## What it found in the transport
 
@@ -79,6 +80,7 @@ Where the checker was wrong, and what it says now:
 | A handshake survives a silent rebinding. | RFC 9000 9 needs the address to hold still. | It counts as harm. |
 | No timeout with a packet unacknowledged. | Path challenges are not repeated for ever. | No timeout with a stream unsettled. |
 | A timeout counts from the last packet seen. | A paused worker has a stale clock, and an ended connection still sees packets. | From the worker's own reading, until the end. |
+| A peer's close names its cause. | A close to an unvalidated address may have no room for a reason. | The peer's own error, with the same code, explains it. |
 | Everything settles in a fixed time. | A 2,000-byte window at 240 ms is slow, not stuck. | The time counts from the last byte read. |
 
 ## Planted bugs

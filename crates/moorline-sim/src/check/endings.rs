@@ -51,6 +51,9 @@ impl Checker {
             }
             _ => demand!(self.explains_failed_handshake(end, error), "P4 good handshake", "{end} ended: {error}"),
         }
+        if let ConnectionError::Failed(error) = error {
+            self.party_mut(end).failure = Some(error.code);
+        }
         self.party_mut(end).life = Life::Closed;
         Ok(())
     }
@@ -73,6 +76,8 @@ impl Checker {
     fn explains_failure(&self, end: End, error: &ConnectionError) -> bool {
         let (party, peer) = (self.party(end), self.party(end.peer()));
         match error {
+            // A close that must be small carries no reason, so the peer's own account stands in for it.
+            ConnectionError::PeerFailed(error) if peer.failure == Some(error.code) => true,
             // A gateway ends a connection whose largest unread stream is too far on to be stopped.
             ConnectionError::Failed(error) | ConnectionError::PeerFailed(error)
                 if error.reason.contains("memory budget") =>

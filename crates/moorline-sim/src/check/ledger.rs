@@ -4,7 +4,7 @@ use super::{End, Intent};
 use crate::world::HostId;
 use moorline_core::keys::Secret;
 use moorline_core::wire::{ConnectionId, ResetToken};
-use moorline_core::{Instant, Micros, StreamId};
+use moorline_core::{Code, Instant, Micros, StreamId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Both ends of a dial, and the path between them.
@@ -55,6 +55,8 @@ pub(super) struct Party {
     pub life: Life,
     pub was_established: bool,
     pub has_panicked: bool,
+    /// The code with which its own transport ended it, for a cause that has been judged.
+    pub failure: Option<Code>,
     pub tap: Option<usize>,
     /// The codes with which it, or a drain, has asked to close.
     pub close_codes: Vec<u64>,
