@@ -215,6 +215,8 @@ impl Connection {
             datagram_size: self.recovery.mtu.size.into(),
             packets_sent: self.space.sent.next_number(),
             packets_lost: self.recovery.packets_lost.into(),
+            ecn_validated: self.recovery.ecn.as_ref().is_some_and(|ecn| ecn.is_validated()),
+            packets_marked_congested: self.recovery.ecn.as_ref().map_or(0, |ecn| ecn.congestion_marks()),
             key_updates: self.keys.as_ref().map_or(0, OneRttKeys::generation),
             open_streams: self.streams.len() as u64,
             held_bytes: self.streams.held(),
@@ -255,6 +257,7 @@ impl Connection {
     /// Frees memory by ending the largest stream, or else the connection, with an error at both ends.
     pub fn evict(&mut self, cx: &mut Context) {
         cx.metrics.count(Metric::StreamOverflows);
+        tracing::debug!(remote = %self.path.route.remote, held = self.held(), "over the memory budget");
         if !self.streams.evict_largest(self.config.overflow_code) {
             self.fail(cx, Code::INTERNAL_ERROR.because("unread data passed the endpoint's memory budget"));
         }

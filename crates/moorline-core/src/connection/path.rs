@@ -275,6 +275,7 @@ impl Connection {
             self.recovery.on_new_path(Rtt::guess(rtt));
             self.adapt_ack_frequency(0, true);
         }
+        tracing::debug!(remote = %route.remote, previous = %previous.remote, "path changed");
         self.call(cx, |handler, turn| handler.on_path_changed(turn, route));
     }
 

@@ -56,6 +56,10 @@ pub struct Stats {
     pub packets_sent: u64,
     /// Packets declared lost.
     pub packets_lost: u64,
+    /// Whether ECN is on, and this path and the peer have been seen to carry our marks.
+    pub ecn_validated: bool,
+    /// Packets that the network marked as congested on their way to the peer.
+    pub packets_marked_congested: u64,
     /// Key updates, from either end.
     pub key_updates: u64,
     /// Streams not yet over in both directions.

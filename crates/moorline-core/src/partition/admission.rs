@@ -236,6 +236,7 @@ impl Partition {
         wire::set_long_length(&mut packet[..size], offset);
         LevelKeys::initial(Side::Server, &knock.destination).seal(0, &mut packet[..size], offset);
         out.commit(route, Ecn::NotEct, size);
+        tracing::debug!(remote = %route.remote, %code, "newcomer turned away");
         let refused = code == Code::CONNECTION_REFUSED;
         self.cx.metrics.count(if refused { Metric::HandshakesRefused } else { Metric::HandshakeFailedToken });
     }

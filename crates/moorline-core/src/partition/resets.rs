@@ -71,6 +71,7 @@ impl Partition {
         tail.copy_from_slice(&token.0);
         out.commit(route, Ecn::NotEct, size);
         cx.metrics.count(Metric::ResetsSent);
+        tracing::debug!(remote = %route.remote, "stateless reset sent");
         true
     }
 }

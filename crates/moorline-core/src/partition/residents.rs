@@ -181,6 +181,7 @@ impl Residents {
 
     fn hand_over(&mut self, cx: &mut Context, slot: u32, partition: usize) {
         let Some(connection) = self.unseat(cx, slot) else { return };
+        tracing::trace!(slot, from = cx.partition, to = partition, "moving a connection");
         match cx.endpoint.directory().hand_over(connection.key, partition, Mail::Arrival(connection)) {
             Err(Mail::Arrival(mut connection)) => {
                 connection.on_arrival(cx);

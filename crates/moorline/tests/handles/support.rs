@@ -43,7 +43,11 @@ pub struct Identity {
 
 impl Identity {
     pub fn named(name: &str) -> Self {
-        let made = rcgen::generate_simple_self_signed([name.into()]).unwrap();
+        Self::with_names(vec![name.into()])
+    }
+
+    pub fn with_names(names: Vec<String>) -> Self {
+        let made = rcgen::generate_simple_self_signed(names).unwrap();
         Self { certificate: made.cert.der().clone(), key: made.signing_key.into() }
     }
 

@@ -10,13 +10,23 @@ pub(crate) struct EcnValidator {
     marked: u64,
     reported: EcnCounts,
     validated: bool,
-    /// Counts up to the point at which marking stops.
-    doubts: u8,
+    /// Marking pauses after too many, until a late ACK shows that the marks did arrive.
+    silent_rounds: u8,
+    /// An ACK has misreported the marks, which ends marking on this path.
+    failed: bool,
 }
 
 impl EcnValidator {
     pub fn marks(&self) -> bool {
-        self.doubts < SILENT_ROUNDS_MAX
+        !self.failed && (self.validated || self.silent_rounds < SILENT_ROUNDS_MAX)
+    }
+
+    pub fn is_validated(&self) -> bool {
+        self.validated && !self.failed
+    }
+
+    pub fn congestion_marks(&self) -> u64 {
+        self.reported.ce
     }
 
     pub fn on_marked(&mut self) {
@@ -24,11 +34,11 @@ impl EcnValidator {
     }
 
     pub fn on_new_path(&mut self) {
-        (self.validated, self.doubts) = (false, 0);
+        (self.validated, self.silent_rounds, self.failed) = (false, 0, false);
     }
 
     pub fn on_silence(&mut self) {
-        self.doubts = self.doubts.saturating_add(u8::from(!self.validated));
+        self.silent_rounds = self.silent_rounds.saturating_add(1);
     }
 
     /// Takes an ACK that raised the largest acknowledged. Returns whether it reports new congestion.
@@ -39,12 +49,33 @@ impl EcnValidator {
             && counts.ce >= before.ce
             && counts.ect1 == 0
             && (before.ect0 + before.ce + newly_acked_marked..=self.marked).contains(&arrived);
-        if !faithful {
-            self.doubts = SILENT_ROUNDS_MAX;
+        self.failed |= !faithful;
+        if self.failed {
             return false;
         }
         self.reported = counts;
         self.validated |= newly_acked_marked > 0;
         counts.ce > before.ce
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn marking_resumes_after_a_delay_but_not_after_a_wrong_report() {
+        let arrived = |ect0| Some(EcnCounts { ect0, ..EcnCounts::default() });
+        let mut validator = EcnValidator::default();
+        for _ in 0..SILENT_ROUNDS_MAX {
+            validator.on_marked();
+            validator.on_silence();
+        }
+        assert!(!validator.marks());
+        validator.on_ack(1, arrived(1));
+        assert!(validator.marks() && validator.is_validated());
+        validator.on_ack(1, arrived(1));
+        validator.on_ack(0, arrived(2));
+        assert!(!validator.marks() && !validator.is_validated());
     }
 }

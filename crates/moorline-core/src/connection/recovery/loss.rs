@@ -83,7 +83,7 @@ impl Connection {
         if let Some(keys) = &mut self.keys {
             keys.on_acked(ack.largest, now, recovery.probe_timeout());
         }
-        if let Some(ecn) = recovery.ecn.as_mut().filter(|ecn| advanced && ecn.marks())
+        if let Some(ecn) = recovery.ecn.as_mut().filter(|_| advanced)
             && ecn.on_ack(acked.iter().filter(|packet| packet.ecn_marked).count() as u64, ack.ecn)
             && let Some(newest) = acked.first()
         {
