@@ -1,0 +1,92 @@
+"""Rules about how connections begin and end: P2, P4 and P5."""
+
+import math
+
+from .record import SKEW_S, Cases, Connection, Lane, require
+
+HANDSHAKE_S = 5
+
+
+def true_reset(lane: Lane, connection: Connection) -> Cases:
+    """An end is reset only once its peer has lost the connection, and never by a server with another secret."""
+    end, death = connection.client.first("end"), lane.death(connection)
+    if end.get("how") == "reset":
+        gone = connection.server.when("end") if lane.recorded else lane.lost_at(connection)
+        if death and death.event.get("secret") != "lost":
+            gone = min(gone, death.begin)
+        yield require(gone < end["t"] + SKEW_S, "the phone was reset while the server had its connection")
+    if connection.server.how("end") == "reset":
+        gone = connection.client.when("end")
+        yield require(gone < connection.server.when("end") + SKEW_S, "the server was reset by a live phone")
+
+
+def owed_reset(lane: Lane, connection: Connection) -> Cases:
+    """With the same secret and any state directory, a restarted server resets an old connection by its keep-alive."""
+    death, end = lane.death(connection), connection.client.first("end")
+    confirmed, ended = connection.client.when("up") + 1, connection.client.when("end")
+    if death and death.event.get("secret") == "kept" and confirmed < death.begin and ended > death.end:
+        late = lane.working_time(death.end, ended) > connection.dial["keep_alive"]
+        yield require(end.get("how") in ("reset", "closed") and not late, f"after the restart it ended {end}")
+
+
+def no_hang(lane: Lane, connection: Connection) -> Cases:
+    """Both ends are told once of the end, within the idle timeout of a kill, a long outage or the peer's end."""
+    client, server = connection.client, connection.server
+    yield require(len(client.named("end")) == 1, "the phone was not told once of the end")
+    outages = [f for f in lane.faults if f.length > connection.silence_max and f.begin > client.when("up")]
+    lost = min([lane.killed_at(connection), server.when("end"), *(fault.begin for fault in outages)])
+    if connection.established and lost < client.when("end"):
+        waited = client.when("end") - lost
+        yield require(waited < connection.silence_max, f"the phone waited {waited:.1f} s for a lost server")
+    if server and lane.killed_at(connection) > client.when("end") + connection.silence_max:
+        # A paused process learns nothing, and then reads packets that waited for it.
+        waited = lane.working_time(client.when("end"), server.when("end")) if server.first("end") else math.inf
+        told = len(server.named("end")) == 1 and waited < connection.silence_max
+        yield require(told, f"the server waited {waited:.1f} s for a lost phone")
+
+
+def true_cause(lane: Lane, connection: Connection) -> Cases:
+    """A connection ends only for a cause: never from a brief outage, a change of keys, IDs or port, or a move."""
+    death, client = lane.death(connection), connection.client
+    drained = death.begin if death and death.kind == "drain" else math.inf
+    for own, peer in ((client, connection.server), (connection.server, client)) if connection.established else ():
+        end = own.first("end")
+        how, moment = end.get("how"), end.get("t", 0) + SKEW_S
+        if how in ("closed", "closed_delivered"):
+            caused = own.when("close") < moment or (own is not client and drained < moment)
+        elif how == "peer_closed":
+            caused = peer.first("close").get("code") == end["code"] or (end["code"] == 0 and drained < moment)
+        elif how in ("timeout", "reset"):
+            caused = min(lane.lost_at(connection), peer.when("end"), peer.when("close"), drained) < moment
+        else:
+            # Until a handshake is confirmed, a close hides its code (RFC 9000 10.2.3).
+            early = own.when("up") + 1 > peer.when("close") and "application" in end.get("text", "").lower()
+            caused = early and peer.when("close") < moment
+        if end:
+            yield require(caused, f"the {'phone' if own is client else 'server'} had no cause for {end}")
+
+
+def bad_handshake(lane: Lane, connection: Connection) -> Cases:
+    """A handshake with no common protocol or a rejected certificate is established at neither end."""
+    if connection.dial["flaw"] in ("Protocol", "Certificate"):
+        yield require(not connection.established and not connection.server, "a bad handshake was established")
+
+
+def good_handshake(lane: Lane, connection: Connection) -> Cases:
+    """A good handshake succeeds within 5 s, unless a fault strikes it or an overloaded server refuses it."""
+    began, end = connection.dial["t"], connection.client.first("end")
+    ended = min(connection.client.when("up"), connection.client.when("end"))
+    if connection.dial["flaw"] is None and lane.calm(began, min(ended, began + HANDSHAKE_S)):
+        refused = end.get("how") == "refused" and (lane.overloaded(began, ended) or lane.starved(began - 1, ended))
+        right = (connection.established or refused) and ended - began < HANDSHAKE_S
+        yield require(right, f"a good handshake took {ended - began:.1f} s, and the connection ended {end}")
+
+
+def drain(lane: Lane, connection: Connection) -> Cases:
+    """A drain admits nobody, and closes every connection with code 0."""
+    death, end = lane.death(connection), connection.client.first("end")
+    if death and death.kind == "drain" and connection.established and end.get("t", math.inf) > death.begin:
+        yield require(connection.dial["t"] < death.begin + SKEW_S, "a draining server admitted a newcomer")
+        # A close that is lost is not repeated.
+        explicit = ("closed", "peer_closed", "reset") if lane.lossy else ("closed", "peer_closed")
+        yield require(end.get("how") in explicit, f"the drain ended it {end}")

@@ -1,0 +1,155 @@
+"""Ways to doctor a true record, each of which one rule must catch. Each says whether it found something to change."""
+
+from collections.abc import Callable
+
+from .record import Connection, Events, Lane
+
+Doctoring = Callable[[Lane, Connection], bool]
+
+
+def _halves(connection: Connection, side: str, kind: str) -> list[Events]:
+    """One end's record of the streams of a kind that ended cleanly, after several reads."""
+    streams = (stream for stream in connection.streams.values() if stream.kind == kind)
+    halves = (getattr(stream, side) for stream in streams if stream.client.how("recv_end") == "fin")
+    return [half for half in halves if len(half.named("got")) > 3]
+
+
+def on_stream(side: str, kind: str, change: Callable[[Events], object]) -> Doctoring:
+    def doctor(_: Lane, connection: Connection) -> bool:
+        halves = _halves(connection, side, kind)
+        for half in halves:
+            change(half)
+        return bool(halves)
+
+    return doctor
+
+
+def on_every_stream(side: str, change: Callable[[Events], object]) -> Doctoring:
+    def doctor(_: Lane, connection: Connection) -> bool:
+        halves = [half for stream in connection.streams.values() if (half := getattr(stream, side)).first("got")]
+        for half in halves:
+            change(half)
+        return bool(halves)
+
+    return doctor
+
+
+def corrupt(events: Events) -> None:
+    events.named("got")[1]["crc"] ^= 1
+
+
+def lose(events: Events) -> None:
+    events.remove(events.named("got")[2])
+
+
+def repeat(events: Events) -> None:
+    got = events.named("got")[2]
+    events.insert(events.index(got), got)
+
+
+def swap(events: Events) -> None:
+    first, second = (events.index(got) for got in events.named("got")[1:3])
+    events[first], events[second] = events[second], events[first]
+
+
+def cut_short(events: Events) -> None:
+    events.remove(events.named("got")[-1])
+
+
+def deafen(events: Events) -> None:
+    for got in events.named("got")[1:]:
+        events.remove(got)
+
+
+def forget(name: str) -> Callable[[Events], None]:
+    return lambda events: events.remove(events.first(name))
+
+
+def rewrite(name: str, **fields: object) -> Callable[[Events], None]:
+    return lambda events: events.first(name).update(fields)
+
+
+def delay_reads(seconds: float) -> Callable[[Events], None]:
+    def delay(events: Events) -> None:
+        for event in events.named("got", "recv_end"):
+            event["t"] += seconds
+
+    return delay
+
+
+def fail_after_confirmation(_: Lane, connection: Connection) -> bool:
+    confirmed = [s for s in connection.streams.values() if s.client.how("send_end") == "delivered"]
+    for stream in confirmed:
+        stream.server.first("recv_end").update(how="connection")
+    return bool(confirmed)
+
+
+def reset_a_live_phone(_: Lane, connection: Connection) -> bool:
+    connection.server.insert(0, {"e": "end", "how": "reset", "t": connection.dial["t"] - 1})
+    return True
+
+
+def stall(lane: Lane, connection: Connection) -> bool:
+    """Holds back every read of a connection, at a time with no fault to excuse it."""
+    began = connection.dial["t"]
+    return lane.calm(began, began + 8) and on_every_stream("client", delay_reads(7))(lane, connection)
+
+
+def on_end(side: str, was: str, later_s: float = 0, **fields: object) -> Doctoring:
+    """Changes how or when a connection ended."""
+
+    def doctor(_: Lane, connection: Connection) -> bool:
+        end = getattr(connection, side).first("end")
+        if end.get("how") != was:
+            return False
+        end.update(fields, t=end["t"] + later_s)
+        return True
+
+    return doctor
+
+
+def undisturbed(doctor: Doctoring) -> Doctoring:
+    """Only on a connection that met no fault."""
+
+    def only(lane: Lane, connection: Connection) -> bool:
+        up, end = connection.client.when("up"), connection.client.when("end")
+        return connection.established and lane.calm(up, end + 1) and doctor(lane, connection)
+
+    return only
+
+
+def establish(_: Lane, connection: Connection) -> bool:
+    connection.server.append({"e": "up", "t": connection.dial["t"]})
+    return True
+
+
+def fail_handshake(_: Lane, connection: Connection) -> bool:
+    connection.client[1:] = [{"e": "end", "how": "error", "t": connection.dial["t"] + 0.01}]
+    return True
+
+
+def stop_unasked(lane: Lane) -> None:
+    lane.stops.append(lane.servers.when("ready"))
+
+
+def crash(lane: Lane) -> None:
+    lane.servers.named("exit")[-1]["code"] = 101
+
+
+def lose_hints(lane: Lane) -> None:
+    for connection in lane.connections.values():
+        if connection.client.how("end") == "reset":
+            connection.client.first("end")["t"] += 5
+
+
+def count_a_repair(lane: Lane) -> None:
+    lane.metrics[-1]["values"]["audit_repairs_total"] = 1
+
+
+def never_move(lane: Lane) -> None:
+    for sample in lane.metrics:
+        sample["values"]["partition_moves_total"] = 0
+
+
+def break_background(lane: Lane) -> None:
+    lane.load["promises_kept"] = False

@@ -1,0 +1,181 @@
+"""Reads a lane's files: what was done to one server, and what each end of each connection saw."""
+
+import json
+import math
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+Event = dict[str, Any]
+# One item each time that a rule is put to the test: None if it held, or else what went wrong.
+Cases = Iterator[str | None]
+
+# How far apart two processes can note the same moment, on two machines.
+SKEW_S = 0.25
+# How long a restarted server's phones take to dial again, all at once.
+RECOVERY_S = 3
+
+
+def require(holds: object, complaint: str) -> str | None:
+    return None if holds else complaint
+
+
+class Events(list[Event]):
+    def named(self, *names: str) -> list[Event]:
+        return [event for event in self if event["e"] in names]
+
+    def first(self, *names: str) -> Event:
+        """The event, or an empty one."""
+        return next((event for event in self if event["e"] in names), {})
+
+    def when(self, name: str) -> float:
+        return float(self.first(name).get("t", math.inf))
+
+    def how(self, name: str) -> str | None:
+        return self.first(name).get("how")
+
+    def total(self, name: str) -> int:
+        return sum(event["n"] for event in self.named(name))
+
+
+@dataclass
+class Stream:
+    client: Events = field(default_factory=Events)
+    server: Events = field(default_factory=Events)
+
+    @property
+    def header(self) -> bytes:
+        return bytes.fromhex(self.client.first("open").get("hex", ""))
+
+    @property
+    def kind(self) -> str:
+        return self.header[:1].decode()
+
+
+@dataclass
+class Connection:
+    client: Events = field(default_factory=Events)
+    server: Events = field(default_factory=Events)
+    streams: dict[int, Stream] = field(default_factory=lambda: defaultdict(Stream))
+
+    @property
+    def dial(self) -> Event:
+        return self.client.first("dial")
+
+    @property
+    def established(self) -> bool:
+        return bool(self.client.first("up"))
+
+    @property
+    def silence_max(self) -> float:
+        """The idle timer restarts with a keep-alive, and runs for at least three probe timeouts (RFC 9000 10.1)."""
+        probe_timeout = 3 * self.client.first("up").get("rtt", 0)
+        return float(max(self.dial["idle"], 3 * probe_timeout) + self.dial["keep_alive"] + 2)
+
+
+@dataclass
+class Fault:
+    event: Event
+    restarted: float = math.inf
+    end: float = math.inf
+
+    @property
+    def kind(self) -> str:
+        return str(self.event["e"])
+
+    @property
+    def begin(self) -> float:
+        return float(self.event["t"])
+
+    @property
+    def length(self) -> float:
+        return self.end - self.begin
+
+    @property
+    def recovered(self) -> float:
+        """Probes back off exponentially, so the first after an outage can take as long again."""
+        return self.end + min(self.length, RECOVERY_S) + (RECOVERY_S if self.kind in ("kill", "drain") else 0.5)
+
+    def can_time_out(self, connection: Connection) -> bool:
+        return bool(2 * self.length + connection.dial["keep_alive"] >= connection.dial["idle"])
+
+
+def read_events(path: Path) -> Events:
+    # What follows the last newline is empty, or a line that SIGKILL cut short.
+    return Events(json.loads(line) for line in path.read_text().split("\n")[:-1])
+
+
+class Lane:
+    def __init__(self, directory: Path) -> None:
+        self.name = directory.name
+        self.recorded = self.name.startswith("recorder")
+        self.pad = (directory.parent / "pad").read_bytes()
+        self.servers = read_events(directory / "faults.jsonl")
+        self.clients = read_events(directory / "clients.jsonl")
+        self.lossy = bool(self.clients.first("begin")["lossy"])
+        load = directory / "load.json"
+        self.load: Event = json.loads(load.read_text()) if load.exists() else {}
+        self.metrics = self.servers.named("metrics")
+        self.lags = sorted((e["t"], e["since"]) for e in self.servers.named("behind") + self.clients.named("behind"))
+        self.faults = self._faults()
+        self.stops: list[float] = []
+        self.connections: dict[int, Connection] = defaultdict(Connection)
+        self._add(directory / "client.jsonl", "client")
+        for path in sorted(directory.glob("server-*.jsonl")):
+            self._add(path, "server")
+
+    def _faults(self) -> list[Fault]:
+        faults: list[Fault] = []
+        for event in self.servers:
+            if event["e"] in ("kill", "drain", "pause", "cut"):
+                faults.append(Fault(event))
+            elif faults and event["e"] == "start":
+                faults[-1].restarted = event["t"]
+            elif faults and event["e"] == "ready":
+                faults[-1].end = event["t"]
+        return faults
+
+    def _add(self, path: Path, side: str) -> None:
+        for event in read_events(path):
+            if event["c"] is None:
+                self.stops.append(event["t"])
+                continue
+            connection = self.connections[event["c"]]
+            getattr(connection if event["s"] is None else connection.streams[event["s"]], side).append(event)
+
+    def death(self, connection: Connection) -> Fault | None:
+        """The kill or drain that ended the process which answered this connection."""
+        answered = min(connection.client.when("up"), connection.client.when("end"))
+        return next((f for f in self.faults if f.kind in ("kill", "drain") and answered < f.restarted), None)
+
+    def killed_at(self, connection: Connection) -> float:
+        death = self.death(connection)
+        return death.begin if death and death.kind == "kill" else math.inf
+
+    def lost_at(self, connection: Connection) -> float:
+        """When the first fault began that the connection need not survive."""
+        ends = (f.begin for f in self.faults if f.end > connection.dial["t"] and f.can_time_out(connection))
+        return min(self.killed_at(connection), min(ends, default=math.inf))
+
+    def working_time(self, since: float, until: float) -> float:
+        """How much of that time had no fault and no recovery from one."""
+        working = 0.0
+        for fault in self.faults:
+            working += max(0, min(until, fault.begin - SKEW_S) - since)
+            since = max(since, fault.recovered)
+        return working + max(0, until - since)
+
+    def calm(self, since: float, until: float) -> bool:
+        return not any(fault.begin - SKEW_S < until and since < fault.recovered for fault in self.faults)
+
+    def starved(self, since: float, until: float) -> bool:
+        """Whether the kernel kept a thread of either end waiting for over 10 ms in that time."""
+        nearby = self.lags[bisect_left(self.lags, (since, 0)) : bisect_left(self.lags, (until + 5, 0))]
+        return any(began < until for _, began in nearby)
+
+    def overloaded(self, since: float, until: float) -> bool:
+        samples = (sample["values"] for sample in self.metrics if since - 1 < sample["t"] < until + 1)
+        return any(v["load_permille"] > 800 or v["queue_delay_microseconds"] > 10_000 for v in samples)

@@ -1,0 +1,1 @@
+"""Runs servers, clients and faults, and notes what it did. It judges nothing."""
