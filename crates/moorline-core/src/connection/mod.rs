@@ -36,7 +36,7 @@ use crate::keys::{IdContents, OneRttKeys};
 use crate::partition::{Bookkeeping, Key};
 use crate::tls::PeerInfo;
 use crate::wire::Level;
-use crate::{Code, Handler, Instant, MILLISECOND, Metric, Side, Tap, TapEvent, TransportConfig};
+use crate::{Handler, Instant, MILLISECOND, Metric, Side, Tap, TapEvent, TransportConfig};
 use crypto_stream::CryptoStream;
 use datagrams::Datagrams;
 use epilogue::Epilogue;
@@ -259,7 +259,7 @@ impl Connection {
         cx.metrics.count(Metric::StreamOverflows);
         tracing::debug!(remote = %self.path.route.remote, held = self.held(), "over the memory budget");
         if !self.streams.evict_largest(self.config.overflow_code) {
-            self.fail(cx, Code::INTERNAL_ERROR.because("unread data passed the endpoint's memory budget"));
+            self.fail(cx, streams::over_budget());
         }
     }
 

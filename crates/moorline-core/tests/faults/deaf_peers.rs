@@ -1,7 +1,7 @@
 //! Peers that stop reading, and hold memory that others need.
 
 use crate::harness::*;
-use moorline_core::SendError;
+use moorline_core::{ReadError, SendError};
 
 #[test]
 fn a_peer_that_stops_reading_cannot_keep_newcomers_out() {
@@ -19,4 +19,26 @@ fn a_peer_that_stops_reading_cannot_keep_newcomers_out() {
     world.expect(SECOND, |_| newcomer.log().confirmed);
     assert_eq!(server.send_end(stream), Some(Err(SendError::Overflow)));
     assert_eq!(client.error(), None);
+}
+
+#[test]
+fn a_stream_evicted_at_its_reader_is_not_delivered_at_its_sender_when_the_stop_is_lost() {
+    let (mut world, client, server) = World::connected(|config| config.memory_budget = 30_000);
+    server.log().paused = true;
+    let streams = [world.open(&client), world.open(&client)];
+    world.set_link(|datagram| match datagram.has(|frame| matches!(frame, Frame::StopSending { .. })) {
+        true => Fate::Lose,
+        false => Fate::Pass,
+    });
+    for (stream, len) in streams.into_iter().zip([20_000, 12_000]) {
+        world.write(&client, stream, pattern(len), false);
+        world.run_for(5 * RTT);
+    }
+    world.expect(SECOND, |_| server.read_end(streams[0]) == Some(Err(ReadError::Overflow)));
+
+    world.write(&client, streams[0], vec![], true);
+    world.run_for(2 * RTT);
+    world.heal();
+    world.expect(2 * SECOND, |_| client.send_end(streams[0]).is_some() || client.error().is_some());
+    assert_eq!((client.send_end(streams[0]), client.peer_failure()), (None, Some(Code::INTERNAL_ERROR)));
 }

@@ -190,15 +190,14 @@ impl Connection {
                 }
             }
             SentFrame::AckFrequency(sequence) => self.recovery.ack_frequency.on_settled(sequence, acked),
-            SentFrame::Stop(stream) if !acked => streams.on_stop_lost(stream),
+            SentFrame::Stop(stream) => streams.on_stop_settled(stream, acked),
             SentFrame::MaxData if !acked => streams.on_max_data_lost(),
             SentFrame::MaxStreamData(stream) if !acked => streams.on_max_stream_data_lost(stream),
             SentFrame::MaxStreams(direction) if !acked => streams.on_max_streams_lost(direction),
             SentFrame::DataBlocked if !acked => streams.on_data_blocked_lost(),
             SentFrame::StreamDataBlocked(stream) if !acked => streams.on_stream_data_blocked_lost(stream),
             SentFrame::StreamsBlocked(direction) if !acked => streams.on_streams_blocked_lost(direction),
-            SentFrame::Stop(_)
-            | SentFrame::MaxData
+            SentFrame::MaxData
             | SentFrame::MaxStreamData(_)
             | SentFrame::MaxStreams(_)
             | SentFrame::DataBlocked

@@ -183,8 +183,8 @@ impl Streams {
         self.update(id, |stream| stream.send.on_reset_settled(acked));
     }
 
-    pub fn on_stop_lost(&mut self, id: StreamId) {
-        self.update(id, |stream| stream.receive.repeat_stop());
+    pub fn on_stop_settled(&mut self, id: StreamId, acked: bool) {
+        self.update(id, |stream| stream.receive.on_stop_settled(acked));
     }
 
     pub fn on_max_data_lost(&mut self) {

@@ -20,7 +20,7 @@ mod writer;
 pub(crate) use admission::{Admitted, Room};
 pub(crate) use assembler::Assembler;
 pub(crate) use events::StreamEvent;
-pub(crate) use receive::Growth;
+pub(crate) use receive::{Growth, over_budget};
 pub(crate) use send_buffer::{SendBuffer, Source};
 pub use writer::StreamWriter;
 

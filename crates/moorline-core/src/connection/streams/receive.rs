@@ -27,6 +27,8 @@ struct Rare {
     assembler: Option<Assembler>,
     reset_code: u64,
     stop_code: u64,
+    /// It was stopped for holding too much, and the peer has not acknowledged that.
+    unannounced_overflow: bool,
 }
 
 pub(super) struct ReceiveHalf {
@@ -58,6 +60,11 @@ pub(crate) struct Growth {
     /// A window whose half is used up within this many milliseconds is what limits the peer.
     pub within_ms: u32,
     pub now_ms: u32,
+}
+
+/// Ends a connection whose unread stream must go, and is too far on to be stopped.
+pub(crate) fn over_budget() -> TransportError {
+    Code::INTERNAL_ERROR.because("unread data passed the endpoint's memory budget")
 }
 
 impl ReceiveHalf {
@@ -144,6 +151,10 @@ impl ReceiveHalf {
     ) -> Result<Option<(&'a [u8], bool)>, TransportError> {
         let (end, new_fin) = (offset + data.len() as u64, fin && !self.size_is_final);
         self.extend_to(end, fin)?;
+        // Acknowledging this FIN would pass off bytes that were discarded as delivered (P1).
+        if new_fin && self.rare.as_ref().is_some_and(|rare| rare.unannounced_overflow) {
+            return Err(over_budget());
+        }
         if !self.is_reading() || (end <= self.consumed && !new_fin) {
             return Ok(None);
         }
@@ -264,6 +275,7 @@ impl ReceiveHalf {
     pub fn overflow(&mut self, code: u64) {
         self.stop(code);
         self.reader = Reader::Overflowed;
+        self.rare.get_or_insert_default().unannounced_overflow = true;
     }
 
     pub fn write_control(&mut self, stream: StreamId, sink: &mut FrameSink<'_>) {
@@ -279,8 +291,12 @@ impl ReceiveHalf {
         }
     }
 
-    pub fn repeat_stop(&mut self) {
-        self.owes_stop = true;
+    pub fn on_stop_settled(&mut self, acked: bool) {
+        if !acked {
+            self.owes_stop = true;
+        } else if let Some(rare) = &mut self.rare {
+            rare.unannounced_overflow = false;
+        }
     }
 
     pub fn repeat_limit(&mut self) {
