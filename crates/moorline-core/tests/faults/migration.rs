@@ -40,7 +40,7 @@ fn a_download_that_fills_the_window_resumes_soon_after_the_address_changes() {
 fn hundreds_of_moves_are_each_validated_and_leave_nothing_behind() {
     let (mut world, client, server) = World::connected(|_| {});
     world.wire.clear();
-    let mut ids = HashSet::with_capacity(2000);
+    let mut ids = HashSet::with_capacity(4000);
     let mut rebind = |times: usize| {
         for time in 0..times {
             world[CLIENT].address = world.new_address();
@@ -55,7 +55,8 @@ fn hundreds_of_moves_are_each_validated_and_leave_nothing_behind() {
     };
     // Each shard of the endpoints' tables of reset tokens is allocated by its first use.
     rebind(3000);
-    let growth = allocation_counter::measure(|| rebind(500)).bytes_current;
+    // More than as many again, or a leak could hide in the spare capacity of a vector that doubles.
+    let growth = allocation_counter::measure(|| rebind(3500)).bytes_current;
     assert!(growth < 2000, "{growth}");
     world.expect_working(&client, &server);
 }

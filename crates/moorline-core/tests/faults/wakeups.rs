@@ -339,21 +339,24 @@ fn copies_with_other_boundaries_may_be_acknowledged_in_any_order_and_twice() {
         let stream = world.open(&server);
         world.write(&server, stream, pattern(700), false);
         world.write(&server, stream, pattern(700), true);
-        let copies = |world: &World| -> Vec<Packet> {
+        let copies_of = |world: &World| -> Vec<Packet> {
             let datagrams = world[raw].received.iter().filter(|datagram| datagram.has(is_data));
             datagrams.map(|datagram| datagram.packets[0].clone()).collect()
         };
-        world.expect(SECOND, |world| copies(world).len() >= 4);
-        let copies = copies(&world);
+        world.expect(SECOND, |world| copies_of(world).len() >= 4);
+        let copies = copies_of(&world);
         assert!(copies[2].size > copies[0].size + 300);
 
         for number in order.iter().chain(&order).map(|&copy| copies[copy].number) {
             world[raw].send_ack(std::iter::once(number..number + 1));
             world.run_for(RTT / 2);
         }
-        // Some orders look like a loss, and draw a third copy.
-        world[raw].acknowledge(Level::OneRtt);
+        // Some orders look like a loss, and draw a third copy. Only that excuses a further acknowledgement.
         world.run_for(RTT / 2);
+        if copies_of(&world).len() > 4 {
+            world[raw].acknowledge(Level::OneRtt);
+            world.run_for(RTT / 2);
+        }
         assert_eq!(server.send_end(stream), Some(Ok(())));
         assert_eq!((world.stats(&server).open_streams, world[SERVER].count(Metric::HeldBytes)), (0, 0));
     }
