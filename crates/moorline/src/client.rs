@@ -38,8 +38,8 @@ impl ClientBuilder {
         self
     }
 
-    /// Whether to move to a new port when socket calls keep failing, or when probes go unanswered
-    /// and nothing at all arrives. On.
+    /// Whether to move to a new port when socket calls keep failing, or when a connection has had no answer
+    /// for a quarter of its idle timeout and nothing at all arrives. On.
     pub fn auto_rebind(mut self, rebind: bool) -> Self {
         self.auto_rebind = rebind;
         self

@@ -202,7 +202,7 @@ impl Connection {
     }
 
     /// RFC 9000 10.1.
-    fn idle_timeout(&self) -> Micros {
+    pub(super) fn idle_timeout(&self) -> Micros {
         (Micros::from(self.idle_timeout_ms) * MILLISECOND).max(3 * self.recovery.probe_timeout())
     }
 

@@ -19,6 +19,7 @@ mod parameters;
 mod path;
 mod receive;
 mod recovery;
+mod silence;
 mod step;
 mod streams;
 mod transmit;
@@ -94,6 +95,8 @@ pub(crate) struct Connection {
     id_in_use: IdInUse,
     last_received: Instant,
     idle_since: Instant,
+    /// When a client that has heard nothing next suspects its socket.
+    suspicion_time: Instant,
     idle_timeout_ms: u32,
     peer_datagram_frame_max: u16,
     sent_since_received: bool,

@@ -50,6 +50,7 @@ pub(super) enum Timer {
     Recovery(Level),
     Repeat,
     KeepAlive,
+    Silence,
     Application,
 }
 
@@ -94,6 +95,7 @@ impl Connection {
             (recovery, Timer::Recovery(level)),
             (self.space.sent.repeat_time, Timer::Repeat),
             (self.keep_alive_deadline(), Timer::KeepAlive),
+            (self.silence_deadline(), Timer::Silence),
             (self.application_timer, Timer::Application),
         ];
         let earlier = |best: (Instant, Timer), timer: (Instant, Timer)| if timer.0 < best.0 { timer } else { best };

@@ -51,6 +51,7 @@ impl Connection {
             id_in_use: IdInUse { config_id: cx.stamp().config_id, counter: 0 },
             last_received: cx.now,
             idle_since: cx.now,
+            suspicion_time: Instant::default(),
             idle_timeout_ms: (micros(config.idle_timeout) / MILLISECOND) as u32,
             peer_datagram_frame_max: 0,
             sent_since_received: false,

@@ -56,6 +56,7 @@ impl Connection {
                     self.streams.repeat_blocked();
                     self.probe(cx.now, Level::OneRtt, 1);
                 }
+                Timer::Silence => self.on_silence(cx),
                 Timer::Application => {
                     self.application_timer = Instant::NEVER;
                     self.call(cx, |handler, turn| handler.on_timer(turn));

@@ -49,3 +49,22 @@ fn two_challenges_from_a_new_address_are_both_answered_within_the_amplification_
     assert!(answers.iter().map(|datagram| datagram.bytes.len()).sum::<usize>() <= 3 * size);
     assert!([1, 2].iter().all(|&token| answers.iter().any(|it| it.has(|frame| frame == Frame::PathResponse(token)))));
 }
+
+/// Whether a client that sends a small message every 20 ms asks for a new socket during or after an outage.
+fn suspects_its_socket_after(outage: Micros) -> bool {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = world.open(&client);
+    world.set_link(|_| Fate::Lose);
+    for _ in 0..outage / RTT {
+        client.connection.post(stream, vec![0].into()).unwrap();
+        world.run_for(RTT);
+    }
+    world.heal();
+    world.expect(10 * SECOND, |_| server.read_len(stream) as u64 == outage / RTT);
+    world[CLIENT].partition(0).take_network_suspicion()
+}
+
+#[test]
+fn a_client_asks_for_a_new_socket_only_when_an_outage_outlasts_a_quarter_of_the_idle_timeout() {
+    assert_eq!([2, 5, 7, 9].map(|seconds| suspects_its_socket_after(seconds * SECOND)), [false, false, false, true]);
+}

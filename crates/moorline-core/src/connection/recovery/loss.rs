@@ -10,9 +10,6 @@ use crate::{Instant, Metric, Micros, Side, TapEvent, TransportError};
 const PERSISTENT_CONGESTION_TIMEOUTS: u64 = 3;
 /// What unanswered probes may add to the bytes in flight.
 const PROBE_BYTES_MAX: u64 = 64 << 10;
-/// A client that has had this many probe timeouts in a row, for this long, suspects its network.
-const SUSPICIOUS_BACKOFF: u8 = 3;
-const SUSPICIOUS_SILENCE: Micros = 2 * crate::SECOND;
 
 impl Connection {
     pub(in crate::connection) fn on_ack(
@@ -253,8 +250,6 @@ impl Connection {
         {
             ecn.on_silence();
         }
-        let silent = self.recovery.backoff >= SUSPICIOUS_BACKOFF && cx.now - self.last_received >= SUSPICIOUS_SILENCE;
-        cx.suspects_network |= silent && self.may_change_address();
         // Other spaces share the datagram (RFC 9002 6.2.4). A server that has dropped its handshake
         // keys hears only the 1-RTT packet.
         for other in LEVELS {
