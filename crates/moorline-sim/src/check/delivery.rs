@@ -125,9 +125,11 @@ impl Checker {
     /// Once all is over: whatever a sender was told had been delivered, was.
     pub fn judge_confirmations(&self) -> Verdict {
         for sender in self.ends().filter(|sender| self.party(sender.peer()).life != Life::Lost) {
-            for (stream, flow) in self.party(sender).flows.iter().filter(|(_, flow)| !flow.is_abandoned_by_reader()) {
+            for (stream, flow) in self.party(sender).flows.iter().filter(|(_, flow)| flow.stop_codes.is_empty()) {
                 let (bytes, fin) = flow.confirmed;
-                let was_read = flow.read >= bytes && (!fin || flow.read_end == Some(ReadEnd::Fin));
+                // A close vouches only for acknowledged bytes, which an unfinished stream can still lose to the budget.
+                let has_bytes = flow.read >= bytes || flow.has_reader_overflowed;
+                let was_read = has_bytes && (!fin || flow.read_end == Some(ReadEnd::Fin));
                 demand!(was_read, "P1 false confirmation", "{sender} was told that stream {stream} arrived: {flow:?}");
             }
         }

@@ -13,8 +13,10 @@ use std::collections::{BTreeMap, BTreeSet};
 const TRANSIT_MAX: Micros = SECOND;
 /// The default of RFC 9000 18.2, which is what Moorline advertises.
 const MAX_ACK_DELAY: Micros = 25 * MS;
-/// A packet may be dropped once this many have passed it (RFC 9000 13.2.3), or wait with it in a connection's queue.
+/// A packet may be dropped once this many have passed it (RFC 9000 13.2.3).
 const REORDERING_MAX: u64 = 60;
+/// The full-size packets that surely fit in a connection's queue, which takes 256 KiB from other partitions.
+const QUEUED_PACKETS_MAX: usize = 150;
 /// For a worker to wake, and for its timers' granularity.
 const ACK_SLACK: Micros = 15 * MS;
 
@@ -148,7 +150,7 @@ impl Checker {
         let Some(end) = wire.end.filter(|_| packet.level == Level::OneRtt) else { return Ok(()) };
         if wire.is_confirmed && !wire.has_ended {
             wire.undecrypted.insert(packet.number, now);
-            if wire.outstanding.len() as u64 > REORDERING_MAX {
+            if wire.outstanding.len() > QUEUED_PACKETS_MAX {
                 wire.excused_below = packet.number + 1;
             }
             self.expect(end, TRANSIT_MAX, Deadline::Decrypted(packet.number));
