@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
+from statistics import median
 
 from .doctor import Doctoring
 from .record import Lane
@@ -82,10 +83,12 @@ def describe(lane: Lane) -> str:
     streams = [stream for connection in established for stream in connection.streams.values()]
     read = sum(stream.client.total("got") + stream.server.total("got") for stream in streams)
     ends = Counter(connection.client.how("end") for connection in established)
-    peak = {name: max(m["values"][name] for m in lane.metrics) for name in ("connections", "load_permille")}
+    peak = max(sample["values"]["connections"] for sample in lane.metrics)
+    load = median(sample["values"]["load_permille"] for sample in lane.metrics) / 10
+    refused = sum(connection.client.how("end") == "refused" for connection in lane.connections.values())
     return (
-        f"{lane.name}: {len(established)} connections {dict(ends)}, {len(streams)} streams, {read / 1e6:.0f} MB read; "
-        f"at its peak {peak['connections']:.0f} connections and {peak['load_permille'] / 10:.0f}% load"
+        f"{lane.name}: {len(established)} connections {dict(ends)}, {refused} refused, {len(streams)} streams, "
+        f"{read / 1e6:.0f} MB read; the server held up to {peak:.0f}, at a median load of {load:.0f}%"
     )
 
 
