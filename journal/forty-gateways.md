@@ -1,0 +1,51 @@
+# Forty gateways on separate machines
+
+## The problem
+
+Everything else runs on loopback, with one clock and no real link. Harbor's fleet had never run at its own size.
+[The fleet test](../docs/fleet-test.md) has the figures. This is how its shape was chosen.
+
+## Which message rate
+
+The machines were virtual, and joined by a user-space tunnel with one thread on each. I expected it to carry some
+25,000 packets a second, and began at a tenth of `harbor.toml`'s rate. That guess was low by a factor of seven.
+
+| rate | vCPUs, workers | gateway and tunnel, in cores | outcome at 50,000 phones |
+|---|---|---|---|
+| a tenth | 4, 2 | 0.7 and 0.4 | p99 5.2 ms, nothing lost |
+| a quarter | 8, 2 | 1.0 and 0.5 | p99 6.3 ms, nothing lost |
+| all | 4, 3 | 1.8 and 0.8 | 19% of the gateway's packets lost. Stopped after 100 s, still in the ramp. |
+| all | 8, 4 | 2.0 and 0.9 | 14% lost. Stopped after 100 s, with no verdict. |
+| all, with no time limit | 8, 4 | | 12% lost, a ramp of 90 s, p50 662 ms, 29 ticks over 10 s late |
+
+At the full rate the tunnel's thread on the phones' machine was at 97% or more, and its queue dropped packets. More
+cores did not help. A quarter leaves the tunnel room for a slow machine and for a rush of reconnections. A half was not
+tried. With the machine's other work a quarter takes 1.7 cores, so 4 vCPUs were chosen, and 2 were not tried.
+
+The 29 late ticks are a broken promise by the phones' rule, which takes a path as clean unless the workload says
+otherwise. The one example kept was silent for 26 s. Probes that back off from a round trip of a second or more would
+explain it, but that was not proved. Loss recovery changed afterwards (`9b23d60`, `7e69c15`), and the full rate was not
+run again.
+
+## One phones machine for each gateway
+
+`--expect-outages` excuses every gateway of a `moorline phones` process. With one process for each gateway, 32 of
+them could run with no excuse at all, and the two 5 s faults could be held to no lost connection.
+
+## What the run found
+
+All 40 verdicts were clean at the first attempt, so nothing was fixed. These needed an explanation:
+
+- **The restart with hints was the slowest**: 39 s to 99%, against 15 s without. Hints tell all 50,000 phones at once,
+  and the phones' two threads could not take that. Their sockets dropped 701,355 packets, while the gateway's dropped
+  none and its workers were under 70% busy. The drops ended after 22 s, but about 1% of the phones stayed out for 20 s
+  more. Round trips of 6 s had been sampled, so long probe timeouts are the likely cause, again not proved. One run on
+  different machines is no comparison of hints. [That](restart-hints.md) was made on one box. Next time, give the
+  struck gateways' phones more threads.
+- **4% of the datagrams at untouched gateways were unroutable.** They come with phones that vanish. On one box with
+  5,000 phones on shared ports there were 2,682 with `vanish_share = 0.3`, and 2 with 0. A vanished phone's port is
+  still open, so the phones' endpoint answers the gateway's probes with resets, and a client's first ID has no token
+  by which the gateway could know them.
+- **Untouched gateways sent 43 stateless resets**, and none of their phones lost a connection to one.
+- **Two untouched gateways refused 375 handshakes.** At the one with 369 they came in the same stretches as its delays
+  of over 50 ms. A gateway that is behind refuses newcomers by design.
