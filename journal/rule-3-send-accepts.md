@@ -21,7 +21,7 @@ behind a download.
 **Accepted bytes leave first come, first served.** The first plan was round robin among streams. It
 fails P1: ten accepted packets on one stream, beside 25 streams that refill constantly, wait 250
 packets. Serving by priority fails the same way. Rounds ("all that was accepted before the round
-began") allow twice the wait. A plain queue of runs is exact. Its one flaw is F19, a message behind a
+began") allow twice the wait. A plain queue of runs is exact. Its one flaw is a message behind a
 paced window of bulk, so small writes may pass, from a budget that bulk refills at one byte in eight.
 
 **Priority acts only at admission**, and every eighth turn ignores it.

@@ -72,7 +72,7 @@ Where the checker was wrong, and what it says now:
 | It demanded | But | Now |
 |---|---|---|
 | No packet is seen twice. | An ended connection keeps no record, and applies nothing but a close. | Judged until the end. |
-| Every whole packet is processed. | A receiver may forget old gaps, a connection's queue has a cap, and a sibling cannot forward a close behind a long header. | Not if 60 have passed it, its flight is over 60, or its sender has ended. |
+| Every whole packet is processed. | A receiver may forget old gaps, a connection's queue has a cap, and a sibling cannot forward a close behind a long header. | Not if 60 have passed it, its flight is over 150, or its sender has ended. |
 | The deadline, unless the network was at fault. | Partitions can reorder, and a troubled handshake can overflow the early packets. | Both count as trouble. |
 | The deadline, by the latest transit time. | A queue that has just drained still delayed the ACK. | The longest transit since the acceptance. |
 | Progress for all that was queued. | What is queued behind a close is refused. | Only what came before the close. |

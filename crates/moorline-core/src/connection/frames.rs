@@ -1,6 +1,6 @@
 //! What each received frame does (RFC 9000 19).
 
-use super::epilogue::Epilogue;
+use super::handshake::Epilogue;
 use super::{Connection, Context, TOKEN_LEN_MAX};
 use crate::wire::{Frame, Level, Reader};
 use crate::{Code, Route, Side, StreamId, TransportError};

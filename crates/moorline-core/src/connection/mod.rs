@@ -5,9 +5,7 @@
 //! Each other concern has a small type of its own.
 
 mod context;
-mod crypto_stream;
 mod datagrams;
-mod epilogue;
 mod frames;
 mod handshake;
 mod ids;
@@ -15,7 +13,6 @@ mod lifecycle;
 mod next;
 mod open;
 mod operation;
-mod parameters;
 mod path;
 mod receive;
 mod recovery;
@@ -38,10 +35,8 @@ use crate::partition::{Bookkeeping, Key};
 use crate::tls::PeerInfo;
 use crate::wire::Level;
 use crate::{Handler, Instant, MILLISECOND, Metric, Side, Tap, TapEvent, TransportConfig};
-use crypto_stream::CryptoStream;
 use datagrams::Datagrams;
-use epilogue::Epilogue;
-use handshake::{EarlyLevel, Handshake};
+use handshake::{CryptoStream, EarlyLevel, Epilogue, Handshake};
 use ids::{LocalIds, PeerIds};
 use lifecycle::Phase;
 use path::Path;

@@ -1,13 +1,12 @@
 //! How a connection begins, at either end.
 
-use super::epilogue::Epilogue;
-use super::handshake::Handshake;
+use super::handshake::{Epilogue, Handshake, parameters};
 use super::ids::{LocalIds, PeerIds};
 use super::lifecycle::Phase;
 use super::path::Path;
 use super::recovery::{Recovery, Space};
 use super::streams::Streams;
-use super::{Connection, Context, IdInUse, parameters};
+use super::{Connection, Context, IdInUse};
 use crate::keys::LevelKeys;
 use crate::partition::{Bookkeeping, Key};
 use crate::tls::{ServerTls, Session};

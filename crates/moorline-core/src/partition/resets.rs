@@ -2,12 +2,12 @@
 
 use super::Partition;
 use super::directory::Key;
+use crate::wire::ResetToken;
 use crate::{Ecn, Instant, MILLISECOND, Metric, Micros, Outbox, Route};
 use rand::RngCore;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::net::SocketAddr;
 
-const SIZE_MIN: usize = 21;
 /// Larger than the smallest packet that any peer's ID length allows, so that it passes for one.
 const SIZE_MAX: usize = 43;
 /// Each address and port may draw a burst of resets, and then one in each interval. Many connections
@@ -44,7 +44,7 @@ impl ResetLimiter {
 impl Partition {
     /// Answers a datagram of `trigger_size` bytes. The reset is smaller, so that no loop can last.
     pub(super) fn answer_with_reset(&mut self, route: Route, id: &[u8], trigger_size: usize, out: &mut Outbox) {
-        if trigger_size <= SIZE_MIN {
+        if trigger_size <= ResetToken::RESET_SIZE_MIN {
             self.cx.metrics.count(Metric::DroppedUnroutable);
         } else if self.reset_limiter.allows(self.cx.now, route.remote) {
             self.send_reset(route, id, SIZE_MAX.min(trigger_size - 1), out);

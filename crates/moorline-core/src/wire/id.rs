@@ -47,7 +47,7 @@ pub struct ResetToken(pub [u8; 16]);
 
 impl ResetToken {
     /// The shortest stateless reset (RFC 9000 10.3).
-    pub const RESET_SIZE_MIN: usize = 21;
+    pub(crate) const RESET_SIZE_MIN: usize = 21;
 
     /// The token that `datagram` would carry if it were a stateless reset.
     pub fn tail_of(datagram: &[u8]) -> Option<Self> {

@@ -134,7 +134,7 @@ impl Flow {
         }
     }
 
-    pub fn is_abandoned_by_reader(&self) -> bool {
+    fn is_abandoned_by_reader(&self) -> bool {
         !self.stop_codes.is_empty() || self.has_reader_overflowed
     }
 }

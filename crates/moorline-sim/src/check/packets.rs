@@ -74,7 +74,7 @@ impl Wire {
         self.latest_rtt.max(self.smoothed_rtt.unwrap_or(0))
     }
 
-    pub fn is_validating(&self) -> bool {
+    fn is_validating(&self) -> bool {
         self.challenges.iter().any(|(route, _)| Some(*route) == self.route)
     }
 

@@ -1,7 +1,7 @@
 //! What trails a handshake in 1-RTT packets: HANDSHAKE_DONE, session tickets and an address token.
 
-use super::crypto_stream::CryptoStream;
-use super::recovery::{FrameSink, Notice, SentFrame};
+use super::CryptoStream;
+use crate::connection::recovery::{FrameSink, Notice, SentFrame};
 use crate::tls::Session;
 use crate::wire::{Frame, Level};
 use crate::{Code, TransportError};
@@ -12,7 +12,7 @@ const CERTIFICATE_REQUEST: u8 = 13;
 const UNEXPECTED_MESSAGE: Code = Code::from_tls_alert(10);
 
 /// A server drops this once all of it is acknowledged. A client keeps it, as tickets can come at any time.
-pub(super) struct Epilogue {
+pub(in crate::connection) struct Epilogue {
     pub crypto: CryptoStream,
     done: Notice,
     token: Vec<u8>,

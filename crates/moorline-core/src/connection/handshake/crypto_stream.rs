@@ -1,14 +1,14 @@
 //! One encryption level's TLS bytes, in both directions (RFC 9001 4.1.3).
 
-use super::recovery::{FrameSink, SentFrame};
-use super::streams::{Assembler, SendBuffer, Source};
+use crate::connection::recovery::{FrameSink, SentFrame};
+use crate::connection::streams::{Assembler, SendBuffer, Source};
 use crate::{Code, TransportError, wire};
 use std::ops::Range;
 
 /// How far ahead of what TLS has read a peer may send. TLS itself bounds a message at 64 KiB.
 const BUFFERED_MAX: u64 = 32 << 10;
 
-pub(super) struct CryptoStream {
+pub(in crate::connection) struct CryptoStream {
     outgoing: SendBuffer,
     sent: u64,
     pub incoming: Assembler,

@@ -1,6 +1,12 @@
 //! The handshake: its two extra packet number spaces, and the TLS session that drives it (RFC 9001 4).
 
-use super::crypto_stream::CryptoStream;
+mod crypto_stream;
+mod epilogue;
+pub(super) mod parameters;
+
+pub(super) use crypto_stream::CryptoStream;
+pub(super) use epilogue::Epilogue;
+
 use super::recovery::Space;
 use super::{Connection, Context, Operation};
 use crate::keys::{self, LevelKeys};

@@ -1,9 +1,9 @@
 //! The transport parameters that we offer, and what we take from the peer's (RFC 9000 7.4).
 
-use super::ids::PeerIds;
-use super::recovery::{MAX_ACK_DELAY, MIN_ACK_DELAY, Mtu};
-use super::streams::Streams;
-use super::{Connection, Context};
+use crate::connection::ids::PeerIds;
+use crate::connection::recovery::{MAX_ACK_DELAY, MIN_ACK_DELAY, Mtu};
+use crate::connection::streams::Streams;
+use crate::connection::{Connection, Context};
 use crate::keys::ENVELOPE_OVERHEAD_V6;
 use crate::wire::{DATAGRAM_SIZE_MIN, TransportParameters};
 use crate::{Code, MILLISECOND, Side, TransportConfig, TransportError, micros};
@@ -14,7 +14,7 @@ const IPV6_EXTRA: u16 = 20;
 const DATAGRAM_FRAME_SIZE_MAX: u64 = 65_535;
 
 /// `forwarded`: the peer's packets may have to fit in an envelope.
-pub(super) fn ours(config: &TransportConfig, forwarded: bool) -> TransportParameters {
+pub(in crate::connection) fn ours(config: &TransportConfig, forwarded: bool) -> TransportParameters {
     let envelope = if forwarded { ENVELOPE_OVERHEAD_V6 + usize::from(IPV6_EXTRA) } else { 0 };
     TransportParameters {
         max_idle_timeout_ms: micros(config.idle_timeout) / MILLISECOND,
@@ -34,7 +34,11 @@ pub(super) fn ours(config: &TransportConfig, forwarded: bool) -> TransportParame
 }
 
 impl Connection {
-    pub(super) fn take_peer_parameters(&mut self, cx: &mut Context, bytes: &[u8]) -> Result<(), TransportError> {
+    pub(in crate::connection) fn take_peer_parameters(
+        &mut self,
+        cx: &mut Context,
+        bytes: &[u8],
+    ) -> Result<(), TransportError> {
         let peer = TransportParameters::decode(self.side.peer(), bytes)?;
         let Some(handshake) = &mut self.handshake else { return Ok(()) };
 
