@@ -2,8 +2,8 @@
 
 use crate::harbor;
 use anyhow::{Context, Result, anyhow};
-use moorline::rustls::pki_types::{CertificateDer, pem::PemObject};
 use moorline::rustls::{AlertDescription as Alert, KeyLogFile};
+use moorline::tls::certificates_from_pem;
 use moorline::{Client, ClientTls, Code, ConnectError, Connection, ConnectionError, EndpointConfig};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
@@ -104,12 +104,10 @@ impl Arguments {
 
     fn tls(&self) -> Result<ClientTls> {
         let unusable = |path: &PathBuf| format!("cannot use {}", path.display());
+        let read = |path: &PathBuf| anyhow::Ok(certificates_from_pem(&std::fs::read(path)?)?);
         let builder = match (&self.pin, &self.ca) {
-            (Some(path), _) => ClientTls::pinned(CertificateDer::from_pem_file(path).with_context(|| unusable(path))?),
-            (_, Some(path)) => {
-                let pem = std::fs::read(path).with_context(|| unusable(path))?;
-                ClientTls::trusting_pem(&pem).with_context(|| unusable(path))?
-            }
+            (Some(path), _) => ClientTls::pinned(read(path).with_context(|| unusable(path))?.swap_remove(0)),
+            (_, Some(path)) => ClientTls::trusting(read(path).with_context(|| unusable(path))?),
             (None, None) => moorline::platform_trust()?,
         };
         Ok(builder.alpn([&self.alpn]).key_log(Arc::new(KeyLogFile::new())).build()?)
@@ -132,6 +130,9 @@ impl Arguments {
                 _ if self.pin.is_some() => "The server's certificate is not the pinned one.".into(),
                 Alert::UnknownCA | Alert::DecryptError => {
                     "No trusted authority signed the server's certificate. Name one with --ca, or the certificate itself with --pin.".into()
+                }
+                Alert::CertificateUnknown if ours.reason.contains("CaUsedAsEndEntity") => {
+                    "The server's certificate is marked as an authority, as `openssl req -x509` does by default. Trust it with --pin, or make one with `moorline cert`.".into()
                 }
                 Alert::CertificateExpired => "Check the certificate's dates, and this machine's clock.".into(),
                 Alert::BadCertificate => format!(

@@ -43,3 +43,16 @@ fn traces_and_keys_are_written_when_the_environment_asks() {
     assert!(fs::read_to_string(site.path("keys.log")).unwrap().contains("SERVER_TRAFFIC_SECRET_0"));
     assert_eq!(site.path("traces").read_dir().unwrap().count(), 1);
 }
+
+#[test]
+fn a_certificate_that_is_marked_as_an_authority_can_only_be_pinned() {
+    let (site, key) = (Site::new(), rcgen::KeyPair::generate().unwrap());
+    let mut parameters = rcgen::CertificateParams::new(["127.0.0.1".into()]).unwrap();
+    parameters.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+    site.write("cert.pem", format!("\u{feff}{}", parameters.self_signed(&key).unwrap().pem()));
+    site.write("key.pem", key.serialize_pem());
+    let gateway = site.gateway("");
+    let error = site.fail(&format!("connect {} --ca cert.pem", gateway.address));
+    assert!(error.contains("marked as an authority"), "{error}");
+    assert_eq!(site.run(&format!("connect {} --pin cert.pem", gateway.address), b"Eahoy").stdout, b"ahoy");
+}
