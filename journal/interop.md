@@ -35,11 +35,11 @@ The first three show against quinn too.
 - **MsQuic's server** acknowledges half a ClientHello under the client's made-up ID, then sends the ServerHello under
   its own. A client must discard that (RFC 9000 7.2). A post-quantum ClientHello always has two halves, so losing one
   datagram is enough.
-- **quiche's server** stalls if data was in flight when the client's address changed. Our automatic rebind walks into
-  this after an outage: with `auto_rebind(false)` the black hole passed three times of three. The rebind stays on,
-  because a phone whose NAT binding has died has no other way back.
+- **quiche's server** stalls if data was in flight when the client's address changed. Our automatic rebind walked into
+  this after any outage of 2 s, so it now waits 8.5 s ([second reading](second-reading.md)).
 - **quiche's server** sent 8,344 bytes for 2,400 before validation. The excess is about one padded Initial.
 - **quic-go's server** can pass the same limit by part of a datagram (7,566 bytes for 2,400), depending on timing.
+  So can **quinn's** (7,257 for 2,400).
 
 ## Wrong guesses
 
@@ -47,4 +47,5 @@ The first three show against quinn too.
   which hid MsQuic's fault. Each now has a new client.
 - With about four runnable processes for each core, aioquic's transfers outlasted 25 s while still advancing, and one
   slow round trip stretched the three probe timeouts between key updates past the six rounds that were played. Those
-  two bulk cases now wait 120 s, and key updates get up to 48 rounds. The cases with faults kept their 25 s.
+  two bulk cases now wait 120 s but may not pause for 5 s, and key updates get up to 48 rounds. The cases with faults
+  kept their 25 s.

@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
+from itertools import pairwise
 
 from aioquic.tls import CipherSuite
 
@@ -15,6 +16,8 @@ from .wire import Wire
 CLIENT, SERVER = Side.CLIENT, Side.SERVER
 # Two cases on a clean path are bound by aioquic's CPU time, and must not fail on a busy machine.
 BULK_TIMEOUT_S = 120
+# They may be slow, but may not stall. A keep-alive would rescue a lost wake-up after 10 s.
+PAUSE_MAX_S = 5
 # Some stacks, ours too, make one early update unasked.
 KEY_UPDATES_MIN = 2
 # For each connection, the datagrams of the client and of the server that are harmed. A fixed list reaches
@@ -43,6 +46,12 @@ def exchange(stage: Stage, streams: int, size: int, delay: float = 0.005, impair
     stage.tell("close")
 
 
+def require_steady(wire: Wire) -> None:
+    times = sorted(packet.datagram.time for side in Side for packet, _ in wire.frames(side, "STREAM"))
+    pause = max(later - earlier for earlier, later in pairwise(times))
+    require(pause < PAUSE_MAX_S, f"no stream data for {pause:.1f} s")
+
+
 def handshake(stage: Stage) -> None:
     stage.start()
     exchange(stage, 1, 1000)
@@ -58,6 +67,7 @@ def transfer(stage: Stage) -> None:
     stage.answer_timeout_s = BULK_TIMEOUT_S
     exchange(stage, 3, 2_000_000)
     [wire] = stage.finish()
+    require_steady(wire)
     for side in Side:
         carried = sum(len(frame.fields[-1]) for _, frame in wire.frames(side, "STREAM"))
         require(carried >= 6_000_000, f"the {side} sent only {carried} stream bytes")
@@ -69,6 +79,7 @@ def multiplexing(stage: Stage) -> None:
     stage.answer_timeout_s = BULK_TIMEOUT_S
     exchange(stage, 2000, 32)
     [wire] = stage.finish()
+    require_steady(wire)
     require(len({frame.fields[0] for _, frame in wire.frames(SERVER, "STREAM")}) == 2000, "streams are missing")
     require(any(wire.frames(SERVER, "MAX_STREAMS")), "the stream limit was never raised")
 
@@ -270,9 +281,7 @@ CASES = {
     "transfer-corruption": Case(partial(harmed_transfer, corrupt), "1 MB each way with 2% corrupted."),
     "long-rtt": Case(long_rtt, "A round trip of 1.5 s, so that the client repeats its Initial."),
     "black-hole": Case(partial(black_hole, 2), "Nothing passes for 2 s in the middle of a transfer."),
-    "long-outage": Case(
-        partial(black_hole, 5), "The same for 5 s, in which Moorline's client tries a new port if allowed."
-    ),
+    "long-outage": Case(partial(black_hole, 5), "The same for 5 s."),
     "retry": Case(retry, "The server sends a Retry."),
     "resumption": Case(resumption, "The second connection's ServerHello accepts a pre-shared key."),
     "chacha20": Case(chacha20, "The ServerHello names ChaCha20, and 500 KB pass each way."),
@@ -283,6 +292,7 @@ CASES = {
     "rebind-port": Case(
         partial(rebinding, ["127.0.0.1"] * 2, 0), "Two new ports while idle. The server validates each."
     ),
+    "rebind-port-busy": Case(partial(rebinding, ["127.0.0.1"] * 2, 30), "The same in mid-transfer."),
     "rebind-address": Case(
         partial(rebinding, ["127.0.0.2", "127.0.0.3"], 30), "Two new addresses in mid-transfer, each validated."
     ),

@@ -45,7 +45,7 @@ def play(cell: Cell, port: int, subject: str, build: Path, logs: Path) -> Outcom
         return Outcome(seconds=time.monotonic() - started)
     except (Failure, OSError, subprocess.TimeoutExpired) as failure:
         stage.write_traces()
-        excused = limit and limit.symptom and str(failure).startswith(limit.symptom)
+        excused = limit and limit.excuses(str(failure), stage.wires())
         return Outcome(None if excused else str(failure), limit if excused else None, time.monotonic() - started)
     finally:
         stage.close()

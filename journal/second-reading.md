@@ -1,0 +1,82 @@
+# A second reading of changed tests
+
+A test that its author changes after a failure may have been right. Each such change was read again, apart from its
+writing, with two questions: was the old test wrong, and is the new one as strict? Where the first version was never
+committed, the test as it stands was held against its scenario instead.
+
+## Interop
+
+| Change | Was the test wrong? | As strict? | Now |
+|---|---|---|---|
+| quiche's server excused in `black-hole` and `long-outage` | **No.** Our default caused the stall. | No | Both pass unexcused. See below. |
+| quiche's server excused in `rebind-address` | Yes. quiche 0.30 finds losses path by path, from packets newly acknowledged on that path, so the last flight to a dead address is never declared lost. | No: any silence passed. | The record must show bytes that went only to an old address, and our ACK of the last data that did arrive. |
+| `rebind-port` moved to an idle moment | Only for quiche. | No: no peer met a new port in mid-transfer. | `rebind-port-busy` does that. quiche's server alone stalls, with the same proof. |
+| MsQuic's server excused in `handshake-loss` | Yes. Its two Initials bear two source IDs, and RFC 9000 7.2 says MUST discard. | No: any failure to connect passed. | The record must show the two IDs. |
+| quiche's and quic-go's servers excused in `amplification` | Yes. Only the peer's bytes are counted. Our server has no excuse. | No: any excess passed. | At most one datagram over. quinn's server, which does this by design, failed one run and has the same excuse. |
+| 120 s for `transfer` and `multiplexing` | Yes. It measured aioquic's CPU. | No: a stall that a keep-alive rescued would pass. | No pause of 5 s in the stream data. |
+| Up to 48 rounds for key updates | Yes. RFC 9001 6.5 spaces them by the round trip. | Yes. Two must still be followed. | Unchanged. |
+
+MsQuic's other cells run with a one-datagram ClientHello, so they do not show that our default connects to it. Its
+`handshake-loss` cell ends at the first failure, and the later patterns go unplayed.
+
+### When a client leaves its port
+
+It did so after three probe timeouts and 2 s, which is an ordinary outage on a phone. The reason given was a NAT binding
+that has died, but the next packet from the same socket makes a new binding. A new port helps only where something drops
+that one flow. It does harm with quiche's server, and behind a balancer that hashes ports.
+
+| Option | Outcome |
+|---|---|
+| Keep 2 s | Streams from quiche's server stall after outages of 2 and 5 s. |
+| Never move on silence | A dropped flow ends by idle timeout. Not chosen. |
+| Probe from a new socket, and keep the old | The best, but a route would have to name its socket. Not built. |
+| A longer silence, checked at probe timeouts | Backoff makes the moment vary twofold, and the move can coincide with the first probe that would have passed. A client that keeps sending small messages has no probe timeouts until its window fills. Not built. |
+| A timer: a quarter of the idle timeout, a probe on the old path, one more second | Chosen. Outages of 2, 5 and 7 s cause no move. A dropped flow costs 8.5 s instead of 2. |
+
+Socket errors still move the client at once. After a longer outage quiche's server can still stall.
+
+## Fault tests of the core
+
+| Test | Verdict |
+|---|---|
+| Copies acknowledged in any order (F14) | A late ACK of a packet already declared lost is ignored, which RFC 9002 allows, so the added last ACK was needed. It is now sent only in the orders that drew a third copy. |
+| A stream asked for before the keys (F18) | Right. No stream can be opened before the peer's limits are known, and the test still demands the data before confirmation. |
+| Key limits (F34) | Right. The end that only acknowledges sends far fewer packets than it gets, and still passes its limit five times. |
+| Hundreds of moves (F39) | The warm-up is right, since tables allocate on first use. But 500 moves after 3,000 fit in the spare capacity of a leaking vector. It now measures 3,500. |
+| Only receiving (F60) | 500,000 packets stand for ten million. 5,000 gaps at 16 bytes would pass the bound fourfold, so a leak shows. Run once with ten million, it passed the same bound. |
+| A probe moves nothing | Right. The scripted peer's ACK from the new address was no probing frame, so the server had to follow it. |
+| TLS time only for an Initial that begins a connection (F57, F58) | Right: once for each handshake, however many datagrams its hello has. The harness never delays messages for it, so the real delay is shown only by `workloads/flood.toml`. |
+
+## The fleet's lab
+
+| Change | Verdict |
+|---|---|
+| The phones' first probe is not counted as a loss | Right. A real loss that early would be subtracted too, but the phones' own count of ends must still match exactly. |
+| Counters instead of the `connections` gauge | Right, and still an exact equality. The gauge does read low during a move. |
+| 9 threads for the phones instead of 4 | Right. The load offered is the same, and the drops were in the phones' sockets. The lab so says nothing about a drain under heavy loss. |
+
+## The simulator's checker
+
+| Change | Verdict |
+|---|---|
+| Packets in any flight over 60 need not be decrypted | **Too wide.** It exempted bulk transfers from `P3 decrypt`, for a queue that holds over 150 packets. The bound is now 150. |
+| A reader dropped for memory is exempt from `P1 false confirmation` | **Too wide**, from the first version on. See below. |
+| A rebinding before confirmation is harm | Right (RFC 9000 9). It covers only that connection. |
+| Reordering in a gateway, a backlog in its sockets and a troubled handshake are trouble | Right. They suspend only rules that need a working path, and `docs/promises.md` states them. |
+| The longest transit since acceptance | Right. A queue that delayed the ACK is part of the round trip. |
+| Patience counts from the last byte read | Right. A stuck stream still fails once the others finish, and `P5 stall` catches a slow one. |
+| No timeout with a stream unsettled | Right, and stricter for a stream that waits with nothing in flight. |
+| Silence from the worker's own clock reading | Stricter. It removed 50 ms of slack. |
+| Ended connections, calls behind a close, a reset at a sibling, a close with no reason | Right. Each names its one cause. The peer's own error is judged first. |
+
+### A delivery that was not one
+
+A gateway over its memory budget stops the largest unread stream and discards its bytes. If the STOP_SENDING was lost
+and the FIN arrived, the FIN was acknowledged: the reader had an error, and the sender was told of a delivery.
+
+The first fix left that packet unacknowledged. 2 seeds in 30,000 then failed, for a packet processed twice and a late
+ACK. Now the connection ends with an error, as it already did when the FIN came just before the eviction.
+
+A scripted test shows the fault. The narrowed rule would judge it, but 30,000 seeds without the fix did not reach it.
+One gap stays: a graceful close can report delivery of an unfinished stream's acknowledged bytes while the stop is still
+on its way.
