@@ -67,8 +67,8 @@ def true_cause(lane: Lane, connection: Connection) -> Cases:
 
 
 def bad_handshake(lane: Lane, connection: Connection) -> Cases:
-    """A handshake with no common protocol or a rejected certificate is established at neither end."""
-    if connection.dial["flaw"] in ("Protocol", "Certificate"):
+    """A handshake with no common protocol or signature, or a rejected certificate is established at neither end."""
+    if connection.dial["flaw"] in ("Protocol", "Signature", "Certificate"):
         yield require(not connection.established and not connection.server, "a bad handshake was established")
 
 

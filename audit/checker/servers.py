@@ -9,6 +9,7 @@ FORCED = [
     "partition_moves_total",
     "path_changes_total",
     'handshake_failures_total{cause="alpn"}',
+    'handshake_failures_total{cause="tls"}',
     'handshake_failures_total{cause="peer_closed"}',
 ]
 HINT_S = 2

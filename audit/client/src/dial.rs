@@ -20,6 +20,8 @@ const ANY_PORT: (Ipv4Addr, u16) = (Ipv4Addr::UNSPECIFIED, 0);
 pub enum Flaw {
     /// The phone offers a protocol that the server lacks.
     Protocol,
+    /// The phone accepts no signature that the server can make.
+    Signature,
     /// The phone rejects the certificate.
     Certificate,
     /// The phone gives up after its first flight.
@@ -70,8 +72,14 @@ impl Dialler {
     }
 
     fn config(&self, flaw: Option<Flaw>, idle: Duration, keep_alive: Duration) -> anyhow::Result<ClientConfig> {
-        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-        let builder = rustls::ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
+        let mut provider = rustls::crypto::aws_lc_rs::default_provider();
+        if flaw == Some(Flaw::Signature) {
+            let schemes = &mut provider.signature_verification_algorithms.mapping;
+            let unusable = schemes.iter().find(|(scheme, _)| *scheme == rustls::SignatureScheme::ED25519);
+            *schemes = unusable.map(std::slice::from_ref).unwrap_or_default();
+        }
+        let builder =
+            rustls::ClientConfig::builder_with_provider(provider.into()).with_safe_default_protocol_versions()?;
         let mut tls = builder.with_root_certificates(self.roots.clone()).with_no_client_auth();
         let protocol = match flaw {
             Some(Flaw::Protocol) => "other/1",

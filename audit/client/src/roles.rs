@@ -58,7 +58,7 @@ pub async fn play(dialler: &'static Dialler, slot: usize, until: Instant) -> any
         let mut flaw = None;
         if role == Role::Visitor && fastrand::bool() {
             dialler.send_junk()?;
-            flaw = fastrand::choice([Flaw::Protocol, Flaw::Certificate, Flaw::Abandoned]);
+            flaw = fastrand::choice([Flaw::Protocol, Flaw::Signature, Flaw::Certificate, Flaw::Abandoned]);
         }
         let Some(phone) = dialler.dial(role, flaw).await? else { continue };
         let leave = if role == Role::Sleeper { until } else { until.min(Instant::now() + milliseconds(2000..25_000)) };
