@@ -129,7 +129,8 @@ impl Connection {
             let window = open && release <= now;
             if has_probes || window {
                 // A probe's loss is noticed only from later packets, so it goes ahead of data.
-                let mtu_probe = self.recovery.mtu.probe_due(now).filter(|_| !has_probes && self.may_probe_mtu());
+                let mtu_probe =
+                    self.recovery.mtu.probe_due(now).filter(|&size| !has_probes && self.may_probe_mtu(size));
                 return mtu_probe.map_or(Plan::Frames { window }, Plan::MtuProbe);
             }
             if open {
@@ -144,8 +145,8 @@ impl Connection {
     }
 
     /// A probe must leave the window open for the data behind it.
-    fn may_probe_mtu(&self) -> bool {
-        let room = self.recovery.room().free >= 3 * u64::from(self.recovery.mtu.size);
+    fn may_probe_mtu(&self, size: u16) -> bool {
+        let room = self.recovery.room().free >= u64::from(size) + u64::from(self.recovery.mtu.size);
         room && self.handshake.is_none() && self.path.budget() == u64::MAX
     }
 

@@ -251,8 +251,8 @@ impl Connection {
         self.local_ids.write_frames(sink);
         self.peer_ids.write_frames(sink);
         self.recovery.ack_frequency.write(sink);
-        let prompts =
-            is_probe || self.recovery.ack_frequency.is_prompt_due(self.recovery.window(), self.recovery.rtt.smoothed());
+        let prompts = is_probe
+            || self.recovery.ack_frequency.is_prompt_due(self.recovery.usable_window(), self.recovery.rtt.smoothed());
         if prompts {
             self.recovery.ack_frequency.prompt(sink);
         }

@@ -84,7 +84,7 @@ impl World {
 
     /// Long enough for a handshake and all that trails it.
     pub fn quieten(&mut self) {
-        self.run_for(12 * self.one_way + 100 * MS);
+        self.run_for(12 * self.one_way + 300 * MS);
     }
 
     pub fn client_tls(&self) -> ClientTls {
@@ -192,13 +192,14 @@ impl World {
         self.turn(app, move |turn| turn.resume_reading(stream));
     }
 
-    /// Sends on a stream until the congestion window is full, with nothing left unsent.
+    /// Sends on a stream until the congestion window has no room for a datagram, with nothing left unsent.
     pub fn fill_window(&mut self, app: &App, stream: StreamId) {
         while let stats = self.stats(app)
-            && stats.bytes_in_flight < stats.congestion_window
+            && stats.bytes_in_flight + stats.datagram_size <= stats.congestion_window
         {
             assert_eq!(self.turn(app, move |turn| turn.send(stream, &[0; 1000])), Ok(1000));
             self.run_for(MS);
+            assert!(self.stats(app).bytes_in_flight <= stats.congestion_window, "RFC 9002 7");
         }
     }
 

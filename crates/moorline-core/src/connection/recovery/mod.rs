@@ -69,9 +69,13 @@ impl Recovery {
         self.congestion.window()
     }
 
-    /// The last packet may pass the window's edge. Holding it back would strand up to half a small window.
+    /// A packet may start below this, and then ends within the window whatever its size (RFC 9002 7).
+    pub fn usable_window(&self) -> u64 {
+        self.window().saturating_sub(self.mtu.size.into()) + 1
+    }
+
     pub fn window_is_open(&self) -> bool {
-        self.in_flight < self.window()
+        self.in_flight < self.usable_window()
     }
 
     /// The probe timeout of 1-RTT packets, without backoff.
@@ -80,7 +84,7 @@ impl Recovery {
     }
 
     pub fn room(&self) -> Room {
-        let window = self.window();
+        let window = self.usable_window();
         Room {
             free: window.saturating_sub(self.in_flight),
             beyond: INITIAL_WINDOW.min(window / 2),
@@ -90,9 +94,8 @@ impl Recovery {
 
     /// `unsent` is what is accepted and still waits.
     pub fn on_sent(&mut self, now: Instant, packet: &SentPacket, unsent: u64) {
-        let window = self.window();
         self.in_flight += u64::from(packet.size);
-        self.window_is_used = 2 * (self.in_flight + unsent) >= window;
+        self.window_is_used = 2 * (self.in_flight + unsent) >= self.usable_window();
         self.pace(now, packet.size);
         self.mtu.on_sent(packet);
         self.ack_frequency.on_sent(packet.size, self.in_flight);
