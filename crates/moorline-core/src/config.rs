@@ -103,7 +103,7 @@ pub struct EndpointConfig {
     /// are refused. 16,384.
     pub handshakes_max: u32,
     /// Stream bytes that all connections together may hold. Past a half, windows stop growing. Past
-    /// five eighths, the largest streams of peers that have stopped reading for a second are reset. Past
+    /// five eighths, the largest streams of peers that stop reading or leave a gap for a second are reset. Past
     /// three quarters, newcomers are refused. Past all of it, the largest holders are reset. 1 GiB.
     pub memory_budget: u64,
     /// How long a reset-key epoch lasts. 1 hour.

@@ -225,10 +225,10 @@ impl Connection {
         self.streams.held()
     }
 
-    /// Whether the peer has stopped reading a stream on which bytes wait.
-    pub fn peer_is_deaf(&self, now: Instant) -> bool {
+    /// Whether the peer has stopped reading a stream on which bytes wait, or has left a gap in one.
+    pub fn is_held_up_by_peer(&self, now: Instant) -> bool {
         const PATIENCE_MS: u32 = 1_000;
-        self.streams.is_unread_for((now.0 / MILLISECOND) as u32, PATIENCE_MS)
+        self.streams.is_held_up_for((now.0 / MILLISECOND) as u32, PATIENCE_MS)
     }
 
     /// The secret under which the ID that the peer uses was minted.

@@ -6,8 +6,8 @@ use crate::keys::Stage;
 use crate::{Instant, MILLISECOND, Metric, Micros, micros};
 
 const MEMORY_CHECK_EVERY: Micros = 10 * MILLISECOND;
-/// A search for deaf peers reads every connection, and may find none.
-const DEAF_SEARCH_EVERY: Micros = 200 * MILLISECOND;
+/// A search for peers that pin memory reads every connection, and may find none.
+const HOARDER_SEARCH_EVERY: Micros = 200 * MILLISECOND;
 /// A QUIC-LB config ID has three bits.
 const CONFIG_IDS: usize = 8;
 
@@ -19,7 +19,7 @@ pub(super) struct Upkeep {
     next_epoch: Instant,
     retired_since: [Instant; CONFIG_IDS],
     next_memory_check: Instant,
-    next_deaf_search: Instant,
+    next_hoarder_search: Instant,
     pub memory_is_short: bool,
 }
 
@@ -32,7 +32,7 @@ impl Upkeep {
             next_epoch: Instant::default(),
             retired_since: [Instant::NEVER; CONFIG_IDS],
             next_memory_check: Instant::default(),
-            next_deaf_search: Instant::default(),
+            next_hoarder_search: Instant::default(),
             memory_is_short: false,
         }
     }
@@ -77,7 +77,7 @@ impl Partition {
     }
 
     /// Rule 3: first windows stop growing, then newcomers are refused, then the largest holders go. Peers
-    /// that have stopped reading go before newcomers are refused, or they could keep everybody out for good.
+    /// that stop reading or leave gaps go before newcomers are refused, or they could keep everybody out for good.
     pub(super) fn keep_to_budget(&mut self) {
         if self.cx.now < self.upkeep.next_memory_check {
             return;
@@ -87,9 +87,9 @@ impl Partition {
         let (held, budget) = (endpoint.total(Metric::HeldBytes), endpoint.config().memory_budget);
         self.cx.windows_may_grow = held <= budget / 2;
         let now = self.cx.now;
-        if now >= self.upkeep.next_deaf_search && held > budget / 8 * 5 {
-            self.upkeep.next_deaf_search = now + DEAF_SEARCH_EVERY;
-            self.evict_above(budget / 8 * 5, |connection| connection.peer_is_deaf(now));
+        if now >= self.upkeep.next_hoarder_search && held > budget / 8 * 5 {
+            self.upkeep.next_hoarder_search = now + HOARDER_SEARCH_EVERY;
+            self.evict_above(budget / 8 * 5, |connection| connection.is_held_up_by_peer(now));
         }
         self.evict_above(budget, |_| true);
         self.upkeep.memory_is_short = self.cx.endpoint.total(Metric::HeldBytes) > budget / 4 * 3;

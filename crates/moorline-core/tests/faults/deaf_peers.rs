@@ -42,3 +42,22 @@ fn a_stream_evicted_at_its_reader_is_not_delivered_at_its_sender_when_the_stop_i
     world.expect(2 * SECOND, |_| client.send_end(streams[0]).is_some() || client.error().is_some());
     assert_eq!((client.send_end(streams[0]), client.peer_failure()), (None, Some(Code::INTERNAL_ERROR)));
 }
+
+#[test]
+fn a_peer_that_leaves_gaps_cannot_keep_newcomers_out() {
+    let (mut world, raw, server) = World::with_raw_client(|config| config.memory_budget = 200_000, |_| {});
+    for index in 0..5 {
+        let stream = StreamId::new(Side::Client, Bidirectional, index);
+        world[raw].send(&[Frame::Stream { stream, offset: 32_000, data: b"x", fin: false }]);
+    }
+    world.run_for(SECOND / 2);
+    // Each holds its whole window, and 16 bytes that record the gap.
+    assert_eq!(world.stats(&server).held_bytes, 5 * (32_001 + 16));
+
+    world.run_for(SECOND);
+    let newcomer = world.dial();
+
+    world.expect(SECOND, |_| newcomer.log().confirmed);
+    assert!(world[raw].has_received(|frame| matches!(frame, Frame::StopSending { code: 1, .. })));
+    assert_eq!(server.error(), None);
+}

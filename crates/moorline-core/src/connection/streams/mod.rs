@@ -239,14 +239,12 @@ impl Streams {
         })
     }
 
-    /// Whether bytes have waited this long for the peer to read a stream.
-    pub fn is_unread_for(&self, now_ms: u32, span_ms: u32) -> bool {
-        let lacks_credit = |stream: &&Stream| stream.is_waiting() && stream.send.credit() == 0;
-        self.table
-            .streams()
-            .iter()
-            .filter(lacks_credit)
-            .any(|stream| now_ms.wrapping_sub(stream.waiting_since) >= span_ms)
+    /// Whether bytes have waited this long for the peer: to read a stream, or to fill a gap in one.
+    pub fn is_held_up_for(&self, now_ms: u32, span_ms: u32) -> bool {
+        self.table.streams().iter().any(|stream| {
+            let unread = (stream.is_waiting() && stream.send.credit() == 0).then_some(stream.waiting_since);
+            unread.into_iter().chain(stream.receive.stuck_since()).any(|since| now_ms.wrapping_sub(since) >= span_ms)
+        })
     }
 
     /// Ends the half that holds the most. Returns false if that cannot be done with an error at both

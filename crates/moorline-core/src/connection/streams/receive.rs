@@ -106,6 +106,11 @@ impl ReceiveHalf {
         self.withheld.max(0) as u64
     }
 
+    /// If all that it holds is behind a gap: when its limit last rose, which is its last real progress.
+    pub fn stuck_since(&self) -> Option<u32> {
+        self.assembler().filter(|assembler| assembler.readable().is_empty()).map(|_| self.raised_at)
+    }
+
     pub fn size_is_final(&self) -> bool {
         self.size_is_final
     }
