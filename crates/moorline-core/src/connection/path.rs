@@ -160,14 +160,12 @@ impl Connection {
         self.change_peer_id(cx, |ids| ids.advance());
     }
 
-    /// What is in flight went where nobody may be listening, so it is sent again at once.
     fn switch_to(&mut self, cx: &mut Context, route: Route) {
         let old = std::mem::replace(&mut self.path.route, route);
         if let Some(trial) = &mut self.path.trial {
             trial.spare_seen_by.take_if(|seen| covers(*seen, route));
         }
         self.path.tidy();
-        self.abandon_in_flight(cx.now, Level::OneRtt);
         if !same_hosts(old, route) {
             self.recovery.mtu.restart();
         }
@@ -217,6 +215,7 @@ impl Connection {
             let route = if self.may_change_address() { Route { local, ..old } } else { old };
             self.take_spare_for(cx, route);
             self.switch_to(cx, route);
+            self.abandon_in_flight(cx.now, Level::OneRtt);
             self.validate(cx.now, route, old);
         }
     }
@@ -265,6 +264,11 @@ impl Connection {
             (validation.next_challenge, validation.attempts) = (cx.now, 0);
         }
         let Some(previous) = previous else { return };
+        // Only now is it certain that nobody listens at the old address. If a mere copy from another
+        // address had the window sent again, a run of them would outrun congestion control.
+        if self.path.budget.is_some() || route != self.path.route {
+            self.abandon_in_flight(cx.now, Level::OneRtt);
+        }
         self.path.set_validated();
         if route != self.path.route {
             self.take_spare_for(cx, route);
@@ -289,6 +293,7 @@ impl Connection {
         self.path.set_validation(None);
         if let (Some(previous), Side::Server) = (previous, self.side) {
             self.switch_to(cx, previous);
+            self.abandon_in_flight(cx.now, Level::OneRtt);
             self.path.set_validated();
         }
     }

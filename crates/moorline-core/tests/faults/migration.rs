@@ -108,3 +108,22 @@ fn a_silent_receiver_announces_its_move_at_once_under_an_unused_id() {
     let stream = world.upload(&server, 5000);
     world.expect_whole(2 * RTT, &client, stream, 5000);
 }
+
+#[test]
+fn copies_from_ever_new_ports_do_not_make_a_download_repeat_itself() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let (real, stream) = (world[CLIENT].address, world.upload(&server, 2_000_000));
+    world.expect(SECOND, |_| client.read_len(stream) > 200_000);
+    for port in 1..=100 {
+        world.turn(&client, |turn| turn.ping());
+        let newest = world.sent_by(CLIENT).next_back().unwrap().clone();
+        world.deliver(Datagram { from: SocketAddr::new(real.ip(), port), ..newest });
+        world.run_for(RTT * 3 / 2);
+    }
+    world.expect_whole(5 * SECOND, &client, stream, 2_000_000);
+
+    let length = |frame| if let Frame::Stream { data, .. } = frame { data.len() } else { 0 };
+    let sent: usize = world.frames().map(length).sum();
+    assert!(world[SERVER].count(Metric::PathChanges) >= 100);
+    assert!(sent < 2_100_000, "{sent}");
+}
