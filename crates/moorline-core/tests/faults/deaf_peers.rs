@@ -61,3 +61,18 @@ fn a_peer_that_leaves_gaps_cannot_keep_newcomers_out() {
     assert!(world[raw].has_received(|frame| matches!(frame, Frame::StopSending { code: 1, .. })));
     assert_eq!(server.error(), None);
 }
+
+#[test]
+fn a_shared_message_waits_whole_for_a_reader_that_pauses() {
+    let (mut world, client, server) = World::connected(|_| {});
+    client.log().paused = true;
+    let stream = world.open(&server);
+    let message = bytes::Bytes::from(pattern(100_000));
+    let posted = message.clone();
+    world.turn(&server, move |turn| turn.post_bytes(stream, posted).and_then(|()| turn.finish(stream))).unwrap();
+    world.run_for(SECOND);
+    assert!(!message.is_unique(), "it was copied");
+
+    world.resume(&client, stream);
+    world.expect_whole(SECOND, &client, stream, message.len());
+}

@@ -5,9 +5,9 @@ use moorline_core::{Code, Instant, TransportError};
 use rustls::CipherSuite::*;
 use rustls::crypto::aws_lc_rs;
 use rustls::quic::{self, KeyChange, Space};
-use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::server::{ClientHello, ResolvesServerCert, WebPkiClientVerifier};
 use rustls::sign::CertifiedKey;
-use rustls::{AlertDescription, CipherSuite, KeyLog};
+use rustls::{AlertDescription, CipherSuite, KeyLog, RootCertStore};
 use std::sync::{Arc, Mutex};
 
 const SUITES: [CipherSuite; 3] = [TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384, TLS13_CHACHA20_POLY1305_SHA256];
@@ -203,6 +203,20 @@ fn required_client_certificates_are_checked_and_reported() {
     let pair = attempt(presenting(&phone), server()).unwrap();
     assert_eq!(pair.client_info().certificates.as_deref(), Some(&phone.chain()[..]));
     assert_alert(attempt(identity.client(), server()), AlertDescription::CertificateRequired);
+    assert!(attempt(presenting(&stranger), server()).err().unwrap().reason.contains("certificate"));
+}
+
+#[test]
+fn a_custom_verifier_judges_clients_and_is_a_slow_hook() {
+    let [identity, phone, stranger] = [NAME, "phone", "phone"].map(Identity::new);
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(phone.chain());
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), aws_lc_rs::default_provider().into());
+    let verifier = verifier.build().unwrap();
+    let server = || identity.server().client_verifier(verifier.clone());
+    let presenting = |own: &Identity| identity.client().client_certificate(own.chain(), own.key());
+    assert!(server().build().unwrap().has_slow_hooks());
+    assert!(attempt(presenting(&phone), server()).is_ok());
     assert!(attempt(presenting(&stranger), server()).err().unwrap().reason.contains("certificate"));
 }
 
