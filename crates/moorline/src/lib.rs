@@ -35,13 +35,22 @@ pub use handles::*;
 pub use link::{Link, Way};
 pub use moorline_core::keys::{Keyring, Secret, Stage};
 pub use moorline_core::tls::{ClientTls, ClientTlsBuilder, PeerInfo, ServerTls, ServerTlsBuilder};
-pub use moorline_core::*;
+pub use moorline_core::{
+    Admission, BlockReason, Blocked, Code, ConfigError, ConnectionError, ConnectionRef, DatagramError, Dial, DialError,
+    Direction, Ecn, Endpoint, EndpointConfig, Gone, Handler, Incoming, Instant, Metric, Metrics, Micros, ReadError,
+    Route, SendError, Service, Side, Stats, StreamId, StreamWriter, Transmit, TransportConfig, TransportError, Turn,
+};
 pub use prometheus::prometheus;
 pub use rustls;
 pub use server::{Server, ServerBuilder};
 pub use sys::now;
 #[cfg(feature = "platform-trust")]
 pub use trust::platform_trust;
+
+/// Reading certificates and keys.
+pub mod tls {
+    pub use moorline_core::tls::{certificates_from_pem, private_key_from_pem};
+}
 
 /// Keeps the guide's programs compiling.
 #[cfg(doctest)]
