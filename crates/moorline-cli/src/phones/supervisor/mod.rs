@@ -17,6 +17,9 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use tempfile::TempDir;
 
+/// Below the range that the kernel hands out, so that no client's socket takes a gateway's port while it is down.
+const QUIET_PORTS: std::ops::Range<u16> = 10_000..32_768;
+
 /// The name in the certificate that is made for the gateways.
 pub const SERVER_NAME: &str = "localhost";
 
@@ -58,10 +61,15 @@ impl Supervisor {
         let secret = format!("{:032x}{:032x}\n", rand::random::<u128>(), rand::random::<u128>());
         crate::cert::create(&path("secret"), 0o600, &secret)?;
         let reserve = |index: usize| {
-            let port = placement.port.map_or(Ok(0), |first| u16::try_from(usize::from(first) + index));
-            let port = port.context("the gateways' ports would pass 65535")?;
-            let socket =
-                UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).with_context(|| format!("port {port} is not free"))?;
+            let bind = |port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port));
+            let socket = if let Some(first) = placement.port {
+                let port = u16::try_from(usize::from(first) + index).context("the gateways' ports would pass 65535")?;
+                bind(port).with_context(|| format!("port {port} is not free"))?
+            } else {
+                (0..QUIET_PORTS.len())
+                    .find_map(|_| bind(rand::random_range(QUIET_PORTS)).ok())
+                    .context("no port is free")?
+            };
             let address = socket.local_addr()?;
             Ok(Gateway { address, reservation: Some(socket), command: None, child: None, earlier: Usage::default() })
         };
