@@ -1,5 +1,8 @@
 # Packet keys: raw, expanded, or both
 
+The choice of library below was later reversed: inside the loaded gateway ring won, and it now protects
+packets. See `cost-of-a-message.md`.
+
 ## The problem
 
 A phone may cost 4 KB in all, and a message about 3 µs of user time. The keys that rustls hands out

@@ -46,6 +46,7 @@ else. Timers need no hand-over, because they are derived from the connection's s
 carry a stamp (secret, epoch, partition). A move and a key rotation both merely make the stamp stale,
 so they share one reissue, and the next waits until the peer has retired the last.
 
-For load, a partition that stays 15 points above the idlest for a second, and above 60%, gives it a
-quarter of the gap, measured in datagrams. It skips quiet connections, which are not worth the packets
+For load, a partition above 60% whose smoothed load is 3.5 points above the idlest's gives it an
+eighth of the gap twice a second, measured in datagrams. (The first rule, 15 points for a second, left
+cores idle while one overflowed.) It skips quiet connections, which are not worth the packets
 that a move costs, and any connection that is more than half the gap, which would only reverse it.

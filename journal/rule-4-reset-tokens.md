@@ -87,3 +87,14 @@ whole from libFuzzer's dictionary, which is filled from the operands of comparis
 sealed it in an earlier run. Made-up input now goes to a gateway whose secret never seals anything.
 After that, ten minutes on one core each found nothing: 167 million runs for headers, 48 for frames,
 245 for transport parameters, 256 for tokens and 370 for envelopes.
+
+## The connection's side
+
+An ID and its token are minted as one value, and kept only until the frame is acknowledged. After that a sequence
+number is enough, because the ID names its own connection and the token can be rebuilt from it. The epoch is the
+clock's reading divided by the period, so no partition holds or publishes a current key. The auditor's visit notices
+that a connection's IDs are of an old epoch, which spreads a rotation over 10 s with no timer of its own.
+
+One function gives a token away, and it asks the directory at that moment. A closing connection keeps its slot, so it
+is never answered with a reset. To recognise a peer's reset, which steers at random, the endpoint keeps a keyed hash of
+each token in use, and passes a match to that connection's queue for the constant-time comparison.

@@ -1,0 +1,53 @@
+# Fewer ACKs on clean paths, earlier repeats on lossy ones
+
+## The problem
+
+On a clean path phones sent about as many ACKs as messages, each costing a receive and a cold connection. On a lossy
+one a lone tick waits for the probe timeout: a round trip, four deviations and the peer's 25 ms. That is the best
+peer's 74 ms at p99. The cure for each makes the other worse, so a connection has to find out which path it is on.
+
+## Thinning
+
+The first version asked for an ACK every half window, counted in packets, after 200 clean ones. A game's packets are
+a tenth of full size, so that still drew one for every four. Now the request is simply "every 64 packets or 250 ms",
+and the sender adds IMMEDIATE_ACK when a third of the window is unanswered, on a FIN, and at the end of a burst. It
+starts after 48 packets on a path that has never lost one, and 400 after a loss. With the shorter wait, packets to
+the gateway at 50,000 phones fell from 175,000 to 130,000 a second, of which 74,000 are messages.
+
+Three things broke, all found by tests:
+
+- A window that shrank could be full of packets whose ACK was being held, with no room for the request to stop.
+- On a 240 ms path the first prompted ACK came too late for P1's deadline.
+- The timer for repeating a path challenge included the longer ACK delay, though responses are never held.
+
+## Repeating
+
+`cellular.toml`, 15,000 phones, 4 workers, three alternating runs of 8 s:
+
+| | commit | tick p99 | tick p99.9 | µs a message | packets out a second |
+|---|---|---|---|---|---|
+| Repeat once the ACK is overdue, and prompt for it | c16b799 | 53.5 to 53.6 ms | 78.0 to 78.3 ms | 17.8 to 19.4 | 78,000 |
+| Also send a second copy after a quarter of a round trip, once the path has lost a packet | 2376428 | 14.3 to 14.5 ms | 66 to 74 ms | 23.9 to 25.6 | 123,000 |
+
+The copy costs a third more CPU and makes p99 almost four times better. Both were kept: the copy is sent only while
+the worker is under 65% busy, so it spends time that is spare. It obeys the congestion window, and is not sent on
+paths under 8 ms or with 8 packets in flight.
+
+Putting the copy in the next packet that leaves anyway was not built. At ten ticks a second the next packet is 100 ms
+away, later than the probe timeout.
+
+The delay of what phones send is their own stack's recovery, and stays at about 75 ms at p99.
+
+## Silence under heavy loss
+
+At four times the load that two workers can carry, the socket dropped over half the packets, and 11 tick streams were
+silent for over 10 s: their probe timers had doubled that far. The timer still doubles, but keep-alives now go every
+2 s while anything is unanswered. In the same run afterwards, no stream stalled and the worst tick took 8.2 s.
+
+## A window sent again for every copy
+
+At a change of the peer's address we gave up everything in flight and sent it again, to save a probe timeout. One
+simulator seed in 30,000 passed but took 45 s instead of 10 ms. In it, copies of the client's packets kept arriving
+first from new ports. Each flap resent the window and made us ignore the ACKs of the last one, so one range went out
+2,728 times, outside congestion control. No promise's check saw it, only the clock. Now the window is given up only
+when the new address has answered. The scripted case went from 26 MB to under 2.1 MB for a 2 MB download.
