@@ -39,6 +39,12 @@ Impairment = Callable[[Datagram], None]
 """May change `delivered`."""
 
 
+def front_host(server: tuple[str, int]) -> str:
+    """An address that only this server's relays have, so that strays for a port's last owner cannot pass for a client."""
+    host, port = server
+    return host if ":" in host else f"127.1.{port >> 8}.{port & 0xFF}"
+
+
 class Relay:
     """Carries one connection. Like a NAT, it forgets the client's old address as soon as there is a new one."""
 
@@ -46,7 +52,7 @@ class Relay:
         self.record: list[Datagram] = []
         self._server, self._delay, self._impair = server, delay, impair
         self._selector = selectors.DefaultSelector()
-        self._front = self._open(server[0], None)
+        self._front = self._open(front_host(server), None)
         self._backs: list[socket.socket] = []
         self._clients: list[Any] = []
         self._rebinds: dict[int, str] = {}
@@ -57,8 +63,9 @@ class Relay:
         self._thread.start()
 
     @property
-    def port(self) -> int:
-        return int(self._front.getsockname()[1])
+    def address(self) -> tuple[str, int]:
+        host, port, *_ = self._front.getsockname()
+        return host, port
 
     @property
     def client_host(self) -> str:
@@ -101,6 +108,8 @@ class Relay:
             if host := self._rebinds.get(self._counts[sender]):
                 self._backs.append(self._open(host, len(self._backs)))
             path = len(self._backs) - 1
+        elif address[:2] != self._server:
+            return
         passes = path == len(self._backs) - 1 and len(data) <= MTU - (48 if ":" in address[0] else 28)
         datagram = Datagram(time.monotonic(), sender, self._counts[sender], path, data, data if passes else None)
         self._counts[sender] += 1

@@ -32,6 +32,10 @@ def program(stack: str, build: Path) -> list[str]:
     return [str(build / "debug" / stack.lower())]
 
 
+def written(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
 class Stage:
     """What a case acts on. `ours` is the side of the stack under test, which also writes the key log."""
 
@@ -51,7 +55,7 @@ class Stage:
             Side.SERVER: [f"--cert={files}/{certificate}.pem", f"--key={files}/key.pem"],
             Side.CLIENT: [f"--cert={files}/authority.pem"],
         }
-        arguments[Side.SERVER].append(f"--listen={self._address(self._server[1])}")
+        arguments[Side.SERVER].append(f"--listen={written(*self._server)}")
         for side in Side:
             self._programs[side] += [side, *arguments[side], *(flags or {}).get(side, "").split()]
             self._spawn(side)
@@ -70,7 +74,7 @@ class Stage:
         """Makes a connection through a relay of its own, with this one-way delay in seconds."""
         relay = Relay(self._server, delay, impair)
         self._relays.append(relay)
-        self.tell(f"connect {self._address(relay.port)}")
+        self.tell(f"connect {written(*relay.address)}")
         return relay
 
     def tell(self, command: str, expected: str = "ok") -> None:
@@ -107,10 +111,6 @@ class Stage:
         key_log = self._folder / "keys.log"
         key_log.touch()
         return [Wire(list(relay.record), key_log.read_text()) for relay in self._relays]
-
-    def _address(self, port: int) -> str:
-        host = self._server[0]
-        return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
     def _spawn(self, side: Side) -> None:
         environment = {name: value for name, value in os.environ.items() if name != "SSLKEYLOGFILE"}
