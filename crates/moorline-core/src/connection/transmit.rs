@@ -77,12 +77,19 @@ impl Connection {
         self.books.work += 1;
     }
 
-    /// Returns false if the keys are worn out, which ends the connection.
+    /// Returns false if the plan no longer holds: the keys have changed, or are worn out, which ends the connection.
     fn maintain_keys(&mut self, cx: &mut Context) -> bool {
         let ended = self.has_ended();
         let Some(keys) = self.keys.as_mut().filter(|_| !ended) else { return true };
         match keys.maintain(cx.now, self.handshake.is_none(), self.config.update_keys_every_packets) {
-            Ok(updated) => cx.metrics.add(Metric::KeyUpdates, updated.into()),
+            Ok(false) => {}
+            Ok(true) => {
+                cx.metrics.count(Metric::KeyUpdates);
+                // The peer is made to answer under the new keys at once. Some would otherwise update again
+                // before they have used them, despite RFC 9001 6.1, and could never be read again.
+                self.owes_ping = true;
+                return false;
+            }
             Err(error) => {
                 self.fail(cx, error);
                 return false;
@@ -251,7 +258,9 @@ impl Connection {
         self.local_ids.write_frames(sink);
         self.peer_ids.write_frames(sink);
         self.recovery.ack_frequency.write(sink);
+        let announces_keys = self.owes_ping && self.keys.as_ref().is_some_and(|keys| keys.peer_is_behind());
         let prompts = is_probe
+            || announces_keys
             || self.recovery.ack_frequency.is_prompt_due(self.recovery.usable_window(), self.recovery.rtt.smoothed());
         if prompts {
             self.recovery.ack_frequency.prompt(sink);

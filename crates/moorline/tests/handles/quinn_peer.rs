@@ -192,6 +192,24 @@ async fn keys_update_from_either_end() {
     }
 }
 
+/// quinn may update again before it has sent anything in the phase that it followed us to, although
+/// RFC 9001 6.1 forbids that. Its packets would then be two generations ahead of the last that we saw.
+#[tokio::test]
+async fn an_update_that_starts_on_a_lone_ack_is_over_before_the_peer_starts_its_own() {
+    let peers = PLAIN.with_our_server();
+    let (ours, theirs) = peers.connect().await;
+    // We send nothing but ACKs, until the early update that every connection has.
+    while ours.stats().await.unwrap().key_updates == 0 {
+        let mut stream = theirs.open_uni().await.unwrap();
+        stream.finish().unwrap();
+        patiently(stream.stopped()).await.unwrap();
+    }
+    tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+    theirs.force_key_update();
+    theirs.send_datagram(Bytes::from_static(b"heard")).unwrap();
+    assert_eq!(patiently(ours.recv_datagram()).await.unwrap(), "heard");
+}
+
 #[tokio::test]
 async fn a_client_changes_address_again_and_again() {
     for peers in PLAIN.both_roles() {

@@ -193,6 +193,11 @@ impl OneRttKeys {
         self.update_due && !self.is_acknowledged()
     }
 
+    /// Whether the peer has yet to be seen following an update that this end started.
+    pub fn peer_is_behind(&self) -> bool {
+        self.peer_is_behind
+    }
+
     /// How many times the sending keys have changed.
     pub fn generation(&self) -> u64 {
         self.generation
