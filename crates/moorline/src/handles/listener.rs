@@ -104,7 +104,7 @@ impl Listener {
     }
 
     /// Refuses newcomers from now on. Established connections go on, and those that were waiting
-    /// can still be accepted.
+    /// can still be accepted. A handshake that finishes later is closed with code 0.
     pub fn stop(&self) {
         self.server.stop();
     }
@@ -145,8 +145,10 @@ impl Service for Door {
         let shared = Arc::new(Shared::default());
         let bridge = Bridge::new(shared.clone());
         bridge.establish(turn);
-        // A stopped listener drops it, which closes it.
-        self.arrivals.connections.push(Connection::new(turn.handle(), shared));
+        if !self.arrivals.connections.push(Connection::new(turn.handle(), shared)) {
+            // Nobody can accept it any more, so none of its data may be acknowledged as delivered (P1).
+            turn.abort(0, "the listener was stopped");
+        }
         Box::new(bridge)
     }
 

@@ -29,15 +29,16 @@ impl<T> Default for Queue<T> {
 
 impl<T> Queue<T> {
     /// Adds an item, or drops it if the queue has ended. The caller bounds the length.
-    pub fn push(&self, item: T) {
-        self.push_evicting(item, usize::MAX);
+    /// Returns whether it was added.
+    pub fn push(&self, item: T) -> bool {
+        self.push_evicting(item, usize::MAX)
     }
 
     /// Adds an item, and drops the oldest if there would be more than `capacity`.
-    pub fn push_evicting(&self, item: T, capacity: usize) {
+    pub fn push_evicting(&self, item: T, capacity: usize) -> bool {
         let mut state = lock(&self.state);
         if state.ended {
-            return;
+            return false;
         }
         if state.items.len() == capacity {
             state.items.pop_front();
@@ -45,6 +46,7 @@ impl<T> Queue<T> {
         state.items.push_back(item);
         drop(state);
         self.changed.notify_one();
+        true
     }
 
     pub fn len(&self) -> usize {
@@ -93,9 +95,9 @@ mod tests {
     #[test]
     fn a_full_queue_keeps_the_newest_and_gives_them_after_it_ends() {
         let queue = Queue::default();
-        (0..5).for_each(|item| queue.push_evicting(item, 2));
+        assert!((0..5).all(|item| queue.push_evicting(item, 2)));
         queue.end();
-        queue.push(9);
+        assert!(!queue.push(9));
         let left: Vec<_> = std::iter::from_fn(|| queue.try_pop().ok().flatten()).collect();
         assert_eq!(left, [3, 4]);
         assert!(queue.try_pop().is_err());

@@ -1,6 +1,6 @@
 use crate::support::*;
 use moorline::{Admission, Client, Code, ConnectError, Connection, ConnectionError, Listener, ListenerOptions};
-use moorline::{Metric, Server, Stopped};
+use moorline::{Endpoint, Instant, Link, Metric, Route, Server, Stopped, Way};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -69,6 +69,40 @@ async fn the_admission_hook_can_demand_a_retry_and_refuse() {
 
     let (listener, client) = listen(ListenerOptions::default().admit(|_, _| Admission::Refuse));
     assert!(is_refusal(connect(&client, &listener).await));
+}
+
+/// Stops a server once it has answered, and so admitted, this client.
+struct StopOnReply(Endpoint);
+
+impl Link for StopOnReply {
+    fn carry(&mut self, _: Instant, way: Way, route: Route, datagram: &[u8], pass: &mut dyn FnMut(Way, Route, &[u8])) {
+        // A short reply only acknowledges part of the ClientHello.
+        if way == Way::In && datagram.len() >= 1200 {
+            self.0.stop_accepting();
+        }
+        pass(way, route, datagram);
+    }
+
+    fn release(&mut self, _: Instant, _: &mut dyn FnMut(Way, Route, &[u8])) -> Instant {
+        Instant::NEVER
+    }
+}
+
+#[tokio::test]
+async fn a_handshake_that_finishes_after_the_stop_is_aborted() {
+    let identity = Identity::named("localhost");
+    let listener = Server::builder(identity.server().build().unwrap()).workers(1).listen(ANY_PORT).unwrap();
+    let endpoint = listener.endpoint().clone();
+    let client = Client::builder(identity.client().build().unwrap());
+    let client = client.link(move |_| Box::new(StopOnReply(endpoint.clone()))).bind(ANY_PORT).unwrap();
+    let dialled = patiently(client.connect(listener.local_addr(), "localhost")).await;
+    let ending = match dialled {
+        Ok(connection) => patiently(connection.closed()).await.to_string(),
+        Err(error) => error.to_string(),
+    };
+    // A graceful close would have no reason, and would acknowledge what came with the handshake's end.
+    assert!(ending.contains("the listener was stopped"), "{ending}");
+    assert_eq!(listener.accept().await.unwrap_err(), Stopped);
 }
 
 #[tokio::test]
