@@ -158,6 +158,11 @@ class Lane:
     def lost_at(self, connection: Connection) -> float:
         """When the first fault began that the connection need not survive."""
         ends = (f.begin for f in self.faults if f.end > connection.dial["t"] and f.can_time_out(connection))
+        began, up = connection.dial["t"], connection.client.when("up")
+        answered = connection.server or any(stream.client.first("got") for stream in connection.streams.values())
+        # The phone's half of a handshake can finish although a fault keeps the server's from its deadline.
+        if connection.established and not answered and connection.streams and not self.calm(began, up):
+            return up
         return min(self.killed_at(connection), min(ends, default=math.inf))
 
     def working_time(self, since: float, until: float) -> float:

@@ -24,6 +24,12 @@ def _of_kind(connection: Connection, kinds: str) -> list[tuple[int, Stream]]:
     return [(number, stream) for number, stream in connection.streams.items() if stream.kind in set(kinds)]
 
 
+def _killed_first(lane: Lane, connection: Connection) -> bool:
+    """Whether the server died before its tasks had to be done. They outlive their connection by a moment."""
+    due = min(connection.client.when("end") + connection.silence_max, connection.server.when("end") + 1)
+    return lane.killed_at(connection) < due
+
+
 def _compare(where: str, reader: Events, expected: bytes) -> Cases:
     offset = 0
     for got in reader.named("got"):
@@ -79,7 +85,7 @@ def true_confirmation(lane: Lane, connection: Connection) -> Cases:
     for where, sender, reader in _directions(lane, connection):
         if reader.how("recv_end") == "stopped":
             continue
-        unread = not reader.first("recv_end") and lane.killed_at(connection) < sender.when("send_end") + 1
+        unread = not reader.first("recv_end") and _killed_first(lane, connection)
         if sender.how("send_end") == "delivered" and not unread:
             yield require(reader.how("recv_end") == "fin", f"{where} was confirmed, and not read to its end")
     for number, stream in connection.streams.items() if connection.server.how("end") == "closed_delivered" else ():
@@ -123,14 +129,11 @@ def _codes_given(lane: Lane, stream: Stream, peer: Events) -> set[int]:
 
 def outcome(lane: Lane, connection: Connection) -> Cases:
     """Each end is told once how each half of each stream ended, unless it was killed first."""
-    # The server's tasks outlive their connection by a moment.
-    due = min(connection.client.when("end") + connection.silence_max, connection.server.when("end") + 1)
-    killed = lane.killed_at(connection) < due
     for number, stream in connection.streams.items():
         for side, events in (("client", stream.client), ("server", stream.server)):
             for name in ("send_end", "recv_end") if events else ():
                 told = len(events.named(name))
-                excused = told == 0 and side == "server" and killed
+                excused = told == 0 and side == "server" and _killed_first(lane, connection)
                 yield require(told == 1 or excused, f"stream {number}: the {side} noted {name} {told} times")
 
 
