@@ -11,7 +11,7 @@ def true_reset(lane: Lane, connection: Connection) -> Cases:
     """An end is reset only once its peer has lost the connection, and never by a server with another secret."""
     end, death = connection.client.first("end"), lane.death(connection)
     if end.get("how") == "reset":
-        gone = connection.server.when("end") if lane.recorded else lane.lost_at(connection)
+        gone = connection.server.when("end") if connection.server else lane.lost_at(connection)
         if death and death.event.get("secret") != "lost":
             gone = min(gone, death.begin)
         yield require(gone < end["t"] + SKEW_S, "the phone was reset while the server had its connection")

@@ -136,6 +136,8 @@ impl Phone {
 
     /// Changes port and packet keys at random until the connection ends.
     pub async fn roam(&self) -> anyhow::Result<()> {
+        // Both are forbidden until the handshake is confirmed (RFC 9000 9, RFC 9001 6.1).
+        while self.connection.stats().frame_rx.handshake_done == 0 && self.rest(Duration::from_millis(20)).await {}
         while self.rest(Duration::from_millis(fastrand::u64(100..2000))).await {
             if fastrand::bool() {
                 self.log.mark("rebind");
