@@ -76,3 +76,26 @@ fn a_shared_message_waits_whole_for_a_reader_that_pauses() {
     world.resume(&client, stream);
     world.expect_whole(SECOND, &client, stream, message.len());
 }
+
+#[test]
+fn a_fresh_gap_in_a_slow_stream_is_not_taken_for_hoarding() {
+    let (mut world, raw, server) = World::with_raw_client(|config| config.memory_budget = 200_000, |_| {});
+    let id = |index| StreamId::new(Side::Client, Bidirectional, index);
+    let piece = |index, offset, data| [Frame::Stream { stream: id(index), offset, data, fin: false }];
+    (0..5).for_each(|index| world[raw].send(&piece(index, 0, b"x")));
+    world.run_for(3 * SECOND);
+    (0..5).for_each(|index| world[raw].send(&piece(index, 32_000, b"x")));
+    let is_stop = |frame: Frame<'_>| matches!(frame, Frame::StopSending { .. });
+
+    world.run_for(SECOND / 2);
+    assert!(!world[raw].has_received(is_stop), "a retransmission may still be on its way");
+    assert!(world.stats(&server).held_bytes > 200_000 / 8 * 5);
+
+    // A trickle into the gap buys no more time.
+    (0..5).for_each(|index| world[raw].send(&piece(index, 1, b"x")));
+    world.run_for(SECOND * 6 / 10);
+    // A worker looks at the budget only while it is awake.
+    world[raw].send(&[Frame::Ping]);
+    world.run_for(2 * RTT);
+    assert!(world[raw].has_received(is_stop));
+}

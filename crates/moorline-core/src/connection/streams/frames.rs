@@ -40,7 +40,8 @@ impl Streams {
         data: &'a [u8],
         fin: bool,
     ) -> Result<Option<(&'a [u8], bool)>, TransportError> {
-        let direct = self.update(id, |stream| stream.receive.on_data(offset, data, fin)).transpose()?;
+        let now_ms = self.growth.now_ms;
+        let direct = self.update(id, |stream| stream.receive.on_data(offset, data, fin, now_ms)).transpose()?;
         self.return_connection_credit().map(|()| direct.flatten())
     }
 

@@ -45,6 +45,8 @@ pub(super) struct ReceiveHalf {
     withheld: i32,
     /// When the limit last rose, in milliseconds.
     raised_at: u32,
+    /// When the limit last rose, or the present buffer began. A trickle into a gap does neither.
+    progressed_at: u32,
     reader: Reader,
     size_is_final: bool,
     owes_limit: bool,
@@ -78,6 +80,7 @@ impl ReceiveHalf {
             window: window.unwrap_or(0),
             withheld: 0,
             raised_at: now_ms,
+            progressed_at: now_ms,
             reader: if window.is_some() { Reader::Current } else { Reader::Gone },
             size_is_final: window.is_none(),
             owes_limit: false,
@@ -106,9 +109,9 @@ impl ReceiveHalf {
         self.withheld.max(0) as u64
     }
 
-    /// If all that it holds is behind a gap: when its limit last rose, which is its last real progress.
+    /// If all that it holds is behind a gap: when it last made real progress.
     pub fn stuck_since(&self) -> Option<u32> {
-        self.assembler().filter(|assembler| assembler.readable().is_empty()).map(|_| self.raised_at)
+        self.assembler().filter(|assembler| assembler.readable().is_empty()).map(|_| self.progressed_at)
     }
 
     pub fn size_is_final(&self) -> bool {
@@ -153,6 +156,7 @@ impl ReceiveHalf {
         offset: u64,
         data: &'a [u8],
         fin: bool,
+        now_ms: u32,
     ) -> Result<Option<(&'a [u8], bool)>, TransportError> {
         let (end, new_fin) = (offset + data.len() as u64, fin && !self.size_is_final);
         self.extend_to(end, fin)?;
@@ -162,6 +166,9 @@ impl ReceiveHalf {
         }
         if !self.is_reading() || (end <= self.consumed && !new_fin) {
             return Ok(None);
+        }
+        if self.assembler().is_none() {
+            self.progressed_at = now_ms;
         }
         if offset <= self.consumed && self.assembler().is_none() {
             return Ok(Some((&data[(self.consumed - offset) as usize..], self.size_is_final && end == self.highest)));
@@ -245,6 +252,7 @@ impl ReceiveHalf {
             self.window = self.window.max(growth.window_max.min(self.window * 2));
         }
         (self.limit, self.raised_at, self.owes_limit) = (released + u64::from(self.window), growth.now_ms, true);
+        self.progressed_at = growth.now_ms;
     }
 
     pub fn on_reset(&mut self, code: u64, final_size: u64) -> Result<(), TransportError> {
