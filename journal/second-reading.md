@@ -80,3 +80,25 @@ ACK. Now the connection ends with an error, as it already did when the FIN came 
 A scripted test shows the fault. The narrowed rule would judge it, but 30,000 seeds without the fix did not reach it.
 One gap stays: a graceful close can report delivery of an unfinished stream's acknowledged bytes while the stop is still
 on its way.
+
+## Later changes
+
+| Change | Was the test wrong? | As strict? | Now |
+|---|---|---|---|
+| `newcomers` waits for its queue to empty (5e48d52) | Yes. The script can set a ration of 3 s, and the last checks began after 1 s. | Stricter. The queue must now be empty by then. | Unchanged. |
+| The stuck-writer models send until refused (2aa93e2) | Yes. They need a stuck writer, not one that is stuck after one send. | No: the writer could take any amount. | The sum must stay within the stream's credit and the allowance. |
+| `fill_window` stops a datagram short (7913266) | Yes. It relied on an overshoot that RFC 9002 7 forbids. | Stricter. It checks that rule at each step. | Unchanged. |
+| `quieten` waits 200 ms longer (7913266) | One test was: its last ACK may be held for 250 ms. | No: every caller got the extra time. | 100 ms again. That test waits for its ACK. |
+| quinn's server excused in `amplification` (0c069ef) | Yes. Its source allows a whole datagram while one byte is left. | Yes. The transfer must still succeed, the excess is bounded, and our server has no excuse. | Unchanged. |
+
+7913266 also broke the model of two writers, which demanded 13,800 to 15,000 bytes and got 13,133. The allowance now
+starts a datagram lower and grows as packets leave. Two guesses at a new range failed, one for ignoring that growth and one
+for ignoring 155 bytes in flight. All orders take from 12,681 to 14,019. The floor is now the rule's exact value, 12,681,
+and the ceiling, which is what a race would break, is 14,700.
+
+Reading the code beside these tests found two more things.
+
+- **A fresh gap passed for hoarding** (25457f2). A gap's age ran from the last rise of the stream's limit, which on a slow
+  stream is minutes ago. Above five eighths of the budget, one lost packet could so have a healthy stream stopped at
+  once. The age now starts no earlier than the buffer, and a scripted test holds both sides of the second.
+- **Keep-alives cap the probe backoff** (9b23d60). That departs from RFC 9002 6.2.1, and `docs/conformance.md` now says so.

@@ -136,7 +136,8 @@ fn tiny_messages_to_a_paused_reader_cost_little_more_than_their_bytes() {
     };
     let grown = measure(|| data.chunks(10).for_each(trickle)).bytes_current;
     assert!(grown < 3 * 32_760, "{grown}");
-    world.quieten();
+    // The reader has been asked to hold its last ACK for up to 250 ms.
+    world.run_for(2 * RTT + 250 * MS);
     assert_eq!((world.stats(&server).held_bytes, world.stats(&client).held_bytes), (32_760, 0));
 
     server.log().paused = false;

@@ -84,7 +84,7 @@ impl World {
 
     /// Long enough for a handshake and all that trails it.
     pub fn quieten(&mut self) {
-        self.run_for(12 * self.one_way + 300 * MS);
+        self.run_for(12 * self.one_way + 100 * MS);
     }
 
     pub fn client_tls(&self) -> ClientTls {

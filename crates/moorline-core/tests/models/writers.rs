@@ -23,12 +23,15 @@ fn send_waiting(writer: &mut StreamWriter, data: &[u8]) -> Result<usize, SendErr
 fn stuck_writer_is_woken(stream_window: u32) {
     let mut scene = Scene::new(stream_window);
     let mut writer = scene.writer();
-    assert!(writer.try_send(BULK).unwrap() > 0);
-    scene.owner.run();
-    // The allowance may take a few rounds to run out.
-    while writer.try_send(BULK).unwrap() > 0 {
+    // The congestion window and what may wait beyond it. That may take a few rounds to run out.
+    let allowance = scene.turn(|turn| turn.stats().congestion_window) as usize * 3 / 2;
+    let mut taken = 0;
+    while let len @ 1.. = writer.try_send(BULK).unwrap() {
+        taken += len;
+        assert!(taken <= allowance.min(stream_window as usize), "{taken} of {allowance}");
         scene.owner.run();
     }
+    assert!(taken > 0);
     scene.owner.send_to(&mut scene.client);
     scene.client.run();
 
@@ -71,13 +74,17 @@ fn two_writers_and_the_owner_never_take_more_than_one_would_get() {
     check(2, || {
         let mut scene = Scene::new(WINDOW);
         let writers = [scene.writer(), scene.writer()];
-        // The congestion window, and half of what may wait beyond it.
-        let allowance = scene.turn(|turn| turn.stats().congestion_window) as usize * 5 / 4;
+        let stats = scene.turn(|turn| turn.stats());
+        let (window, usable) = (stats.congestion_window, stats.congestion_window - stats.datagram_size + 1);
+        let free = usable - stats.bytes_in_flight;
+        // The allowance grows as packets leave: from what is free, less headers, to the whole window.
+        // Bulk data may also have half of what can wait beyond.
+        let allowance = (free - free / 16 + usable / 4) as usize..=(window + usable / 4) as usize;
         let callers = writers.map(|mut writer| spawn(move || (writer.try_send(&BULK[..6000]).unwrap(), writer)));
         let own = scene.turn(|turn| turn.open_stream(Direction::Unidirectional).map(|id| turn.send(id, BULK)));
         let theirs = callers.map(|caller| caller.join().unwrap());
         let taken = own.unwrap().unwrap() + theirs[0].0 + theirs[1].0;
-        assert!((allowance - 1200..=allowance).contains(&taken), "{taken} of {allowance}");
+        assert!(allowance.contains(&taken), "{taken} of {allowance:?}");
     });
 }
 
