@@ -90,6 +90,10 @@ on its way.
 | `fill_window` stops a datagram short (7913266) | Yes. It relied on an overshoot that RFC 9002 7 forbids. | Stricter. It checks that rule at each step. | Unchanged. |
 | `quieten` waits 200 ms longer (7913266) | One test was: its last ACK may be held for 250 ms. | No: every caller got the extra time. | 100 ms again. That test waits for its ACK. |
 | quinn's server excused in `amplification` (0c069ef) | Yes. Its source allows a whole datagram while one byte is left. | Yes. The transfer must still succeed, the excess is bounded, and our server has no excuse. | Unchanged. |
+| The audit: a kill excuses unread confirmed bytes at any time (64e709f) | Yes. An echo that is waiting to write does not read. | No: bytes that never reached any application passed if a kill came later. | Only tasks that also write are excused for more than 5 s of working time. |
+| The audit: a fault during an unanswered handshake is a cause (64e709f) | Yes. The phone can finish while the server's deadline passes. | No: any handshake within seconds of any fault was excused. | The fault must leave under 3 s of working time before that deadline. |
+| The audit's phones wait for HANDSHAKE_DONE before they roam (befde14) | Yes. RFC 9000 9 and RFC 9001 6.1 forbid what they did. | Yes for the promises. A NAT may still rebind that early, and only the simulator tries it. | Unchanged. |
+| The audit: a kill within 1 s excuses a missing outcome, and the idle bound uses the RTT | Yes. The reader sleeps for 0.2 s on purpose, and RFC 9000 10.1 sets the floor. | Yes. Each names its one cause. | Unchanged. |
 
 7913266 also broke the model of two writers, which demanded 13,800 to 15,000 bytes and got 13,133. The allowance now
 starts a datagram lower and grows as packets leave. Two guesses at a new range failed, one for ignoring that growth and one

@@ -17,6 +17,8 @@ Cases = Iterator[str | None]
 SKEW_S = 0.25
 # How long a restarted server's phones take to dial again, all at once.
 RECOVERY_S = 3
+# The servers' deadline for a handshake.
+HANDSHAKE_TIMEOUT_S = 10
 
 
 def require(holds: object, complaint: str) -> str | None:
@@ -161,7 +163,8 @@ class Lane:
         began, up = connection.dial["t"], connection.client.when("up")
         answered = connection.server or any(stream.client.first("got") for stream in connection.streams.values())
         # The phone's half of a handshake can finish although a fault keeps the server's from its deadline.
-        if connection.established and not answered and connection.streams and not self.calm(began, up):
+        struck = not self.calm(began, up) and self.working_time(up, began + HANDSHAKE_TIMEOUT_S) < RECOVERY_S
+        if connection.established and not answered and connection.streams and struck:
             return up
         return min(self.killed_at(connection), min(ends, default=math.inf))
 

@@ -85,7 +85,10 @@ def true_confirmation(lane: Lane, connection: Connection) -> Cases:
     for where, sender, reader in _directions(lane, connection):
         if reader.how("recv_end") == "stopped":
             continue
-        unread = not reader.first("recv_end") and _killed_first(lane, connection)
+        # Only a task that also writes can be kept from reading for long.
+        writes = any(reader is stream.server for _, stream in _of_kind(connection, "ET"))
+        had_time = not writes and lane.working_time(sender.when("send_end"), lane.killed_at(connection)) > STALL_S
+        unread = not reader.first("recv_end") and _killed_first(lane, connection) and not had_time
         if sender.how("send_end") == "delivered" and not unread:
             yield require(reader.how("recv_end") == "fin", f"{where} was confirmed, and not read to its end")
     for number, stream in connection.streams.items() if connection.server.how("end") == "closed_delivered" else ():
