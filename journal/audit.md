@@ -1,0 +1,54 @@
+# The audit: judging a record
+
+**Problem.** The simulator and `moorline phones` are built on the transport, so both ends could share a mistake.
+The audit has another stack for its phones, and a checker that only reads files. [docs/audit.md](../docs/audit.md) has the rules.
+
+## Choices
+
+- **Applications note, and the checker judges.** A read is noted as a length and a CRC. Each stream sends its own part
+  of a random pad, so the checker can work out every byte, and a mix-up between streams shows.
+- **One unbuffered write for each note**, so SIGKILL loses none. A send is also noted before it is made, since the
+  process can die between the call and its note.
+- **The server name carries the connection's number**, so a bad handshake that wrongly completes can be traced.
+- **Four servers at once.** One after another, the faults would take over five minutes.
+- **The deadline is excused by the kernel's count of CPU waits**, not by the transport's own figures. At a host load
+  of 60 no tick could be judged, and the checker says so. At 20, 1,078 were.
+- **Every run doctors its own record.** A stored sample would drift from the format.
+
+## What it found
+
+1. **A quinn phone went silent after a key update**: 2 of 8,625 connections. Our update began on a lone ACK. quinn
+   followed without sending, and was later told to update again, which RFC 9001 6.1 forbids and quinn allows. Its
+   packets were then two generations ahead. Trying those keys too would double the cost of a forgery, so `52d2eb6` asks
+   for an immediate ACK instead. The first version sent the PING in a second packet, which a memory test caught.
+2. **Data was confirmed that nobody could read**: 5 streams, with a 40 ms round trip. A handshake that finished after
+   `Listener::drain` was closed gracefully, and that acknowledged its first streams. `882b505` aborts it. On loopback
+   the rule fired once, in a record that was not kept.
+3. **A drain lasts until its timeout if any phone has vanished**, as it waits for that phone's ACK. The operations
+   page now says so, and the audit drains with a 4 s timeout.
+
+## Where the audit was wrong
+
+Each was traced in the record before anything was changed. The corrected checker still finds the 5 streams above.
+
+| complaint | cause | change |
+|---|---|---|
+| 7 streams had no outcome at the server | It was killed within 0.12 s of their connection's end, while their reader slept on purpose. | A kill within 1 s of the end excuses them. |
+| 3 confirmed streams were not read | The server was killed with the bytes still unread. | A kill excuses that at any time. |
+| A phone timed out after 17.1 s, not 17 | Its handshake took 4.5 s, and quinn waits three probe timeouts. That is inferred: no RTT was noted then. | The bound uses the noted RTT. |
+| 3 phones were reset with no cause | A pause struck their handshake. They had finished, and the server never did. | A fault during an unanswered handshake is a cause. |
+| A phone never heard from the gateway | It changed port 0.12 s after its handshake, probably with its Finished lost. RFC 9000 9 forbids that. | Phones wait for HANDSHAKE_DONE. |
+
+The rule for good handshakes was left as it is, although it fails when the test network drops a fifth of the packets.
+
+## Planted bugs
+
+Five of the simulator's patches were each given one `--quick` run with 96 phones.
+
+| patch | result |
+|---|---|
+| `empty-send-wedges-stream` | Caught by `no repairs`, `outcome` and `no hang`. |
+| `reset-in-mid-move` | Caught by `true reset`, 15 times. |
+| `failed-handshake-stops-listener` | Missed, since no handshake failed in the server's TLS. Phones that accept no usable signature were added, and `listener` then caught it. |
+| `token-under-wrong-key` | Missed. Probably no such ID was in use at the one kill. |
+| `close-claims-delivery` | Missed. Probably no recorded close had bytes still undelivered. |
