@@ -106,3 +106,9 @@ Reading the code beside these tests found two more things.
   stream is minutes ago. Above five eighths of the budget, one lost packet could so have a healthy stream stopped at
   once. The age now starts no earlier than the buffer, and a scripted test holds both sides of the second.
 - **Keep-alives cap the probe backoff** (9b23d60). That departs from RFC 9002 6.2.1, and `docs/conformance.md` now says so.
+
+## The last two changes
+
+- **The writers' model** had the right new floor, but its ceiling left out the bytes in flight. They are now subtracted.
+- **The test of a fresh gap** had been given a PING to wake a sleeping worker. That hid a real fault: one worker's
+  hoarders could have newcomers refused on another. The worker now wakes itself, and the PING is gone.

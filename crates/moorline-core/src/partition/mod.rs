@@ -174,7 +174,7 @@ impl Partition {
             return self.cx.now;
         }
         let drain = self.drain.as_ref().map_or(Instant::NEVER, |drain| drain.next_step);
-        let timers = self.residents.next_deadline().min(self.linger.deadline());
+        let timers = self.residents.next_deadline().min(self.linger.deadline()).min(self.budget_deadline());
         timers.min(self.sweep.due).min(self.shuffle_deadline()).min(drain)
     }
 

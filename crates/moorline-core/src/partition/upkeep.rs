@@ -95,6 +95,21 @@ impl Partition {
         self.upkeep.memory_is_short = self.cx.endpoint.total(Metric::HeldBytes) > budget / 4 * 3;
     }
 
+    /// A partition that holds more than its share may not sleep for long, or its hoarders could have
+    /// newcomers refused on the others.
+    pub(super) fn budget_deadline(&self) -> Instant {
+        let endpoint = &self.cx.endpoint;
+        let share = endpoint.config().memory_budget / 8 * 5 / endpoint.partitions() as u64;
+        let Upkeep { next_memory_check, next_hoarder_search, .. } = self.upkeep;
+        if self.cx.metrics.get(Metric::HeldBytes) <= share {
+            Instant::NEVER
+        } else if next_hoarder_search > next_memory_check {
+            next_hoarder_search
+        } else {
+            next_memory_check + HOARDER_SEARCH_EVERY / 4
+        }
+    }
+
     /// Ends the largest streams of `eligible` connections, if the endpoint holds more than `ceiling`.
     fn evict_above(&mut self, ceiling: u64, eligible: impl Fn(&Connection) -> bool) {
         let held = self.cx.endpoint.total(Metric::HeldBytes);

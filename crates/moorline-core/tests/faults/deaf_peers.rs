@@ -93,9 +93,9 @@ fn a_fresh_gap_in_a_slow_stream_is_not_taken_for_hoarding() {
 
     // A trickle into the gap buys no more time.
     (0..5).for_each(|index| world[raw].send(&piece(index, 1, b"x")));
-    world.run_for(SECOND * 6 / 10);
-    // A worker looks at the budget only while it is awake.
-    world[raw].send(&[Frame::Ping]);
-    world.run_for(2 * RTT);
+    world.run_for(SECOND * 4 / 10);
+    assert!(!world[raw].has_received(is_stop));
+    // Nothing but its own deadline wakes the worker.
+    world.run_for(SECOND * 2 / 10 + 2 * RTT);
     assert!(world[raw].has_received(is_stop));
 }

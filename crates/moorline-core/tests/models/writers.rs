@@ -79,7 +79,8 @@ fn two_writers_and_the_owner_never_take_more_than_one_would_get() {
         let free = usable - stats.bytes_in_flight;
         // The allowance grows as packets leave: from what is free, less headers, to the whole window.
         // Bulk data may also have half of what can wait beyond.
-        let allowance = (free - free / 16 + usable / 4) as usize..=(window + usable / 4) as usize;
+        let allowance =
+            (free - free / 16 + usable / 4) as usize..=(window - stats.bytes_in_flight + usable / 4) as usize;
         let callers = writers.map(|mut writer| spawn(move || (writer.try_send(&BULK[..6000]).unwrap(), writer)));
         let own = scene.turn(|turn| turn.open_stream(Direction::Unidirectional).map(|id| turn.send(id, BULK)));
         let theirs = callers.map(|caller| caller.join().unwrap());
