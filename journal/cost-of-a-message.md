@@ -48,6 +48,13 @@ at 72,000 phones, and to 1.00 at 82,000. The budget's 10 ms leaves no room for m
 **Not built: a longer ACK delay of our own.** About a tenth of our packets are lone ACKs of room messages. By
 arithmetic, advertising 45 ms would save 3% of the CPU, and add 20 ms to every phone's recovery of a lost input.
 
+## A wrong guess about the peer
+
+We sized the target from quiche's cost at 20,000 to 23,000 phones, and from a busy machine on which it failed at
+27,000. But quiche batches better as it fills: side by side on a quiet machine it fell to 24 µs and held 34,000. Three
+times that needs about 8 µs a message, of which the kernel takes 6, so we had tuned toward a line that was too near.
+The result is 2.0 times. The peer's capacity should have been searched for first.
+
 ## What is left
 
 At the limit, 59% of the time is the kernel's: 6 µs a message, spread as flatly as `sendmmsg` over loopback always
