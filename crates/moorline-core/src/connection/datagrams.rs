@@ -2,6 +2,7 @@
 
 use super::Connection;
 use super::recovery::FrameSink;
+use super::streams::Room;
 use crate::DatagramError;
 use crate::wire::{Frame, TAG_LEN};
 use bytes::Bytes;
@@ -28,6 +29,16 @@ impl Datagrams {
 }
 
 impl Connection {
+    /// The room for stream bytes. Waiting datagrams claim up to half the window here, before bytes are
+    /// accepted, because afterwards they may not hold those bytes up (P1).
+    #[inline]
+    pub(super) fn room(&self) -> Room {
+        let room = self.recovery.room();
+        let Some(datagrams) = &self.datagrams else { return room };
+        let claimed = (datagrams.bytes as u64).min(self.recovery.usable_window() / 2);
+        Room { free: room.free.saturating_sub(claimed), beyond: 0, ..room }
+    }
+
     pub(super) fn datagram_size_max(&self) -> Option<usize> {
         let frame =
             usize::from(self.peer_datagram_frame_max).min(usize::from(self.recovery.mtu.size) - PACKET_OVERHEAD);

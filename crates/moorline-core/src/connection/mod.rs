@@ -150,7 +150,7 @@ impl Connection {
 
     fn publish(&mut self) {
         if self.streams.has_writers() {
-            self.streams.publish(self.is_open().then(|| self.recovery.room()));
+            self.streams.publish(self.is_open().then(|| self.room()));
         }
     }
 

@@ -78,7 +78,7 @@ impl Connection {
 
     fn has_work(&self) -> bool {
         self.streams.has_events()
-            || self.streams.can_admit(|| self.recovery.room())
+            || self.streams.can_admit(|| self.room())
             || self.local_ids.wants_minting()
             || self.is_flushed()
     }

@@ -97,7 +97,7 @@ impl Connection {
 
     pub(super) fn post(&mut self, cx: &Context, stream: StreamId, source: &Source<'_>) -> Result<(), SendError> {
         self.check_takes_data()?;
-        if self.streams.post(stream, source, self.recovery.room(), self.config.backlog_max.into())? {
+        if self.streams.post(stream, source, self.room(), self.config.backlog_max.into())? {
             return Ok(());
         }
         self.overflow(cx, stream);

@@ -72,7 +72,7 @@ impl Connection {
                 self.tell(cx, event);
                 continue;
             }
-            match self.streams.admit(self.recovery.room(), !self.is_open()) {
+            match self.streams.admit(self.room(), !self.is_open()) {
                 Some(Admitted::Writable(stream)) => {
                     self.call(cx, |handler, turn| handler.on_writable(turn, stream));
                     self.streams.resume(stream);

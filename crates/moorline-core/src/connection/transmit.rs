@@ -265,8 +265,10 @@ impl Connection {
         if prompts {
             self.recovery.ack_frequency.prompt(sink);
         }
-        // Datagrams and streams take turns at going first, so that neither starves the other.
-        if self.space.sent.next_number().is_multiple_of(2) {
+        // Datagrams go first only while the window has room for every accepted byte as well.
+        if self.datagrams.is_some()
+            && self.recovery.room().free >= self.streams.unsent() + 2 * u64::from(self.recovery.mtu.size)
+        {
             self.write_datagrams(sink);
         }
         let unsent = self.streams.unsent();

@@ -104,7 +104,7 @@ impl<'a> Turn<'a> {
 
     fn send_from(&mut self, stream: StreamId, source: &Source<'_>) -> Result<usize, SendError> {
         self.connection.check_open()?;
-        self.connection.streams.send(stream, source, self.connection.recovery.room())
+        self.connection.streams.send(stream, source, self.connection.room())
     }
 
     /// Takes a whole message without waiting, for fan-out. What cannot leave yet goes into the
