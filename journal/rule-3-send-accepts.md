@@ -54,3 +54,10 @@ Credit for the connection is returned on receipt, so only stream windows and the
 bound memory. Past the budget the largest half of a stream is reset or stopped. If that is a receiving
 half whose FIN has arrived, the sender may already count it as delivered and no frame can say
 otherwise, so the whole connection is closed instead.
+
+## Datagrams and the deadline
+
+Unreliable datagrams first took every other packet. One seed in 100,000 (11073214) showed that this spends window
+already promised to accepted bytes: they were still waiting after 130 ms on an 80 ms path. Putting streams always
+first would starve datagrams behind a download. So waiting datagrams now claim up to half the window before admission,
+and go first only when every accepted byte fits as well (d927fff).
