@@ -273,6 +273,7 @@ impl Connection {
         }
         let unsent = self.streams.unsent();
         self.streams.write_frames(sink);
+        self.note_stream_bytes_sent(unsent - self.streams.unsent());
         self.write_datagrams(sink);
         if unsent > 0 && self.streams.unsent() == 0 {
             sink.repeat_after_ms = self.plan_repeat(cx, sink);

@@ -8,6 +8,7 @@ mod clocks;
 mod closing;
 mod cores;
 mod crowding;
+mod datagram_floods;
 mod deaf_peers;
 mod handshakes;
 mod ids;
