@@ -102,8 +102,8 @@ pub struct EndpointConfig {
     /// their address with a Retry, and handshakes older than 3 s make way for them. Past all of it they
     /// are refused. 16,384.
     pub handshakes_max: u32,
-    /// Stream bytes that all connections together may hold. Past a half, windows stop growing. Past
-    /// five eighths, the largest streams of peers that stop reading or leave a gap for a second are reset. Past
+    /// Memory that all connections' stream buffers may take. Past a half, windows stop growing. Past five
+    /// eighths, the largest streams of peers that barely read or leave gaps for a second are reset. Past
     /// three quarters, newcomers are refused. Past all of it, the largest holders are reset. 1 GiB.
     pub memory_budget: u64,
     /// How long a reset-key epoch lasts. 1 hour.

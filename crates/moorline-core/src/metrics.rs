@@ -31,7 +31,7 @@ macro_rules! metrics {
 metrics! {
     Connections "connections" "Connections held, handshakes and closing ones included.",
     Handshakes "handshakes_in_progress" "Handshakes begun and not finished.",
-    HeldBytes "held_bytes" "Stream bytes held against the memory budget.",
+    HeldBytes "held_bytes" "Memory of stream buffers, which counts against the budget.",
     LoadPermille "load_permille" "Thousandths of the time that the worker was busy, apart from new handshakes in its spare time.",
     QueueDelayMicros "queue_delay_microseconds" "How long work has lately waited for the worker.",
     DatagramsReceived "datagrams_received_total" "UDP datagrams received.",

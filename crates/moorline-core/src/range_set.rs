@@ -79,6 +79,11 @@ impl RangeSet {
         self.0.is_empty()
     }
 
+    /// The memory that it takes beyond its own size.
+    pub fn footprint(&self) -> u64 {
+        if self.0.spilled() { (self.0.capacity() * size_of::<Range<u64>>()) as u64 } else { 0 }
+    }
+
     pub fn shrink(&mut self) {
         self.0.shrink_to_fit();
     }

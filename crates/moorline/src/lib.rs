@@ -36,9 +36,10 @@ pub use link::{Link, Way};
 pub use moorline_core::keys::{Keyring, Secret, Stage};
 pub use moorline_core::tls::{ClientTls, ClientTlsBuilder, PeerInfo, ServerTls, ServerTlsBuilder};
 pub use moorline_core::{
-    Admission, BlockReason, Blocked, Code, ConfigError, ConnectionError, ConnectionRef, DatagramError, Dial, DialError,
-    Direction, Ecn, Endpoint, EndpointConfig, Gone, Handler, Incoming, Instant, Metric, Metrics, Micros, ReadError,
-    Route, SendError, Service, Side, Stats, StreamId, StreamWriter, Transmit, TransportConfig, TransportError, Turn,
+    Admission, BlockReason, Blocked, Charge, Code, ConfigError, ConnectionError, ConnectionRef, DatagramError, Dial,
+    DialError, Direction, Ecn, Endpoint, EndpointConfig, Gone, Handler, Incoming, Instant, Metric, Metrics, Micros,
+    ReadError, Route, SendError, Service, Side, Stats, StreamId, StreamWriter, Transmit, TransportConfig,
+    TransportError, Turn,
 };
 pub use prometheus::prometheus;
 pub use rustls;

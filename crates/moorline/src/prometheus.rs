@@ -10,10 +10,10 @@ const BY_PARTITION: [Metric; 3] = [Metric::Connections, Metric::LoadPermille, Me
 /// Each is the sum over the partitions, except that load is their mean and queue delay their
 /// largest. Those two and the number of connections also appear for each partition.
 pub fn prometheus(endpoint: &Endpoint) -> String {
-    page(endpoint.partitions(), |partition, metric| endpoint.metrics(partition).get(metric))
+    page(endpoint.partitions(), |partition, metric| endpoint.metrics(partition).get(metric), |it| endpoint.total(it))
 }
 
-fn page(partitions: usize, read: impl Fn(usize, Metric) -> u64) -> String {
+fn page(partitions: usize, read: impl Fn(usize, Metric) -> u64, total: impl Fn(Metric) -> u64) -> String {
     let mut page = String::new();
     for metrics in Metric::ALL.chunk_by(|&one, &other| family(one) == family(other)) {
         page += &preamble(family(metrics[0]), &help(metrics));
@@ -22,8 +22,7 @@ fn page(partitions: usize, read: impl Fn(usize, Metric) -> u64) -> String {
             let value = match metric {
                 Metric::LoadPermille => values.sum::<u64>() / partitions as u64,
                 Metric::QueueDelayMicros => values.max().unwrap_or(0),
-                // One partition may give back what another took, so only the sum is meaningful.
-                _ => values.fold(0, u64::wrapping_add),
+                _ => total(metric),
             };
             page += &format!("moorline_{} {value}\n", metric.name());
         }
@@ -64,7 +63,7 @@ mod tests {
 
     #[test]
     fn counters_are_plain_totals_and_load_is_also_by_partition() {
-        let page = page(2, |partition, _| [100, 24][partition]);
+        let page = page(2, |partition, _| [100, 24][partition], |_| 124);
         for line in [
             "moorline_key_updates_total 124",
             "moorline_handshake_failures_total{cause=\"alpn\"} 124",
@@ -80,7 +79,7 @@ mod tests {
 
     #[test]
     fn no_family_or_series_appears_twice() {
-        let page = page(2, |_, _| 0);
+        let page = page(2, |_, _| 0, |_| 0);
         let mut seen = HashSet::new();
         assert_eq!(page.lines().find(|line| !seen.insert(*line)), None);
     }

@@ -27,6 +27,7 @@ pub(crate) use handshake::Parcel;
 pub(crate) use next::Next;
 pub(crate) use open::Newcomer;
 pub(crate) use operation::Operation;
+pub(crate) use streams::Pace;
 pub use streams::StreamWriter;
 pub use turn::{BlockReason, Blocked, Stats, Turn};
 
@@ -217,12 +218,16 @@ impl Connection {
             packets_marked_congested: self.recovery.ecn.as_ref().map_or(0, |ecn| ecn.congestion_marks()),
             key_updates: self.keys.as_ref().map_or(0, OneRttKeys::generation),
             open_streams: self.streams.len() as u64,
-            held_bytes: self.streams.held(),
+            held_bytes: self.streams.bytes_held(),
         }
     }
 
     pub fn held(&self) -> u64 {
         self.streams.held()
+    }
+
+    pub fn pace(&self) -> Pace {
+        self.streams.pace()
     }
 
     /// Whether the peer has stopped reading a stream on which bytes wait, or has left a gap in one.

@@ -156,6 +156,12 @@ impl<'a> Turn<'a> {
         self.connection.streams.defer_credit(stream);
     }
 
+    /// Counts `bytes` against the memory budget for as long as the result is kept: for unread bytes that
+    /// outlive the connection. They cannot be evicted, so they leave less for live connections.
+    pub fn charge(&self, bytes: usize) -> crate::Charge {
+        self.cx.endpoint.charge(bytes)
+    }
+
     /// Says that `bytes` more have been read. Calls may be batched, but the peer slows once a quarter
     /// of [`TransportConfig::stream_window`] is owed.
     pub fn return_credit(&mut self, stream: StreamId, bytes: usize) {

@@ -139,7 +139,7 @@ impl Partition {
     fn decide(&self, route: Route, validated: bool) -> Admission {
         let waited = self.expected_wait();
         let swamped = waited > REFUSE_AFTER || self.waiting.len() >= WAITING_MAX;
-        let strained = self.load.overloaded || self.upkeep.memory_is_short || self.cx.endpoint.directory().is_full();
+        let strained = self.load.overloaded || self.memory_is_short() || self.cx.endpoint.directory().is_full();
         if swamped || strained || !self.has_room() {
             return Admission::Refuse;
         }

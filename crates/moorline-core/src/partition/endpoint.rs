@@ -1,5 +1,6 @@
 //! What all of an endpoint's partitions share, and the orders that reach them all.
 
+use super::budget::Charge;
 use super::directory::{Directory, Key};
 use super::reset_tokens::ResetTokens;
 use crate::config::require;
@@ -15,7 +16,7 @@ use rand::{Rng, RngCore, SeedableRng};
 use rustls::pki_types::ServerName;
 use std::collections::HashMap;
 use std::net::SocketAddr;
-use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::task::Waker;
@@ -126,6 +127,8 @@ struct Shared {
     transport: Arc<TransportConfig>,
     steering: Steering,
     metrics: Box<[Arc<Metrics>]>,
+    /// The sum of all [`Charge`]s.
+    charged: Arc<AtomicU64>,
     settings: Mutex<Settings>,
     settings_version: AtomicU64,
     accepting: AtomicBool,
@@ -166,6 +169,7 @@ impl Endpoint {
                 tls: tls.map(|tls| tls.with_ticket_keys(&setup.keyring)),
                 siblings: Arc::default(),
             }),
+            charged: Arc::default(),
             settings_version: AtomicU64::new(0),
             accepting: AtomicBool::new(service.is_some()),
             service: service.as_ref().map(Arc::downgrade),
@@ -281,9 +285,19 @@ impl Endpoint {
         &self.0.metrics[partition]
     }
 
-    /// A metric summed over the partitions.
+    /// A metric summed over the partitions. [`Metric::HeldBytes`] includes every [`Charge`].
     pub fn total(&self, metric: Metric) -> u64 {
-        self.0.metrics.iter().map(|metrics| metrics.get(metric)).sum()
+        let charged = if metric == Metric::HeldBytes { self.charged() } else { 0 };
+        // One partition may give back what another took, so only the sum is meaningful.
+        self.0.metrics.iter().map(|metrics| metrics.get(metric)).fold(charged, u64::wrapping_add)
+    }
+
+    pub(crate) fn charge(&self, bytes: usize) -> Charge {
+        Charge::new(&self.0.charged, bytes as u64)
+    }
+
+    pub(super) fn charged(&self) -> u64 {
+        self.0.charged.load(Relaxed)
     }
 
     /// The settings.

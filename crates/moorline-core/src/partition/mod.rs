@@ -6,6 +6,7 @@
 mod admission;
 mod audit;
 mod balance;
+mod budget;
 mod directory;
 mod drain;
 mod endpoint;
@@ -15,9 +16,11 @@ mod reset_tokens;
 mod resets;
 mod residents;
 mod routing;
+mod slow_peers;
 mod upkeep;
 mod wheel;
 
+pub use budget::Charge;
 pub(crate) use directory::{Cost, Key, Queued};
 pub use endpoint::{Dial, Endpoint, EndpointSetup};
 pub use handle::ConnectionRef;

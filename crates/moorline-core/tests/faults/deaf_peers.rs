@@ -3,13 +3,21 @@
 use crate::harness::*;
 use moorline_core::{ReadError, SendError};
 
+/// All of a stream's first 32,000 bytes but the first 1,000.
+fn send_behind_gap(world: &mut World, raw: RawId, index: u64) {
+    let stream = StreamId::new(Side::Client, Bidirectional, index);
+    for offset in (1000..32_000).step_by(1000) {
+        world[raw].send(&[Frame::Stream { stream, offset, data: &[0; 1000], fin: false }]);
+    }
+}
+
 #[test]
 fn a_peer_that_stops_reading_cannot_keep_newcomers_out() {
     let (mut world, client, server) = World::connected(|config| config.memory_budget = 200_000);
     client.log().paused = true;
     let stream = world.open(&server);
-    // Less the stream's window, this stays between three quarters of the budget and all of it.
-    world.turn(&server, move |turn| turn.post(stream, &pattern(210_000))).unwrap();
+    // This stays between three quarters of the budget and all of it.
+    world.turn(&server, move |turn| turn.post(stream, &pattern(190_000))).unwrap();
     world.run_for(SECOND / 2);
     assert_eq!(server.send_end(stream), None, "a short pause is not deafness");
 
@@ -46,13 +54,9 @@ fn a_stream_evicted_at_its_reader_is_not_delivered_at_its_sender_when_the_stop_i
 #[test]
 fn a_peer_that_leaves_gaps_cannot_keep_newcomers_out() {
     let (mut world, raw, server) = World::with_raw_client(|config| config.memory_budget = 200_000, |_| {});
-    for index in 0..5 {
-        let stream = StreamId::new(Side::Client, Bidirectional, index);
-        world[raw].send(&[Frame::Stream { stream, offset: 32_000, data: b"x", fin: false }]);
-    }
+    (0..5).for_each(|index| send_behind_gap(&mut world, raw, index));
     world.run_for(SECOND / 2);
-    // Each holds its whole window, and 16 bytes that record the gap.
-    assert_eq!(world.stats(&server).held_bytes, 5 * (32_001 + 16));
+    assert_eq!(world.stats(&server).held_bytes, 5 * 32_000);
 
     world.run_for(SECOND);
     let newcomer = world.dial();
@@ -84,7 +88,7 @@ fn a_fresh_gap_in_a_slow_stream_is_not_taken_for_hoarding() {
     let piece = |index, offset, data| [Frame::Stream { stream: id(index), offset, data, fin: false }];
     (0..5).for_each(|index| world[raw].send(&piece(index, 0, b"x")));
     world.run_for(3 * SECOND);
-    (0..5).for_each(|index| world[raw].send(&piece(index, 32_000, b"x")));
+    (0..5).for_each(|index| send_behind_gap(&mut world, raw, index));
     let is_stop = |frame: Frame<'_>| matches!(frame, Frame::StopSending { .. });
 
     world.run_for(SECOND / 2);
@@ -98,4 +102,97 @@ fn a_fresh_gap_in_a_slow_stream_is_not_taken_for_hoarding() {
     // Nothing but its own deadline wakes the worker.
     world.run_for(SECOND * 2 / 10 + 2 * RTT);
     assert!(world[raw].has_received(is_stop));
+}
+
+#[test]
+fn a_byte_at_the_far_end_of_a_window_does_not_claim_the_window() {
+    let (mut world, raw, _) = World::with_raw_client(|_| {}, |_| {});
+    let grown = allocation_counter::measure(|| {
+        for index in 0..100 {
+            let stream = StreamId::new(Side::Client, Bidirectional, index);
+            world[raw].send(&[Frame::Stream { stream, offset: 32_000, data: b"x", fin: false }]);
+        }
+        world.quieten();
+    });
+    assert!((100..50_000).contains(&world[SERVER].count(Metric::HeldBytes)));
+    assert!(grown.bytes_current < 100 * 3_000, "{grown:?}");
+}
+
+#[test]
+fn a_peer_that_keeps_renewing_its_gaps_cannot_keep_newcomers_out() {
+    let (mut world, raw, server) = World::with_raw_client(|config| config.memory_budget = 200_000, |_| {});
+    for round in 0..8 {
+        for index in (5 * round..5 * round + 5).filter(|_| round > 0) {
+            let stream = StreamId::new(Side::Client, Bidirectional, index - 5);
+            world[raw].send(&[Frame::ResetStream { stream, code: 0, final_size: 32_000 }]);
+        }
+        (5 * round..5 * round + 5).for_each(|index| send_behind_gap(&mut world, raw, index));
+        world.run_for(SECOND * 3 / 10);
+        if round > 4 {
+            let newcomer = world.dial();
+            world.expect(5 * RTT, |_| newcomer.log().confirmed);
+        }
+    }
+    assert!(world[raw].has_received(|frame| matches!(frame, Frame::StopSending { code: 1, .. })));
+    assert_eq!(server.error(), None);
+}
+
+#[test]
+fn a_peer_that_reads_a_byte_now_and_then_cannot_keep_newcomers_out() {
+    let closed = |setup: &mut RawSetup| setup.parameters.initial_max_stream_data_uni = 0;
+    let (mut world, raw, server) = World::with_raw_client(|config| config.memory_budget = 200_000, closed);
+    let stream = world.open(&server);
+    world.turn(&server, move |turn| turn.post(stream, &pattern(180_000))).unwrap();
+    for limit in 1..6 {
+        world[raw].send(&[Frame::MaxStreamData { stream, limit }]);
+        world.run_for(SECOND * 3 / 10);
+    }
+    let newcomer = world.dial();
+    world.expect(5 * RTT, |_| newcomer.log().confirmed);
+    assert_eq!(server.send_end(stream), Some(Err(SendError::Overflow)));
+}
+
+#[test]
+fn a_peer_that_keeps_up_is_spared_however_long_it_keeps_memory_short() {
+    let (mut world, client, server) = World::connected(|config| config.memory_budget = 200_000);
+    let stream = world.open(&server);
+    world.treat_at_random(0.02, Fate::Lose);
+    for _ in 0..400 {
+        let missing = 140_000 - world.stats(&server).held_bytes as usize;
+        world.turn(&server, move |turn| (0..missing / 2500).for_each(|_| turn.post(stream, &[0; 2500]).unwrap()));
+        assert!(world[SERVER].count(Metric::HeldBytes) > 200_000 / 8 * 5);
+        world.run_for(10 * MS);
+    }
+    assert_eq!((server.send_end(stream), client.read_end(stream)), (None, None));
+}
+
+#[test]
+fn the_budget_counts_the_memory_that_a_backlog_really_takes() {
+    let closed = |setup: &mut RawSetup| setup.parameters.initial_max_stream_data_uni = 0;
+    for size in [1, 130, 1_030, 2_047, 5_000] {
+        let (mut world, _, server) = World::with_raw_client(|_| {}, closed);
+        let stream = world.open(&server);
+        let post = move |turn: &mut moorline_core::Turn<'_>| {
+            let message = vec![0; size];
+            allocation_counter::measure(|| (0..200_000 / size).for_each(|_| turn.post(stream, &message).unwrap()))
+        };
+        let taken = world.turn(&server, post).bytes_current as u64;
+        assert_eq!(world[SERVER].count(Metric::HeldBytes), taken, "messages of {size} bytes");
+        assert!(taken < 220_000, "{taken} for messages of {size} bytes");
+    }
+}
+
+#[test]
+fn charges_keep_newcomers_out_until_they_are_dropped_and_no_longer() {
+    let (mut world, _, server) = World::connected(|config| config.memory_budget = 200_000);
+    world[SERVER].steer_to = Some(0);
+    let charge = world.turn(&server, |turn| turn.charge(160_000));
+    let refused = world.dial();
+    world.quieten();
+    assert_eq!(refused.peer_failure(), Some(Code::CONNECTION_REFUSED));
+
+    // The worker sleeps through this.
+    drop(charge);
+    let newcomer = world.dial();
+    world.expect(SECOND, |_| newcomer.log().confirmed);
 }

@@ -132,7 +132,8 @@ impl Handler for Bridge {
         }
     }
 
-    fn on_closed(&mut self, _: &mut Turn<'_>, error: &ConnectionError) {
+    fn on_closed(&mut self, turn: &mut Turn<'_>, error: &ConnectionError) {
+        self.inboxes.values().for_each(|inbox| inbox.charge_unread(|unread| turn.charge(unread)));
         self.end(error);
     }
 }

@@ -2,8 +2,8 @@
 //!
 //! The peer earns credit only for bytes that were read, so the stream's window bounds an inbox.
 
-use crate::ReadError;
 use crate::sync::lock;
+use crate::{Charge, ReadError};
 use bytes::BytesMut;
 use std::collections::VecDeque;
 use std::mem::take;
@@ -29,6 +29,8 @@ struct State {
     debt_max: usize,
     end: Option<Result<(), Box<ReadError>>>,
     reader: Option<Waker>,
+    /// Keeps unread bytes within the memory budget after the connection, which counted them, has ended.
+    charge: Option<Box<Charge>>,
 }
 
 /// What a read took, and the credit that the reader must now return.
@@ -41,7 +43,7 @@ impl Inbox {
     pub fn new(stream_window: u32) -> Self {
         let debt_max = (stream_window as usize / 4).max(1);
         let (first, later) = Default::default();
-        Self(Mutex::new(State { first, later, owed: 0, debt_max, end: None, reader: None }))
+        Self(Mutex::new(State { first, later, owed: 0, debt_max, end: None, reader: None, charge: None }))
     }
 
     /// Adds bytes. Returns the credit that the worker must now return.
@@ -59,14 +61,21 @@ impl Inbox {
     pub fn discard(&self, error: ReadError) -> usize {
         self.update(|state| {
             state.end = Some(Err(error.into()));
-            let later: usize = take(&mut state.later).iter().map(BytesMut::len).sum();
-            take(&mut state.owed) + take(&mut state.first).len() + later
+            let unread = state.unread();
+            (state.first, state.later) = Default::default();
+            take(&mut state.owed) + unread
         })
     }
 
     /// Ends the stream after what is unread, unless it has an end already.
     pub fn cut_off(&self, error: ReadError) {
         self.update(|state| _ = state.end.get_or_insert_with(|| Err(error.into())));
+    }
+
+    /// Has what is unread counted by `charge`, until it is read or dropped.
+    pub fn charge_unread(&self, charge: impl FnOnce(usize) -> Charge) {
+        let mut state = lock(&self.0);
+        state.charge = Some(state.unread()).filter(|&unread| unread > 0).map(|unread| charge(unread).into());
     }
 
     /// Lets `read` take bytes off the front of the oldest chunk. `None` is the end of the stream.
@@ -87,7 +96,11 @@ impl Inbox {
         }
         let before = state.first.len();
         let value = read(&mut state.first);
-        state.owed += before - state.first.len();
+        let len = before - state.first.len();
+        state.owed += len;
+        if let Some(charge) = &mut state.charge {
+            charge.reduce(len);
+        }
         if state.first.is_empty() {
             state.first = state.later.pop_front().unwrap_or_default();
         }
@@ -110,6 +123,10 @@ impl Inbox {
 }
 
 impl State {
+    fn unread(&self) -> usize {
+        self.first.len() + self.later.iter().map(BytesMut::len).sum::<usize>()
+    }
+
     fn append(&mut self, data: &[u8]) {
         let last = self.later.back_mut().unwrap_or(&mut self.first);
         if last.is_empty() {

@@ -1,5 +1,5 @@
 use crate::support::*;
-use moorline::{Bytes, Connection, ConnectionError, ReadError, RecvToEndError, SendError};
+use moorline::{Bytes, Connection, ConnectionError, Metric, ReadError, RecvToEndError, SendError};
 use std::time::Duration;
 use tokio::io::AsyncReadExt;
 
@@ -200,4 +200,27 @@ async fn a_client_that_shuts_down_straight_after_a_response_still_acknowledges_i
         assert_eq!(patiently(send.delivered()).await, Ok(()));
         assert_eq!(client.close_reason(), Some(ConnectionError::EndpointStopped));
     }
+}
+
+#[tokio::test]
+async fn unread_bytes_of_an_ended_connection_count_against_the_budget_until_read_or_dropped() {
+    let ends = Ends::new();
+    let (client, server) = ends.connect().await;
+    for size in [20_000, 5_000] {
+        let mut send = client.open_uni().await.unwrap();
+        send.send_all(&pattern(size)).await.unwrap();
+        send.finish().unwrap();
+    }
+    drop(client);
+    patiently(server.closed()).await;
+    let endpoint = ends.listener.endpoint();
+    until(async || endpoint.total(Metric::Connections) == 0).await;
+    assert_eq!(endpoint.total(Metric::HeldBytes), 25_000);
+    assert!(moorline::prometheus(endpoint).contains("\nmoorline_held_bytes 25000\n"));
+
+    let mut recv = server.accept_uni().await.unwrap();
+    recv.read_exact(&mut [0; 12_000]).await.unwrap();
+    assert_eq!(endpoint.total(Metric::HeldBytes), 13_000);
+    drop((recv, server));
+    assert_eq!(endpoint.total(Metric::HeldBytes), 0);
 }

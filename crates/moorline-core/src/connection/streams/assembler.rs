@@ -1,14 +1,23 @@
 //! Received bytes that are out of order or not yet read.
 
+use super::strays::Strays;
 use crate::range_set::RangeSet;
 use crate::{Code, TransportError};
-use std::ops::Range;
 
 /// More holes than an honest peer can leave in the largest window.
 const GAPS_MAX: usize = 4096;
+/// A piece may leave a hole in the buffer of this many times its own size: a few lost packets.
+const HOLE_PER_BYTE: u64 = 4;
 
-/// Bytes are copied to their place in one buffer, so no packet is pinned, memory never passes the
-/// window, and a reader gets one slice.
+/// Small buffers, which are many, grow in small steps. Large ones double, to save copying, but only
+/// to a power of two, as windows mostly are.
+fn capacity_for(len: usize) -> usize {
+    let doubled = len.next_power_of_two();
+    if doubled <= 32 << 10 { len.next_multiple_of(doubled.div_ceil(8)) } else { doubled }
+}
+
+/// Bytes are copied to their place in one buffer, so no packet is pinned, memory stays in
+/// proportion to the window, and a reader gets one slice.
 #[derive(Debug)]
 pub(crate) struct Assembler {
     /// The stream offset of `buffer[0]`.
@@ -18,15 +27,41 @@ pub(crate) struct Assembler {
     contiguous: u64,
     beyond: RangeSet,
     buffer: Vec<u8>,
+    strays: Option<Box<Strays>>,
 }
 
 impl Assembler {
     pub fn starting_at(offset: u64) -> Self {
-        Self { base: offset, read: offset, contiguous: offset, beyond: RangeSet::default(), buffer: Vec::new() }
+        let (beyond, buffer, strays) = Default::default();
+        Self { base: offset, read: offset, contiguous: offset, beyond, buffer, strays }
     }
 
     /// Returns whether more became readable. The caller has checked the range against its window.
     pub fn insert(&mut self, offset: u64, data: &[u8]) -> Result<bool, TransportError> {
+        let mut grew = false;
+        if self.is_within_reach(offset, data) {
+            grew = self.place(offset, data)?;
+        } else if !data.is_empty() {
+            self.strays.get_or_insert_default().push(offset, data);
+        }
+        let Some(mut strays) = self.strays.take() else { return Ok(grew) };
+        let all = strays.fill_half_of_span_from(self.buffer_end());
+        while let Some((offset, data)) = strays.pop_if(|offset, data| all || self.is_within_reach(offset, data)) {
+            grew |= self.place(offset, &data)?;
+        }
+        self.strays = Some(strays).filter(|strays| !strays.is_empty());
+        Ok(grew)
+    }
+
+    fn buffer_end(&self) -> u64 {
+        self.base + self.buffer.len() as u64
+    }
+
+    fn is_within_reach(&self, offset: u64, data: &[u8]) -> bool {
+        offset <= self.buffer_end() + HOLE_PER_BYTE * data.len() as u64
+    }
+
+    fn place(&mut self, offset: u64, data: &[u8]) -> Result<bool, TransportError> {
         let end = offset + data.len() as u64;
         let start = offset.max(self.contiguous);
         if end <= start {
@@ -34,6 +69,7 @@ impl Assembler {
         }
         let (from, to) = ((start - self.base) as usize, (end - self.base) as usize);
         if self.buffer.len() < to {
+            self.buffer.reserve_exact(capacity_for(to) - self.buffer.len());
             self.buffer.resize(to, 0);
         }
         self.buffer[from..to].copy_from_slice(&data[(start - offset) as usize..]);
@@ -69,6 +105,49 @@ impl Assembler {
 
     /// Bytes held, with the holes and the record of them.
     pub fn held(&self) -> u64 {
-        self.base + (self.buffer.len() + self.beyond.len() * size_of::<Range<u64>>()) as u64 - self.read
+        self.contiguous - self.read + self.held_behind_gap()
+    }
+
+    /// The part of [`Self::held`] that cannot be read until the peer fills a gap.
+    pub fn held_behind_gap(&self) -> u64 {
+        let has_gap = !self.beyond.is_empty() || self.strays.is_some();
+        if has_gap { self.buffer_end() - self.contiguous + self.bookkeeping() } else { 0 }
+    }
+
+    /// The memory that it takes, spare capacity included.
+    pub fn footprint(&self) -> u64 {
+        self.buffer.capacity() as u64 + self.bookkeeping()
+    }
+
+    fn bookkeeping(&self) -> u64 {
+        self.beyond.footprint() + self.strays.as_ref().map_or(0, |strays| strays.footprint())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    #[test]
+    fn pieces_in_any_order_read_as_written_and_cost_in_proportion_to_their_size() {
+        let written: Vec<u8> = (0..20_000u32).map(|at| (at % 251) as u8).collect();
+        for seed in 0..200 {
+            let mut rng = StdRng::seed_from_u64(seed);
+            let (mut assembler, mut arrived, mut read, mut paid) = (Assembler::starting_at(0), [false; 20_000], 0, 0);
+            while read < written.len() {
+                let start = if rng.random_ratio(1, 8) { read } else { rng.random_range(0..written.len()) };
+                let end = written.len().min(start + rng.random_range(0..2 << (seed % 8 + 4)));
+                let grew = assembler.insert(start as u64, &written[start..end]).unwrap();
+                arrived[start..end].fill(true);
+                paid += (end - start + 32) as u64;
+                let readable = arrived[read..].iter().take_while(|&&arrived| arrived).count();
+                assert_eq!((grew, assembler.readable()), (readable > 0, &written[read..read + readable]));
+                assert!(assembler.footprint() <= (10 * paid).min(6 * 20_000), "seed {seed}");
+                assembler.consume(readable);
+                read += readable;
+            }
+            assert_eq!(assembler.held(), 0);
+        }
     }
 }

@@ -10,9 +10,11 @@ mod counts;
 mod departures;
 mod events;
 mod frames;
+mod holdings;
 mod receive;
 mod send;
 mod send_buffer;
+mod strays;
 mod stream;
 mod table;
 mod writer;
@@ -20,6 +22,7 @@ mod writer;
 pub(crate) use admission::{Admitted, Room};
 pub(crate) use assembler::Assembler;
 pub(crate) use events::StreamEvent;
+pub(crate) use holdings::Pace;
 pub(crate) use receive::{Growth, over_budget};
 pub(crate) use send_buffer::{SendBuffer, Source};
 pub use writer::StreamWriter;
@@ -66,6 +69,8 @@ pub(crate) struct Streams {
     /// our unidirectional ones, and its own.
     window: u32,
     peer_windows: [u64; 3],
+    /// The bytes that were read on streams since freed.
+    read_on_freed: u64,
 }
 
 /// What one stream waits for.
@@ -103,6 +108,7 @@ impl Streams {
             theirs: [Theirs::new(config.bidirectional_streams), Theirs::new(config.unidirectional_streams)],
             window: config.stream_window,
             peer_windows: [0; 3],
+            read_on_freed: 0,
         }
     }
 
@@ -185,6 +191,7 @@ impl Streams {
         self.table.streams().len()
     }
 
+    /// The memory that counts against the budget.
     pub fn held(&self) -> u64 {
         self.totals.held
     }
@@ -237,32 +244,6 @@ impl Streams {
             retransmission: stream.send.has_lost_data(),
             admission: stream.send.wants_admission(),
         })
-    }
-
-    /// Whether bytes have waited this long for the peer: to read a stream, or to fill a gap in one.
-    pub fn is_held_up_for(&self, now_ms: u32, span_ms: u32) -> bool {
-        self.table.streams().iter().any(|stream| {
-            let unread = (stream.is_waiting() && stream.send.credit() == 0).then_some(stream.waiting_since);
-            unread.into_iter().chain(stream.receive.stuck_since()).any(|since| now_ms.wrapping_sub(since) >= span_ms)
-        })
-    }
-
-    /// Ends the half that holds the most. Returns false if that cannot be done with an error at both
-    /// ends, because the sender may already count its data as delivered.
-    pub fn evict_largest(&mut self, code: u64) -> bool {
-        let size = |stream: &&Stream| stream.send.held().max(stream.receive.held());
-        let Some(id) = self.table.streams().iter().max_by_key(size).map(|stream| stream.id) else { return false };
-        let evict = |Stream { send, receive, .. }: &mut Stream| {
-            if send.held() >= receive.held() {
-                return send.reset(code, SendError::Overflow);
-            }
-            if receive.size_is_final() {
-                return false;
-            }
-            receive.overflow(code);
-            true
-        };
-        self.update(id, evict).unwrap_or(false)
     }
 
     /// The connection has ended: every writer on another thread gets its outcome.

@@ -105,6 +105,19 @@ impl ReceiveHalf {
         self.assembler().map_or(0, Assembler::held) + self.withheld()
     }
 
+    /// The memory that [`Self::held`] takes.
+    pub fn footprint(&self) -> u64 {
+        self.assembler().map_or(0, |assembler| size_of::<Rare>() as u64 + assembler.footprint()) + self.withheld()
+    }
+
+    pub fn held_behind_gap(&self) -> u64 {
+        self.assembler().map_or(0, Assembler::held_behind_gap)
+    }
+
+    pub fn consumed(&self) -> u64 {
+        self.consumed
+    }
+
     fn withheld(&self) -> u64 {
         self.withheld.max(0) as u64
     }

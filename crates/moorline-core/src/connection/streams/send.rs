@@ -79,6 +79,10 @@ impl SendHalf {
         self.buffer.len()
     }
 
+    pub fn footprint(&self) -> u64 {
+        self.buffer.footprint()
+    }
+
     pub fn credit(&self) -> u64 {
         self.limit - self.accepted
     }

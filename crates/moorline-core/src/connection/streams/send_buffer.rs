@@ -1,7 +1,7 @@
 //! The bytes of one stream from the first unacknowledged to the last written.
 
 use crate::range_set::RangeSet;
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use std::collections::VecDeque;
 use std::ops::Range;
 
@@ -38,6 +38,8 @@ pub(crate) struct SendBuffer {
 struct Bulk {
     /// The bytes before the tail, each chunk with its end offset.
     chunks: VecDeque<(u64, Bytes)>,
+    /// Their bytes. A chunk is freed only once all of it is acknowledged.
+    chunks_len: u64,
     /// Acknowledged beyond `start`.
     acked: RangeSet,
     lost: RangeSet,
@@ -46,6 +48,16 @@ struct Bulk {
 }
 
 impl Bulk {
+    fn push(&mut self, end: u64, chunk: Bytes) {
+        self.chunks_len += chunk.len() as u64;
+        self.chunks.push_back((end, chunk));
+    }
+
+    fn footprint(&self) -> u64 {
+        let records = size_of::<Self>() + self.chunks.capacity() * size_of::<(u64, Bytes)>();
+        self.chunks_len + records as u64 + self.acked.footprint() + self.lost.footprint()
+    }
+
     fn set_lost(&mut self, range: Range<u64>, is_lost: bool) {
         self.lost_len -= self.lost.within(range.clone()).map(|part| part.end - part.start).sum::<u64>();
         if is_lost {
@@ -66,11 +78,18 @@ impl SendBuffer {
         self.end - self.start
     }
 
+    /// The memory that it takes while it holds anything, spare capacity included.
+    pub fn footprint(&self) -> u64 {
+        let tail = if self.len() == 0 { 0 } else { self.tail.capacity() as u64 };
+        tail + self.bulk.as_ref().map_or(0, |bulk| bulk.footprint())
+    }
+
     /// Appends the first `len` bytes of `source`.
     pub fn push(&mut self, source: &Source<'_>, len: usize) {
         if !self.tail.is_empty() && self.tail.len() + len >= CHUNK_MIN {
-            let chunk = (self.end, std::mem::take(&mut self.tail).into());
-            self.bulk.get_or_insert_default().chunks.push_back(chunk);
+            // A copy, because up to half of the tail's capacity is spare.
+            self.bulk.get_or_insert_default().push(self.end, Bytes::copy_from_slice(&self.tail));
+            self.tail.clear();
         }
         self.end += len as u64;
         let chunk = match source {
@@ -78,7 +97,7 @@ impl SendBuffer {
             Source::Borrowed(bytes) => Bytes::copy_from_slice(&bytes[..len]),
             Source::Shared(bytes) => bytes.slice(..len),
         };
-        self.bulk.get_or_insert_default().chunks.push_back((self.end, chunk));
+        self.bulk.get_or_insert_default().push(self.end, chunk);
     }
 
     /// Fills `into` with the bytes from `offset`, which must not be acknowledged yet.
@@ -110,12 +129,8 @@ impl SendBuffer {
         if let Some(bulk) = &mut self.bulk {
             self.start = bulk.acked.absorb(self.start);
             bulk.set_lost(range, false);
-            while let Some((end, chunk)) = bulk.chunks.front_mut() {
-                if *end > self.start {
-                    chunk.advance(chunk.len() - (*end - self.start) as usize);
-                    break;
-                }
-                bulk.chunks.pop_front();
+            while let Some((_, chunk)) = bulk.chunks.pop_front_if(|(end, _)| *end <= self.start) {
+                bulk.chunks_len -= chunk.len() as u64;
             }
         }
         if self.len() == 0 {

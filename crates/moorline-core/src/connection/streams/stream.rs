@@ -34,7 +34,7 @@ impl Stream {
 
     pub fn totals(&self) -> Totals {
         Totals {
-            held: self.send.held() + self.receive.held(),
+            held: self.send.footprint() + self.receive.footprint(),
             unsent: self.send.accepted() - self.send.sent(),
             lost: self.send.lost(),
             out_of_credit: self.send.is_out_of_credit().into(),
@@ -46,6 +46,7 @@ impl Stream {
 /// Sums over the open streams.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Totals {
+    /// Memory, which counts against the budget.
     pub held: u64,
     /// Accepted bytes that have not left yet.
     pub unsent: u64,
