@@ -20,6 +20,7 @@ fn a_fixed_set_of_seeds_keeps_every_promise_and_reaches_the_rare_events() {
         "judged: progress of waiting data",
         "judged: an unharmed packet was decrypted",
         "judged: a reset owed after a restart",
+        "judged: stream bytes sent again",
         "empty send",
         "FIN alone",
         "forged reset",

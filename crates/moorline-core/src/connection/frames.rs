@@ -34,6 +34,7 @@ impl Connection {
             return Err(Code::PROTOCOL_VIOLATION.because("a packet with no frames"));
         }
         let (mut reader, mut content) = (Reader::new(payload), Content::default());
+        let mut responses = Vec::new();
         while !reader.is_empty() {
             if self.has_ended() {
                 return Ok(Content { unfinished: true, ..content });
@@ -45,12 +46,22 @@ impl Connection {
             content.ack_eliciting |= frame.is_ack_eliciting();
             content.non_probing |= !frame.is_probing();
             content.wants_immediate_ack |= matches!(frame, Frame::ImmediateAck);
-            self.receive_frame(cx, frame, origin)?;
+            self.receive_frame(cx, frame, origin, &mut responses)?;
+        }
+        // A response can have all that is in flight sent again, so an ACK beside it must count first.
+        while let Some(token) = responses.pop().filter(|_| !self.has_ended()) {
+            self.on_path_response(cx, token);
         }
         Ok(content)
     }
 
-    fn receive_frame(&mut self, cx: &mut Context, frame: Frame<'_>, origin: Origin) -> Result<(), TransportError> {
+    fn receive_frame(
+        &mut self,
+        cx: &mut Context,
+        frame: Frame<'_>,
+        origin: Origin,
+        responses: &mut Vec<u64>,
+    ) -> Result<(), TransportError> {
         let (us, peer) = (self.side, self.side.peer());
         match frame {
             Frame::Padding | Frame::Ping | Frame::ImmediateAck | Frame::DataBlocked(_) => {}
@@ -93,7 +104,7 @@ impl Connection {
             }
             Frame::RetireConnectionId(sequence) => self.local_ids.on_retired(sequence)?,
             Frame::PathChallenge(token) => self.on_path_challenge(origin.route, token, origin.datagram_size),
-            Frame::PathResponse(token) => self.on_path_response(cx, token),
+            Frame::PathResponse(token) => responses.push(token),
             Frame::TransportClose { code, reason, .. } => self.on_close_frame(cx, false, code, reason),
             Frame::ApplicationClose { code, reason } => self.on_close_frame(cx, true, code, reason),
             Frame::Datagram(_) if !self.config.accept_datagrams => {

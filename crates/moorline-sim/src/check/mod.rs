@@ -8,6 +8,7 @@ mod ledger;
 mod observation;
 mod packets;
 mod recorder;
+mod resends;
 mod resets;
 mod trace;
 

@@ -2,6 +2,7 @@
 
 use super::deadlines::Deadline;
 use super::ledger::Life;
+use super::resends::{Cargo, Resends};
 use super::{Checker, End, Fate, SLACK, Verdict, demand};
 use crate::run::dial_of;
 use crate::world::{HostId, MS, SECOND};
@@ -26,7 +27,7 @@ pub(super) struct Wire {
     side: Side,
     /// Known once it has shown itself to be the connection that the phone talks to.
     pub end: Option<End>,
-    is_confirmed: bool,
+    pub is_confirmed: bool,
     has_ended: bool,
     pub last_received_at: Instant,
     pub route: Option<Route>,
@@ -44,6 +45,7 @@ pub(super) struct Wire {
     challenges: Vec<(Route, u64)>,
     smoothed_rtt: Option<Micros>,
     latest_rtt: Micros,
+    pub resends: Resends,
 }
 
 impl Wire {
@@ -67,6 +69,7 @@ impl Wire {
             challenges: Vec::new(),
             smoothed_rtt: None,
             latest_rtt: 0,
+            resends: Resends::default(),
         }
     }
 
@@ -89,6 +92,9 @@ impl Wire {
 
     /// RFC 9002 5.3 and 6.1.1, with the default `ack_delay_exponent`.
     fn on_ack(&mut self, now: Instant, level: Level, ack: &Ack<'_>) {
+        if level == Level::OneRtt {
+            self.resends.on_ack(ack);
+        }
         let mut newest = None;
         self.outstanding.retain(|&(sent_level, number), sent_at| {
             let is_acked = sent_level == level && ack.ranges().any(|range| range.contains(&number));
@@ -113,7 +119,12 @@ impl Checker {
         match event {
             TapEvent::Sent(packet) => self.on_packet_sent(tap, packet)?,
             TapEvent::Received(packet) => self.on_packet_received(tap, reading, packet)?,
-            TapEvent::Lost { level, number } => _ = self.wires[tap].outstanding.remove(&(*level, *number)),
+            TapEvent::Lost { level, number } => {
+                self.wires[tap].outstanding.remove(&(*level, *number));
+                if *level == Level::OneRtt {
+                    self.wires[tap].resends.on_lost(*number);
+                }
+            }
             TapEvent::Closed(_) => {
                 self.wires[tap].has_ended = true;
                 self.note_failed_handshake(tap);
@@ -156,17 +167,26 @@ impl Checker {
             self.expect(end, TRANSIT_MAX, Deadline::Decrypted(packet.number));
         }
         if frames(packet).any(|frame| !frame.is_probing()) && is_change(&mut self.wires[tap].route, packet.route) {
+            self.wires[tap].resends.on_route_changed(now);
             self.disturb(end, Fate::Jostled);
         }
-        frames(packet).try_for_each(|frame| self.on_frame_sent(tap, end, packet.route, frame))
+        let mut cargo = Cargo::default();
+        frames(packet).try_for_each(|frame| self.on_frame_sent(tap, end, packet.route, frame, &mut cargo))?;
+        if frames(packet).any(|frame| frame.is_ack_eliciting()) {
+            self.judge_resends(tap, end, packet.number, cargo)?;
+        }
+        Ok(())
     }
 
-    fn on_frame_sent(&mut self, tap: usize, end: End, route: Route, frame: Frame<'_>) -> Verdict {
+    fn on_frame_sent(&mut self, tap: usize, end: End, route: Route, frame: Frame<'_>, cargo: &mut Cargo) -> Verdict {
         match frame {
             Frame::Stream { stream, offset, data, fin } => {
                 self.party_mut(end).last_stream_frame_at = self.now;
                 let flow = self.flow(end, stream);
-                flow.left = flow.left.max(offset + data.len() as u64);
+                let fresh = (offset + data.len() as u64).saturating_sub(flow.left);
+                flow.left += fresh;
+                (cargo.fresh, cargo.resent) =
+                    (cargo.fresh + fresh, cargo.resent + (data.len() as u64).saturating_sub(fresh));
                 flow.has_fin_left |= fin;
                 if fin && data.is_empty() {
                     self.reach("FIN alone");
@@ -176,6 +196,10 @@ impl Checker {
             Frame::Ack(ack) => self.wires[tap].acknowledged_until = ack.largest + 1,
             Frame::HandshakeDone => self.wires[tap].confirm(),
             Frame::PathChallenge(data) => {
+                // A client leaves its path when it likes. A server must wait for the answer.
+                if end.side == Side::Client {
+                    self.wires[tap].resends.on_path_left();
+                }
                 self.wires[tap].challenges.push((route, data));
                 self.disturb(end, Fate::Jostled);
             }
@@ -248,6 +272,7 @@ impl Checker {
             Frame::PathResponse(data) => {
                 if let Some(&(validated, _)) = wire.challenges.iter().find(|(_, sent)| *sent == data) {
                     wire.challenges.retain(|(route, _)| *route != validated);
+                    wire.resends.on_path_left();
                     self.disturb(end, Fate::Jostled);
                 }
             }

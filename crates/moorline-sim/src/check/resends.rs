@@ -1,0 +1,103 @@
+//! P5: stream bytes are sent again only for a reason, and no more of them than that reason covers.
+//!
+//! Needless copies break no other rule until they choke a path, because the peer discards them.
+
+use super::{Checker, End, Verdict, demand};
+use crate::world::{MS, SECOND};
+use moorline_core::wire::Ack;
+use moorline_core::{Instant, Micros};
+use std::collections::BTreeMap;
+
+/// With this few packets in flight, one with new data may be repeated once.
+const THIN_PACKETS_MAX: usize = 8;
+/// After the handshake no probe timeout is shorter, since it includes the peer's ACK delay (RFC 9002 6.2.1).
+const PROBE_TIMEOUT_MIN: Micros = 20 * MS;
+/// The packet threshold of RFC 9002 6.1.1, and a number that the sender has skipped.
+const PASSED_MAX: u64 = 4;
+/// Two full datagrams (RFC 9002 6.2.4), and the rest of the packet whose frames fill the second.
+const PROBE_BYTES_MAX: u64 = 3 * 1500;
+
+/// One sender's account of 1-RTT stream bytes.
+#[derive(Default)]
+pub(super) struct Resends {
+    /// The stream bytes in each ack-eliciting packet that is neither acknowledged nor given up.
+    in_flight: BTreeMap<u64, u64>,
+    acknowledged_until: u64,
+    /// The first packet since the path last changed.
+    path_began: u64,
+    route_changed_at: Instant,
+    eliciting_at: Instant,
+    probed_at: Instant,
+    warranted: u64,
+    resent: u64,
+}
+
+impl Resends {
+    fn bytes_in_flight(&self) -> u64 {
+        self.in_flight.values().sum()
+    }
+
+    fn packets_with_data_on_path(&self) -> usize {
+        self.in_flight.range(self.path_began..).filter(|(_, bytes)| **bytes > 0).count()
+    }
+
+    pub fn on_ack(&mut self, ack: &Ack<'_>) {
+        // What the last ACK left far behind and was not declared lost had been given up with its path.
+        self.in_flight = self.in_flight.split_off(&self.acknowledged_until.saturating_sub(PASSED_MAX));
+        self.acknowledged_until = self.acknowledged_until.max(ack.largest + 1);
+        self.in_flight.retain(|number, _| !ack.ranges().any(|range| range.contains(number)));
+    }
+
+    /// Only a packet that a later one has passed can be lost (RFC 9002 6.1).
+    pub fn on_lost(&mut self, number: u64) {
+        if number < self.acknowledged_until {
+            self.warranted += self.in_flight.remove(&number).unwrap_or(0);
+        }
+    }
+
+    /// A change alone is no reason: a copied packet can cause one. But a server that has waited in vain
+    /// for a new address to answer goes back to the old one.
+    pub fn on_route_changed(&mut self, now: Instant) {
+        if now - std::mem::replace(&mut self.route_changed_at, now) >= SECOND {
+            self.on_path_left();
+        }
+    }
+
+    /// What is in flight may have gone where nobody listens any more.
+    pub fn on_path_left(&mut self) {
+        self.warranted += self.bytes_in_flight();
+        self.path_began = self.in_flight.last_key_value().map_or(0, |(&number, _)| number + 1);
+    }
+}
+
+/// An ack-eliciting 1-RTT packet's stream bytes.
+#[derive(Default)]
+pub(super) struct Cargo {
+    pub fresh: u64,
+    pub resent: u64,
+}
+
+impl Checker {
+    pub(super) fn judge_resends(&mut self, tap: usize, end: End, number: u64, cargo: Cargo) -> Verdict {
+        let (now, wire) = (self.now, &mut self.wires[tap]);
+        let account = &mut wire.resends;
+        let timeout = if wire.is_confirmed { PROBE_TIMEOUT_MIN } else { MS };
+        let is_unanswered = now - wire.last_received_at.max(account.probed_at) >= timeout;
+        if is_unanswered || now - account.eliciting_at >= timeout {
+            account.warranted += account.bytes_in_flight().min(PROBE_BYTES_MAX);
+            account.probed_at = now;
+        }
+        account.eliciting_at = now;
+        if cargo.fresh > 0 && account.packets_with_data_on_path() <= THIN_PACKETS_MAX {
+            account.warranted += cargo.fresh + cargo.resent;
+        }
+        account.in_flight.insert(number, cargo.fresh + cargo.resent);
+        account.resent += cargo.resent;
+        let Resends { resent, warranted, .. } = *account;
+        demand!(resent <= warranted, "P5 waste", "{end} has sent {resent} bytes again, with reason for {warranted}");
+        if cargo.resent > 0 {
+            self.reach("judged: stream bytes sent again");
+        }
+        Ok(())
+    }
+}
