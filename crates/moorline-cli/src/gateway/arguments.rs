@@ -48,7 +48,7 @@ pub struct Arguments {
     #[arg(long, value_name = "ADDRESS", help_heading = "Fleet")]
     preferred_address: Vec<SocketAddr>,
 
-    /// The most stream bytes that all phones together may have held
+    /// The most memory that all phones' streams and unfinished messages may take
     #[arg(long, value_name = "SIZE", default_value = "1GiB", help_heading = "Limits")]
     memory_budget: ByteSize,
     /// Refuse newcomers past this many connections
@@ -80,6 +80,11 @@ pub struct Arguments {
 }
 
 impl Arguments {
+    /// The part of `--memory-budget` that the transport does not get.
+    pub fn long_message_budget(&self) -> u64 {
+        self.memory_budget.as_u64() / 4
+    }
+
     /// The transport settings that these flags and the Harbor protocol ask for.
     pub fn config(&self) -> Result<EndpointConfig> {
         let mut config = EndpointConfig::default();
@@ -90,7 +95,7 @@ impl Arguments {
         config.transport.overflow_code = harbor::CODE_TOO_SLOW;
         config.transport.update_keys_every_packets = self.update_keys_every_packets;
         config.connections_max = self.max_connections;
-        config.memory_budget = self.memory_budget.as_u64();
+        config.memory_budget = self.memory_budget.as_u64() - self.long_message_budget();
         config.rotate_reset_key_every = self.rotate_reset_key_every;
         config.shuffle_per_s = self.shuffle_per_s;
         for &address in &self.preferred_address {

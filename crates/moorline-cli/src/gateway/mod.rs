@@ -69,7 +69,7 @@ fn start(arguments: &Arguments, settings: Settings) -> Result<Server> {
     let shared = Arc::new(phone::Shared {
         rooms: rooms::Rooms::default(),
         ticker: ticker::Ticker::spawn().context("cannot start the tick thread")?,
-        long_messages: Arc::new(long_message::Budget::new(config.memory_budget / 4)),
+        long_messages: Arc::new(long_message::Budget::new(arguments.long_message_budget())),
     });
     let mut builder =
         Server::builder(settings.tls).config(config).pin(!arguments.no_pin).restart_hints(!arguments.no_restart_hints);
