@@ -39,13 +39,13 @@ Socket errors still move the client at once. After a longer outage quiche's serv
 
 | Test | Verdict |
 |---|---|
-| Copies acknowledged in any order (F14) | A late ACK of a packet already declared lost is ignored, which RFC 9002 allows, so the added last ACK was needed. It is now sent only in the orders that drew a third copy. |
-| A stream asked for before the keys (F18) | Right. No stream can be opened before the peer's limits are known, and the test still demands the data before confirmation. |
-| Key limits (F34) | Right. The end that only acknowledges sends far fewer packets than it gets, and still passes its limit five times. |
-| Hundreds of moves (F39) | The warm-up is right, since tables allocate on first use. But 500 moves after 3,000 fit in the spare capacity of a leaking vector. It now measures 3,500. |
-| Only receiving (F60) | 500,000 packets stand for ten million. 5,000 gaps at 16 bytes would pass the bound fourfold, so a leak shows. Run once with ten million, it passed the same bound. |
+| Copies acknowledged in any order | A late ACK of a packet already declared lost is ignored, which RFC 9002 allows, so the added last ACK was needed. It is now sent only in the orders that drew a third copy. |
+| A stream asked for before the keys | Right. No stream can be opened before the peer's limits are known, and the test still demands the data before confirmation. |
+| Key limits | Right. The end that only acknowledges sends far fewer packets than it gets, and still passes its limit five times. |
+| Hundreds of moves | The warm-up is right, since tables allocate on first use. But 500 moves after 3,000 fit in the spare capacity of a leaking vector. It now measures 3,500. |
+| Only receiving | 500,000 packets stand for ten million. 5,000 gaps at 16 bytes would pass the bound fourfold, so a leak shows. Run once with ten million, it passed the same bound. |
 | A probe moves nothing | Right. The scripted peer's ACK from the new address was no probing frame, so the server had to follow it. |
-| TLS time only for an Initial that begins a connection (F57, F58) | Right: once for each handshake, however many datagrams its hello has. The harness never delays messages for it, so the real delay is shown only by `workloads/flood.toml`. |
+| TLS time only for an Initial that begins a connection | Right: once for each handshake, however many datagrams its hello has. The harness never delays messages for it, so the real delay is shown only by `workloads/flood.toml`. |
 
 ## The fleet's lab
 

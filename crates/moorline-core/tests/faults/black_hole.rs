@@ -2,7 +2,7 @@
 
 use crate::harness::*;
 
-/// F68
+/// Fault: MTU black hole (RFC 9000 14.3, RFC 8899 4.3).
 #[test]
 fn a_transfer_falls_back_to_the_smallest_size_within_a_few_probe_timeouts_and_finishes() {
     for small_packets_flow in [false, true] {

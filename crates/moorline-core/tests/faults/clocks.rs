@@ -3,7 +3,7 @@
 use crate::harness::*;
 use moorline_core::SendError;
 
-/// F72
+/// Fault: asleep past the idle timeout (RFC 9000 10.1).
 #[test]
 fn a_client_that_slept_past_the_idle_timeout_reports_it_before_taking_a_write() {
     for packet_waits in [false, true] {
@@ -25,7 +25,7 @@ fn a_client_that_slept_past_the_idle_timeout_reports_it_before_taking_a_write() 
     }
 }
 
-/// F73
+/// Fault: time out of order.
 #[test]
 fn an_acknowledgement_stamped_before_its_packet_gives_no_rtt_sample() {
     let (mut world, client, server) = World::connected(|_| {});
@@ -40,7 +40,7 @@ fn an_acknowledgement_stamped_before_its_packet_gives_no_rtt_sample() {
     world.expect_working(&client, &server);
 }
 
-/// F73
+/// Fault: time out of order.
 #[test]
 fn steps_of_the_wall_clock_disturb_neither_timers_nor_reset_tokens() {
     for step_s in [-86_400, 86_400] {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, Wake, Waker};
 
-/// F50
+/// Fault: writer dropped midway (RFC 9000 3.1).
 #[test]
 fn a_writer_dropped_midway_resets_its_stream() {
     let (mut world, client, server) = World::connected(|config| config.transport.dropped_code = 9);
@@ -18,7 +18,7 @@ fn a_writer_dropped_midway_resets_its_stream() {
     world.expect(RTT, |_| server.read_end(stream) == Some(Err(ReadError::Reset(9))));
 }
 
-/// F50
+/// Fault: writer dropped midway (RFC 9000 3.1).
 #[test]
 fn a_finished_stream_arrives_whole_though_its_writer_is_gone_and_its_last_packet_lost() {
     let (mut world, client, server) = World::connected(|_| {});
@@ -46,7 +46,7 @@ fn peer_closed() -> Option<ConnectionError> {
     Some(ConnectionError::PeerClosed { code: 7, reason: "bye".into() })
 }
 
-/// F51
+/// Fault: close straight after a write (RFC 9000 10.2).
 #[test]
 fn a_graceful_close_delivers_what_was_written_just_before() {
     let (mut world, client, server) = write_and_close(true);
@@ -56,7 +56,7 @@ fn a_graceful_close_delivers_what_was_written_just_before() {
     assert_eq!(client.error(), Some(ConnectionError::Closed { delivered: true }));
 }
 
-/// F51
+/// Fault: close straight after a write (RFC 9000 10.2).
 #[test]
 fn an_abort_after_a_write_is_an_error_at_both_ends() {
     let (mut world, client, server) = write_and_close(false);
@@ -65,7 +65,7 @@ fn an_abort_after_a_write_is_an_error_at_both_ends() {
     assert_eq!((server.read_end(client_stream(0)), client.send_end(client_stream(0))), (None, None));
 }
 
-/// F51
+/// Fault: close straight after a write (RFC 9000 10.2).
 #[test]
 fn a_graceful_close_gives_up_at_its_deadline_and_says_so() {
     let (mut world, client, server) = write_and_close(true);
@@ -77,7 +77,7 @@ fn a_graceful_close_gives_up_at_its_deadline_and_says_so() {
     assert_eq!(client.error(), Some(ConnectionError::Closed { delivered: false }));
 }
 
-/// F52
+/// Fault: acknowledged but not yet read.
 #[test]
 fn acknowledged_data_is_still_there_for_a_reader_that_starts_as_the_close_arrives() {
     use moorline_core::{Handler, Turn};
@@ -121,7 +121,7 @@ fn endings() -> [(Ending, ConnectionError); 3] {
     ]
 }
 
-/// F53
+/// Fault: a dead connection read as end of stream (RFC 9000 3.2).
 #[test]
 fn a_dead_connection_never_reads_as_the_end_of_a_stream() {
     for (end, cause) in endings() {
@@ -144,7 +144,7 @@ impl Wake for Wakes {
     }
 }
 
-/// F54
+/// Fault: waiters at the end.
 #[test]
 fn writers_that_wait_before_during_and_after_the_end_all_get_its_cause() {
     for (end, cause) in endings() {
@@ -179,7 +179,7 @@ fn writers_that_wait_before_during_and_after_the_end_all_get_its_cause() {
     }
 }
 
-/// F55
+/// Fault: close that never reaches the peer (RFC 9000 10.2.1).
 #[test]
 fn a_close_is_sent_even_if_the_worker_next_runs_long_after() {
     let (mut world, client, server) = World::connected(|_| {});
@@ -190,7 +190,7 @@ fn a_close_is_sent_even_if_the_worker_next_runs_long_after() {
     world.expect(RTT, |_| server.error() == peer_closed());
 }
 
-/// F55
+/// Fault: close that never reaches the peer (RFC 9000 10.2.1).
 #[test]
 fn a_lost_close_is_repeated_at_a_limited_rate_while_the_peer_keeps_sending() {
     let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
@@ -204,7 +204,7 @@ fn a_lost_close_is_repeated_at_a_limited_rate_while_the_peer_keeps_sending() {
     assert!((2..20).contains(&closes), "{closes}");
 }
 
-/// F56
+/// Fault: the last ACK.
 #[test]
 fn a_client_that_shuts_down_right_after_the_response_still_acknowledges_it() {
     let (mut world, client, server) = World::connected(|_| {});

@@ -2,7 +2,7 @@
 
 use crate::harness::*;
 
-/// F75
+/// Fault: moving a connection with work pending.
 #[test]
 fn queued_work_and_timers_happen_once_and_in_order_wherever_a_move_falls() {
     for move_at in 0..=5 {
@@ -36,7 +36,7 @@ fn queued_work_and_timers_happen_once_and_in_order_wherever_a_move_falls() {
     }
 }
 
-/// F76
+/// Fault: reachable before it is ready.
 #[test]
 fn packets_that_reach_another_core_during_setup_or_a_move_wait_in_the_queue() {
     let mut world = World::pair(|_| {});

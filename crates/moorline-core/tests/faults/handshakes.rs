@@ -24,7 +24,7 @@ fn with_stranger_certificate(world: &World) -> ClientTls {
     world.credentials.client().client_certificate(stranger.chain, stranger.key).build().unwrap()
 }
 
-/// F42
+/// Fault: one bad handshake (RFC 9001 4.8).
 #[test]
 fn each_kind_of_bad_handshake_is_counted_and_the_next_client_is_accepted() {
     let (mut world, good) = with_client_certificates();
@@ -66,7 +66,7 @@ fn each_kind_of_bad_handshake_is_counted_and_the_next_client_is_accepted() {
     assert_eq!(world[SERVER].failures().len(), 4);
 }
 
-/// F43
+/// Fault: handshakes that never finish.
 #[test]
 fn handshakes_that_never_finish_delay_nobody_and_end_at_a_fixed_deadline() {
     let mut world = World::pair(|_| {});
@@ -126,7 +126,7 @@ impl Pool {
     }
 }
 
-/// F44
+/// Fault: application hook fails or is slow.
 #[test]
 fn a_hook_that_fails_panics_or_is_slow_affects_only_its_own_handshake() {
     let (mut world, pool) = (World::new(), Arc::new(Pool::default()));
@@ -158,7 +158,7 @@ fn a_hook_that_fails_panics_or_is_slow_affects_only_its_own_handshake() {
     assert!(slow.log().confirmed);
 }
 
-/// F45
+/// Fault: accepted before it is verified (RFC 9001 4.1.1, 4.8).
 #[test]
 fn a_client_whose_certificate_is_rejected_is_never_accepted_and_gets_the_alert() {
     let (mut world, _) = with_client_certificates();
@@ -185,7 +185,7 @@ fn after_retry() -> (World, App, Datagram) {
     (world, client, answer)
 }
 
-/// F46
+/// Fault: retry, then refusal, then a duplicate.
 #[test]
 fn an_answer_to_retry_that_is_refused_or_garbled_and_comes_twice_leaves_nothing() {
     for refuses in [true, false] {
@@ -206,7 +206,7 @@ fn an_answer_to_retry_that_is_refused_or_garbled_and_comes_twice_leaves_nothing(
     }
 }
 
-/// F47
+/// Fault: bad and late Retry tokens (RFC 9000 8.1.2, 8.1.4).
 #[test]
 fn the_first_initial_again_after_a_retry_harms_nothing() {
     for admission in [Admission::Retry, Admission::Accept] {
@@ -219,7 +219,7 @@ fn the_first_initial_again_after_a_retry_harms_nothing() {
     }
 }
 
-/// F47
+/// Fault: bad and late Retry tokens (RFC 9000 8.1.2, 8.1.4).
 #[test]
 fn a_retry_token_that_is_stale_or_anothers_gets_invalid_token_and_leaves_no_state() {
     for is_stale in [true, false] {
@@ -236,7 +236,7 @@ fn a_retry_token_that_is_stale_or_anothers_gets_invalid_token_and_leaves_no_stat
     }
 }
 
-/// F47
+/// Fault: bad and late Retry tokens (RFC 9000 8.1.2, 8.1.4).
 #[test]
 fn a_retry_token_from_just_before_the_secret_changed_is_accepted() {
     let (mut world, client, answer) = after_retry();
@@ -265,7 +265,7 @@ fn expect_ignored(world: &mut World, retries: &[Datagram]) {
     assert_eq!(world.wire.len(), sent);
 }
 
-/// F48
+/// Fault: more than one Retry (RFC 9000 17.2.5.2).
 #[test]
 fn a_second_retry_is_ignored() {
     let (mut world, client, answer) = after_retry();
@@ -275,7 +275,7 @@ fn a_second_retry_is_ignored() {
     world.expect(2 * RTT, |_| client.log().confirmed);
 }
 
-/// F48
+/// Fault: more than one Retry (RFC 9000 17.2.5.2).
 #[test]
 fn a_retry_with_a_wrong_tag_or_no_token_or_after_the_servers_initial_is_ignored() {
     let mut world = World::pair(|_| {});
@@ -295,7 +295,7 @@ fn a_retry_with_a_wrong_tag_or_no_token_or_after_the_servers_initial_is_ignored(
 /// Half a frame type, a frame that ends among its fields, one that ends in its data, and an unknown type.
 const BAD_FRAMES: [&[u8]; 4] = [&[0x40], &[0x02, 0x00, 0x40], &[0x06, 0x00, 0x09, 1, 2], &[0x3a]];
 
-/// F49
+/// Fault: frame cut short (RFC 9000 12.4).
 #[test]
 fn a_frame_cut_short_or_unknown_closes_only_its_connection() {
     let (mut world, client, server) = World::connected(|_| {});

@@ -11,7 +11,7 @@ fn used(raw: &RawPeer) -> BTreeSet<u64> {
     raw.ids_used_at(raw.address)
 }
 
-/// F28
+/// Fault: NEW_CONNECTION_ID out of order (RFC 9000 5.1.2, 19.15).
 #[test]
 fn ids_that_arrive_below_retire_prior_to_are_retired_once_and_never_used() {
     let (mut world, raw, client) = World::with_raw_server(|_| {}, |_| {});
@@ -20,7 +20,7 @@ fn ids_that_arrive_below_retire_prior_to_are_retired_once_and_never_used() {
     assert_eq!((retired(&world[raw]), used(&world[raw]), client.error()), (vec![0, 1, 2], [3].into(), None));
 }
 
-/// F29
+/// Fault: retirement across a gap (RFC 9000 5.1.2, 19.15).
 #[test]
 fn retirement_reaches_across_ids_that_have_not_arrived() {
     let (mut world, raw, client) = World::with_raw_server(|_| {}, |_| {});
@@ -36,7 +36,7 @@ fn retirement_reaches_across_ids_that_have_not_arrived() {
     assert_eq!((used(&world[raw]), client.error()), ([4, 5, 6, 7].into(), None));
 }
 
-/// F30
+/// Fault: issuing past the peer's limit (RFC 9000 5.1.1, 19.16).
 #[test]
 fn a_retired_id_is_replaced_once_and_the_peers_limit_is_never_passed() {
     let (mut world, raw, server) = World::with_raw_client(|_| {}, |raw| raw.parameters.active_connection_id_limit = 2);

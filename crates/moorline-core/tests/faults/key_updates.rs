@@ -24,7 +24,7 @@ fn message(world: &mut World, raw: RawId, index: u64) -> Datagram {
     world[raw].seal(Level::OneRtt, &RawPeer::encode(&[frame]))
 }
 
-/// F31
+/// Fault: both ends update at once (RFC 9001 6.2, 6.5).
 #[test]
 fn both_ends_may_update_at_once_while_packets_are_reordered() {
     let (mut world, client, server) = World::connected(|_| {});
@@ -48,7 +48,7 @@ fn both_ends_may_update_at_once_while_packets_are_reordered() {
     assert_eq!((generation(&mut world, &server), undecryptable(&world)), (settled, 0));
 }
 
-/// F32
+/// Fault: first packet of the next generation (RFC 9001 6.3, 6.5).
 #[test]
 fn the_first_packet_of_each_generation_decrypts_while_older_keys_are_held() {
     let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
@@ -71,7 +71,7 @@ fn the_first_packet_of_each_generation_decrypts_while_older_keys_are_held() {
     }
 }
 
-/// F33
+/// Fault: update asked for too early (RFC 9001 6.1).
 #[test]
 fn an_update_waits_for_confirmation() {
     for asks_with_keys in [true, false] {
@@ -90,7 +90,7 @@ fn an_update_waits_for_confirmation() {
     }
 }
 
-/// F33
+/// Fault: update asked for too early (RFC 9001 6.1).
 #[test]
 fn an_update_waits_for_an_acknowledgement_in_its_phase_and_skips_no_generation() {
     let (mut world, raw, server) = World::with_raw_client(|it| it.transport.update_keys_every_packets = 20, |_| {});
@@ -110,7 +110,7 @@ fn an_update_waits_for_an_acknowledgement_in_its_phase_and_skips_no_generation()
     assert_eq!((generation(&mut world, &server), world[raw].keys.as_ref().unwrap().generation()), (2, 2));
 }
 
-/// F34
+/// Fault: usage limits (RFC 9001 6.6).
 #[test]
 fn keys_change_before_their_limit_at_the_sender_and_at_an_end_that_only_acknowledges() {
     for limits_sender in [true, false] {
@@ -132,7 +132,7 @@ fn keys_change_before_their_limit_at_the_sender_and_at_an_end_that_only_acknowle
     }
 }
 
-/// F34
+/// Fault: usage limits (RFC 9001 6.6).
 #[test]
 fn keys_that_cannot_change_end_the_connection_before_their_limit() {
     let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
@@ -150,7 +150,7 @@ fn keys_that_cannot_change_end_the_connection_before_their_limit() {
     assert!((900..=1000).contains(&world[raw].received.iter().flat_map(|it| &it.packets).count()));
 }
 
-/// F34
+/// Fault: usage limits (RFC 9001 6.6).
 #[test]
 fn too_many_forgeries_end_the_connection() {
     let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
@@ -170,7 +170,7 @@ fn too_many_forgeries_end_the_connection() {
     assert_eq!([server.failure(), world[raw].close_code()], [Some(Code::AEAD_LIMIT_REACHED); 2]);
 }
 
-/// F35
+/// Fault: old keys on a newer packet (RFC 9001 6.4).
 #[test]
 fn a_newer_packet_under_older_keys_is_never_applied() {
     let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
@@ -185,7 +185,7 @@ fn a_newer_packet_under_older_keys_is_never_applied() {
     assert!(server.failure() == Some(Code::KEY_UPDATE_ERROR) || undecryptable(&world) == 1);
 }
 
-/// F36
+/// Fault: handshake keys dropped too soon (RFC 9001 4.9.2, 5.7, RFC 9000 13.3).
 #[test]
 fn a_server_waits_for_finished_and_repeats_handshake_done() {
     let mut world = World::pair(|_| {});
@@ -208,7 +208,7 @@ fn a_server_waits_for_finished_and_repeats_handshake_done() {
     assert!(!world.frames().any(|frame| frame == Frame::HandshakeDone));
 }
 
-/// F37
+/// Fault: discarded space in a coalesced datagram (RFC 9001 4.9.1, RFC 9002 6.4).
 #[test]
 fn a_discarded_initial_space_leaves_flight_and_is_never_heard_again() {
     let mut world = World::pair(|_| {});

@@ -4,7 +4,7 @@ use crate::harness::*;
 use std::collections::HashSet;
 use std::net::SocketAddr;
 
-/// F38
+/// Fault: validation behind a full window (RFC 9000 8.2.1, 9.4).
 #[test]
 fn a_download_that_fills_the_window_resumes_soon_after_the_address_changes() {
     for client_is_told in [true, false] {
@@ -35,7 +35,7 @@ fn a_download_that_fills_the_window_resumes_soon_after_the_address_changes() {
     }
 }
 
-/// F39
+/// Fault: hundreds of moves (RFC 9000 5.1.1, 9.3, 9.5).
 #[test]
 fn hundreds_of_moves_are_each_validated_and_leave_nothing_behind() {
     let (mut world, client, server) = World::connected(|_| {});
@@ -61,7 +61,7 @@ fn hundreds_of_moves_are_each_validated_and_leave_nothing_behind() {
     world.expect_working(&client, &server);
 }
 
-/// F40
+/// Fault: a copy from another address (RFC 9000 9.3, 9.3.1 to 9.3.3).
 #[test]
 fn a_copy_from_a_silent_address_gets_little_and_traffic_returns_to_the_real_one() {
     let (mut world, client, server) = World::connected(|_| {});
@@ -78,7 +78,7 @@ fn a_copy_from_a_silent_address_gets_little_and_traffic_returns_to_the_real_one(
     assert!((1..=3 * size).contains(&world.bytes_sent_to(silent)));
 }
 
-/// F40
+/// Fault: a copy from another address (RFC 9000 9.3, 9.3.1 to 9.3.3).
 #[test]
 fn a_late_packet_from_an_earlier_address_moves_nothing() {
     let (mut world, client, server) = World::connected(|_| {});
@@ -93,7 +93,7 @@ fn a_late_packet_from_an_earlier_address_moves_nothing() {
     assert_eq!(world[SERVER].count(Metric::PathChanges), 1);
 }
 
-/// F41
+/// Fault: a silent receiver moves (RFC 9000 9.2, 9.5).
 #[test]
 fn a_silent_receiver_announces_its_move_at_once_under_an_unused_id() {
     let (mut world, client, server) = World::connected(|config| config.transport.keep_alive = None);

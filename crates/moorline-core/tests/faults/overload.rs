@@ -3,7 +3,7 @@
 use crate::harness::*;
 use allocation_counter::measure;
 
-/// F57
+/// Fault: handshakes against established streams (RFC 9000 5.2.2, 8.1.2).
 #[test]
 fn three_times_too_many_handshakes_neither_delay_messages_nor_stop_completing() {
     let (mut world, client, server) = World::connected(|_| {});
@@ -26,7 +26,7 @@ fn three_times_too_many_handshakes_neither_delay_messages_nor_stop_completing() 
     assert!(world[SERVER].count(Metric::RetriesSent) > 0 && world[SERVER].count(Metric::HandshakesRefused) > 0);
 }
 
-/// F58
+/// Fault: backlog and recovery.
 #[test]
 fn a_minute_at_the_connection_limit_costs_no_memory_and_ends_at_once() {
     let (mut world, client, _) = World::connected(|config| config.connections_max = 2);
@@ -47,7 +47,7 @@ fn a_minute_at_the_connection_limit_costs_no_memory_and_ends_at_once() {
     world.connect();
 }
 
-/// F58
+/// Fault: backlog and recovery.
 #[test]
 fn initials_that_a_stuck_worker_never_reached_are_bounded_and_shed() {
     let (mut world, _, _) = World::connected(|_| {});
@@ -71,7 +71,7 @@ fn initials_that_a_stuck_worker_never_reached_are_bounded_and_shed() {
     world.expect(3 * RTT, |_| client.log().confirmed);
 }
 
-/// F58
+/// Fault: backlog and recovery.
 #[test]
 fn one_pause_causes_no_refusals() {
     let mut world = World::pair(|_| {});
@@ -83,7 +83,7 @@ fn one_pause_causes_no_refusals() {
     world.expect(2 * RTT, |_| clients.iter().all(|client| client.log().confirmed));
 }
 
-/// F59
+/// Fault: answers that cannot leave (RFC 9000 8.2.2, 21.9).
 #[test]
 fn a_flood_of_path_challenges_is_held_in_a_small_fixed_space() {
     let (mut world, client, server) = World::connected(|_| {});
@@ -103,7 +103,7 @@ fn a_flood_of_path_challenges_is_held_in_a_small_fixed_space() {
     world.expect_working(&client, &server);
 }
 
-/// F60
+/// Fault: receiving only, for days (RFC 9000 13.2.3, 13.2.4).
 #[test]
 fn an_end_that_only_receives_keeps_a_bounded_record_and_never_repeats_an_old_packet() {
     let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
@@ -124,7 +124,7 @@ fn an_end_that_only_receives_keeps_a_bounded_record_and_never_repeats_an_old_pac
     assert_eq!(server.log().datagrams, [b"once"]);
 }
 
-/// F61
+/// Fault: tiny messages and a paused reader (RFC 9000 4.1).
 #[test]
 fn tiny_messages_to_a_paused_reader_cost_little_more_than_their_bytes() {
     let (mut world, client, server) = World::connected(|_| {});
@@ -162,7 +162,7 @@ fn idle_connection_size(stream_limit: u32) -> i64 {
     measure(|| connect(300)).bytes_current / 300
 }
 
-/// F62
+/// Fault: cost of idle connections and finished streams.
 #[test]
 fn an_idle_connection_holds_no_handshake_and_nothing_for_unused_streams() {
     let (few, many) = (idle_connection_size(100), idle_connection_size(10_000));
@@ -170,7 +170,7 @@ fn an_idle_connection_holds_no_handshake_and_nothing_for_unused_streams() {
     assert!(few.abs_diff(many) < 100 && many < 10_000, "{few} and {many}");
 }
 
-/// F62
+/// Fault: cost of idle connections and finished streams.
 #[test]
 fn finished_streams_leave_nothing_behind() {
     let (mut world, client, server) = World::connected(|_| {});
@@ -192,7 +192,7 @@ fn finished_streams_leave_nothing_behind() {
     assert!(grown < 100_000, "{grown}");
 }
 
-/// F63
+/// Fault: ACK of a packet never sent (RFC 9000 13.1, 21.4).
 #[test]
 fn an_acknowledgement_of_a_packet_not_yet_sent_closes_the_connection() {
     let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
@@ -204,7 +204,7 @@ fn an_acknowledgement_of_a_packet_not_yet_sent_closes_the_connection() {
     assert_eq!((world[raw].close_code(), server.send_end(stream)), (Some(Code::PROTOCOL_VIOLATION), None));
 }
 
-/// F63
+/// Fault: ACK of a packet never sent (RFC 9000 13.1, 21.4).
 #[test]
 fn a_peer_that_acknowledges_blindly_is_caught_by_a_skipped_number() {
     let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});

@@ -16,7 +16,7 @@ fn answers_to(world: &mut World, server: HostId, id: &[u8], size: usize) -> Vec<
     world.wire.iter().filter(|datagram| datagram.to == stranger).cloned().collect()
 }
 
-/// F20
+/// Fault: key rotation during reissue (RFC 9000 10.3.2, 19.15).
 #[test]
 fn every_id_keeps_its_token_whenever_the_key_rotates_during_a_move() {
     for wait in (0..60).step_by(3) {
@@ -54,7 +54,7 @@ fn every_id_keeps_its_token_whenever_the_key_rotates_during_a_move() {
     }
 }
 
-/// F21
+/// Fault: restart with and without the secret (RFC 9000 10.1, 10.3).
 #[test]
 fn a_server_restarted_with_its_secret_resets_within_a_round_trip() {
     let (mut world, client, _) = World::connected(|_| {});
@@ -63,7 +63,7 @@ fn a_server_restarted_with_its_secret_resets_within_a_round_trip() {
     world.expect(RTT, |_| client.error() == Some(ConnectionError::Reset));
 }
 
-/// F21
+/// Fault: restart with and without the secret (RFC 9000 10.1, 10.3).
 #[test]
 fn a_server_restarted_with_another_secret_leaves_its_client_to_time_out_on_time() {
     let (mut world, client, _) = World::connected(|_| {});
@@ -76,7 +76,7 @@ fn a_server_restarted_with_another_secret_leaves_its_client_to_time_out_on_time(
     world.expect(2 * MS, |_| client.error() == Some(ConnectionError::TimedOut));
 }
 
-/// F22
+/// Fault: tokens from both sources (RFC 9000 10.3.1).
 #[test]
 fn the_tokens_of_the_handshake_and_of_later_ids_both_reset_and_silence_the_client() {
     for migrations in [0, 1] {
@@ -94,7 +94,7 @@ fn the_tokens_of_the_handshake_and_of_later_ids_both_reset_and_silence_the_clien
     }
 }
 
-/// F22
+/// Fault: tokens from both sources (RFC 9000 10.3.1).
 #[test]
 fn a_server_recognises_its_clients_reset() {
     let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
@@ -109,7 +109,7 @@ fn send_reset(world: &mut World, raw: RawId, noise: &[u8], token: ResetToken) {
     world.deliver(Datagram::new(world[raw].address, world[raw].remote, [noise, &token.0].concat()));
 }
 
-/// F23
+/// Fault: token of a retired or unused ID (RFC 9000 10.3.1).
 #[test]
 fn tokens_that_are_retired_unused_or_one_bit_off_are_ignored() {
     let (mut world, raw, client) = World::with_raw_server(|_| {}, |_| {});
@@ -136,7 +136,7 @@ fn with_dead_id() -> (World, ConnectionId) {
     (world, id)
 }
 
-/// F24
+/// Fault: reset loop (RFC 9000 10.3, 10.3.3).
 #[test]
 fn resets_between_two_endpoints_with_no_state_shrink_and_die_out() {
     let (mut world, id) = with_dead_id();
@@ -153,7 +153,7 @@ fn resets_between_two_endpoints_with_no_state_shrink_and_die_out() {
     assert!(sizes[0] < 1200 && sizes.is_sorted_by(|one, next| one > next) && sizes.last() == Some(&21), "{sizes:?}");
 }
 
-/// F25
+/// Fault: packets too small to draw a reset (RFC 9000 10.3).
 #[test]
 fn a_bare_ping_is_large_enough_to_draw_a_reset_whatever_the_servers_id_length() {
     for id_len in 0..=20 {
@@ -168,7 +168,7 @@ fn a_bare_ping_is_large_enough_to_draw_a_reset_whatever_the_servers_id_length() 
     }
 }
 
-/// F25
+/// Fault: packets too small to draw a reset (RFC 9000 10.3).
 #[test]
 fn a_small_datagram_draws_a_reset_one_byte_shorter_or_none() {
     let (mut world, id) = with_dead_id();
@@ -179,7 +179,7 @@ fn a_small_datagram_draws_a_reset_one_byte_shorter_or_none() {
     }
 }
 
-/// F26
+/// Fault: reset that parses as something else (RFC 9000 10.3, 10.3.1).
 #[test]
 fn a_reset_is_recognised_whatever_its_random_bytes_look_like() {
     let long = |first: u8, version: u8, id: &[u8], rest: &[u8]| {
@@ -205,7 +205,7 @@ fn a_reset_is_recognised_whatever_its_random_bytes_look_like() {
     }
 }
 
-/// F27
+/// Fault: one secret on two servers (RFC 9000 10.3.2, 21.11).
 #[test]
 fn a_sibling_with_the_same_secret_never_gives_a_live_token_away() {
     let unnumbered = |host: &str| Identity::Unnumbered(host.into());

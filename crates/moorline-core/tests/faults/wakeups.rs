@@ -3,7 +3,7 @@
 use crate::harness::*;
 use moorline_core::{ReadError, SendError};
 
-/// F1
+/// Fault: empty send on a quiet connection.
 #[test]
 fn bytes_after_empty_sends_leave_a_quiet_connection_at_once() {
     for (empty_sends, from_another_thread) in [(1, false), (5, false), (1, true), (5, true)] {
@@ -23,7 +23,7 @@ fn bytes_after_empty_sends_leave_a_quiet_connection_at_once() {
     }
 }
 
-/// F2
+/// Fault: FIN alone behind a closed gate (RFC 9000 4.1, 4.5).
 #[test]
 fn a_lone_fin_leaves_when_the_congestion_window_opens() {
     let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
@@ -38,7 +38,7 @@ fn a_lone_fin_leaves_when_the_congestion_window_opens() {
     world.expect(RTT, |world| world[raw].has_received(is_fin));
 }
 
-/// F2
+/// Fault: FIN alone behind a closed gate (RFC 9000 4.1, 4.5).
 #[test]
 fn a_lone_fin_needs_no_credit() {
     let exactly_enough = |raw: &mut RawSetup| {
@@ -52,7 +52,7 @@ fn a_lone_fin_needs_no_credit() {
     world.expect(RTT, |world| world[raw].has_received(is_fin));
 }
 
-/// F3
+/// Fault: FIN alone is lost (RFC 9000 13.3).
 #[test]
 fn a_lost_lone_fin_is_sent_again_and_wakes_the_reader() {
     let (mut world, client, server) = World::connected(|_| {});
@@ -66,7 +66,7 @@ fn a_lost_lone_fin_is_sent_again_and_wakes_the_reader() {
     assert_eq!(world.frames().filter(|&frame| is_fin(frame)).count(), 2);
 }
 
-/// F4
+/// Fault: two limits lifted in turn (RFC 9000 4.1).
 #[test]
 fn a_writer_goes_on_as_soon_as_both_limits_allow_in_any_order() {
     #[derive(Clone, Copy, Debug)]
@@ -98,7 +98,7 @@ fn a_writer_goes_on_as_soon_as_both_limits_allow_in_any_order() {
     }
 }
 
-/// F5
+/// Fault: unread data abandoned after FIN (RFC 9000 3.5, 4.5).
 #[test]
 fn data_abandoned_after_its_fin_returns_connection_credit_exactly_once() {
     const SIZE: u64 = 1 << 20;
@@ -153,19 +153,19 @@ fn stop_on_arrival(world: &mut World, client: &App, server: &App, stream: Stream
     world.turn(server, move |turn| turn.stop(stream, 0));
 }
 
-/// F6
+/// Fault: stream slots never returned (RFC 9000 4.5, 4.6).
 #[test]
 fn streams_stopped_after_their_fin_return_their_slots() {
     cycle_streams(|world, client, server, stream| stop_on_arrival(world, client, server, stream, true));
 }
 
-/// F6
+/// Fault: stream slots never returned (RFC 9000 4.5, 4.6).
 #[test]
 fn streams_rejected_unread_return_their_slots() {
     cycle_streams(|world, client, server, stream| stop_on_arrival(world, client, server, stream, false));
 }
 
-/// F6
+/// Fault: stream slots never returned (RFC 9000 4.5, 4.6).
 #[test]
 fn streams_reset_with_unsent_bytes_return_their_slots_and_count_only_what_was_sent() {
     let world = cycle_streams(|world, client, _, stream| {
@@ -179,7 +179,7 @@ fn streams_reset_with_unsent_bytes_return_their_slots_and_count_only_what_was_se
     assert_eq!(world.frames().filter_map(size).collect::<Vec<_>>(), [10; 1000]);
 }
 
-/// F7
+/// Fault: cancellation lost after the handle is gone (RFC 9000 13.3).
 #[test]
 fn a_lost_reset_is_repeated_after_its_writer_is_gone() {
     let (mut world, client, server) = World::connected(|_| {});
@@ -189,7 +189,7 @@ fn a_lost_reset_is_repeated_after_its_writer_is_gone() {
     world.expect(SECOND, |_| server.read_end(stream) == Some(Err(ReadError::Reset(42))));
 }
 
-/// F7
+/// Fault: cancellation lost after the handle is gone (RFC 9000 13.3).
 #[test]
 fn a_lost_stop_sending_is_repeated() {
     let (mut world, client, server) = World::connected(|_| {});
@@ -201,7 +201,7 @@ fn a_lost_stop_sending_is_repeated() {
     world.expect(SECOND, |_| client.send_end(stream) == Some(Err(SendError::Stopped(43))));
 }
 
-/// F8
+/// Fault: reset of a stream that has no slot yet (RFC 9000 4.6).
 #[test]
 fn no_frame_names_a_stream_that_has_no_slot_yet() {
     let (mut world, client, server) = World::connected(|config| config.transport.unidirectional_streams = 1);
@@ -215,7 +215,7 @@ fn no_frame_names_a_stream_that_has_no_slot_yet() {
     world.expect_working(&client, &server);
 }
 
-/// F9
+/// Fault: waiters for stream slots (RFC 9000 4.6).
 #[test]
 fn a_raised_stream_limit_admits_exactly_that_many_and_is_reported_blocked_again() {
     let (mut world, raw, server) = World::with_raw_client(|_| {}, |raw| raw.parameters.initial_max_streams_uni = 0);
@@ -236,7 +236,7 @@ fn with_long_certificate() -> World {
     world.with_pair(|_| {})
 }
 
-/// F10
+/// Fault: server at the amplification limit (RFC 9000 8.1, RFC 9002 6.2.2.1, A.6).
 #[test]
 fn a_server_at_the_amplification_limit_waits_quietly_and_probes_on_any_datagram() {
     let mut world = with_long_certificate();
@@ -259,7 +259,7 @@ fn a_server_at_the_amplification_limit_waits_quietly_and_probes_on_any_datagram(
     assert!(world.bytes_sent_to(client) <= 3600);
 }
 
-/// F11
+/// Fault: client with nothing in flight (RFC 9002 6.2.2.1).
 #[test]
 fn a_client_with_nothing_in_flight_probes_with_a_handshake_packet() {
     let mut world = with_long_certificate();
@@ -270,7 +270,7 @@ fn a_client_with_nothing_in_flight_probes_with_a_handshake_packet() {
     assert!(probe.has_level(Level::Handshake) && probe.has(|frame| frame == Frame::Ping));
 }
 
-/// F11
+/// Fault: client with nothing in flight (RFC 9002 6.2.2.1).
 #[test]
 fn a_client_with_nothing_in_flight_and_no_handshake_keys_probes_with_a_full_initial() {
     let mut world = World::pair(|_| {});
@@ -286,7 +286,7 @@ fn a_client_with_nothing_in_flight_and_no_handshake_keys_probes_with_a_full_init
     assert!(probe.has_level(Level::Initial) && probe.bytes.len() == 1200 && probe.has(|frame| frame == Frame::Ping));
 }
 
-/// F12
+/// Fault: ACKs held by the pacer (RFC 9000 13.2.1, RFC 9002 7.7).
 #[test]
 fn acknowledgements_are_not_held_by_a_full_window_or_the_pacer() {
     for acks in [false, true] {
@@ -309,7 +309,7 @@ fn acknowledgements_are_not_held_by_a_full_window_or_the_pacer() {
     }
 }
 
-/// F13
+/// Fault: window filled by probes (RFC 9002 6.2.1, RFC 9000 14.4).
 #[test]
 fn lost_probes_never_hold_the_smallest_window_shut() {
     let (mut world, client, server) = World::connected(|_| {});
@@ -330,7 +330,7 @@ fn lost_probes_never_hold_the_smallest_window_shut() {
     assert_eq!(world.stats(&client).bytes_in_flight, 0);
 }
 
-/// F14
+/// Fault: acknowledgements out of order and twice.
 #[test]
 fn copies_with_other_boundaries_may_be_acknowledged_in_any_order_and_twice() {
     for order in permutations(&[0, 1, 2, 3]) {
@@ -362,7 +362,7 @@ fn copies_with_other_boundaries_may_be_acknowledged_in_any_order_and_twice() {
     }
 }
 
-/// F16
+/// Fault: blocked for longer than the idle timeout (RFC 9000 4.1).
 #[test]
 fn a_writer_blocked_for_three_idle_timeouts_keeps_the_connection_open() {
     for writer_is_client in [true, false] {
@@ -379,7 +379,7 @@ fn a_writer_blocked_for_three_idle_timeouts_keeps_the_connection_open() {
     }
 }
 
-/// F17
+/// Fault: write larger than the credit (RFC 9000 2.2, 4.1).
 #[test]
 fn a_write_larger_than_the_credit_says_what_it_took_and_leaves_no_hole() {
     let (mut world, client, server) = World::connected(|config| config.transport.stream_window = 128_000);
@@ -395,7 +395,7 @@ fn a_write_larger_than_the_credit_says_what_it_took_and_leaves_no_hole() {
     world.expect_whole(SECOND, &server, stream, 200_100);
 }
 
-/// F18
+/// Fault: data queued before the keys exist.
 #[test]
 fn a_stream_asked_for_before_the_keys_exist_carries_data_before_confirmation() {
     let mut world = with_long_certificate();
@@ -409,7 +409,7 @@ fn a_stream_asked_for_before_the_keys_exist_carries_data_before_confirmation() {
     world.expect_whole(0, &world[SERVER].accepted()[0], stream, 100);
 }
 
-/// F19
+/// Fault: small stream behind a large one (RFC 9000 2.3).
 #[test]
 fn a_small_write_passes_a_large_one() {
     for priority in [0, 1] {

@@ -48,7 +48,7 @@ fn a_dual_stack_socket_knows_an_ipv4_peer_by_its_plain_address() {
     }
 }
 
-/// F70
+/// Fault: large coalesced receive.
 #[test]
 fn a_datagram_too_large_for_its_slot_is_counted_and_not_delivered() {
     for options in both_back_ends() {
@@ -93,7 +93,7 @@ fn a_directory_that_others_can_write_to_is_not_private() {
 mod linux {
     use super::*;
 
-    /// F70
+    /// Fault: large coalesced receive.
     #[test]
     fn a_train_arrives_as_its_datagrams_with_their_mark_and_both_addresses() {
         let options = SocketOptions { portable: false, local_addresses: true, ecn: true };

@@ -83,7 +83,7 @@ fn a_stopped_server_refuses_newcomers_and_serves_the_rest() {
     phone.expect_echo(1_000);
 }
 
-/// F78
+/// Fault: a socket nobody serves.
 #[test]
 fn a_drained_server_has_closed_everything_and_still_answers_on_every_socket() {
     let server = server().workers(4).serve(ANY_PORT, echo).unwrap();

@@ -29,7 +29,7 @@ fn an_idle_server_sleeps() {
     eventually(|| faults.calls_during(HALF_SECOND) < 100);
 }
 
-/// F15
+/// Fault: a deadline that cannot be served.
 #[test]
 fn a_blocked_socket_is_not_spun_on_and_sending_resumes_with_it() {
     let (server, faults) = faulty_server(EndpointConfig::default());
@@ -43,7 +43,7 @@ fn a_blocked_socket_is_not_spun_on_and_sending_resumes_with_it() {
     assert_eq!(server.endpoint().total(Metric::SocketErrors), 0);
 }
 
-/// F15
+/// Fault: a deadline that cannot be served.
 #[test]
 fn the_idle_timer_runs_while_the_socket_is_blocked() {
     let server = server().serve(ANY_PORT, echo).unwrap();
@@ -55,7 +55,7 @@ fn the_idle_timer_runs_while_the_socket_is_blocked() {
     assert_eq!(phone.ending(), ConnectionError::TimedOut);
 }
 
-/// F64
+/// Fault: offload advertised but refused.
 #[cfg(target_os = "linux")]
 #[test]
 fn a_refused_option_is_given_up_once_with_nothing_lost() {
@@ -74,7 +74,7 @@ fn a_refused_option_is_given_up_once_with_nothing_lost() {
     }
 }
 
-/// F65
+/// Fault: passing send errors.
 #[test]
 fn a_destination_that_always_fails_hurts_only_its_own_connection() {
     for kind in [ErrorKind::HostUnreachable, ErrorKind::PermissionDenied, ErrorKind::InvalidInput] {
@@ -96,7 +96,7 @@ fn a_destination_that_always_fails_hurts_only_its_own_connection() {
     }
 }
 
-/// F65
+/// Fault: passing send errors.
 #[test]
 fn sends_that_fail_for_a_while_are_lost_packets() {
     let (server, faults) = faulty_server(EndpointConfig::default());
@@ -109,7 +109,7 @@ fn sends_that_fail_for_a_while_are_lost_packets() {
     phone.expect_reply(5_000);
 }
 
-/// F66
+/// Fault: ICMP surfacing on a shared socket (RFC 9000 14.2.1).
 #[test]
 fn an_error_left_by_icmp_costs_no_packet() {
     let (server, faults) = faulty_server(EndpointConfig::default());
@@ -124,7 +124,7 @@ fn an_error_left_by_icmp_costs_no_packet() {
     assert_eq!([Metric::SocketErrors, Metric::PacketsLost].map(|metric| server.endpoint().total(metric)), [3, 0]);
 }
 
-/// F71
+/// Fault: a socket that is never empty.
 #[test]
 fn a_socket_that_is_never_empty_starves_neither_streams_nor_handshakes() {
     let (server, faults) = faulty_server(EndpointConfig::default());
@@ -135,7 +135,7 @@ fn a_socket_that_is_never_empty_starves_neither_streams_nor_handshakes() {
     assert!(server.endpoint().total(Metric::DroppedUnroutable) > 1_000);
 }
 
-/// F74
+/// Fault: socket dead after resume.
 #[test]
 fn a_dead_socket_is_reported_and_a_later_rebind_carries_the_connection_on() {
     let server = server().serve(ANY_PORT, echo).unwrap();

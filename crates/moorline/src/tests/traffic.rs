@@ -28,7 +28,7 @@ fn a_portable_server_serves_connections_that_move_to_its_other_workers() {
     phone.expect_echo(100_000);
 }
 
-/// F69
+/// Fault: dual stack (RFC 9000 14).
 #[test]
 fn a_dual_stack_server_and_client_talk_over_both_families_without_migrating() {
     for portable in [false, true] {
@@ -52,7 +52,7 @@ fn a_mapped_or_wildcard_address_can_be_dialled() {
     eventually(|| server.endpoint().total(Metric::HandshakesCompleted) == 2);
 }
 
-/// F77
+/// Fault: scaling without breaking migration (RFC 9000 5.2).
 #[test]
 fn connections_survive_rebinds_and_still_reach_their_own_worker() {
     for portable in [false, true] {
@@ -77,7 +77,7 @@ mod linux {
     use crate::sys::Cpus;
     use std::sync::mpsc::channel;
 
-    /// F67
+    /// Fault: several local addresses (RFC 9000 9).
     #[test]
     fn each_reply_leaves_from_the_address_dialled_to_the_source_chosen() {
         for wildcard in ["0.0.0.0:0", "[::]:0"] {
