@@ -35,6 +35,7 @@ pub(super) struct Rhythm {
     on_trial: bool,
     next_trial: Instant,
     window_start: Instant,
+    last_rest: Instant,
     rests: u64,
     gathered: u64,
 }
@@ -42,6 +43,9 @@ pub(super) struct Rhythm {
 impl Rhythm {
     /// Chooses the rest after `worked` microseconds that dealt with `gathered` datagrams.
     pub fn rest(&mut self, now: Instant, worked: Micros, gathered: u64, connections: u64) -> Rest {
+        // Between two bursts, a pause would be followed by a sleep, and so wake the worker twice.
+        let rested = (now - std::mem::replace(&mut self.last_rest, now)).saturating_sub(worked);
+        let is_lull = gathered == 0 || (gathered == 1 && rested > 2 * PAUSE);
         self.rests += 1;
         self.gathered += gathered;
         if self.rests == WINDOW {
@@ -49,7 +53,7 @@ impl Rhythm {
             (self.window_start, self.rests, self.gathered) = (now, 0, 0);
         }
         match PAUSE.min(CYCLE.saturating_sub(worked)) {
-            _ if !self.pausing => Rest::Sleep,
+            _ if !self.pausing || is_lull => Rest::Sleep,
             pause @ PAUSE_MIN.. => Rest::Pause(pause),
             _ => Rest::Skip,
         }
@@ -99,6 +103,15 @@ mod tests {
     #[test]
     fn a_peer_that_waits_for_each_answer_is_hardly_ever_paused() {
         assert!(pause_share(&mut Rhythm::default(), &mut Instant(0), 50, 1, 10_000) < 0.005);
+    }
+
+    #[test]
+    fn a_lull_is_slept_through_and_the_next_burst_is_batched_at_once() {
+        let (mut rhythm, mut now) = (Rhythm::default(), Instant(0));
+        pause_share(&mut rhythm, &mut now, 50, 10, 10_000);
+        assert_eq!(rhythm.rest(now, 10, 0, 10_000), Rest::Sleep);
+        assert_eq!(rhythm.rest(now + 5_000, 10, 1, 10_000), Rest::Sleep);
+        assert_eq!(rhythm.rest(now + 9_000, 10, 4, 10_000), Rest::Pause(PAUSE));
     }
 
     #[test]
