@@ -90,8 +90,11 @@ impl PacketCipher {
 
     /// RFC 9001 5.3.
     fn nonce(&self, number: u64) -> Nonce {
-        let mut nonce = self.iv;
-        nonce[IV_LEN - 8..].iter_mut().zip(number.to_be_bytes()).for_each(|(byte, number)| *byte ^= number);
+        // Whole words, since the cipher would stall on reading back bytes that were written one by one.
+        let mut iv = [0; 16];
+        iv[..IV_LEN].copy_from_slice(&self.iv);
+        let wide = (u128::from_be_bytes(iv) ^ u128::from(number) << 32).to_be_bytes();
+        let nonce = *wide.first_chunk().expect("the nonce is shorter");
         Nonce::assume_unique_for_key(nonce)
     }
 }
