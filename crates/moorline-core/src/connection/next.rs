@@ -155,8 +155,12 @@ impl Connection {
         if level != Level::OneRtt {
             return self.early_level(level).is_some_and(|early| early.crypto.has_frames());
         }
-        self.streams.has_frames()
-            || self.owes_ping
+        self.streams.has_frames() || self.has_own_frames()
+    }
+
+    /// Whether there are 1-RTT frames that are not about streams.
+    pub(super) fn has_own_frames(&self) -> bool {
+        self.owes_ping
             || self.datagrams.is_some()
             || self.local_ids.has_frames()
             || self.peer_ids.has_frames()

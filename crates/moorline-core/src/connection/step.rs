@@ -23,10 +23,16 @@ impl Connection {
         if self.local_ids.wants_minting() {
             self.local_ids.replenish(cx, self.key);
         }
-        for _ in 0..DATAGRAMS_PER_TURN {
-            match self.plan(cx.now) {
-                Plan::Nothing { .. } => break,
-                plan => self.transmit(cx, plan, out),
+        let mut datagrams_left = DATAGRAMS_PER_TURN;
+        while datagrams_left > 0 {
+            let plan = self.plan(cx.now);
+            if let Plan::Nothing { .. } = plan {
+                break;
+            }
+            self.transmit(cx, plan, out);
+            datagrams_left -= 1;
+            if let Plan::Frames { .. } = plan {
+                datagrams_left -= self.transmit_burst(cx, datagrams_left, out);
             }
         }
         self.tell_end(cx);

@@ -78,7 +78,8 @@ impl Connection {
     }
 
     /// Returns false if the plan no longer holds: the keys have changed, or are worn out, which ends the connection.
-    fn maintain_keys(&mut self, cx: &mut Context) -> bool {
+    #[inline]
+    pub(super) fn maintain_keys(&mut self, cx: &mut Context) -> bool {
         let ended = self.has_ended();
         let Some(keys) = self.keys.as_mut().filter(|_| !ended) else { return true };
         match keys.maintain(cx.now, self.handshake.is_none(), self.config.update_keys_every_packets) {
@@ -120,14 +121,19 @@ impl Connection {
             _ => RESETTABLE_SIZE,
         };
         draft.pad_to(size_min, datagram);
-        let ecn = match &mut self.recovery.ecn {
-            Some(validator) if validator.marks() && draft.tracked.is_some() => {
+        let ecn = if draft.tracked.is_some() { self.mark() } else { Ecn::NotEct };
+        (self.seal(cx, draft, datagram, route, ecn), ecn)
+    }
+
+    /// Chooses and counts the mark of a 1-RTT packet that will be tracked.
+    pub(super) fn mark(&mut self) -> Ecn {
+        match &mut self.recovery.ecn {
+            Some(validator) if validator.marks() => {
                 validator.on_marked();
                 Ecn::Ect0
             }
             _ => Ecn::NotEct,
-        };
-        (self.seal(cx, draft, datagram, route, ecn), ecn)
+        }
     }
 
     /// RFC 9000 12.2 and 14.1.
@@ -259,9 +265,7 @@ impl Connection {
         self.peer_ids.write_frames(sink);
         self.recovery.ack_frequency.write(sink);
         let announces_keys = self.owes_ping && self.keys.as_ref().is_some_and(|keys| keys.peer_is_behind());
-        let prompts = is_probe
-            || announces_keys
-            || self.recovery.ack_frequency.is_prompt_due(self.recovery.usable_window(), self.recovery.rtt.smoothed());
+        let prompts = is_probe || announces_keys || self.recovery.is_prompt_due();
         if prompts {
             self.recovery.ack_frequency.prompt(sink);
         }
@@ -311,15 +315,21 @@ impl Connection {
                 ecn_marked,
                 frames,
             };
-            self.recovery.on_sent(cx.now, &packet, self.streams.unsent());
-            if let Some(space) = self.space_mut(level) {
-                space.sent.push(packet);
-            }
-            // Only the first send restarts the idle timer, or a dead peer would be kept for ever (RFC 9000 10.1).
-            if !std::mem::replace(&mut self.sent_since_received, true) {
-                self.idle_since = cx.now;
-            }
+            self.track(level, packet, self.streams.unsent());
         }
         end
+    }
+
+    /// Puts a packet in flight. `unsent` is what is accepted and still waits.
+    #[inline]
+    pub(super) fn track(&mut self, level: Level, packet: SentPacket, unsent: u64) {
+        self.recovery.on_sent(packet.time, &packet, unsent);
+        // Only the first send restarts the idle timer, or a dead peer would be kept for ever (RFC 9000 10.1).
+        if !std::mem::replace(&mut self.sent_since_received, true) {
+            self.idle_since = packet.time;
+        }
+        if let Some(space) = self.space_mut(level) {
+            space.sent.push(packet);
+        }
     }
 }

@@ -35,6 +35,7 @@ impl Connection {
             for packet in acked.iter().rev() {
                 self.on_packet_acked(cx.now, level, packet);
             }
+            self.settle_acked(level, &acked);
             if level == Level::OneRtt {
                 self.adapt_ack_frequency(acked.len(), any_lost);
             }
@@ -50,9 +51,13 @@ impl Connection {
     }
 
     /// A window that has shrunk may be full of packets whose ACK the peer still holds back. So the request for
-    /// prompter ACKs passes it, as one packet may when recovery begins (RFC 9002 7.3.2).
+    /// prompter ACKs passes it, as one packet may when recovery begins (RFC 9002 7.3.2). As a probe it is
+    /// also small enough for a path that may have narrowed.
     pub(in crate::connection) fn adapt_ack_frequency(&mut self, acked: usize, is_troubled: bool) {
-        if self.recovery.ack_frequency.observe(acked, is_troubled) && !self.recovery.window_is_open() {
+        let recovery = &mut self.recovery;
+        if recovery.ack_frequency.observe(acked, is_troubled)
+            && (!recovery.window_is_open() || recovery.mtu.suspects_black_hole())
+        {
             self.space.sent.probes = self.space.sent.probes.max(1);
         }
     }
@@ -104,7 +109,25 @@ impl Connection {
             recovery.mtu.on_acked(now, packet);
             self.space.received.on_ack_acked(packet.acknowledged_below);
         }
-        packet.frames.iter().for_each(|&frame| self.settle(level, frame, true));
+    }
+
+    /// `acked` is in descending order. A stream's adjacent ranges are settled as one.
+    fn settle_acked(&mut self, level: Level, acked: &[SentPacket]) {
+        let mut frames = acked.iter().rev().flat_map(|packet| &packet.frames).peekable();
+        while let Some(&frame) = frames.next() {
+            let SentFrame::Stream { stream, offset, len, mut fin } = frame else {
+                self.settle(level, frame, true);
+                continue;
+            };
+            let mut end = offset + u64::from(len);
+            while let Some(&&SentFrame::Stream { stream: next, offset, len, fin: ends }) = frames.peek()
+                && (next, offset) == (stream, end)
+            {
+                (end, fin) = (end + u64::from(len), fin || ends);
+                frames.next();
+            }
+            self.streams.on_data_settled(stream, offset..end, fin, true);
+        }
     }
 
     /// Returns whether any packet was lost to congestion. None numbered within `silence` was acknowledged.
@@ -167,7 +190,9 @@ impl Connection {
     pub(super) fn settle(&mut self, level: Level, frame: SentFrame, acked: bool) {
         let streams = &mut self.streams;
         match frame {
-            SentFrame::Stream { stream, offset, len, fin } => streams.on_data_settled(stream, offset, len, fin, acked),
+            SentFrame::Stream { stream, offset, len, fin } => {
+                streams.on_data_settled(stream, offset..offset + u64::from(len), fin, acked)
+            }
             SentFrame::Crypto { offset, len } => {
                 if let Some(crypto) = self.crypto_mut(level) {
                     crypto.on_settled(offset, len, acked);

@@ -83,6 +83,11 @@ impl Recovery {
         self.rtt.probe_timeout() + self.ack_frequency.peer_delay()
     }
 
+    /// Whether the next packet should ask for an immediate ACK.
+    pub fn is_prompt_due(&self) -> bool {
+        self.ack_frequency.is_prompt_due(self.usable_window(), self.rtt.smoothed())
+    }
+
     pub fn room(&self) -> Room {
         let window = self.usable_window();
         Room {

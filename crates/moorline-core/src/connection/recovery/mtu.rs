@@ -57,6 +57,10 @@ impl Mtu {
         due.then(|| self.failed.map_or(self.ceiling, |failed| self.size.midpoint(failed)))
     }
 
+    pub fn suspects_black_hole(&self) -> bool {
+        self.suspicious_rounds > 0
+    }
+
     pub fn on_sent(&mut self, packet: &SentPacket) {
         if packet.is_mtu_probe() {
             self.next_probe = Instant::NEVER;

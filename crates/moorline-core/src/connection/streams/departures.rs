@@ -58,7 +58,7 @@ impl Departures {
     /// `len` bytes of the front run have left.
     pub fn advance(&mut self, len: usize) {
         if self.passers == 0 {
-            self.passing_left = PASSING_MAX.min(self.passing_left + (len / 8) as u16);
+            self.passing_left = usize::from(PASSING_MAX).min(usize::from(self.passing_left) + len / 8) as u16;
         }
         let front = self.runs[0];
         if len < front.value() {

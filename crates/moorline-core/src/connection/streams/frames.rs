@@ -5,6 +5,15 @@ use super::{DIRECTIONS, Stream, Streams};
 use crate::connection::recovery::{FrameSink, Notice, SentFrame};
 use crate::wire::Frame;
 use crate::{Code, Direction, SendError, Side, StreamId, TransportError};
+use std::ops::Range;
+
+/// The accepted bytes that are next to leave.
+pub(crate) struct Run {
+    pub stream: StreamId,
+    pub offset: u64,
+    pub len: usize,
+    position: usize,
+}
 
 impl Streams {
     /// Checks that a frame from the peer may name the stream, where `sender` is the end whose data the
@@ -113,26 +122,21 @@ impl Streams {
     }
 
     pub fn has_frames(&self) -> bool {
-        !self.departures.is_empty()
-            || self.totals.lost > 0
-            || self.table.any(Interest::Control)
-            || self.has_connection_control()
+        !self.departures.is_empty() || self.has_frames_ahead_of_fresh()
+    }
+
+    pub fn has_frames_ahead_of_fresh(&self) -> bool {
+        self.totals.lost > 0 || self.has_control()
+    }
+
+    fn has_control(&self) -> bool {
+        self.table.any(Interest::Control) || self.has_connection_control()
     }
 
     /// Fills the packet: control frames, then retransmissions, then accepted bytes in order.
     pub fn write_frames(&mut self, sink: &mut FrameSink<'_>) {
-        if self.has_connection_control() {
-            self.write_connection_control(sink);
-        }
-        while let Some(position) = { self.table.filed_under(Interest::Control, 0).next() } {
-            let unfinished = self.update_at(position, |Stream { id, send, receive, .. }| {
-                receive.write_control(*id, sink);
-                send.write_control(*id, sink);
-                receive.has_control() || send.has_control()
-            });
-            if unfinished {
-                return;
-            }
+        if self.has_control() && !self.write_control(sink) {
+            return;
         }
         while let Some(position) = { self.table.filed_under(Interest::Retransmission, 0).next() } {
             let unfinished = self.update_at(position, |Stream { id, send, .. }| {
@@ -151,6 +155,45 @@ impl Streams {
                 return;
             }
         }
+        // Those bytes may have used the last of the credit. Saying so here saves a packet, and its ACK.
+        if self.has_control() {
+            self.write_control(sink);
+        }
+    }
+
+    /// Returns whether the streams' frames all fitted.
+    fn write_control(&mut self, sink: &mut FrameSink<'_>) -> bool {
+        if self.has_connection_control() {
+            self.write_connection_control(sink);
+        }
+        while let Some(position) = { self.table.filed_under(Interest::Control, 0).next() } {
+            let unfinished = self.update_at(position, |Stream { id, send, receive, .. }| {
+                receive.write_control(*id, sink);
+                send.write_control(*id, sink);
+                receive.has_control() || send.has_control()
+            });
+            if unfinished {
+                return false;
+            }
+        }
+        true
+    }
+
+    pub fn front_run(&self) -> Option<Run> {
+        let (stream, len) = self.departures.front()?;
+        let position = self.table.position(stream)?;
+        Some(Run { stream, offset: self.table.streams()[position].send.sent(), len, position })
+    }
+
+    #[inline]
+    pub fn copy_from_run(&self, run: &Run, offset: u64, into: &mut [u8]) {
+        self.table.streams()[run.position].send.copy(offset, into);
+    }
+
+    /// The first `len` bytes of the run have left.
+    pub fn on_run_sent(&mut self, run: &Run, len: usize) {
+        self.update_at(run.position, |stream| stream.send.on_fresh_sent(len as u64));
+        self.departures.advance(len);
     }
 
     fn write_connection_control(&mut self, sink: &mut FrameSink<'_>) {
@@ -166,8 +209,8 @@ impl Streams {
         }
     }
 
-    pub fn on_data_settled(&mut self, id: StreamId, offset: u64, len: u16, fin: bool, acked: bool) {
-        let (range, keeps_buffers) = (offset..offset + u64::from(len), self.keeps_buffers);
+    pub fn on_data_settled(&mut self, id: StreamId, range: Range<u64>, fin: bool, acked: bool) {
+        let keeps_buffers = self.keeps_buffers;
         self.update(id, |Stream { send, .. }| {
             if acked {
                 send.on_data_acked(range, fin)

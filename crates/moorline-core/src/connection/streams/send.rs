@@ -239,8 +239,18 @@ impl SendHalf {
     /// Writes up to `len` accepted bytes for the first time, and returns how many fit.
     pub fn write_fresh(&mut self, stream: StreamId, len: u64, sink: &mut FrameSink<'_>) -> u64 {
         let len = self.write_range(stream, self.sent..self.sent + len, sink).unwrap_or(0);
-        self.sent += len;
+        self.on_fresh_sent(len);
         len
+    }
+
+    pub fn on_fresh_sent(&mut self, len: u64) {
+        self.sent += len;
+    }
+
+    /// Fills `into` with accepted bytes from `offset`, which must not be acknowledged yet.
+    #[inline]
+    pub fn copy(&self, offset: u64, into: &mut [u8]) {
+        self.buffer.copy(offset, into);
     }
 
     fn write_range(&mut self, stream: StreamId, range: Range<u64>, sink: &mut FrameSink<'_>) -> Option<u64> {

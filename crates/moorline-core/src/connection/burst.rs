@@ -1,0 +1,81 @@
+//! The middle of a bulk transfer: full packets that hold the next bytes of one stream and nothing else.
+//!
+//! They are the packets that `plan` and `transmit` would send one by one. But what sending cannot change is
+//! asked once for them all, and the stream is updated once.
+
+use super::recovery::{SentFrame, SentFrames, SentPacket};
+use super::{Connection, Context};
+use crate::wire::{self, Level, TAG_LEN, Writer};
+use crate::{Ecn, Metric, Outbox, TapEvent, TapPacket};
+
+impl Connection {
+    /// Follows a packet of frames with up to `datagrams_max` more, and returns how many. A run's last packet
+    /// is left to `transmit`, since it may need a FIN, a repeat or a request for an ACK.
+    #[inline]
+    pub(super) fn transmit_burst(&mut self, cx: &mut Context, datagrams_max: usize, out: &mut Outbox) -> usize {
+        let is_bulk = self.streams.unsent() > self.recovery.mtu.size.into();
+        if is_bulk && self.has_only_fresh_data() { self.burst(cx, datagrams_max, out) } else { 0 }
+    }
+
+    fn has_only_fresh_data(&self) -> bool {
+        self.handshake.is_none()
+            && !self.has_ended()
+            && self.path.budget() == u64::MAX
+            && self.space.sent.probes == 0
+            && !self.space.received.has_news()
+            && !self.has_own_frames()
+            && !self.streams.has_frames_ahead_of_fresh()
+    }
+
+    fn burst(&mut self, cx: &mut Context, datagrams_max: usize, out: &mut Outbox) -> usize {
+        let Some(run) = self.streams.front_run() else { return 0 };
+        let (route, id, size) = (self.path.route, *self.peer_ids.current(), usize::from(self.recovery.mtu.size));
+        let (mut datagrams, mut written) = (0, 0);
+        while datagrams < datagrams_max && run.len - written > size && self.may_continue_burst(cx) {
+            let sent = &mut self.space.sent;
+            let number_len = wire::packet_number_len(sent.next_number(), sent.largest_acked());
+            let (number, offset) = (sent.take_number(), run.offset + written as u64);
+            let packet = out.space(size);
+            let mut writer = Writer::new(&mut packet[..size - TAG_LEN]);
+            let number_offset = wire::write_short_header(&mut writer, &id, number, number_len);
+            let len = wire::write_stream_header(&mut writer, run.stream, offset, run.len - written, false)
+                .expect("an empty packet has room for a STREAM frame");
+            self.streams.copy_from_run(&run, offset, writer.reserve(len));
+            let frames = &packet[number_offset + number_len..size - TAG_LEN];
+            self.tap(cx.now, |_| TapEvent::Sent(TapPacket { level: Level::OneRtt, number, size, route, frames }));
+            self.keys.as_mut().expect("the handshake is over").seal(number, packet, number_offset);
+            let ecn = self.mark();
+            out.commit(route, ecn, size);
+            (datagrams, written) = (datagrams + 1, written + len);
+            let frame = SentFrame::Stream { stream: run.stream, offset, len: len as u16, fin: false };
+            let packet = SentPacket {
+                number,
+                time: cx.now,
+                acknowledged_below: 0,
+                size: size as u16,
+                repeat_after_ms: 0,
+                ecn_marked: ecn != Ecn::NotEct,
+                frames: SentFrames::from_buf([frame]),
+            };
+            self.track(Level::OneRtt, packet, self.streams.unsent() - written as u64);
+        }
+        // Keys that wore out have ended the connection, but its streams stay until the application is told.
+        self.streams.on_run_sent(&run, written);
+        cx.metrics.add(Metric::DatagramsSent, datagrams as u64);
+        cx.metrics.add(Metric::BytesSent, (datagrams * size) as u64);
+        self.books.work += datagrams as u32;
+        datagrams
+    }
+
+    /// Whether the next packet may leave now, and would hold only data.
+    #[inline]
+    fn may_continue_burst(&mut self, cx: &mut Context) -> bool {
+        let recovery = &self.recovery;
+        recovery.window_is_open()
+            && recovery.pacer.release <= cx.now
+            && recovery.mtu.probe_due(cx.now).is_none()
+            && !recovery.is_prompt_due()
+            && self.maintain_keys(cx)
+            && !self.owes_ping
+    }
+}
