@@ -25,6 +25,27 @@ fn a_client_that_slept_past_the_idle_timeout_reports_it_before_taking_a_write() 
     }
 }
 
+/// Fault: asleep past the idle timeout (RFC 9000 10.1).
+#[test]
+fn a_write_that_is_the_first_thing_to_happen_after_a_long_sleep_fails_at_once_and_never_leaves() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = world.open(&client);
+    let mut writer = world.turn(&client, move |turn| turn.writer(stream)).unwrap();
+    world[CLIENT].paused = true;
+    world.lose(|_| true);
+    world.run_for(600 * SECOND);
+    assert_eq!(server.error(), Some(ConnectionError::TimedOut));
+    world.wire.clear();
+
+    // The worker has not seen the time yet, so its offer still stands.
+    assert_eq!(writer.try_send(b"late"), Ok(4));
+    world[CLIENT].paused = false;
+    world.run_for(0);
+
+    assert_eq!(writer.try_send(b"later"), Err(SendError::Connection(ConnectionError::TimedOut)));
+    assert!(world.wire.is_empty());
+}
+
 /// Fault: time out of order.
 #[test]
 fn an_acknowledgement_stamped_before_its_packet_gives_no_rtt_sample() {

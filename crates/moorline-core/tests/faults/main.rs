@@ -10,6 +10,7 @@ mod cores;
 mod crowding;
 mod datagram_floods;
 mod deaf_peers;
+mod early_writes;
 mod handshakes;
 mod ids;
 mod key_updates;

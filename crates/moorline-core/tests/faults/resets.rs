@@ -170,6 +170,18 @@ fn a_bare_ping_is_large_enough_to_draw_a_reset_whatever_the_servers_id_length() 
 
 /// Fault: packets too small to draw a reset (RFC 9000 10.3).
 #[test]
+fn a_client_that_only_pings_is_reset_by_a_server_that_lost_its_state() {
+    let (mut world, client, _) = World::connected(|_| {});
+    world.restart_server(|_| {});
+    world.wire.clear();
+    world.turn(&client, |turn| turn.ping());
+    world.expect(RTT, |_| client.error() == Some(ConnectionError::Reset));
+    let [ping, reset] = &world.wire[..] else { panic!("{} datagrams", world.wire.len()) };
+    assert!(!ping.has(is_data) && reset.bytes.len() < ping.bytes.len());
+}
+
+/// Fault: packets too small to draw a reset (RFC 9000 10.3).
+#[test]
 fn a_small_datagram_draws_a_reset_one_byte_shorter_or_none() {
     let (mut world, id) = with_dead_id();
     for size in 0..=43 {
@@ -179,30 +191,48 @@ fn a_small_datagram_draws_a_reset_one_byte_shorter_or_none() {
     }
 }
 
+/// Bytes that parse as something else than a reset, in one of 16 shapes. Half are addressed to `known_id`.
+fn misleading_noise(shape: usize, known_id: &[u8]) -> Vec<u8> {
+    let id = [known_id, &[9; 17]][shape / 8];
+    let long =
+        |first: u8, version: u8, rest: &[u8]| [&[first, 0, 0, 0, version, id.len() as u8], id, &[0], rest].concat();
+    let handshake = long(0xe0, 1, &[&[30][..], &[1; 30]].concat());
+    match shape % 8 {
+        0 => [&[0x40], id, &[1; 9]].concat(),
+        1 => long(0xc0, 1, &[0, 20, 1, 1, 1, 1]),
+        2 => long(0xf0, 1, b"a retry token"),
+        3 => [&handshake[..], &handshake, &[0x40], id].concat(),
+        4 => long(0xc0, 0, &[]),
+        5 => long(0xc0, 9, &[0; 1200]),
+        6 => [&[0], id, &[1; 60]].concat(),
+        _ => vec![0x40; 5],
+    }
+}
+
 /// Fault: reset that parses as something else (RFC 9000 10.3, 10.3.1).
 #[test]
 fn a_reset_is_recognised_whatever_its_random_bytes_look_like() {
-    let long = |first: u8, version: u8, id: &[u8], rest: &[u8]| {
-        [&[first, 0, 0, 0, version, id.len() as u8], id, &[0], rest].concat()
-    };
     for (id_len, shape) in [0, 8].into_iter().flat_map(|id_len| (0..16).map(move |shape| (id_len, shape))) {
         let (mut world, raw, client) = World::with_raw_server(|_| {}, |raw| raw.id_len = id_len);
-        let id = &[&world[raw].destination[..], &[9; 17]][shape / 8].to_vec();
-        let handshake = long(0xe0, 1, id, &[&[30][..], &[1; 30]].concat());
-        let noise = match shape % 8 {
-            0 => [&[0x40], &id[..], &[1; 9]].concat(),
-            1 => long(0xc0, 1, id, &[0, 20, 1, 1, 1, 1]),
-            2 => long(0xf0, 1, id, b"a retry token"),
-            3 => [&handshake[..], &handshake, &[0x40], id].concat(),
-            4 => long(0xc0, 0, id, &[]),
-            5 => long(0xc0, 9, id, &[0; 1200]),
-            6 => [&[0], &id[..], &[1; 60]].concat(),
-            _ => vec![0x40; 5],
-        };
-        let token = world[raw].reset_token(0);
+        let (noise, token) = (misleading_noise(shape, &world[raw].destination), world[raw].reset_token(0));
         send_reset(&mut world, raw, &noise, token);
         assert_eq!(client.error(), Some(ConnectionError::Reset), "shape {shape}");
     }
+}
+
+/// Fault: reset that parses as something else (RFC 9000 10.3, 10.3.1).
+#[test]
+fn a_server_too_recognises_a_reset_whatever_its_random_bytes_look_like() {
+    let is_recognised = |&shape: &usize| {
+        let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
+        // A client's first ID has no token.
+        world.issue_ids(raw, &[(1, 1)]);
+        let (noise, token) = (misleading_noise(shape, &world[raw].destination), world[raw].reset_token(1));
+        send_reset(&mut world, raw, &noise, token);
+        world.run_for(MS);
+        server.error() == Some(ConnectionError::Reset)
+    };
+    assert_eq!(Vec::from_iter((0..16).filter(|shape| !is_recognised(shape))), []);
 }
 
 /// Fault: one secret on two servers (RFC 9000 10.3.2, 21.11).

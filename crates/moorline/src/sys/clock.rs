@@ -24,3 +24,17 @@ fn microseconds() -> u64 {
     static ORIGIN: std::sync::LazyLock<std::time::Instant> = std::sync::LazyLock::new(std::time::Instant::now);
     ORIGIN.elapsed().as_micros() as u64
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    fn uptime_s() -> f64 {
+        std::fs::read_to_string("/proc/uptime").unwrap().split(' ').next().unwrap().parse().unwrap()
+    }
+
+    /// Under `unshare --time --boottime 600` this tells the two clocks apart, as a suspend does.
+    #[test]
+    fn the_clock_is_the_one_that_counts_suspend() {
+        let (before, now, after) = (uptime_s(), super::now().0 as f64 / 1e6, uptime_s());
+        assert!((before..after + 0.02).contains(&now), "{now} is not between {before} and {after}");
+    }
+}

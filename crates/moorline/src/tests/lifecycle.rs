@@ -95,6 +95,25 @@ fn a_drained_server_has_closed_everything_and_still_answers_on_every_socket() {
     assert!((0..40).all(|_| is_refusal(&Phone::dial(&client, server.local_addr()).ending())));
 }
 
+/// Fault: a socket nobody serves.
+#[test]
+fn every_phone_that_arrives_before_or_during_a_drain_gets_an_explicit_answer() {
+    let server = server().workers(4).serve(ANY_PORT, echo).unwrap();
+    let client = client().bind(ANY_PORT).unwrap();
+    let mut phones = Vec::from_iter((0..20).map(|_| Phone::dial(&client, server.local_addr())));
+    eventually(|| server.endpoint().total(Metric::HandshakesCompleted) == 20);
+    std::thread::scope(|scope| {
+        let drain = scope.spawn(|| server.drain(100, Duration::from_secs(10)));
+        while phones.len() < 60 || (!drain.is_finished() && phones.len() < 500) {
+            phones.push(Phone::dial(&client, server.local_addr()));
+            std::thread::sleep(Duration::from_millis(2));
+        }
+    });
+    let is_explicit = |error: &_| is_refusal(error) || matches!(error, ConnectionError::PeerClosed { code: 0, .. });
+    let endings = Vec::from_iter(phones.iter().map(Phone::ending_confirmed_or_not));
+    assert!(endings.iter().all(is_explicit) && endings.iter().any(is_refusal), "{endings:?}");
+}
+
 #[test]
 fn a_shut_down_server_has_dropped_its_service() {
     let witness = Arc::new(Mutex::new(0));

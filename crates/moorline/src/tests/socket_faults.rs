@@ -3,6 +3,7 @@ use super::support::*;
 use crate::*;
 use std::io::ErrorKind;
 use std::net::UdpSocket;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 const HALF_SECOND: Duration = Duration::from_millis(500);
@@ -122,6 +123,49 @@ fn an_error_left_by_icmp_costs_no_packet() {
     });
     (0..5).for_each(|_| phone.expect_echo(100));
     assert_eq!([Metric::SocketErrors, Metric::PacketsLost].map(|metric| server.endpoint().total(metric)), [3, 0]);
+}
+
+/// Fault: ICMP surfacing on a shared socket (RFC 9000 14.2.1).
+#[cfg(unix)]
+#[test]
+fn errors_about_a_vanished_phone_and_its_narrow_path_cost_its_neighbour_nothing() {
+    let too_big = || std::io::Error::from(rustix::io::Errno::MSGSIZE);
+    let (mut builder, faults, ends) = (server(), Faults::default(), Arc::new(Mutex::new(Vec::new())));
+    builder.settings.decorate = faults.decorator();
+    let accepted = ends.clone();
+    let accept = move |turn: &mut Turn<'_>| {
+        accepted.lock().unwrap().push(turn.handle());
+        Echo
+    };
+    let server = builder.serve(ANY_PORT, accept).unwrap();
+    let ((gone, gone_faults), client) = (faulty_client(client().auto_rebind(false)), client().bind(ANY_PORT).unwrap());
+    let (vanishing, neighbour) =
+        (Phone::connect(&gone, server.local_addr()), Phone::connect(&client, server.local_addr()));
+    // Its path claims to carry less than QUIC's minimum, and each refusal also surfaces on the next call.
+    let (gone_port, mut is_pending) = (gone.local_addr().port(), false);
+    faults.change(|plan| {
+        plan.receive = vec![too_big().kind(), ErrorKind::ConnectionRefused];
+        plan.send = Some(Box::new(move |transmit| {
+            let is_for_gone = transmit.route.remote.port() == gone_port;
+            let fails = is_for_gone || is_pending;
+            is_pending = is_for_gone;
+            fails.then(too_big)
+        }));
+    });
+    vanishing.ask(20_000);
+    eventually(|| server.endpoint().total(Metric::SocketErrors) > 2);
+    gone_faults.change(|plan| plan.black_hole = true);
+
+    (0..20).for_each(|_| neighbour.expect_echo(5_000));
+
+    assert_eq!(server.endpoint().total(Metric::OffloadFallbacks), 0);
+    let (sender, stats) = std::sync::mpsc::channel();
+    for end in ends.lock().unwrap().iter() {
+        let sender = sender.clone();
+        end.run(move |turn| sender.send((turn.route().remote.port(), turn.stats())).unwrap()).unwrap();
+        let (port, stats) = stats.recv().unwrap();
+        assert!(stats.datagram_size >= 1200 && (port == gone_port || stats.packets_lost == 0), "{stats:?}");
+    }
 }
 
 /// Fault: a socket that is never empty.

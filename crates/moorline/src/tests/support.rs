@@ -132,6 +132,13 @@ impl Phone {
         }
     }
 
+    pub fn ending_confirmed_or_not(&self) -> ConnectionError {
+        match self.next_event() {
+            Event::Closed(error) => error,
+            _ => self.ending(),
+        }
+    }
+
     fn next_event(&self) -> Event {
         self.events.recv_timeout(PATIENCE).expect("the connection hung")
     }

@@ -71,6 +71,28 @@ fn connections_survive_rebinds_and_still_reach_their_own_worker() {
     }
 }
 
+/// Fault: scaling without breaking migration (RFC 9000 5.2).
+#[test]
+fn on_any_number_of_workers_all_share_the_load_and_packets_on_the_wrong_one_reach_their_owner() {
+    for workers in [1, 2, 4] {
+        let config = configured(|config| (config.balance_load, config.shuffle_per_s) = (false, 2_000));
+        let server = server().workers(workers).config(config).serve(ANY_PORT, echo).unwrap();
+        let (client, endpoint) = (client().bind(ANY_PORT).unwrap(), server.endpoint());
+        let phones = Phone::crowd(&client, &server, 64);
+        let mut rounds = 0;
+        // Steering follows the ID, so it takes a move to make the kernel pick another worker's socket.
+        eventually(|| {
+            phones.iter().for_each(|phone| phone.ask(3_000));
+            client.rebind(ANY_PORT).unwrap();
+            phones.iter().for_each(|phone| phone.expect_reply(3_000));
+            rounds += 1;
+            rounds >= 3 && (workers == 1 || !cfg!(target_os = "linux") || endpoint.total(Metric::Misrouted) > 0)
+        });
+        let sent = |worker| endpoint.metrics(worker).get(Metric::DatagramsSent);
+        assert!((0..workers).all(|worker| sent(worker) > endpoint.total(Metric::DatagramsSent) / workers as u64 / 4));
+    }
+}
+
 #[cfg(target_os = "linux")]
 mod linux {
     use super::*;
