@@ -9,6 +9,7 @@ mod secrets;
 mod server;
 mod session;
 mod tickets;
+mod transcript;
 
 pub use client::{ClientTls, ClientTlsBuilder};
 pub use identity::{certificates_from_pem, private_key_from_pem};

@@ -17,17 +17,18 @@ pub(super) const CIPHER_SUITES: [CipherSuite; 3] = [
 
 const PACKET_SUITES: [Suite; 3] = [Suite::Aes128, Suite::Aes256, Suite::ChaCha20];
 
-/// rustls's own suites, with quicker key derivation and without its ciphers.
+/// rustls's own suites, with quicker hashing and without its ciphers.
 static TLS_SUITES: LazyLock<[Tls13CipherSuite; 3]> = LazyLock::new(|| {
     std::array::from_fn(|index| {
         let stock = aws_lc_rs::ALL_CIPHER_SUITES.iter().find(|stock| stock.suite() == CIPHER_SUITES[index]);
         let stock = stock.and_then(SupportedCipherSuite::tls13).expect("aws-lc-rs has every TLS 1.3 suite");
+        let hash = match PACKET_SUITES[index].hash() {
+            Hash::Sha256 => &Hash::Sha256,
+            Hash::Sha384 => &Hash::Sha384,
+        };
         Tls13CipherSuite {
-            common: CipherSuiteCommon { ..stock.common },
-            hkdf_provider: match PACKET_SUITES[index].hash() {
-                Hash::Sha256 => &Hash::Sha256,
-                Hash::Sha384 => &Hash::Sha384,
-            },
+            common: CipherSuiteCommon { hash_provider: hash, ..stock.common },
+            hkdf_provider: hash,
             aead_alg: &NoKeys,
             quic: Some(&NoKeys),
         }

@@ -10,6 +10,11 @@ use zeroize::Zeroizing;
 /// Where the label is among the parts of an HkdfLabel, as rustls passes them.
 const LABEL_PART: usize = 3;
 
+/// Whether rustls is deriving a key for its own ciphers, or the secret of their next generation.
+fn is_unused(info: &[&[u8]]) -> bool {
+    matches!(info.get(LABEL_PART).copied(), Some(b"key" | b"iv" | b"quic key" | b"quic iv" | b"quic hp" | b"quic ku"))
+}
+
 fn sign<'a>(hash: Hash, key: &Kdf, parts: impl IntoIterator<Item = &'a [u8]>) -> OkmBlock {
     let mut block = Zeroizing::new([0; HASH_LEN_MAX]);
     key.sign(parts, &mut block[..hash.len()]);
@@ -44,8 +49,7 @@ struct Expander {
 impl HkdfExpander for Expander {
     /// Only exporters need more than one block, and a session offers none.
     fn expand_slice(&self, info: &[&[u8]], output: &mut [u8]) -> Result<(), OutputLengthError> {
-        let unused = output.is_empty() || matches!(info.get(LABEL_PART).copied(), Some(b"iv" | b"quic iv"));
-        if !unused {
+        if !is_unused(info) {
             output.copy_from_slice(self.expand_block(info).as_ref().get(..output.len()).ok_or(OutputLengthError)?);
         }
         Ok(())
@@ -53,6 +57,9 @@ impl HkdfExpander for Expander {
 
     fn expand_block(&self, info: &[&[u8]]) -> OkmBlock {
         const FIRST_BLOCK: &[u8] = &[1];
+        if is_unused(info) {
+            return OkmBlock::new(&[0; HASH_LEN_MAX][..self.hash.len()]);
+        }
         let keyed = self.keyed.get_or_init(|| Kdf::new(self.hash, self.secret.as_ref()));
         sign(self.hash, keyed, info.iter().copied().chain([FIRST_BLOCK]))
     }

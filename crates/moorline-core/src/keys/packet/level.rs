@@ -4,6 +4,7 @@ use super::kdf::{Hash, Kdf};
 use super::protection::{self, Opened, Unmasked};
 use super::suite::{DirectionKeys, Suite, TrafficSecret, TrafficSecrets};
 use crate::Side;
+use std::sync::LazyLock;
 
 /// RFC 9001 5.2.
 const INITIAL_SALT: [u8; 20] = *b"\x38\x76\x2c\xf7\xf5\x59\x34\xb3\x4d\x17\x9a\xe6\xa4\xc8\x0c\xad\xcc\xbb\x7f\x0a";
@@ -24,9 +25,10 @@ impl LevelKeys {
 
     /// The Initial keys of `side`, from the destination ID of the client's Initial packet.
     pub fn initial(side: Side, original_id: &[u8]) -> Self {
+        static SALTED: LazyLock<Kdf> = LazyLock::new(|| Kdf::new(Hash::Sha256, &INITIAL_SALT));
         let suite = Suite::Aes128;
         let mut initial_secret = [0; Hash::Sha256.len()];
-        Kdf::new(Hash::Sha256, &INITIAL_SALT).sign([original_id], &mut initial_secret);
+        SALTED.sign([original_id], &mut initial_secret);
         let kdf = Kdf::new(Hash::Sha256, &initial_secret);
         let (local, peer) = match side {
             Side::Client => (b"client in", b"server in"),
