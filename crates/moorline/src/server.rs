@@ -95,12 +95,13 @@ impl ServerBuilder {
             endpoint.set_siblings(siblings);
         }
 
+        let recorder = hints.as_ref().map(|hints| hints.recorder.clone());
         let (hint_file, replays) = hints.map(|hints| (hints.file, hints.replays)).unzip();
         let mut replays = replays.into_iter().flatten();
         let workers = partitions.into_iter().zip(backends).map(|(partition, backend)| {
             let port = Port::new((self.settings.decorate)(backend), self.settings.receive_size_max(), None);
             let mut worker = Worker::new(partition, port);
-            worker.replay = replays.next();
+            (worker.replay, worker.recorder) = (replays.next(), recorder.clone());
             worker
         });
         let crew = Crew::start(endpoint, wakers, workers.collect(), self.settings.pin).map_err(failed)?;

@@ -7,12 +7,13 @@
 //! ours, so a wrong hint costs only time.
 
 mod record;
+mod recorder;
 mod replay;
 
+pub(crate) use recorder::Recorder;
 pub(crate) use replay::Replay;
 
 use crate::sys;
-use moorline_core::{RestartHints, Route};
 use record::{Hint, RECORD_LEN};
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read};
@@ -27,31 +28,6 @@ const SLOTS: usize = 1 << 24;
 const EXTENSION: &str = ".hints";
 /// Another address's unlocked file is deleted after this long, since its server is not coming back.
 const ABANDONED_AFTER: Duration = Duration::from_secs(86_400);
-
-/// Writes this process's hints, one record for each slot. The file is not mapped into memory, because
-/// then anyone who truncated it would kill the server with SIGBUS.
-pub(crate) struct Recorder(File);
-
-impl Recorder {
-    fn write(&self, slot: u32, record: &[u8; RECORD_LEN]) {
-        if let Err(error) = sys::write_at(&self.0, record, u64::from(slot) * RECORD_LEN as u64) {
-            tracing::debug!(%error, "cannot write a restart hint");
-        }
-    }
-}
-
-impl RestartHints for Recorder {
-    fn record(&self, slot: u32, route: Route, id: &[u8]) {
-        match id.try_into() {
-            Ok(id) => self.write(slot, &Hint { route, id }.encode()),
-            Err(_) => self.forget(slot),
-        }
-    }
-
-    fn forget(&self, slot: u32) {
-        self.write(slot, &[0; RECORD_LEN]);
-    }
-}
 
 /// This process's file. A server that stops in good order has told its peers, so it leaves none.
 pub(crate) struct OwnFile(PathBuf);
@@ -82,7 +58,7 @@ impl Hints {
         let opened = sys::create_private_file(&path)?;
         let file = OwnFile(path);
         opened.try_lock()?;
-        let recorder = Arc::new(Recorder(opened));
+        let recorder = Arc::new(Recorder::new(opened));
         Ok(Self { recorder, file, replays: Replay::share(&old_hints, old_files, workers) })
     }
 }
@@ -119,6 +95,7 @@ fn read(file: File) -> impl Iterator<Item = Hint> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use moorline_core::RestartHints;
 
     fn open(directory: &Path, port: u16) -> Hints {
         Hints::open(directory, ([127, 0, 0, 1], port).into(), None, 1).unwrap()
@@ -128,6 +105,7 @@ mod tests {
     fn crash(hints: Hints) -> PathBuf {
         (0..10).for_each(|slot| hints.recorder.record(slot, SocketAddr::from(([127, 0, 0, 9], 9)).into(), &[7; 17]));
         hints.recorder.forget(3);
+        hints.recorder.flush();
         std::mem::ManuallyDrop::new(hints.file).0.clone()
     }
 
@@ -146,10 +124,26 @@ mod tests {
     }
 
     #[test]
+    fn each_slot_keeps_its_latest_change() {
+        let directory = tempfile::tempdir().unwrap();
+        let hints = open(directory.path(), 1);
+        let route = SocketAddr::from(([127, 0, 0, 9], 9)).into();
+        for (slot, id) in [(5, 1), (2, 2), (3, 3), (5, 4), (2, 5), (9, 6)] {
+            hints.recorder.forget(slot);
+            hints.recorder.record(slot, route, &[id; 17]);
+        }
+        hints.recorder.forget(9);
+        hints.recorder.flush();
+        let ids: Vec<u8> = read(File::open(&hints.file.0).unwrap()).map(|hint| hint.id[0]).collect();
+        assert_eq!(ids, [5, 3, 4]);
+    }
+
+    #[test]
     fn the_hints_of_a_live_server_or_another_address_are_left_alone() {
         let directory = tempfile::tempdir().unwrap();
         let live = open(directory.path(), 1);
         live.recorder.record(0, SocketAddr::from(([127, 0, 0, 9], 9)).into(), &[7; 17]);
+        live.recorder.flush();
         let other = crash(open(directory.path(), 11));
         assert_eq!(inherited(&open(directory.path(), 1)), 0);
         assert!(live.file.0.exists() && other.exists());

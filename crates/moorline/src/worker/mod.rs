@@ -14,7 +14,7 @@ pub(crate) use crew::Crew;
 pub(crate) use port::Port;
 pub(crate) use rebind::{Bindings, Rebinder};
 
-use crate::hints::Replay;
+use crate::hints::{Recorder, Replay};
 use crate::sys::{self, Lane, Ready};
 use crew::Signals;
 use load::LoadMeter;
@@ -22,6 +22,7 @@ use moorline_core::{Instant, Metric, Micros, Outbox, Partition};
 use port::Traffic;
 use rhythm::{Rest, Rhythm};
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, SystemTime};
 
@@ -53,6 +54,8 @@ pub(crate) struct Worker {
     port: Port,
     /// A server's resets for the connections of its predecessor.
     pub replay: Option<Replay>,
+    /// A server's hints for its successor, written with each report of the load and before each sleep.
+    pub recorder: Option<Arc<Recorder>>,
     /// A client's way to a new socket.
     pub rebinder: Option<Rebinder>,
     outbox: Outbox,
@@ -73,6 +76,7 @@ impl Worker {
             partition,
             port,
             replay: None,
+            recorder: None,
             rebinder: None,
             outbox: Outbox::default(),
             now,
@@ -219,6 +223,12 @@ impl Worker {
         self.replay.take_if(|replay| replay.is_done());
     }
 
+    fn write_hints(&self) {
+        if let Some(recorder) = &self.recorder {
+            recorder.flush();
+        }
+    }
+
     fn flush(&mut self) {
         // Checked here, so that the first packet with a new connection ID leaves from the new socket.
         if let Some(socket) = self.rebinder.as_ref().and_then(Rebinder::take_socket) {
@@ -228,6 +238,7 @@ impl Worker {
     }
 
     fn report_load(&mut self) {
+        self.write_hints();
         let queue = self.port.inspect_queues(self.partition.metrics());
         self.partition.set_load(self.meter.report(self.now, self.port.traffic, queue));
         self.partition.set_unix_time(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs());
@@ -240,6 +251,7 @@ impl Worker {
         match self.rhythm.rest(self.now, self.now - woke, gathered, connections) {
             Rest::Pause(pause) => thread::sleep(Duration::from_micros(pause)),
             Rest::Sleep if self.partition.prepare_to_sleep() => {
+                self.write_hints();
                 self.ready = self.port.sleep(self.now, self.deadline(), self.partition.metrics());
             }
             Rest::Sleep | Rest::Skip => {}
