@@ -234,7 +234,7 @@ impl Conductor<'_> {
             history.lock().kill(now);
             gateway.kill()
         } else {
-            history.lock().restart(now);
+            self.world.restart(outage.gateway, now);
             gateway.start()
         }
     }

@@ -4,12 +4,14 @@ use super::clock::{Micros, NEVER};
 use parking_lot::Mutex;
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI64, AtomicU64};
 
 pub struct Target {
     pub address: SocketAddr,
     pub history: Mutex<History>,
+    /// When it last restarted, or 0. Every packet asks, so this is outside the lock.
+    pub restarted: AtomicU64,
     /// The least that our clock has read ahead of a tick's timestamp.
     clock_gap: AtomicI64,
 }
@@ -48,7 +50,7 @@ impl History {
 
 impl Target {
     pub fn new(address: SocketAddr) -> Self {
-        Self { address, history: Mutex::default(), clock_gap: AtomicI64::new(i64::MAX) }
+        Self { address, history: Mutex::default(), restarted: AtomicU64::new(0), clock_gap: AtomicI64::new(i64::MAX) }
     }
 
     /// How much longer a tick took than the quickest so far: all that is known of a gateway whose

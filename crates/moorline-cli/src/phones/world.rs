@@ -11,12 +11,13 @@ use super::workload::{Action, Workload};
 use crate::harbor::unix_ns;
 use anyhow::Result;
 use ipnet::Ipv4Net;
-use moorline::{ConnectionRef, Turn};
+use moorline::{ConnectionRef, Route, Turn};
 use parking_lot::{Mutex, MutexGuard};
 use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 /// The choices of a run that are not in its workload.
 pub struct Setting {
@@ -52,6 +53,8 @@ pub struct World {
     pub drain_deadline: OnceLock<Micros>,
     /// Set once phones are to finish their streams: how long the answers may take.
     pub farewell_limit: OnceLock<Micros>,
+    /// Whether any gateway has restarted.
+    has_restarts: AtomicBool,
     /// Phones that hold a connection or are dialling.
     pub live: AtomicUsize,
     /// Those of them that have not yet been paid or judged in the drain.
@@ -71,6 +74,8 @@ pub struct RoleState {
     pub failures: u32,
     /// How many of its gateway's kills it has come back from.
     pub recovered: usize,
+    /// When it first sent after its gateway's latest restart, if that is not before the restart.
+    pub first_send: Micros,
     /// Its latest blackout.
     pub dark: Range<Micros>,
 }
@@ -108,6 +113,7 @@ impl World {
             window: OnceLock::new(),
             drain_deadline: OnceLock::new(),
             farewell_limit: OnceLock::new(),
+            has_restarts: AtomicBool::new(false),
             live: AtomicUsize::new(0),
             unsettled: AtomicUsize::new(0),
         })))
@@ -120,6 +126,22 @@ impl World {
     /// The figures of the thread that a connection is on.
     pub fn stats(&self, connection: &Turn<'_>) -> MutexGuard<'_, Stats> {
         self.crews[connection.partition()].stats.lock()
+    }
+
+    pub fn restart(&self, gateway: usize, now: Micros) {
+        self.targets[gateway].history.lock().restart(now);
+        self.targets[gateway].restarted.store(now, Relaxed);
+        self.has_restarts.store(true, Relaxed);
+    }
+
+    /// Sees each packet that a phone sends, to time its return from its first one after a restart.
+    pub fn note_send(&self, now: Micros, route: Route) {
+        if self.has_restarts.load(Relaxed)
+            && let (Some(addresses), Some(IpAddr::V4(local))) = (&self.addresses, route.local)
+            && let Some(target) = self.targets.iter().find(|target| target.address == route.remote)
+        {
+            addresses.note_send(local, target.restarted.load(Relaxed), now);
+        }
     }
 
     pub fn in_service(&self) -> usize {

@@ -23,6 +23,8 @@ pub struct Addresses {
     origin: Micros,
     /// `FREE`, or `LEASED` plus the milliseconds from `origin` until which it loses every packet.
     states: Box<[AtomicU32]>,
+    /// The milliseconds from `origin` at which it first sent after a restart, or 0.
+    first_sends: Box<[AtomicU32]>,
     next: AtomicUsize,
 }
 
@@ -35,8 +37,9 @@ impl Addresses {
             "{range} is too small: {phones} phones need {} addresses",
             phones + SPARE_MIN
         );
-        let states = (0..hosts.min(phones + SPARE_MAX)).map(|_| AtomicU32::new(FREE)).collect();
-        Ok(Self { first: range.network().to_bits() + 2, origin, states, next: AtomicUsize::new(0) })
+        let table = |value| (0..hosts.min(phones + SPARE_MAX)).map(|_| AtomicU32::new(value)).collect();
+        let (states, first_sends) = (table(FREE), table(0));
+        Ok(Self { first: range.network().to_bits() + 2, origin, states, first_sends, next: AtomicUsize::new(0) })
     }
 
     /// `None` if no free address turned up.
@@ -48,11 +51,34 @@ impl Addresses {
     }
 
     pub fn free(&self, lease: Lease) {
+        self.first_sends[lease.0 as usize].store(0, Relaxed);
         self.states[lease.0 as usize].store(FREE, Relaxed);
     }
 
     pub fn darken(&self, lease: Lease, until: Micros) {
-        self.states[lease.0 as usize].store(LEASED + (until.saturating_sub(self.origin) / MS) as u32, Relaxed);
+        self.states[lease.0 as usize].store(LEASED + self.millisecond(until), Relaxed);
+    }
+
+    fn millisecond(&self, at: Micros) -> u32 {
+        (at.saturating_sub(self.origin) / MS) as u32
+    }
+
+    fn index(&self, address: Ipv4Addr) -> usize {
+        address.to_bits().wrapping_sub(self.first) as usize
+    }
+
+    /// Remembers the time of an address's first packet since its gateway `restarted`.
+    pub fn note_send(&self, address: Ipv4Addr, restarted: Micros, now: Micros) {
+        let first = self.first_sends.get(self.index(address));
+        if let Some(first) = first.filter(|first| first.load(Relaxed) < self.millisecond(restarted)) {
+            first.store(self.millisecond(now), Relaxed);
+        }
+    }
+
+    /// When an address first sent since its gateway `restarted`, if it has.
+    pub fn first_send(&self, lease: Lease, restarted: Micros) -> Option<Micros> {
+        let first = self.first_sends[lease.0 as usize].load(Relaxed);
+        (first >= self.millisecond(restarted)).then(|| self.origin + Micros::from(first) * MS)
     }
 
     pub fn ip(&self, lease: Lease) -> IpAddr {
@@ -61,7 +87,7 @@ impl Addresses {
 
     /// Until when an address loses every packet, or `None` if nobody has it.
     pub fn dark_until(&self, address: Ipv4Addr) -> Option<Micros> {
-        let state = self.states.get(address.to_bits().wrapping_sub(self.first) as usize)?.load(Relaxed);
+        let state = self.states.get(self.index(address))?.load(Relaxed);
         state.checked_sub(LEASED).map(|ms| self.origin + Micros::from(ms) * MS)
     }
 }
@@ -69,6 +95,16 @@ impl Addresses {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_the_first_send_after_each_restart_is_remembered() {
+        let pool = Addresses::new("10.1.0.0/21".parse().unwrap(), 10, 0).unwrap();
+        let (lease, address) = (pool.lease().unwrap(), Ipv4Addr::new(10, 1, 0, 2));
+        [20, 30].into_iter().for_each(|at| pool.note_send(address, 10 * MS, at * MS));
+        assert_eq!((pool.first_send(lease, 10 * MS), pool.first_send(lease, 40 * MS)), (Some(20 * MS), None));
+        pool.note_send(address, 40 * MS, 50 * MS);
+        assert_eq!(pool.first_send(lease, 40 * MS), Some(50 * MS));
+    }
 
     #[test]
     fn an_address_has_one_holder_until_it_is_freed() {

@@ -45,6 +45,9 @@ impl Network {
     }
 
     pub fn carry(&mut self, now: Micros, way: Way, route: Route, datagram: &[u8], pass: Pass<'_>) {
+        if matches!(way, Way::Out) {
+            self.world.note_send(now, route);
+        }
         match route.local {
             Some(ABANDONING) if self.abandoned_initials > 0 && junk::is_initial(datagram) => {
                 self.abandoned_initials -= 1;

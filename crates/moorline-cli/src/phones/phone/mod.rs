@@ -11,7 +11,7 @@ use super::director::Task;
 use super::handshakes::{Attempt, cause, could_be_an_outage};
 use super::network::VOID;
 use super::network::addresses::Lease;
-use super::results::stats::Group;
+use super::results::stats::{Group, Return};
 use super::rng::Rng;
 use super::stream::{Place, Stream};
 use super::target::Target;
@@ -165,11 +165,25 @@ impl Phone {
         history.in_service += 1;
         let kills = history.kills.len();
         drop(history);
+        let first_send = self.note_first_send();
         let mut state = self.world.roles[self.role].state.lock();
         state.failures = 0;
         if std::mem::replace(&mut state.recovered, kills) < kills {
-            self.world.stats(connection).returns.push((self.part.gateway, kills - 1, connection.now().0));
+            let back = Return { gateway: self.part.gateway, kill: kills - 1, first_send, at: connection.now().0 };
+            self.world.stats(connection).returns.push(back);
         }
+    }
+
+    /// Keeps, beyond this address, when the role first sent after its gateway's latest restart. Returns that time.
+    fn note_first_send(&self) -> Micros {
+        let restarted = self.target().restarted.load(Relaxed);
+        let first =
+            self.world.addresses.as_ref().zip(self.source).and_then(|(all, own)| all.first_send(own, restarted));
+        let mut state = self.world.roles[self.role].state.lock();
+        if let Some(first) = first.filter(|_| state.first_send < restarted) {
+            state.first_send = first.max(restarted);
+        }
+        state.first_send.max(restarted)
     }
 
     /// Takes the phone off the books.
@@ -193,6 +207,7 @@ impl Phone {
 
     /// Retires, and has the next phone of this role dial at `next`.
     fn hand_over(&mut self, next: Micros) {
+        self.note_first_send();
         self.retire();
         self.world.roles[self.role].state.lock().connection = None;
         self.world.crew_of(self.role).agenda.lock().push(next, Task::Connect { role: self.role });
@@ -220,6 +235,7 @@ impl Phone {
 
     fn rebind(&mut self, connection: &mut Turn<'_>) {
         let world = self.world;
+        self.note_first_send();
         let mut old = std::mem::replace(&mut self.source, world.lease());
         world.free(&mut old);
         world.darken(self.source, self.dark().end);

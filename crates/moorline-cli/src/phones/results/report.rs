@@ -137,18 +137,21 @@ impl Results {
         let mut recoveries = Vec::new();
         for (gateway, target) in self.world.targets.iter().enumerate() {
             for (index, kill) in target.history.lock().kills.iter().enumerate() {
-                let returns = self.stats.returns.iter().filter(|entry| (entry.0, entry.1) == (gateway, index));
-                let mut returns: Vec<Micros> = returns.map(|entry| entry.2.saturating_sub(kill.end)).collect();
-                returns.sort_unstable();
-                let back = |percent: usize| {
-                    returns.get((self.world.workload.phones * percent).div_ceil(100) - 1).map(|&at| round(to_secs(at)))
+                let returns = self.stats.returns.iter().filter(|back| (back.gateway, back.kill) == (gateway, index));
+                let percentile = |mut waits: Vec<Micros>, percent: usize| {
+                    waits.sort_unstable();
+                    waits.get((self.world.workload.phones * percent).div_ceil(100) - 1).map(|&at| round(to_secs(at)))
                 };
+                let back =
+                    |percent| percentile(returns.clone().map(|it| it.at.saturating_sub(kill.end)).collect(), percent);
+                let since_first_packet = returns.clone().map(|it| it.at.saturating_sub(it.first_send)).collect();
                 recoveries.push(json!({
                     "gateway": gateway,
                     "at_s": round(to_secs(kill.start - self.stats.window.start)),
                     "back_50_s": back(50),
                     "back_99_s": back(99),
                     "back_100_s": back(100),
+                    "since_first_packet_99_s": percentile(since_first_packet, 99),
                 }));
             }
         }

@@ -93,6 +93,16 @@ impl Second {
     }
 }
 
+/// A phone's return to service after one of its gateway's kills.
+#[derive(Clone, Copy)]
+pub struct Return {
+    pub gateway: usize,
+    pub kill: usize,
+    /// When it sent its first packet after the restart. Where that is not known, the time of the restart.
+    pub first_send: Micros,
+    pub at: Micros,
+}
+
 pub struct Stats {
     /// The measured period, once it is known. Faults are counted outside it too.
     pub window: Range<Micros>,
@@ -108,8 +118,7 @@ pub struct Stats {
     /// When good handshakes began and when they were confirmed, each with its gateway.
     pub attempts: Vec<(usize, Micros)>,
     pub accepts: Vec<(usize, Micros)>,
-    /// When each phone was first back in service after a kill: (gateway, index of the kill, moment).
-    pub returns: Vec<(usize, usize, Micros)>,
+    pub returns: Vec<Return>,
 }
 
 impl Default for Stats {
