@@ -54,7 +54,7 @@ pub(crate) struct Worker {
     port: Port,
     /// A server's resets for the connections of its predecessor.
     pub replay: Option<Replay>,
-    /// A server's hints for its successor, written with each report of the load and before each sleep.
+    /// A server's hints for its successor, written before a rest, and with each report of the load.
     pub recorder: Option<Arc<Recorder>>,
     /// A client's way to a new socket.
     pub rebinder: Option<Rebinder>,
@@ -207,7 +207,8 @@ impl Worker {
             if time_to_spare { slice } else { self.handshake_credit + (worked / HANDSHAKE_FLOOR_RATIO) as i64 };
         let allowed = earned.min(slice);
         while ((self.now - start) as i64) < allowed && self.partition.start_handshake(self.now, &mut self.outbox) {
-            self.now = sys::now();
+            let began = std::mem::replace(&mut self.now, sys::now());
+            self.rhythm.note_handshake(self.now - began);
         }
         self.handshake_credit = allowed - (self.now - start) as i64;
         let backlog = self.run_partition();
@@ -248,10 +249,14 @@ impl Worker {
         let ((woke, before), traffic) = (self.awake_since, self.port.traffic);
         let gathered = (traffic.datagrams_in - before.datagrams_in).max(traffic.transmits_out - before.transmits_out);
         let connections = self.partition.metrics().get(Metric::Connections);
-        match self.rhythm.rest(self.now, self.now - woke, gathered, connections) {
+        let rest = self.rhythm.rest(self.now, self.now - woke, gathered, connections);
+        // Hints that are not yet written are lost in a crash, so they wait only while many handshakes make them dear.
+        if rest == Rest::Sleep || !self.rhythm.is_mostly_handshakes() {
+            self.write_hints();
+        }
+        match rest {
             Rest::Pause(pause) => thread::sleep(Duration::from_micros(pause)),
             Rest::Sleep if self.partition.prepare_to_sleep() => {
-                self.write_hints();
                 self.ready = self.port.sleep(self.now, self.deadline(), self.partition.metrics());
             }
             Rest::Sleep | Rest::Skip => {}
