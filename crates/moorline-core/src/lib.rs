@@ -30,6 +30,6 @@ pub use handler::*;
 pub use hooks::*;
 pub use io::*;
 pub use metrics::*;
-pub use partition::{Charge, ConnectionRef, Dial, Endpoint, EndpointSetup, Load, Partition};
+pub use partition::{Charge, ConnectionRef, Dial, Endpoint, EndpointSetup, FormerSocket, Load, Partition};
 pub use stream_id::*;
 pub use time::*;

@@ -93,7 +93,7 @@ impl Settings {
         let mut setup = EndpointSetup::new(self.workers);
         setup.config = self.config.clone();
         if options.is_portable() {
-            // These sockets cannot forbid fragmentation, so an MTU probe would prove nothing.
+            // Not every system lets these sockets forbid fragmentation, so an MTU probe would prove nothing.
             setup.config.transport.datagram_size_max = DATAGRAM_SIZE_MIN as u16;
             setup.config.transport.ecn = false;
         }

@@ -6,6 +6,7 @@ use crate::sys;
 use crate::worker::{Bindings, Crew, Port, Rebinder, Worker};
 use moorline_core::tls::ClientTls;
 use moorline_core::{ConfigError, ConnectionRef, Dial, DialError, Endpoint, Handler};
+use socket2::Socket;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::{fmt, io};
@@ -39,7 +40,7 @@ impl ClientBuilder {
     }
 
     /// Whether to move to a new port when socket calls keep failing, or when a connection has had no answer
-    /// for a quarter of its idle timeout and nothing at all arrives. On.
+    /// for a quarter of its idle timeout and nothing at all arrives, though the server answers another port. On.
     pub fn auto_rebind(mut self, rebind: bool) -> Self {
         self.auto_rebind = rebind;
         self
@@ -60,6 +61,7 @@ impl ClientBuilder {
         let failed = BindError::at(address);
         let sockets = Bindings::bind(address, self.settings.workers, options).map_err(failed)?;
         let local_addr = sys::local_addr(&sockets[0]).map_err(failed)?;
+        let handles = sockets.iter().map(Socket::try_clone).collect::<io::Result<Vec<_>>>().map_err(failed)?;
         let backends = sockets.into_iter().map(|socket| sys::open(socket, options));
         let backends = backends.collect::<io::Result<Vec<_>>>().map_err(failed)?;
 
@@ -70,11 +72,13 @@ impl ClientBuilder {
         let (endpoint, partitions) = Endpoint::new(setup)?;
 
         let bindings = Arc::new(Bindings::new(local_addr, wakers.clone(), options));
-        let workers = partitions.into_iter().zip(backends).enumerate().map(|(index, (partition, backend))| {
+        let workers = partitions.into_iter().zip(backends).zip(handles).enumerate();
+        let workers = workers.map(|(index, ((partition, backend), handle))| {
             let link = self.links.as_ref().map(|make| make(index));
-            let port = Port::new((self.settings.decorate)(backend), self.settings.receive_size_max(), link);
+            let size_max = self.settings.receive_size_max();
+            let port = Port::new((self.settings.decorate)(backend), size_max, link);
             let mut worker = Worker::new(partition, port);
-            worker.rebinder = Some(Rebinder::new(bindings.clone(), index, self.auto_rebind));
+            worker.rebinder = Some(Rebinder::new(bindings.clone(), index, self.auto_rebind, handle, size_max));
             worker
         });
         let crew = Crew::start(endpoint, wakers, workers.collect(), self.settings.pin).map_err(failed)?;
@@ -120,9 +124,10 @@ impl Client {
     }
 
     /// Goes over to new sockets, as after a change of network, and migrates every connection to
-    /// them. If they cannot be bound, the old ones stay in use.
+    /// them. If they cannot be bound, the old ones stay in use. An old socket also stays open for a connection
+    /// that may not move yet: one in its handshake, one with no unused ID, or one whose server forbids migration.
     pub fn rebind(&self, address: SocketAddr) -> io::Result<()> {
-        self.bindings.rebind(address, self.endpoint())
+        self.bindings.rebind(address)
     }
 
     /// The address that the first worker is bound to now.

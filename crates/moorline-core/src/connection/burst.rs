@@ -21,6 +21,7 @@ impl Connection {
         self.handshake.is_none()
             && !self.has_ended()
             && self.path.budget() == u64::MAX
+            && self.former_socket.is_none()
             && self.space.sent.probes == 0
             && !self.space.received.has_news()
             && !self.has_own_frames()

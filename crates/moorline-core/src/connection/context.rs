@@ -29,6 +29,8 @@ pub(crate) struct Context {
     pub windows_may_grow: bool,
     pub has_time_to_spare: bool,
     pub suspects_network: bool,
+    pub silent_server: Option<std::net::SocketAddr>,
+    pub former_outboxes: Vec<(crate::FormerSocket, crate::Outbox)>,
     /// Scratch space for processing an ACK.
     pub acked: Vec<SentPacket>,
 }

@@ -11,6 +11,8 @@ pub(super) struct Origin {
     pub level: Level,
     pub route: Route,
     pub datagram_size: usize,
+    /// It was sent to the ID that the peer has been using.
+    pub kept_id: bool,
 }
 
 /// What kinds of frame a packet held.
@@ -65,7 +67,7 @@ impl Connection {
         let (us, peer) = (self.side, self.side.peer());
         match frame {
             Frame::Padding | Frame::Ping | Frame::ImmediateAck | Frame::DataBlocked(_) => {}
-            Frame::Ack(ack) => self.on_ack(cx, origin.level, &ack)?,
+            Frame::Ack(ack) => self.on_ack(cx, origin.level, &ack, self.path.is_settled_on(origin.route))?,
             Frame::Stream { stream, offset, data, fin } => {
                 self.open_implied(cx, stream, peer)?;
                 if let Some((data, fin)) = self.streams.on_data(stream, offset, data, fin)? {
@@ -101,9 +103,10 @@ impl Connection {
             Frame::HandshakeDone => self.confirm(cx),
             Frame::NewConnectionId { sequence, retire_prior_to, id, token } => {
                 self.change_peer_id(cx, |ids| ids.on_new_id(sequence, retire_prior_to, id, token))?;
+                self.on_new_peer_id(cx);
             }
             Frame::RetireConnectionId(sequence) => self.local_ids.on_retired(sequence)?,
-            Frame::PathChallenge(token) => self.on_path_challenge(origin.route, token, origin.datagram_size),
+            Frame::PathChallenge(token) => self.on_path_challenge(cx, origin, token),
             Frame::PathResponse(token) => responses.push(token),
             Frame::TransportClose { code, reason, .. } => self.on_close_frame(cx, false, code, reason),
             Frame::ApplicationClose { code, reason } => self.on_close_frame(cx, true, code, reason),

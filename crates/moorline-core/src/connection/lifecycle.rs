@@ -215,7 +215,7 @@ impl Connection {
         // Not the negotiated timeout alone, or a peer could ask for a PING in every tick.
         let longest = self.idle_timeout() / 3;
         let interval = match self.config.keep_alive {
-            _ if self.handshake.is_some() || self.space.sent.probes > 0 => return Instant::NEVER,
+            _ if self.handshake.is_some() || self.space.sent.probes > 0 || !self.may_nudge() => return Instant::NEVER,
             Some(interval) => micros(interval).min(longest),
             None if self.streams.is_blocked_by_peer() => longest,
             None => return Instant::NEVER,

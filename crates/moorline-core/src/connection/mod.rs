@@ -36,7 +36,7 @@ use crate::keys::{IdContents, OneRttKeys};
 use crate::partition::{Bookkeeping, Key};
 use crate::tls::PeerInfo;
 use crate::wire::Level;
-use crate::{Handler, Instant, MILLISECOND, Metric, Side, Tap, TapEvent, TransportConfig};
+use crate::{FormerSocket, Handler, Instant, MILLISECOND, Metric, Side, Tap, TapEvent, TransportConfig};
 use datagrams::Datagrams;
 use handshake::{CryptoStream, EarlyLevel, Epilogue, Handshake};
 use ids::{LocalIds, PeerIds};
@@ -97,6 +97,9 @@ pub(crate) struct Connection {
     idle_timeout_ms: u32,
     peer_datagram_frame_max: u16,
     sent_since_received: bool,
+    /// A client's socket was replaced, and nothing has arrived since.
+    has_moved_unheard: bool,
+    pub former_socket: Option<FormerSocket>,
     owes_ping: bool,
     application_timer: Instant,
     /// The partition that it should move to.
@@ -249,13 +252,8 @@ impl Connection {
 
     /// New IDs will steer the peer's packets here.
     pub fn on_arrival(&mut self, cx: &Context) {
-        self.destination = None;
+        (self.destination, self.former_socket) = (None, None);
         self.local_ids.compare(cx.stamp());
-    }
-
-    /// The client's socket was replaced.
-    pub fn on_network_changed(&mut self, cx: &mut Context) {
-        self.migrate(cx, None);
     }
 
     /// Frees memory by ending the largest stream, or else the connection, with an error at both ends.

@@ -54,6 +54,8 @@ impl Connection {
             idle_timeout_ms: (micros(config.idle_timeout) / MILLISECOND) as u32,
             peer_datagram_frame_max: 0,
             sent_since_received: false,
+            has_moved_unheard: false,
+            former_socket: None,
             owes_ping: false,
             application_timer: Instant::NEVER,
             destination: None,

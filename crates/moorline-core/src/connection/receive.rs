@@ -25,20 +25,17 @@ impl Connection {
     /// `id` is what the destination ID decoded to, if it is one that we issued.
     pub fn receive(&mut self, cx: &mut Context, datagram: &mut Incoming<'_>, id: Option<IdContents>) {
         let arrival = Arrival { route: datagram.route, ecn: datagram.ecn, size: datagram.bytes.len(), id };
-        let on_path = self.path.is_on(arrival.route);
         let listens = match self.side {
             Side::Client => self.knows_server(arrival.route),
             // The address must hold still until the handshake is confirmed (RFC 9000 9).
-            Side::Server => on_path || self.handshake.is_none(),
+            Side::Server => self.handshake.is_none() || self.path.is_on(arrival.route),
         };
         if !listens {
             return cx.metrics.count(Metric::DroppedUnroutable);
         }
         // A packet that lay in the socket through a suspend says nothing about the peer today.
         self.check_idle(cx);
-        if on_path {
-            self.path.on_received(arrival.size);
-        }
+        self.path.on_received(arrival.route, arrival.size);
         if let Phase::Ended(ending) = &mut self.phase {
             ending.on_datagram();
         }
@@ -165,7 +162,12 @@ impl Connection {
             },
             _ => return Ok(None),
         };
-        cx.metrics.add(Metric::DroppedUndecryptable, opened.is_none().into());
+        if opened.is_none() {
+            cx.metrics.count(Metric::DroppedUndecryptable);
+            if level != Level::OneRtt {
+                self.count_early_forgeries(1)?;
+            }
+        }
         Ok(opened)
     }
 
@@ -191,17 +193,19 @@ impl Connection {
         cx.metrics.add(Metric::KeyUpdates, opened.keys_updated.into());
         let (route, size) = (arrival.route, packet.len());
         self.tap(cx.now, |_| TapEvent::Received(TapPacket { level, number, size, route, frames }));
+        let id = arrival.id.map_or(self.id_in_use, IdInUse::from);
+        let origin = Origin { level, route, datagram_size: arrival.size, kept_id: id == self.id_in_use };
         if self.has_ended() {
             self.look_for_close(cx, frames);
-            if self.side == Side::Server && is_newest && !self.path.is_on(route) {
-                let changed_id = self.note_id_in_use(arrival);
-                self.redirect_close(cx, route, arrival.size, changed_id);
+            let moved = self.side == Side::Server && is_newest && !self.path.is_on(route);
+            if moved && self.redirect_close(cx, route, arrival.size, origin.kept_id) {
+                self.id_in_use = id;
             }
             return Ok(true);
         }
         self.on_peer_heard(cx, level);
 
-        let content = self.receive_frames(cx, frames, Origin { level, route, datagram_size: arrival.size })?;
+        let content = self.receive_frames(cx, frames, origin)?;
 
         let policy = if level == Level::OneRtt { self.recovery.ack_frequency.ours } else { AckPolicy::AT_ONCE };
         let policy = if content.wants_immediate_ack { AckPolicy::AT_ONCE } else { policy };
@@ -209,13 +213,14 @@ impl Connection {
             space.received.record(cx.now, number, arrival.ecn, content.ack_eliciting, policy);
         }
         if level == Level::OneRtt && is_newest && content.non_probing && !self.has_ended() {
-            self.on_newest_packet(cx, packet, arrival);
+            self.on_newest_packet(cx, packet, origin, id);
         }
         Ok(true)
     }
 
     fn on_peer_heard(&mut self, cx: &mut Context, level: Level) {
         (self.last_received, self.idle_since, self.sent_since_received) = (cx.now, cx.now, false);
+        self.has_moved_unheard = false;
         if level == Level::Handshake && self.side == Side::Server {
             // RFC 9000 8.1 and RFC 9001 4.9.1.
             self.path.set_validated();
@@ -224,28 +229,23 @@ impl Connection {
         // After an outage the next probe may be many seconds away, though the path is evidently back.
         let overdue = || self.space.sent.last_eliciting + self.recovery.probe_timeout() <= cx.now;
         if self.recovery.backoff > 0 && self.handshake.is_none() && !self.space.sent.is_empty() && overdue() {
-            self.probe(cx.now, Level::OneRtt, 1);
+            self.nudge(cx.now, 1);
         }
-    }
-
-    /// Returns whether the peer has gone over to another of our IDs.
-    fn note_id_in_use(&mut self, arrival: Arrival) -> bool {
-        let id_in_use = arrival.id.map_or(self.id_in_use, IdInUse::from);
-        std::mem::replace(&mut self.id_in_use, id_in_use) != id_in_use
     }
 
     /// The newest non-probing packet says where the peer is, and which of our IDs it uses.
-    fn on_newest_packet(&mut self, cx: &mut Context, packet: &[u8], arrival: Arrival) {
-        let changed_id = self.note_id_in_use(arrival);
-        if self.side == Side::Client {
-            return;
+    fn on_newest_packet(&mut self, cx: &mut Context, packet: &[u8], origin: Origin, id: IdInUse) {
+        if self.side == Side::Server {
+            let moved = !self.path.is_on(origin.route);
+            if !moved {
+                self.on_peer_stayed(cx.now);
+            } else if !self.follow_peer(cx, origin.route, origin.datagram_size, origin.kept_id) {
+                return;
+            }
+            if moved || !origin.kept_id {
+                cx.hint(self.key, origin.route, &packet[1..SHORT_NUMBER_OFFSET]);
+            }
         }
-        let moved = !self.path.is_on(arrival.route);
-        if moved {
-            self.follow_peer(cx, arrival.route, arrival.size, changed_id);
-        }
-        if moved || changed_id {
-            cx.hint(self.key, arrival.route, &packet[1..SHORT_NUMBER_OFFSET]);
-        }
+        self.id_in_use = id;
     }
 }

@@ -2,10 +2,10 @@
 //!
 //! Most silences are outages, which end by themselves. A move then only costs: a balancer may send the
 //! client to another server, and some servers stall on what they had in flight to the old address. So
-//! the client waits, asks once more on the old path, and only then suspects its socket.
+//! the client waits, asks once more on the old path, and only then suspects its socket. It names the server
+//! each time that it asks, so that its worker can find out whether another socket would get an answer.
 
 use super::{Connection, Context};
-use crate::wire::Level;
 use crate::{Instant, Micros, SECOND, Side};
 
 /// The share of the idle timeout to wait. A quiet client's first packet may come a third of the way in.
@@ -32,11 +32,9 @@ impl Connection {
 
     pub(super) fn on_silence(&mut self, cx: &mut Context) {
         if self.may_change_address() {
-            if self.has_asked_again() {
-                cx.suspects_network = true;
-            } else {
-                self.probe(cx.now, Level::OneRtt, 2);
-            }
+            cx.suspects_network |= self.has_asked_again();
+            cx.silent_server = Some(self.path.route.remote);
+            self.nudge(cx.now, 2);
         }
         self.suspicion_time = cx.now + ANSWER_WAIT_MIN.max(2 * self.recovery.probe_timeout());
     }

@@ -4,7 +4,6 @@ use super::lifecycle::Phase;
 use super::next::{Plan, Timer};
 use super::streams::{Admitted, Assembler, StreamEvent};
 use super::{Connection, Context};
-use crate::wire::Level;
 use crate::{Code, ConnectionError, Handler, Instant, Metric, Outbox, Side, StreamId, Turn};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -55,12 +54,12 @@ impl Connection {
                 Timer::Idle => self.end_silently(cx, ConnectionError::TimedOut),
                 Timer::Handshake => self.end_silently(cx, ConnectionError::HandshakeTimedOut),
                 Timer::Flush => self.end_flushing(cx),
-                Timer::Validation => self.on_validation_failed(cx),
+                Timer::Validation => self.on_validation_deadline(cx),
                 Timer::Recovery(level) => self.on_recovery_timer(cx, level),
                 Timer::Repeat => self.repeat_overdue(cx.now),
                 Timer::KeepAlive => {
                     self.streams.repeat_blocked();
-                    self.probe(cx.now, Level::OneRtt, 1);
+                    self.nudge(cx.now, 1);
                 }
                 Timer::Silence => self.on_silence(cx),
                 Timer::Application => {

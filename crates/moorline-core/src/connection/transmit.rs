@@ -1,11 +1,11 @@
 //! A datagram's way out: its packets are drafted, padded, sealed and recorded.
 
 use super::lifecycle::Phase;
-use super::next::{ACK_PACKET_SIZE, CLOSE_PACKET_SIZE, Plan};
+use super::next::{CLOSE_PACKET_SIZE, Plan};
 use super::recovery::{FrameSink, SentFrame, SentFrames, SentPacket};
 use super::{Connection, Context, LEVELS};
 use crate::wire::{self, ConnectionId, DATAGRAM_SIZE_MIN, Frame, LOCAL_ID_LEN, Level, LongType, TAG_LEN, Writer};
-use crate::{Ecn, Metric, Outbox, Route, Side, TapEvent, TapPacket};
+use crate::{Ecn, FormerSocket, Metric, Outbox, Route, Side, TapEvent, TapPacket};
 use rand::RngCore;
 use std::ops::Range;
 
@@ -38,11 +38,22 @@ impl Draft {
             self.payload.end = size - TAG_LEN;
         }
     }
+
+    /// For a lone ACK, which padding would put in flight (RFC 9002 2).
+    fn stretch_to(&mut self, size: usize, datagram: &mut [u8]) {
+        if self.end() < size {
+            let (start, len) = (self.payload.start, self.payload.len());
+            self.payload.end = start + wire::stretch_ack(&mut datagram[start..], len, len + size - self.end());
+        }
+    }
 }
 
 impl Connection {
     /// Sends the datagram that `plan` calls for.
     pub(super) fn transmit(&mut self, cx: &mut Context, plan: Plan, out: &mut Outbox) {
+        if let Some(socket) = self.former_socket {
+            return self.transmit_from(cx, plan, socket);
+        }
         if !self.maintain_keys(cx) {
             return;
         }
@@ -66,8 +77,9 @@ impl Connection {
             Plan::MtuProbe(_) => out.commit_alone(route, ecn, size),
             _ => out.commit(route, ecn, size),
         }
-        if route == self.path.route {
-            self.path.on_sent(size);
+        self.path.on_sent(route, size);
+        if self.peer_ids.is_first_use(&id) {
+            self.change_peer_id(cx, |ids| ids.mark_used());
         }
         if let Plan::Close = plan {
             self.on_close_sent(cx.now);
@@ -75,6 +87,17 @@ impl Connection {
         cx.metrics.count(Metric::DatagramsSent);
         cx.metrics.add(Metric::BytesSent, size as u64);
         self.books.work += 1;
+    }
+
+    #[cold]
+    fn transmit_from(&mut self, cx: &mut Context, plan: Plan, socket: FormerSocket) {
+        let at = cx.former_outboxes.iter().position(|(other, _)| *other == socket);
+        let mut out = at.map(|at| cx.former_outboxes.swap_remove(at).1).unwrap_or_default();
+        self.former_socket = None;
+        self.transmit(cx, plan, &mut out);
+        self.former_socket = Some(socket);
+        out.end_train();
+        cx.former_outboxes.push((socket, out));
     }
 
     /// Returns false if the plan no longer holds: the keys have changed, or are worn out, which ends the connection.
@@ -120,7 +143,10 @@ impl Connection {
             Plan::Path(_) => 0,
             _ => RESETTABLE_SIZE,
         };
-        draft.pad_to(size_min, datagram);
+        match plan {
+            Plan::Acks | Plan::Frames { .. } if draft.tracked.is_none() => draft.stretch_to(size_min, datagram),
+            _ => draft.pad_to(size_min, datagram),
+        }
         let ecn = if draft.tracked.is_some() { self.mark() } else { Ecn::NotEct };
         (self.seal(cx, draft, datagram, route, ecn), ecn)
     }
@@ -148,13 +174,26 @@ impl Connection {
         let is_client = self.side == Side::Client;
         let padded = drafts.first().is_some_and(|it| it.level == Level::Initial && (is_client || it.tracked.is_some()));
         let drops_initial = is_client && drafts.iter().any(|draft| draft.level == Level::Handshake);
-        if let Some(last) = drafts.last_mut() {
-            last.pad_to(if padded { DATAGRAM_SIZE_MIN } else { RESETTABLE_SIZE }, datagram);
+        let Some(last) = drafts.last_mut() else { return 0 };
+        let size_min = if padded { DATAGRAM_SIZE_MIN } else { RESETTABLE_SIZE };
+        // Padding puts a packet in flight (RFC 9002 2), so a lone ACK gets none.
+        match last.level {
+            _ if last.tracked.is_some() || self.has_ended() => last.pad_to(size_min, datagram),
+            Level::OneRtt if !padded => last.stretch_to(size_min, datagram),
+            // Nothing can follow a short header's packet, so this one becomes a PING.
+            Level::OneRtt if last.end() < size_min => {
+                let ping = last.payload.end;
+                last.pad_to(size_min, datagram);
+                Frame::Ping.write(&mut Writer::new(&mut datagram[ping..]));
+                last.tracked = Some(SentFrames::new());
+            }
+            // The receiver discards what is no packet (RFC 9000 14.1).
+            _ => datagram[last.end().min(size_min)..size_min].fill(0),
         }
         let route = self.path.route;
-        let mut size = 0;
+        let mut size = size_min;
         for draft in drafts {
-            size = self.seal(cx, draft, datagram, route, Ecn::NotEct);
+            size = size.max(self.seal(cx, draft, datagram, route, Ecn::NotEct));
         }
         if let Some(handshake) = &mut self.handshake {
             handshake.last_sent = cx.now;
@@ -200,15 +239,13 @@ impl Connection {
         }
         // Header protection samples from four bytes past the packet number (RFC 9001 5.4.2).
         sink.writer.zeros(4usize.saturating_sub(number_len + len));
-        // Path frames have their own timer, and must not hold the window of a path that they do not use.
-        let tracked = sink.ack_eliciting && !matches!(plan, Plan::Path(_));
         Some(Draft {
             level,
             number: self.space_mut(level)?.sent.take_number(),
             start,
             number_offset: start + number_offset,
             payload: payload_start..payload_start + sink.writer.position(),
-            tracked: tracked.then_some(sink.frames),
+            tracked: sink.ack_eliciting.then_some(sink.frames),
             acknowledged_below,
             repeat_after_ms: sink.repeat_after_ms,
         })
@@ -224,10 +261,7 @@ impl Connection {
         };
         let ack_is_due = space.received.deadline <= cx.now || (eliciting && space.received.has_news());
         let with_ack = match plan {
-            Plan::Path(packet) => {
-                self.write_path_frames(cx, packet, sink);
-                packet.route == self.path.route && self.space.received.has_news() && self.path.affords(ACK_PACKET_SIZE)
-            }
+            Plan::Path(packet) => self.write_path_frames(cx, packet, sink) && self.space.received.has_news(),
             Plan::MtuProbe(_) => {
                 sink.put(Frame::Ping, SentFrame::MtuProbe);
                 false

@@ -244,7 +244,8 @@ impl Endpoint {
         self.tell_all(|| Mail::ShutDown);
     }
 
-    /// Says that a client's socket was replaced, so that every connection migrates.
+    /// Says that a client's network has changed, so that every connection migrates as soon as it may. Where that
+    /// means a new socket, [`Partition::replace_socket`](super::Partition::replace_socket) keeps the others on the old.
     pub fn network_changed(&self) {
         self.tell_all(|| Mail::NetworkChanged);
     }

@@ -17,6 +17,7 @@ mod resets;
 mod residents;
 mod routing;
 mod slow_peers;
+mod sockets;
 mod upkeep;
 mod wheel;
 
@@ -25,6 +26,7 @@ pub(crate) use directory::{Cost, Key, Queued};
 pub use endpoint::{Dial, Endpoint, EndpointSetup};
 pub use handle::ConnectionRef;
 pub(crate) use residents::Bookkeeping;
+pub use sockets::FormerSocket;
 
 use crate::connection::{Connection, Context, Use};
 use crate::tls::ServerTls;
@@ -102,6 +104,8 @@ impl Partition {
                 windows_may_grow: true,
                 has_time_to_spare: true,
                 suspects_network: false,
+                silent_server: None,
+                former_outboxes: Vec::new(),
                 acked: Vec::new(),
             },
             residents: Residents::new(),
@@ -157,7 +161,7 @@ impl Partition {
             Mail::Dial(dial) => Connection::dial(&mut self.cx, dial.0, dial.1, dial.2),
             Mail::Drain { per_second, deadline, code } => return self.begin_drain(per_second, deadline, code),
             Mail::ShutDown => return self.stop(),
-            Mail::NetworkChanged => return self.for_all(Connection::on_network_changed),
+            Mail::NetworkChanged => return self.for_all(|connection, cx| connection.on_network_changed(cx, None)),
             Mail::Reconfigured => return,
         };
         connection.on_arrival(&self.cx);
@@ -201,12 +205,6 @@ impl Partition {
         self.cx.metrics.set(Metric::LoadPermille, load.busy_permille.into());
         self.cx.metrics.set(Metric::QueueDelayMicros, load.queue_delay);
         self.balance_load();
-    }
-
-    /// Whether, since the last call, a client connection's probes have gone unanswered for long enough
-    /// that a new socket is worth trying.
-    pub fn take_network_suspicion(&mut self) -> bool {
-        std::mem::take(&mut self.cx.suspects_network)
     }
 
     /// Its number within the endpoint.

@@ -166,7 +166,7 @@ impl Residents {
             Ok(Some(Next::WakeAt(at))) => self.wheel.set(slot, at),
             Ok(Some(Next::MoveTo(partition))) => self.hand_over(cx, slot, partition),
             Ok(Some(Next::Remove)) => self.remove(cx, slot),
-            Err(_) => self.remove_after_panic(cx, slot),
+            Err(_) => self.end_after_panic(cx, slot),
         }
     }
 
@@ -199,18 +199,21 @@ impl Residents {
         _ = catch_unwind(AssertUnwindSafe(|| drop((connection, abandoned))));
     }
 
-    /// Its state cannot be trusted to send anything. The peer will get a stateless reset.
+    /// The connection sends a close, which needs only its keys (RFC 9000 11). If even that panics, its state is
+    /// dropped, and the peer will get a stateless reset.
     #[cold]
-    fn remove_after_panic(&mut self, cx: &mut Context, slot: u32) {
+    fn end_after_panic(&mut self, cx: &mut Context, slot: u32) {
         cx.metrics.count(Metric::Panics);
-        tracing::error!(slot, "the transport panicked, and one connection was dropped");
-        if let Some(connection) = self.seats[slot as usize].connection.as_deref_mut() {
-            _ = catch_unwind(AssertUnwindSafe(|| {
-                connection.fail(cx, Code::INTERNAL_ERROR.because("the transport panicked"));
-                connection.tell_end(cx);
-            }));
-        }
-        self.remove(cx, slot);
+        tracing::error!(slot, "the transport panicked, and one connection was ended");
+        let Some(connection) = self.seats[slot as usize].connection.as_deref_mut() else { return };
+        let had_ended = connection.has_ended();
+        let ended = catch_unwind(AssertUnwindSafe(|| {
+            connection.fail(cx, Code::INTERNAL_ERROR.because("the transport panicked"));
+            connection.tell_end(cx);
+            // What the panic left half done is no finding of the auditor's.
+            connection.audit(cx);
+        }));
+        if had_ended || ended.is_err() { self.remove(cx, slot) } else { self.schedule(slot) }
     }
 
     pub fn is_queued(&self, slot: u32) -> bool {

@@ -125,3 +125,19 @@ fn write_ranges(
     }
     true
 }
+
+/// Makes the ACK frame in the first `len` bytes at least `len_min` long, by giving its first fields the longest
+/// encoding (RFC 9000 16). The four that it always has come to 32 bytes. Returns its new length.
+pub(crate) fn stretch_ack(bytes: &mut [u8], mut len: usize, len_min: usize) -> usize {
+    const WIDE: usize = 8;
+    let mut field = 1;
+    while len < len_min {
+        let width = 1 << (bytes[field] >> 6);
+        bytes[field] &= 0x3f;
+        bytes.copy_within(field..len, field + WIDE - width);
+        bytes[field..field + WIDE - width].fill(0);
+        bytes[field] |= 0xc0;
+        (field, len) = (field + WIDE, len + WIDE - width);
+    }
+    len
+}

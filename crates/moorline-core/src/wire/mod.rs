@@ -13,6 +13,7 @@ mod id;
 mod packet_number;
 mod parameters;
 
+pub(crate) use ack::stretch_ack;
 pub use ack::{Ack, EcnCounts, write_ack};
 pub use cursor::{Reader, VARINT_MAX, Writer, varint_len};
 pub use frame::Frame;

@@ -35,3 +35,17 @@ fn a_draining_connection_sends_nothing_and_is_kept_for_three_probe_timeouts() {
         world.expect(SECOND, |world| world[SERVER].count(Metric::Connections) == 0);
     }
 }
+
+#[test]
+fn a_panic_in_the_transport_sends_a_close_and_only_a_second_one_leaves_a_reset() {
+    for panics in [1, 2] {
+        let (mut world, client, server) = World::connected(|_| {});
+        world[SERVER].panic_in_transport(panics);
+        world.upload(&server, 100);
+        world.turn(&client, |turn| turn.ping());
+        world.expect(2 * RTT, |_| client.error().is_some());
+        assert_eq!(server.failure(), Some(Code::INTERNAL_ERROR));
+        assert_eq!(client.peer_failure(), (panics == 1).then_some(Code::INTERNAL_ERROR));
+        assert_eq!(client.error() == Some(ConnectionError::Reset), panics == 2);
+    }
+}

@@ -6,7 +6,9 @@ mod closing;
 mod connection_ids;
 #[path = "../harness/mod.rs"]
 mod harness;
+mod in_flight;
 mod limits;
+mod linkability;
 mod path_validation;
 mod paths;
 mod timers;

@@ -7,6 +7,7 @@ fn a_client_keeps_its_address_if_the_server_forbids_migration() {
     for forbidden in [false, true] {
         let (mut world, raw, client) =
             World::with_raw_server(|_| {}, |setup| setup.parameters.disable_active_migration = forbidden);
+        world.issue_ids(raw, &[(1, 0)]);
         world.turn(&client, |turn| turn.migrate(Some([10, 9, 9, 9].into())));
         world[raw].deaf = true;
         world.turn(&client, |turn| turn.ping());

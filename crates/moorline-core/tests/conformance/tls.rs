@@ -30,9 +30,16 @@ fn failure(world: &World) -> Option<Code> {
     if let [ConnectionError::Failed(error)] = &world[SERVER].failures()[..] { Some(error.code) } else { None }
 }
 
+/// A client that resumes and one that does not must agree.
 fn answer_to_late_message(message: &[u8]) -> Option<Code> {
+    let [one, other] = [true, false].map(|resumes| answer_of_client(resumes, message));
+    assert_eq!(one, other);
+    one
+}
+
+fn answer_of_client(resumes: bool, message: &[u8]) -> Option<Code> {
     let mut world = World::pair(|_| {});
-    let (raw, tls) = (world.add_raw_server(|_| {}), world.credentials.client().resumption(true).build().unwrap());
+    let (raw, tls) = (world.add_raw_server(|_| {}), world.credentials.client().resumption(resumes).build().unwrap());
     let client = world.dial_with(CLIENT, world[raw].address, tls);
     world.quieten();
     assert!(client.log().confirmed && client.error().is_none());
@@ -89,4 +96,21 @@ fn a_protocol_that_was_not_offered_is_refused_as_no_protocol() {
         client.advance(level, &bytes, &mut Vec::new())
     });
     assert_eq!(outcome.unwrap_err().code, Code(0x178));
+}
+
+#[test]
+fn forgeries_under_the_handshakes_keys_count_towards_the_limit() {
+    let mut world = World::pair(|_| {});
+    let raw = world.add_raw_server(|_| {});
+    world.lose(|datagram| datagram.has(|frame| frame == Frame::HandshakeDone));
+    let client = world.dial_with(CLIENT, world[raw].address, world.client_tls());
+    world.expect(2 * RTT, |_| client.log().established);
+    world.turn(&client, |turn| turn.lower_key_limits(u64::MAX, 3));
+    for _ in 0..4 {
+        assert_eq!(client.error(), None);
+        let mut forged = world[raw].seal(Level::Handshake, &RawPeer::encode(&[Frame::Ping]));
+        *forged.bytes.last_mut().unwrap() ^= 1;
+        world.deliver(forged);
+    }
+    assert_eq!(client.failure(), Some(Code::AEAD_LIMIT_REACHED));
 }

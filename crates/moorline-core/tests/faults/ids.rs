@@ -52,7 +52,8 @@ fn a_retired_id_is_replaced_once_and_the_peers_limit_is_never_passed() {
         retire_prior_to = world[raw].frames().map(asked).fold(retire_prior_to, u64::max);
         assert_eq!(world[raw].peer_ids.range(retired.max(retire_prior_to)..).count(), 2);
 
-        // It rebinds under the newest ID, and retires all others twice.
+        // It gives the server an ID for the new address, rebinds under the newest, and retires all others twice.
+        world.issue_ids(raw, &[(round as u64 + 1, 0)]);
         let (&newest, &(id, _)) = world[raw].peer_ids.last_key_value().unwrap();
         (world[raw].address, world[raw].destination) = (world.new_address(), id);
         for sequence in (retired..newest).chain(retired..newest) {

@@ -14,6 +14,7 @@ mod early_writes;
 mod handshakes;
 mod ids;
 mod key_updates;
+mod lost_responses;
 mod migration;
 mod moved_close;
 mod overload;

@@ -251,3 +251,17 @@ fn a_sibling_with_the_same_secret_never_gives_a_live_token_away() {
         assert_eq!(world[sibling].count(Metric::DatagramsReceived), 3);
     }
 }
+
+#[test]
+fn the_token_of_an_id_counts_only_once_a_packet_has_been_sent_to_it() {
+    let (mut world, raw, client) = World::with_raw_server(|_| {}, |_| {});
+    // The reset is read in the same batch that makes its ID current.
+    let (new_id, token) = (world[raw].new_id(1, 1), world[raw].reset_token(1));
+    world[raw].send(&[new_id]);
+    let reset = Datagram::new(world[raw].address, world[CLIENT].address, [&[0x40; 30][..], &token.0].concat());
+    world[raw].outbox.push(reset.clone());
+    world.quieten();
+    assert_eq!(client.error(), None);
+    world.deliver(reset);
+    assert_eq!(client.error(), Some(ConnectionError::Reset));
+}

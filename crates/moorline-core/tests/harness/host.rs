@@ -6,7 +6,7 @@ use super::{App, Datagram, Packet, SECOND};
 use moorline_core::*;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::task::Wake;
 
@@ -21,9 +21,9 @@ impl Wake for Alarm {
     }
 }
 
-/// The packets that have been sealed and not yet matched with their datagrams.
+/// The packets that have been sealed and not yet matched with their datagrams, and how many more are to panic.
 #[derive(Clone, Default)]
-struct Sealed(Arc<Mutex<VecDeque<Packet>>>);
+struct Sealed(Arc<Mutex<VecDeque<Packet>>>, Arc<AtomicU8>);
 
 impl TapFactory for Sealed {
     fn open(&self, _: Side, _: &[u8]) -> Option<Box<dyn Tap>> {
@@ -34,6 +34,9 @@ impl TapFactory for Sealed {
 impl Tap for Sealed {
     fn on_event(&mut self, _: Instant, event: TapEvent<'_>) {
         if let TapEvent::Sent(TapPacket { level, number, size, frames, .. }) = event {
+            if self.1.fetch_update(Relaxed, Relaxed, |panics| panics.checked_sub(1)).is_ok() {
+                std::panic::resume_unwind(Box::new("an injected panic"));
+            }
             self.0.lock().unwrap().push_back(Packet { level, number, size, payload: frames.to_vec() });
         }
     }
@@ -50,6 +53,10 @@ struct Worker {
 pub struct Host {
     /// Changing it is a NAT's rebinding: the old address goes dead, and the endpoint is not told.
     pub address: SocketAddr,
+    /// Where it listens as well, such as a preferred address.
+    pub other_address: Option<SocketAddr>,
+    /// The socket that its first partition has left, which sends from `other_address`.
+    pub former_socket: Option<FormerSocket>,
     pub endpoint: Endpoint,
     /// While this is set its threads stand still, and datagrams wait in its sockets.
     pub paused: bool,
@@ -82,6 +89,8 @@ impl Host {
         let worker = |(partition, alarm)| Worker { partition, alarm, inbox: Vec::new(), next_handshake: Instant(0) };
         Self {
             address,
+            other_address: None,
+            former_socket: None,
             endpoint,
             paused: false,
             handshake_interval: 0,
@@ -109,6 +118,12 @@ impl Host {
 
     pub fn failures(&self) -> Vec<ConnectionError> {
         self.service.failures.lock().unwrap().clone()
+    }
+
+    /// The transport panics in the middle of each of its next `count` packets.
+    pub fn panic_in_transport(&mut self, count: u8) {
+        self.sealed.1.store(count, Relaxed);
+        self.expected_panics += u64::from(count);
     }
 
     pub fn set_admission(&self, admission: Admission) {
@@ -181,6 +196,12 @@ impl Host {
             alarm.0.store(true, Relaxed);
         }
         self.flush(sent, true);
+        if let Some(out) = self.former_socket.and_then(|socket| self.partition(0).take_former_outbox(socket)) {
+            let first = sent.len();
+            self.out = out;
+            self.flush(sent, true);
+            sent[first..].iter_mut().for_each(|datagram| datagram.from = self.other_address.unwrap());
+        }
     }
 
     fn flush(&mut self, sent: &mut Vec<Datagram>, from_connections: bool) {
@@ -189,7 +210,9 @@ impl Host {
             let from = SocketAddr::new(transmit.route.local.unwrap_or(self.address.ip()), self.address.port());
             for bytes in transmit.datagrams() {
                 let mut datagram = Datagram::new(from, transmit.route.remote, bytes.to_vec());
-                while from_connections && datagram.packets.iter().map(|it| it.size).sum::<usize>() < bytes.len() {
+                // Zeros may follow the last packet.
+                let rest = |datagram: &Datagram| &bytes[datagram.packets.iter().map(|it| it.size).sum()..];
+                while from_connections && rest(&datagram).first().is_some_and(|&first| first != 0) {
                     datagram.packets.push(sealed.pop_front().expect("the tap saw every packet"));
                 }
                 sent.push(Datagram { ecn: transmit.ecn, ..datagram });

@@ -133,7 +133,8 @@ impl World {
         for _ in 0..ROUNDS_PER_INSTANT_MAX {
             while let Some(arrival) = self.flying.first_entry().filter(|arrival| arrival.key().0 <= self.now) {
                 let datagram = arrival.remove();
-                if let Some(host) = self.hosts.iter_mut().find(|host| host.address == datagram.to) {
+                let listens = |host: &&mut Host| host.address == datagram.to || host.other_address == Some(datagram.to);
+                if let Some(host) = self.hosts.iter_mut().find(listens) {
                     host.enqueue(datagram);
                 } else if let Some(peer) = self.peers.iter_mut().find(|peer| peer.listens_at(datagram.to)) {
                     peer.receive(self.now, datagram);

@@ -4,6 +4,7 @@
 //! worker's business, so that it is the same on every platform.
 
 mod clock;
+mod fragments;
 mod host;
 mod inbox;
 #[cfg(target_os = "linux")]
@@ -106,6 +107,7 @@ fn unbound(address: SocketAddr, options: SocketOptions) -> io::Result<Socket> {
     if address.is_ipv6() {
         socket.set_only_v6(false)?;
     }
+    fragments::forbid(&socket, address)?;
     // Linux cuts the request to its limit. Other systems refuse it, and keep their default.
     socket.set_recv_buffer_size(SOCKET_BUFFER).ok();
     socket.set_send_buffer_size(SOCKET_BUFFER).ok();
@@ -162,7 +164,7 @@ pub(crate) fn canonical(address: SocketAddr) -> SocketAddr {
 }
 
 /// The form in which a socket of that family takes an address.
-fn for_socket(address: SocketAddr, socket_is_v6: bool) -> SocketAddr {
+pub(crate) fn for_socket(address: SocketAddr, socket_is_v6: bool) -> SocketAddr {
     match address {
         SocketAddr::V4(v4) if socket_is_v6 => (v4.ip().to_ipv6_mapped(), v4.port()).into(),
         _ => address,

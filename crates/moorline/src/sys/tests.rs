@@ -155,3 +155,26 @@ mod linux {
         AddressLock::take(address).unwrap();
     }
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn both_back_ends_forbid_fragmentation() {
+    use rustix::net::sockopt::{Ipv4PathMtuDiscovery, ip_mtu_discover};
+    for options in both_back_ends() {
+        let socket = bind("127.0.0.1:0".parse().unwrap(), options).unwrap();
+        assert_eq!(ip_mtu_discover(&socket), Ok(Ipv4PathMtuDiscovery::PROBE));
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_group_is_bound_afresh_once_the_socket_that_held_its_port_is_closed() {
+    let first = bind("127.0.0.1:0".parse().unwrap(), SocketOptions::default()).unwrap();
+    let inherited = first.try_clone().unwrap();
+    let child = std::thread::spawn(move || {
+        std::thread::sleep(Duration::from_millis(20));
+        inherited.reuse_port().unwrap()
+    });
+    assert_eq!(open_shared(first, 2, SocketOptions::default()).unwrap().0.len(), 2);
+    assert!(!child.join().unwrap(), "the option was set on a bound socket");
+}

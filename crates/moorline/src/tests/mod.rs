@@ -3,6 +3,7 @@
 mod faulty;
 mod lifecycle;
 mod links;
+mod rebinding;
 mod restarts;
 mod slow_hooks;
 mod socket_faults;

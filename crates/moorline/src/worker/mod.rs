@@ -4,10 +4,12 @@
 //! handshakes, rest. Every step is bounded, so that no kind of work can starve another.
 
 mod crew;
+mod former;
 mod load;
 mod port;
 mod rebind;
 mod rhythm;
+mod scout;
 mod sender;
 
 pub(crate) use crew::Crew;
@@ -155,10 +157,10 @@ impl Worker {
         let caught_up = drained && backlog == Backlog::None;
         let handshakes_done = self.start_handshakes(caught_up, self.now - start);
         self.replay_hints();
+        let mut released = self.release_link();
         if let Some(rebinder) = &mut self.rebinder {
-            rebinder.check(self.now, &self.port, &mut self.partition);
+            released |= rebinder.serve(self.now, &mut self.port, &mut self.partition, &mut self.outbox);
         }
-        let released = self.release_link();
         caught_up && handshakes_drained && handshakes_done && !released
     }
 
@@ -231,10 +233,6 @@ impl Worker {
     }
 
     fn flush(&mut self) {
-        // Checked here, so that the first packet with a new connection ID leaves from the new socket.
-        if let Some(socket) = self.rebinder.as_ref().and_then(Rebinder::take_socket) {
-            self.port.replace_socket(socket);
-        }
         self.port.send(self.now, &mut self.outbox, self.partition.metrics());
     }
 

@@ -3,12 +3,13 @@
 use super::CryptoStream;
 use crate::connection::recovery::{FrameSink, Notice, SentFrame};
 use crate::tls::Session;
-use crate::wire::{Frame, Level};
+use crate::wire::{Frame, Level, Reader};
 use crate::{Code, TransportError};
 use std::net::SocketAddr;
 
 const NEW_SESSION_TICKET: u8 = 4;
 const CERTIFICATE_REQUEST: u8 = 13;
+const EARLY_DATA: u16 = 42;
 const UNEXPECTED_MESSAGE: Code = Code::from_tls_alert(10);
 
 /// A server drops this once all of it is acknowledged. A client keeps it, as tickets can come at any time.
@@ -88,6 +89,10 @@ impl Epilogue {
             if body.len() < len {
                 break;
             }
+            // Checked here, since a client that does not resume has no TLS session left (RFC 9001 4.6.1).
+            if early_data_max(&body[..len]).is_some_and(|size| size != u32::MAX.to_be_bytes()) {
+                return Err(Code::PROTOCOL_VIOLATION.because("a ticket with a wrong max_early_data_size"));
+            }
             if let Some(session) = &mut self.session {
                 session.advance(Level::OneRtt, &self.crypto.incoming.readable()[..4 + len], &mut Vec::new())?;
             }
@@ -98,5 +103,23 @@ impl Epilogue {
 
     pub fn unexpected_message() -> TransportError {
         UNEXPECTED_MESSAGE.because("a TLS message that may not follow the handshake")
+    }
+}
+
+/// The content of a ticket's `early_data` extension (RFC 8446 4.6.1).
+fn early_data_max(ticket: &[u8]) -> Option<&[u8]> {
+    // The lifetime and the age's mask come first.
+    let mut reader = Reader::new(ticket.get(8..)?);
+    let nonce_len = reader.u8()?;
+    reader.bytes(nonce_len.into())?;
+    let ticket_len = reader.u16()?;
+    reader.bytes(ticket_len.into())?;
+    reader.u16()?;
+    loop {
+        let (kind, len) = (reader.u16()?, reader.u16()?);
+        let content = reader.bytes(len.into())?;
+        if kind == EARLY_DATA {
+            return Some(content);
+        }
     }
 }

@@ -13,6 +13,7 @@ use crate::keys::{self, LevelKeys};
 use crate::tls::{Output, PeerInfo, Session};
 use crate::wire::{ConnectionId, Level, TAG_LEN, VERSION_1};
 use crate::{Code, ConnectionError, Ecn, Instant, Metric, Route, Side, TransportConfig, TransportError, Turn, micros};
+use rand::RngCore;
 use std::net::{IpAddr, SocketAddr};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -83,6 +84,8 @@ pub(super) struct Handshake {
     pub migration: Option<Option<IpAddr>>,
     /// A key update that must wait for it too (RFC 9001 6.1).
     pub key_update: bool,
+    /// Packets that failed to decrypt before there were 1-RTT keys to count them.
+    forgeries: u64,
 }
 
 impl Handshake {
@@ -112,6 +115,7 @@ impl Handshake {
             preferred_address: None,
             migration: None,
             key_update: false,
+            forgeries: 0,
         })
     }
 
@@ -181,6 +185,7 @@ impl Connection {
                 (Output::OneRttKeys(keys), _) => {
                     self.crypto_mut(Level::Handshake).map_or(Ok(()), CryptoStream::finish_reading)?;
                     self.keys = Some(keys);
+                    self.count_early_forgeries(0)?;
                 }
                 (Output::PeerParameters(bytes), _) => self.take_peer_parameters(cx, &bytes)?,
                 (Output::Complete(peer), _) => self.establish(cx, peer),
@@ -224,7 +229,7 @@ impl Connection {
                 let preferred = handshake.preferred_address.filter(|_| self.config.use_preferred_address);
                 match (handshake.migration, preferred) {
                     (Some(local), _) => self.migrate(cx, local),
-                    (None, Some(preferred)) => self.try_preferred_address(cx.now, preferred),
+                    (None, Some(preferred)) => self.try_preferred_address(cx, preferred),
                     (None, None) => {}
                 }
                 self.call(cx, |handler, turn| handler.on_confirmed(turn));
@@ -250,10 +255,38 @@ impl Connection {
         }
     }
 
-    /// A client's handshake, if nothing has come from the server yet.
+    /// Failures count across all keys, against the limit of the cipher that is chosen (RFC 9001 6.6).
+    pub(super) fn count_early_forgeries(&mut self, more: u64) -> Result<(), TransportError> {
+        let Some(handshake) = &mut self.handshake else { return Ok(()) };
+        handshake.forgeries += more;
+        self.keys.as_mut().map_or(Ok(()), |keys| keys.count_forgeries(std::mem::take(&mut handshake.forgeries)))
+    }
+
+    /// Whether this is a client to which nothing has come from the server yet.
+    pub(super) fn is_unanswered(&self) -> bool {
+        self.side == Side::Client && self.handshake.as_ref().is_some_and(|it| it.peer_id.or(it.retry_id).is_none())
+    }
+
     fn unanswered(&mut self) -> Option<&mut Handshake> {
-        let handshake = self.handshake.as_deref_mut();
-        handshake.filter(|it| self.side == Side::Client && it.peer_id.is_none() && it.retry_id.is_none())
+        if self.is_unanswered() { self.handshake.as_deref_mut() } else { None }
+    }
+
+    /// An unanswered client starts afresh from another socket. To the server it is a new connection.
+    pub(super) fn dial_again(&mut self, cx: &mut Context) {
+        let Some(handshake) = self.unanswered() else { return };
+        let mut bytes = handshake.original_id.to_vec();
+        cx.rng.fill_bytes(&mut bytes);
+        let id = ConnectionId::new(&bytes).expect("it is as long as the old one");
+        handshake.original_id = id;
+        self.aim_initials_at(cx.now, id);
+    }
+
+    fn aim_initials_at(&mut self, now: Instant, id: ConnectionId) {
+        if let Some(initial) = self.early_level_mut(Level::Initial) {
+            initial.keys = LevelKeys::initial(Side::Client, &id);
+        }
+        self.peer_ids.set_handshake_id(id);
+        self.abandon_in_flight(now, Level::Initial);
     }
 
     /// RFC 9000 17.2.5.2.
@@ -268,11 +301,7 @@ impl Connection {
             return;
         }
         (handshake.retry_id, handshake.token) = (Some(source), token.to_vec());
-        if let Some(initial) = &mut handshake.levels[0] {
-            initial.keys = LevelKeys::initial(Side::Client, &source);
-        }
-        self.peer_ids.set_handshake_id(source);
-        self.abandon_in_flight(now, Level::Initial);
+        self.aim_initials_at(now, source);
     }
 
     /// RFC 9000 6.2.

@@ -63,6 +63,10 @@ impl LocalIds {
         self.stale = stamp != self.stamp;
     }
 
+    pub fn replace_all(&mut self) {
+        self.stale = true;
+    }
+
     /// One reissue waits for the last to finish (RFC 9000 5.1.2).
     fn may_reissue(&self) -> bool {
         self.stale && self.wanted > 0 && self.active.first().is_none_or(|&oldest| oldest >= self.retire_prior_to)

@@ -14,6 +14,8 @@ struct PeerId {
     sequence: u64,
     id: ConnectionId,
     token: Option<ResetToken>,
+    /// A packet has been sent to it. A spare counts as used once it is lent to a route.
+    is_used: bool,
 }
 
 pub(crate) struct PeerIds {
@@ -32,21 +34,41 @@ impl PeerIds {
 
     pub fn new(id: ConnectionId) -> Self {
         let (retiring, spare, retired) = Default::default();
-        Self { current: PeerId { sequence: 0, id, token: None }, retiring, spare, retire_prior_to: 0, retired }
+        let current = PeerId { sequence: 0, id, token: None, is_used: true };
+        Self { current, retiring, spare, retire_prior_to: 0, retired }
     }
 
     pub fn current(&self) -> &ConnectionId {
         &self.current.id
     }
 
-    /// Only the token of the ID in use can reset the connection (RFC 9000 10.3.1).
+    /// Only the token of the current ID can reset the connection, and only once it has been used (RFC 9000 10.3.1).
     pub fn token(&self) -> Option<ResetToken> {
-        self.current.token
+        self.current.token.filter(|_| self.current.is_used)
     }
 
-    /// The ID for a packet on another path, which [`Self::advance`] will pick if we move there.
-    pub fn next(&self) -> Option<&ConnectionId> {
-        self.spare.first().map(|spare| &spare.id)
+    pub fn is_first_use(&self, id: &ConnectionId) -> bool {
+        !self.current.is_used && self.current.id == *id
+    }
+
+    pub fn mark_used(&mut self) {
+        self.current.is_used = true;
+    }
+
+    pub fn spare(&self, sequence: u64) -> Option<&ConnectionId> {
+        self.spare.iter().find(|spare| spare.sequence == sequence).map(|spare| &spare.id)
+    }
+
+    /// How many more routes can have an ID of their own. An empty ID links nothing, and never runs out.
+    pub fn unused(&self) -> usize {
+        if self.current.id.is_empty() { usize::MAX } else { self.spare.iter().filter(|spare| !spare.is_used).count() }
+    }
+
+    /// Sets a spare aside, and returns its sequence number.
+    pub fn take_unused(&mut self) -> Option<u64> {
+        let spare = self.spare.iter_mut().find(|spare| !spare.is_used)?;
+        spare.is_used = true;
+        Some(spare.sequence)
     }
 
     pub fn set_handshake_id(&mut self, id: ConnectionId) {
@@ -76,15 +98,18 @@ impl PeerIds {
         if twin.is_none() && !self.retired.contains(sequence) {
             let at = self.spare.partition_point(|spare| spare.sequence < sequence);
             self.spare.reserve_exact((Self::LIMIT as usize - 1).saturating_sub(self.spare.len()).max(1));
-            self.spare.insert(at, PeerId { sequence, id, token: Some(token) });
+            self.spare.insert(at, PeerId { sequence, id, token: Some(token), is_used: false });
         }
         self.retire_prior_to = self.retire_prior_to.max(retire_prior_to);
         while self.spare.first().is_some_and(|spare| spare.sequence < self.retire_prior_to) {
             let outdated = self.spare.remove(0);
             self.retire(outdated.sequence);
         }
-        if self.current.sequence < self.retire_prior_to {
-            self.advance();
+        if self.current.sequence < self.retire_prior_to
+            && let Some(next) = self.take_unused()
+        {
+            let old = self.switch_to(next);
+            self.retire_spare(old);
         }
         if self.spare.len() as u64 >= Self::LIMIT || self.retiring.len().max(self.retired.len()) > RETIRING_MAX {
             return Err(Code::CONNECTION_ID_LIMIT_ERROR.because("too many connection IDs"));
@@ -92,19 +117,19 @@ impl PeerIds {
         Ok(())
     }
 
-    /// Goes over to a spare ID, if there is one, and retires the old.
-    pub fn advance(&mut self) {
-        if !self.spare.is_empty() {
-            let old = std::mem::replace(&mut self.current, self.spare.remove(0));
-            self.retire(old.sequence);
-        }
+    /// Makes a spare current, and returns the sequence number of the old ID, which is then set aside in its turn.
+    pub fn switch_to(&mut self, sequence: u64) -> u64 {
+        let at = self.spare.iter().position(|spare| spare.sequence == sequence).expect("it was set aside");
+        let old = std::mem::replace(&mut self.current, PeerId { is_used: false, ..self.spare[at] });
+        self.spare[at] = PeerId { is_used: true, ..old };
+        self.spare.sort_unstable_by_key(|spare| spare.sequence);
+        old.sequence
     }
 
-    /// Retires [`Self::next`], unless it is the last spare: a used ID is still better than the current one.
-    pub fn discard_next(&mut self) {
-        if self.spare.len() > 1 {
-            let used = self.spare.remove(0);
-            self.retire(used.sequence);
+    pub fn retire_spare(&mut self, sequence: u64) {
+        if let Some(at) = self.spare.iter().position(|spare| spare.sequence == sequence) {
+            self.spare.remove(at);
+            self.retire(sequence);
         }
     }
 

@@ -12,11 +12,13 @@ const PERSISTENT_CONGESTION_TIMEOUTS: u64 = 3;
 const PROBE_BYTES_MAX: u64 = 64 << 10;
 
 impl Connection {
+    /// An ACK that comes during a change of path may be seconds late, and times neither path (RFC 9000 9.4).
     pub(in crate::connection) fn on_ack(
         &mut self,
         cx: &mut Context,
         level: Level,
         ack: &Ack<'_>,
+        times_path: bool,
     ) -> Result<(), TransportError> {
         let mut acked = std::mem::take(&mut cx.acked);
         let Some(space) = self.space_mut(level) else { return Ok(()) };
@@ -27,6 +29,9 @@ impl Connection {
         }
         if Some(ack.largest) > largest_before || !acked.is_empty() {
             let had_sample = self.recovery.rtt.has_sample();
+            if times_path {
+                self.sample_rtt(cx.now, level, ack, &acked);
+            }
             self.learn_from_ack(cx.now, level, ack, &acked, Some(ack.largest) > largest_before);
             // Packets between these two were all lost, which is what persistent congestion needs.
             let next_acked = acked.iter().rev().map(|packet| packet.number).find(|&n| Some(n) > largest_before);
@@ -63,6 +68,16 @@ impl Connection {
     }
 
     /// `acked` is in descending order.
+    fn sample_rtt(&mut self, now: Instant, level: Level, ack: &Ack<'_>, acked: &[SentPacket]) {
+        let recovery = &mut self.recovery;
+        // A clock that ran backwards gives no sample. The partition makes it stand still instead.
+        if let Some(newest) = acked.first().filter(|packet| packet.number == ack.largest && packet.time < now) {
+            let claimed = ack.delay.saturating_mul(1 << recovery.peer_ack_delay_exponent);
+            let delay = if level == Level::OneRtt { claimed.min(recovery.ack_frequency.peer_delay()) } else { 0 };
+            recovery.rtt.sample(now - newest.time, delay);
+        }
+    }
+
     fn learn_from_ack(&mut self, now: Instant, level: Level, ack: &Ack<'_>, acked: &[SentPacket], advanced: bool) {
         if let (Level::Handshake, Some(handshake)) = (level, &mut self.handshake) {
             handshake.peer_has_validated_us = true;
@@ -73,12 +88,6 @@ impl Connection {
             self.recovery.backoff = 0;
         }
         let recovery = &mut self.recovery;
-        // A clock that ran backwards gives no sample. The partition makes it stand still instead.
-        if let Some(newest) = acked.first().filter(|packet| packet.number == ack.largest && packet.time < now) {
-            let claimed = ack.delay.saturating_mul(1 << recovery.peer_ack_delay_exponent);
-            let delay = if level == Level::OneRtt { claimed.min(recovery.ack_frequency.peer_delay()) } else { 0 };
-            recovery.rtt.sample(now - newest.time, delay);
-        }
         if level != Level::OneRtt {
             return;
         }
@@ -142,8 +151,7 @@ impl Connection {
         cx.metrics.add(Metric::PacketsLost, lost.len() as u64);
         let recovery = &mut self.recovery;
         recovery.packets_lost = recovery.packets_lost.saturating_add(lost.len() as u32);
-        // A lost MTU probe says nothing about congestion (RFC 9000 14.4).
-        let congested = lost.iter().filter(|packet| !packet.is_mtu_probe());
+        let congested = lost.iter().filter(|packet| !packet.tests_the_path());
         let newest = congested.clone().next_back();
         if let Some(newest) = newest {
             recovery.congestion.on_congestion(cx.now, newest.time, recovery.mtu.size);
@@ -225,7 +233,8 @@ impl Connection {
             | SentFrame::DataBlocked
             | SentFrame::StreamDataBlocked(_)
             | SentFrame::StreamsBlocked(_)
-            | SentFrame::MtuProbe => {}
+            | SentFrame::MtuProbe
+            | SentFrame::PathProbe => {}
         }
     }
 
@@ -285,8 +294,32 @@ impl Connection {
         }
     }
 
+    /// Asks the peer for an answer between probe timeouts, and leaves their backoff alone. Only a timeout's own
+    /// probes may pass the window (RFC 9002 7), so these take the place of packets that one has found overdue,
+    /// which may count as lost (6.2.4).
+    pub(in crate::connection) fn nudge(&mut self, now: Instant, count: u8) {
+        if self.may_nudge() {
+            let size = u64::from(self.recovery.mtu.size);
+            let count = if self.recovery.backoff > 0 { count } else { 1 };
+            self.abandon_newest(now, Level::OneRtt, self.recovery.window().saturating_sub(u64::from(count) * size));
+            self.probe(now, Level::OneRtt, count);
+        }
+    }
+
+    pub(in crate::connection) fn may_nudge(&self) -> bool {
+        self.recovery.backoff > 0 || self.recovery.window_is_open()
+    }
+
+    fn abandon_newest(&mut self, now: Instant, level: Level, in_flight_max: u64) {
+        while self.recovery.in_flight > in_flight_max
+            && let Some(newest) = self.space_mut(level).and_then(|space| space.sent.take_newest())
+        {
+            self.abandon(now, level, &newest);
+        }
+    }
+
     /// Lets `count` packets past the congestion window, filled with the oldest unacknowledged frames.
-    pub(in crate::connection) fn probe(&mut self, now: Instant, level: Level, count: u8) {
+    fn probe(&mut self, now: Instant, level: Level, count: u8) {
         let budget = match level {
             Level::OneRtt => u64::from(count) * u64::from(self.recovery.mtu.size),
             _ => u64::MAX,
@@ -295,11 +328,7 @@ impl Connection {
         // window, each takes the place of the last (RFC 9002 6.2.4). The oldest stay, to be timed if they
         // are only late.
         let floor = self.recovery.in_flight.saturating_sub(budget).max(self.recovery.window() + PROBE_BYTES_MAX);
-        while self.recovery.in_flight > floor
-            && let Some(newest) = self.space_mut(level).and_then(|space| space.sent.take_newest())
-        {
-            self.abandon(now, level, &newest);
-        }
+        self.abandon_newest(now, level, floor);
         let Some(space) = self.space_mut(level) else { return };
         space.sent.probes = count;
         let mut size = 0;

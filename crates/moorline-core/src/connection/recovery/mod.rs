@@ -17,7 +17,8 @@ pub(crate) use sent::{FrameSink, Notice, SentFrame, SentFrames, SentPacket, Sent
 use super::streams::Room;
 use crate::{Instant, Micros};
 use ack_frequency::AckFrequency;
-use congestion::{Controller, Cubic, INITIAL_WINDOW};
+pub(crate) use congestion::INITIAL_WINDOW;
+use congestion::{Controller, Cubic};
 use ecn::EcnValidator;
 pub(crate) use mtu::Mtu;
 use pacer::Pacer;

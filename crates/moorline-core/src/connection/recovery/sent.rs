@@ -49,6 +49,7 @@ pub(crate) enum SentFrame {
     NewToken,
     AckFrequency(u32),
     MtuProbe,
+    PathProbe,
 }
 
 pub(crate) type SentFrames = SmallVec<[SentFrame; 1]>;
@@ -109,6 +110,11 @@ impl SentPacket {
         } else {
             self.time + u64::from(self.repeat_after_ms) * MILLISECOND
         }
+    }
+
+    /// Its loss says nothing about congestion (RFC 9000 9.4 and 14.4).
+    pub fn tests_the_path(&self) -> bool {
+        matches!(self.frames[..], [SentFrame::MtuProbe | SentFrame::PathProbe])
     }
 
     pub fn is_mtu_probe(&self) -> bool {

@@ -35,10 +35,10 @@ struct Raw {
     sending: DirectionKeys,
     receiving: DirectionKeys,
     previous: Option<PacketKey>,
-    /// Derived when first needed, which for a short visit is never.
-    next: Option<PacketKey>,
+    /// Derived ahead of need, so that no packet's time tells of its phase bit (RFC 9001 6.3).
+    next: PacketKey,
     sending_secret: TrafficSecret,
-    /// The secret of `next` if that is there, and otherwise of `receiving`.
+    /// The secret of `next`.
     receiving_secret: TrafficSecret,
     failures_left: u64,
 }
@@ -50,22 +50,22 @@ struct Schedules {
 }
 
 impl Raw {
-    fn receiving_key(&mut self, generation: Generation, suite: Suite) -> &PacketKey {
+    fn receiving_key(&self, generation: Generation) -> &PacketKey {
         match (generation, &self.previous) {
             (Generation::Current, _) => &self.receiving.packet,
             (Generation::Previous, Some(previous)) => previous,
-            _ => self.next.get_or_insert_with(|| self.receiving_secret.advance(suite)),
+            _ => &self.next,
         }
     }
 }
 
 impl Generations {
-    pub(super) fn new(TrafficSecrets { suite, local, peer }: TrafficSecrets) -> Self {
+    pub(super) fn new(TrafficSecrets { suite, local, mut peer }: TrafficSecrets) -> Self {
         let raw = Box::new(Raw {
             sending: local.keys(suite),
             receiving: peer.keys(suite),
             previous: None,
-            next: None,
+            next: peer.advance(suite),
             sending_secret: local,
             receiving_secret: peer,
             failures_left: suite.integrity_limit(),
@@ -98,7 +98,7 @@ impl Generations {
         let expanded = schedules.is_none();
         let opened = match schedules {
             Some(schedules) => packet.open(&schedules.receiving.1),
-            None => packet.open(&self.raw.receiving_key(generation, self.suite).expand(self.suite)),
+            None => packet.open(&self.raw.receiving_key(generation).expand(self.suite)),
         };
         if opened.is_none() {
             return self.on_forgery(expanded).map(|()| None);
@@ -112,11 +112,14 @@ impl Generations {
     /// and its time does not tell the bit (RFC 9001 6.3, 9.5).
     #[cold]
     fn on_forgery(&mut self, expanded: bool) -> Result<(), TransportError> {
-        let next = self.raw.receiving_key(Generation::Next, self.suite);
         if !expanded {
-            black_box(next.expand(self.suite));
+            black_box(self.raw.next.expand(self.suite));
         }
-        let left = self.raw.failures_left.checked_sub(1);
+        self.count_forgeries(1)
+    }
+
+    pub(super) fn count_forgeries(&mut self, count: u64) -> Result<(), TransportError> {
+        let left = self.raw.failures_left.checked_sub(count);
         self.raw.failures_left = left.ok_or(Code::AEAD_LIMIT_REACHED.because("too many packets failed to decrypt"))?;
         Ok(())
     }
@@ -129,7 +132,8 @@ impl Generations {
     }
 
     pub(super) fn advance_receiving(&mut self) {
-        let next = self.raw.next.take().expect("the next keys have just opened a packet");
+        let after = self.raw.receiving_secret.advance(self.suite);
+        let next = std::mem::replace(&mut self.raw.next, after);
         if let Some(schedules) = &mut self.schedules {
             schedules.receiving.1 = next.expand(self.suite);
         }
@@ -215,13 +219,21 @@ mod tests {
     }
 
     #[test]
-    fn any_forgery_derives_the_next_keys_whatever_its_phase() {
-        for generation in [Generation::Current, Generation::Next] {
-            let (mut keys, mut forgery) = (keys(), [0x41; 40]);
-            assert!(keys.raw.next.is_none());
-            let unmasked = keys.unmask(&mut forgery, 1, 0).unwrap();
-            assert_eq!(keys.open(generation, unmasked, Instant(0)), Ok(None));
-            assert!(keys.raw.next.is_some());
+    fn the_next_keys_are_ready_before_any_packet_needs_them() {
+        let mut peer = keys();
+        let mut keys = Generations::new(TrafficSecrets {
+            suite: Suite::Aes128,
+            local: TrafficSecret::new(&[2; 32]),
+            peer: TrafficSecret::new(&[1; 32]),
+        });
+        for _ in 0..3 {
+            let mut packet = [0x40, 0, 1, 1, 1, 1].into_iter().chain([0; 16]).collect::<Vec<u8>>();
+            peer.advance_sending();
+            peer.seal(0, &mut packet, 1);
+            // Through a shared reference, which can derive nothing.
+            let next = keys.raw.receiving_key(Generation::Next).expand(keys.suite);
+            assert!(keys.unmask(&mut packet, 1, 0).unwrap().open(&next).is_some());
+            keys.advance_receiving();
         }
     }
 

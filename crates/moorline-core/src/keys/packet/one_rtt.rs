@@ -113,6 +113,11 @@ impl OneRttKeys {
         Ok(Some(opened))
     }
 
+    /// Adds packets that failed under the handshake's keys.
+    pub(crate) fn count_forgeries(&mut self, count: u64) -> Result<(), TransportError> {
+        self.keys.count_forgeries(count)
+    }
+
     /// Moves to the next receiving keys. True if the update is the peer's own.
     #[cold]
     fn follow_peer(&mut self, now: Instant, pto: Micros) -> bool {

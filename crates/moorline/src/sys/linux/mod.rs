@@ -20,6 +20,9 @@ use std::sync::Arc;
 use std::task::{Wake, Waker};
 use std::time::Duration;
 
+/// A child that another thread has just forked holds a closed socket until it calls `exec`.
+const RELEASE_WAIT: Duration = Duration::from_secs(1);
+
 struct Bell(OwnedFd);
 
 impl Wake for Bell {
@@ -55,7 +58,8 @@ impl Linux {
     }
 }
 
-/// Grows `first` into a reuseport group: each worker's established socket, then each one's
+/// Replaces `first`, which has proved that no other program has the port, with a reuseport group:
+/// each worker's established socket, then each one's
 /// handshake socket. The kernel numbers them in the order of binding.
 pub(super) fn open_group(
     first: Socket,
@@ -63,16 +67,22 @@ pub(super) fn open_group(
     options: SocketOptions,
 ) -> io::Result<(Vec<Box<dyn Backend>>, Steer)> {
     let address = local_addr(&first)?;
-    // It was bound without the option, which proved that no other program had the port.
-    first.set_reuse_port(true)?;
-    let member = first.try_clone()?;
-    let mut sockets = vec![first];
+    drop(first);
+    let mut sockets = Vec::new();
+    let deadline = std::time::Instant::now() + RELEASE_WAIT;
     while sockets.len() < 2 * workers {
         let socket = unbound(address, options)?;
+        // socket(7) wants it on every member before it is bound.
         socket.set_reuse_port(true)?;
-        socket.bind(&address.into())?;
-        sockets.push(socket);
+        match socket.bind(&address.into()) {
+            Ok(()) => sockets.push(socket),
+            Err(error) if error.kind() != io::ErrorKind::AddrInUse || std::time::Instant::now() > deadline => {
+                return Err(error);
+            }
+            Err(_) => std::thread::sleep(Duration::from_millis(1)),
+        }
     }
+    let member = sockets[0].try_clone()?;
     let handshake = sockets.split_off(workers);
     let open = |(established, handshake)| Ok(Box::new(Linux::new(established, Some(handshake), options)?) as _);
     let backends = sockets.into_iter().zip(handshake).map(open).collect::<io::Result<_>>()?;

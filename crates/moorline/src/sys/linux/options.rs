@@ -11,15 +11,11 @@ pub(in crate::sys) fn configure(socket: &Socket, address: SocketAddr, options: S
     // These pass the system's limits, for a process with CAP_NET_ADMIN.
     set(socket, SOL_SOCKET, libc::SO_RCVBUFFORCE, &(SOCKET_BUFFER as c_int)).ok();
     set(socket, SOL_SOCKET, libc::SO_SNDBUFFORCE, &(SOCKET_BUFFER as c_int)).ok();
-    // Never fragment, and leave the path's MTU to our own probes, not to ICMP (RFC 9000 14).
-    // The IPv4 options also govern an IPv6 socket's IPv4 traffic.
-    set(socket, IPPROTO_IP, libc::IP_MTU_DISCOVER, &libc::IP_PMTUDISC_PROBE)?;
     let switch = |level, name, on: bool| set(socket, level, name, &c_int::from(on));
     switch(IPPROTO_IP, libc::IP_RECVTOS, options.ecn)?;
     if address.is_ipv4() {
         return switch(IPPROTO_IP, libc::IP_PKTINFO, options.local_addresses);
     }
-    set(socket, IPPROTO_IPV6, libc::IPV6_MTU_DISCOVER, &libc::IPV6_PMTUDISC_PROBE)?;
     switch(IPPROTO_IPV6, libc::IPV6_DONTFRAG, true)?;
     switch(IPPROTO_IPV6, libc::IPV6_RECVTCLASS, options.ecn)?;
     switch(IPPROTO_IPV6, libc::IPV6_RECVPKTINFO, options.local_addresses)

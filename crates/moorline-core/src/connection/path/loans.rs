@@ -1,0 +1,67 @@
+//! Which of the peer's IDs each route sees. No ID is used on two (RFC 9000 9.5).
+//!
+//! The route in use has the current ID. Another route borrows a spare, which is retired afterwards.
+
+use super::covers;
+use crate::Route;
+use crate::connection::{Connection, Context};
+use crate::wire::ConnectionId;
+
+pub(super) struct Loan {
+    pub route: Route,
+    sequence: u64,
+}
+
+impl Connection {
+    /// The peer may have had the ID retired meanwhile.
+    fn loan(&self, route: Route) -> Option<(u64, ConnectionId)> {
+        let loans = self.path.trial.iter().flat_map(|trial| &trial.loans).filter(|loan| covers(loan.route, route));
+        loans.filter_map(|loan| Some((loan.sequence, *self.peer_ids.spare(loan.sequence)?))).next()
+    }
+
+    /// The ID that a route other than the one in use already has. `may_share` is the rule's one exception:
+    /// the peer's address changed while its ID and our address did not.
+    pub(super) fn id_of(&self, route: Route, may_share: bool) -> Option<ConnectionId> {
+        let current = Some(*self.peer_ids.current()).filter(|current| may_share || current.is_empty());
+        self.loan(route).map(|(_, id)| id).or(current)
+    }
+
+    /// Lends the route an ID if it has none. That ends earlier loans, or probes could hold every spare.
+    pub(super) fn borrow_id(&mut self, cx: &Context, route: Route, may_share: bool) -> Option<ConnectionId> {
+        if self.id_of(route, may_share).is_none() {
+            self.end_loans();
+            let (sequence, end) = (self.peer_ids.take_unused()?, cx.now + self.validation_patience());
+            let trial = self.path.trial();
+            trial.loans.push(Loan { route, sequence });
+            trial.loans_end = end;
+        }
+        self.id_of(route, may_share)
+    }
+
+    /// Makes the route's ID current, and returns false if it can get none. The old ID is lent to `heir`,
+    /// or else retired.
+    pub(super) fn adopt_id(&mut self, cx: &Context, route: Route, may_share: bool, heir: Option<Route>) -> bool {
+        if self.borrow_id(cx, route, may_share).is_none() {
+            return false;
+        }
+        if let Some((sequence, _)) = self.loan(route) {
+            self.path.trial().loans.retain(|loan| loan.sequence != sequence);
+            let old = self.change_peer_id(cx, |ids| ids.switch_to(sequence));
+            match heir {
+                Some(route) => self.path.trial().loans.push(Loan { route, sequence: old }),
+                None => self.peer_ids.retire_spare(old),
+            }
+        }
+        true
+    }
+
+    /// Retires the lent IDs, except those of a validation that has had no answer.
+    pub(super) fn end_loans(&mut self) {
+        let Some(trial) = self.path.trial.as_deref_mut() else { return };
+        let needed = trial.validation.as_ref().and_then(|it| Some([it.route, it.previous?]));
+        for loan in trial.loans.extract_if(.., |loan| !needed.is_some_and(|needed| needed.contains(&loan.route))) {
+            self.peer_ids.retire_spare(loan.sequence);
+        }
+        self.path.tidy();
+    }
+}

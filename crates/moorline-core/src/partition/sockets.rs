@@ -1,0 +1,55 @@
+//! What a client's worker asks and tells its partition about its socket.
+
+use super::Partition;
+use crate::Outbox;
+use crate::connection::Connection;
+use std::net::SocketAddr;
+use std::num::NonZeroU16;
+
+/// Names a socket that has been replaced, and that some connection may not leave yet (RFC 9000 9 and 9.5).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FormerSocket(NonZeroU16);
+
+impl Partition {
+    /// Whether, since the last call, a client connection's probes have gone unanswered for long enough
+    /// that a new socket is worth trying.
+    pub fn take_network_suspicion(&mut self) -> bool {
+        std::mem::take(&mut self.cx.suspects_network)
+    }
+
+    /// A server that has long been silent, and that a client connection has asked again since the last call.
+    pub fn take_silent_server(&mut self) -> Option<SocketAddr> {
+        self.cx.silent_server.take()
+    }
+
+    /// Whether every connection has an ID to spare for a socket that is only a guess.
+    pub fn can_try_new_socket(&self) -> bool {
+        self.connections().all(Connection::can_try_new_socket)
+    }
+
+    /// Says that what is put in the outbox from now on leaves from a new socket. A connection in its handshake, with
+    /// no unused ID, or whose server forbids migration stays on the old one. If any does, this names that socket:
+    /// keep receiving from it, and send [`Self::take_former_outbox`] from it.
+    pub fn replace_socket(&mut self) -> Option<FormerSocket> {
+        let mut names = (1..=u16::MAX).filter_map(NonZeroU16::new).map(FormerSocket);
+        let former = names.find(|&name| !self.is_using(name));
+        self.cx.former_outboxes.retain(|(socket, _)| Some(*socket) != former);
+        self.for_all(|connection, cx| connection.on_network_changed(cx, former));
+        former.filter(|&former| self.is_using(former))
+    }
+
+    /// Whether a connection is still on that socket. It looks at all of them. Once false, the name may be used again.
+    pub fn is_using(&self, socket: FormerSocket) -> bool {
+        self.connections().any(|connection| connection.former_socket == Some(socket))
+    }
+
+    /// What waits to leave from that socket.
+    pub fn take_former_outbox(&mut self, socket: FormerSocket) -> Option<Outbox> {
+        let at = self.cx.former_outboxes.iter().position(|(other, _)| *other == socket)?;
+        Some(self.cx.former_outboxes.swap_remove(at).1)
+    }
+
+    fn connections(&self) -> impl Iterator<Item = &Connection> {
+        (0..self.residents.slots()).filter_map(|slot| self.residents.get(slot))
+    }
+}

@@ -1,0 +1,92 @@
+//! A quiet client that changes address while its answers to challenges are lost, as they are at a full socket.
+
+use crate::harness::*;
+
+fn is_response(frame: Frame<'_>) -> bool {
+    matches!(frame, Frame::PathResponse(_))
+}
+
+/// The raw client sends `pings` packets from its new address, and after that only answers.
+fn after_move(changes_id: bool, pings: usize) -> (World, RawId, App) {
+    let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
+    world.issue_ids(raw, &[(1, 0), (2, 0)]);
+    (world[raw].address, world[raw].acks) = (world.new_address(), false);
+    world[raw].destination = world[raw].peer_ids[&u64::from(changes_id)].0;
+    world.lose(|datagram| datagram.has(is_response));
+    (0..pings).for_each(|_| world[raw].send(&[Frame::Ping]));
+    (world, raw, server)
+}
+
+#[test]
+fn a_server_that_has_gone_back_still_challenges_the_new_address_and_follows_its_answer() {
+    for changes_id in [false, true] {
+        let (mut world, raw, server) = after_move(changes_id, 4);
+        let away = world[raw].address;
+        world.run_for(3100 * MS);
+        assert_ne!(world.turn(&server, |turn| turn.route().remote), away);
+        let stream = world.upload(&server, 100);
+        world.run_for(RTT);
+        let received: usize =
+            world.wire.iter().filter(|it| it.from == away && !it.has(is_response)).map(|it| it.bytes.len()).sum();
+        assert!(world.bytes_sent_to(away) <= 3 * received);
+
+        world.heal();
+        world.expect(4 * SECOND, |world| world[raw].stream_len(stream) == 100);
+        assert_eq!(world[raw].ids_used_at(away), [u64::from(changes_id)].into());
+    }
+}
+
+#[test]
+fn the_challenges_end_when_the_client_is_heard_at_its_old_address() {
+    let (mut world, raw, _) = World::with_raw_client(|_| {}, |_| {});
+    let (home, away) = (world[raw].address, world.new_address());
+    let copy = world[raw].seal(Level::OneRtt, &[&[0; 1000][..], &RawPeer::encode(&[Frame::Ping])].concat());
+    world[raw].deaf = true;
+    world.deliver(Datagram { from: away, ..copy });
+    world.run_for(3100 * MS);
+    world[raw].deaf = false;
+    world[raw].send(&[Frame::Ping]);
+    world.run_for(RTT);
+    world.wire.clear();
+    world.run_for(10 * SECOND);
+    assert!(world.wire.iter().all(|datagram| datagram.from == home || datagram.to == home));
+}
+
+#[test]
+fn an_acknowledged_challenge_is_repeated_without_backoff() {
+    let (mut world, raw, server) = after_move(false, 1);
+    world[raw].acks = true;
+    let stream = world.upload(&server, 100);
+    world.run_for(7 * SECOND);
+    world.heal();
+    world.expect(10 * RTT, |world| world[raw].stream_len(stream) == 100);
+}
+
+#[test]
+fn our_client_never_falls_silent_while_its_large_packets_are_lost() {
+    for loss in (1..=12).map(|halves| halves * SECOND / 2) {
+        let (mut world, client, server) = World::connected(|_| {});
+        world.lose(|datagram| datagram.bytes.len() >= 1200);
+        world[CLIENT].address = world.new_address();
+        world.turn(&client, |turn| turn.ping());
+        world.run_for(RTT);
+        let stream = world.upload(&server, 100);
+        world.run_for(loss);
+        world.heal();
+        world.expect_whole(SECOND, &client, stream, 100);
+    }
+}
+
+#[test]
+fn a_late_ack_from_a_new_address_does_not_stretch_the_round_trip() {
+    let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
+    world[raw].acks = false;
+    world.turn(&server, |turn| turn.ping());
+    world.run_for(RTT / 2);
+    let port = std::net::SocketAddr::new(world[raw].address.ip(), 1);
+    world[raw].address = port;
+    world.run_for(7 * SECOND);
+    world[raw].acknowledge(Level::OneRtt);
+    world.expect(2 * RTT, |_| server.log().paths.len() == 1);
+    assert!(world.stats(&server).rtt.as_micros() < 2 * RTT as u128);
+}

@@ -1,0 +1,87 @@
+//! When a client leaves its socket, and which connections stay behind.
+
+use super::support::*;
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::Duration;
+
+/// Stands between a client and a server, and answers to the client's latest address, or to a scout's.
+struct Relay {
+    address: SocketAddr,
+    is_cut: AtomicBool,
+    /// The client's address and the ID, for each of its packets with a short header.
+    seen: Mutex<Vec<(SocketAddr, Vec<u8>)>>,
+}
+
+fn relay(server: SocketAddr) -> Arc<Relay> {
+    let socket = UdpSocket::bind(ANY_PORT).unwrap();
+    socket.set_read_timeout(Some(Duration::from_millis(50))).unwrap();
+    let relay = Arc::new(Relay { address: socket.local_addr().unwrap(), is_cut: false.into(), seen: Mutex::default() });
+    let weak = Arc::downgrade(&relay);
+    thread::spawn(move || {
+        let (mut addresses, mut bytes) = ([server; 2], [0; 2000]);
+        while let Some(relay) = weak.upgrade() {
+            let Ok((len, from)) = socket.recv_from(&mut bytes) else { continue };
+            if from != server && bytes[0] & 0x80 == 0 {
+                relay.seen.lock().unwrap().push((from, bytes[1..18].to_vec()));
+            }
+            if !relay.is_cut.load(Relaxed) {
+                let is_scouting = bytes[0] & 0x80 != 0 && bytes[1..5] != [0, 0, 0, 1];
+                let client = &mut addresses[usize::from(is_scouting)];
+                *client = if from == server { *client } else { from };
+                socket.send_to(&bytes[..len], if from == server { *client } else { server }).unwrap();
+            }
+        }
+    });
+    relay
+}
+
+#[test]
+fn a_client_keeps_its_socket_through_an_outage() {
+    let server = server().serve(ANY_PORT, echo).unwrap();
+    let relay = relay(server.local_addr());
+    // It first suspects its socket after 4 s.
+    let config = configured(|config| config.transport.idle_timeout = Duration::from_secs(12));
+    let client = client().config(config).bind(ANY_PORT).unwrap();
+    let (phone, address) = (Phone::connect(&client, relay.address), client.local_addr());
+    relay.is_cut.store(true, Relaxed);
+    phone.ask(100);
+    thread::sleep(Duration::from_millis(5500));
+    relay.is_cut.store(false, Relaxed);
+    phone.expect_reply(100);
+    assert_eq!(client.local_addr(), address);
+}
+
+#[test]
+fn a_connection_that_runs_out_of_ids_stays_on_its_socket_until_it_has_another() {
+    for portable in [false, true] {
+        let server = server().serve(ANY_PORT, echo).unwrap();
+        let relay = relay(server.local_addr());
+        let client = client().portable_sockets(portable).bind(ANY_PORT).unwrap();
+        let phone = Phone::connect(&client, relay.address);
+        phone.expect_echo(100);
+        relay.is_cut.store(true, Relaxed);
+        let is_heard_from = |address| relay.seen.lock().unwrap().iter().any(|(from, _)| *from == address);
+        for _ in 0..2 {
+            client.rebind(ANY_PORT).unwrap();
+            eventually(|| is_heard_from(client.local_addr()));
+        }
+        let former = client.local_addr();
+        client.rebind(ANY_PORT).unwrap();
+        phone.ask(100);
+        thread::sleep(Duration::from_millis(100));
+        assert!(!is_heard_from(client.local_addr()));
+
+        relay.is_cut.store(false, Relaxed);
+        phone.expect_reply(100);
+        eventually(|| is_heard_from(client.local_addr()));
+        eventually(|| {
+            phone.expect_echo(100);
+            UdpSocket::bind(former).is_ok()
+        });
+        let seen = relay.seen.lock().unwrap();
+        assert!(seen.iter().all(|(from, id)| seen.iter().all(|other| other.0 == *from || other.1 != *id)));
+    }
+}

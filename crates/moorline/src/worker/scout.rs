@@ -1,0 +1,33 @@
+//! Whether a silent server would answer another socket.
+//!
+//! In an outage it would not, and a move would only cost. The question is a packet of a version that
+//! nobody speaks, which belongs to no connection and draws Version Negotiation (RFC 9000 6.1 and 15).
+
+use moorline_core::Instant;
+use moorline_core::wire::DATAGRAM_SIZE_MIN;
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+
+/// A long header, a reserved version, and the length of the destination ID. The source ID has the same.
+const START: [u8; 6] = [0xc0, 0x1a, 0x2a, 0x3a, 0x4a, 8];
+
+pub(super) struct Scout {
+    socket: UdpSocket,
+    pub sent_at: Instant,
+}
+
+impl Scout {
+    pub fn send(now: Instant, socket: UdpSocket, server: SocketAddr) -> io::Result<Self> {
+        let mut packet = [0; DATAGRAM_SIZE_MIN];
+        packet[..START.len()].copy_from_slice(&START);
+        packet[START.len()..][..8].copy_from_slice(&now.0.to_le_bytes());
+        packet[START.len() + 8] = 8;
+        socket.connect(crate::sys::for_socket(server, socket.local_addr()?.is_ipv6()))?;
+        socket.send(&packet)?;
+        Ok(Self { socket, sent_at: now })
+    }
+
+    pub fn is_answered(&self) -> bool {
+        self.socket.peek(&mut [0; DATAGRAM_SIZE_MIN]).is_ok()
+    }
+}
