@@ -53,7 +53,7 @@ for good would deadlock with a peer that returns credit only when the window is 
 Credit for the connection is returned on receipt, so only stream windows and the endpoint's budget
 bound memory. Past the budget the largest half of a stream is reset or stopped. If that is a receiving
 half whose FIN has arrived, the sender may already count it as delivered and no frame can say
-otherwise, so the whole connection is closed instead.
+otherwise, so the whole connection is closed instead. [Memory](memory.md) has what is counted, and who goes first.
 
 ## Datagrams and the deadline
 
@@ -61,3 +61,7 @@ Unreliable datagrams first took every other packet. One seed in 100,000 (1107321
 already promised to accepted bytes: they were still waiting after 130 ms on an 80 ms path. Putting streams always
 first would starve datagrams behind a download. So waiting datagrams now claim up to half the window before admission,
 and go first only when every accepted byte fits as well (d927fff).
+
+That went too far. A flood of datagrams refilled the window as fast as it emptied, so the free half never came, and an
+upload got 12% of a path with 1% loss. Streams may now wait beyond the window by as much as datagrams have lately been
+ahead of them, up to the usual margin. The two then had 1.49 and 1.46 MB (f07f7da).

@@ -112,3 +112,9 @@ Reading the code beside these tests found two more things.
 - **The writers' model** had the right new floor, but its ceiling left out the bytes in flight. They are now subtracted.
 - **The test of a fresh gap** had been given a PING to wake a sleeping worker. That hid a real fault: one worker's
   hoarders could have newcomers refused on another. The worker now wakes itself, and the PING is gone.
+
+Both were read again later. The two test changes are stricter than what they replaced. The code had two faults.
+
+- **A sleeping worker refused on a stale total.** It kept "memory is short" from before another worker had freed some.
+  Admission now reads the total afresh.
+- **Datagrams starved streams** after d927fff, which had no scripted test. See [Rule 3](rule-3-send-accepts.md).

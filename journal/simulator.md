@@ -83,6 +83,24 @@ Where the checker was wrong, and what it says now:
 | A peer's close names its cause. | A close to an unvalidated address may have no room for a reason. | The peer's own error, with the same code, explains it. |
 | Everything settles in a fixed time. | A 2,000-byte window at 240 ms is slow, not stuck. | The time counts from the last byte read. |
 
+## Wasted retransmission
+
+A resend storm broke no promise, and showed only as a slow seed. A bound on the ratio of bytes resent would have had to
+allow for outages, in which one byte is rightly probed many times. So `P5 waste` keeps an account instead: a loss, a
+probe timeout, a thin stream's repeat and a change of path each warrant some bytes, and no more may be resent.
+
+- **It found a fault** in about one seed in 600. Our PATH_RESPONSE comes before the ACK in a packet, and had the window
+  given up before that ACK was read. Responses are now applied last (f561a42).
+- **It was wrong twice.** Probe timeouts have no ACK delay during the handshake, so they can be 3 ms apart. And packets
+  without stream data do not stop a stream from being thin.
+- **It is loose in one way:** unused warrants add up, so a small steady excess on a long connection can hide.
+
+| Planted bug | Seeds to catch it |
+|---|---|
+| The window is sent again whenever a packet comes from a new address | 81 |
+| A probe timeout has everything in flight sent again | 1,538 |
+| A thin stream's packet is repeated until it is acknowledged | 3 |
+
 ## Planted bugs
 
 `crates/moorline-sim/planted/run.sh` applies each patch to a scratch copy and runs seeds from 0 until one fails.
