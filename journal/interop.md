@@ -24,7 +24,7 @@ played with their flag, impairment or command taken out. 19 failed. `ipv6` passe
 - **The client ignored `disable_active_migration`.** After 2 s of silence it tried a new port. quic-go 0.29 forbids
   that and never answers there, so an outage that would have passed ended the connection. The 2 s black hole showed it
   in only one run of three, so `long-outage` (5 s) was added. It failed, and passes now that such a connection does not
-  ask for a new socket. Still open: another connection on the same `Client` can ask, and then all of them move.
+  ask for a new socket. If another connection on the same `Client` asks, it stays on the old one.
 - **A server could not prefer a cipher.** rustls needs AES-128-GCM in every list and followed the client's order, so
   ChaCha20 could not be reached with s2n-tls or BoringSSL clients. A server's own list now sets the order.
 
@@ -36,7 +36,8 @@ The first three show against quinn too.
   its own. A client must discard that (RFC 9000 7.2). A post-quantum ClientHello always has two halves, so losing one
   datagram is enough.
 - **quiche's server** stalls if data was in flight when the client's address changed. Our automatic rebind walked into
-  this after any outage of 2 s, so it now waits 8.5 s ([second reading](second-reading.md)).
+  this after any outage of 2 s, so it then waited 8.5 s ([second reading](second-reading.md)), and now does not move in an
+  outage at all ([conformance](conformance.md)).
 - **quiche's server** sent 8,344 bytes for 2,400 before validation. The excess is about one padded Initial.
 - **quic-go's server** can pass the same limit by part of a datagram (7,566 bytes for 2,400), depending on timing.
   So can **quinn's** (7,257 for 2,400).

@@ -71,13 +71,13 @@ them back and never sees the secrets that updates need. The key log does see the
 collects them there, through a thread-local that is lent for one call. A test checks three generations
 of every suite against rustls's own keys.
 
-## The next generation is derived late
+## The next generation is derived ahead
 
 RFC 9001 6.3 wants the next keys ready, so that a forger cannot learn the phase bit from the time that a
-rejection takes. A short visit never needs them. They are derived on the first packet that needs them
-*or fails to open*, and every failure does the same work whatever its phase bit: that derivation if
-it is still owed, one key expansion and one AEAD. The work is equal by construction; the timing was not
-measured.
+rejection takes. A short visit never needs them, so at first they were derived on the first packet that needed them
+*or failed to open*. They are now derived with the current ones ([conformance](conformance.md)). Every failure does
+the same work whatever its phase bit: one key expansion and one AEAD. The work is equal by construction; the timing
+was not measured.
 
 ## Two choices in key updates
 

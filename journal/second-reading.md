@@ -33,7 +33,8 @@ that one flow. It does harm with quiche's server, and behind a balancer that has
 | A longer silence, checked at probe timeouts | Backoff makes the moment vary twofold, and the move can coincide with the first probe that would have passed. A client that keeps sending small messages has no probe timeouts until its window fills. Not built. |
 | A timer: a quarter of the idle timeout, a probe on the old path, one more second | Chosen. Outages of 2, 5 and 7 s cause no move. A dropped flow costs 8.5 s instead of 2. |
 
-Socket errors still move the client at once. After a longer outage quiche's server can still stall.
+Socket errors still move the client at once. After a longer outage quiche's server could still stall, until the client
+learnt to tell an outage from a dropped flow ([conformance](conformance.md)).
 
 ## Fault tests of the core
 

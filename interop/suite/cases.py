@@ -282,6 +282,7 @@ CASES = {
     "long-rtt": Case(long_rtt, "A round trip of 1.5 s, so that the client repeats its Initial."),
     "black-hole": Case(partial(black_hole, 2), "Nothing passes for 2 s in the middle of a transfer."),
     "long-outage": Case(partial(black_hole, 5), "The same for 5 s."),
+    "longer-outage": Case(partial(black_hole, 10), "The same for 10 s, after which our client suspects its socket."),
     "retry": Case(retry, "The server sends a Retry."),
     "resumption": Case(resumption, "The second connection's ServerHello accepts a pre-shared key."),
     "chacha20": Case(chacha20, "The ServerHello names ChaCha20, and 500 KB pass each way."),

@@ -128,3 +128,13 @@ fn a_server_sends_only_probes_from_its_preferred_address_until_that_path_has_ans
     assert!(from_preferred(&world).iter().any(|datagram| datagram.has(is_data)));
     assert!(from_preferred(&world).iter().all(|datagram| datagram.is_for(&world[raw].id(1))));
 }
+
+#[test]
+fn a_server_needs_no_spare_to_return_from_a_copy_to_the_address_that_has_its_id() {
+    let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
+    let (copy, elsewhere) = (world[raw].seal(Level::OneRtt, &RawPeer::encode(&[Frame::Ping])), world.new_address());
+    world[raw].destination = world[raw].peer_ids[&1].0;
+    world.deliver(Datagram { from: elsewhere, ..copy });
+    world.run_for(2 * RTT);
+    assert_eq!(world.turn(&server, |turn| turn.route().remote), world[raw].address);
+}

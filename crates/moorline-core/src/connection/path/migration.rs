@@ -32,7 +32,7 @@ impl Connection {
         let has_validated_id = old == validated || self.path.validation().is_some_and(|it| it.shares_id);
         // Whoever sent the packet, the validated route may be needed again, and its ID with it.
         let heir = Some(validated).filter(|_| has_validated_id && route != validated);
-        if !self.adopt_id(cx, route, kept_id, heir) {
+        if !self.adopt_id(cx, route, kept_id || (route == validated && has_validated_id), heir) {
             return false;
         }
         self.switch_to(cx, route);
