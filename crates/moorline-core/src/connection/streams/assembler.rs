@@ -98,7 +98,7 @@ impl Assembler {
         let dead = (self.read - self.base) as usize;
         if dead > self.buffer.len() / 2 {
             self.buffer.drain(..dead);
-            self.buffer.shrink_to(2 * self.buffer.len());
+            self.buffer.shrink_to(capacity_for(2 * self.buffer.len()));
             self.base = self.read;
         }
     }

@@ -5,6 +5,9 @@ use crate::connection::recovery::{FrameSink, SentFrame};
 use crate::wire::Frame;
 use crate::{Code, ReadError, StreamId, TransportError};
 
+/// A reader that is slower than the peer still catches up now and then. More credit would only be more to hold.
+const HALVES_AFTER_LAG: u8 = 4;
+
 /// Where the application stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Reader {
@@ -47,6 +50,8 @@ pub(super) struct ReceiveHalf {
     raised_at: u32,
     /// When the limit last rose, or the present buffer began. A trickle into a gap does neither.
     progressed_at: u32,
+    /// Half windows that the reader must still keep up with before the window may grow.
+    probation: u8,
     reader: Reader,
     size_is_final: bool,
     owes_limit: bool,
@@ -81,6 +86,7 @@ impl ReceiveHalf {
             withheld: 0,
             raised_at: now_ms,
             progressed_at: now_ms,
+            probation: 0,
             reader: if window.is_some() { Reader::Current } else { Reader::Gone },
             size_is_final: window.is_none(),
             owes_limit: false,
@@ -254,13 +260,18 @@ impl ReceiveHalf {
     /// The one place where stream credit is returned: when half the window is free, or when the peer
     /// has run into the limit, since the reader may be waiting for the rest of a message.
     pub fn return_credit(&mut self, growth: Growth) {
+        let unread = self.assembler().map_or(0, |assembler| assembler.readable().len());
+        if self.reader == Reader::Current && unread > self.window as usize / 4 {
+            self.probation = HALVES_AFTER_LAG;
+        }
         let released = self.consumed - self.withheld();
         let gain = (released + u64::from(self.window)).saturating_sub(self.limit);
         let half_is_free = gain * 2 >= u64::from(self.window);
         if gain == 0 || !(half_is_free || self.highest == self.limit) || self.size_is_final || !self.is_reading() {
             return;
         }
-        let reader_keeps_up = self.assembler().is_none_or(|assembler| assembler.readable().is_empty());
+        let reader_keeps_up = unread == 0 && self.probation == 0;
+        self.probation = self.probation.saturating_sub(half_is_free.into());
         if half_is_free && reader_keeps_up && growth.now_ms.wrapping_sub(self.raised_at) <= growth.within_ms {
             self.window = self.window.max(growth.window_max.min(self.window * 2));
         }

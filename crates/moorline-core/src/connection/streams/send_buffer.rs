@@ -5,8 +5,10 @@ use bytes::Bytes;
 use std::collections::VecDeque;
 use std::ops::Range;
 
-/// Smaller writes are copied together. Larger ones are kept as they came.
+/// Smaller writes are copied together. Larger ones become chunks.
 const CHUNK_MIN: usize = 2048;
+/// Copies are cut to this size. They are freed sooner, and allocators keep megabytes for each larger size in use.
+const COPY_MAX: usize = 8192;
 
 /// Bytes that a caller offers, either borrowed or already shareable.
 pub(crate) enum Source<'a> {
@@ -91,12 +93,20 @@ impl SendBuffer {
             self.bulk.get_or_insert_default().push(self.end, Bytes::copy_from_slice(&self.tail));
             self.tail.clear();
         }
-        self.end += len as u64;
-        let chunk = match source {
-            _ if len < CHUNK_MIN => return self.tail.extend_from_slice(&source.as_slice()[..len]),
-            Source::Borrowed(bytes) => Bytes::copy_from_slice(&bytes[..len]),
-            Source::Shared(bytes) => bytes.slice(..len),
-        };
+        match source {
+            _ if len < CHUNK_MIN => {
+                self.end += len as u64;
+                self.tail.extend_from_slice(&source.as_slice()[..len]);
+            }
+            Source::Borrowed(bytes) => {
+                bytes[..len].chunks(COPY_MAX).for_each(|piece| self.push_chunk(Bytes::copy_from_slice(piece)));
+            }
+            Source::Shared(bytes) => self.push_chunk(bytes.slice(..len)),
+        }
+    }
+
+    fn push_chunk(&mut self, chunk: Bytes) {
+        self.end += chunk.len() as u64;
         self.bulk.get_or_insert_default().push(self.end, chunk);
     }
 
@@ -189,9 +199,9 @@ mod tests {
             let mut rng = StdRng::seed_from_u64(seed);
             let (mut buffer, mut written, mut acked) = (SendBuffer::default(), Vec::new(), Vec::new());
             for _ in 0..40 {
-                let largest = if rng.random() { 100 } else { 5000 };
+                let largest = [100, 100, 5000, 20_000][rng.random_range(0..4)];
                 let data: Bytes = (0..rng.random_range(1..largest)).map(|_| rng.random::<u8>()).collect();
-                buffer.push(&Source::Shared(&data), data.len());
+                buffer.push(&if rng.random() { Source::Shared(&data) } else { Source::Borrowed(&data) }, data.len());
                 written.extend_from_slice(&data);
                 acked.resize(written.len(), false);
                 for lose in [true, false, false] {
