@@ -4,6 +4,7 @@
 mod harness;
 
 mod black_hole;
+mod bulk;
 mod clocks;
 mod closing;
 mod cores;
