@@ -58,7 +58,7 @@ struct Arguments {
 }
 
 /// The arguments of one call, in either direction. Their pointers are set afresh for each call.
-pub(super) struct Batch(Box<Arguments>, usize);
+pub(super) struct Batch(Box<Arguments>);
 
 // SAFETY: the pointers are used only during the call that sets them.
 unsafe impl Send for Batch {}
@@ -66,37 +66,21 @@ unsafe impl Send for Batch {}
 impl Batch {
     pub fn new() -> Self {
         // SAFETY: it is all integers and raw pointers, for which zero is valid.
-        Self(Box::new(unsafe { mem::zeroed() }), BATCH)
+        Self(Box::new(unsafe { mem::zeroed() }))
     }
 
-    pub fn receive(&mut self, socket: &Socket, reads_control: bool, inbox: &mut Inbox, way: &str) -> io::Result<()> {
+    pub fn receive(&mut self, socket: &Socket, reads_control: bool, inbox: &mut Inbox) -> io::Result<()> {
         let control_len = if reads_control { size_of::<Control>() } else { 0 };
         let mut count = 0;
-        let limit = match way {
-            "by16" => 16,
-            "single" => 1,
-            "kept" => self.1,
-            _ => BATCH,
-        };
-        let prefetches = way == "prefetch";
-        for slot in inbox.free_slots().take(limit) {
-            if prefetches {
-                // SAFETY: a prefetch has no effect but on the cache.
-                unsafe {
-                    std::arch::x86_64::_mm_prefetch::<3>(slot.as_ptr().cast());
-                    std::arch::x86_64::_mm_prefetch::<3>(slot[64..].as_ptr().cast());
-                }
-            }
+        for slot in inbox.free_slots().take(BATCH) {
             self.0.payloads[count] = iovec { iov_base: slot.as_mut_ptr().cast(), iov_len: slot.len() };
             self.link(count, size_of::<Address>(), control_len);
             count += 1;
         }
-        let count = if way == "kept" { BATCH } else { count };
         // SAFETY: each of the first `count` headers points at its own address and control buffers and
         // its own slot of the inbox, with their true sizes. All are exclusively borrowed for the call.
         let result =
             unsafe { libc::recvmmsg(socket.as_raw_fd(), self.0.headers.as_mut_ptr(), count as _, 0, ptr::null_mut()) };
-        self.1 = result.max(0) as usize;
         for (index, header) in self.0.headers[..checked(result)?].iter().enumerate() {
             let (local, ecn) = self.0.controls[index].read(header.msg_hdr.msg_controllen as _);
             inbox.commit(header.msg_len as usize, Route { remote: self.0.addresses[index].read(), local }, ecn);
@@ -104,14 +88,7 @@ impl Batch {
         Ok(())
     }
 
-    pub fn send(
-        &mut self,
-        socket: &Socket,
-        is_v6: bool,
-        transmits: &[Transmit<'_>],
-        way: &str,
-        ring: &mut io_uring::IoUring,
-    ) -> io::Result<usize> {
+    pub fn send(&mut self, socket: &Socket, is_v6: bool, transmits: &[Transmit<'_>]) -> io::Result<usize> {
         let count = transmits.len().min(BATCH);
         for (index, transmit) in transmits[..count].iter().enumerate() {
             let bytes = transmit.bytes;
@@ -119,63 +96,6 @@ impl Batch {
             let address_len = self.0.addresses[index].write(for_socket(transmit.route.remote, is_v6));
             let control_len = self.0.controls[index].write(transmit);
             self.link(index, address_len, control_len);
-        }
-        let (fd, headers) = (socket.as_raw_fd(), &mut self.0.headers[..count]);
-        // SAFETY: as below.
-        unsafe {
-            match way {
-                "sorted" => headers.sort_by_key(|it| (*it.msg_hdr.msg_name.cast::<sockaddr_in>()).sin_port),
-                "by16" | "by4" | "nosignal" => {
-                    let (size, flags) = match way {
-                        "by16" => (16, 0),
-                        "by4" => (4, 0),
-                        _ => (64, libc::MSG_NOSIGNAL | libc::MSG_DONTWAIT),
-                    };
-                    headers
-                        .chunks_mut(size)
-                        .for_each(|part| _ = libc::sendmmsg(fd, part.as_mut_ptr(), part.len() as _, flags));
-                    return Ok(count);
-                }
-                "zerocopy" => {
-                    // Over loopback the kernel has copied the pages by the time the call returns.
-                    let sent = libc::sendmmsg(fd, headers.as_mut_ptr(), count as _, libc::MSG_ZEROCOPY);
-                    libc::recv(fd, ptr::null_mut(), 0, libc::MSG_ERRQUEUE);
-                    return checked(sent);
-                }
-                "sendto" => {
-                    for mmsghdr { msg_hdr: it, .. } in headers {
-                        if it.msg_controllen > 0 {
-                            libc::sendmsg(fd, it, 0);
-                        } else {
-                            libc::sendto(
-                                fd,
-                                (*it.msg_iov).iov_base,
-                                (*it.msg_iov).iov_len,
-                                0,
-                                it.msg_name.cast(),
-                                it.msg_namelen,
-                            );
-                        }
-                    }
-                    return Ok(count);
-                }
-                "uring" => {
-                    use io_uring::{opcode, types::Fd};
-                    for mmsghdr { msg_hdr: it, .. } in headers {
-                        let entry = if it.msg_controllen > 0 {
-                            opcode::SendMsg::new(Fd(fd), it).build()
-                        } else {
-                            let send =
-                                opcode::Send::new(Fd(fd), (*it.msg_iov).iov_base.cast(), (*it.msg_iov).iov_len as _);
-                            send.dest_addr(it.msg_name.cast()).dest_addr_len(it.msg_namelen).build()
-                        };
-                        ring.submission().push(&entry).expect("the ring holds a batch");
-                    }
-                    ring.submit_and_wait(count)?;
-                    return Ok(ring.completion().count());
-                }
-                _ => {}
-            }
         }
         // SAFETY: the first `count` headers point at buffers of the stated sizes that outlive the call.
         // The kernel only reads those, and writes only to the headers.

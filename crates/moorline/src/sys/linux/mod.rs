@@ -6,7 +6,6 @@ mod batch;
 mod control;
 mod options;
 mod steering;
-mod trial;
 
 pub(super) use options::configure;
 
@@ -44,11 +43,6 @@ pub(super) struct Linux {
     reads_control: bool,
     bell: Arc<Bell>,
     batch: Batch,
-    sends: trial::Trial,
-    receives: trial::Trial,
-    receive_batch: Batch,
-    spare: Vec<Socket>,
-    ring: io_uring::IoUring,
 }
 
 impl Linux {
@@ -60,18 +54,6 @@ impl Linux {
             reads_control: options.local_addresses || options.ecn,
             bell: Arc::new(Bell(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?)),
             batch: Batch::new(),
-            receive_batch: Batch::new(),
-            sends: trial::Trial::new(if std::env::var_os("TRIAL_BULK").is_some() {
-                &["base", "zerocopy", "trains22", "base2", "trains11", "other"]
-            } else {
-                &[
-                    "base", "other", "nocheck", "dontfrag", "ttl", "base2", "sorted", "by16", "by4", "sendto", "uring",
-                    "nosignal",
-                ]
-            }),
-            receives: trial::Trial::new(&["base", "kept", "by16", "base2", "prefetch", "single"]),
-            spare: Vec::new(),
-            ring: io_uring::IoUring::builder().setup_coop_taskrun().build(64)?,
         })
     }
 }
@@ -102,22 +84,7 @@ pub(super) fn open_group(
     }
     let member = sockets[0].try_clone()?;
     let handshake = sockets.split_off(workers);
-    let open = |(established, handshake)| {
-        let mut linux = Linux::new(established, Some(handshake), options)?;
-        for (level, name, value) in [
-            (libc::SOL_SOCKET, libc::SO_NO_CHECK, 1),
-            (libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_DO),
-            (libc::IPPROTO_IP, libc::IP_TTL, 64),
-            (libc::SOL_SOCKET, libc::SO_ZEROCOPY, 1),
-        ] {
-            let socket = unbound(address, options)?;
-            socket.set_reuse_port(true)?;
-            socket.bind(&address.into())?;
-            options::set(&socket, level, name, &value)?;
-            linux.spare.push(socket);
-        }
-        Ok(Box::new(linux) as _)
-    };
+    let open = |(established, handshake)| Ok(Box::new(Linux::new(established, Some(handshake), options)?) as _);
     let backends = sockets.into_iter().zip(handshake).map(open).collect::<io::Result<_>>()?;
     Ok((backends, Box::new(move |steering| steering::attach(&member, steering))))
 }
@@ -129,52 +96,14 @@ impl Backend for Linux {
             (Lane::Handshake, Some(socket)) => socket,
             (Lane::Handshake, None) => return Ok(()),
         };
-        let (start, way) =
-            (std::time::Instant::now(), if lane == Lane::Established { self.receives.way() } else { "base" });
-        let batch = if way == "kept" { &mut self.receive_batch } else { &mut self.batch };
-        let mut result = batch.receive(socket, self.reads_control, inbox, way);
-        let step = match way {
-            "by16" => 16,
-            "single" => 1,
-            _ => 64,
-        };
-        while result.is_ok() && inbox.len() < 64 && inbox.len() % step == 0 {
-            result = batch.receive(socket, self.reads_control, inbox, way);
-        }
-        if lane == Lane::Established {
-            self.receives.note(start, inbox.len());
-        }
-        match result {
+        match self.batch.receive(socket, self.reads_control, inbox) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(()),
             result => result,
         }
     }
 
     fn send(&mut self, transmits: &[Transmit<'_>]) -> io::Result<usize> {
-        let (start, way) = (std::time::Instant::now(), self.sends.way());
-        let socket = match way {
-            "other" => self.handshake.as_ref(),
-            "nocheck" if transmits.iter().all(|it| it.bytes.len() <= it.segment_size) => self.spare.first(),
-            "dontfrag" => self.spare.get(1),
-            "ttl" => self.spare.get(2),
-            "zerocopy" => self.spare.get(3),
-            _ => None,
-        };
-        let socket = socket.unwrap_or(&self.established);
-        let sent = if let Some(size) = way.strip_prefix("trains").and_then(|size| size.parse::<usize>().ok()) {
-            let pieces: Vec<_> = transmits
-                .iter()
-                .flat_map(|it| it.bytes.chunks(size * it.segment_size).map(|bytes| Transmit { bytes, ..*it }))
-                .collect();
-            for pieces in pieces.chunks(64) {
-                self.batch.send(socket, self.is_v6, pieces, way, &mut self.ring)?;
-            }
-            transmits.len()
-        } else {
-            self.batch.send(socket, self.is_v6, transmits, way, &mut self.ring)?
-        };
-        self.sends.note(start, transmits[..sent].iter().map(|it| it.bytes.len().div_ceil(it.segment_size)).sum());
-        Ok(sent)
+        self.batch.send(&self.established, self.is_v6, transmits)
     }
 
     /// Polls afresh each time, because a standing epoll registration makes every send 4% dearer.
