@@ -42,7 +42,7 @@ metrics! {
     ProbeTimeouts "probe_timeouts_total" "Probe timeouts.",
     DroppedUnroutable "datagrams_dropped_total{cause=\"unroutable\"}" "Datagrams that were malformed or for no connection.",
     DroppedUndecryptable "datagrams_dropped_total{cause=\"undecryptable\"}" "Packets that did not decrypt.",
-    DroppedQueueFull "datagrams_dropped_total{cause=\"queue_full\"}" "Datagrams that found their connection's queue full.",
+    DroppedQueueFull "datagrams_dropped_total{cause=\"queue_full\"}" "Datagrams that found their connection's or newcomer's queue full.",
     DroppedTruncated "datagrams_dropped_total{cause=\"truncated\"}" "Datagrams larger than the receive buffer.",
     DroppedBySocket "datagrams_dropped_total{cause=\"socket\"}" "Datagrams that the kernel dropped from the socket of established connections.",
     DroppedByHandshakeSocket "datagrams_dropped_total{cause=\"handshake_socket\"}" "Datagrams that the kernel dropped from the handshake socket.",

@@ -12,31 +12,21 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 const RETRY_AFTER: Micros = 100 * MILLISECOND;
 /// After this long they are refused. A client repeats its Initial after a second.
 const REFUSE_AFTER: Micros = 400 * MILLISECOND;
-/// An Initial this old has been repeated or given up.
+/// Clients that this gateway has just reset from its hints are expected, all at once. A Retry would add to their
+/// cost, and a refusal sends them away for seconds, so they may wait longer.
+const RUSH_RETRY_AFTER: Micros = 1400 * MILLISECOND;
+const RUSH_REFUSE_AFTER: Micros = 1600 * MILLISECOND;
+const RUSH_WAITING_MAX: usize = 12_288;
+/// A newcomer that has waited this long may have given up. If not, it repeats its Initial.
 const STALE_AFTER: Micros = 2000 * MILLISECOND;
 /// When unfinished handshakes crowd the table, each gets only this long: enough to repeat a lost flight.
 const CROWDED_PATIENCE: Micros = 3000 * MILLISECOND;
-/// Fewer handshakes than this say little about how fast the queue moves.
-const SAMPLE_MIN: usize = 8;
 const WAITING_MAX: usize = 2048;
-/// A flight's datagrams leave together, so few others come between them.
-const SEQUEL_DISTANCE_MAX: usize = 8;
 /// Datagrams that one verdict lets in. A post-quantum ClientHello with a ticket takes up to three.
-const FLIGHT_MAX: u8 = 4;
+const FLIGHT_MAX: usize = 4;
 /// RFC 9000 7.2.
 const FIRST_ID_LEN_MIN: usize = 8;
 const ANSWER_SIZE_MAX: usize = 256;
-
-/// A first Initial whose TLS work has not begun.
-pub(super) struct Waiting {
-    parcel: Parcel,
-    since: Instant,
-    knock: Knock,
-    /// How many were waiting when it came.
-    ahead: usize,
-    /// How many more datagrams may follow it on the same verdict.
-    sequels_left: u8,
-}
 
 /// An admitted handshake, which may have finished since.
 pub(super) struct Begun {
@@ -48,8 +38,8 @@ pub(super) struct Begun {
 
 /// What an Initial's header says.
 #[derive(Clone, Copy)]
-struct Knock {
-    destination: ConnectionId,
+pub(super) struct Knock {
+    pub destination: ConnectionId,
     source: ConnectionId,
     number_offset: usize,
     length: usize,
@@ -57,7 +47,26 @@ struct Knock {
     validated: bool,
 }
 
+/// How long, and behind how many, newcomers may wait.
+struct Patience {
+    retry_after: Micros,
+    refuse_after: Micros,
+    waiting_max: usize,
+}
+
 impl Partition {
+    fn expects_rush(&self) -> bool {
+        self.cx.now < self.rush_until
+    }
+
+    fn patience(&self) -> Patience {
+        if self.expects_rush() {
+            Patience { retry_after: RUSH_RETRY_AFTER, refuse_after: RUSH_REFUSE_AFTER, waiting_max: RUSH_WAITING_MAX }
+        } else {
+            Patience { retry_after: RETRY_AFTER, refuse_after: REFUSE_AFTER, waiting_max: WAITING_MAX }
+        }
+    }
+
     pub(super) fn on_newcomer(&mut self, datagram: &Incoming<'_>, out: &mut Outbox) {
         // A partition that has slept must not judge by the memory that was held back then.
         self.keep_to_budget();
@@ -78,25 +87,17 @@ impl Partition {
             // It may not be sent a second Retry (RFC 9000 8.1.2).
             AddressToken::InvalidRetry => return self.turn_away(route, &knock, Code::INVALID_TOKEN, out),
         }
-        // A ClientHello may span datagrams. Half a verdict would leave a handshake that can never finish.
-        let sequels_left = self.sequels_left_after(route, &destination);
-        match sequels_left.map_or_else(|| self.decide(route, knock.validated), |_| Admission::Accept) {
+        let held = self.waiting.held_for(route, destination);
+        let is_sequel = (1..FLIGHT_MAX).contains(&held) && self.waiting.len() < self.patience().waiting_max;
+        match if is_sequel { Admission::Accept } else { self.decide(route, knock.validated) } {
+            Admission::Refuse | Admission::Retry if held > 0 => self.cx.metrics.count(Metric::DroppedQueueFull),
             Admission::Refuse => self.turn_away(route, &knock, Code::CONNECTION_REFUSED, out),
             Admission::Retry if !knock.validated => self.send_retry(route, &knock, out),
             _ => {
                 let parcel = Parcel { bytes: datagram.bytes.to_vec(), route, ecn: datagram.ecn };
-                let sequels_left = sequels_left.unwrap_or(FLIGHT_MAX - 1);
-                let ahead = self.waiting.len();
-                self.waiting.push_back(Waiting { parcel, since: self.cx.now, knock, ahead, sequels_left });
+                self.waiting.push(self.cx.now, knock, parcel);
             }
         }
-    }
-
-    /// `None` unless a datagram that was just let in vouches for this one.
-    fn sequels_left_after(&self, route: Route, destination: &ConnectionId) -> Option<u8> {
-        let mut recent = self.waiting.iter().rev().take(SEQUEL_DISTANCE_MAX);
-        let earlier = recent.find(|it| it.knock.destination == *destination && it.parcel.route == route)?;
-        earlier.sequels_left.checked_sub(1).filter(|_| self.waiting.len() < WAITING_MAX)
     }
 
     /// This partition's share of the endpoint's unfinished handshakes.
@@ -105,7 +106,8 @@ impl Partition {
     }
 
     fn is_crowded(&self) -> bool {
-        self.cx.handshakes.len() + self.waiting.len() > self.handshakes_max() / 4
+        let unexpected = if self.expects_rush() { 0 } else { self.waiting.len() };
+        self.cx.handshakes.len() + unexpected > self.handshakes_max() / 4
     }
 
     /// Times out the oldest handshake early. Otherwise a flood's abandoned ones would fill the table,
@@ -127,18 +129,14 @@ impl Partition {
         self.cx.endpoint.is_accepting() && self.cx.handshakes.len() < self.handshakes_max()
     }
 
-    /// The oldest newcomer's wait, or more if the queue has grown behind it. Otherwise a growing queue
-    /// would take in clients that give up, or repeat their Initials and are refused, before their turn.
-    fn expected_wait(&self) -> Micros {
-        let Some(oldest) = self.waiting.front() else { return 0 };
-        let waited = self.cx.now - oldest.since;
-        let growth = waited * self.waiting.len() as u64 / oldest.ahead.max(SAMPLE_MIN) as u64;
-        if waited > RETRY_AFTER { waited.max(growth) } else { waited }
+    /// How long a newcomer can expect to wait for [`Self::start_handshake`].
+    pub fn expected_wait(&self) -> Micros {
+        self.waiting.expected_wait(self.cx.now)
     }
 
     fn decide(&self, route: Route, validated: bool) -> Admission {
-        let waited = self.expected_wait();
-        let swamped = waited > REFUSE_AFTER || self.waiting.len() >= WAITING_MAX;
+        let (waited, patience) = (self.expected_wait(), self.patience());
+        let swamped = waited > patience.refuse_after || self.waiting.len() >= patience.waiting_max;
         let strained = self.load.overloaded || self.memory_is_short() || self.cx.endpoint.directory().is_full();
         if swamped || strained || !self.has_room() {
             return Admission::Refuse;
@@ -147,7 +145,7 @@ impl Partition {
             |service: &dyn crate::Service| catch_unwind(AssertUnwindSafe(|| service.admit(route.remote, validated)));
         match self.cx.service.as_deref().map(ask) {
             Some(Ok(Admission::Accept)) => {
-                if waited > RETRY_AFTER || self.is_crowded() {
+                if waited > patience.retry_after || self.is_crowded() {
                     Admission::Retry
                 } else {
                     Admission::Accept
@@ -158,7 +156,7 @@ impl Partition {
         }
     }
 
-    /// How many newcomers wait for [`Self::start_handshake`].
+    /// How many newcomers' datagrams wait for [`Self::start_handshake`].
     pub fn handshakes_waiting(&self) -> usize {
         self.waiting.len()
     }
@@ -167,22 +165,16 @@ impl Partition {
     /// rations this, and the partition turns newcomers away when they have had to wait too long.
     pub fn start_handshake(&mut self, now: Instant, out: &mut Outbox) -> bool {
         self.advance_to(now);
-        let Some(Waiting { parcel: Parcel { mut bytes, route, ecn }, since, knock, .. }) = self.waiting.pop_front()
-        else {
-            return false;
-        };
-        // A ClientHello may span datagrams, and an earlier one may have begun the connection.
-        let known = self.cx.handshakes.get(&knock.destination).copied();
-        let key = match known {
-            None if now - since > STALE_AFTER => {
-                self.cx.metrics.count(Metric::HandshakesShed);
-                None
+        let Some((since, flight)) = self.waiting.pop() else { return false };
+        if now - since > STALE_AFTER {
+            self.cx.metrics.count(Metric::HandshakesShed);
+            return true;
+        }
+        for (knock, Parcel { mut bytes, route, ecn }) in flight {
+            let known = self.cx.handshakes.get(&knock.destination).copied();
+            if let Some(key) = known.or_else(|| self.admit(route, &knock, &bytes, out)) {
+                self.deliver(key, &mut Incoming { bytes: &mut bytes, route, ecn }, None);
             }
-            None => self.admit(route, &knock, &bytes, out),
-            known => known,
-        };
-        if let Some(key) = key {
-            self.deliver(key, &mut Incoming { bytes: &mut bytes, route, ecn }, None);
         }
         true
     }

@@ -19,6 +19,7 @@ mod routing;
 mod slow_peers;
 mod sockets;
 mod upkeep;
+mod waiting;
 mod wheel;
 
 pub use budget::Charge;
@@ -64,10 +65,12 @@ pub struct Partition {
     delivery: Delivery<Mail>,
     /// `None` on a client.
     tls: Option<ServerTls>,
-    waiting: VecDeque<admission::Waiting>,
+    waiting: waiting::Waiting,
     /// Oldest first.
     begun: VecDeque<admission::Begun>,
     reset_limiter: resets::ResetLimiter,
+    /// Until when clients that were reset from hints are expected back.
+    rush_until: Instant,
     load: Load,
     linger: linger::Linger,
     upkeep: upkeep::Upkeep,
@@ -111,8 +114,9 @@ impl Partition {
             residents: Residents::new(),
             delivery: Delivery::default(),
             tls: settings.tls,
-            waiting: VecDeque::new(),
+            waiting: waiting::Waiting::default(),
             begun: VecDeque::new(),
+            rush_until: Instant::default(),
             load: Load::default(),
             linger: linger::Linger::default(),
             upkeep: upkeep::Upkeep::new(first_epoch),

@@ -15,6 +15,8 @@ const SIZE_MAX: usize = 43;
 const INTERVAL: Micros = MILLISECOND;
 const BURST: Micros = 1000;
 const BUCKETS: usize = 4096;
+/// Clients spread their first new dial over about this long.
+const RETURN_WITHIN: Micros = 1500 * MILLISECOND;
 
 /// A rate limit for each address and port, in a table of fixed size.
 pub(super) struct ResetLimiter {
@@ -56,7 +58,11 @@ impl Partition {
     /// Tells a client of an earlier process that its connection is gone, without waiting to hear from
     /// it. Returns false, having sent nothing, unless the ID is this gateway's and is dead.
     pub fn reset_from_hint(&mut self, route: Route, id: &[u8], out: &mut Outbox) -> bool {
-        self.send_reset(route, id, SIZE_MAX, out)
+        let sent = self.send_reset(route, id, SIZE_MAX, out);
+        if sent {
+            self.rush_until = self.cx.now + RETURN_WITHIN;
+        }
+        sent
     }
 
     /// The only place that gives a token away. The directory alone says that a connection is dead.

@@ -33,7 +33,46 @@ fn an_admitted_id_lets_in_one_flight_and_not_a_flood() {
     let (mut world, first) = with_one_waiting(Admission::Retry);
     (0..100).for_each(|_| world.deliver(first.clone()));
     assert_eq!(world[SERVER].partition(0).handshakes_waiting(), 4);
-    assert_eq!(world[SERVER].count(Metric::RetriesSent), 97);
+    assert_eq!((world[SERVER].count(Metric::DroppedQueueFull), world[SERVER].count(Metric::RetriesSent)), (97, 0));
+}
+
+#[test]
+fn a_waiting_newcomer_that_repeats_itself_is_not_refused() {
+    let (mut world, first) = with_one_waiting(Admission::Accept);
+    for _ in 0..20 {
+        let from = world.new_address();
+        world.deliver(Datagram { from, ..first.clone() });
+    }
+    world[SERVER].set_admission(Admission::Refuse);
+    (0..10).for_each(|_| world.deliver(first.clone()));
+    assert_eq!(world[SERVER].count(Metric::HandshakesRefused), 0);
+}
+
+#[test]
+fn newcomers_may_wait_longer_only_just_after_resets_from_hints() {
+    let is_refused = |hinted_ago: Option<Micros>| {
+        let mut world = World::pair(|_| {});
+        (world[SERVER].handshake_interval, world[SERVER].steer_to) = (10 * SECOND, Some(0));
+        let (client, _server) = world.connect();
+        let sent = world.sent_by(CLIENT).last().unwrap().clone();
+        client.connection.abort(0, "").unwrap();
+        world.run_for(2 * SECOND);
+        if let Some(ago) = hinted_ago {
+            let id = &sent.bytes[1..=moorline_core::wire::LOCAL_ID_LEN];
+            let now = world.now;
+            world[SERVER].partition(0).run(now, &mut Default::default());
+            assert!(world[SERVER].partition(0).reset_from_hint(sent.from.into(), id, &mut Default::default()));
+            world.run_for(ago);
+        }
+        for _ in 0..2 {
+            let raw = world.add_raw_client(world[SERVER].address, |setup| setup.deaf = true);
+            let first = world[raw].outbox.remove(0);
+            world.deliver(first);
+            world.run_for(500 * MS);
+        }
+        world[SERVER].count(Metric::HandshakesRefused) > 0
+    };
+    assert_eq!([None, Some(0), Some(2 * SECOND)].map(is_refused), [true, false, true]);
 }
 
 #[test]

@@ -35,6 +35,8 @@ const HANDSHAKE_BATCHES: usize = 2;
 const RUNS_PER_BATCH: usize = 4;
 /// The longest that established traffic waits for new TLS work, give or take one handshake.
 const HANDSHAKE_SLICE: Micros = 500;
+/// The same while a predecessor's clients return. Both kinds of work are cheaper in longer runs.
+const RUSH_SLICE: Micros = 1_500;
 /// With no time to spare, new handshakes get one part for this many of established traffic.
 const HANDSHAKE_FLOOR_RATIO: Micros = 9;
 /// How long a stopping worker waits for a blocked socket to take the last closes.
@@ -204,7 +206,7 @@ impl Worker {
         if self.partition.handshakes_waiting() == 0 {
             return true;
         }
-        let (start, slice) = (self.now, HANDSHAKE_SLICE as i64);
+        let (start, slice) = (self.now, if self.replay.is_some() { RUSH_SLICE } else { HANDSHAKE_SLICE } as i64);
         let earned =
             if time_to_spare { slice } else { self.handshake_credit + (worked / HANDSHAKE_FLOOR_RATIO) as i64 };
         let allowed = earned.min(slice);

@@ -1,0 +1,74 @@
+//! The queue of newcomers whose TLS work has not begun.
+//!
+//! A newcomer's datagrams share one place and one verdict. A ClientHello may span several, and a client that waits
+//! repeats it. Refusing a later one would leave the first to begin a handshake that can never finish.
+
+use super::admission::Knock;
+use crate::connection::Parcel;
+use crate::wire::ConnectionId;
+use crate::{Instant, MILLISECOND, Micros, Route};
+use std::collections::{HashMap, VecDeque};
+
+/// A shorter wait than this, or fewer handshakes than that, say little about how fast the queue moves.
+const SAMPLE_TIME_MIN: Micros = 100 * MILLISECOND;
+const SAMPLE_MIN: usize = 8;
+
+/// Where a newcomer sends from, and the ID that it made up.
+type Caller = (Route, ConnectionId);
+
+struct Place {
+    caller: Caller,
+    since: Instant,
+    /// How many were waiting when it came.
+    ahead: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Waiting {
+    places: VecDeque<Place>,
+    flights: HashMap<Caller, Vec<(Knock, Parcel)>>,
+    datagrams: usize,
+}
+
+impl Waiting {
+    /// How many datagrams wait.
+    pub fn len(&self) -> usize {
+        self.datagrams
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.datagrams == 0
+    }
+
+    /// How many of them are this newcomer's.
+    pub fn held_for(&self, route: Route, destination: ConnectionId) -> usize {
+        self.flights.get(&(route, destination)).map_or(0, Vec::len)
+    }
+
+    pub fn push(&mut self, now: Instant, knock: Knock, parcel: Parcel) {
+        let caller = (parcel.route, knock.destination);
+        let flight = self.flights.entry(caller).or_insert_with(|| {
+            self.places.push_back(Place { caller, since: now, ahead: self.places.len() });
+            Vec::with_capacity(1)
+        });
+        flight.push((knock, parcel));
+        self.datagrams += 1;
+    }
+
+    /// When the oldest newcomer came, and all that it has sent.
+    pub fn pop(&mut self) -> Option<(Instant, Vec<(Knock, Parcel)>)> {
+        let place = self.places.pop_front()?;
+        let flight = self.flights.remove(&place.caller)?;
+        self.datagrams -= flight.len();
+        Some((place.since, flight))
+    }
+
+    /// The oldest newcomer's wait, or more if the queue has grown behind it. Otherwise a growing queue
+    /// would take in clients that give up before their turn.
+    pub fn expected_wait(&self, now: Instant) -> Micros {
+        let Some(oldest) = self.places.front() else { return 0 };
+        let waited = now - oldest.since;
+        let growth = waited * self.places.len() as u64 / oldest.ahead.max(SAMPLE_MIN) as u64;
+        if waited > SAMPLE_TIME_MIN { waited.max(growth) } else { waited }
+    }
+}
