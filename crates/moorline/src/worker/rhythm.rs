@@ -13,7 +13,7 @@ const PAUSE: Micros = 500;
 const CYCLE: Micros = 800;
 /// The pause and the cycle when the work is mostly new handshakes. Their code and tables are several times the
 /// size of a message's, and each wake-up finds them cold.
-const HANDSHAKE_CYCLE: Micros = 2_000;
+const HANDSHAKE_CYCLE: Micros = 3_000;
 /// A shorter pause than this saves less than it costs.
 const PAUSE_MIN: Micros = 100;
 /// The choice is made again after this many rests.
