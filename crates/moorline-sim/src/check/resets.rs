@@ -54,16 +54,22 @@ impl Checker {
                 "{issuer} lives, yet ID {sequence} was reset"
             );
             self.issued.insert(issued.id, Issued { last_reset_at: self.now, ..issued });
-        } else if let (Some(sender), Some(issued)) = (sender, self.addressee_of(datagram))
-            && issued.issuer == sender.peer()
-        {
-            self.party_mut(sender).destination = Some(issued.id);
+        } else if let Some(sender) = sender.filter(|&it| has_short_header(datagram) && self.is_on_path(it, datagram)) {
+            // A client's first ID has no token, and so no record.
+            let issued = self.addressee_of(datagram).filter(|issued| issued.issuer == sender.peer());
+            self.party_mut(sender).destination = issued.map(|issued| issued.id);
         }
         Ok(())
     }
 
+    /// The ID in use is that of the path which carries the data, not one that is lent to a probe of another.
+    fn is_on_path(&self, sender: End, datagram: &Datagram) -> bool {
+        let route = self.wire(sender).and_then(|wire| wire.route);
+        route.is_none_or(|it| it.remote == datagram.to && it.local.is_none_or(|local| local == datagram.from.ip()))
+    }
+
     fn addressee_of(&self, datagram: &Datagram) -> Option<Issued> {
-        let id = datagram.bytes.get(1..=LOCAL_ID_LEN).filter(|_| datagram.bytes[0] & 0xc0 == 0x40)?;
+        let id = datagram.bytes.get(1..=LOCAL_ID_LEN).filter(|_| has_short_header(datagram))?;
         self.issued.get(&ConnectionId::new(id)?).copied()
     }
 
@@ -119,6 +125,10 @@ impl Checker {
         });
         peers.chain(party.ids.values().take(1).map(|(id, _)| self.issued[id].token)).collect()
     }
+}
+
+fn has_short_header(datagram: &Datagram) -> bool {
+    datagram.bytes.first().is_some_and(|first| first & 0xc0 == 0x40)
 }
 
 fn find_parameters(encrypted_extensions: &[u8]) -> Option<&[u8]> {
