@@ -17,7 +17,7 @@ by size, taken with a counting allocator, split the difference.
 The 70 MB between counted and live is the connections themselves. They stay outside: a million quiet phones must not
 need a larger budget.
 
-We guessed that spare capacity was most of the excess. It was a quarter. The rest is the allocator's: 4 to 8 KB chunks
+We guessed that spare capacity was most of the excess. It was a fifth. The rest is the allocator's: 4 to 8 KB chunks
 are rounded up, and evicting a stream frees a block here and there in many pages. A library cannot count that for an
 unknown allocator. The gateway knows its own, and gives the transport three quarters of the flag.
 
@@ -68,3 +68,14 @@ phones and forced churn, the live heap went from 109 MB after the ramp to 154 MB
 Pages of small blocks were about 90% full. Most of the slack seems to be version 3's pages for larger blocks, which are
 up to 4 MiB for each size and thread, and which huge pages make resident. At 50,000 phones version 2 held 370 MiB
 against 400. Four alternating pairs of runs took 10.3 to 11.0 µs a message with it and 9.9 to 12.3 without.
+
+With both, 50,000 phones on 4 workers for 3 minutes:
+
+| Settings | After the ramp | Peak | A phone, over the idle 28 MiB |
+|---|---|---|---|
+| Default | 264 MiB | 378 MiB | 7.3 KB |
+| Forced churn | 267 MiB | 381 MiB | 7.4 KB |
+
+So forced key updates and moves cost next to nothing. The second run shared its cores, and its delays were not valid.
+Both still crept up by about 5 MiB a minute when they ended. What is left to gain is in the layout: a connection of
+1,360 bytes takes a block of 1,536, and 7 or 8 streams take 1,280.
