@@ -43,6 +43,7 @@ metrics! {
     DroppedUnroutable "datagrams_dropped_total{cause=\"unroutable\"}" "Datagrams that were malformed or for no connection.",
     DroppedUndecryptable "datagrams_dropped_total{cause=\"undecryptable\"}" "Packets that did not decrypt.",
     DroppedQueueFull "datagrams_dropped_total{cause=\"queue_full\"}" "Datagrams that found their connection's or newcomer's queue full.",
+    DroppedOverload "datagrams_dropped_total{cause=\"overload\"}" "Datagrams of talkative connections that an overloaded worker dropped.",
     DroppedTruncated "datagrams_dropped_total{cause=\"truncated\"}" "Datagrams larger than the receive buffer.",
     DroppedBySocket "datagrams_dropped_total{cause=\"socket\"}" "Datagrams that the kernel dropped from the socket of established connections.",
     DroppedByHandshakeSocket "datagrams_dropped_total{cause=\"handshake_socket\"}" "Datagrams that the kernel dropped from the handshake socket.",

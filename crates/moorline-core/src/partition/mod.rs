@@ -16,6 +16,7 @@ mod reset_tokens;
 mod resets;
 mod residents;
 mod routing;
+mod shedding;
 mod slow_peers;
 mod sockets;
 mod upkeep;
@@ -72,6 +73,7 @@ pub struct Partition {
     /// Until when clients that were reset from hints are expected back.
     rush_until: Instant,
     load: Load,
+    shed_permille: u16,
     linger: linger::Linger,
     upkeep: upkeep::Upkeep,
     sweep: audit::Sweep,
@@ -118,6 +120,7 @@ impl Partition {
             begun: VecDeque::new(),
             rush_until: Instant::default(),
             load: Load::default(),
+            shed_permille: 0,
             linger: linger::Linger::default(),
             upkeep: upkeep::Upkeep::new(first_epoch),
             sweep: audit::Sweep::default(),

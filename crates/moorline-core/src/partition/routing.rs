@@ -83,6 +83,9 @@ impl Partition {
     /// Returns false if the connection does not exist.
     pub(super) fn deliver(&mut self, key: Key, datagram: &mut Incoming<'_>, id: Option<IdContents>) -> bool {
         if self.residents.holds(key) {
+            if self.shed_permille > 0 && self.sheds(key, datagram.route) {
+                return true;
+            }
             self.residents.with(&mut self.cx, key.slot, |connection, cx| {
                 connection.books.work += 1;
                 connection.receive(cx, datagram, id);

@@ -90,3 +90,18 @@ fn a_late_ack_from_a_new_address_does_not_stretch_the_round_trip() {
     world.expect(2 * RTT, |_| server.log().paths.len() == 1);
     assert!(world.stats(&server).rtt.as_micros() < 2 * RTT as u128);
 }
+
+#[test]
+fn a_worker_that_sheds_all_it_may_still_hears_a_quiet_client_and_one_that_moves() {
+    let (mut world, client, server) = World::connected(|_| {});
+    (0..2).for_each(|partition| world[SERVER].partition(partition).set_shedding(1000));
+    world.run_for(SECOND);
+    let stream = world.upload(&client, 5000);
+    world.run_for(RTT);
+    assert!((1..1500).contains(&server.read_len(stream)) && world[SERVER].count(Metric::DroppedOverload) > 0);
+
+    world[CLIENT].address = world.new_address();
+    world.turn(&client, |turn| turn.ping());
+    world.expect(2 * RTT, |_| server.log().paths.len() == 1);
+    world.expect_whole(5 * SECOND, &server, stream, 5000);
+}

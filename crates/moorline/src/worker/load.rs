@@ -13,6 +13,9 @@ const STRAINED_DELAY: Micros = 20_000;
 const OVERLOAD_PERIODS: u32 = 6;
 /// It ends after this many without strain.
 const RECOVERY_PERIODS: u32 = 3;
+/// How the share of datagrams to shed changes in a period with drops at the socket, and in one without.
+const SHED_RISE: u16 = 100;
+const SHED_FALL: u16 = 10;
 /// What Linux charges to a socket for a datagram, besides its bytes.
 const DATAGRAM_OVERHEAD: u64 = 768;
 
@@ -30,6 +33,8 @@ pub(super) struct LoadMeter {
     delay_at_first_strain: Micros,
     overloaded: bool,
     reported_busy: bool,
+    /// Just enough that the socket seldom overflows.
+    pub shed_permille: u16,
 }
 
 impl LoadMeter {
@@ -73,6 +78,12 @@ impl LoadMeter {
             self.longest_turn
         };
         self.judge(behind && (queue_delay >= STRAINED_DELAY || queue.drops > 0), queue_delay);
+        self.shed_permille = match queue.drops {
+            _ if !self.overloaded => 0,
+            0 if behind => self.shed_permille.saturating_sub(SHED_FALL),
+            0 => self.shed_permille / 2,
+            _ => (self.shed_permille + SHED_RISE).min(1000),
+        };
         (self.period_start, self.traffic_before) = (now, traffic);
         (self.spare, self.longest_turn, self.caught_up) = (0, 0, false);
         self.reported_busy = busy_permille >= 10 || self.overloaded;
@@ -114,6 +125,20 @@ mod tests {
     fn a_standing_backlog_is_overload_until_it_is_gone() {
         let verdicts = verdicts([[100; 8], [0; 8]].concat());
         assert_eq!(verdicts, [&[false; 5][..], &[true; 5], &[false; 6]].concat());
+    }
+
+    #[test]
+    fn shedding_grows_while_an_overloaded_socket_drops_and_ends_with_the_overload() {
+        let (mut meter, mut now) = (LoadMeter::new(Instant(0)), Instant(0));
+        let mut play = |drops: u32, periods| {
+            for _ in 0..periods {
+                meter.note_turn(now, now + 2_000, drops == 0, false);
+                now = now + PERIOD;
+                meter.report(now, Traffic::default(), Queue { bytes: 0, drops });
+            }
+            meter.shed_permille
+        };
+        assert_eq!([play(9, 5), play(9, 3), play(9, 20), play(0, 3)], [0, 300, 1000, 0]);
     }
 
     #[test]

@@ -242,6 +242,7 @@ impl Worker {
         self.write_hints();
         let queue = self.port.inspect_queues(self.partition.metrics());
         self.partition.set_load(self.meter.report(self.now, self.port.traffic, queue));
+        self.partition.set_shedding(self.meter.shed_permille);
         self.partition.set_unix_time(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs());
     }
 

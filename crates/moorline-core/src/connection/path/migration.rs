@@ -175,6 +175,11 @@ impl Connection {
         self.side == Side::Client && self.handshake.is_none() && banned != Some(&self.path.route.remote)
     }
 
+    /// When the peer was last heard, if the connection is open and settled on that route.
+    pub fn last_heard_by(&self, route: Route) -> Option<Instant> {
+        (self.handshake.is_none() && self.is_open() && self.path.is_settled_on(route)).then_some(self.last_received)
+    }
+
     /// Whether a client may listen to `route` (RFC 9000 9).
     pub(in crate::connection) fn knows_server(&self, route: Route) -> bool {
         let addresses = || self.epilogue.as_ref()?.server_addresses.as_deref();

@@ -1,0 +1,28 @@
+//! Which datagrams to lose when there are too many (P5).
+//!
+//! A full socket drops a quiet client's few probes as readily as a busy one's many packets, and each loss doubles
+//! that client's wait. So an overloaded worker drops some itself, from connections that it has just heard.
+
+use super::Partition;
+use super::directory::Key;
+use crate::{MILLISECOND, Metric, Micros, Route};
+use rand::Rng;
+
+/// Every connection gets a packet through this often. It is shorter than a probe timeout behind a full socket.
+const SPARED_AFTER: Micros = 200 * MILLISECOND;
+
+impl Partition {
+    /// Has this many thousandths of the datagrams of talkative connections dropped unopened.
+    pub fn set_shedding(&mut self, permille: u16) {
+        self.shed_permille = permille;
+    }
+
+    #[cold]
+    pub(super) fn sheds(&mut self, key: Key, route: Route) -> bool {
+        let heard = self.residents.get(key.slot).and_then(|connection| connection.last_heard_by(route));
+        let sheds = heard.is_some_and(|heard| self.cx.now - heard < SPARED_AFTER)
+            && self.cx.rng.random_range(0..1000) < self.shed_permille;
+        self.cx.metrics.add(Metric::DroppedOverload, sheds.into());
+        sheds
+    }
+}
