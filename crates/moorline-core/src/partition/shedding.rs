@@ -9,10 +9,10 @@ use crate::{MILLISECOND, Metric, Micros, Route};
 use rand::Rng;
 
 /// Every connection gets a packet through this often. It is shorter than a probe timeout behind a full socket.
-const SPARED_AFTER: Micros = 200 * MILLISECOND;
+const SPARED_AFTER: Micros = 250 * MILLISECOND;
 
 impl Partition {
-    /// Has this many thousandths of the datagrams of talkative connections dropped unopened.
+    /// Has up to this many thousandths of the datagrams of talkative connections dropped unopened.
     pub fn set_shedding(&mut self, permille: u16) {
         self.shed_permille = permille;
     }
@@ -20,8 +20,9 @@ impl Partition {
     #[cold]
     pub(super) fn sheds(&mut self, key: Key, route: Route) -> bool {
         let heard = self.residents.get(key.slot).and_then(|connection| connection.last_heard_by(route));
-        let sheds = heard.is_some_and(|heard| self.cx.now - heard < SPARED_AFTER)
-            && self.cx.rng.random_range(0..1000) < self.shed_permille;
+        // The risk falls with the silence, or the data that a spared probe's ACK calls for would always be dropped.
+        let recency = heard.map_or(0, |heard| SPARED_AFTER.saturating_sub(self.cx.now - heard));
+        let sheds = self.cx.rng.random_range(0..1000 * SPARED_AFTER) < u64::from(self.shed_permille) * recency;
         self.cx.metrics.add(Metric::DroppedOverload, sheds.into());
         sheds
     }
