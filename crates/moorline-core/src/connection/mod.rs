@@ -191,11 +191,11 @@ impl Connection {
         }
     }
 
-    /// The only way to change the peer's ID in use, so that the endpoint's table of tokens follows it.
+    /// The only way to change the peer's IDs in use, so that the endpoint's table of tokens follows them.
     fn change_peer_id<R>(&mut self, cx: &Context, change: impl FnOnce(&mut PeerIds) -> R) -> R {
-        let before = self.peer_ids.token();
+        let before = self.peer_ids.tokens();
         let result = change(&mut self.peer_ids);
-        cx.endpoint.reset_tokens().replace(self.key, before, self.peer_ids.token());
+        cx.endpoint.reset_tokens().replace(self.key, &before, &self.peer_ids.tokens());
         result
     }
 
@@ -279,7 +279,7 @@ impl Connection {
 
     /// Takes the connection out of the endpoint's tables.
     pub fn release(&mut self, cx: &mut Context) {
-        cx.endpoint.reset_tokens().replace(self.key, self.peer_ids.token(), None);
+        cx.endpoint.reset_tokens().replace(self.key, &self.peer_ids.tokens(), &[]);
         match (&self.handshake, self.side, cx.endpoint.hints()) {
             (Some(handshake), Side::Server, _) => _ = cx.handshakes.remove(handshake.initial_id()),
             (None, Side::Server, Some(hints)) => hints.forget(self.key.slot),

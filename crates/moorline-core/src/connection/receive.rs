@@ -53,7 +53,8 @@ impl Connection {
 
     /// RFC 9000 10.3.1.
     pub fn check_for_reset(&mut self, cx: &mut Context, tail: Option<ResetToken>, route: Route) {
-        if tail.is_some() && tail == self.peer_ids.token() && route.remote == self.path.route.remote {
+        let matches = |tail| self.peer_ids.tokens().iter().fold(false, |found, token| found | (*token == tail));
+        if tail.is_some_and(matches) && self.path.sends_to(route.remote) {
             self.end_silently(cx, ConnectionError::Reset);
         }
     }
@@ -238,7 +239,7 @@ impl Connection {
         if self.side == Side::Server {
             let moved = !self.path.is_on(origin.route);
             if !moved {
-                self.on_peer_stayed(cx.now);
+                self.on_peer_stayed(cx);
             } else if !self.follow_peer(cx, origin.route, origin.datagram_size, origin.kept_id) {
                 return;
             }

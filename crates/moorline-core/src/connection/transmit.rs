@@ -78,8 +78,8 @@ impl Connection {
             _ => out.commit(route, ecn, size),
         }
         self.path.on_sent(route, size);
-        if self.peer_ids.is_first_use(&id) {
-            self.change_peer_id(cx, |ids| ids.mark_used());
+        if self.peer_ids.is_current_unused() || matches!(plan, Plan::Path(_)) {
+            self.change_peer_id(cx, |ids| ids.mark_used(&id));
         }
         if let Plan::Close = plan {
             self.on_close_sent(cx.now);

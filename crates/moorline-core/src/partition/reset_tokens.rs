@@ -26,16 +26,13 @@ impl ResetTokens {
         (hash, self.shards[hash as usize % SHARDS].lock().unwrap_or_else(PoisonError::into_inner))
     }
 
-    pub fn replace(&self, key: Key, old: Option<ResetToken>, new: Option<ResetToken>) {
-        if old == new {
-            return;
+    pub fn replace(&self, key: Key, old: &[ResetToken], new: &[ResetToken]) {
+        for (hash, mut shard) in old.iter().filter(|token| !new.contains(token)).map(|&token| self.shard(token)) {
+            if shard.get(&hash) == Some(&key) {
+                shard.remove(&hash);
+            }
         }
-        if let Some((hash, mut shard)) = old.map(|token| self.shard(token))
-            && shard.get(&hash) == Some(&key)
-        {
-            shard.remove(&hash);
-        }
-        if let Some((hash, mut shard)) = new.map(|token| self.shard(token)) {
+        for (hash, mut shard) in new.iter().filter(|token| !old.contains(token)).map(|&token| self.shard(token)) {
             shard.insert(hash, key);
         }
     }

@@ -105,3 +105,15 @@ fn a_worker_that_sheds_all_it_may_still_hears_a_quiet_client_and_one_that_moves(
     world.expect(2 * RTT, |_| server.log().paths.len() == 1);
     world.expect_whole(5 * SECOND, &server, stream, 5000);
 }
+
+#[test]
+fn a_server_that_has_gone_back_heeds_a_reset_from_the_address_that_it_still_challenges() {
+    for changes_id in [false, true] {
+        let (mut world, raw, server) = after_move(changes_id, 4);
+        world.run_for(3100 * MS);
+        let bytes = [&[0x40; 30][..], &world[raw].reset_token(1).0].concat();
+        world.deliver(Datagram::new(world[raw].address, world[SERVER].address, bytes));
+        // Unless the client changed its own ID, that one of its spares was never used.
+        assert_eq!(server.error(), changes_id.then_some(ConnectionError::Reset));
+    }
+}

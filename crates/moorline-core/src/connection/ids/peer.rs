@@ -4,6 +4,7 @@ use crate::connection::recovery::{FrameSink, SentFrame};
 use crate::range_set::RangeSet;
 use crate::wire::{ConnectionId, Frame, ResetToken};
 use crate::{Code, TransportError};
+use smallvec::SmallVec;
 
 /// Retirements that may wait for an acknowledgement. RFC 9000 5.1.2 asks for twice the limit, but a
 /// peer that reissues through an outage of our packets can honestly cause more.
@@ -14,7 +15,9 @@ struct PeerId {
     sequence: u64,
     id: ConnectionId,
     token: Option<ResetToken>,
-    /// A packet has been sent to it. A spare counts as used once it is lent to a route.
+    /// It belongs to a route.
+    is_taken: bool,
+    /// A packet has been sent to it.
     is_used: bool,
 }
 
@@ -34,7 +37,7 @@ impl PeerIds {
 
     pub fn new(id: ConnectionId) -> Self {
         let (retiring, spare, retired) = Default::default();
-        let current = PeerId { sequence: 0, id, token: None, is_used: true };
+        let current = PeerId { sequence: 0, id, token: None, is_taken: true, is_used: true };
         Self { current, retiring, spare, retire_prior_to: 0, retired }
     }
 
@@ -42,17 +45,18 @@ impl PeerIds {
         &self.current.id
     }
 
-    /// Only the token of the current ID can reset the connection, and only once it has been used (RFC 9000 10.3.1).
-    pub fn token(&self) -> Option<ResetToken> {
-        self.current.token.filter(|_| self.current.is_used)
+    /// Only the tokens of IDs that have been used, and are not retired, can reset the connection (RFC 9000 10.3.1).
+    pub fn tokens(&self) -> SmallVec<[ResetToken; 2]> {
+        self.spare.iter().chain([&self.current]).filter(|it| it.is_used).filter_map(|it| it.token).collect()
     }
 
-    pub fn is_first_use(&self, id: &ConnectionId) -> bool {
-        !self.current.is_used && self.current.id == *id
+    /// Whether the next packet on the route in use will be the first to its ID.
+    pub fn is_current_unused(&self) -> bool {
+        !self.current.is_used
     }
 
-    pub fn mark_used(&mut self) {
-        self.current.is_used = true;
+    pub fn mark_used(&mut self, id: &ConnectionId) {
+        self.spare.iter_mut().chain([&mut self.current]).for_each(|it| it.is_used |= it.id == *id);
     }
 
     pub fn spare(&self, sequence: u64) -> Option<&ConnectionId> {
@@ -61,13 +65,13 @@ impl PeerIds {
 
     /// How many more routes can have an ID of their own. An empty ID links nothing, and never runs out.
     pub fn unused(&self) -> usize {
-        if self.current.id.is_empty() { usize::MAX } else { self.spare.iter().filter(|spare| !spare.is_used).count() }
+        if self.current.id.is_empty() { usize::MAX } else { self.spare.iter().filter(|spare| !spare.is_taken).count() }
     }
 
     /// Sets a spare aside, and returns its sequence number.
     pub fn take_unused(&mut self) -> Option<u64> {
-        let spare = self.spare.iter_mut().find(|spare| !spare.is_used)?;
-        spare.is_used = true;
+        let spare = self.spare.iter_mut().find(|spare| !spare.is_taken)?;
+        spare.is_taken = true;
         Some(spare.sequence)
     }
 
@@ -98,7 +102,7 @@ impl PeerIds {
         if twin.is_none() && !self.retired.contains(sequence) {
             let at = self.spare.partition_point(|spare| spare.sequence < sequence);
             self.spare.reserve_exact((Self::LIMIT as usize - 1).saturating_sub(self.spare.len()).max(1));
-            self.spare.insert(at, PeerId { sequence, id, token: Some(token), is_used: false });
+            self.spare.insert(at, PeerId { sequence, id, token: Some(token), is_taken: false, is_used: false });
         }
         self.retire_prior_to = self.retire_prior_to.max(retire_prior_to);
         while self.spare.first().is_some_and(|spare| spare.sequence < self.retire_prior_to) {
@@ -120,10 +124,10 @@ impl PeerIds {
     /// Makes a spare current, and returns the sequence number of the old ID, which is then set aside in its turn.
     pub fn switch_to(&mut self, sequence: u64) -> u64 {
         let at = self.spare.iter().position(|spare| spare.sequence == sequence).expect("it was set aside");
-        let old = std::mem::replace(&mut self.current, PeerId { is_used: false, ..self.spare[at] });
-        self.spare[at] = PeerId { is_used: true, ..old };
+        let old = self.current.sequence;
+        std::mem::swap(&mut self.current, &mut self.spare[at]);
         self.spare.sort_unstable_by_key(|spare| spare.sequence);
-        old.sequence
+        old
     }
 
     pub fn retire_spare(&mut self, sequence: u64) {

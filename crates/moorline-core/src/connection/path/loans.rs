@@ -29,7 +29,7 @@ impl Connection {
     /// Lends the route an ID if it has none. That ends earlier loans, or probes could hold every spare.
     pub(super) fn borrow_id(&mut self, cx: &Context, route: Route, may_share: bool) -> Option<ConnectionId> {
         if self.id_of(route, may_share).is_none() {
-            self.end_loans();
+            self.end_loans(cx);
             let (sequence, end) = (self.peer_ids.take_unused()?, cx.now + self.validation_patience());
             let trial = self.path.trial();
             trial.loans.push(Loan { route, sequence });
@@ -49,18 +49,19 @@ impl Connection {
             let old = self.change_peer_id(cx, |ids| ids.switch_to(sequence));
             match heir {
                 Some(route) => self.path.trial().loans.push(Loan { route, sequence: old }),
-                None => self.peer_ids.retire_spare(old),
+                None => self.change_peer_id(cx, |ids| ids.retire_spare(old)),
             }
         }
         true
     }
 
     /// Retires the lent IDs, except those of a validation that has had no answer.
-    pub(super) fn end_loans(&mut self) {
+    pub(super) fn end_loans(&mut self, cx: &Context) {
         let Some(trial) = self.path.trial.as_deref_mut() else { return };
         let needed = trial.validation.as_ref().and_then(|it| Some([it.route, it.previous?]));
-        for loan in trial.loans.extract_if(.., |loan| !needed.is_some_and(|needed| needed.contains(&loan.route))) {
-            self.peer_ids.retire_spare(loan.sequence);
+        let is_needless = |loan: &mut Loan| !needed.is_some_and(|needed| needed.contains(&loan.route));
+        for loan in trial.loans.extract_if(.., is_needless).collect::<Vec<_>>() {
+            self.change_peer_id(cx, |ids| ids.retire_spare(loan.sequence));
         }
         self.path.tidy();
     }

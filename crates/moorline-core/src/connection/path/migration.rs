@@ -38,7 +38,7 @@ impl Connection {
         self.switch_to(cx, route);
         if route == validated {
             self.path.set_validated();
-            self.end_validation();
+            self.end_validation(cx);
             return true;
         }
         let earlier = self.path.trial().validation.take().filter(|earlier| earlier.route == route);
@@ -90,11 +90,11 @@ impl Connection {
 
     /// The client's newest non-probing packet came by the route in use.
     #[inline]
-    pub(in crate::connection) fn on_peer_stayed(&mut self, now: Instant) {
+    pub(in crate::connection) fn on_peer_stayed(&mut self, cx: &Context) {
         match self.path.validation() {
             None => {}
-            Some(validation) if validation.route == self.path.route => self.hurry_validation(now),
-            Some(_) => self.end_validation(),
+            Some(validation) if validation.route == self.path.route => self.hurry_validation(cx.now),
+            Some(_) => self.end_validation(cx),
         }
     }
 
@@ -134,7 +134,7 @@ impl Connection {
             self.former_socket = self.former_socket.filter(|_| !self.may_change_address());
             // The route may be the same and the socket new, so nothing of the old one is kept.
             self.path.trial().errands.clear();
-            self.end_validation();
+            self.end_validation(cx);
             self.adopt_id(cx, route, false, None);
             self.switch_to(cx, route);
             self.validate(cx.now, route, old);

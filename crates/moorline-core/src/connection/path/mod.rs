@@ -10,7 +10,7 @@ pub(super) use validation::PathPacket;
 
 use crate::{Instant, Route};
 use loans::Loan;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use validation::{Errand, Validation};
 
 const AMPLIFICATION: u32 = 3;
@@ -106,6 +106,11 @@ impl Path {
     #[inline]
     pub fn is_settled_on(&self, route: Route) -> bool {
         self.is_on(route) && (self.trial.is_none() || self.last_validated() == self.route)
+    }
+
+    pub fn sends_to(&self, remote: SocketAddr) -> bool {
+        let lent = self.trial.iter().flat_map(|trial| &trial.loans).map(|loan| loan.route);
+        lent.chain(self.validation().map(|it| it.route)).chain([self.route]).any(|route| route.remote == remote)
     }
 
     /// Changes our address under everything that is in progress, as a NAT does.

@@ -92,9 +92,9 @@ impl Connection {
         self.path.trial().validation.insert(validation)
     }
 
-    pub(super) fn end_validation(&mut self) {
+    pub(super) fn end_validation(&mut self, cx: &Context) {
         self.path.trial().validation = None;
-        self.end_loans();
+        self.end_loans(cx);
     }
 
     /// The peer is heard on a route that has not answered, so its response may have been lost. The next challenge
@@ -135,7 +135,7 @@ impl Connection {
         self.path.run_errand(Errand { route, id, frame: Frame::PathResponse(token), budget });
         // Only a server is ever drawn to a route that was probed.
         if self.side == Side::Client {
-            self.end_loans();
+            self.end_loans(cx);
         }
     }
 
@@ -149,12 +149,12 @@ impl Connection {
             return;
         }
         if padded {
-            self.end_validation();
+            self.end_validation(cx);
         } else if let Some(validation) = self.path.validation_mut().filter(|_| previous.is_some()) {
             // The address is real, but the path has yet to carry a full datagram (RFC 9000 8.2.1).
             (validation.next_challenge, validation.attempts) = (cx.now, 0);
             (validation.previous, validation.deadline) = (None, deadline);
-            self.end_loans();
+            self.end_loans(cx);
         }
         let Some(previous) = previous else { return };
         // Only now is it certain that nobody listens at the old address. If a mere copy from another
@@ -196,7 +196,7 @@ impl Connection {
         if self.side == Side::Client && self.path.last_validated() != self.path.route {
             self.local_ids.replace_all();
         }
-        self.end_validation();
+        self.end_validation(cx);
     }
 
     /// Path frames on the route in use count as in flight, and wait for the window (RFC 9002 7).
