@@ -36,7 +36,7 @@ from connections that it has just heard, and raises that share while the socket 
 |---|---|---|---|---|
 | Before | 19 (invalid run), 7 | 109,163, 34,732 | 30.7, 27.6 s | 660,000, 564,000 |
 | The path's fixes | 3, 1 | 2,546, 31,080 | 16.4, 17.8 s | 555,000, 520,000 |
-| And shedding, for 200 ms after any packet (HASH) | 0 | 1,110 | 7.0 s | 56,000 |
+| And shedding, for 200 ms after any packet (da8a688) | 0 | 1,110 | 7.0 s | 56,000 |
 | And shedding that fades over 250 ms (kept) | 0 | 1 | 5.1 s | 68,000 |
 
 With a fixed time, a probe was spared and the data that its ACK called for was dropped, round after round. Fading makes
