@@ -78,6 +78,7 @@ Where the checker was wrong, and what it says now:
 | Progress for all that was queued. | What is queued behind a close is refused. | Only what came before the close. |
 | A server heeds every true reset. | A balancer may give it to a sibling. | Only at the owner. |
 | A reset is heeded for the last recorded ID that was sent to. | A spare that is lent to a probe of another path is not the ID in use, and a client's first ID has no record. | The ID of the last datagram on the path that carries the data. |
+| A reset under the secret that the gateway had when the ID was first seen. | A delayed Handshake packet showed an ID after its gateway had come back with another secret. | The secret of the process that minted it. |
 | A handshake survives a silent rebinding. | RFC 9000 9 needs the address to hold still. | It counts as harm. |
 | No timeout with a packet unacknowledged. | Path challenges are not repeated for ever. | No timeout with a stream unsettled. |
 | A timeout counts from the last packet seen. | A paused worker has a stale clock, and an ended connection still sees packets. | From the worker's own reading, until the end. |

@@ -74,6 +74,8 @@ pub(super) struct Party {
     pub destination: Option<ConnectionId>,
     pub has_true_reset: bool,
     pub was_asked_for_reset: bool,
+    /// Its process's, once that is killed. An ID that it minted may be seen only later.
+    pub last_secrets: Option<Vec<Secret>>,
 }
 
 impl Party {

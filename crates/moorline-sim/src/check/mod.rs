@@ -196,7 +196,9 @@ impl Checker {
             }
             HostEvent::Killed => {
                 (machine.is_draining, machine.shut_down_at) = (false, machine.shut_down_at.min(now));
+                let secrets = machine.secrets.clone();
                 for end in residents {
+                    self.party_mut(end).last_secrets.get_or_insert_with(|| secrets.clone());
                     if !self.party(end).is_over() {
                         self.party_mut(end).life = Life::Lost;
                     }

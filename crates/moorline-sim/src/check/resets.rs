@@ -4,6 +4,7 @@ use super::deadlines::Deadline;
 use super::ledger::{Issued, Life};
 use super::{Checker, End, SLACK, Verdict, demand};
 use crate::world::Datagram;
+use moorline_core::keys::Secret;
 use moorline_core::wire::{ConnectionId, LOCAL_ID_LEN, Reader, ResetToken, TransportParameters};
 use moorline_core::{Instant, Side};
 
@@ -18,7 +19,8 @@ impl Checker {
             return Ok(());
         }
         self.party_mut(issuer).ids.insert(sequence, (id, token));
-        let secret = self.secret_for(issuer, &id);
+        let last_secrets = self.party(issuer).last_secrets.as_ref();
+        let secret = last_secrets.map_or_else(|| self.secret_for(issuer, &id), |secrets| secret_among(secrets, &id));
         let issued = Issued { issuer, sequence, id, token, secret, last_reset_at: Instant::default() };
         let is_new = self.issued.insert(id, issued).is_none() && self.tokens.insert(token.0, id).is_none();
         demand!(is_new, "P2 token", "{issuer}'s ID {sequence}, or its token, has been used before");
@@ -38,7 +40,7 @@ impl Checker {
 
     fn secret_for(&self, issuer: End, id: &ConnectionId) -> Option<[u8; 32]> {
         let machine = self.machines.get(&self.host_of(issuer)?)?;
-        machine.secrets.iter().find(|secret| secret.config_id == id[0] >> 5).map(|secret| secret.bytes)
+        secret_among(&machine.secrets, id)
     }
 
     fn reset_in(&self, datagram: &Datagram) -> Option<Issued> {
@@ -125,6 +127,10 @@ impl Checker {
         });
         peers.chain(party.ids.values().take(1).map(|(id, _)| self.issued[id].token)).collect()
     }
+}
+
+fn secret_among(secrets: &[Secret], id: &ConnectionId) -> Option<[u8; 32]> {
+    secrets.iter().find(|secret| secret.config_id == id[0] >> 5).map(|secret| secret.bytes)
 }
 
 fn has_short_header(datagram: &Datagram) -> bool {
