@@ -69,6 +69,4 @@ calls 22%, restart hints 3%, and the rest is spread over Initial keys, tokens, I
 Half of quiche's would need everything of ours to be nearly free. `handshake-cost.md` has the attempts inside TLS.
 Batching, above, was a wrong guess: we thought that cold code was the cost.
 
-For bulk the kernel takes 2.1 µs a packet, most of it segmenting and zeroing pages for loopback, and that alone is
-over half of MsQuic's total. Ours is 1.5 µs, of which the cipher is 0.45. Segmented sends, sends without a copy into
-the stream, and thinned ACKs (a sixth as many as quiche draws) are all in. Nothing else was tried.
+Bulk is in `cost-of-a-byte.md`, and the attempts on the kernel's share of a small packet are in `socket-edge.md`.
