@@ -75,7 +75,7 @@ quiche's server if the scratch socket is taken as answered. A move that the appl
 | Path packets are in flight | On the path in use they are recorded and wait for the window, which also bounds the records. On another path RFC 9000 9.4 forbids counting them. |
 | Probe backoff | No departure: the timer doubled, and keep-alives are allowed. But they passed a full window, which only a timeout's probes may. They now replace packets that a timeout has found overdue. That reads RFC 9002 6.2.4's "MAY mark any packets still in flight as lost" as holding after the timeout too. Sending nothing would leave a full window silent for as long as an outage had lasted. |
 | No ID on two paths | Each route borrows a spare. A server keeps the old ID until the new path answers, since going back needs it. |
-| `disable_active_migration`, and a client with no spare | The first version ended such a connection when its socket was replaced. The simulator failed 20 seeds in 1,710 for a needless end. The old socket now stays open, with a thread to wait on it. |
+| `disable_active_migration`, and a client with no spare | The first version ended such a connection when its socket was replaced. The simulator failed 20 seeds in 1,710 for a needless end. The old socket now stays open, with a thread to wait on it. At first the change came at the end of a worker's turn, so data that was sent after `rebind` could still use the old socket, which stalled quiche's server in one interop run of two. |
 | The preferred address | The same off-path validation as after going back. |
 | Only used IDs' tokens | The first version checked only the current ID's. One seed in 30,000 ignored a reset that a challenge had drawn. |
 | A close after a panic | It needs only the keys, and a packet's number is taken before it is sealed, so no nonce repeats. |

@@ -13,12 +13,18 @@ struct Relay {
     is_cut: AtomicBool,
     /// The client's address and the ID, for each of its packets with a short header.
     seen: Mutex<Vec<(SocketAddr, Vec<u8>)>>,
+    sizes: Mutex<Vec<(SocketAddr, usize)>>,
 }
 
 fn relay(server: SocketAddr) -> Arc<Relay> {
     let socket = UdpSocket::bind(ANY_PORT).unwrap();
     socket.set_read_timeout(Some(Duration::from_millis(50))).unwrap();
-    let relay = Arc::new(Relay { address: socket.local_addr().unwrap(), is_cut: false.into(), seen: Mutex::default() });
+    let relay = Arc::new(Relay {
+        address: socket.local_addr().unwrap(),
+        is_cut: false.into(),
+        seen: Mutex::default(),
+        sizes: Mutex::default(),
+    });
     let weak = Arc::downgrade(&relay);
     thread::spawn(move || {
         let (mut addresses, mut bytes) = ([server; 2], [0; 2000]);
@@ -26,6 +32,7 @@ fn relay(server: SocketAddr) -> Arc<Relay> {
             let Ok((len, from)) = socket.recv_from(&mut bytes) else { continue };
             if from != server && bytes[0] & 0x80 == 0 {
                 relay.seen.lock().unwrap().push((from, bytes[1..18].to_vec()));
+                relay.sizes.lock().unwrap().push((from, len));
             }
             if !relay.is_cut.load(Relaxed) {
                 let is_scouting = bytes[0] & 0x80 != 0 && bytes[1..5] != [0, 0, 0, 1];
@@ -83,5 +90,24 @@ fn a_connection_that_runs_out_of_ids_stays_on_its_socket_until_it_has_another() 
         });
         let seen = relay.seen.lock().unwrap();
         assert!(seen.iter().all(|(from, id)| seen.iter().all(|other| other.0 == *from || other.1 != *id)));
+    }
+}
+
+#[test]
+fn what_is_sent_after_a_rebind_never_leaves_from_the_old_socket() {
+    let server = server().serve(ANY_PORT, echo).unwrap();
+    let relay = relay(server.local_addr());
+    let client = client().bind(ANY_PORT).unwrap();
+    let phone = Phone::connect(&client, relay.address);
+    for _ in 0..10 {
+        // Small echoes let the last move finish, and bring a new ID.
+        (0..5).for_each(|_| phone.expect_echo(10));
+        let (old, before) = (client.local_addr(), relay.sizes.lock().unwrap().len());
+        client.rebind(ANY_PORT).unwrap();
+        phone.expect_echo(500);
+        // Path frames and MTU probes are larger, and all else is smaller.
+        let sizes = relay.sizes.lock().unwrap();
+        let sources = sizes[before..].iter().filter(|(_, size)| (500..1200).contains(size)).map(|(from, _)| *from);
+        assert_eq!(sources.map(|from| from == old).max(), Some(false));
     }
 }

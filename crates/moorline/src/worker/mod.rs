@@ -141,6 +141,7 @@ impl Worker {
         if self.meter.is_due(start) {
             self.report_load();
         }
+        self.change_socket();
         if self.ready.writable {
             self.port.resume(self.partition.metrics());
         }
@@ -161,7 +162,7 @@ impl Worker {
         self.replay_hints();
         let mut released = self.release_link();
         if let Some(rebinder) = &mut self.rebinder {
-            released |= rebinder.serve(self.now, &mut self.port, &mut self.partition, &mut self.outbox);
+            released |= rebinder.serve(self.now, &self.port, &mut self.partition, &mut self.outbox);
         }
         caught_up && handshakes_drained && handshakes_done && !released
     }
@@ -234,7 +235,14 @@ impl Worker {
         }
     }
 
+    fn change_socket(&mut self) {
+        if let Some(rebinder) = &mut self.rebinder {
+            rebinder.change_socket(&mut self.port, &mut self.partition, &mut self.outbox);
+        }
+    }
+
     fn flush(&mut self) {
+        self.change_socket();
         self.port.send(self.now, &mut self.outbox, self.partition.metrics());
     }
 

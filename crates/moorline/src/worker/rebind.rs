@@ -115,24 +115,29 @@ impl Rebinder {
         }
     }
 
-    /// The outbox must be empty, so that no packet leaves from a socket that it was not made for (RFC 9000 9.5).
     /// Returns whether the partition has been given anything to do.
-    pub(super) fn serve(&mut self, now: Instant, port: &mut Port, partition: &mut Partition, out: &mut Outbox) -> bool {
+    pub(super) fn serve(&mut self, now: Instant, port: &Port, partition: &mut Partition, out: &mut Outbox) -> bool {
         self.check(now, port, partition);
         let mut has_work = false;
         for former in &mut self.formers {
             has_work |= former.exchange(now, partition, out);
         }
-        let fresh = self.take_socket();
-        if fresh.is_some() || now - self.formers_reviewed >= FORMERS_REVIEW {
+        if now - self.formers_reviewed >= FORMERS_REVIEW {
             self.formers.retain(|former| partition.is_using(former.name));
             self.formers_reviewed = now;
         }
-        let Some(fresh) = fresh else { return has_work };
+        has_work
+    }
+
+    /// Goes over to a new socket, if one waits. The outbox is then lost: its packets may not leave from the new one
+    /// (RFC 9000 9.5), and may hold data that was sent after the old one was given up.
+    pub(super) fn change_socket(&mut self, port: &mut Port, partition: &mut Partition, out: &mut Outbox) {
+        let Some(fresh) = self.take_socket() else { return };
+        out.clear();
+        self.formers.retain(|former| partition.is_using(former.name));
         if let Err(error) = self.go_over(fresh, port, partition) {
             tracing::warn!(%error, "a change of socket failed");
         }
-        true
     }
 
     fn take_socket(&self) -> Option<Socket> {
