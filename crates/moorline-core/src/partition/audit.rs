@@ -58,7 +58,7 @@ impl Partition {
         let mut woken = self.residents.is_queued(slot) || !self.cx.endpoint.directory().has_operations(key);
         if !woken {
             self.collect_mail();
-            woken = self.residents.is_queued(slot) || self.linger.holds(slot) || !self.residents.holds(key);
+            woken = self.residents.is_queued(slot) || self.posts.holds(slot) || !self.residents.holds(key);
         }
         let filed = self.residents.is_filed_rightly(slot, self.cx.now);
         let (mut sound, overdue) = (true, self.upkeep.overdue_secrets(&self.cx));

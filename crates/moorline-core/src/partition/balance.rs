@@ -12,8 +12,9 @@ const GAP_PERMILLE: f64 = 35.0;
 const WIDE_GAP_PERMILLE: f64 = 150.0;
 /// Loads are averaged over about this many reports, so that one download moves nobody.
 const SMOOTHING: f64 = 16.0;
-/// Busy time stops at the whole of it, so a partition whose work waits this long counts as a wide gap busier.
-const BEHIND: Micros = 20 * MILLISECOND;
+/// Busy time stops at the whole of it, so work that waits counts too: about what its sharing of packets saves.
+const DELAY_PER_PERMILLE: Micros = 60;
+const DELAY_COUNTED_MAX: Micros = 15 * MILLISECOND;
 const CANDIDATES: usize = 512;
 /// A connection's work says little until it has been counted this long.
 const OBSERVED_MIN: Micros = 200 * MILLISECOND;
@@ -69,8 +70,8 @@ impl Partition {
         self.balance.loads.resize(endpoint.partitions(), 0.0);
         for (index, smoothed) in self.balance.loads.iter_mut().enumerate() {
             let metrics = endpoint.metrics(index);
-            let penalty = if metrics.get(Metric::QueueDelayMicros) >= BEHIND { WIDE_GAP_PERMILLE } else { 0.0 };
-            *smoothed += (metrics.get(Metric::LoadPermille) as f64 + penalty - *smoothed) / SMOOTHING;
+            let behind = metrics.get(Metric::QueueDelayMicros).min(DELAY_COUNTED_MAX) / DELAY_PER_PERMILLE;
+            *smoothed += ((metrics.get(Metric::LoadPermille) + behind) as f64 - *smoothed) / SMOOTHING;
         }
         let elapsed = now - self.balance.last_check;
         if elapsed < CHECK_EVERY || !endpoint.config().balance_load || !self.may_move() {

@@ -233,6 +233,11 @@ impl<O: Queued, M> Directory<O, M> {
         self.state(key).is_some_and(|state| state.has(State::SCHEDULED))
     }
 
+    /// The same for whichever connection has the slot.
+    pub fn is_slot_scheduled(&self, slot: u32) -> bool {
+        self.slot(slot).is_some_and(|slot| slot.state().has(State::SCHEDULED))
+    }
+
     /// Looks in the queue itself, for the auditor.
     pub fn has_operations(&self, key: Key) -> bool {
         self.lock(key).is_some_and(|(_, _, queue)| !queue.operations.is_empty())

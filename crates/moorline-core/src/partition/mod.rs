@@ -11,7 +11,7 @@ mod directory;
 mod drain;
 mod endpoint;
 mod handle;
-mod linger;
+mod posts;
 mod reset_tokens;
 mod resets;
 mod residents;
@@ -43,8 +43,8 @@ use std::sync::Arc;
 
 /// Turns in one call of [`Partition::run`], so that the sockets are never left for long.
 const TURNS_PER_RUN: usize = 256;
-/// With more newcomers than this waiting, the thread is busy whatever its established connections do.
-const HANDSHAKES_FILL_SPARE_TIME: usize = 16;
+/// About one outbox.
+const POSTS_PER_RUN: usize = 64;
 const SPARE_TIME_BELOW_PERMILLE: u32 = 650;
 
 /// How a partition's thread is coping, as that thread measures it.
@@ -74,7 +74,7 @@ pub struct Partition {
     rush_until: Instant,
     load: Load,
     shed_permille: u16,
-    linger: linger::Linger,
+    posts: posts::Posts,
     upkeep: upkeep::Upkeep,
     sweep: audit::Sweep,
     balance: balance::Balance,
@@ -121,7 +121,7 @@ impl Partition {
             rush_until: Instant::default(),
             load: Load::default(),
             shed_permille: 0,
-            linger: linger::Linger::default(),
+            posts: posts::Posts::default(),
             upkeep: upkeep::Upkeep::new(first_epoch),
             sweep: audit::Sweep::default(),
             balance: balance::Balance::default(),
@@ -133,8 +133,27 @@ impl Partition {
     /// Takes mail, fires timers and gives connections their turns, until `out` is full or a bounded
     /// amount of work is done. Returns true if there is more: send the outbox and call again.
     pub fn run(&mut self, now: Instant, out: &mut Outbox) -> bool {
+        self.give_turns(now, POSTS_PER_RUN, out) || self.has_posts()
+    }
+
+    /// Like [`Self::run`], but messages from [`ConnectionRef::post`] are left to wait, for up to 20 ms, and are not
+    /// counted as more to do. Use it while datagrams wait to be read: messages that wait come to share packets.
+    pub fn run_pressing(&mut self, now: Instant, out: &mut Outbox) -> bool {
+        self.give_turns(now, 0, out)
+    }
+
+    /// Whether posted messages wait for [`Self::run`].
+    pub fn has_posts(&self) -> bool {
+        !self.posts.is_empty()
+    }
+
+    fn give_turns(&mut self, now: Instant, posts: usize, out: &mut Outbox) -> bool {
         self.advance_to(now);
         self.collect_mail();
+        // Any other turn takes a post along, and then this one is not needed.
+        let directory = self.cx.endpoint.directory();
+        let posted = self.posts.take(self.cx.now, posts).filter(|&slot| directory.is_slot_scheduled(slot));
+        posted.for_each(|slot| self.residents.schedule(slot));
         self.residents.schedule_due(self.cx.now);
         self.keep_to_budget();
         self.shuffle();
@@ -157,8 +176,7 @@ impl Partition {
         delivery.mail.drain(..).for_each(|mail| self.on_mail(mail));
         // A wake-up for a connection that has moved on is not needed: it got a turn when it arrived.
         delivery.wakes.drain(..).for_each(|slot| self.residents.schedule(slot));
-        delivery.posts.drain(..).for_each(|slot| self.linger.push(self.cx.now, slot));
-        self.linger.take_due(self.cx.now).for_each(|slot| self.residents.schedule(slot));
+        delivery.posts.drain(..).for_each(|slot| self.posts.push(self.cx.now, slot));
         self.delivery = delivery;
     }
 
@@ -184,18 +202,22 @@ impl Partition {
 
     /// When [`Self::run`] next has something to do, if nothing arrives first.
     pub fn next_deadline(&self) -> Instant {
-        if !self.residents.ready().is_empty() {
+        if self.has_turns_to_give() {
             return self.cx.now;
         }
         let drain = self.drain.as_ref().map_or(Instant::NEVER, |drain| drain.next_step);
-        let timers = self.residents.next_deadline().min(self.linger.deadline()).min(self.budget_deadline());
+        let timers = self.residents.next_deadline().min(self.budget_deadline());
         timers.min(self.sweep.due).min(self.shuffle_deadline()).min(drain)
+    }
+
+    fn has_turns_to_give(&self) -> bool {
+        !self.residents.ready().is_empty() || self.has_posts()
     }
 
     /// Returns true if the thread may sleep until [`Self::next_deadline`] or a datagram, in which case
     /// mail will call its waker. A thread that only pauses should not call this, and is then not woken.
     pub fn prepare_to_sleep(&mut self) -> bool {
-        let idle = self.residents.ready().is_empty() && self.waiting.is_empty();
+        let idle = !self.has_turns_to_give() && self.waiting.is_empty();
         idle && self.cx.endpoint.directory().prepare_to_sleep(self.cx.partition)
     }
 
@@ -207,10 +229,9 @@ impl Partition {
     /// Reports how the thread is coping. About every 50 ms is enough.
     pub fn set_load(&mut self, load: Load) {
         self.load = load;
-        self.linger.adapt(load, self.waiting.len() > HANDSHAKES_FILL_SPARE_TIME);
         self.cx.has_time_to_spare = load.busy_permille < SPARE_TIME_BELOW_PERMILLE;
         self.cx.metrics.set(Metric::LoadPermille, load.busy_permille.into());
-        self.cx.metrics.set(Metric::QueueDelayMicros, load.queue_delay);
+        self.cx.metrics.set(Metric::QueueDelayMicros, load.queue_delay.max(self.posts.longest_wait(self.cx.now)));
         self.balance_load();
     }
 

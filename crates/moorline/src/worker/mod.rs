@@ -151,13 +151,13 @@ impl Worker {
         let (mut drained, mut backlog) = (!self.ready.established, Backlog::None);
         for _ in 0..ESTABLISHED_BATCHES {
             drained = drained || !self.receive(Lane::Established);
-            backlog = self.run_partition();
+            backlog = self.run_partition(drained);
             if drained {
                 break;
             }
         }
         self.meter.note_turn(start, self.now, drained, backlog == Backlog::Crowd);
-        let caught_up = drained && backlog == Backlog::None;
+        let caught_up = drained && backlog == Backlog::None && !self.partition.has_posts();
         let handshakes_done = self.start_handshakes(caught_up, self.now - start);
         self.replay_hints();
         let mut released = self.release_link();
@@ -188,10 +188,12 @@ impl Worker {
         delivered
     }
 
-    fn run_partition(&mut self) -> Backlog {
+    /// Posts get one outbox each time that the socket is empty, so that any backlog forms among them.
+    fn run_partition(&mut self, with_posts: bool) -> Backlog {
         let mut transmits = 0;
-        for _ in 0..RUNS_PER_BATCH {
-            let more = self.partition.run(self.now, &mut self.outbox);
+        for round in 0..RUNS_PER_BATCH {
+            let run = if with_posts && round == 0 { Partition::run } else { Partition::run_pressing };
+            let more = run(&mut self.partition, self.now, &mut self.outbox);
             transmits = self.outbox.transmits().len();
             self.flush();
             self.now = sys::now();
@@ -216,11 +218,11 @@ impl Worker {
             self.rhythm.note_handshake(self.now - began);
         }
         self.handshake_credit = allowed - (self.now - start) as i64;
-        let backlog = self.run_partition();
+        let backlog = self.run_partition(false);
         if time_to_spare {
             self.meter.note_spare(self.now - start);
         }
-        backlog == Backlog::None && self.partition.handshakes_waiting() == 0
+        backlog == Backlog::None && !self.partition.has_posts() && self.partition.handshakes_waiting() == 0
     }
 
     fn replay_hints(&mut self) {
