@@ -122,6 +122,17 @@ impl Outbox {
         self.commit(route, ecn, datagram.len());
     }
 
+    /// Moves all of `other` to the end of this one.
+    pub fn append(&mut self, other: &mut Self) {
+        let start = self.used;
+        self.space(other.used).copy_from_slice(&other.buffer[..other.used]);
+        self.used += other.used;
+        let moved = |train: Train| Train { range: start + train.range.start..start + train.range.end, ..train };
+        self.trains.extend(other.trains.drain(..).map(moved));
+        self.end_train();
+        other.clear();
+    }
+
     /// Makes the next datagram start a new transmit. Between loopback or virtual interfaces a train
     /// stays whole, and is steered by its first datagram, so it must not mix connections.
     pub fn end_train(&mut self) {

@@ -3,7 +3,7 @@
 use crate::bind::{BindError, Settings, shared_builder_methods};
 use crate::hints::{Hints, OwnFile};
 use crate::sys::{self, AddressLock};
-use crate::worker::{Crew, Port, Worker};
+use crate::worker::{Crew, Port, Relief, Worker};
 use moorline_core::keys::{Identity, Keyring};
 use moorline_core::tls::ServerTls;
 use moorline_core::{ConfigError, Endpoint, Metric, Service};
@@ -98,10 +98,12 @@ impl ServerBuilder {
         let recorder = hints.as_ref().map(|hints| hints.recorder.clone());
         let (hint_file, replays) = hints.map(|hints| (hints.file, hints.replays)).unzip();
         let mut replays = replays.into_iter().flatten();
+        let mut reliefs = Relief::among(self.settings.workers);
         let workers = partitions.into_iter().zip(backends).map(|(partition, backend)| {
             let port = Port::new((self.settings.decorate)(backend), self.settings.receive_size_max(), None);
             let mut worker = Worker::new(partition, port);
             (worker.replay, worker.recorder) = (replays.next(), recorder.clone());
+            worker.relief = reliefs.next();
             worker
         });
         let crew = Crew::start(endpoint, wakers, workers.collect(), self.settings.pin).map_err(failed)?;

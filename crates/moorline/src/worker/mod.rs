@@ -8,6 +8,7 @@ mod former;
 mod load;
 mod port;
 mod rebind;
+mod relief;
 mod rhythm;
 mod scout;
 mod sender;
@@ -15,6 +16,7 @@ mod sender;
 pub(crate) use crew::Crew;
 pub(crate) use port::Port;
 pub(crate) use rebind::{Bindings, Rebinder};
+pub(crate) use relief::Relief;
 
 use crate::hints::{Recorder, Replay};
 use crate::sys::{self, Lane, Ready};
@@ -62,6 +64,8 @@ pub(crate) struct Worker {
     pub recorder: Option<Arc<Recorder>>,
     /// A client's way to a new socket.
     pub rebinder: Option<Rebinder>,
+    /// A server's way to share its sending.
+    pub relief: Option<Relief>,
     outbox: Outbox,
     now: Instant,
     ready: Ready,
@@ -82,6 +86,7 @@ impl Worker {
             replay: None,
             recorder: None,
             rebinder: None,
+            relief: None,
             outbox: Outbox::default(),
             now,
             ready: Ready::ALL,
@@ -124,6 +129,9 @@ impl Worker {
     fn step(&mut self, signals: &Signals) -> bool {
         let caught_up = self.turn();
         let finished = self.partition.is_finished();
+        if let Some(relief) = self.relief.as_ref().filter(|_| caught_up || finished) {
+            relief.finish(|outbox| self.port.send(self.now, outbox, self.partition.metrics()));
+        }
         signals.set_finished(self.partition.index(), finished);
         if finished && signals.is_stopping() {
             return false;
@@ -245,7 +253,11 @@ impl Worker {
 
     fn flush(&mut self) {
         self.change_socket();
-        self.port.send(self.now, &mut self.outbox, self.partition.metrics());
+        let mut send = |outbox: &mut Outbox| self.port.send(self.now, outbox, self.partition.metrics());
+        match &self.relief {
+            Some(relief) => relief.flush(self.now, self.partition.has_posts(), &mut self.outbox, send),
+            None => send(&mut self.outbox),
+        }
     }
 
     fn report_load(&mut self) {
@@ -266,6 +278,7 @@ impl Worker {
             self.write_hints();
         }
         match rest {
+            Rest::Pause(_) | Rest::Skip if self.help() => {}
             Rest::Pause(pause) => thread::sleep(Duration::from_micros(pause)),
             Rest::Sleep if self.partition.prepare_to_sleep() => {
                 self.ready = self.port.sleep(self.now, self.deadline(), self.partition.metrics());
@@ -275,6 +288,11 @@ impl Worker {
         let now = sys::now();
         self.meter.note_spare(now - self.now);
         (self.now, self.awake_since) = (now, (now, traffic));
+    }
+
+    fn help(&mut self) -> bool {
+        let send = |outbox: &mut Outbox| self.port.send(self.now, outbox, self.partition.metrics());
+        self.relief.as_ref().is_some_and(|relief| relief.help(self.now, send))
     }
 
     fn deadline(&self) -> Instant {
