@@ -84,6 +84,12 @@ impl RangeSet {
         if self.0.spilled() { (self.0.capacity() * size_of::<Range<u64>>()) as u64 } else { 0 }
     }
 
+    pub fn prefetch(&self) {
+        if self.0.spilled() {
+            crate::prefetch::prefetch(&self.0[self.0.len().saturating_sub(2)..]);
+        }
+    }
+
     pub fn shrink(&mut self) {
         self.0.shrink_to_fit();
     }

@@ -137,6 +137,7 @@ impl Connection {
     /// Starts to load what the connection points to, and will probably use next.
     pub fn prefetch_parts(&self, next_use: Use) {
         self.space.sent.prefetch(next_use);
+        self.space.received.prefetch();
         self.streams.prefetch();
         match (next_use, &self.keys, &self.handler) {
             (Use::Packet, Some(keys), Some(handler)) => {
@@ -146,6 +147,11 @@ impl Connection {
             (Use::Turn, Some(keys), _) => keys.prefetch_for_sealing(),
             _ => {}
         }
+    }
+
+    /// The same for what those parts point to.
+    pub fn prefetch_buffers(&self, next_use: Use) {
+        self.streams.prefetch_buffer(next_use);
     }
 
     /// A busy connection keeps its emptied buffers until the auditor comes. A quiet one holds none.

@@ -4,14 +4,15 @@ use super::directory::Key;
 use super::endpoint::Mail;
 use super::wheel::Wheel;
 use crate::connection::{Connection, Context, Next, Use};
-use crate::prefetch::prefetch;
+use crate::prefetch::{Lines, prefetch};
 use crate::{Code, Instant, Metric, Outbox};
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 /// A connection takes longer to serve than memory takes to answer, so a short lead is enough.
-const STATE_AHEAD: usize = 2;
-const PARTS_AHEAD: usize = 1;
+const STATE_AHEAD: usize = 3;
+const PARTS_AHEAD: usize = 2;
+const BUFFERS_AHEAD: usize = 1;
 
 /// What the partition notes about a connection. It travels with it.
 pub(crate) struct Bookkeeping {
@@ -114,20 +115,22 @@ impl Residents {
     }
 
     /// Called before each of a run of connections is used, with the slot that is `n` places ahead.
-    /// Each is loaded in two steps, since the second needs the pointers that the first brings.
+    /// Each is loaded in three steps, since each needs the pointers that the last one brought.
     #[inline]
-    pub fn look_ahead(&self, cx: &Context, next_use: Use, starting: bool, slot_at: impl Fn(usize) -> Option<u32>) {
+    pub fn look_ahead(&self, cx: &mut Context, next_use: Use, starting: bool, slot_at: impl Fn(usize) -> Option<u32>) {
         let newly_within = |distance| (if starting { 0 } else { distance }..=distance).filter_map(&slot_at);
         for slot in newly_within(STATE_AHEAD) {
-            if let Some(connection) = self.get(slot) {
-                prefetch(connection);
-            }
+            cx.upcoming.load();
+            cx.upcoming = self.get(slot).map(Lines::of).unwrap_or_default();
             self.wheel.prefetch(slot);
             cx.endpoint.directory().prefetch(slot);
         }
         newly_within(PARTS_AHEAD)
             .filter_map(|slot| self.get(slot))
             .for_each(|connection| connection.prefetch_parts(next_use));
+        newly_within(BUFFERS_AHEAD)
+            .filter_map(|slot| self.get(slot))
+            .for_each(|connection| connection.prefetch_buffers(next_use));
     }
 
     /// Gives the connection at the head of the run queue its turn. Returns false if there is none.

@@ -58,6 +58,10 @@ impl Default for ReceivedPackets {
 }
 
 impl ReceivedPackets {
+    pub fn prefetch(&self) {
+        self.ranges.prefetch();
+    }
+
     /// One more than the largest received.
     pub fn expected(&self) -> u64 {
         self.ranges.last().map_or(0, |last| last.end)

@@ -3,7 +3,7 @@
 use super::repeat::IN_FLIGHT_MAX;
 use super::rtt::Rtt;
 use crate::connection::Use;
-use crate::prefetch::{prefetch, prefetch_after};
+use crate::prefetch::{Lines, prefetch};
 use crate::wire::{Frame, Writer};
 use crate::{Code, Direction, Instant, MILLISECOND, StreamId, TransportError};
 use smallvec::SmallVec;
@@ -194,7 +194,7 @@ impl SentPackets {
     pub fn prefetch(&self, next_use: Use) {
         match (next_use, self.in_flight.back()) {
             (Use::Packet, _) => self.in_flight.iter().take(PREFETCHED_MAX).for_each(prefetch),
-            (Use::Turn, Some(last)) => prefetch_after(std::slice::from_ref(last)),
+            (Use::Turn, Some(last)) => Lines::after(std::slice::from_ref(last), size_of::<SentPacket>()).load(),
             (Use::Turn, None) => {}
         }
     }

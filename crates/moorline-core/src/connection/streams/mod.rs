@@ -27,6 +27,7 @@ pub(crate) use receive::{Growth, over_budget};
 pub(crate) use send_buffer::{SendBuffer, Source};
 pub use writer::StreamWriter;
 
+use super::Use;
 use super::recovery::Notice;
 use crate::prefetch::prefetch;
 use crate::wire::TransportParameters;
@@ -160,6 +161,12 @@ impl Streams {
 
     pub fn prefetch(&self) {
         self.recent.iter().filter_map(|&position| self.table.streams().get(position as usize)).for_each(prefetch);
+    }
+
+    pub fn prefetch_buffer(&self, next_use: Use) {
+        if let Some(stream) = self.table.streams().get(self.recent[0] as usize) {
+            stream.send.prefetch(next_use);
+        }
     }
 
     fn update_all(&mut self, mut change: impl FnMut(&mut Stream)) {

@@ -5,6 +5,7 @@
 
 use super::send_buffer::{SendBuffer, Source};
 use super::writer::WriterHold;
+use crate::connection::Use;
 use crate::connection::recovery::{FrameSink, Notice, SentFrame};
 use crate::wire::{self, Frame};
 use crate::{SendError, StreamId};
@@ -57,6 +58,10 @@ impl SendHalf {
             writer_waits: false,
             priority: 0,
         }
+    }
+
+    pub fn prefetch(&self, next_use: Use) {
+        self.buffer.prefetch(next_use);
     }
 
     pub fn sent(&self) -> u64 {

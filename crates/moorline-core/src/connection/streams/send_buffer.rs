@@ -1,5 +1,7 @@
 //! The bytes of one stream from the first unacknowledged to the last written.
 
+use crate::connection::Use;
+use crate::prefetch::Lines;
 use crate::range_set::RangeSet;
 use bytes::Bytes;
 use std::collections::VecDeque;
@@ -9,6 +11,8 @@ use std::ops::Range;
 const CHUNK_MIN: usize = 2048;
 /// Copies are cut to this size. They are freed sooner, and allocators keep megabytes for each larger size in use.
 const COPY_MAX: usize = 8192;
+/// About one message.
+const PREFETCHED_MAX: usize = 160;
 
 /// Bytes that a caller offers, either borrowed or already shareable.
 pub(crate) enum Source<'a> {
@@ -72,6 +76,16 @@ impl Bulk {
 }
 
 impl SendBuffer {
+    /// A turn appends to the tail. An acknowledgement moves what is left of it to the front.
+    pub fn prefetch(&self, next_use: Use) {
+        let room = self.tail.capacity() - self.tail.len();
+        match next_use {
+            _ if self.tail.capacity() == 0 => {}
+            Use::Turn => Lines::after(&self.tail, room.min(PREFETCHED_MAX)).load(),
+            Use::Packet => {}
+        }
+    }
+
     pub fn end(&self) -> u64 {
         self.end
     }
