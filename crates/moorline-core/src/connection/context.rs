@@ -4,7 +4,6 @@ use super::ids::Stamp;
 use super::recovery::SentPacket;
 use crate::keys::FleetKeys;
 use crate::partition::Key;
-use crate::prefetch::Lines;
 use crate::wire::ConnectionId;
 use crate::{Endpoint, Instant, Metrics, Route, Service};
 use rand::rngs::StdRng;
@@ -34,9 +33,6 @@ pub(crate) struct Context {
     pub former_outboxes: Vec<(crate::FormerSocket, crate::Outbox)>,
     /// Scratch space for processing an ACK.
     pub acked: Vec<SentPacket>,
-    /// A connection whose turn is near. It is loaded beside a cipher call, since a processor stalls if
-    /// asked for more than about 24 lines at once, and the start of a turn asks for nearly that many.
-    pub upcoming: Lines,
 }
 
 impl Context {

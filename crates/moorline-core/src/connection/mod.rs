@@ -149,9 +149,12 @@ impl Connection {
         }
     }
 
-    /// The same for what those parts point to.
-    pub fn prefetch_buffers(&self, next_use: Use) {
-        self.streams.prefetch_buffer(next_use);
+    /// Brings the connection itself into the nearest cache, and starts on what its parts point to.
+    pub fn prefetch_last(&self, next_use: Use) {
+        crate::prefetch::prefetch(self);
+        if let Use::Turn = next_use {
+            self.streams.prefetch_buffer();
+        }
     }
 
     /// A busy connection keeps its emptied buffers until the auditor comes. A quiet one holds none.

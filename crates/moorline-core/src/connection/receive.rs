@@ -182,7 +182,6 @@ impl Connection {
         arrival: Arrival,
     ) -> Result<bool, TransportError> {
         let Some(opened) = self.open(cx, level, packet, number_offset, arrival)? else { return Ok(false) };
-        cx.upcoming.load();
         let Some(received) = self.space(level).map(|space| &space.received) else { return Ok(true) };
         let (number, frames) = (opened.number, &packet[opened.payload]);
         if received.is_duplicate(number) {

@@ -331,7 +331,6 @@ impl Connection {
             (draft.end(), draft);
         let (size, frames) = (end - start, &datagram[payload]);
         self.tap(cx.now, |_| TapEvent::Sent(TapPacket { level, number, size, route, frames }));
-        cx.upcoming.load();
         let (packet, number_offset) = (&mut datagram[start..end], number_offset - start);
         if let Some(early) = self.early_level(level) {
             wire::set_long_length(packet, number_offset);

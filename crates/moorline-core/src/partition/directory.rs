@@ -190,6 +190,7 @@ impl<O: Queued, M> Directory<O, M> {
     /// Locks the slot, if the connection exists.
     fn lock(&self, key: Key) -> Option<(&Slot<O>, State, Locked<'_, O>)> {
         let slot = self.slot(key.slot)?;
+        crate::prefetch::prefetch(slot);
         let queue = lock(&slot.queue);
         Some((slot, self.state(key)?, queue))
     }

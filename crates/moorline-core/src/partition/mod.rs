@@ -112,7 +112,6 @@ impl Partition {
                 silent_server: None,
                 former_outboxes: Vec::new(),
                 acked: Vec::new(),
-                upcoming: Default::default(),
             },
             residents: Residents::new(),
             delivery: Delivery::default(),
@@ -161,7 +160,7 @@ impl Partition {
         self.continue_drain();
         for turn in 0..TURNS_PER_RUN {
             self.residents
-                .look_ahead(&mut self.cx, Use::Turn, turn == 0, |ahead| self.residents.ready().get(ahead).copied());
+                .look_ahead(&self.cx, Use::Turn, turn == 0, |ahead| self.residents.ready().get(ahead).copied());
             if out.is_full() || !self.residents.run_next(&mut self.cx, out) {
                 break;
             }

@@ -4,7 +4,7 @@ use super::directory::Key;
 use super::endpoint::Mail;
 use super::wheel::Wheel;
 use crate::connection::{Connection, Context, Next, Use};
-use crate::prefetch::{Lines, prefetch};
+use crate::prefetch::{prefetch, prefetch_from_afar};
 use crate::{Code, Instant, Metric, Outbox};
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -117,11 +117,10 @@ impl Residents {
     /// Called before each of a run of connections is used, with the slot that is `n` places ahead.
     /// Each is loaded in three steps, since each needs the pointers that the last one brought.
     #[inline]
-    pub fn look_ahead(&self, cx: &mut Context, next_use: Use, starting: bool, slot_at: impl Fn(usize) -> Option<u32>) {
+    pub fn look_ahead(&self, cx: &Context, next_use: Use, starting: bool, slot_at: impl Fn(usize) -> Option<u32>) {
         let newly_within = |distance| (if starting { 0 } else { distance }..=distance).filter_map(&slot_at);
         for slot in newly_within(STATE_AHEAD) {
-            cx.upcoming.load();
-            cx.upcoming = self.get(slot).map(Lines::of).unwrap_or_default();
+            self.get(slot).into_iter().for_each(prefetch_from_afar);
             self.wheel.prefetch(slot);
             cx.endpoint.directory().prefetch(slot);
         }
@@ -130,7 +129,7 @@ impl Residents {
             .for_each(|connection| connection.prefetch_parts(next_use));
         newly_within(BUFFERS_AHEAD)
             .filter_map(|slot| self.get(slot))
-            .for_each(|connection| connection.prefetch_buffers(next_use));
+            .for_each(|connection| connection.prefetch_last(next_use));
     }
 
     /// Gives the connection at the head of the run queue its turn. Returns false if there is none.

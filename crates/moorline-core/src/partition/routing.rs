@@ -41,7 +41,7 @@ impl Partition {
                 *id = self.decode(datagram.bytes).inspect(|id| self.residents.prefetch_seat(id.slot));
             }
             for (index, datagram) in batch.iter_mut().enumerate() {
-                self.residents.look_ahead(&mut self.cx, Use::Packet, index == 0, |ahead| {
+                self.residents.look_ahead(&self.cx, Use::Packet, index == 0, |ahead| {
                     Some(ids.get(index + ahead)?.as_ref()?.slot)
                 });
                 if keys::is_envelope(datagram.bytes) {

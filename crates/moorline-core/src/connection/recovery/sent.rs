@@ -3,7 +3,7 @@
 use super::repeat::IN_FLIGHT_MAX;
 use super::rtt::Rtt;
 use crate::connection::Use;
-use crate::prefetch::{Lines, prefetch};
+use crate::prefetch::{prefetch, prefetch_after};
 use crate::wire::{Frame, Writer};
 use crate::{Code, Direction, Instant, MILLISECOND, StreamId, TransportError};
 use smallvec::SmallVec;
@@ -194,7 +194,7 @@ impl SentPackets {
     pub fn prefetch(&self, next_use: Use) {
         match (next_use, self.in_flight.back()) {
             (Use::Packet, _) => self.in_flight.iter().take(PREFETCHED_MAX).for_each(prefetch),
-            (Use::Turn, Some(last)) => Lines::after(std::slice::from_ref(last), size_of::<SentPacket>()).load(),
+            (Use::Turn, Some(last)) => prefetch_after(std::slice::from_ref(last), size_of::<SentPacket>()),
             (Use::Turn, None) => {}
         }
     }
@@ -245,9 +245,19 @@ impl SentPackets {
                 return Err(Code::PROTOCOL_VIOLATION.because("an acknowledgement of a packet never sent"));
             }
             self.acked_below = self.acked_below.max(range.end);
-            let first = self.in_flight.partition_point(|packet| packet.number < range.start);
-            let past = self.in_flight.partition_point(|packet| packet.number < range.end);
-            acked.extend(self.in_flight.drain(first..past).rev());
+            match (self.in_flight.front(), self.in_flight.back()) {
+                (Some(oldest), Some(newest)) if range.contains(&oldest.number) && range.contains(&newest.number) => {
+                    while let Some(packet) = self.in_flight.pop_back() {
+                        acked.push(packet);
+                    }
+                }
+                (Some(oldest), _) if oldest.number < range.end => {
+                    let first = self.in_flight.partition_point(|packet| packet.number < range.start);
+                    let past = self.in_flight.partition_point(|packet| packet.number < range.end);
+                    acked.extend(self.in_flight.drain(first..past).rev());
+                }
+                _ => {}
+            }
         }
         Ok(())
     }

@@ -69,7 +69,7 @@ impl Streams {
     }
 
     fn open_position(&self, id: StreamId) -> Result<usize, SendError> {
-        let position = self.table.position(id).ok_or(SendError::NotOpen)?;
+        let position = self.position(id).ok_or(SendError::NotOpen)?;
         self.table.streams()[position].send.check_open().map(|()| position)
     }
 

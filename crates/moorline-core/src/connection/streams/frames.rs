@@ -181,7 +181,7 @@ impl Streams {
 
     pub fn front_run(&self) -> Option<Run> {
         let (stream, len) = self.departures.front()?;
-        let position = self.table.position(stream)?;
+        let position = self.position(stream)?;
         Some(Run { stream, offset: self.table.streams()[position].send.sent(), len, position })
     }
 

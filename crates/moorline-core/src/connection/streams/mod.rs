@@ -27,7 +27,6 @@ pub(crate) use receive::{Growth, over_budget};
 pub(crate) use send_buffer::{SendBuffer, Source};
 pub use writer::StreamWriter;
 
-use super::Use;
 use super::recovery::Notice;
 use crate::prefetch::prefetch;
 use crate::wire::TransportParameters;
@@ -124,9 +123,15 @@ impl Streams {
         ];
     }
 
+    #[inline]
+    fn position(&self, id: StreamId) -> Option<usize> {
+        let is_there = |&position: &usize| self.table.streams().get(position).is_some_and(|stream| stream.id == id);
+        Some(self.recent[0] as usize).filter(is_there).or_else(|| self.table.position(id))
+    }
+
     /// The only way to change a stream. Returns `None` if it is not open.
     fn update<R>(&mut self, id: StreamId, change: impl FnOnce(&mut Stream) -> R) -> Option<R> {
-        Some(self.update_at(self.table.position(id)?, change))
+        Some(self.update_at(self.position(id)?, change))
     }
 
     #[inline]
@@ -163,9 +168,9 @@ impl Streams {
         self.recent.iter().filter_map(|&position| self.table.streams().get(position as usize)).for_each(prefetch);
     }
 
-    pub fn prefetch_buffer(&self, next_use: Use) {
+    pub fn prefetch_buffer(&self) {
         if let Some(stream) = self.table.streams().get(self.recent[0] as usize) {
-            stream.send.prefetch(next_use);
+            stream.send.prefetch();
         }
     }
 
@@ -174,7 +179,7 @@ impl Streams {
     }
 
     fn get(&self, id: StreamId) -> Option<&Stream> {
-        Some(&self.table.streams()[self.table.position(id)?])
+        Some(&self.table.streams()[self.position(id)?])
     }
 
     fn insert(&mut self, id: StreamId) {

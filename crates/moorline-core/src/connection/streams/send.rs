@@ -5,7 +5,6 @@
 
 use super::send_buffer::{SendBuffer, Source};
 use super::writer::WriterHold;
-use crate::connection::Use;
 use crate::connection::recovery::{FrameSink, Notice, SentFrame};
 use crate::wire::{self, Frame};
 use crate::{SendError, StreamId};
@@ -60,8 +59,8 @@ impl SendHalf {
         }
     }
 
-    pub fn prefetch(&self, next_use: Use) {
-        self.buffer.prefetch(next_use);
+    pub fn prefetch(&self) {
+        self.buffer.prefetch();
     }
 
     pub fn sent(&self) -> u64 {

@@ -1,7 +1,6 @@
 //! The bytes of one stream from the first unacknowledged to the last written.
 
-use crate::connection::Use;
-use crate::prefetch::Lines;
+use crate::prefetch::prefetch_after;
 use crate::range_set::RangeSet;
 use bytes::Bytes;
 use std::collections::VecDeque;
@@ -76,13 +75,9 @@ impl Bulk {
 }
 
 impl SendBuffer {
-    /// A turn appends to the tail. An acknowledgement moves what is left of it to the front.
-    pub fn prefetch(&self, next_use: Use) {
-        let room = self.tail.capacity() - self.tail.len();
-        match next_use {
-            _ if self.tail.capacity() == 0 => {}
-            Use::Turn => Lines::after(&self.tail, room.min(PREFETCHED_MAX)).load(),
-            Use::Packet => {}
+    pub fn prefetch(&self) {
+        if self.tail.capacity() > 0 {
+            prefetch_after(&self.tail, PREFETCHED_MAX.min(self.tail.capacity() - self.tail.len()));
         }
     }
 

@@ -14,6 +14,7 @@ pub(super) struct Stream {
 }
 
 impl Stream {
+    #[inline(always)]
     pub fn interests(&self) -> Interests {
         let Self { send, receive, .. } = self;
         [
@@ -32,6 +33,8 @@ impl Stream {
         self.send.wants_admission() || self.send.sent() < self.send.accepted() || self.send.has_lost_data()
     }
 
+    /// Always inlined, since reading the result back from memory stalls the processor.
+    #[inline(always)]
     pub fn totals(&self) -> Totals {
         Totals {
             held: self.send.footprint() + self.receive.footprint(),
