@@ -83,7 +83,8 @@ impl Worker {
                 Phase::Run
             }
             Phase::Run => {
-                self.has_more = self.partition.run(self.reading, out);
+                let run = if self.inbox.is_empty() { Partition::run } else { Partition::run_pressing };
+                self.has_more = run(&mut self.partition, self.reading, out);
                 if self.partition.handshakes_waiting() > 0 { Phase::Handshake } else { Phase::Rest }
             }
             Phase::Handshake => {

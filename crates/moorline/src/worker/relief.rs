@@ -104,3 +104,74 @@ impl Relief {
             .is_some_and(|(tray, leaving)| tray.send(leaving, send))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use moorline_core::{Ecn, Route};
+    use std::net::SocketAddr;
+    use std::sync::atomic::AtomicBool;
+
+    /// The numbers in the datagrams that have been sent.
+    #[derive(Default)]
+    struct Wire(Mutex<Vec<u32>>);
+
+    impl Wire {
+        fn send(&self) -> impl FnOnce(&mut Outbox) {
+            |outbox| {
+                for transmit in outbox.transmits() {
+                    self.0.lock().unwrap().push(u32::from_be_bytes(transmit.bytes.try_into().unwrap()));
+                }
+                outbox.clear();
+            }
+        }
+
+        fn len(&self) -> usize {
+            self.0.lock().unwrap().len()
+        }
+    }
+
+    fn flush(relief: &Relief, now: Micros, is_behind: bool, number: u32, wire: &Wire) {
+        let mut outbox = Outbox::default();
+        outbox.push(Route::from(SocketAddr::from(([127, 0, 0, 1], 1))), Ecn::NotEct, &number.to_be_bytes());
+        relief.flush(Instant(now), is_behind, &mut outbox, wire.send());
+        assert!(outbox.is_empty());
+    }
+
+    #[test]
+    fn datagrams_are_left_only_while_help_is_offered_and_only_so_many() {
+        let (crew, wire) = (Relief::among(2).collect::<Vec<_>>(), Wire::default());
+        flush(&crew[0], 0, true, 0, &wire);
+        assert!(!crew[1].help(Instant(0), wire.send()));
+        flush(&crew[0], 0, true, 1, &wire);
+        assert_eq!(wire.len(), 1);
+        assert!(crew[1].help(Instant(0), wire.send()));
+        (2..2 + WAITING_MAX as u32).for_each(|number| flush(&crew[0], 0, true, number, &wire));
+        assert_eq!(wire.len(), 2 + WAITING_MAX);
+
+        flush(&crew[0], 0, true, 200, &wire);
+        flush(&crew[0], OFFER_LASTS, true, 201, &wire);
+        flush(&crew[0], 0, true, 202, &wire);
+        crew[0].finish(wire.send());
+        assert_eq!(wire.0.lock().unwrap()[2 + WAITING_MAX..], [200, 201, 202]);
+    }
+
+    #[test]
+    fn every_datagram_leaves_once_and_in_order_whoever_sends_it() {
+        let (crew, wire, done) = (Relief::among(3).collect::<Vec<_>>(), Wire::default(), AtomicBool::new(false));
+        crew[1].help(Instant(0), wire.send());
+        std::thread::scope(|scope| {
+            for helper in &crew[1..] {
+                scope.spawn(|| {
+                    while !done.load(Relaxed) {
+                        helper.help(Instant(0), wire.send());
+                    }
+                });
+            }
+            (0..100_000).for_each(|number| flush(&crew[0], 0, number % 500 < 400, number, &wire));
+            crew[0].finish(wire.send());
+            done.store(true, Relaxed);
+        });
+        assert!(wire.0.into_inner().unwrap().into_iter().eq(0..100_000));
+    }
+}
