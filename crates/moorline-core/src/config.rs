@@ -17,6 +17,9 @@ pub struct TransportConfig {
     pub handshake_timeout: Duration,
     /// How long a graceful close waits for the peer's acknowledgements. 10 s.
     pub close_timeout: Duration,
+    /// The longest that an ACK waits for a packet to ride on. A longer wait sends fewer packets, and the peer
+    /// takes that much longer to repeat a lost last packet. 25 ms.
+    pub max_ack_delay: Duration,
     /// Bidirectional streams that the peer may have open at once. 128.
     pub bidirectional_streams: u32,
     /// Unidirectional streams that the peer may have open at once. 128.
@@ -52,6 +55,7 @@ impl Default for TransportConfig {
             keep_alive: Some(Duration::from_secs(10)),
             handshake_timeout: Duration::from_secs(10),
             close_timeout: Duration::from_secs(10),
+            max_ack_delay: Duration::from_millis(25),
             bidirectional_streams: 128,
             unidirectional_streams: 128,
             stream_window: 32 << 10,
@@ -72,6 +76,11 @@ impl TransportConfig {
     /// The most streams of one direction that either end may have open at once.
     pub const STREAMS_MAX: u32 = 100_000;
 
+    /// In whole milliseconds, as it is advertised.
+    pub(crate) fn max_ack_delay_ms(&self) -> u64 {
+        self.max_ack_delay.as_millis() as u64
+    }
+
     /// Checks that every setting is in range.
     pub fn validate(&self) -> Result<(), ConfigError> {
         let day = Duration::from_secs(86_400);
@@ -80,6 +89,7 @@ impl TransportConfig {
         require(self.keep_alive.is_none_or(sane), "keep_alive must be from 1 ms to 1 day")?;
         require(sane(self.handshake_timeout), "handshake_timeout must be from 1 ms to 1 day")?;
         require(sane(self.close_timeout), "close_timeout must be from 1 ms to 1 day")?;
+        require((3..=1000).contains(&self.max_ack_delay.as_millis()), "max_ack_delay must be from 3 ms to 1 s")?;
         let streams = self.bidirectional_streams.max(self.unidirectional_streams);
         require(streams <= Self::STREAMS_MAX, "at most 100,000 streams may be open at once")?;
         require(self.stream_window > 0, "stream_window must not be 0")?;

@@ -54,6 +54,9 @@ pub struct Arguments {
     /// Refuse newcomers past this many connections
     #[arg(long, value_name = "COUNT", default_value_t = EndpointConfig::default().connections_max, help_heading = "Limits")]
     max_connections: u32,
+    /// The longest that an ACK waits for a packet to ride on. A phone takes that long more to repeat a lost packet
+    #[arg(long, value_name = "TIME", default_value = "50ms", value_parser = parse_duration, help_heading = "Limits")]
+    max_ack_delay: Duration,
 
     /// Abort the connections that a drain has not closed by then
     #[arg(long, value_name = "TIME", default_value = "25s", value_parser = parse_duration, help_heading = "Stopping")]
@@ -94,6 +97,7 @@ impl Arguments {
         config.transport.backlog_max = 256 << 10;
         config.transport.overflow_code = harbor::CODE_TOO_SLOW;
         config.transport.update_keys_every_packets = self.update_keys_every_packets;
+        config.transport.max_ack_delay = self.max_ack_delay;
         config.connections_max = self.max_connections;
         config.memory_budget = self.memory_budget.as_u64() - self.long_message_budget();
         config.rotate_reset_key_every = self.rotate_reset_key_every;

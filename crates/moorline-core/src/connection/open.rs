@@ -42,7 +42,7 @@ impl Connection {
             phase: Phase::Open,
             keys: None,
             space: Space::default(),
-            recovery: Recovery::new(config.ecn),
+            recovery: Recovery::new(&config),
             streams: Streams::new(side, &config),
             path,
             local_ids: LocalIds::new(cx.stamp(), cx.rng.next_u32()),

@@ -136,7 +136,7 @@ impl Partition {
         self.give_turns(now, POSTS_PER_RUN, out) || self.has_posts()
     }
 
-    /// Like [`Self::run`], but messages from [`ConnectionRef::post`] are left to wait, for up to 20 ms, and are not
+    /// Like [`Self::run`], but messages from [`ConnectionRef::post`] are left to wait, for up to 40 ms, and are not
     /// counted as more to do. Use it while datagrams wait to be read: messages that wait come to share packets.
     pub fn run_pressing(&mut self, now: Instant, out: &mut Outbox) -> bool {
         self.give_turns(now, 0, out)

@@ -7,8 +7,8 @@
 use crate::{Instant, MILLISECOND, Micros};
 use std::collections::VecDeque;
 
-/// After this long a post is as pressing as anything else (P1, P5).
-const WAIT_MAX: Micros = 20 * MILLISECOND;
+/// After this long a post is as pressing as anything else, which leaves it within P1's 50 ms.
+const WAIT_MAX: Micros = 40 * MILLISECOND;
 
 /// Each slot with the time since when it has waited, oldest first.
 #[derive(Default)]

@@ -44,3 +44,19 @@ fn a_packet_is_lost_when_three_behind_or_nine_eighths_of_a_round_trip_old() {
         assert_eq!(world.stats(&server).packets_lost, 1);
     }
 }
+
+/// RFC 9000 13.2.1.
+#[test]
+fn a_lone_ack_waits_nearly_as_long_as_was_advertised_and_the_peer_waits_for_it() {
+    let wait = 200 * MS;
+    let (mut world, client, _) =
+        World::connected(|config| config.transport.max_ack_delay = std::time::Duration::from_micros(wait));
+    world.quieten();
+    let sent = world.now;
+    world.turn(&client, |turn| turn.ping());
+    world.run_for(SECOND);
+    let since = |host| world.sent_by(host).filter(|it| it.sent >= sent).map(|it| it.sent - sent).collect::<Vec<_>>();
+    let (pings, acks) = (since(CLIENT), since(SERVER));
+    assert_eq!((pings.len(), acks.len()), (1, 1));
+    assert!((wait - 3 * MS..=wait).contains(&(acks[0] - pings[0] - RTT / 2)), "{acks:?}");
+}

@@ -220,18 +220,18 @@ fn a_peer_that_acknowledges_blindly_is_caught_by_a_skipped_number() {
 }
 
 #[test]
-fn posts_on_a_worker_that_is_behind_share_a_packet_and_wait_20_ms_at_most() {
+fn posts_on_a_worker_that_is_behind_share_a_packet_and_wait_40_ms_at_most() {
     let (mut world, _, server) = World::connected(|_| {});
     let stream = world.open(&server);
     world.quieten();
     let (start, mut out) = (world.now, moorline_core::Outbox::default());
     let partition = world[SERVER].partition(server.connection.partition().unwrap());
-    for ms in 0..20 {
-        server.connection.post(stream, vec![0; 50].into()).unwrap();
+    for ms in 0..40 {
+        server.connection.post(stream, vec![0; 25].into()).unwrap();
         assert!(!partition.run_pressing(start + ms * MS, &mut out));
         assert!(out.is_empty() && partition.has_posts() && !partition.prepare_to_sleep());
     }
-    partition.run_pressing(start + 20 * MS, &mut out);
+    partition.run_pressing(start + 40 * MS, &mut out);
     let sizes: Vec<_> = out.transmits().map(|transmit| transmit.bytes.len()).collect();
     assert!(matches!(sizes[..], [1000..1100]), "{sizes:?}");
     assert!(!partition.has_posts());

@@ -1,7 +1,7 @@
 //! The transport parameters that we offer, and what we take from the peer's (RFC 9000 7.4).
 
 use crate::connection::ids::PeerIds;
-use crate::connection::recovery::{MAX_ACK_DELAY, MIN_ACK_DELAY, Mtu};
+use crate::connection::recovery::{MIN_ACK_DELAY, Mtu};
 use crate::connection::streams::Streams;
 use crate::connection::{Connection, Context};
 use crate::keys::ENVELOPE_OVERHEAD_V6;
@@ -25,7 +25,7 @@ pub(in crate::connection) fn ours(config: &TransportConfig, forwarded: bool) -> 
         initial_max_stream_data_uni: config.stream_window.into(),
         initial_max_streams_bidi: config.bidirectional_streams.into(),
         initial_max_streams_uni: config.unidirectional_streams.into(),
-        max_ack_delay_ms: MAX_ACK_DELAY / MILLISECOND,
+        max_ack_delay_ms: config.max_ack_delay_ms(),
         min_ack_delay_us: Some(MIN_ACK_DELAY),
         active_connection_id_limit: PeerIds::LIMIT,
         max_datagram_frame_size: if config.accept_datagrams { DATAGRAM_FRAME_SIZE_MAX } else { 0 },

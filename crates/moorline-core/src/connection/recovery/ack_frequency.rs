@@ -36,10 +36,10 @@ pub(crate) struct AckFrequency {
     supported: bool,
 }
 
-impl Default for AckFrequency {
-    fn default() -> Self {
+impl AckFrequency {
+    pub fn new(max_ack_delay: Micros) -> Self {
         Self {
-            ours: AckPolicy::DEFAULT,
+            ours: AckPolicy { threshold: 1, delay: max_ack_delay as u32, reports_reordering: true },
             next_peer_sequence: 0,
             peer_delay: 0,
             peer_default_delay: 0,
@@ -52,9 +52,7 @@ impl Default for AckFrequency {
             supported: false,
         }
     }
-}
 
-impl AckFrequency {
     pub fn set_peer(&mut self, peer: &TransportParameters) {
         let delay = (peer.max_ack_delay_ms * MILLISECOND) as u32;
         (self.peer_delay, self.peer_default_delay, self.requested) = (delay, delay, (1, delay));

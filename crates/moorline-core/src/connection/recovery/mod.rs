@@ -15,7 +15,7 @@ pub(crate) use received::{AckPolicy, MAX_ACK_DELAY, MIN_ACK_DELAY, ReceivedPacke
 pub(crate) use sent::{FrameSink, Notice, SentFrame, SentFrames, SentPacket, SentPackets};
 
 use super::streams::Room;
-use crate::{Instant, Micros};
+use crate::{Instant, MILLISECOND, Micros, TransportConfig};
 use ack_frequency::AckFrequency;
 pub(crate) use congestion::INITIAL_WINDOW;
 use congestion::{Controller, Cubic};
@@ -50,15 +50,15 @@ pub(crate) struct Recovery {
 }
 
 impl Recovery {
-    pub fn new(ecn: bool) -> Self {
+    pub fn new(config: &TransportConfig) -> Self {
         Self {
             rtt: Rtt::default(),
             in_flight: 0,
             congestion: Cubic::default(),
             pacer: Pacer::default(),
             mtu: Mtu::new(0),
-            ack_frequency: AckFrequency::default(),
-            ecn: ecn.then(Box::default),
+            ack_frequency: AckFrequency::new(config.max_ack_delay_ms() * MILLISECOND),
+            ecn: config.ecn.then(Box::default),
             packets_lost: 0,
             backoff: 0,
             peer_ack_delay_exponent: 3,

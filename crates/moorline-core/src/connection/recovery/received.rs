@@ -4,7 +4,7 @@ use crate::range_set::RangeSet;
 use crate::wire::{self, EcnCounts, Writer};
 use crate::{Ecn, Instant, MILLISECOND, Micros};
 
-/// What we advertise: the RFC's defaults.
+/// The RFC's defaults.
 pub(crate) const MAX_ACK_DELAY: Micros = 25 * MILLISECOND;
 const ACK_DELAY_EXPONENT: u32 = 3;
 /// The least that the peer may ask for: the timers' granularity.
@@ -26,7 +26,6 @@ pub(crate) struct AckPolicy {
 
 impl AckPolicy {
     pub const AT_ONCE: Self = Self { threshold: 0, delay: 0, reports_reordering: true };
-    pub const DEFAULT: Self = Self { threshold: 1, delay: MAX_ACK_DELAY as u32, reports_reordering: true };
 }
 
 /// One packet number space's receiving side.
