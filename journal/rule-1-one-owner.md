@@ -8,7 +8,7 @@ ones that queue per worker reorder operations when a connection moves.
 
 ## What was built
 
-`partition/directory.rs`. A slot holds one state word (tag, owner, "closed", "scheduled") and the
+`endpoint/directory.rs`. A slot holds one state word (tag, owner, "closed", "scheduled") and the
 connection's queue. A connection ID decrypts to slot and tag, so a packet finds its connection by
 indexing a vector, with no hash table. A partition's inbox holds slot numbers and mail.
 

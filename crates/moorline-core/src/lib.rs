@@ -6,6 +6,7 @@
 
 mod config;
 mod connection;
+mod endpoint;
 mod error;
 mod handler;
 mod hooks;
@@ -25,11 +26,12 @@ pub mod wire;
 
 pub use config::*;
 pub use connection::{BlockReason, Blocked, Stats, StreamWriter, Turn};
+pub use endpoint::{Charge, ConnectionRef, Dial, Endpoint, EndpointSetup};
 pub use error::*;
 pub use handler::*;
 pub use hooks::*;
 pub use io::*;
 pub use metrics::*;
-pub use partition::{Charge, ConnectionRef, Dial, Endpoint, EndpointSetup, FormerSocket, Load, Partition};
+pub use partition::{FormerSocket, Load, Partition};
 pub use stream_id::*;
 pub use time::*;

@@ -2,10 +2,10 @@
 
 use super::ids::Stamp;
 use super::recovery::SentPacket;
+use crate::endpoint::Key;
 use crate::keys::FleetKeys;
-use crate::partition::Key;
 use crate::wire::ConnectionId;
-use crate::{Endpoint, Instant, Metrics, Route, Service};
+use crate::{Endpoint, FormerSocket, Instant, Metrics, Outbox, Route, Service};
 use rand::rngs::StdRng;
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -29,8 +29,8 @@ pub(crate) struct Context {
     pub windows_may_grow: bool,
     pub has_time_to_spare: bool,
     pub suspects_network: bool,
-    pub silent_server: Option<std::net::SocketAddr>,
-    pub former_outboxes: Vec<(crate::FormerSocket, crate::Outbox)>,
+    pub silent_server: Option<SocketAddr>,
+    pub former_outboxes: Vec<(FormerSocket, Outbox)>,
     /// Scratch space for processing an ACK.
     pub acked: Vec<SentPacket>,
 }

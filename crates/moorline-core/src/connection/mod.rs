@@ -32,8 +32,9 @@ pub(crate) use streams::Pace;
 pub use streams::StreamWriter;
 pub use turn::{BlockReason, Blocked, Stats, Turn};
 
+use crate::endpoint::Key;
 use crate::keys::{IdContents, OneRttKeys};
-use crate::partition::{Bookkeeping, Key};
+use crate::partition::Bookkeeping;
 use crate::tls::PeerInfo;
 use crate::wire::Level;
 use crate::{FormerSocket, Handler, Instant, MILLISECOND, Metric, Side, Tap, TapEvent, TransportConfig};

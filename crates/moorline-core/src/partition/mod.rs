@@ -1,45 +1,28 @@
-//! A partition: the connections of one core, with their run queue, timers, admission and moves.
+//! A partition: the connections of one core. `intake` brings their datagrams, `schedule` orders their turns, and
+//! `upkeep` audits, evicts, moves and drains them.
 //!
 //! One thread drives it in a loop: [`Partition::receive`], [`Partition::run`], send the outbox,
 //! [`Partition::start_handshake`] while there is time, and then pause or sleep.
 
-mod admission;
-mod audit;
-mod balance;
-mod budget;
-mod directory;
-mod drain;
-mod endpoint;
-mod handle;
-mod posts;
-mod reset_tokens;
-mod resets;
-mod residents;
-mod routing;
-mod shedding;
-mod slow_peers;
+mod intake;
+mod schedule;
 mod sockets;
 mod upkeep;
-mod waiting;
-mod wheel;
 
-pub use budget::Charge;
-pub(crate) use directory::{Cost, Key, Queued};
-pub use endpoint::{Dial, Endpoint, EndpointSetup};
-pub use handle::ConnectionRef;
-pub(crate) use residents::Bookkeeping;
+pub(crate) use schedule::Bookkeeping;
 pub use sockets::FormerSocket;
 
 use crate::connection::{Connection, Context, Use};
+use crate::endpoint::{Delivery, Mail};
 use crate::tls::ServerTls;
-use crate::{Instant, Metric, Metrics, Micros, Outbox, Service};
-use directory::Delivery;
-use endpoint::Mail;
+use crate::{Endpoint, Instant, Metric, Metrics, Micros, Outbox, Service};
+use intake::Intake;
 use rand::RngCore;
 use rand::rngs::StdRng;
-use residents::Residents;
-use std::collections::{HashMap, VecDeque};
+use schedule::{Posts, Residents};
+use std::collections::HashMap;
 use std::sync::Arc;
+use upkeep::Upkeep;
 
 /// Turns in one call of [`Partition::run`], so that the sockets are never left for long.
 const TURNS_PER_RUN: usize = 256;
@@ -66,24 +49,15 @@ pub struct Partition {
     delivery: Delivery<Mail>,
     /// `None` on a client.
     tls: Option<ServerTls>,
-    waiting: waiting::Waiting,
-    /// Oldest first.
-    begun: VecDeque<admission::Begun>,
-    reset_limiter: resets::ResetLimiter,
-    /// Until when clients that were reset from hints are expected back.
-    rush_until: Instant,
+    intake: Intake,
     load: Load,
-    shed_permille: u16,
-    posts: posts::Posts,
-    upkeep: upkeep::Upkeep,
-    sweep: audit::Sweep,
-    balance: balance::Balance,
-    drain: Option<drain::Drain>,
+    posts: Posts,
+    upkeep: Upkeep,
     stopped: bool,
 }
 
 impl Partition {
-    fn new(
+    pub(crate) fn new(
         endpoint: &Endpoint,
         index: usize,
         service: Option<Arc<dyn Service>>,
@@ -93,7 +67,7 @@ impl Partition {
     ) -> Self {
         let settings = endpoint.settings();
         Self {
-            reset_limiter: resets::ResetLimiter::new(rng.next_u64()),
+            intake: Intake::new(rng.next_u64()),
             cx: Context {
                 now: Instant::default(),
                 unix_s: 0,
@@ -116,16 +90,9 @@ impl Partition {
             residents: Residents::new(),
             delivery: Delivery::default(),
             tls: settings.tls,
-            waiting: waiting::Waiting::default(),
-            begun: VecDeque::new(),
-            rush_until: Instant::default(),
             load: Load::default(),
-            shed_permille: 0,
-            posts: posts::Posts::default(),
-            upkeep: upkeep::Upkeep::new(first_epoch),
-            sweep: audit::Sweep::default(),
-            balance: balance::Balance::default(),
-            drain: None,
+            posts: Posts::default(),
+            upkeep: Upkeep::new(first_epoch),
             stopped: false,
         }
     }
@@ -136,7 +103,7 @@ impl Partition {
         self.give_turns(now, POSTS_PER_RUN, out) || self.has_posts()
     }
 
-    /// Like [`Self::run`], but messages from [`ConnectionRef::post`] are left to wait, for up to 40 ms, and are not
+    /// Like [`Self::run`], but messages from [`crate::ConnectionRef::post`] are left to wait, for up to 40 ms, and are not
     /// counted as more to do. Use it while datagrams wait to be read: messages that wait come to share packets.
     pub fn run_pressing(&mut self, now: Instant, out: &mut Outbox) -> bool {
         self.give_turns(now, 0, out)
@@ -155,9 +122,7 @@ impl Partition {
         let posted = self.posts.take(self.cx.now, posts).filter(|&slot| directory.is_slot_scheduled(slot));
         posted.for_each(|slot| self.residents.schedule(slot));
         self.residents.schedule_due(self.cx.now);
-        self.keep_to_budget();
-        self.shuffle();
-        self.continue_drain();
+        self.keep_up();
         for turn in 0..TURNS_PER_RUN {
             self.residents
                 .look_ahead(&self.cx, Use::Turn, turn == 0, |ahead| self.residents.ready().get(ahead).copied());
@@ -205,9 +170,7 @@ impl Partition {
         if self.has_turns_to_give() {
             return self.cx.now;
         }
-        let drain = self.drain.as_ref().map_or(Instant::NEVER, |drain| drain.next_step);
-        let timers = self.residents.next_deadline().min(self.budget_deadline());
-        timers.min(self.sweep.due).min(self.shuffle_deadline()).min(drain)
+        self.residents.next_deadline().min(self.upkeep_deadline())
     }
 
     fn has_turns_to_give(&self) -> bool {
@@ -217,7 +180,7 @@ impl Partition {
     /// Returns true if the thread may sleep until [`Self::next_deadline`] or a datagram, in which case
     /// mail will call its waker. A thread that only pauses should not call this, and is then not woken.
     pub fn prepare_to_sleep(&mut self) -> bool {
-        let idle = !self.has_turns_to_give() && self.waiting.is_empty();
+        let idle = !self.has_turns_to_give() && self.handshakes_waiting() == 0;
         idle && self.cx.endpoint.directory().prepare_to_sleep(self.cx.partition)
     }
 

@@ -2,8 +2,8 @@
 
 use crate::connection::Context;
 use crate::connection::recovery::{FrameSink, SentFrame};
+use crate::endpoint::Key;
 use crate::keys::IssuedId;
-use crate::partition::Key;
 use crate::wire::Frame;
 use crate::{Code, Metric, TransportError};
 use smallvec::SmallVec;

@@ -1,9 +1,9 @@
 //! A partition's connections, and the guard that files each after every use (Rule 2).
 
-use super::directory::Key;
-use super::endpoint::Mail;
 use super::wheel::Wheel;
 use crate::connection::{Connection, Context, Next, Use};
+use crate::endpoint::Key;
+use crate::endpoint::Mail;
 use crate::prefetch::{prefetch, prefetch_from_afar};
 use crate::{Code, Instant, Metric, Outbox};
 use std::collections::VecDeque;
@@ -39,7 +39,7 @@ struct Seat {
 }
 
 /// Connections are never lent mutably except through [`Residents::with`].
-pub(super) struct Residents {
+pub(crate) struct Residents {
     /// Indexed by directory slot, which a connection ID names.
     seats: Vec<Seat>,
     ready: VecDeque<u32>,

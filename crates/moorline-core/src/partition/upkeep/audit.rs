@@ -1,6 +1,6 @@
 //! The auditor (Rule 2): a slow sweep that recomputes, for every connection, what should come next.
 
-use super::Partition;
+use crate::Partition;
 use crate::keys::Stage;
 use crate::{Code, Instant, MILLISECOND, Metric, micros};
 
@@ -20,27 +20,28 @@ impl Default for Sweep {
 }
 
 impl Partition {
-    pub(super) fn sweep(&mut self) {
+    pub(in crate::partition) fn sweep(&mut self) {
         let (count, now) = (self.residents.len() as u64, self.cx.now);
         if count == 0 {
-            self.sweep.due = Instant::NEVER;
+            self.upkeep.sweep.due = Instant::NEVER;
             return;
         }
         let period = micros(self.cx.endpoint.config().audit_period);
         let visits = (count * MILLISECOND).div_ceil(period).max(VISITS_MIN).min(count);
         let next = now + period.saturating_mul(visits) / count;
-        if self.sweep.due > now {
+        if self.upkeep.sweep.due > now {
             // A growing partition must not wait out an interval that was set when it was small.
-            self.sweep.due = self.sweep.due.min(next);
+            self.upkeep.sweep.due = self.upkeep.sweep.due.min(next);
             return;
         }
-        self.sweep.due = next;
+        self.upkeep.sweep.due = next;
         for _ in 0..visits {
-            let Some(slot) = self.residents.first_from(self.sweep.cursor).or_else(|| self.residents.first_from(0))
+            let Some(slot) =
+                self.residents.first_from(self.upkeep.sweep.cursor).or_else(|| self.residents.first_from(0))
             else {
                 return;
             };
-            self.sweep.cursor = slot + 1;
+            self.upkeep.sweep.cursor = slot + 1;
             self.audit(slot);
         }
     }
@@ -61,7 +62,7 @@ impl Partition {
             woken = self.residents.is_queued(slot) || self.posts.holds(slot) || !self.residents.holds(key);
         }
         let filed = self.residents.is_filed_rightly(slot, self.cx.now);
-        let (mut sound, overdue) = (true, self.upkeep.overdue_secrets(&self.cx));
+        let (mut sound, overdue) = (true, self.upkeep.rotation.overdue_secrets(&self.cx));
         self.residents.with(&mut self.cx, slot, |connection, cx| {
             if !woken {
                 cx.endpoint.directory().take(key).into_iter().for_each(|operation| connection.apply(cx, operation));

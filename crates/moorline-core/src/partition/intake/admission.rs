@@ -1,7 +1,8 @@
 //! Rule 5: newcomers wait for spare time, then must prove their address, then are refused.
 
-use super::Partition;
+use crate::Partition;
 use crate::connection::{Connection, Newcomer, Parcel};
+use crate::endpoint::Key;
 use crate::keys::{self, AddressToken, LevelKeys};
 use crate::wire::{self, ConnectionId, DATAGRAM_SIZE_MIN, Frame, Header, LongType, TAG_LEN, Writer};
 use crate::{Admission, Code, Ecn, Incoming, Instant, MILLISECOND, Metric, Micros, Outbox, Route, Side};
@@ -33,7 +34,7 @@ pub(super) struct Begun {
     at: Instant,
     destination: ConnectionId,
     /// A client can use one ID again and again, which must not keep this record at the front.
-    key: super::Key,
+    key: Key,
 }
 
 /// What an Initial's header says.
@@ -56,7 +57,7 @@ struct Patience {
 
 impl Partition {
     fn expects_rush(&self) -> bool {
-        self.cx.now < self.rush_until
+        self.cx.now < self.intake.rush_until
     }
 
     fn patience(&self) -> Patience {
@@ -87,15 +88,15 @@ impl Partition {
             // It may not be sent a second Retry (RFC 9000 8.1.2).
             AddressToken::InvalidRetry => return self.turn_away(route, &knock, Code::INVALID_TOKEN, out),
         }
-        let held = self.waiting.held_for(route, destination);
-        let is_sequel = (1..FLIGHT_MAX).contains(&held) && self.waiting.len() < self.patience().waiting_max;
+        let held = self.intake.waiting.held_for(route, destination);
+        let is_sequel = (1..FLIGHT_MAX).contains(&held) && self.intake.waiting.len() < self.patience().waiting_max;
         match if is_sequel { Admission::Accept } else { self.decide(route, knock.validated) } {
             Admission::Refuse | Admission::Retry if held > 0 => self.cx.metrics.count(Metric::DroppedQueueFull),
             Admission::Refuse => self.turn_away(route, &knock, Code::CONNECTION_REFUSED, out),
             Admission::Retry if !knock.validated => self.send_retry(route, &knock, out),
             _ => {
                 let parcel = Parcel { bytes: datagram.bytes.to_vec(), route, ecn: datagram.ecn };
-                self.waiting.push(self.cx.now, knock, parcel);
+                self.intake.waiting.push(self.cx.now, knock, parcel);
             }
         }
     }
@@ -106,19 +107,19 @@ impl Partition {
     }
 
     fn is_crowded(&self) -> bool {
-        let unexpected = if self.expects_rush() { 0 } else { self.waiting.len() };
+        let unexpected = if self.expects_rush() { 0 } else { self.intake.waiting.len() };
         self.cx.handshakes.len() + unexpected > self.handshakes_max() / 4
     }
 
     /// Times out the oldest handshake early. Otherwise a flood's abandoned ones would fill the table,
     /// and keep everyone out until their deadlines.
     fn make_room(&mut self) {
-        while let Some(oldest) = self.begun.front() {
+        while let Some(oldest) = self.intake.begun.front() {
             let unfinished = self.cx.handshakes.get(&oldest.destination).copied().filter(|&key| key == oldest.key);
             if unfinished.is_some() && !(self.is_crowded() && self.cx.now - oldest.at > CROWDED_PATIENCE) {
                 return;
             }
-            self.begun.pop_front();
+            self.intake.begun.pop_front();
             if let Some(key) = unfinished {
                 return self.residents.with(&mut self.cx, key.slot, Connection::expire_handshake);
             }
@@ -131,12 +132,12 @@ impl Partition {
 
     /// How long a newcomer can expect to wait for [`Self::start_handshake`].
     pub fn expected_wait(&self) -> Micros {
-        self.waiting.expected_wait(self.cx.now)
+        self.intake.waiting.expected_wait(self.cx.now)
     }
 
     fn decide(&self, route: Route, validated: bool) -> Admission {
         let (waited, patience) = (self.expected_wait(), self.patience());
-        let swamped = waited > patience.refuse_after || self.waiting.len() >= patience.waiting_max;
+        let swamped = waited > patience.refuse_after || self.intake.waiting.len() >= patience.waiting_max;
         let strained = self.load.overloaded || self.memory_is_short() || self.cx.endpoint.directory().is_full();
         if swamped || strained || !self.has_room() {
             return Admission::Refuse;
@@ -158,14 +159,14 @@ impl Partition {
 
     /// How many newcomers' datagrams wait for [`Self::start_handshake`].
     pub fn handshakes_waiting(&self) -> usize {
-        self.waiting.len()
+        self.intake.waiting.len()
     }
 
     /// Does the TLS work of the oldest waiting newcomer, or returns false if there is none. The caller
     /// rations this, and the partition turns newcomers away when they have had to wait too long.
     pub fn start_handshake(&mut self, now: Instant, out: &mut Outbox) -> bool {
         self.advance_to(now);
-        let Some((since, flight)) = self.waiting.pop() else { return false };
+        let Some((since, flight)) = self.intake.waiting.pop() else { return false };
         if now - since > STALE_AFTER {
             self.cx.metrics.count(Metric::HandshakesShed);
             return true;
@@ -179,7 +180,7 @@ impl Partition {
         true
     }
 
-    fn admit(&mut self, route: Route, knock: &Knock, bytes: &[u8], out: &mut Outbox) -> Option<super::Key> {
+    fn admit(&mut self, route: Route, knock: &Knock, bytes: &[u8], out: &mut Outbox) -> Option<Key> {
         // What does not decrypt leaves no state behind.
         let keys = LevelKeys::initial(Side::Server, &knock.destination);
         if keys.open(&mut bytes[..knock.length].to_vec(), knock.number_offset, 0).is_none() {
@@ -196,7 +197,7 @@ impl Partition {
         let newcomer = Newcomer { route, destination, source, before_retry, validated, keys };
         let connection = Connection::accept(cx, key, tls, newcomer);
         self.residents.insert(cx, connection);
-        self.begun.push_back(Begun { at: cx.now, destination, key });
+        self.intake.begun.push_back(Begun { at: cx.now, destination, key });
         Some(key)
     }
 

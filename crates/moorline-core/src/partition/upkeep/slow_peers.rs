@@ -4,8 +4,8 @@
 //! this judges whole connections, by how long their bytes would take to clear. It runs only under pressure.
 
 use super::budget::SEARCH_EVERY;
-use super::directory::Key;
 use crate::connection::Connection;
+use crate::endpoint::Key;
 use crate::{MILLISECOND, Micros};
 use std::collections::BTreeMap;
 

@@ -1,7 +1,7 @@
 //! Stateless resets for connections that no longer exist (Rule 4, RFC 9000 10.3).
 
-use super::Partition;
-use super::directory::Key;
+use crate::Partition;
+use crate::endpoint::Key;
 use crate::wire::ResetToken;
 use crate::{Ecn, Instant, MILLISECOND, Metric, Micros, Outbox, Route};
 use rand::RngCore;
@@ -48,7 +48,7 @@ impl Partition {
     pub(super) fn answer_with_reset(&mut self, route: Route, id: &[u8], trigger_size: usize, out: &mut Outbox) {
         if trigger_size <= ResetToken::RESET_SIZE_MIN {
             self.cx.metrics.count(Metric::DroppedUnroutable);
-        } else if self.reset_limiter.allows(self.cx.now, route.remote) {
+        } else if self.intake.reset_limiter.allows(self.cx.now, route.remote) {
             self.send_reset(route, id, SIZE_MAX.min(trigger_size - 1), out);
         } else {
             self.cx.metrics.count(Metric::ResetsLimited);
@@ -60,7 +60,7 @@ impl Partition {
     pub fn reset_from_hint(&mut self, route: Route, id: &[u8], out: &mut Outbox) -> bool {
         let sent = self.send_reset(route, id, SIZE_MAX, out);
         if sent {
-            self.rush_until = self.cx.now + RETURN_WITHIN;
+            self.intake.rush_until = self.cx.now + RETURN_WITHIN;
         }
         sent
     }

@@ -1,6 +1,6 @@
 //! Moving connections between partitions: for load, and at random for tests.
 
-use super::Partition;
+use crate::Partition;
 use crate::{Instant, MILLISECOND, Metric, Micros, SECOND};
 use rand::Rng;
 
@@ -45,7 +45,7 @@ impl Partition {
 
     pub(super) fn shuffle_deadline(&self) -> Instant {
         self.shuffle_interval()
-            .zip(self.balance.last_shuffle)
+            .zip(self.upkeep.balance.last_shuffle)
             .map_or(Instant::NEVER, |(interval, last)| last + interval)
     }
 
@@ -54,33 +54,33 @@ impl Partition {
         let now = self.cx.now;
         // What a pause has left undone is not made up for.
         let earliest = Instant(now.0.saturating_sub(interval + CHECK_EVERY / 2));
-        let mut last = self.balance.last_shuffle.unwrap_or(now).max(earliest);
+        let mut last = self.upkeep.balance.last_shuffle.unwrap_or(now).max(earliest);
         while last + interval <= now {
             last = last + interval;
             let Some(slot) = self.random_resident() else { break };
             let destination = self.cx.partition + self.cx.rng.random_range(1..self.cx.endpoint.partitions());
             self.residents.with(&mut self.cx, slot, |connection, cx| connection.move_to(cx, destination));
         }
-        self.balance.last_shuffle = Some(last);
+        self.upkeep.balance.last_shuffle = Some(last);
     }
 
     /// Gives the idlest partition an eighth of the difference, measured in datagrams.
-    pub(super) fn balance_load(&mut self) {
+    pub(in crate::partition) fn balance_load(&mut self) {
         let (now, endpoint) = (self.cx.now, self.cx.endpoint.clone());
-        self.balance.loads.resize(endpoint.partitions(), 0.0);
-        for (index, smoothed) in self.balance.loads.iter_mut().enumerate() {
+        self.upkeep.balance.loads.resize(endpoint.partitions(), 0.0);
+        for (index, smoothed) in self.upkeep.balance.loads.iter_mut().enumerate() {
             let metrics = endpoint.metrics(index);
             let behind = metrics.get(Metric::QueueDelayMicros).min(DELAY_COUNTED_MAX) / DELAY_PER_PERMILLE;
             *smoothed += ((metrics.get(Metric::LoadPermille) + behind) as f64 - *smoothed) / SMOOTHING;
         }
-        let elapsed = now - self.balance.last_check;
+        let elapsed = now - self.upkeep.balance.last_check;
         if elapsed < CHECK_EVERY || !endpoint.config().balance_load || !self.may_move() {
             return;
         }
         let datagrams = self.cx.metrics.get(Metric::DatagramsSent) + self.cx.metrics.get(Metric::DatagramsReceived);
-        let rate = (datagrams - self.balance.datagrams_at_check) as f64 / elapsed as f64;
-        (self.balance.last_check, self.balance.datagrams_at_check) = (now, datagrams);
-        let loads = &self.balance.loads;
+        let rate = (datagrams - self.upkeep.balance.datagrams_at_check) as f64 / elapsed as f64;
+        (self.upkeep.balance.last_check, self.upkeep.balance.datagrams_at_check) = (now, datagrams);
+        let loads = &self.upkeep.balance.loads;
         let idlest = (0..loads.len()).min_by(|&one, &other| loads[one].total_cmp(&loads[other])).unwrap_or(0);
         let (load, least) = (loads[self.cx.partition], loads[idlest]);
         if load < BUSY_PERMILLE || load < least + GAP_PERMILLE {

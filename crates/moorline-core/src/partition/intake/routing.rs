@@ -1,8 +1,8 @@
 //! Whose datagram is this? A connection's here, one's elsewhere, a newcomer's, or nobody's.
 
-use super::Partition;
-use super::directory::{Key, Refusal};
+use crate::Partition;
 use crate::connection::{Operation, Parcel, Use};
+use crate::endpoint::{Key, Refusal};
 use crate::keys::{self, ENVELOPE_OVERHEAD_V6, IdContents};
 use crate::wire::{self, DATAGRAM_SIZE_MIN, Header, LOCAL_ID_LEN, LongType, ResetToken, Writer};
 use crate::{Ecn, Incoming, Instant, Metric, Outbox, Route};
@@ -83,7 +83,7 @@ impl Partition {
     /// Returns false if the connection does not exist.
     pub(super) fn deliver(&mut self, key: Key, datagram: &mut Incoming<'_>, id: Option<IdContents>) -> bool {
         if self.residents.holds(key) {
-            if self.shed_permille > 0 && self.sheds(key, datagram.route) {
+            if self.intake.shed_permille > 0 && self.sheds(key, datagram.route) {
                 return true;
             }
             self.residents.with(&mut self.cx, key.slot, |connection, cx| {

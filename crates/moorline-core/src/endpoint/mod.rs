@@ -1,19 +1,31 @@
 //! What all of an endpoint's partitions share, and the orders that reach them all.
+//!
+//! Any thread may use what is in this folder. A partition and its connections belong to one.
 
-use super::budget::Charge;
-use super::directory::{Directory, Key};
-use super::reset_tokens::ResetTokens;
+mod charge;
+mod dial;
+mod directory;
+mod handle;
+mod reset_tokens;
+
+pub use charge::Charge;
+pub use dial::Dial;
+pub(crate) use directory::{Cost, Delivery, Key, Queued, Refusal};
+pub use handle::ConnectionRef;
+
 use crate::config::require;
 use crate::connection::{Connection, Operation};
 use crate::keys::{FleetKeys, Identity, Keyring, Steering};
-use crate::tls::{ClientTls, ServerTls};
+use crate::tls::ServerTls;
 use crate::{
-    Code, ConfigError, ConnectionRef, DialError, EndpointConfig, Handler, Metric, Metrics, Partition, RestartHints,
-    Route, Service, TapFactory, TlsPool, TransportConfig,
+    ConfigError, EndpointConfig, Handler, Metric, Metrics, Partition, RestartHints, Service, TapFactory, TlsPool,
+    TransportConfig,
 };
+use dial::Dialling;
+use directory::Directory;
 use rand::rngs::StdRng;
 use rand::{Rng, RngCore, SeedableRng};
-use rustls::pki_types::ServerName;
+use reset_tokens::ResetTokens;
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -23,8 +35,6 @@ use std::task::Waker;
 use std::time::Duration;
 
 const PARTITIONS_MAX: usize = 1024;
-/// Servers for which a client keeps an address token.
-const ADDRESS_TOKENS_MAX: usize = 1024;
 
 /// Everything that an endpoint is made from.
 pub struct EndpointSetup {
@@ -68,29 +78,6 @@ impl EndpointSetup {
     }
 }
 
-/// Where and how to connect.
-#[derive(Clone)]
-#[non_exhaustive]
-pub struct Dial {
-    /// Whom to trust, and what to offer.
-    pub tls: ClientTls,
-    /// The server's address, and ours if it matters.
-    pub route: Route,
-    /// The name that the server's certificate must bear.
-    pub server_name: String,
-    /// The partition that will own it. By default they take turns.
-    pub partition: Option<usize>,
-    /// Settings other than the endpoint's.
-    pub transport: Option<Arc<TransportConfig>>,
-}
-
-impl Dial {
-    /// A dial with the endpoint's settings.
-    pub fn new(tls: ClientTls, route: impl Into<Route>, server_name: &str) -> Self {
-        Self { tls, route: route.into(), server_name: server_name.to_owned(), partition: None, transport: None }
-    }
-}
-
 /// What a partition can be sent.
 pub(crate) enum Mail {
     Arrival(Box<Connection>),
@@ -108,17 +95,10 @@ pub(crate) enum Mail {
 
 /// What can be replaced while the endpoint runs.
 #[derive(Clone)]
-pub(super) struct Settings {
+pub(crate) struct Settings {
     pub keys: Arc<FleetKeys>,
     pub tls: Option<ServerTls>,
     pub siblings: Arc<HashMap<u16, SocketAddr>>,
-}
-
-/// What dialling needs.
-struct Dialling {
-    rng: StdRng,
-    next_partition: usize,
-    address_tokens: HashMap<Box<str>, Vec<u8>>,
 }
 
 struct Shared {
@@ -175,11 +155,7 @@ impl Endpoint {
             service: service.as_ref().map(Arc::downgrade),
             stopped: AtomicBool::new(false),
             reset_tokens: ResetTokens::new(),
-            dialling: Mutex::new(Dialling {
-                rng: StdRng::from_rng(&mut rng),
-                next_partition: 0,
-                address_tokens: HashMap::new(),
-            }),
+            dialling: Mutex::new(Dialling::new(StdRng::from_rng(&mut rng))),
             tls_pool: setup.tls_pool,
             hints: setup.hints,
             taps: setup.taps,
@@ -191,29 +167,6 @@ impl Endpoint {
         };
         let partitions = (0..setup.partitions).map(partition).collect();
         Ok((endpoint, partitions))
-    }
-
-    /// Starts a connection. The handler hears `on_established`, or else `on_closed` with the cause.
-    pub fn dial(&self, dial: Dial, handler: Box<dyn Handler>) -> Result<ConnectionRef, DialError> {
-        dial.transport.as_deref().map_or(Ok(()), TransportConfig::validate)?;
-        if ServerName::try_from(dial.server_name.as_str()).is_err() {
-            let reason = format!("{:?} is neither a host name nor an IP address", dial.server_name);
-            return Err(DialError::Tls(Code::INTERNAL_ERROR.because(reason)));
-        }
-        if self.0.stopped.load(Acquire) {
-            return Err(DialError::EndpointStopped);
-        }
-        let mut dialling = lock(&self.0.dialling);
-        dialling.next_partition = dialling.next_partition.wrapping_add(1);
-        let partition = dial.partition.unwrap_or(dialling.next_partition) % self.partitions();
-        let tag = dialling.rng.next_u64();
-        drop(dialling);
-        let key = self.directory().register(tag, partition).ok_or(DialError::TooManyConnections)?;
-        if self.directory().send(partition, Mail::Dial(Box::new((key, dial, handler)))).is_err() {
-            self.directory().release(key);
-            return Err(DialError::EndpointStopped);
-        }
-        Ok(self.connection(key))
     }
 
     /// Refuses new connections from now on. Established ones carry on.
@@ -297,7 +250,7 @@ impl Endpoint {
         Charge::new(&self.0.charged, bytes as u64)
     }
 
-    pub(super) fn charged(&self) -> u64 {
+    pub(crate) fn charged(&self) -> u64 {
         self.0.charged.load(Relaxed)
     }
 
@@ -318,11 +271,11 @@ impl Endpoint {
         result
     }
 
-    pub(super) fn settings_version(&self) -> u64 {
+    pub(crate) fn settings_version(&self) -> u64 {
         self.0.settings_version.load(Acquire)
     }
 
-    pub(super) fn settings(&self) -> Settings {
+    pub(crate) fn settings(&self) -> Settings {
         lock(&self.0.settings).clone()
     }
 
@@ -352,18 +305,5 @@ impl Endpoint {
 
     pub(crate) fn taps(&self) -> Option<&dyn TapFactory> {
         self.0.taps.as_deref()
-    }
-
-    /// Each token is used once, so that it cannot link two connections (RFC 9000 8.1.3).
-    pub(crate) fn take_address_token(&self, server_name: &str) -> Option<Vec<u8>> {
-        lock(&self.0.dialling).address_tokens.remove(server_name)
-    }
-
-    pub(crate) fn keep_address_token(&self, server_name: &str, token: &[u8]) {
-        let tokens = &mut lock(&self.0.dialling).address_tokens;
-        if tokens.len() == ADDRESS_TOKENS_MAX {
-            tokens.clear();
-        }
-        tokens.insert(server_name.into(), token.to_vec());
     }
 }

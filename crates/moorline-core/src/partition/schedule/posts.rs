@@ -12,7 +12,7 @@ const WAIT_MAX: Micros = 40 * MILLISECOND;
 
 /// Each slot with the time since when it has waited, oldest first.
 #[derive(Default)]
-pub(super) struct Posts(VecDeque<(Instant, u32)>);
+pub(crate) struct Posts(VecDeque<(Instant, u32)>);
 
 impl Posts {
     pub fn push(&mut self, now: Instant, slot: u32) {

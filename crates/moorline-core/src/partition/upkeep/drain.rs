@@ -1,6 +1,6 @@
 //! Closing all of a partition's connections: gently, at a set rate, or all at once.
 
-use super::Partition;
+use crate::Partition;
 use crate::connection::Connection;
 use crate::{Instant, MILLISECOND, Micros, SECOND, micros};
 use std::time::Duration;
@@ -19,18 +19,18 @@ pub(super) struct Drain {
 }
 
 impl Partition {
-    pub(super) fn begin_drain(&mut self, per_second: u32, deadline: Duration, code: u64) {
+    pub(in crate::partition) fn begin_drain(&mut self, per_second: u32, deadline: Duration, code: u64) {
         let (now, period) = (self.cx.now, micros(deadline));
         // The last quarter of the time is left for the last closes to be acknowledged.
         let needed = (self.residents.len() as u64 * SECOND).div_ceil((period / 4 * 3).max(1));
         let per_second = needed.max(u64::from(per_second).div_ceil(self.cx.endpoint.partitions() as u64)).max(1);
-        self.drain =
+        self.upkeep.drain =
             Some(Drain { began: now, deadline: now + period, per_second, code, closed: 0, cursor: 0, next_step: now });
     }
 
     pub(super) fn continue_drain(&mut self) {
         let now = self.cx.now;
-        let Some(drain) = self.drain.as_mut().filter(|drain| drain.next_step <= now) else { return };
+        let Some(drain) = self.upkeep.drain.as_mut().filter(|drain| drain.next_step <= now) else { return };
         let code = drain.code;
         if now >= drain.deadline {
             drain.next_step = Instant::NEVER;
@@ -50,14 +50,14 @@ impl Partition {
         }
     }
 
-    pub(super) fn stop(&mut self) {
+    pub(in crate::partition) fn stop(&mut self) {
         self.stopped = true;
         self.for_all(Connection::stop);
     }
 
     /// A connection that was on its way here ends as those did that were here.
-    pub(super) fn stop_latecomer(&mut self, connection: &mut Connection) {
-        if let Some(drain) = self.drain.as_ref().filter(|drain| drain.deadline <= self.cx.now) {
+    pub(in crate::partition) fn stop_latecomer(&mut self, connection: &mut Connection) {
+        if let Some(drain) = self.upkeep.drain.as_ref().filter(|drain| drain.deadline <= self.cx.now) {
             connection.abort(&mut self.cx, drain.code, REASON);
         }
         connection.stop(&mut self.cx);
@@ -65,7 +65,7 @@ impl Partition {
 
     /// Whether the endpoint has been drained or shut down, and this partition has nothing left to do.
     pub fn is_finished(&self) -> bool {
-        (self.stopped || self.drain.is_some()) && self.residents.len() == 0
+        (self.stopped || self.upkeep.drain.is_some()) && self.residents.len() == 0
     }
 }
 

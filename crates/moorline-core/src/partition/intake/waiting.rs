@@ -36,10 +36,6 @@ impl Waiting {
         self.datagrams
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.datagrams == 0
-    }
-
     /// How many of them are this newcomer's.
     pub fn held_for(&self, route: Route, destination: ConnectionId) -> usize {
         self.flights.get(&(route, destination)).map_or(0, Vec::len)

@@ -3,8 +3,8 @@
 //! A full socket drops a quiet client's few probes as readily as a busy one's many packets, and each loss doubles
 //! that client's wait. So an overloaded worker drops some itself, from connections that it has just heard.
 
-use super::Partition;
-use super::directory::Key;
+use crate::Partition;
+use crate::endpoint::Key;
 use crate::{MILLISECOND, Metric, Micros, Route};
 use rand::Rng;
 
@@ -14,7 +14,7 @@ const SPARED_AFTER: Micros = 250 * MILLISECOND;
 impl Partition {
     /// Has up to this many thousandths of the datagrams of talkative connections dropped unopened.
     pub fn set_shedding(&mut self, permille: u16) {
-        self.shed_permille = permille;
+        self.intake.shed_permille = permille;
     }
 
     #[cold]
@@ -22,7 +22,7 @@ impl Partition {
         let heard = self.residents.get(key.slot).and_then(|connection| connection.last_heard_by(route));
         // The risk falls with the silence, or the data that a spared probe's ACK calls for would always be dropped.
         let recency = heard.map_or(0, |heard| SPARED_AFTER.saturating_sub(self.cx.now - heard));
-        let sheds = self.cx.rng.random_range(0..1000 * SPARED_AFTER) < u64::from(self.shed_permille) * recency;
+        let sheds = self.cx.rng.random_range(0..1000 * SPARED_AFTER) < u64::from(self.intake.shed_permille) * recency;
         self.cx.metrics.add(Metric::DroppedOverload, sheds.into());
         sheds
     }

@@ -3,13 +3,11 @@
 //! First windows stop growing, then newcomers are refused, then the largest holders go. Peers that hold
 //! memory up go before newcomers are refused, or they could keep everybody out for good.
 
-use super::Partition;
 use super::slow_peers::SlowPeers;
+use crate::Partition;
 use crate::connection::Connection;
 use crate::{Instant, MILLISECOND, Metric, Micros};
 use std::collections::BinaryHeap;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 const CHECK_EVERY: Micros = 10 * MILLISECOND;
 /// A search for peers that pin memory reads every connection, and may find none.
@@ -31,33 +29,6 @@ pub(super) struct Budget {
     slow_peers: SlowPeers,
 }
 
-/// Bytes that count against an endpoint's memory budget until this is dropped. See [`crate::Turn::charge`].
-#[derive(Debug)]
-pub struct Charge {
-    bytes: u64,
-    total: Arc<AtomicU64>,
-}
-
-impl Charge {
-    pub(super) fn new(total: &Arc<AtomicU64>, bytes: u64) -> Self {
-        total.fetch_add(bytes, Relaxed);
-        Self { bytes, total: total.clone() }
-    }
-
-    /// Gives back up to `bytes`.
-    pub fn reduce(&mut self, bytes: usize) {
-        let freed = self.bytes.min(bytes as u64);
-        self.bytes -= freed;
-        self.total.fetch_sub(freed, Relaxed);
-    }
-}
-
-impl Drop for Charge {
-    fn drop(&mut self) {
-        self.total.fetch_sub(self.bytes, Relaxed);
-    }
-}
-
 impl Partition {
     fn level(&self, mark: Mark) -> u64 {
         self.cx.endpoint.config().memory_budget / 8 * mark as u64
@@ -77,11 +48,11 @@ impl Partition {
     }
 
     /// It is read afresh, since memory may have been freed elsewhere while this partition slept.
-    pub(super) fn memory_is_short(&self) -> bool {
+    pub(in crate::partition) fn memory_is_short(&self) -> bool {
         self.excess_over(Mark::RefuseNewcomers) > 0
     }
 
-    pub(super) fn keep_to_budget(&mut self) {
+    pub(in crate::partition) fn keep_to_budget(&mut self) {
         let now = self.cx.now;
         if now < self.upkeep.budget.next_check {
             return;

@@ -1,0 +1,88 @@
+//! Starting a client's connections, and the address tokens that it keeps for them.
+
+use super::{Endpoint, Mail, lock};
+use crate::tls::ClientTls;
+use crate::{Code, ConnectionRef, DialError, Handler, Route, TransportConfig};
+use rand::RngCore;
+use rand::rngs::StdRng;
+use rustls::pki_types::ServerName;
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Acquire;
+
+/// Servers for which a client keeps an address token.
+const ADDRESS_TOKENS_MAX: usize = 1024;
+
+/// Where and how to connect.
+#[derive(Clone)]
+#[non_exhaustive]
+pub struct Dial {
+    /// Whom to trust, and what to offer.
+    pub tls: ClientTls,
+    /// The server's address, and ours if it matters.
+    pub route: Route,
+    /// The name that the server's certificate must bear.
+    pub server_name: String,
+    /// The partition that will own it. By default they take turns.
+    pub partition: Option<usize>,
+    /// Settings other than the endpoint's.
+    pub transport: Option<Arc<TransportConfig>>,
+}
+
+impl Dial {
+    /// A dial with the endpoint's settings.
+    pub fn new(tls: ClientTls, route: impl Into<Route>, server_name: &str) -> Self {
+        Self { tls, route: route.into(), server_name: server_name.to_owned(), partition: None, transport: None }
+    }
+}
+
+/// What dialling needs.
+pub(super) struct Dialling {
+    rng: StdRng,
+    next_partition: usize,
+    address_tokens: HashMap<Box<str>, Vec<u8>>,
+}
+
+impl Dialling {
+    pub fn new(rng: StdRng) -> Self {
+        Self { rng, next_partition: 0, address_tokens: HashMap::new() }
+    }
+}
+
+impl Endpoint {
+    /// Starts a connection. The handler hears `on_established`, or else `on_closed` with the cause.
+    pub fn dial(&self, dial: Dial, handler: Box<dyn Handler>) -> Result<ConnectionRef, DialError> {
+        dial.transport.as_deref().map_or(Ok(()), TransportConfig::validate)?;
+        if ServerName::try_from(dial.server_name.as_str()).is_err() {
+            let reason = format!("{:?} is neither a host name nor an IP address", dial.server_name);
+            return Err(DialError::Tls(Code::INTERNAL_ERROR.because(reason)));
+        }
+        if self.0.stopped.load(Acquire) {
+            return Err(DialError::EndpointStopped);
+        }
+        let mut dialling = lock(&self.0.dialling);
+        dialling.next_partition = dialling.next_partition.wrapping_add(1);
+        let partition = dial.partition.unwrap_or(dialling.next_partition) % self.partitions();
+        let tag = dialling.rng.next_u64();
+        drop(dialling);
+        let key = self.directory().register(tag, partition).ok_or(DialError::TooManyConnections)?;
+        if self.directory().send(partition, Mail::Dial(Box::new((key, dial, handler)))).is_err() {
+            self.directory().release(key);
+            return Err(DialError::EndpointStopped);
+        }
+        Ok(self.connection(key))
+    }
+
+    /// Each token is used once, so that it cannot link two connections (RFC 9000 8.1.3).
+    pub(crate) fn take_address_token(&self, server_name: &str) -> Option<Vec<u8>> {
+        lock(&self.0.dialling).address_tokens.remove(server_name)
+    }
+
+    pub(crate) fn keep_address_token(&self, server_name: &str, token: &[u8]) {
+        let tokens = &mut lock(&self.0.dialling).address_tokens;
+        if tokens.len() == ADDRESS_TOKENS_MAX {
+            tokens.clear();
+        }
+        tokens.insert(server_name.into(), token.to_vec());
+    }
+}

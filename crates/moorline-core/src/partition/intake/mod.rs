@@ -1,0 +1,34 @@
+//! What becomes of a datagram before a connection has it.
+//!
+//! `routing` finds whose it is. A newcomer's goes on to `admission`, and one for a dead connection to `resets`.
+
+mod admission;
+mod resets;
+mod routing;
+mod shedding;
+mod waiting;
+
+use crate::Instant;
+use std::collections::VecDeque;
+
+pub(super) struct Intake {
+    waiting: waiting::Waiting,
+    /// Oldest first.
+    begun: VecDeque<admission::Begun>,
+    reset_limiter: resets::ResetLimiter,
+    /// Until when clients that were reset from hints are expected back.
+    rush_until: Instant,
+    shed_permille: u16,
+}
+
+impl Intake {
+    pub fn new(salt: u64) -> Self {
+        Self {
+            waiting: waiting::Waiting::default(),
+            begun: VecDeque::new(),
+            reset_limiter: resets::ResetLimiter::new(salt),
+            rush_until: Instant::default(),
+            shed_permille: 0,
+        }
+    }
+}
