@@ -36,11 +36,7 @@ with builds. Seconds from the restart until that share of the phones was back in
 The last two runs were invalid, because the referee's own lag passed its limit. In all, the old connections
 ended by reset and none by timeout. Hints stay, on by default.
 
-**At 50,000 phones the aim of 3 s is missed, and hints cannot help.** That load took 3.5 to 3.8 of the 4
-cores before the kill. The busiest phones come back first, and bring most of the load with them: the
-gateway did 12,600 handshakes in its first second, 9,100 in its second, and then about 3,000 a second
-in the time that established traffic left. Three seconds needs 17,000 a second throughout. The way there
-is cheaper packets and handshakes, or more cores.
+At 50,000 phones on 4 workers the time is set by CPU. "The rush" below has the current figures.
 
 ## Balancing during the rush
 
@@ -63,11 +59,63 @@ A hint must never cost a connection, and a library cannot own the SIGBUS handler
 record at its start, at its end, and when its address or ID changes, so `pwrite` costs it a few
 microseconds in all. It also needs no `unsafe`, and no care about a full disk.
 
+Cold, those three writes were 3.5% of a short visit, so changes are now gathered and each slot is written once (1%).
+Writing only every 50 ms lost the newest hints at a kill, and the last phone then took 9.5 s. So they are written before
+every rest, and wait the 50 ms only while a worker never rests or does little but handshakes.
+
 ## Pacing
 
 The first version sent 16,000 resets a second from each worker, five times what a worker could serve. A
-refused phone backs off for up to 4 s, so resets that outrun the handshakes only lengthen the tail. A
-worker now sends 8,000 a second while fewer than 32 handshakes wait, and 500 otherwise. At 50,000 phones
-the runs do not show a gain: 99% were back after 13.3 s with the old pace, and after 22.6 s and 12.6 s
+refused phone backs off for up to 4 s, so resets that outrun the handshakes only lengthen the tail. The
+second sent 8,000 a second while fewer than 32 handshakes wait, and 500 otherwise. At 50,000 phones
+the runs did not show a gain: 99% were back after 13.3 s with the old pace, and after 22.6 s and 12.6 s
 with the new one. The first two were builds without link-time optimisation, the last two were invalid,
 and at that load the result follows the CPU that the host happens to give.
+
+## The rush
+
+There are two targets at 50,000 phones on 4 workers: 99% back within 3 s of each phone's first packet, and, further,
+within 3 s of the restart. `moorline phones` reports the first as `since_first_packet_99_s`.
+
+Three faults showed on one worker with 12,500 phones:
+
+- **A waiting client's repeat was judged afresh.** It was refused, the client left, and its first Initial still got its
+  handshake. 1,510 of 8,578 connections were such ghosts, and for 0.6 s no real handshake finished. A newcomer's
+  datagrams now share one place and one verdict (`partition/intake/waiting.rs`). A flood could cause the same.
+- **Pacing by 32 waiting handshakes left the core 10 to 20% idle.** A phone dials up to 1 s after its reset, so the queue
+  answers late. The first 1,500 resets now go at once, the rest at the rate of the spare time, and the second pass
+  waits for the rush to end.
+- **Retry at 100 ms and refusal at 400 ms suit a flood**, not clients whom we have just invited. For 1.5 s after a reset
+  from a hint the limits are 1.4 and 1.6 s.
+
+Seconds until 99% were back, 4 workers, 24 threads of phones, on an idle 32-vCPU EPYC guest. Runs marked * were invalid
+because the phones lagged. The first three rows, the next two and the last two are from three such machines.
+
+| attempt | referee, since the restart | refusals | p99 delay, ms | `moorline phones`, since the restart | since the first packet |
+|---|---|---|---|---|---|
+| Patience of 0.9 s, 8,000 resets a second until the wait is 300 ms | 5.3, 6.5*, 6.0 | 8,700 to 22,500 | 4.0 to 12* | | |
+| With slices of 2 ms for handshakes | 5.0, 6.4*, 5.8 | 2,600 to 13,500 | 9.1 to 12* | | |
+| With 4,000 at once, until 500 ms | 4.7, 6.3*, 5.9 | 3,000 to 20,500 | 7.3 to 29* | | |
+| One verdict, patience of 1.6 s, paced by spare time until 100 ms | 5.9*, 5.6, 5.9 | 0 to 1,500 | 2.9 | 5.6, 4.3*, 4.0 | 2.2, 1.8*, 1.7 |
+| A third faster, until 300 ms, with slices of 1.5 ms | 5.3, 5.1, 5.0 | 140 to 1,300 | 6.5 to 7.4 | 3.9, 5.1, 3.9 | 2.0, 2.8, 2.1 |
+| **Kept** (ef6c039): the slower pace, with slices of 1.5 ms | 5.3, 5.9, 5.4 | 0 to 1,500 | 6.7 to 7.3 | 3.8, 4.1*, 6.4* | 1.7, 1.8*, 3.6* |
+| The same with `--no-restart-hints`, one run | | | | 9.4 | 1.7 |
+
+The first target was met in all six valid runs of `moorline phones` with hints, but an invalid one missed it, with 3,647
+refusals. The referee's figure did not improve on the 5.1 s measured earlier, on another machine: these changes remove
+refusals and waste, and make no more CPU. In two runs of the fifth row the last phone took 29 s, the idle timeout. It was
+probably killed between its Finished and HANDSHAKE_DONE, when its long headers draw no reset, but that is not proven.
+
+`flood.toml` at 30,000 phones, afterwards: p99 3.1 and 2.6 ms, p99.9 9.8 and 3.6 ms, and over 6,200 good handshakes a second.
+
+Making messages linger for 5 ms throughout the rush passed the delay budget (p99 12 ms, one worker), and was dropped.
+
+**The further aim is missed, and pacing cannot reach it.** All four cores are full from the second second on, and the
+gateway does about 15,500 handshakes in the first second, 13,000 in the second and 9,500 in the third. The phones in
+matches send at once, so they are reset and back first, and bring most of the traffic. In a profile of the rush, established
+traffic took about 55% of the CPU, and public-key arithmetic 19%. Three seconds are 12 core-seconds. That traffic takes
+about 5 of them, and 50,000 handshakes with their streams and rooms need about 8.5.
+
+What would reach it is to keep the busy phones out until the quiet ones are back. That would improve the figure by making
+players wait for phones that nobody is looking at, so it was not built. Tickets do survive a restart, and save the
+signature, but the workload's phones do not offer them.

@@ -14,7 +14,7 @@ as much as ten or twenty packets, and shares their socket and their queue.
   up to 512 established datagrams with their replies, and then at most 0.5 ms of new TLS work. A worker that
   is behind gives new handshakes a tenth of its time.
 - **Admission by waiting time** (`partition/intake/admission.rs`): Retry once the oldest newcomer has waited
-  100 ms, and refusal at 400 ms.
+  100 ms, and refusal at 400 ms. Both are longer just after a restart (`restart-hints.md`).
 - **Overload** (`worker/load.rs`) is six 50 ms periods in a row in which the worker never catches up, and
   work waits 20 ms or the kernel drops some. "The core is busy" would not do, since one download can fill a
   core. Nor would "behind for 300 ms": that is also how a worker looks after a stall, so a backlog that is
