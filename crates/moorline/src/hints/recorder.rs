@@ -1,11 +1,12 @@
 //! Writing this process's hints, one record for each slot.
 
 use super::record::{Hint, RECORD_LEN};
+use crate::sync::lock;
 use crate::sys;
 use moorline_core::{RestartHints, Route};
 use std::fs::File;
 use std::mem;
-use std::sync::{Mutex, PoisonError};
+use std::sync::Mutex;
 
 /// Gathers changes until a worker flushes them. A busy server changes the same slots and their neighbours
 /// in quick succession, so several changes then share a system call.
@@ -23,18 +24,18 @@ impl Recorder {
     }
 
     fn change(&self, slot: u32, record: [u8; RECORD_LEN]) {
-        self.changes.lock().unwrap_or_else(PoisonError::into_inner).push((slot, record));
+        lock(&self.changes).push((slot, record));
     }
 
     /// Writes what has changed, unless another worker is writing. That one then takes these changes too.
     pub fn flush(&self) {
-        let mut changes = self.changes.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut changes = lock(&self.changes);
         let Ok(file) = self.file.try_lock() else { return };
         while !changes.is_empty() {
             let taken = mem::take(&mut *changes);
             drop(changes);
             write(&file, taken);
-            changes = self.changes.lock().unwrap_or_else(PoisonError::into_inner);
+            changes = lock(&self.changes);
         }
         // Released first, so that whoever adds the next change can also write it.
         drop(file);

@@ -2,15 +2,17 @@
 //!
 //! A turn is: drain the handshake socket, serve established traffic, spend a slice on new
 //! handshakes, rest. Every step is bounded, so that no kind of work can starve another.
+//!
+//! `port` and `sender` are its edge. `rhythm`, `ration` and `load` divide and measure its time. `relief` is only for
+//! servers, and `rebind` only for clients.
 
 mod crew;
-mod former;
 mod load;
 mod port;
+mod ration;
 mod rebind;
 mod relief;
 mod rhythm;
-mod scout;
 mod sender;
 
 pub(crate) use crew::Crew;
@@ -24,6 +26,7 @@ use crew::Signals;
 use load::LoadMeter;
 use moorline_core::{Instant, Metric, Micros, Outbox, Partition};
 use port::Traffic;
+use ration::Ration;
 use rhythm::{Rest, Rhythm};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -35,12 +38,6 @@ const ESTABLISHED_BATCHES: usize = 8;
 const HANDSHAKE_BATCHES: usize = 2;
 /// The outboxes that may be filled before the socket is read again.
 const RUNS_PER_BATCH: usize = 4;
-/// The longest that established traffic waits for new TLS work, give or take one handshake.
-const HANDSHAKE_SLICE: Micros = 500;
-/// The same while a predecessor's clients return. Both kinds of work are cheaper in longer runs.
-const RUSH_SLICE: Micros = 1_500;
-/// With no time to spare, new handshakes get one part for this many of established traffic.
-const HANDSHAKE_FLOOR_RATIO: Micros = 9;
 /// How long a stopping worker waits for a blocked socket to take the last closes.
 const LAST_FLUSH: Micros = 250_000;
 const AFTER_PANIC: Duration = Duration::from_millis(10);
@@ -73,8 +70,7 @@ pub(crate) struct Worker {
     meter: LoadMeter,
     /// The time and the traffic at the end of the last rest.
     awake_since: (Instant, Traffic),
-    /// Time that new handshakes have earned, or overdrawn, while there was none to spare.
-    handshake_credit: i64,
+    ration: Ration,
 }
 
 impl Worker {
@@ -93,7 +89,7 @@ impl Worker {
             rhythm: Rhythm::default(),
             meter: LoadMeter::new(now),
             awake_since: (now, Traffic::default()),
-            handshake_credit: 0,
+            ration: Ration::default(),
         }
     }
 
@@ -217,15 +213,13 @@ impl Worker {
         if self.partition.handshakes_waiting() == 0 {
             return true;
         }
-        let (start, slice) = (self.now, if self.replay.is_some() { RUSH_SLICE } else { HANDSHAKE_SLICE } as i64);
-        let earned =
-            if time_to_spare { slice } else { self.handshake_credit + (worked / HANDSHAKE_FLOOR_RATIO) as i64 };
-        let allowed = earned.min(slice);
-        while ((self.now - start) as i64) < allowed && self.partition.start_handshake(self.now, &mut self.outbox) {
+        let start = self.now;
+        self.ration.grant(time_to_spare, worked, self.replay.is_some());
+        while self.ration.is_left() && self.partition.start_handshake(self.now, &mut self.outbox) {
             let began = std::mem::replace(&mut self.now, sys::now());
+            self.ration.spend(self.now - began);
             self.rhythm.note_handshake(self.now - began);
         }
-        self.handshake_credit = allowed - (self.now - start) as i64;
         let backlog = self.run_partition(false);
         if time_to_spare {
             self.meter.note_spare(self.now - start);

@@ -3,10 +3,11 @@
 //! Sending is nearly half of a worker's time, needs no state, and works from any of the server's sockets.
 //! Moving connections evens out lasting differences. This evens out those of a few milliseconds.
 
+use crate::sync::lock;
 use moorline_core::{Instant, Micros, Outbox};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 /// A worker that had time to spare this lately will probably have more soon.
 const OFFER_LASTS: Micros = 1_500;
@@ -33,11 +34,6 @@ struct Shared {
 pub(crate) struct Relief {
     shared: Arc<Shared>,
     worker: usize,
-}
-
-/// A panic in a send leaves an outbox that is still whole.
-fn lock(outbox: &Mutex<Outbox>) -> MutexGuard<'_, Outbox> {
-    outbox.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 impl Tray {

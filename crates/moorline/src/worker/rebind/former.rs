@@ -2,8 +2,8 @@
 //!
 //! This is rare, so a thread of its own waits on it, and the worker's loop stays as it is.
 
-use super::Port;
 use crate::sys::{self, BATCH, Backend, Inbox, Lane, Ready, SocketOptions};
+use crate::worker::Port;
 use moorline_core::{Ecn, FormerSocket, Incoming, Instant, Outbox, Partition, Route};
 use socket2::Socket;
 use std::sync::Arc;

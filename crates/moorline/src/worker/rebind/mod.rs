@@ -1,17 +1,20 @@
 //! Replacing a client's sockets, on request or because they seem dead.
 
+mod bindings;
+mod former;
+mod scout;
+
+pub(crate) use bindings::Bindings;
+
 use super::Port;
-use super::former::Former;
-use super::scout::Scout;
-use crate::sync::lock;
-use crate::sys::{self, SocketOptions};
+use crate::sys;
+use bindings::any_port;
+use former::Former;
 use moorline_core::{Instant, Micros, Outbox, Partition};
+use scout::Scout;
 use socket2::Socket;
 use std::io;
-use std::net::SocketAddr;
-use std::sync::atomic::{AtomicBool, Ordering::*};
-use std::sync::{Arc, Mutex, MutexGuard};
-use std::task::Waker;
+use std::sync::Arc;
 
 /// Probe timeouts blame the socket only if nothing at all has arrived on it for this long.
 const SILENCE: Micros = 1_000_000;
@@ -22,60 +25,6 @@ const BACKOFF_MAX: Micros = 8_000_000;
 const SCOUT_WAIT: Micros = 900_000;
 /// How often a worker looks whether its former sockets are still in use.
 const FORMERS_REVIEW: Micros = 500_000;
-
-struct State {
-    local_addr: SocketAddr,
-    /// For each worker, a socket that it has yet to take.
-    fresh: Vec<Option<Socket>>,
-    error: Option<io::ErrorKind>,
-}
-
-/// Where a client's workers are bound. Each has a port of its own.
-pub(crate) struct Bindings {
-    options: SocketOptions,
-    wakers: Vec<Waker>,
-    has_fresh: Box<[AtomicBool]>,
-    state: Mutex<State>,
-}
-
-impl Bindings {
-    /// A socket for each worker. Only the first can have the port asked for.
-    pub fn bind(address: SocketAddr, workers: usize, options: SocketOptions) -> io::Result<Vec<Socket>> {
-        (0..workers).map(|worker| sys::bind(if worker == 0 { address } else { any_port(address) }, options)).collect()
-    }
-
-    pub fn new(local_addr: SocketAddr, wakers: Vec<Waker>, options: SocketOptions) -> Self {
-        let has_fresh = wakers.iter().map(|_| AtomicBool::new(false)).collect();
-        Self { options, wakers, has_fresh, state: Mutex::new(State { local_addr, fresh: Vec::new(), error: None }) }
-    }
-
-    pub fn local_addr(&self) -> SocketAddr {
-        self.state().local_addr
-    }
-
-    pub fn error(&self) -> Option<io::ErrorKind> {
-        self.state().error
-    }
-
-    /// On failure the old sockets stay in use.
-    pub fn rebind(&self, address: SocketAddr) -> io::Result<()> {
-        let sockets = Self::bind(address, self.wakers.len(), self.options)?;
-        let local_addr = sys::local_addr(&sockets[0])?;
-        *self.state() = State { local_addr, fresh: sockets.into_iter().map(Some).collect(), error: None };
-        self.has_fresh.iter().for_each(|flag| flag.store(true, Release));
-        self.wakers.iter().for_each(Waker::wake_by_ref);
-        Ok(())
-    }
-
-    fn state(&self) -> MutexGuard<'_, State> {
-        lock(&self.state)
-    }
-}
-
-fn any_port(mut address: SocketAddr) -> SocketAddr {
-    address.set_port(0);
-    address
-}
 
 /// One worker's watch over its socket.
 pub(crate) struct Rebinder {
@@ -132,17 +81,12 @@ impl Rebinder {
     /// Goes over to a new socket, if one waits. The outbox is then lost: its packets may not leave from the new one
     /// (RFC 9000 9.5), and may hold data that was sent after the old one was given up.
     pub(super) fn change_socket(&mut self, port: &mut Port, partition: &mut Partition, out: &mut Outbox) {
-        let Some(fresh) = self.take_socket() else { return };
+        let Some(fresh) = self.bindings.take_fresh(self.worker) else { return };
         out.clear();
         self.formers.retain(|former| partition.is_using(former.name));
         if let Err(error) = self.go_over(fresh, port, partition) {
             tracing::warn!(%error, "a change of socket failed");
         }
-    }
-
-    fn take_socket(&self) -> Option<Socket> {
-        let flag = &self.bindings.has_fresh[self.worker];
-        (flag.load(Acquire) && flag.swap(false, AcqRel)).then(|| self.bindings.state().fresh[self.worker].take())?
     }
 
     fn go_over(&mut self, fresh: Socket, port: &mut Port, partition: &mut Partition) -> io::Result<()> {
@@ -163,7 +107,7 @@ impl Rebinder {
         let breakage = port.breakage();
         if self.reported != breakage.is_some() {
             self.reported = breakage.inspect(|error| tracing::warn!(%error, "the socket keeps failing")).is_some();
-            self.bindings.state().error = breakage.map(io::Error::kind);
+            self.bindings.set_error(breakage.map(io::Error::kind));
         }
         let is_at_fault = self.is_only_this_socket_unanswered(now, partition);
         if self.automatic && (is_at_fault || breakage.is_some()) && now >= self.next_attempt {
