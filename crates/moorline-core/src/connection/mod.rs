@@ -4,7 +4,6 @@
 //! `next` says what the connection wants, `step` takes its turn, and `transmit` builds its datagrams.
 //! Each other concern has a small type of its own.
 
-mod burst;
 mod context;
 mod datagrams;
 mod frames;

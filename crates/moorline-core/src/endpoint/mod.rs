@@ -126,6 +126,7 @@ struct Shared {
 #[derive(Clone)]
 pub struct Endpoint(Arc<Shared>);
 
+/// For the locks that loom does not model.
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -1,10 +1,10 @@
 //! Which connection a stateless reset is for. Its ID is random, so it can reach any partition.
 
-use super::directory::Key;
+use super::{Key, lock};
 use crate::wire::ResetToken;
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, MutexGuard};
 
 /// Enough that partitions rarely meet, and that no one table's growth pauses a worker for long.
 const SHARDS: usize = 256;
@@ -23,7 +23,7 @@ impl ResetTokens {
 
     fn shard(&self, token: ResetToken) -> (u64, MutexGuard<'_, HashMap<u64, Key>>) {
         let hash = self.hasher.hash_one(token.0);
-        (hash, self.shards[hash as usize % SHARDS].lock().unwrap_or_else(PoisonError::into_inner))
+        (hash, lock(&self.shards[hash as usize % SHARDS]))
     }
 
     pub fn replace(&self, key: Key, old: &[ResetToken], new: &[ResetToken]) {

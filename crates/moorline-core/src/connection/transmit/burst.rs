@@ -3,8 +3,8 @@
 //! They are the packets that `plan` and `transmit` would send one by one. But what sending cannot change is
 //! asked once for them all, and the stream is updated once.
 
-use super::recovery::{SentFrame, SentFrames, SentPacket};
-use super::{Connection, Context};
+use crate::connection::recovery::{SentFrame, SentFrames, SentPacket};
+use crate::connection::{Connection, Context};
 use crate::wire::{self, Level, TAG_LEN, Writer};
 use crate::{Ecn, Metric, Outbox, TapEvent, TapPacket};
 
@@ -12,7 +12,12 @@ impl Connection {
     /// Follows a packet of frames with up to `datagrams_max` more, and returns how many. A run's last packet
     /// is left to `transmit`, since it may need a FIN, a repeat or a request for an ACK.
     #[inline]
-    pub(super) fn transmit_burst(&mut self, cx: &mut Context, datagrams_max: usize, out: &mut Outbox) -> usize {
+    pub(in crate::connection) fn transmit_burst(
+        &mut self,
+        cx: &mut Context,
+        datagrams_max: usize,
+        out: &mut Outbox,
+    ) -> usize {
         let is_bulk = self.streams.unsent() > self.recovery.mtu.size.into();
         if is_bulk && self.has_only_fresh_data() { self.burst(cx, datagrams_max, out) } else { 0 }
     }

@@ -1,8 +1,12 @@
 //! A datagram's way out: its packets are drafted, padded, sealed and recorded.
+//!
+//! `payload` chooses their frames, and `burst` is the short cut for bulk.
 
-use super::lifecycle::Phase;
-use super::next::{CLOSE_PACKET_SIZE, Plan};
-use super::recovery::{FrameSink, SentFrame, SentFrames, SentPacket};
+mod burst;
+mod payload;
+
+use super::next::Plan;
+use super::recovery::{FrameSink, SentFrames, SentPacket};
 use super::{Connection, Context, LEVELS};
 use crate::wire::{self, ConnectionId, DATAGRAM_SIZE_MIN, Frame, LOCAL_ID_LEN, Level, LongType, TAG_LEN, Writer};
 use crate::{Ecn, FormerSocket, Metric, Outbox, Route, Side, TapEvent, TapPacket};
@@ -102,7 +106,7 @@ impl Connection {
 
     /// Returns false if the plan no longer holds: the keys have changed, or are worn out, which ends the connection.
     #[inline]
-    pub(super) fn maintain_keys(&mut self, cx: &mut Context) -> bool {
+    fn maintain_keys(&mut self, cx: &mut Context) -> bool {
         let ended = self.has_ended();
         let Some(keys) = self.keys.as_mut().filter(|_| !ended) else { return true };
         match keys.maintain(cx.now, self.handshake.is_none(), self.config.update_keys_every_packets) {
@@ -152,7 +156,7 @@ impl Connection {
     }
 
     /// Chooses and counts the mark of a 1-RTT packet that will be tracked.
-    pub(super) fn mark(&mut self) -> Ecn {
+    fn mark(&mut self) -> Ecn {
         match &mut self.recovery.ecn {
             Some(validator) if validator.marks() => {
                 validator.on_marked();
@@ -251,80 +255,6 @@ impl Connection {
         })
     }
 
-    /// Returns one more than the largest packet number that it acknowledged, or 0.
-    fn write_frames(&mut self, cx: &mut Context, level: Level, plan: Plan, sink: &mut FrameSink<'_>) -> u64 {
-        let Some(space) = self.space(level) else { return 0 };
-        let is_probe = space.sent.probes > 0;
-        let eliciting = match plan {
-            Plan::Frames { window } => is_probe || (window && self.has_frames(level)),
-            _ => false,
-        };
-        let ack_is_due = space.received.deadline <= cx.now || (eliciting && space.received.has_news());
-        let with_ack = match plan {
-            Plan::Path(packet) => self.write_path_frames(cx, packet, sink) && self.space.received.has_news(),
-            Plan::MtuProbe(_) => {
-                sink.put(Frame::Ping, SentFrame::MtuProbe);
-                false
-            }
-            // The peer learns what arrived, so that its streams end as delivered.
-            Plan::Close => level == Level::OneRtt && self.path.budget() >= CLOSE_PACKET_SIZE,
-            _ => ack_is_due,
-        };
-        let space = self.space_mut(level).filter(|_| with_ack);
-        let acknowledged_below = space.map_or(0, |space| space.received.write(cx.now, &mut sink.writer));
-        if let Phase::Ended(ending) = &self.phase {
-            if let Some(farewell) = &ending.farewell {
-                farewell.write(level, sink);
-            }
-        } else if eliciting {
-            self.write_eliciting(cx, level, is_probe, sink);
-            if is_probe && !sink.ack_eliciting {
-                sink.put_once(Frame::Ping);
-            }
-        }
-        acknowledged_below
-    }
-
-    fn write_eliciting(&mut self, cx: &Context, level: Level, is_probe: bool, sink: &mut FrameSink<'_>) {
-        if level != Level::OneRtt {
-            if let Some(crypto) = self.crypto_mut(level) {
-                crypto.write_frames(sink);
-            }
-            return;
-        }
-        if let Some(epilogue) = &mut self.epilogue {
-            epilogue.write_frames(sink);
-        }
-        self.local_ids.write_frames(sink);
-        self.peer_ids.write_frames(sink);
-        self.recovery.ack_frequency.write(sink);
-        let announces_keys = self.owes_ping && self.keys.as_ref().is_some_and(|keys| keys.peer_is_behind());
-        let prompts = is_probe || announces_keys || self.recovery.is_prompt_due();
-        if prompts {
-            self.recovery.ack_frequency.prompt(sink);
-        }
-        // Datagrams go first only while the window has room for every accepted byte as well.
-        if self.datagrams.is_some()
-            && self.recovery.room().free >= self.streams.unsent() + 2 * u64::from(self.recovery.mtu.size)
-        {
-            self.write_datagrams(sink);
-        }
-        let unsent = self.streams.unsent();
-        self.streams.write_frames(sink);
-        self.note_stream_bytes_sent(unsent - self.streams.unsent());
-        self.write_datagrams(sink);
-        if unsent > 0 && self.streams.unsent() == 0 {
-            sink.repeat_after_ms = self.plan_repeat(cx, sink);
-        }
-        let has_fin = sink.frames.iter().any(|frame| matches!(frame, SentFrame::Stream { fin: true, .. }));
-        if !prompts && self.recovery.ack_frequency.wants_final_prompt(has_fin) && self.streams.unsent() == 0 {
-            self.recovery.ack_frequency.prompt(sink);
-        }
-        if self.owes_ping && (sink.ack_eliciting || sink.put_once(Frame::Ping)) {
-            self.owes_ping = false;
-        }
-    }
-
     /// Returns the offset of the packet's end.
     fn seal(&mut self, cx: &mut Context, draft: Draft, datagram: &mut [u8], route: Route, ecn: Ecn) -> usize {
         let (end, Draft { level, number, start, number_offset, payload, tracked, acknowledged_below, repeat_after_ms }) =
@@ -356,7 +286,7 @@ impl Connection {
 
     /// Puts a packet in flight. `unsent` is what is accepted and still waits.
     #[inline]
-    pub(super) fn track(&mut self, level: Level, packet: SentPacket, unsent: u64) {
+    fn track(&mut self, level: Level, packet: SentPacket, unsent: u64) {
         self.recovery.on_sent(packet.time, &packet, unsent);
         // Only the first send restarts the idle timer, or a dead peer would be kept for ever (RFC 9000 10.1).
         if !std::mem::replace(&mut self.sent_since_received, true) {

@@ -1,0 +1,83 @@
+//! Which frames go into a packet, and in what order.
+
+use crate::connection::lifecycle::Phase;
+use crate::connection::next::{CLOSE_PACKET_SIZE, Plan};
+use crate::connection::recovery::{FrameSink, SentFrame};
+use crate::connection::{Connection, Context};
+use crate::wire::{Frame, Level};
+
+impl Connection {
+    /// Returns one more than the largest packet number that it acknowledged, or 0.
+    pub(super) fn write_frames(&mut self, cx: &mut Context, level: Level, plan: Plan, sink: &mut FrameSink<'_>) -> u64 {
+        let Some(space) = self.space(level) else { return 0 };
+        let is_probe = space.sent.probes > 0;
+        let eliciting = match plan {
+            Plan::Frames { window } => is_probe || (window && self.has_frames(level)),
+            _ => false,
+        };
+        let ack_is_due = space.received.deadline <= cx.now || (eliciting && space.received.has_news());
+        let with_ack = match plan {
+            Plan::Path(packet) => self.write_path_frames(cx, packet, sink) && self.space.received.has_news(),
+            Plan::MtuProbe(_) => {
+                sink.put(Frame::Ping, SentFrame::MtuProbe);
+                false
+            }
+            // The peer learns what arrived, so that its streams end as delivered.
+            Plan::Close => level == Level::OneRtt && self.path.budget() >= CLOSE_PACKET_SIZE,
+            _ => ack_is_due,
+        };
+        let space = self.space_mut(level).filter(|_| with_ack);
+        let acknowledged_below = space.map_or(0, |space| space.received.write(cx.now, &mut sink.writer));
+        if let Phase::Ended(ending) = &self.phase {
+            if let Some(farewell) = &ending.farewell {
+                farewell.write(level, sink);
+            }
+        } else if eliciting {
+            self.write_eliciting(cx, level, is_probe, sink);
+            if is_probe && !sink.ack_eliciting {
+                sink.put_once(Frame::Ping);
+            }
+        }
+        acknowledged_below
+    }
+
+    fn write_eliciting(&mut self, cx: &Context, level: Level, is_probe: bool, sink: &mut FrameSink<'_>) {
+        if level != Level::OneRtt {
+            if let Some(crypto) = self.crypto_mut(level) {
+                crypto.write_frames(sink);
+            }
+            return;
+        }
+        if let Some(epilogue) = &mut self.epilogue {
+            epilogue.write_frames(sink);
+        }
+        self.local_ids.write_frames(sink);
+        self.peer_ids.write_frames(sink);
+        self.recovery.ack_frequency.write(sink);
+        let announces_keys = self.owes_ping && self.keys.as_ref().is_some_and(|keys| keys.peer_is_behind());
+        let prompts = is_probe || announces_keys || self.recovery.is_prompt_due();
+        if prompts {
+            self.recovery.ack_frequency.prompt(sink);
+        }
+        // Datagrams go first only while the window has room for every accepted byte as well.
+        if self.datagrams.is_some()
+            && self.recovery.room().free >= self.streams.unsent() + 2 * u64::from(self.recovery.mtu.size)
+        {
+            self.write_datagrams(sink);
+        }
+        let unsent = self.streams.unsent();
+        self.streams.write_frames(sink);
+        self.note_stream_bytes_sent(unsent - self.streams.unsent());
+        self.write_datagrams(sink);
+        if unsent > 0 && self.streams.unsent() == 0 {
+            sink.repeat_after_ms = self.plan_repeat(cx, sink);
+        }
+        let has_fin = sink.frames.iter().any(|frame| matches!(frame, SentFrame::Stream { fin: true, .. }));
+        if !prompts && self.recovery.ack_frequency.wants_final_prompt(has_fin) && self.streams.unsent() == 0 {
+            self.recovery.ack_frequency.prompt(sink);
+        }
+        if self.owes_ping && (sink.ack_eliciting || sink.put_once(Frame::Ping)) {
+            self.owes_ping = false;
+        }
+    }
+}
