@@ -36,6 +36,17 @@ The last three took turns within one run, as `socket-edge.md` describes.
 | After | 0.46, 0.33, 0.37, 0.42 | 0.40 | 0.119 |
 | MsQuic | 0.44, 0.41, 0.52, 0.49 | 0.46 | 0.171 |
 
+That machine could not show the gain. An idle one did, with the referee, 4 workers and three alternating runs of 6 s:
+
+| cores at 400 MB/s | runs | median | of which user time | against MsQuic |
+|---|---|---|---|---|
+| Before (8411894) | 0.900, 0.882, 0.887 | 0.887 | 0.34 | 0.73 |
+| After (ab47b97) | 0.797, 0.740, 0.763 | 0.763 | 0.27 | **0.63** |
+| MsQuic | 1.225, 1.210, 1.185 | 1.210 | 0.57 | |
+
+So two thirds is met there, though not with 2 workers on the busy machine. Half is not: it would be 0.61 cores, and
+the kernel's 0.50 and the cipher's 0.12 already come to that.
+
 **The lone BLOCKED packet had hidden a fault.** On a path that suddenly narrows, it was the one packet to get through,
 and so revealed the loss. Without it the black-hole test failed: the request for prompter ACKs rode on a full packet
 and was lost too, so a second probe timeout of 270 ms passed. A sender limited by congestion always had that delay.
@@ -79,6 +90,14 @@ since small messages gain from huge pages. With 100 phones, and the later change
 | quiche | 231, 231 | 48, 49 | 12.4, 16.0 | 0.35, 0.35 |
 
 Over 2% of that workload's messages are echoes of megabytes, so its p99 is the time that one of those takes.
+The whole workload on the idle machine, at ab47b97:
+
+| three runs of 6 s | KB a phone | peak, MiB | p50, ms | p99, ms | cores |
+|---|---|---|---|---|---|
+| Moorline | 164, 165, 166 | 66, 62, 69 | 0.34, 0.31, 0.35 | 8.7, 9.1, 9.1 | 0.45, 0.45, 0.42 |
+| quiche | 241, 294, 252 | 81, 83, 71 | 0.28 in each | 9.4, 10.4, 11.2 | 0.68, 0.70, 0.69 |
+
+Our p99 has hardly moved from the 9.3 ms that it was, and quiche's was 8.6 on that day, so the two are about level.
 
 ## Uploads
 

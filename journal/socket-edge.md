@@ -61,6 +61,8 @@ One worker, 16,000 phones, the mean of five periods. Today's send took 5.2 µs a
 | Batches of 16, or of 1 | 0%, +34% |
 | Slots prefetched | 0% |
 
+These turns were not repeated with four workers, where sockets might contend more.
+
 ## Not built
 
 - **Batches above 64.** Going from 4 to 16 and 64 puts a call at about 1 µs, which is 0.3% of a full batch. For the
