@@ -247,9 +247,11 @@ impl Worker {
 
     fn flush(&mut self) {
         self.change_socket();
+        // What a blocked socket holds must not be overtaken.
+        let is_behind = self.partition.has_posts() && !self.port.is_blocked();
         let mut send = |outbox: &mut Outbox| self.port.send(self.now, outbox, self.partition.metrics());
         match &self.relief {
-            Some(relief) => relief.flush(self.now, self.partition.has_posts(), &mut self.outbox, send),
+            Some(relief) => relief.flush(self.now, is_behind, &mut self.outbox, send),
             None => send(&mut self.outbox),
         }
     }
@@ -284,9 +286,11 @@ impl Worker {
         (self.now, self.awake_since) = (now, (now, traffic));
     }
 
+    /// A blocked socket would only hold the others' datagrams up, or lose them.
     fn help(&mut self) -> bool {
+        let relief = self.relief.as_ref().filter(|_| !self.port.is_blocked());
         let send = |outbox: &mut Outbox| self.port.send(self.now, outbox, self.partition.metrics());
-        self.relief.as_ref().is_some_and(|relief| relief.help(self.now, send))
+        relief.is_some_and(|relief| relief.help(self.now, send))
     }
 
     fn deadline(&self) -> Instant {

@@ -7,7 +7,7 @@ use crate::sync::lock;
 use moorline_core::{Instant, Micros, Outbox};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
 
 /// A worker that had time to spare this lately will probably have more soon.
 const OFFER_LASTS: Micros = 1_500;
@@ -34,6 +34,15 @@ struct Shared {
 pub(crate) struct Relief {
     shared: Arc<Shared>,
     worker: usize,
+}
+
+/// A panic in a send leaves an outbox that is still whole.
+fn try_lock(outbox: &Mutex<Outbox>) -> Option<MutexGuard<'_, Outbox>> {
+    match outbox.try_lock() {
+        Ok(outbox) => Some(outbox),
+        Err(TryLockError::Poisoned(poisoned)) => Some(poisoned.into_inner()),
+        Err(TryLockError::WouldBlock) => None,
+    }
 }
 
 impl Tray {
@@ -77,7 +86,7 @@ impl Relief {
         }
         if tray.add(outbox) >= WAITING_MAX {
             tray.send(lock(&tray.leaving), send);
-        } else if !wants_help && let Ok(leaving) = tray.leaving.try_lock() {
+        } else if !wants_help && let Some(leaving) = try_lock(&tray.leaving) {
             tray.send(leaving, send);
         }
     }
@@ -96,7 +105,7 @@ impl Relief {
         let (before, after) = self.shared.trays.split_at(self.worker);
         let mut others = after[1..].iter().chain(before).filter(|tray| tray.count.load(Relaxed) > 0);
         others
-            .find_map(|tray| Some((tray, tray.leaving.try_lock().ok()?)))
+            .find_map(|tray| Some((tray, try_lock(&tray.leaving)?)))
             .is_some_and(|(tray, leaving)| tray.send(leaving, send))
     }
 }
@@ -150,6 +159,18 @@ mod tests {
         flush(&crew[0], 0, true, 202, &wire);
         crew[0].finish(wire.send());
         assert_eq!(wire.0.lock().unwrap()[2 + WAITING_MAX..], [200, 201, 202]);
+    }
+
+    #[test]
+    fn a_panic_in_a_helpers_send_leaves_nothing_waiting_afterwards() {
+        let (crew, wire) = (Relief::among(2).collect::<Vec<_>>(), Wire::default());
+        crew[1].help(Instant(0), wire.send());
+        flush(&crew[0], 0, true, 0, &wire);
+        std::panic::catch_unwind(|| crew[1].help(Instant(0), |_| std::panic::resume_unwind(Box::new(())))).unwrap_err();
+        flush(&crew[0], 0, false, 1, &wire);
+        assert_eq!(wire.len(), 1);
+        flush(&crew[0], 0, true, 2, &wire);
+        assert!(crew[1].help(Instant(0), wire.send()));
     }
 
     #[test]
