@@ -255,12 +255,15 @@ impl<O: Queued, M> Directory<O, M> {
         if !queue.charge(cost) {
             return Err(Refusal::Full);
         }
+        // A post may be left to wait, and must not hold up what follows it.
+        let is_post = |cost| matches!(cost, Cost::Posted(_));
+        let follows_post = !is_post(cost) && queue.operations.last().is_some_and(|last| is_post(last.cost()));
         queue.operations.push(operation);
-        if !state.has(State::SCHEDULED) {
+        if !state.has(State::SCHEDULED) || follows_post {
             slot.set(State(state.0 | State::SCHEDULED), &queue);
             let mut tray = lock(&self.inboxes[state.owner()].tray);
             let Delivery { wakes, posts, .. } = &mut tray.delivery;
-            let list = if matches!(cost, Cost::Posted(_)) { posts } else { wakes };
+            let list = if is_post(cost) { posts } else { wakes };
             list.push(key.slot);
             drop(queue);
             self.rouse(state.owner(), tray);

@@ -236,3 +236,18 @@ fn posts_on_a_worker_that_is_behind_share_a_packet_and_wait_40_ms_at_most() {
     assert!(matches!(sizes[..], [1000..1100]), "{sizes:?}");
     assert!(!partition.has_posts());
 }
+
+#[test]
+fn accepted_bytes_do_not_wait_with_a_post_that_was_queued_before_them() {
+    let (mut world, _, server) = World::connected(|_| {});
+    let [posted, sent] = [world.open(&server), world.open(&server)];
+    let mut writer = world.turn(&server, move |turn| turn.writer(sent)).unwrap();
+    world.quieten();
+    let (now, mut out) = (world.now, moorline_core::Outbox::default());
+    let partition = world[SERVER].partition(server.connection.partition().unwrap());
+    server.connection.post(posted, vec![0; 25].into()).unwrap();
+    partition.run_pressing(now, &mut out);
+    assert_eq!((writer.try_send(&[0; 500]), out.is_empty()), (Ok(500), true));
+    partition.run_pressing(now, &mut out);
+    assert!(out.transmits().any(|transmit| transmit.bytes.len() > 525));
+}
