@@ -112,3 +112,10 @@ fn a_handshake_does_not_inherit_the_age_of_an_earlier_one_with_its_id() {
     (0..3).for_each(|_| _ = knock(&mut world));
     assert_eq!(world[SERVER].count(Metric::HandshakeFailedTimeout), 1);
 }
+
+#[test]
+fn one_caller_cannot_fill_the_queue_or_a_workers_turn() {
+    let (mut world, first) = with_one_waiting(Admission::Accept);
+    (0..100).for_each(|_| world.deliver(first.clone()));
+    assert_eq!(world[SERVER].partition(0).handshakes_waiting(), 32);
+}

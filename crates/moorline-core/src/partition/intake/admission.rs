@@ -25,6 +25,8 @@ const CROWDED_PATIENCE: Micros = 3000 * MILLISECOND;
 const WAITING_MAX: usize = 2048;
 /// Datagrams that one verdict lets in. A post-quantum ClientHello with a ticket takes up to three.
 const FLIGHT_MAX: usize = 4;
+/// What one newcomer may have waiting on any verdicts, since all of it is served at once. TLS reads no further ahead.
+const HELD_MAX: usize = 32;
 /// RFC 9000 7.2.
 const FIRST_ID_LEN_MIN: usize = 8;
 const ANSWER_SIZE_MAX: usize = 256;
@@ -89,6 +91,9 @@ impl Partition {
             AddressToken::InvalidRetry => return self.turn_away(route, &knock, Code::INVALID_TOKEN, out),
         }
         let held = self.intake.waiting.held_for(route, destination);
+        if held >= HELD_MAX {
+            return self.cx.metrics.count(Metric::DroppedQueueFull);
+        }
         let is_sequel = (1..FLIGHT_MAX).contains(&held) && self.intake.waiting.len() < self.patience().waiting_max;
         match if is_sequel { Admission::Accept } else { self.decide(route, knock.validated) } {
             Admission::Refuse | Admission::Retry if held > 0 => self.cx.metrics.count(Metric::DroppedQueueFull),
