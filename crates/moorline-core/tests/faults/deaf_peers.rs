@@ -196,3 +196,39 @@ fn charges_keep_newcomers_out_until_they_are_dropped_and_no_longer() {
     let newcomer = world.dial();
     world.expect(SECOND, |_| newcomer.log().confirmed);
 }
+
+/// Six streams with 30,000 bytes each that the application leaves unread, on a budget that they may make short.
+fn with_unread_streams(budget: u64, window: u32, fin: bool) -> (World, App, App) {
+    let (mut world, client, server) =
+        World::connected(|config| (config.memory_budget, config.transport.stream_window) = (budget, window));
+    server.log().paused = true;
+    for _ in 0..6 {
+        let stream = world.open(&client);
+        world.write(&client, stream, pattern(30_000), fin);
+    }
+    (world, client, server)
+}
+
+#[test]
+fn a_peer_that_leaves_a_message_unfinished_on_every_stream_cannot_keep_newcomers_out() {
+    let (mut world, client, _) = with_unread_streams(220_000, 32 << 10, false);
+    world.run_for(4 * SECOND);
+    let refused = world.dial();
+    world.quieten();
+    assert_eq!(refused.peer_failure(), Some(Code::CONNECTION_REFUSED), "the rest may still be on its way");
+
+    world.run_for(2 * SECOND);
+    let newcomer = world.dial();
+    world.expect(5 * RTT, |_| newcomer.log().confirmed);
+    assert_eq!((world[SERVER].count(Metric::StreamOverflows), client.error()), (2, None));
+}
+
+#[test]
+fn a_paused_application_keeps_its_streams_while_there_is_room_or_its_peer_can_send_no_more() {
+    for (budget, window, fin) in [(280_000, 32 << 10, false), (220_000, 30_000, false), (220_000, 32 << 10, true)] {
+        let (mut world, _, _) = with_unread_streams(budget, window, fin);
+        world.run_for(20 * SECOND);
+        assert!(world[SERVER].count(Metric::HeldBytes) > budget / 8 * 5);
+        assert_eq!(world[SERVER].count(Metric::StreamOverflows), 0, "{budget}, {window}, {fin}");
+    }
+}

@@ -8,6 +8,8 @@ use crate::SendError;
 pub(crate) struct Pace {
     /// Memory that only the peer can free, by reading, acknowledging or filling a gap.
     pub waiting: u64,
+    /// Unread bytes that may be waiting for the rest of their messages.
+    pub unfinished: u64,
     /// The bytes sent and read so far.
     pub moved: u64,
 }
@@ -19,11 +21,12 @@ impl Streams {
     }
 
     pub fn pace(&self) -> Pace {
-        let mut pace = Pace { waiting: 0, moved: self.sent + self.read_on_freed };
+        let mut pace = Pace { waiting: 0, unfinished: 0, moved: self.sent + self.read_on_freed };
         for stream @ Stream { send, receive, .. } in self.table.streams() {
             // An application that cannot send its answer leaves the next request unread.
             let unread = if stream.is_waiting() { receive.footprint() } else { receive.held_behind_gap() };
             pace.waiting += send.footprint() + unread;
+            pace.unfinished += receive.unfinished();
             pace.moved += receive.consumed();
         }
         pace

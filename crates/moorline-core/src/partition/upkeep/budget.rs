@@ -3,6 +3,7 @@
 //! First windows stop growing, then newcomers are refused, then the largest holders go. Peers that hold
 //! memory up go before newcomers are refused, or they could keep everybody out for good.
 
+use super::slow_peers::Offence::{Dawdling, Hoarding};
 use super::slow_peers::SlowPeers;
 use crate::Partition;
 use crate::connection::Connection;
@@ -69,11 +70,16 @@ impl Partition {
         if now >= self.upkeep.budget.next_search {
             self.upkeep.budget.next_search = now + SEARCH_EVERY;
             slow_peers = slow_peers.review(all.clone().filter_map(|slot| self.residents.get(slot)), floor);
-            let is_hoarder = |it: &Connection| slow_peers.includes(it, floor) || it.is_held_up_by_peer(now);
+            let is_hoarder = |it: &Connection| slow_peers.includes(it, Hoarding, floor) || it.is_held_up_by_peer(now);
             self.evict_above(Mark::EvictHoarders, all.clone(), is_hoarder);
         } else {
-            self.evict_above(Mark::EvictHoarders, slow_peers.slots(), |it| slow_peers.includes(it, floor));
+            self.evict_above(Mark::EvictHoarders, slow_peers.slots(Hoarding), |it| {
+                slow_peers.includes(it, Hoarding, floor)
+            });
         }
+        self.evict_above(Mark::RefuseNewcomers, slow_peers.slots(Dawdling), |it| {
+            slow_peers.includes(it, Dawdling, floor)
+        });
         self.upkeep.budget.slow_peers = slow_peers;
         self.evict_above(Mark::EvictAnyone, all, |_| true);
     }

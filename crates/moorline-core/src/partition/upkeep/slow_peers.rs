@@ -4,21 +4,53 @@
 //! this judges whole connections, by how long their bytes would take to clear. It runs only under pressure.
 
 use super::budget::SEARCH_EVERY;
-use crate::connection::Connection;
+use crate::connection::{Connection, Pace};
 use crate::endpoint::Key;
 use crate::{MILLISECOND, Micros};
 use std::collections::BTreeMap;
 
 /// A transfer holds about two round trips of data, so one that keeps up clears it well within this.
 const CLEARS_WITHIN: Micros = 2_000 * MILLISECOND;
-/// A second's reviews. Each that finds the peer slow adds one, and each other takes one off.
-const STRIKES_MAX: u8 = 5;
+
+/// Why a peer is watched.
+#[derive(Clone, Copy)]
+pub(super) enum Offence {
+    /// It holds up memory that only it can free.
+    Hoarding,
+    /// It leaves messages unfinished. The application may only have paused, so this is judged more slowly.
+    Dawdling,
+}
+
+impl Offence {
+    const ALL: [Self; 2] = [Self::Hoarding, Self::Dawdling];
+
+    fn bytes(self, pace: Pace) -> u64 {
+        match self {
+            Self::Hoarding => pace.waiting,
+            Self::Dawdling => pace.unfinished,
+        }
+    }
+
+    /// One second's reviews, or five seconds'. Each that finds the peer slow adds one, and each other takes one off.
+    fn strikes_max(self) -> u8 {
+        match self {
+            Self::Hoarding => 5,
+            Self::Dawdling => 25,
+        }
+    }
+}
 
 #[derive(Clone, Copy)]
 struct Record {
     key: Key,
     moved: u64,
-    strikes: u8,
+    strikes: [u8; Offence::ALL.len()],
+}
+
+impl Record {
+    fn shows(&self, offence: Offence) -> bool {
+        self.strikes[offence as usize] == offence.strikes_max()
+    }
 }
 
 /// By slot.
@@ -31,13 +63,16 @@ impl SlowPeers {
         let review = |connection: &Connection| {
             let (key, last) = (connection.key, self.record_of(connection));
             let pace = (last.is_some() || connection.held() > floor).then(|| connection.pace())?;
-            let cleared = |last: Record| pace.moved.saturating_sub(last.moved) * (CLEARS_WITHIN / SEARCH_EVERY);
-            let strikes = match last {
-                None => 0,
-                Some(last) if pace.waiting > floor.max(cleared(last)) => STRIKES_MAX.min(last.strikes + 1),
-                Some(last) => last.strikes.saturating_sub(1),
-            };
-            (strikes > 0 || pace.waiting > floor).then_some((key.slot, Record { key, moved: pace.moved, strikes }))
+            let strikes = Offence::ALL.map(|offence| {
+                let Some(last) = last else { return 0 };
+                let cleared = pace.moved.saturating_sub(last.moved) * (CLEARS_WITHIN / SEARCH_EVERY);
+                match last.strikes[offence as usize] {
+                    strikes if offence.bytes(pace) > floor.max(cleared) => offence.strikes_max().min(strikes + 1),
+                    strikes => strikes.saturating_sub(1),
+                }
+            });
+            let is_watched = Offence::ALL.iter().any(|&it| strikes[it as usize] > 0 || it.bytes(pace) > floor);
+            is_watched.then_some((key.slot, Record { key, moved: pace.moved, strikes }))
         };
         Self(connections.filter_map(review).collect())
     }
@@ -47,12 +82,12 @@ impl SlowPeers {
     }
 
     /// Where those are that [`Self::includes`] may name.
-    pub fn slots(&self) -> impl Iterator<Item = u32> {
-        self.0.iter().filter(|(_, record)| record.strikes == STRIKES_MAX).map(|(&slot, _)| slot)
+    pub fn slots(&self, offence: Offence) -> impl Iterator<Item = u32> {
+        self.0.iter().filter(move |(_, record)| record.shows(offence)).map(|(&slot, _)| slot)
     }
 
-    pub fn includes(&self, connection: &Connection, floor: u64) -> bool {
-        self.record_of(connection).is_some_and(|it| it.strikes == STRIKES_MAX) && connection.pace().waiting > floor
+    pub fn includes(&self, connection: &Connection, offence: Offence, floor: u64) -> bool {
+        self.record_of(connection).is_some_and(|it| it.shows(offence)) && offence.bytes(connection.pace()) > floor
     }
 
     fn record_of(&self, connection: &Connection) -> Option<Record> {
