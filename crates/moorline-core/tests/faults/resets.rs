@@ -265,3 +265,14 @@ fn the_token_of_an_id_counts_only_once_a_packet_has_been_sent_to_it() {
     world.deliver(reset);
     assert_eq!(client.error(), Some(ConnectionError::Reset));
 }
+
+/// Its probes then begin with a Handshake packet, however long it goes on.
+#[test]
+fn a_client_whose_server_restarted_before_confirming_is_reset() {
+    let mut world = World::pair(|_| {});
+    world.lose(|datagram| datagram.has(|frame| frame == Frame::HandshakeDone));
+    let client = world.dial();
+    world.expect(2 * RTT, |_| client.log().established);
+    world.restart_server(|_| {});
+    world.expect(SECOND, |_| client.error() == Some(ConnectionError::Reset));
+}

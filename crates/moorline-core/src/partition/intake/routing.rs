@@ -66,6 +66,12 @@ impl Partition {
             (Some(Header::Short { destination }), Some(_)) if ours.is_some() => {
                 self.answer_with_reset(datagram.route, destination, datagram.bytes.len(), out);
             }
+            // Until a client has HANDSHAKE_DONE, each of its probes begins like this. It has the token by then.
+            (Some(Header::Long { kind: LongType::Handshake, destination, .. }), _)
+                if ours.is_some() && self.tls.is_some() =>
+            {
+                self.answer_with_reset(datagram.route, &destination, datagram.bytes.len(), out);
+            }
             (Some(Header::Short { .. }), Some(id)) => self.forward(datagram, id, out),
             (Some(Header::Long { kind: LongType::Initial, destination, .. }), _) => {
                 let known = self.cx.handshakes.get(&destination).copied();
