@@ -138,3 +138,70 @@ fn a_server_needs_no_spare_to_return_from_a_copy_to_the_address_that_has_its_id(
     world.run_for(2 * RTT);
     assert_eq!(world.turn(&server, |turn| turn.route().remote), world[raw].address);
 }
+
+#[test]
+fn a_peer_that_keeps_retiring_the_id_lent_to_a_route_leaves_no_record_of_them_behind() {
+    let freed_after = |rounds: u64| {
+        let (mut world, raw, _) = World::with_raw_client(|_| {}, |_| {});
+        let (home, away) = (world[raw].address, world.new_address());
+        let [home_id, away_id] = [0, 1].map(|sequence| world[raw].peer_ids[&sequence].0);
+        world[raw].move_to(away);
+        world[raw].answers_challenges = false;
+        for round in 0..rounds {
+            let first = 2 * round + 1;
+            let ids = [world[raw].new_id(first, first), world[raw].new_id(first + 1, first)];
+            // The padding pays for the retirements.
+            let payload = [RawPeer::encode(&ids), RawPeer::encode(&[Frame::Ping]), vec![0; 1000]].concat();
+            world[raw].destination = away_id;
+            world[raw].send_payload(Level::OneRtt, &payload);
+            world[raw].destination = home_id;
+            let probe = world[raw].seal(Level::OneRtt, &RawPeer::encode(&[Frame::PathChallenge(round)]));
+            world[raw].outbox.push(Datagram { from: home, ..probe });
+            world[raw].destination = away_id;
+            world.run_for(2 * RTT);
+        }
+        assert_eq!(world[raw].close_code(), None);
+        -allocation_counter::measure(|| world.restart_server(|_| {})).bytes_current
+    };
+    // The endpoint's table of tokens has reached its full size by then.
+    let growth = freed_after(2000) - freed_after(1000);
+    assert!(growth < 1_000, "{growth} bytes");
+}
+
+#[test]
+fn an_id_that_was_lent_and_never_sent_to_serves_another_route() {
+    let (mut world, raw, _) = World::with_raw_client(|_| {}, |_| {});
+    world.issue_ids(raw, &[(1, 0)]);
+    let places = [(); 3].map(|()| world.new_address());
+    let send_from = |world: &mut World, place: usize, frames: &[Frame<'_>]| {
+        world[raw].move_to(places[place]);
+        world[raw].destination = world[raw].peer_ids[&(1 + place as u64 % 2)].0;
+        world[raw].send(frames);
+    };
+    // The server goes back, and needs two of the three new IDs for the routes that it has.
+    world[raw].deaf = true;
+    send_from(&mut world, 0, &[Frame::Ping]);
+    world.run_for(3100 * MS);
+    let frames = [world[raw].new_id(2, 2), world[raw].new_id(3, 2), world[raw].new_id(4, 2), Frame::Ping];
+    send_from(&mut world, 1, &frames);
+    world.run_for(RTT);
+    send_from(&mut world, 2, &[Frame::Ping]);
+    world.run_for(RTT);
+    let [second, third] = [1, 2].map(|place| world[raw].ids_used_at(places[place]));
+    assert!(second.len() == 1 && third.len() == 1 && second != third, "{second:?} and {third:?}");
+}
+
+#[test]
+fn a_server_that_cannot_follow_asks_for_ids_where_its_budget_lets_it() {
+    let (mut world, raw, _) = World::with_raw_client(|_| {}, |_| {});
+    world.issue_ids(raw, &[(1, 0), (2, 0)]);
+    world[raw].answers_challenges = false;
+    for sequence in [1, 2, 1] {
+        let place = world.new_address();
+        world[raw].move_to(place);
+        world[raw].destination = world[raw].peer_ids[&sequence].0;
+        world[raw].send(&[Frame::Ping]);
+        world.run_for(RTT);
+    }
+    assert!(world[raw].has_received(|frame| frame == Frame::RetireConnectionId(1)));
+}

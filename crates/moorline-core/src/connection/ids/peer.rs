@@ -130,6 +130,14 @@ impl PeerIds {
         old
     }
 
+    /// Lets another route have a spare that no packet has been sent to, or else retires it.
+    pub fn give_back(&mut self, sequence: u64) {
+        match self.spare.iter_mut().find(|spare| spare.sequence == sequence) {
+            Some(spare) if !spare.is_used && sequence >= self.retire_prior_to => spare.is_taken = false,
+            _ => self.retire_spare(sequence),
+        }
+    }
+
     pub fn retire_spare(&mut self, sequence: u64) {
         if let Some(at) = self.spare.iter().position(|spare| spare.sequence == sequence) {
             self.spare.remove(at);

@@ -49,19 +49,28 @@ impl Connection {
             let old = self.change_peer_id(cx, |ids| ids.switch_to(sequence));
             match heir {
                 Some(route) => self.path.trial().loans.push(Loan { route, sequence: old }),
-                None => self.change_peer_id(cx, |ids| ids.retire_spare(old)),
+                None => self.end_loan(cx, old),
             }
         }
         true
     }
 
-    /// Retires the lent IDs, except those of a validation that has had no answer.
+    /// IDs are scarce while a client keeps moving, so one that nothing was or will be sent to is kept.
+    fn end_loan(&mut self, cx: &Context, sequence: u64) {
+        let mut errands = self.path.trial.iter().flat_map(|trial| &trial.errands);
+        let is_promised = errands.any(|errand| Some(&errand.id) == self.peer_ids.spare(sequence));
+        self.change_peer_id(cx, |ids| if is_promised { ids.retire_spare(sequence) } else { ids.give_back(sequence) });
+    }
+
+    /// Takes back the lent IDs, except those of a validation that has had no answer.
     pub(super) fn end_loans(&mut self, cx: &Context) {
         let Some(trial) = self.path.trial.as_deref_mut() else { return };
         let needed = trial.validation.as_ref().and_then(|it| Some([it.route, it.previous?]));
         let is_needless = |loan: &mut Loan| !needed.is_some_and(|needed| needed.contains(&loan.route));
+        // The peer may have any number retired while one validation lasts.
+        trial.loans.retain(|loan| self.peer_ids.spare(loan.sequence).is_some());
         for loan in trial.loans.extract_if(.., is_needless).collect::<Vec<_>>() {
-            self.change_peer_id(cx, |ids| ids.retire_spare(loan.sequence));
+            self.end_loan(cx, loan.sequence);
         }
         self.path.tidy();
     }

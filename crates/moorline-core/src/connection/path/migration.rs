@@ -33,6 +33,10 @@ impl Connection {
         // Whoever sent the packet, the validated route may be needed again, and its ID with it.
         let heir = Some(validated).filter(|_| has_validated_id && route != validated);
         if !self.adopt_id(cx, route, kept_id || (route == validated && has_validated_id), heir) {
+            // Only retirements bring new IDs, and a route that the client has left earns no budget for them.
+            if old != validated {
+                self.revert(cx);
+            }
             return false;
         }
         self.switch_to(cx, route);

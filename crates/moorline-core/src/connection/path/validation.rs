@@ -42,7 +42,7 @@ pub(super) struct Challenge {
 /// A frame to send once on some path.
 pub(super) struct Errand {
     pub route: Route,
-    id: ConnectionId,
+    pub id: ConnectionId,
     frame: Frame<'static>,
     budget: u64,
 }
