@@ -169,6 +169,7 @@ impl Connection {
         }
         if !same_hosts(previous, route) {
             self.recovery.on_new_path(Rtt::guess(rtt));
+            self.publish();
             self.adapt_ack_frequency(0, true);
         }
         tracing::debug!(remote = %route.remote, previous = %previous.remote, "path changed");

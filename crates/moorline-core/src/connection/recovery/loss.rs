@@ -99,6 +99,7 @@ impl Connection {
             && let Some(newest) = acked.first()
         {
             recovery.congestion.on_congestion(now, newest.time, recovery.mtu.size);
+            self.publish();
         }
     }
 
@@ -170,6 +171,8 @@ impl Connection {
             self.tap(cx.now, |_| TapEvent::Lost { level, number: packet.number });
             self.give_up_on(level, packet);
         }
+        // Other threads must not go on taking what the old window offered, even for the rest of this batch (P1).
+        self.publish();
         newest.is_some()
     }
 
