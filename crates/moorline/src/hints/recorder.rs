@@ -8,6 +8,9 @@ use std::fs::File;
 use std::mem;
 use std::sync::Mutex;
 
+/// On a slow disk the others could otherwise keep one worker writing for good. What is left goes with the next flush.
+const ROUNDS_MAX: usize = 4;
+
 /// Gathers changes until a worker flushes them. A busy server changes the same slots and their neighbours
 /// in quick succession, so several changes then share a system call.
 ///
@@ -31,7 +34,10 @@ impl Recorder {
     pub fn flush(&self) {
         let mut changes = lock(&self.changes);
         let Ok(file) = self.file.try_lock() else { return };
-        while !changes.is_empty() {
+        for _ in 0..ROUNDS_MAX {
+            if changes.is_empty() {
+                break;
+            }
             let taken = mem::take(&mut *changes);
             drop(changes);
             write(&file, taken);

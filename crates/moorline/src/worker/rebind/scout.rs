@@ -5,6 +5,7 @@
 
 use moorline_core::Instant;
 use moorline_core::wire::DATAGRAM_SIZE_MIN;
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 
@@ -20,7 +21,8 @@ impl Scout {
     pub fn send(now: Instant, socket: UdpSocket, server: SocketAddr) -> io::Result<Self> {
         let mut packet = [0; DATAGRAM_SIZE_MIN];
         packet[..START.len()].copy_from_slice(&START);
-        packet[START.len()..][..8].copy_from_slice(&now.0.to_le_bytes());
+        // Random, since anything that this host counts would link one scout to the next.
+        packet[START.len()..][..8].copy_from_slice(&RandomState::new().hash_one(now.0).to_le_bytes());
         packet[START.len() + 8] = 8;
         socket.connect(crate::sys::for_socket(server, socket.local_addr()?.is_ipv6()))?;
         socket.send(&packet)?;
