@@ -16,10 +16,10 @@ fn a_peer_that_stops_reading_cannot_keep_newcomers_out() {
     let (mut world, client, server) = World::connected(|config| config.memory_budget = 200_000);
     client.log().paused = true;
     let stream = world.open(&server);
-    // This stays between three quarters of the budget and all of it.
     world.turn(&server, move |turn| turn.post(stream, &pattern(190_000))).unwrap();
     world.run_for(SECOND / 2);
     assert_eq!(server.send_end(stream), None, "a short pause is not deafness");
+    assert!((150_001..=200_000).contains(&world[SERVER].count(Metric::HeldBytes)), "newcomers would be refused now");
 
     world.run_for(SECOND);
     let newcomer = world.dial();
@@ -154,16 +154,18 @@ fn a_peer_that_reads_a_byte_now_and_then_cannot_keep_newcomers_out() {
 
 #[test]
 fn a_peer_that_keeps_up_is_spared_however_long_it_keeps_memory_short() {
-    let (mut world, client, server) = World::connected(|config| config.memory_budget = 200_000);
-    let stream = world.open(&server);
-    world.treat_at_random(0.02, Fate::Lose);
-    for _ in 0..400 {
-        let missing = 140_000 - world.stats(&server).held_bytes as usize;
-        world.turn(&server, move |turn| (0..missing / 2500).for_each(|_| turn.post(stream, &[0; 2500]).unwrap()));
-        assert!(world[SERVER].count(Metric::HeldBytes) > 200_000 / 8 * 5);
-        world.run_for(10 * MS);
+    for size in [2_500, usize::MAX] {
+        let (mut world, client, server) = World::connected(|config| config.memory_budget = 200_000);
+        let stream = world.open(&server);
+        world.treat_at_random(0.02, Fate::Lose);
+        for _ in 0..400 {
+            let missing = vec![0; 140_000 - world.stats(&server).held_bytes as usize];
+            world.turn(&server, move |turn| missing.chunks(size).for_each(|piece| turn.post(stream, piece).unwrap()));
+            assert!(world[SERVER].count(Metric::HeldBytes) > 200_000 / 8 * 5);
+            world.run_for(10 * MS);
+        }
+        assert_eq!((server.send_end(stream), client.read_end(stream)), (None, None));
     }
-    assert_eq!((server.send_end(stream), client.read_end(stream)), (None, None));
 }
 
 #[test]

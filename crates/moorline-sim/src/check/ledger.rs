@@ -72,6 +72,8 @@ pub(super) struct Party {
     /// The sequence numbers of its peer's IDs that it has retired.
     pub retired: BTreeSet<u64>,
     pub destination: Option<ConnectionId>,
+    /// The ID of its last packet on another route than the data's.
+    pub lent: Option<ConnectionId>,
     pub has_true_reset: bool,
     pub was_asked_for_reset: bool,
     /// Its process's, once that is killed. An ID that it minted may be seen only later.
@@ -79,6 +81,11 @@ pub(super) struct Party {
 }
 
 impl Party {
+    /// Whether it must heed that ID's token (RFC 9000 10.3.1).
+    pub fn sends_to(&self, Issued { id, sequence, .. }: Issued) -> bool {
+        self.destination == Some(id) || (self.lent == Some(id) && !self.retired.contains(&sequence))
+    }
+
     pub fn is_over(&self) -> bool {
         matches!(self.life, Life::Closed | Life::Lost)
     }

@@ -56,10 +56,12 @@ impl Checker {
                 "{issuer} lives, yet ID {sequence} was reset"
             );
             self.issued.insert(issued.id, Issued { last_reset_at: self.now, ..issued });
-        } else if let Some(sender) = sender.filter(|&it| has_short_header(datagram) && self.is_on_path(it, datagram)) {
+        } else if let Some(sender) = sender.filter(|_| has_short_header(datagram)) {
             // A client's first ID has no token, and so no record.
             let issued = self.addressee_of(datagram).filter(|issued| issued.issuer == sender.peer());
-            self.party_mut(sender).destination = issued.map(|issued| issued.id);
+            let is_on_path = self.is_on_path(sender, datagram);
+            let party = self.party_mut(sender);
+            *if is_on_path { &mut party.destination } else { &mut party.lent } = issued.map(|issued| issued.id);
         }
         Ok(())
     }
@@ -84,7 +86,7 @@ impl Checker {
             let party = self.party_mut(receiver);
             if !party.retired.contains(&issued.sequence) {
                 party.has_true_reset = true;
-                if party.is_open() && party.destination == Some(issued.id) && is_from_peer && is_at_owner {
+                if party.is_open() && party.sends_to(issued) && is_from_peer && is_at_owner {
                     self.expect(receiver, SLACK, Deadline::HeedsReset(issued.id));
                 }
             }
@@ -112,7 +114,7 @@ impl Checker {
 
     pub(super) fn judge_reset_heeded(&mut self, end: End, since: Instant, id: ConnectionId) -> Verdict {
         let party = self.party(end);
-        let is_excused = self.down_until(end) >= since || party.destination != Some(id);
+        let is_excused = self.down_until(end) >= since || !party.sends_to(self.issued[&id]);
         demand!(!party.is_open() || is_excused, "P2 ignored reset", "{end} ignored a true reset");
         Ok(())
     }
