@@ -40,8 +40,10 @@ The age rule stays, because it acts at once and the other needs a second of watc
   between, and a newcomer was refused. Those already known are now looked at every 10 ms.
 - **Buffers first grew to powers of two.** 20,000 unread bytes then counted as 32,768, and a stream was evicted early.
   Up to 32 KiB they now grow in eighths of that.
-- **Not solved:** a peer that sends most of a message on each stream, to a handler that leaves it unread until the rest
-  comes. The transport cannot tell that from an application that has paused.
+- **Most of a message on each stream**, sent to a handler that leaves it unread until the rest comes, looks like an
+  application that has paused. But a paused reader soon has a full window or the stream's end, and those are exempt. The
+  rest are stopped only after 5 s, and only while newcomers are being refused. That can still hit a paused application
+  whose peer has fallen silent, and a peer can still reconnect every 5 s.
 
 Unread bytes of an ended connection cannot be evicted, since they were acknowledged. They are charged to the endpoint,
 and come off what live connections may hold.

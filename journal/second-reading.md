@@ -119,3 +119,54 @@ Both were read again later. The two test changes are stricter than what they rep
 - **A sleeping worker refused on a stale total.** It kept "memory is short" from before another worker had freed some.
   Admission now reads the total afresh.
 - **Datagrams starved streams** after d927fff, which had no scripted test. See [Rule 3](rule-3-send-accepts.md).
+
+## The rework of paths, admission, bursts, the budget and the workers
+
+All code from 8411894 to c43f614 was read against the RFCs and the promises. Each fault in the table has a test or a seed
+that failed before its fix.
+
+| Fault | Fix |
+|---|---|
+| A client whose server restarted before HANDSHAKE_DONE waited out its idle timeout. Its probes begin with a Handshake packet, and only short headers drew a reset. | A server answers those too. This fits the phones that took 29 s after a restart, but that load run was not repeated. |
+| A server ran out of IDs behind a client that kept moving (seed 23054258). It retired IDs that it had never sent to, and its retirements waited for budget on a route that the client had left. | Such an ID is lent again, and a server that cannot follow goes back to the validated route. |
+| A writer on another thread took 8,411 bytes just after a loss had cut the window to 5,880 (seed 26018337). The first guess was a margin too small for whole packets. In fact the offer was the old window's. | The offer is withdrawn as the window shrinks. |
+| A peer could grow the list of lent IDs without bound, by retiring each during one validation: 71 KB more after 1,000 rounds than after 100. Each lookup read the whole list. | Loans of retired IDs are dropped. |
+| A send, a close or a misrouted packet that was queued behind a post waited with it, for up to 40 ms. | Anything that follows a post wakes the connection. |
+| One newcomer could fill the queue with its own Initials, which were then all served in one call. | It may have 32 waiting. |
+| After a panic in a send, nobody could try that worker's tray again. Its datagrams then waited for a rest, or for 128 of them. | The lock's poison is ignored, as elsewhere. |
+| Unfinished messages could have newcomers refused for good. | See [memory](memory.md). |
+
+Three more were fixed from reading alone, and have no test. A worker with a blocked socket took others' datagrams. One
+worker could be kept writing hints for as long as the others added them. The scout's ID was the host's uptime.
+
+Found right:
+
+- **Cryptography.** The nonce built from words is RFC 9001 5.3's. The skipped derivations are only of keys that rustls
+  would give to ciphers it never runs, and a change in its labels would cost time, not secrecy.
+- **Bursts** ask everything that `plan` asks, count each packet against the key's limit, and fill each packet exactly.
+- **Reassembly.** Pieces kept aside are bounded by the window, and none can hide readable bytes.
+- **Shared sending.** One lock orders a tray's sends, its count changes only under the other, and its owner empties it
+  before resting or stopping.
+- **Keep-alives** pass no full window, and give up packets only after a probe timeout, as RFC 9002 6.2.4 allows. That
+  section expects the loss to shrink the window. Here only the older packets, which stay in flight, can do that.
+
+Seen and left:
+
+- Shedding spares junk, since it looks only at packets for live connections. A flood of junk that overflows a socket so
+  slows talkative connections more than the socket's own drops would. This was not measured.
+- A client that makes several unanswered moves can still use up its server's IDs. RFC 9000 9.5 accepts that.
+- A worker heeds its own offer of help, so even a lone one copies datagrams into its tray for a while after a pause.
+- The simulator plays neither shedding, nor former sockets, nor shared sending.
+
+| Changed test or rule | Was the old one wrong? | As strict? | Now |
+|---|---|---|---|
+| `P2 ignored reset` judges the data's path only (a07fbcd) | No. RFC 9000 10.3.1 counts every ID that has been sent to, and 95dfe03 later fixed the code. | No | It judges the ID lent to a probe as well. |
+| `P2 owed reset` uses the killed process's secrets (9fccca8) | Yes. It demanded a token that nobody could make. | Yes | Unchanged. |
+| `P5 waste` | It is new, and has not changed since it landed. | Its allowance adds up over a connection, so it finds storms and not single copies. | Unchanged. |
+| The deaf peer is posted 190,000 bytes, not 210,000 | Yes. That was over the whole budget, and so is now reset at once. | Nothing showed that memory was still short. | It asserts that. |
+| Two tests of gaps send real bytes | Yes. One far byte no longer holds a window, which has its own test. | Yes | Unchanged. |
+| The peer that keeps up is posted 2,500-byte pieces | No. One piece passes today. | No | It plays both. |
+| A flood on one ID gives 97 drops, not 97 Retries | Yes. A Retry would undo the handshake that waits. | Yes. Both counts are exact. | Unchanged. |
+| Two scripted peers issue an ID before a move | Yes. They relied on what RFC 9000 9.5 forbids. | Yes | Unchanged. |
+| The next keys are ready early, not derived by a forgery | It tested the former design. | Yes | Unchanged. |
+| The harness skips trailing zeros, the relays pass scouts, and tests of hints flush | They follow new behaviour. | Yes. No assertion changed, and an outage stops scouts too. | Unchanged. |

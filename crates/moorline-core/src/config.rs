@@ -114,7 +114,8 @@ pub struct EndpointConfig {
     pub handshakes_max: u32,
     /// Memory that all connections' stream buffers may take. Past a half, windows stop growing. Past five
     /// eighths, the largest streams of peers that barely read or leave gaps for a second are reset. Past
-    /// three quarters, newcomers are refused. Past all of it, the largest holders are reset. 1 GiB.
+    /// three quarters, newcomers are refused, and streams are stopped whose unread bytes have waited 5 s for more
+    /// that the peer could send. Past all of it, the largest holders are reset. 1 GiB.
     pub memory_budget: u64,
     /// How long a reset-key epoch lasts. 1 hour.
     pub rotate_reset_key_every: Duration,
