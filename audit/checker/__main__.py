@@ -15,7 +15,7 @@ from .rules import CONNECTION_RULES, LANE_RULES, ConnectionRule, LaneRule
 
 EXAMPLES = 5
 # These are judged only on a clean path with CPU to spare, or need two phones that happen to overlap.
-MAY_GO_UNTESTED = {"P1 deadline", "P1 room complete"}
+MAY_GO_UNTESTED = {"P1 deadline", "P5 prompt ACK", "P1 room complete"}
 
 
 @dataclass

@@ -2,7 +2,7 @@
 
 import math
 
-from .record import SKEW_S, Cases, Connection, Lane, require
+from .record import RECOVERY_S, SKEW_S, Cases, Connection, Lane, require
 
 HANDSHAKE_S = 5
 
@@ -72,14 +72,26 @@ def bad_handshake(lane: Lane, connection: Connection) -> Cases:
         yield require(not connection.established and not connection.server, "a bad handshake was established")
 
 
+def _admission(lane: Lane, connection: Connection) -> str | None:
+    began, ended = connection.dial["t"], min(connection.client.when("up"), connection.client.when("end"))
+    end = connection.client.first("end")
+    refused = end.get("how") == "refused" and (lane.overloaded(began, ended) or lane.starved(began - 1, ended))
+    right = (connection.established or refused) and ended - began < HANDSHAKE_S
+    return require(right, f"a good handshake took {ended - began:.1f} s, and the connection ended {end}")
+
+
 def good_handshake(lane: Lane, connection: Connection) -> Cases:
     """A good handshake succeeds within 5 s, unless a fault strikes it or an overloaded server refuses it."""
-    began, end = connection.dial["t"], connection.client.first("end")
-    ended = min(connection.client.when("up"), connection.client.when("end"))
+    began, ended = connection.dial["t"], min(connection.client.when("up"), connection.client.when("end"))
     if connection.dial["flaw"] is None and lane.calm(began, min(ended, began + HANDSHAKE_S)):
-        refused = end.get("how") == "refused" and (lane.overloaded(began, ended) or lane.starved(began - 1, ended))
-        right = (connection.established or refused) and ended - began < HANDSHAKE_S
-        yield require(right, f"a good handshake took {ended - began:.1f} s, and the connection ended {end}")
+        yield _admission(lane, connection)
+
+
+def welcome_back(lane: Lane, connection: Connection) -> Cases:
+    """So does one in the rush after a restart with hints."""
+    returning = any(f.leaves_hints and f.end < connection.dial["t"] < f.end + RECOVERY_S for f in lane.faults)
+    if connection.dial["flaw"] is None and returning:
+        yield _admission(lane, connection)
 
 
 def drain(lane: Lane, connection: Connection) -> Cases:

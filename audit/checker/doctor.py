@@ -128,6 +128,35 @@ def fail_handshake(_: Lane, connection: Connection) -> bool:
     return True
 
 
+def delay_handshake(_: Lane, connection: Connection) -> bool:
+    for event in connection.client[1:]:
+        event["t"] += 5
+    return True
+
+
+def drop_answers(_: Lane, connection: Connection) -> bool:
+    """Nothing arrives within 80 ms of anything that the phone sent."""
+    sent = [datagram["t"] for datagram in connection.datagrams.named("out")]
+    for datagram in connection.datagrams.named("in"):
+        if any(0 < datagram["t"] - moment < 0.08 for moment in sent):
+            connection.datagrams.remove(datagram)
+    return True
+
+
+def keep_one_id(_: Lane, connection: Connection) -> bool:
+    """The server follows a phone, which has a new ID for each port, under the first ID that it had."""
+    sent, received = connection.datagrams.named("out"), connection.datagrams.named("in")
+    for datagram in received:
+        datagram["id"] = received[0]["id"]
+    unlinked = len({datagram["id"] for datagram in sent}) == len(sent)
+    return unlinked and len({datagram["port"] for datagram in received}) > 1
+
+
+def issue_twice(lane: Lane) -> None:
+    sent = [datagram for connection in lane.connections.values() if (datagram := connection.datagrams.first("out"))]
+    sent[-1]["id"] = sent[0]["id"]
+
+
 def stop_unasked(lane: Lane) -> None:
     lane.stops.append(lane.servers.when("ready"))
 

@@ -61,6 +61,7 @@ class Stream:
 class Connection:
     client: Events = field(default_factory=Events)
     server: Events = field(default_factory=Events)
+    datagrams: Events = field(default_factory=Events)
     streams: dict[int, Stream] = field(default_factory=lambda: defaultdict(Stream))
 
     @property
@@ -100,6 +101,10 @@ class Fault:
     def recovered(self) -> float:
         """Probes back off exponentially, so the first after an outage can take as long again."""
         return self.end + min(self.length, RECOVERY_S) + (RECOVERY_S if self.kind in ("kill", "drain") else 0.5)
+
+    @property
+    def leaves_hints(self) -> bool:
+        return (self.event.get("state"), self.event.get("secret")) == ("kept", "kept")
 
     def can_time_out(self, connection: Connection) -> bool:
         return bool(2 * self.length + connection.dial["keep_alive"] >= connection.dial["idle"])
@@ -146,7 +151,8 @@ class Lane:
                 self.stops.append(event["t"])
                 continue
             connection = self.connections[event["c"]]
-            getattr(connection if event["s"] is None else connection.streams[event["s"]], side).append(event)
+            place = connection if event["s"] is None else connection.streams[event["s"]]
+            getattr(place, "datagrams" if event["e"] in ("in", "out") else side).append(event)
 
     def death(self, connection: Connection) -> Fault | None:
         """The kill or drain that ended the process which answered this connection."""

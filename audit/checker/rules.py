@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from . import connections, doctor, servers, streams
+from . import connections, datagrams, doctor, servers, streams
 from .doctor import Doctoring, on_end, on_every_stream, on_stream, rewrite, undisturbed
 from .record import Cases, Connection, Lane
 
@@ -43,16 +43,20 @@ CONNECTION_RULES: dict[str, tuple[ConnectionRule, list[Doctoring]]] = {
     "P2 no hang": (connections.no_hang, [on_end("client", "reset", 45)]),
     "P4 bad handshake": (connections.bad_handshake, [doctor.establish]),
     "P4 good handshake": (connections.good_handshake, [doctor.fail_handshake]),
+    "restart admission": (connections.welcome_back, [doctor.delay_handshake]),
+    "P5 prompt ACK": (datagrams.prompt_ack, [doctor.drop_answers]),
     "P5 progress": (streams.progress, [doctor.stall]),
     "P3 P5 true cause": (
         connections.true_cause,
         [undisturbed(on_end("client", "closed", -1, how=how, code=0)) for how in ("timeout", "error", "peer_closed")],
     ),
+    "one path an ID": (datagrams.one_path_an_id, [doctor.keep_one_id]),
     "drain": (connections.drain, [on_end("client", "peer_closed", how="timeout")]),
 }
 
 LANE_RULES: dict[str, tuple[LaneRule, list[Callable[[Lane], None]]]] = {
     "P4 listener": (servers.listener, [doctor.stop_unasked, doctor.crash]),
+    "P2 fresh IDs": (datagrams.fresh_ids, [doctor.issue_twice]),
     "restart hints": (servers.hints, [doctor.lose_hints]),
     "no repairs": (servers.no_repairs, [doctor.count_a_repair]),
     "changes forced": (servers.forced, [doctor.never_move]),

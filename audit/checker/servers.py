@@ -29,7 +29,7 @@ def listener(lane: Lane) -> Cases:
 def hints(lane: Lane) -> Cases:
     """With its state directory, a restarted server resets 90% of silent phones within 2 s."""
     for kill in lane.faults:
-        if (kill.event.get("state"), kill.event.get("secret")) == ("kept", "kept"):
+        if kill.leaves_hints:
             sleepers = (c for c in lane.connections.values() if c.dial["role"] == "Sleeper" and lane.death(c) is kill)
             ends = [c.client.when("end") for c in sleepers if c.client.when("up") < kill.begin < c.client.when("end")]
             prompt = sum(end < kill.end + HINT_S for end in ends)

@@ -2,9 +2,13 @@
 
 use crate::Flags;
 use crate::roles::Role;
+use crate::tap::{Detail, Tap};
 use audit_record::{Log, json};
 use quinn::crypto::rustls::QuicClientConfig;
-use quinn::{ClientConfig, Connection, ConnectionError, Endpoint, TransportConfig, TransportErrorCode};
+use quinn::{
+    ClientConfig, Connection, ConnectionError, Endpoint, EndpointConfig, TokioRuntime, TransportConfig,
+    TransportErrorCode,
+};
 use rustls::RootCertStore;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
@@ -53,7 +57,10 @@ impl Dialler {
         let (idle, keep_alive) = if role == Role::Sleeper { (30, 10) } else { (12, 3) };
         let config = self.config(flaw, Duration::from_secs(idle), Duration::from_secs(keep_alive))?;
         let domain = if flaw == Some(Flaw::Certificate) { "other" } else { "audit" };
-        let endpoint = Endpoint::client(ANY_PORT.into())?;
+        let detail = if role == Role::Sleeper { Detail::Everything } else { Detail::NewIds };
+        let socket = Tap::new(UdpSocket::bind(ANY_PORT)?, log, detail)?;
+        let endpoint =
+            Endpoint::new_with_abstract_socket(EndpointConfig::default(), None, socket, Arc::new(TokioRuntime))?;
         let (role, flaw_name) = (format!("{role:?}"), flaw.map(|flaw| format!("{flaw:?}")));
         log.note("dial", json!({"role": role, "flaw": flaw_name, "idle": idle, "keep_alive": keep_alive}));
         let connecting = endpoint.connect_with(config, self.server, &format!("c{number}.{domain}.test"))?;
@@ -141,7 +148,7 @@ impl Phone {
         while self.rest(Duration::from_millis(fastrand::u64(100..2000))).await {
             if fastrand::bool() {
                 self.log.mark("rebind");
-                self.endpoint.rebind(UdpSocket::bind(ANY_PORT)?)?;
+                self.endpoint.rebind_abstract(Tap::new(UdpSocket::bind(ANY_PORT)?, self.log, Detail::NewIds)?)?;
             } else {
                 self.log.mark("key_update");
                 self.connection.force_key_update();

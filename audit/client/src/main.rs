@@ -3,6 +3,7 @@
 mod dial;
 mod roles;
 mod stream;
+mod tap;
 
 use audit_record::{Log, unix_time};
 use clap::Parser;

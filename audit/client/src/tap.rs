@@ -1,0 +1,98 @@
+//! A socket that notes the connection IDs of the short-header datagrams that pass through it.
+
+use audit_record::{Log, json};
+use quinn::udp::{RecvMeta, Transmit};
+use quinn::{AsyncUdpSocket, Runtime, TokioRuntime, UdpPoller};
+use std::collections::HashSet;
+use std::fmt;
+use std::io::{self, IoSliceMut};
+use std::net::{SocketAddr, UdpSocket};
+use std::pin::Pin;
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll, ready};
+
+/// A short header does not give the length of its ID.
+const SERVER_ID_BYTES: usize = 17;
+const PHONE_ID_BYTES: usize = 8;
+const LONG_HEADER: u8 = 0x80;
+
+/// Which datagrams are noted.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Detail {
+    /// The first with each ID.
+    NewIds,
+    /// All, which suits a phone that has few.
+    Everything,
+}
+
+/// One port of one phone.
+pub struct Tap {
+    socket: Arc<dyn AsyncUdpSocket>,
+    port: u16,
+    log: Log,
+    detail: Detail,
+    seen: Mutex<HashSet<Vec<u8>>>,
+}
+
+impl Tap {
+    pub fn new(socket: UdpSocket, log: Log, detail: Detail) -> io::Result<Arc<Self>> {
+        let port = socket.local_addr()?.port();
+        Ok(Arc::new(Self { socket: TokioRuntime.wrap_udp_socket(socket)?, port, log, detail, seen: Mutex::default() }))
+    }
+
+    fn note(&self, event: &str, datagrams: &[u8], stride: usize, id_bytes: usize) {
+        let short = datagrams.chunks(stride.max(1)).filter(|datagram| datagram[0] & LONG_HEADER == 0);
+        for id in short.filter_map(|datagram| datagram.get(1..=id_bytes)) {
+            if self.detail == Detail::Everything || self.seen.lock().expect("no holder panics").insert(id.to_vec()) {
+                self.log.note(event, json!({"port": self.port, "id": hex::encode(id)}));
+            }
+        }
+    }
+}
+
+impl AsyncUdpSocket for Tap {
+    fn try_send(&self, transmit: &Transmit<'_>) -> io::Result<()> {
+        // Noted first, or another thread could note the answer before it.
+        self.note("out", transmit.contents, transmit.segment_size.unwrap_or(usize::MAX), SERVER_ID_BYTES);
+        self.socket.try_send(transmit)
+    }
+
+    fn poll_recv(
+        &self,
+        context: &mut Context<'_>,
+        buffers: &mut [IoSliceMut<'_>],
+        details: &mut [RecvMeta],
+    ) -> Poll<io::Result<usize>> {
+        let count = ready!(self.socket.poll_recv(context, buffers, details))?;
+        for (buffer, received) in buffers.iter().zip(&details[..count]) {
+            self.note("in", &buffer[..received.len], received.stride, PHONE_ID_BYTES);
+        }
+        Poll::Ready(Ok(count))
+    }
+
+    fn create_io_poller(self: Arc<Self>) -> Pin<Box<dyn UdpPoller>> {
+        self.socket.clone().create_io_poller()
+    }
+
+    fn local_addr(&self) -> io::Result<SocketAddr> {
+        self.socket.local_addr()
+    }
+
+    fn max_transmit_segments(&self) -> usize {
+        self.socket.max_transmit_segments()
+    }
+
+    fn max_receive_segments(&self) -> usize {
+        self.socket.max_receive_segments()
+    }
+
+    fn may_fragment(&self) -> bool {
+        self.socket.may_fragment()
+    }
+}
+
+impl fmt::Debug for Tap {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.socket.fmt(formatter)
+    }
+}
