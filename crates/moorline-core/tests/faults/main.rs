@@ -19,5 +19,6 @@ mod lost_responses;
 mod migration;
 mod moved_close;
 mod overload;
+mod rehash;
 mod resets;
 mod wakeups;

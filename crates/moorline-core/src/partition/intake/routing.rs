@@ -24,6 +24,11 @@ fn local_id(datagram: &[u8]) -> Option<&[u8]> {
     }
 }
 
+/// A Handshake packet too, since a rehash may split a handshake. An Initial's ID may be one that its client made up.
+fn is_forwardable(header: &Header<'_>) -> bool {
+    matches!(header, Header::Short { .. } | Header::Long { kind: LongType::Handshake, .. })
+}
+
 fn key_of(id: IdContents) -> Key {
     Key { slot: id.slot, tag: id.tag }
 }
@@ -63,7 +68,8 @@ impl Partition {
             return;
         }
         match (Header::parse(datagram.bytes), id) {
-            (Some(Header::Short { destination }), Some(_)) if ours.is_some() => {
+            (Some(header), Some(id)) if ours.is_none() && is_forwardable(&header) => self.forward(datagram, id, out),
+            (Some(Header::Short { destination }), Some(_)) => {
                 self.answer_with_reset(datagram.route, destination, datagram.bytes.len(), out);
             }
             // Until a client has HANDSHAKE_DONE, each of its probes begins like this. It has the token by then.
@@ -72,7 +78,6 @@ impl Partition {
             {
                 self.answer_with_reset(datagram.route, &destination, datagram.bytes.len(), out);
             }
-            (Some(Header::Short { .. }), Some(id)) => self.forward(datagram, id, out),
             (Some(Header::Long { kind: LongType::Initial, destination, .. }), _) => {
                 let known = self.cx.handshakes.get(&destination).copied();
                 if !known.is_some_and(|key| self.deliver(key, datagram, None)) {
@@ -139,8 +144,8 @@ impl Partition {
         let Some(mut datagram) = self.cx.keys.open_envelope(envelope.bytes) else {
             return self.cx.metrics.count(Metric::EnvelopesForged);
         };
-        let is_short = matches!(Header::parse(datagram.bytes), Some(Header::Short { .. }));
-        match self.decode(datagram.bytes).filter(|id| is_short && id.gateway == self.cx.keys.gateway()) {
+        let is_expected = Header::parse(datagram.bytes).as_ref().is_some_and(is_forwardable);
+        match self.decode(datagram.bytes).filter(|id| is_expected && id.gateway == self.cx.keys.gateway()) {
             Some(id) => {
                 self.cx.metrics.count(Metric::EnvelopesOpened);
                 self.route(&mut datagram, Some(id), out);
