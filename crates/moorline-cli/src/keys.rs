@@ -8,11 +8,18 @@ use std::process::ExitCode;
 #[derive(clap::Subcommand)]
 pub enum Arguments {
     /// Write a new keyring with one random secret
-    Create { file: PathBuf },
+    Create {
+        /// Where to write it, if no file is there
+        file: PathBuf,
+    },
     /// List a keyring's secrets by stage and fingerprint
-    Show { file: PathBuf },
+    Show {
+        /// A keyring, or 64 hex digits
+        file: PathBuf,
+    },
     /// Take the next of the three steps that replace the secret
     Roll {
+        /// The keyring, which is rewritten
         file: PathBuf,
         /// Refuse unless this is the next step, so that a script run twice cannot skip one
         #[arg(long)]

@@ -82,7 +82,7 @@ pub struct Tuning {
     /// Handshakes in flight during the ramp; raise it on a path with a long round trip [default: 128]
     #[arg(long, value_name = "N")]
     pub ramp_window: Option<NonZeroUsize>,
-    /// Seconds that phones wait at the end for what they are owed [default: 10, or 35 with loss or events]
+    /// Seconds that phones wait at the end for what they are owed [default: 10, 35 with loss or events, 45 with --expect-outages]
     #[arg(long, value_name = "SECONDS")]
     pub drain: Option<u32>,
 }
