@@ -59,7 +59,13 @@ names the owner.
   inflated round trips stretched a drain to 14 s, since a closing connection lingers for three probe
   timeouts. With 9 threads the same drain takes 2.3 s.
 
+## Handshakes that a rehash splits
+
+Only short-header packets were forwarded at first, on the guess that such a client would soon dial again. It does not:
+it has finished TLS, and so waits out its idle timeout. A restarted gateway rejoins the balancer just as its phones
+return, so `roll_and_kill` with 8,000 phones left 2 of them out for over 30 s at each kill. Handshake packets are now
+forwarded too. Initials are not, since their ID may be made up, so a Finished behind one costs a probe timeout.
+
 ## Not done
 
-The lab is IPv4 only, and has run with 4 gateways. Only short-header packets are forwarded, so a handshake
-that a rehash splits between two gateways must be dialled again. No QUIC-LB balancer has been tried.
+The lab is IPv4 only, and has run with 4 gateways. No QUIC-LB balancer has been tried.
