@@ -126,6 +126,7 @@ impl Client {
     /// Goes over to new sockets, as after a change of network, and migrates every connection to
     /// them. If they cannot be bound, the old ones stay in use. An old socket also stays open for a connection
     /// that may not move yet: one in its handshake, one with no unused ID, or one whose server forbids migration.
+    /// One that lacks only an ID moves all the same once the old socket has been silent for 3 s.
     pub fn rebind(&self, address: SocketAddr) -> io::Result<()> {
         self.bindings.rebind(address)
     }

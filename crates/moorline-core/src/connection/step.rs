@@ -55,6 +55,7 @@ impl Connection {
                 Timer::Handshake => self.end_silently(cx, ConnectionError::HandshakeTimedOut),
                 Timer::Flush => self.end_flushing(cx),
                 Timer::Validation => self.on_validation_deadline(cx),
+                Timer::Move => self.make_waiting_move(cx),
                 Timer::Recovery(level) => self.on_recovery_timer(cx, level),
                 Timer::Repeat => self.repeat_overdue(cx.now),
                 Timer::KeepAlive => {

@@ -205,3 +205,15 @@ fn a_server_that_cannot_follow_asks_for_ids_where_its_budget_lets_it() {
     }
     assert!(world[raw].has_received(|frame| frame == Frame::RetireConnectionId(1)));
 }
+
+#[test]
+fn a_client_with_no_unused_id_keeps_its_own_only_once_its_old_route_has_been_silent_for_3_s() {
+    for (deaf, wait, moves) in [(false, 20 * SECOND, false), (true, 2900 * MS, false), (true, 3100 * MS, true)] {
+        let (mut world, raw, client) = World::with_raw_server(|_| {}, |_| {});
+        world[raw].deaf = deaf;
+        world.turn(&client, |turn| turn.migrate(Some(ELSEWHERE)));
+        world.turn(&client, |turn| turn.ping());
+        world.run_for(wait);
+        assert_eq!(world.wire.iter().any(|datagram| datagram.from.ip() == ELSEWHERE), moves, "after {wait}");
+    }
+}

@@ -3,8 +3,10 @@
 use super::{Budget, Path, changes_local, same_hosts};
 use crate::connection::lifecycle::Phase;
 use crate::connection::{Connection, Context};
-use crate::{FormerSocket, Instant, Metric, Route, Side};
+use crate::{FormerSocket, Instant, Metric, Micros, Route, SECOND, Side};
 use std::net::{IpAddr, SocketAddr};
+
+const OLD_ROUTE_PATIENCE: Micros = 3 * SECOND;
 
 impl Connection {
     pub(super) fn switch_to(&mut self, cx: &mut Context, route: Route) {
@@ -131,18 +133,31 @@ impl Connection {
             handshake.migration = Some(local);
             return;
         }
-        self.path.trial().migration = (self.peer_ids.unused() == 0).then_some(local);
+        self.path.trial().migration = Some(local);
         if self.peer_ids.unused() > 0 {
-            let old = self.path.route;
-            let route = if self.may_change_address() { Route { local, ..old } } else { old };
-            self.former_socket = self.former_socket.filter(|_| !self.may_change_address());
-            // The route may be the same and the socket new, so nothing of the old one is kept.
-            self.path.trial().errands.clear();
-            self.end_validation(cx);
-            self.adopt_id(cx, route, false, None);
-            self.switch_to(cx, route);
-            self.validate(cx.now, route, old);
+            self.make_waiting_move(cx);
         }
+    }
+
+    /// When a move stops waiting for an ID. One can come only by the old route, and that seems to be gone.
+    pub(in crate::connection) fn move_deadline(&self) -> Instant {
+        let waits = self.path.trial.as_ref().is_some_and(|trial| trial.migration.is_some());
+        if waits && self.sent_since_received { self.idle_since + OLD_ROUTE_PATIENCE } else { Instant::NEVER }
+    }
+
+    /// With no unused ID it keeps its own, as if a NAT had moved it. That departs from RFC 9000 9.5, which would
+    /// leave the connection to time out.
+    pub(in crate::connection) fn make_waiting_move(&mut self, cx: &mut Context) {
+        let Some(local) = self.path.trial().migration.take() else { return };
+        let old = self.path.route;
+        let route = if self.may_change_address() { Route { local, ..old } } else { old };
+        self.former_socket = self.former_socket.filter(|_| !self.may_change_address());
+        // The route may be the same and the socket new, so nothing of the old one is kept.
+        self.path.trial().errands.clear();
+        self.end_validation(cx);
+        self.adopt_id(cx, route, false, None);
+        self.switch_to(cx, route);
+        self.validate(cx.now, route, old);
     }
 
     /// Gives a new ID to whatever waits for one.
