@@ -334,6 +334,8 @@ impl Connection {
         self.abandon_newest(now, level, floor);
         let Some(space) = self.space_mut(level) else { return };
         space.sent.probes = count;
+        // The probe takes the place of any early repeat.
+        space.sent.take_repeats(Instant::NEVER);
         let mut size = 0;
         let oldest = space.sent.iter().filter(|packet| !packet.frames.is_empty()).take_while(|packet| {
             let fits = size < budget;
