@@ -23,16 +23,13 @@ struct Tray {
     leaving: Mutex<Outbox>,
     /// The transmits in both.
     count: AtomicUsize,
-}
-
-struct Shared {
-    trays: Box<[Tray]>,
+    /// Until when its worker expects to have time for the others.
     offered_until: AtomicU64,
 }
 
 /// One worker's part in it.
 pub(crate) struct Relief {
-    shared: Arc<Shared>,
+    trays: Arc<[Tray]>,
     worker: usize,
 }
 
@@ -69,18 +66,22 @@ impl Tray {
 
 impl Relief {
     pub fn among(workers: usize) -> impl Iterator<Item = Self> {
-        let trays = (0..workers).map(|_| Tray::default()).collect();
-        let shared = Arc::new(Shared { trays, offered_until: AtomicU64::new(0) });
-        (0..workers).map(move |worker| Self { shared: shared.clone(), worker })
+        let trays: Arc<[Tray]> = (0..workers).map(|_| Tray::default()).collect();
+        (0..workers).map(move |worker| Self { trays: trays.clone(), worker })
     }
 
     fn own(&self) -> &Tray {
-        &self.shared.trays[self.worker]
+        &self.trays[self.worker]
+    }
+
+    fn others(&self) -> impl Iterator<Item = &Tray> {
+        self.trays[self.worker + 1..].iter().chain(&self.trays[..self.worker])
     }
 
     /// Empties the outbox, through `send` or into the tray.
     pub fn flush(&self, now: Instant, is_behind: bool, outbox: &mut Outbox, send: impl FnOnce(&mut Outbox)) {
-        let (tray, wants_help) = (self.own(), is_behind && now.0 < self.shared.offered_until.load(Relaxed));
+        let tray = self.own();
+        let wants_help = is_behind && self.others().any(|other| now.0 < other.offered_until.load(Relaxed));
         if !wants_help && tray.count.load(Acquire) == 0 {
             return send(outbox);
         }
@@ -101,9 +102,8 @@ impl Relief {
 
     /// Says that this worker has time to spare, and sends one other's datagrams. Returns whether it did.
     pub fn help(&self, now: Instant, send: impl FnOnce(&mut Outbox)) -> bool {
-        self.shared.offered_until.store((now + OFFER_LASTS).0, Relaxed);
-        let (before, after) = self.shared.trays.split_at(self.worker);
-        let mut others = after[1..].iter().chain(before).filter(|tray| tray.count.load(Relaxed) > 0);
+        self.own().offered_until.store((now + OFFER_LASTS).0, Relaxed);
+        let mut others = self.others().filter(|tray| tray.count.load(Relaxed) > 0);
         others
             .find_map(|tray| Some((tray, try_lock(&tray.leaving)?)))
             .is_some_and(|(tray, leaving)| tray.send(leaving, send))
