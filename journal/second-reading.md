@@ -135,6 +135,7 @@ that failed before its fix.
 | One newcomer could fill the queue with its own Initials, which were then all served in one call. | It may have 32 waiting. |
 | After a panic in a send, nobody could try that worker's tray again. Its datagrams then waited for a rest, or for 128 of them. | The lock's poison is ignored, as elsewhere. |
 | A client that moved a third time while its server was paused waited for an ID at an address that was gone. The fleet's fault test failed 4 runs in 75 on a loaded machine. | After 3 s of silence it moves under its old ID. That departs from RFC 9000 9.5. More spare IDs would only have made it rarer. |
+| The same test then failed 2 runs in 206: the server had used up the client's IDs, and its retirements went to addresses that were gone. | After 1 s it follows under the ID in use, which is the same departure. |
 | A probe sent a packet's bytes again, and its early repeat did too (seed 26163239). | A probe cancels the repeats. |
 | Unfinished messages could have newcomers refused for good. | See [memory](memory.md). |
 
@@ -158,7 +159,6 @@ Seen and left:
   slows talkative connections more than the socket's own drops would. This was not measured.
 - When a new path answers, the server also sends again what it had sent on that path. Seed 26177510 fails `P5 waste` for
   72 such bytes, because the checker credits only a route's first answer.
-- A client that makes several unanswered moves can still use up its server's IDs. RFC 9000 9.5 accepts that.
 - A worker heeds its own offer of help, so even a lone one copies datagrams into its tray for a while after a pause.
 - The simulator plays neither shedding, nor former sockets, nor shared sending.
 

@@ -217,3 +217,15 @@ fn a_client_with_no_unused_id_keeps_its_own_only_once_its_old_route_has_been_sil
         assert_eq!(world.wire.iter().any(|datagram| datagram.from.ip() == ELSEWHERE), moves, "after {wait}");
     }
 }
+
+#[test]
+fn a_server_with_no_unused_id_follows_under_its_own_once_the_client_has_stayed_away_for_a_second() {
+    let (mut world, raw, _) = World::with_raw_client(|_| {}, |_| {});
+    let away = world.new_address();
+    (world[raw].address, world[raw].destination) = (away, world[raw].peer_ids[&1].0);
+    for follows in [false, false, true] {
+        world[raw].send(&[Frame::Ping]);
+        world.run_for(600 * MS);
+        assert_eq!(world.bytes_sent_to(away) > 0, follows);
+    }
+}

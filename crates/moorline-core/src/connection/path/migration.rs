@@ -7,6 +7,7 @@ use crate::{FormerSocket, Instant, Metric, Micros, Route, SECOND, Side};
 use std::net::{IpAddr, SocketAddr};
 
 const OLD_ROUTE_PATIENCE: Micros = 3 * SECOND;
+const NEW_ID_PATIENCE: Micros = SECOND;
 
 impl Connection {
     pub(super) fn switch_to(&mut self, cx: &mut Context, route: Route) {
@@ -34,13 +35,16 @@ impl Connection {
         let has_validated_id = old == validated || self.path.validation().is_some_and(|it| it.shares_id);
         // Whoever sent the packet, the validated route may be needed again, and its ID with it.
         let heir = Some(validated).filter(|_| has_validated_id && route != validated);
-        if !self.adopt_id(cx, route, kept_id || (route == validated && has_validated_id), heir) {
+        if !self.adopt_id(cx, route, kept_id || (route == validated && has_validated_id), heir)
+            && !self.has_waited_for_id(cx.now)
+        {
             // Only retirements bring new IDs, and a route that the client has left earns no budget for them.
             if old != validated {
                 self.revert(cx);
             }
             return false;
         }
+        self.path.trial().unfollowed_since = None;
         self.switch_to(cx, route);
         if route == validated {
             self.path.set_validated();
@@ -57,6 +61,12 @@ impl Connection {
             self.challenge_old_path(cx, validated, id);
         }
         true
+    }
+
+    /// Whether the client has been heard only elsewhere for so long that we follow it under the ID in use. That
+    /// departs from RFC 9000 9.5, but a client that hears no retirement gives no new ID.
+    fn has_waited_for_id(&mut self, now: Instant) -> bool {
+        now - *self.path.trial().unfollowed_since.get_or_insert(now) >= NEW_ID_PATIENCE
     }
 
     /// The client has gone over to our preferred address. We send from there only once that path has answered
@@ -97,6 +107,9 @@ impl Connection {
     /// The client's newest non-probing packet came by the route in use.
     #[inline]
     pub(in crate::connection) fn on_peer_stayed(&mut self, cx: &Context) {
+        if self.path.trial.as_mut().is_some_and(|trial| trial.unfollowed_since.take().is_some()) {
+            self.path.tidy();
+        }
         match self.path.validation() {
             None => {}
             Some(validation) if validation.route == self.path.route => self.hurry_validation(cx.now),

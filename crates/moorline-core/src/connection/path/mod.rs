@@ -58,6 +58,8 @@ struct Trial {
     loans_end: Instant,
     /// A client's move that waits for an unused ID.
     migration: Option<Option<IpAddr>>,
+    /// Since when a server has had no ID for where its client is.
+    unfollowed_since: Option<Instant>,
 }
 
 impl Path {
@@ -146,7 +148,11 @@ impl Path {
 
     fn tidy(&mut self) {
         self.trial.take_if(|it| {
-            it.validation.is_none() && it.errands.is_empty() && it.loans.is_empty() && it.migration.is_none()
+            it.validation.is_none()
+                && it.errands.is_empty()
+                && it.loans.is_empty()
+                && it.migration.is_none()
+                && it.unfollowed_since.is_none()
         });
     }
 }
