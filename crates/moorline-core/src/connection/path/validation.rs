@@ -145,6 +145,8 @@ impl Connection {
         let (rtt, padded) = (cx.now - answered.sent, answered.padded);
         let (route, previous, shares_id) = (validation.route, validation.previous, validation.shares_id);
         let (moves, deadline) = (route != self.path.route, cx.now + self.validation_patience());
+        // What followed the first challenge went to the new address already, unless that is only now taken up.
+        let on_route_from = if moves { u64::MAX } else { validation.challenges[0].packet_number };
         if moves && !self.adopt_id(cx, route, shares_id, None) {
             return;
         }
@@ -160,7 +162,7 @@ impl Connection {
         // Only now is it certain that nobody listens at the old address. If a mere copy from another
         // address had the window sent again, a run of them would outrun congestion control.
         if previous.remote != route.remote {
-            self.abandon_in_flight(cx.now, Level::OneRtt);
+            self.abandon_before(cx.now, Level::OneRtt, on_route_from);
         }
         self.path.set_validated();
         if moves {

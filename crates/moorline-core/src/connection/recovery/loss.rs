@@ -184,7 +184,12 @@ impl Connection {
     /// Takes a space's packets out of flight and queues their frames again, with no sign of congestion:
     /// they went to an address or under keys that no longer count.
     pub(in crate::connection) fn abandon_in_flight(&mut self, now: Instant, level: Level) {
-        let packets = self.space_mut(level).map(|space| space.sent.take_all()).unwrap_or_default();
+        self.abandon_before(now, level, u64::MAX);
+    }
+
+    /// The same for those numbered below `number`.
+    pub(in crate::connection) fn abandon_before(&mut self, now: Instant, level: Level, number: u64) {
+        let packets = self.space_mut(level).map(|space| space.sent.take_before(number)).unwrap_or_default();
         packets.iter().for_each(|packet| self.abandon(now, level, packet));
         self.recovery.backoff = 0;
     }

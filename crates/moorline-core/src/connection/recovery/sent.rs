@@ -281,8 +281,14 @@ impl SentPackets {
         self.in_flight.pop_back()
     }
 
-    pub fn take_all(&mut self) -> VecDeque<SentPacket> {
-        (self.loss_time, self.repeat_time, self.probes) = (Instant::NEVER, Instant::NEVER, 0);
-        std::mem::take(&mut self.in_flight)
+    pub fn take_before(&mut self, number: u64) -> VecDeque<SentPacket> {
+        let later = self.in_flight.split_off(self.in_flight.partition_point(|packet| packet.number < number));
+        let earlier = std::mem::replace(&mut self.in_flight, later);
+        if self.in_flight.is_empty() {
+            self.loss_time = Instant::NEVER;
+        }
+        self.probes = 0;
+        self.find_next_repeat();
+        earlier
     }
 }
