@@ -43,10 +43,7 @@ Under light load a worker sleeps instead, and a lone phone is never made to wait
 
 **Lingering.** Above 88% load a posted message waits up to 5 ms in its connection's queue, so that others share its
 packet. It costs nothing, since only the wake-up is put off. Packets for each delivered message fell from 1.11 to 1.06
-at 72,000 phones, and to 1.00 at 82,000. The budget's 10 ms leaves no room for more.
-
-**Not built: a longer ACK delay of our own.** About a tenth of our packets are lone ACKs of room messages. By
-arithmetic, advertising 45 ms would save 3% of the CPU, and add 20 ms to every phone's recovery of a lost input.
+at 72,000 phones, and to 1.00 at 82,000. It was later replaced: see `where-the-backlog-waits.md`.
 
 ## A wrong guess about the peer
 
@@ -55,18 +52,79 @@ We sized the target from quiche's cost at 20,000 to 23,000 phones, and from a bu
 times that needs about 8 µs a message, of which the kernel takes 6, so we had tuned toward a line that was too near.
 The result is 2.0 times. The peer's capacity should have been searched for first.
 
-## What is left
+## A second round, from 2.0 times
 
-At the limit, 59% of the time is the kernel's: 6 µs a message, spread as flatly as `sendmmsg` over loopback always
-is. With no user time at all, four cores would hold about 140,000 phones. Our own 4.2 µs is about a fifth prefetch
-stalls, probably TLB misses under nested paging, and the rest has no entry over 2.5% of the total. The next steps
-would be one allocation for a connection with its streams and keys, and AF_XDP for the kernel's share.
+Runs of the referee on idle machines, 10 s each. A machine's speed drifts by 10% within minutes, so only runs that
+alternated are compared. The changes to scheduling, which gave the most, are in `where-the-backlog-waits.md`.
 
-## Handshakes and bulk
+**A longer ACK delay of our own (ec09f86).** About 8% of our packets were lone ACKs of room messages, which found no
+message to ride on within 25 ms. At 82,000 phones:
 
-A visit costs about 0.6 to 0.66 of quiche's. Of that, rustls is 47% (X25519 and the signature alone are 31%), system
-calls 22%, restart hints 3%, and the rest is spread over Initial keys, tokens, IDs and allocation.
-Half of quiche's would need everything of ours to be nearly free. `handshake-cost.md` has the attempts inside TLS.
-Batching, above, was a wrong guess: we thought that cold code was the cost.
+| ACK delay | packets sent for each message | cores | p99, ms |
+|---|---|---|---|
+| 25 ms | 1.09, 1.10, 1.07 | 3.73, 3.65, 3.79 | 8.6, 6.7, 14.5 |
+| 50 ms | 1.04, 1.06, 1.01 | 3.71, 3.56, 3.86 | 12.7, 6.3, 15.0 |
 
-Bulk is in `cost-of-a-byte.md`, and the attempts on the kernel's share of a small packet are in `socket-edge.md`.
+The packets are surely 4% fewer. The saving in CPU is within the scatter here, where the allocator (below) was the
+larger noise. With 70 ms, one run at 100,000 phones had a median delay of 1.8 ms against 21. The price is that a phone's
+probe timeout is 25 ms longer, so the library keeps 25 ms, and only the gateway takes 50.
+
+**The allocator.** We looked for the seconds in which p99 jumped, by sampling the workers' cores and listing every gap
+between two network calls. Nearly every gap of over 8 ms was a page fault on a huge page, which took 5 to 12 ms: the
+host must back each of its 512 small pages. They came two or three times a second while the heap grew.
+
+| allocator | phones | p99, ms | µs a message |
+|---|---|---|---|
+| mimalloc 2, which purges after 10 ms | 82,000 | 12.7, 6.3, 15.0 | 10.0, 9.6, 10.4 |
+| mimalloc 3, which purges after 1 s: **kept** (be23444) | 82,000 | 3.9, 3.3, 8.1 | 9.5, 9.2, 10.3 |
+| mimalloc 3 | 90,000 | 23, 17, 22 | 9.6, 9.3, 9.4 |
+| mimalloc 3, never purging | 90,000 | 21, 16, 15 | 9.6, 9.3, 9.3 |
+| mimalloc 2, jemalloc, and mimalloc 2 told to use no huge pages | 88,000 | 704; 89; 1,240: one run each, all overloaded | 10.0; 10.0; 9.8 |
+
+Never purging may help a little, but a gateway would keep its peak memory for good. One run of it held 90,000 phones at
+8.6 µs, and for a while we believed in that; it was the machine. That version 2's purging is its fault is our
+inference from the defaults, and was not traced.
+
+**Prefetching.** The prefetch instructions themselves were 7% of all CPU. We guessed that a turn's 45 cache lines
+overran the processor's 24 miss buffers, and issued half of them in mid-turn (fee0e3a). To see so small a difference, one
+worker changed its method every 13 ms and timed its own share. Microseconds of user time a message, in two runs:
+
+| method | |
+|---|---|
+| No prefetching | 7.2, 6.9 |
+| All at the turn's start, into the first-level cache | 4.23, 4.30 |
+| Half in mid-turn | 4.35, 4.22 |
+| All into the second level only | 4.23, 5.21 |
+| Half in mid-turn, without the send buffer's prefetch | 4.63, 4.36 |
+| The connection into the second level, and two turns later into the first: **kept** (769d520) | 4.08, 4.01 |
+
+The guess was wrong. A test of bare loads on the same machine shows why so little can be won: the first line of a cold
+page costs 100 to 200 ns even when prefetched, and each further line 15 to 35 ns.
+
+## Why three times is out of reach on plain sockets
+
+Three times the best peer is about 100,000 phones, or 450,000 messages a second. On four full cores that is 8.9 µs
+each, and about 8.3 with the headroom that the delay budget needs. We spend 9.3. One worker at 20,000 phones and 92%
+load, at ba4e4af:
+
+| part | share |
+|---|---|
+| The kernel: 1.05 sends and 0.54 receives a message | 55% |
+| Waiting in prefetches | 8% |
+| Ciphers | 5% |
+| Copies and other library calls | 4.5% |
+| Allocation | 4% |
+| Public-key arithmetic and hashing for new handshakes | 2% |
+| The rest of the transport and the gateway, with no file over 1.1% | 21% |
+
+- The kernel's 5.3 µs did not yield to any of 15 ways to send or receive (`socket-edge.md`).
+- Its packets are nearly one for each message. A phone in a match gets a message every 20 ms or so, and the budget lets
+  one wait 10 ms at the very most. At 0.95 packets a message p99 is already past 20 ms.
+- So the missing microsecond is a quarter of all user time. With only 100 phones, whose state fits any cache, user time
+  was still 2.4 µs a message, against 4.0 with 18,000.
+
+The limit is thus not proved, only dear: it would take most of that gap between cold and warm memory. What could win it
+is fewer cache lines for a turn, by splitting the connection's 1,350 bytes into hot and cold and keeping its keys and busiest
+stream on the same page. That was not built, and we estimate a third of the gap. AF_XDP would save 3 µs, but needs privilege.
+
+Handshakes are in `handshake-cost.md`, and bulk in `cost-of-a-byte.md`.

@@ -65,13 +65,13 @@ phones and forced churn, the live heap went from 109 MB after the ramp to 154 MB
 | No huge pages | 183 MiB | No. 13 MiB of that is there when idle, and the run took 13.7 µs a message against 12.2. |
 | Chunks copied to their exact size | 205 and 212 MiB | Yes |
 | And mimalloc 3 told to purge at once and to reclaim across threads | 217 MiB | No |
-| And mimalloc 2 | 198 MiB | Yes |
+| And mimalloc 2 | 198 MiB | At first. Near capacity it tripled p99, so version 3 is back (be23444, `cost-of-a-message.md`). |
 
 Pages of small blocks were about 90% full. Most of the slack seems to be version 3's pages for larger blocks, which are
 up to 4 MiB for each size and thread, and which huge pages make resident. At 50,000 phones version 2 held 370 MiB
 against 400. Four alternating pairs of runs took 10.3 to 11.0 µs a message with it and 9.9 to 12.3 without.
 
-With both, 50,000 phones on 4 workers for 3 minutes:
+With exact chunks and version 2, 50,000 phones on 4 workers for 3 minutes:
 
 | Settings | After the ramp | Peak | A phone, over the idle 28 MiB |
 |---|---|---|---|

@@ -1,0 +1,44 @@
+# Where a worker's backlog waits
+
+## The problem
+
+The gateway failed its delay budget at 73,500 phones with its cores only 93% busy. At 80,000, two workers were at
+85% and two were 250 ms behind, with 59,000 datagrams a second dropped by their sockets and 20,000 probe timeouts a second.
+
+A worker sent everything that it had before it read more, so its backlog formed in the socket. There it delayed
+acknowledgements both ways, both ends retransmitted, and a worker that was briefly behind stayed behind for seconds.
+The adaptive wait for posts (2cbd230) should have saved packets first, but the median delay of 1.3 ms showed that it was
+seldom on: it started from 88% busy time, and the trouble came sooner and faster than that figure moved.
+
+## Read first, and let posts wait (c67ff58)
+
+Posted messages get one outbox each time that the socket is empty. Nothing decides how long they wait. A backlog
+forms only when there is too much work, and it forms where it saves work, since messages for one phone come to share a
+packet. On an overloaded gateway the packets for each message fell from 1.1 to 0.9. This also removed the controller and its
+four constants.
+
+| one run each, on a shared machine | phones | p99 | probe timeouts a second | socket drops a second |
+|---|---|---|---|---|
+| Before, while being profiled | 80,000 | 1,776 ms | 19,800 | 58,900 |
+| After | 85,000 | 12 ms | 1,900 | 0 |
+
+A post is served after 40 ms whatever else waits, which keeps it within P1. Beyond that the old collapse is still
+possible: runs past capacity have shown a p99 of 1 s for some seconds. Shedding and refusals then take over.
+
+## Sending for each other (8db3263, f91bf0b)
+
+Moving connections evens out load over a second or so, but a core's speed on a virtual machine, and its share of
+the traffic, change faster. Sending is nearly half of the work and needs no state, so a worker that is behind leaves sealed
+datagrams in a tray, and one that was about to pause sends them. A tray has one sender at a time, because reordering
+would look like loss. Nobody is woken for it.
+
+At 90,000 phones, just past capacity, in six alternating pairs on an idle machine:
+
+| | p50, ms | p99, ms |
+|---|---|---|
+| With it: **kept** | 2.5, 2.3, 1.5, 1.5, 1.8, 1.6 | 23, 21, 17, 16, 22, 15 |
+| Without | 3.3, 2.2, 2.9, 3.4, 2.2, 2.8 | 23, 22, 29, 27, 21, 144 |
+
+That is a modest gain: we had expected a tenth more phones. An earlier trial at 82,000 showed none, and 3% more CPU.
+In that one a worker answered its own offer of help and so copied its datagrams for nothing, and the allocator's stalls
+hid the rest.
