@@ -120,7 +120,7 @@ load, at ba4e4af:
 - The kernel's 5.3 µs did not yield to any of 15 ways to send or receive (`socket-edge.md`).
 - Its packets are nearly one for each message. A phone in a match gets a message every 20 ms or so, and the budget lets
   one wait 10 ms at the very most. At 0.95 packets a message p99 is already past 20 ms.
-- So the missing microsecond is a quarter of all user time. With only 100 phones, whose state fits any cache, user time
+- So the missing microsecond is a quarter of all user time. With only 100 very busy phones, and so far fewer misses, user time
   was still 2.4 µs a message, against 4.0 with 18,000.
 
 The limit is thus not proved, only dear: it would take most of that gap between cold and warm memory. What could win it

@@ -19,7 +19,7 @@ four constants.
 
 | one run each, on a shared machine | phones | p99 | probe timeouts a second | socket drops a second |
 |---|---|---|---|---|
-| Before, while being profiled | 80,000 | 1,776 ms | 19,800 | 58,900 |
+| Before, while being profiled and without link-time optimisation | 80,000 | 1,776 ms | 19,800 | 58,900 |
 | After | 85,000 | 12 ms | 1,900 | 0 |
 
 A post is served after 40 ms whatever else waits, which keeps it within P1. Beyond that the old collapse is still
