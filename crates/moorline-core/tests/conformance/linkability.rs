@@ -229,3 +229,13 @@ fn a_server_with_no_unused_id_follows_under_its_own_once_the_client_has_stayed_a
         assert_eq!(world.bytes_sent_to(away) > 0, follows);
     }
 }
+
+#[test]
+fn a_move_that_waits_for_an_id_does_not_undo_a_later_rebinding() {
+    let (mut world, raw, client) = World::with_raw_server(|_| {}, |_| {});
+    let home = world[CLIENT].address.ip();
+    world.turn(&client, |turn| turn.migrate(Some(ELSEWHERE)));
+    world.turn(&client, move |turn| turn.rebind_silently(Some(home)));
+    world.issue_ids(raw, &[(1, 0)]);
+    assert!(world.wire.iter().all(|datagram| datagram.from.ip() != ELSEWHERE));
+}

@@ -118,7 +118,8 @@ impl Path {
     /// Changes our address under everything that is in progress, as a NAT does.
     pub fn rebind(&mut self, local: Option<IpAddr>) {
         self.route.local = local;
-        if let Some(Trial { validation, errands, loans, .. }) = self.trial.as_deref_mut() {
+        if let Some(Trial { validation, errands, loans, migration, .. }) = self.trial.as_deref_mut() {
+            migration.iter_mut().for_each(|wanted| *wanted = local);
             validation.iter_mut().for_each(|validation| validation.route.local = local);
             errands.iter_mut().for_each(|errand| errand.route.local = local);
             loans.iter_mut().for_each(|loan| loan.route.local = local);
