@@ -122,8 +122,8 @@ Both were read again later. The two test changes are stricter than what they rep
 
 ## The rework of paths, admission, bursts, the budget and the workers
 
-All code from 8411894 to c43f614 was read against the RFCs and the promises. Each fault in the table has a test or a seed
-that failed before its fix.
+All code from 8411894 to c43f614 was read against the RFCs and the promises. Each fault in the table was first shown by a
+test or a seed that failed.
 
 | Fault | Fix |
 |---|---|
@@ -136,6 +136,7 @@ that failed before its fix.
 | After a panic in a send, nobody could try that worker's tray again. Its datagrams then waited for a rest, or for 128 of them. | The lock's poison is ignored, as elsewhere. |
 | A client that moved a third time while its server was paused waited for an ID at an address that was gone. The fleet's fault test failed 4 runs in 75 on a loaded machine. | After 3 s of silence it moves under its old ID. That departs from RFC 9000 9.5. More spare IDs would only have made it rarer. |
 | The same test then failed 2 runs in 206: the server had used up the client's IDs, and its retirements went to addresses that were gone. | After 1 s it follows under the ID in use, which is the same departure. |
+| It still failed 9 runs in 254, with 26 running at once. A move that waited for an ID later undid `rebind_silently`, and took the phone to an address that it had left. | The rebinding changes that move too, and 155 runs then kept every promise. Two more could not bind a port. Whether the test still needs the two departures above was not tried. |
 | A probe sent a packet's bytes again, and its early repeat did too (seed 26163239). | A probe cancels the repeats. |
 | Unfinished messages could have newcomers refused for good. | See [memory](memory.md). |
 
