@@ -191,5 +191,6 @@ class Lane:
         return any(began < until for _, began in nearby)
 
     def overloaded(self, since: float, until: float) -> bool:
-        samples = (sample["values"] for sample in self.metrics if since - 1 < sample["t"] < until + 1)
-        return any(v["load_permille"] > 800 or v["queue_delay_microseconds"] > 10_000 for v in samples)
+        """The kernel says whether a thread was full, since the server's figure for load leaves new handshakes out."""
+        delayed = [sample for sample in self.metrics if sample["values"]["queue_delay_microseconds"] > 10_000]
+        return any(since - 1 < sign["t"] < until + 1 for sign in self.servers.named("full") + delayed)

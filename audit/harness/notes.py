@@ -10,10 +10,22 @@ from pathlib import Path
 Process = subprocess.Popen[bytes]
 LAG_SAMPLE_S = 0.05
 LAG_S = 0.01
+FULL_SAMPLE_S = 0.4
+FULL_SHARE = 0.9
 
 
 def sleep_until(moment: float) -> None:
     time.sleep(max(0, moment - time.time()))
+
+
+def thread_times(process: Process) -> dict[Path, tuple[float, float]]:
+    """How long each thread has run, and has waited for a CPU, by the kernel's count."""
+    times = {}
+    with suppress(FileNotFoundError, ProcessLookupError):
+        for thread in Path(f"/proc/{process.pid}/task").iterdir():
+            ran, waited, _ = (thread / "schedstat").read_text().split()
+            times[thread] = int(ran) / 1e9, int(waited) / 1e9
+    return times
 
 
 class Notes:
@@ -34,12 +46,24 @@ class Notes:
                 previous, sampled = sampled, time.time()
                 # A paused virtual machine shows only in the length of this sleep.
                 lag = sampled - previous - LAG_SAMPLE_S
-                with suppress(FileNotFoundError, ProcessLookupError):
-                    for thread in Path(f"/proc/{process.pid}/task").iterdir():
-                        total = int((thread / "schedstat").read_text().split()[1]) / 1e9
-                        lag = max(lag, total - waited.get(thread, total))
-                        waited[thread] = total
+                for thread, (_, total) in thread_times(process).items():
+                    lag = max(lag, total - waited.get(thread, total))
+                    waited[thread] = total
                 if lag > LAG_S:
                     self.add("behind", since=previous - lag)
+
+        threading.Thread(target=watch, daemon=True).start()
+
+    def watch_use(self, process: Process) -> None:
+        """Notes whenever a thread of the process has filled its CPU."""
+
+        def watch() -> None:
+            while process.poll() is None:
+                before, since = thread_times(process), time.time()
+                time.sleep(FULL_SAMPLE_S)
+                after, elapsed = thread_times(process), time.time() - since
+                shares = [(after[thread][0] - before[thread][0]) / elapsed for thread in after.keys() & before.keys()]
+                if max(shares, default=0) > FULL_SHARE:
+                    self.add("full")
 
         threading.Thread(target=watch, daemon=True).start()

@@ -43,6 +43,7 @@ class Server:
             time.sleep(0.01)
         self.notes.add("ready")
         self.notes.watch_lag(self.process)
+        self.notes.watch_use(self.process)
         threading.Thread(target=self._keep_scraping, args=[self.process], daemon=True).start()
 
     def scrape(self) -> bool:
