@@ -20,12 +20,12 @@ The machines were virtual, and joined by a user-space tunnel with one thread on 
 
 At the full rate the tunnel's thread on the phones' machine was at 97% or more, and its queue dropped packets. More
 cores did not help. A quarter leaves the tunnel room for a slow machine and for a rush of reconnections. A half was not
-tried. With the machine's other work a quarter takes 1.7 cores, so 4 vCPUs were chosen, and 2 were not tried.
+tried then. With the machine's other work a quarter takes 1.7 cores, so 4 vCPUs were chosen, and 2 were not tried.
 
 The 29 late ticks are a broken promise by the phones' rule, which takes a path as clean unless the workload says
 otherwise. The one example kept was silent for 26 s. Probes that back off from a round trip of a second or more would
-explain it, but that was not proved. Loss recovery changed afterwards (`9b23d60`, `7e69c15`), and the full rate was not
-run again.
+explain it, but that was not proved. Loss recovery changed afterwards (`9b23d60`, `7e69c15`), and
+[a later run](#again-after-the-rework) had none.
 
 ## One phones machine for each gateway
 
@@ -49,3 +49,36 @@ All 40 verdicts were clean at the first attempt, so nothing was fixed. These nee
 - **Untouched gateways sent 43 stateless resets**, and none of their phones lost a connection to one.
 - **Two untouched gateways refused 375 handshakes.** At the one with 369 they came in the same stretches as its delays
   of over 50 ms. A gateway that is behind refuses newcomers by design.
+
+## Again, after the rework
+
+Path handling, admission, restarts and scheduling changed after that run. Four pairs of machines repeated the small
+runs at `c43f614`, once each.
+
+| | before | `c43f614` |
+|---|---|---|
+| Full rate: the gateway's packets lost | 12% | 12% |
+| Full rate: packets a second that arrived | 173,000 | 197,000 |
+| Full rate: the ramp | 90 s | 19 s |
+| Full rate: delay p50 / p99 | 662 / 2,245 ms | 224 / 1,016 ms |
+| Full rate: ticks over 10 s late | 29 | 0, and the slowest took 7.8 s |
+| A quarter: delay p50 / p99 | 2.7 / 6.3 ms on 8 vCPUs | 2.7 / 7.5 ms on 4 |
+| A restart with hints: 99% in service | 39 s | about 8 s |
+| A restart with hints: packets that the phones' sockets dropped | 701,355 | 33,200 |
+
+The earlier rates were run at `ec49fcd`, and the restart at `2f9e930`. The machines were different ones, and their speeds
+vary, so the table does not say how much of the gain is the code's. The earlier full-rate run's record lacks the phones'
+thread count, so this one took the default, 4. Its slowest tick is close enough to 10 s that a slower tunnel could still
+break the rule.
+
+**A half does not fit either.** The gateway's tunnel reached 94% of its thread and dropped 2% of the packets. A quarter
+stays the rate.
+
+**The slow seconds look like the path's.** Only 17 of 32 gateways had been within the delay budget, and nothing could say
+why. This time a plain UDP echo ran beside the phones. At a quarter of the rate, 4 of the 40 seconds had a p99 over 12 ms:
+15, 20, 23 and 18 ms. In the same four, and in no other, the echo took over 8 ms: 13, 21, 18 and 20 ms. It shares the
+tunnel and the machines' cores with the test, but none of Moorline's code. That is one gateway, which was within its
+budget, so it suggests the cause for the 15 and does not prove it.
+
+**The full size was not repeated**, because the machines could not be had: requests for 80, 68 and 24 all failed. So
+pauses, cut links and an empty disk at 50,000 phones on separate machines have been seen only at `2f9e930`.
