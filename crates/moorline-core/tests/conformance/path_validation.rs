@@ -113,3 +113,20 @@ fn a_client_stays_where_it_is_if_the_preferred_address_never_answers() {
     world.expect_working(&client, &server);
     assert!(world.wire.iter().all(|datagram| datagram.to == dead.into() || !datagram.is_for(&tried[0].bytes[1..18])));
 }
+
+/// RFC 9000 8.2.1.
+#[test]
+fn a_challenge_is_padded_whenever_the_amplification_limit_allows() {
+    for padding in (300..480).step_by(10) {
+        let (mut world, raw, _server) = World::with_raw_client(|_| {}, |_| {});
+        let away = world.new_address();
+        world[raw].move_to(away);
+        world[raw].send_payload(Level::OneRtt, &[RawPeer::encode(&[Frame::Ping]), vec![0; padding]].concat());
+        world.run_for(RTT);
+        let size = |wanted: fn(&Datagram, SocketAddr) -> bool| {
+            world.wire.iter().find(|datagram| wanted(datagram, away)).unwrap().bytes.len()
+        };
+        let (received, challenge) = (size(|it, away| it.from == away), size(|it, away| it.to == away));
+        assert_eq!(challenge == 1200, 3 * received >= 1200, "{challenge} bytes for {received}");
+    }
+}

@@ -1,6 +1,6 @@
 //! Challenges and responses (RFC 9000 8.2).
 
-use super::{AMPLIFICATION, Budget, KEPT_FOR_CHALLENGES, Path, changes_local, same_hosts};
+use super::{AMPLIFICATION, Budget, Path, changes_local, same_hosts};
 use crate::connection::frames::Origin;
 use crate::connection::next::ACK_PACKET_SIZE;
 use crate::connection::recovery::{FrameSink, INITIAL_WINDOW, MAX_ACK_DELAY, Rtt, SentFrame};
@@ -224,10 +224,7 @@ impl Connection {
 
     /// `id` and `size_max` apply to a route that has none of its own.
     fn packet_for(&self, route: Route, id: Option<ConnectionId>, size_max: u64) -> Option<PathPacket> {
-        let within = |budget: Budget| match budget.left() {
-            left if left >= PADDED + KEPT_FOR_CHALLENGES => PADDED,
-            left => left.min(PADDED - 1),
-        };
+        let within = |budget: Budget| budget.left().min(PADDED);
         let (id, size_max) = match self.path.validation() {
             _ if route == self.path.route => {
                 self.has_window_for_path_frames().then(|| (*self.peer_ids.current(), within(self.path.budget)))?
