@@ -21,10 +21,23 @@ struct PeerId {
     is_used: bool,
 }
 
+impl PeerId {
+    fn live_token(&self) -> Option<ResetToken> {
+        self.token.filter(|_| self.is_used)
+    }
+}
+
+/// A RETIRE_CONNECTION_ID frame, until it is acknowledged.
+struct Retirement {
+    sequence: u64,
+    unsent: bool,
+    /// Until the frame first leaves the ID is not retired, and its successor may not have been used.
+    token: Option<ResetToken>,
+}
+
 pub(crate) struct PeerIds {
     current: PeerId,
-    /// Each sequence number, and whether its frame is unsent.
-    retiring: Vec<(u64, bool)>,
+    retiring: Vec<Retirement>,
     /// Ascending.
     spare: Vec<PeerId>,
     retire_prior_to: u64,
@@ -47,7 +60,8 @@ impl PeerIds {
 
     /// Only the tokens of IDs that have been used, and are not retired, can reset the connection (RFC 9000 10.3.1).
     pub fn tokens(&self) -> SmallVec<[ResetToken; 2]> {
-        self.spare.iter().chain([&self.current]).filter(|it| it.is_used).filter_map(|it| it.token).collect()
+        let held = self.spare.iter().chain([&self.current]).filter_map(PeerId::live_token);
+        held.chain(self.retiring.iter().filter_map(|it| it.token)).collect()
     }
 
     /// Whether the next packet on the route in use will be the first to its ID.
@@ -107,7 +121,7 @@ impl PeerIds {
         self.retire_prior_to = self.retire_prior_to.max(retire_prior_to);
         while self.spare.first().is_some_and(|spare| spare.sequence < self.retire_prior_to) {
             let outdated = self.spare.remove(0);
-            self.retire(outdated.sequence);
+            self.retire(outdated);
         }
         if self.current.sequence < self.retire_prior_to
             && let Some(next) = self.take_unused()
@@ -140,14 +154,15 @@ impl PeerIds {
 
     pub fn retire_spare(&mut self, sequence: u64) {
         if let Some(at) = self.spare.iter().position(|spare| spare.sequence == sequence) {
-            self.spare.remove(at);
-            self.retire(sequence);
+            let spare = self.spare.remove(at);
+            self.retire(spare);
         }
     }
 
-    fn retire(&mut self, sequence: u64) {
+    fn retire(&mut self, id: PeerId) {
+        let sequence = id.sequence;
         self.retired.insert(sequence..sequence + 1);
-        self.retiring.push((sequence, true));
+        self.retiring.push(Retirement { sequence, unsent: true, token: id.live_token() });
         // Frames that the peer gave up on leave holes for good. One that did come would be retired again.
         if self.retired.len() > 8 && self.retired.first().is_some_and(|first| first.end <= self.retire_prior_to) {
             self.retired.pop_first();
@@ -155,19 +170,19 @@ impl PeerIds {
     }
 
     pub fn has_frames(&self) -> bool {
-        self.retiring.iter().any(|&(_, unsent)| unsent)
+        self.retiring.iter().any(|it| it.unsent)
     }
 
     pub fn write_frames(&mut self, sink: &mut FrameSink<'_>) {
-        for (sequence, unsent) in &mut self.retiring {
+        for Retirement { sequence, unsent, token } in &mut self.retiring {
             if *unsent && sink.put(Frame::RetireConnectionId(*sequence), SentFrame::RetireId(*sequence)) {
-                *unsent = false;
+                (*unsent, *token) = (false, None);
             }
         }
     }
 
     pub fn on_retirement_settled(&mut self, settled: u64, acked: bool) {
-        self.retiring.retain_mut(|(sequence, unsent)| {
+        self.retiring.retain_mut(|Retirement { sequence, unsent, .. }| {
             *unsent |= *sequence == settled;
             !acked || *sequence != settled
         });

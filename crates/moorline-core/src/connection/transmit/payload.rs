@@ -52,7 +52,9 @@ impl Connection {
             epilogue.write_frames(sink);
         }
         self.local_ids.write_frames(sink);
-        self.peer_ids.write_frames(sink);
+        if self.peer_ids.has_frames() {
+            self.change_peer_id(cx, |ids| ids.write_frames(sink));
+        }
         self.recovery.ack_frequency.write(sink);
         let announces_keys = self.owes_ping && self.keys.as_ref().is_some_and(|keys| keys.peer_is_behind());
         let prompts = is_probe || announces_keys || self.recovery.is_prompt_due();
