@@ -154,13 +154,19 @@ Found right:
 - **Keep-alives** pass no full window, and give up packets only after a probe timeout, as RFC 9002 6.2.4 allows. That
   section expects the loss to shrink the window. Here only the older packets, which stay in flight, can do that.
 
+Fixed after the reading:
+
+- When a new path answered, the server also sent again what it had sent on that path (seed 26177510).
+- A worker heeded its own offer of help, and so copied datagrams for nothing.
+- A path challenge went unpadded with 1,200 to 1,399 bytes of budget left, to keep some for repeating it. RFC 9000 8.2.1 has
+  no such exception, and 80,000 seeds showed no stall without it.
+- Checking only used IDs' tokens had left a gap: after a Retire Prior To the old token was dropped, and the new one counted
+  only from the next packet (seed 30316050). The old one now counts until its retirement has left.
+
 Seen and left:
 
 - Shedding spares junk, since it looks only at packets for live connections. A flood of junk that overflows a socket so
   slows talkative connections more than the socket's own drops would. This was not measured.
-- When a new path answers, the server also sends again what it had sent on that path. Seed 26177510 fails `P5 waste` for
-  72 such bytes, because the checker credits only a route's first answer.
-- A worker heeds its own offer of help, so even a lone one copies datagrams into its tray for a while after a pause.
 - The simulator plays neither shedding, nor former sockets, nor shared sending.
 
 | Changed test or rule | Was the old one wrong? | As strict? | Now |
