@@ -13,6 +13,9 @@ The audit has another stack for its phones, and a checker that only reads files.
 - **Four servers at once.** One after another, the faults would take over five minutes.
 - **The deadline is excused by the kernel's count of CPU waits**, not by the transport's own figures. At a host load
   of 60 no tick could be judged, and the checker says so. At 20, 1,078 were.
+- **Phones note the IDs at their sockets.** That shows reuse of an ID, and times an ACK, with no keys. The first try at
+  ACKs looked for a packet that broke a second's silence, and found none: the forced changes of ID leave no silence. A
+  packet under a new ID always calls for an ACK, and the answers came after 25 and 50 ms, as advertised.
 - **Every run doctors its own record.** A stored sample would drift from the format.
 
 ## What it found
@@ -26,6 +29,14 @@ The audit has another stack for its phones, and a checker that only reads files.
    the rule fired once, in a record that was not kept.
 3. **A drain lasts until its timeout if any phone has vanished**, as it waits for that phone's ACK. The operations
    page now says so, and the audit drains with a 4 s timeout.
+4. **"Returning clients wait instead of being refused" was untrue.** At peak load 21 of 292 were refused, the first 1.1 s
+   after the restart, and so were 62 of 245 with only 3,000 phones on starved cores. P5 allows that, so the claim was
+   narrowed, and `restart admission` with it.
+5. **An operator could not see why a rush was refused.** The manual said that `top`'s LOAD was all busy time, and it
+   leaves new handshakes out. The manual now says so.
+6. **Three more claims were too wide**: that no ID is ever used on two paths, that only the token of the ID in use counts,
+   and that every whole packet is processed, which shedding breaks. All were reworded. Moves for load, ACK thinning and
+   the early repeat had no test, and now have.
 
 ## Where the audit was wrong
 
@@ -38,8 +49,9 @@ Each was traced in the record before anything was changed. The corrected checker
 | A phone timed out after 17.1 s, not 17 | Its handshake took 4.5 s, and quinn waits three probe timeouts. That is inferred: no RTT was noted then. | The bound uses the noted RTT. |
 | 3 phones were reset with no cause | A pause struck their handshake. They had finished, and the server never did. | A fault during an unanswered handshake is a cause. |
 | A phone never heard from the gateway | It changed port 0.12 s after its handshake, probably with its Finished lost. RFC 9000 9 forbids that. | Phones wait for HANDSHAKE_DONE. |
+| 36 phones were refused by a gateway that was not busy | It was taking 11,000 handshakes a second, which its load figure leaves out. That run has no count from the kernel. In a repeat, the figure was 76% with the workers at 96 to 98%. | Busy is a thread over 90% by the kernel's count, in place of the server's own 80%. |
 
-The rule for good handshakes was left as it is, although it fails when the test network drops a fifth of the packets.
+The 5 s for a good handshake was left as it is, although it fails when the test network drops a fifth of the packets.
 
 ## Planted bugs
 
