@@ -337,6 +337,8 @@ impl Connection {
         // are only late.
         let floor = self.recovery.in_flight.saturating_sub(budget).max(self.recovery.window() + PROBE_BYTES_MAX);
         self.abandon_newest(now, level, floor);
+        // A probe on another space's timer must not repeat data that cannot have been answered yet.
+        let age_min = if level == Level::OneRtt { self.recovery.rtt.smoothed() } else { 0 };
         let Some(space) = self.space_mut(level) else { return };
         space.sent.probes = count;
         // The probe takes the place of any early repeat.
@@ -345,7 +347,7 @@ impl Connection {
         let oldest = space.sent.iter().filter(|packet| !packet.frames.is_empty()).take_while(|packet| {
             let fits = size < budget;
             size += u64::from(packet.size);
-            fits
+            fits && now - packet.time >= age_min
         });
         let frames: SentFrames = oldest.flat_map(|packet| packet.frames.iter().copied()).collect();
         frames.into_iter().for_each(|frame| self.settle(level, frame, false));
