@@ -12,19 +12,21 @@ LAG_SAMPLE_S = 0.05
 LAG_S = 0.01
 FULL_SAMPLE_S = 0.4
 FULL_SHARE = 0.9
+TRANSPORT_THREADS = "moorline-"
 
 
 def sleep_until(moment: float) -> None:
     time.sleep(max(0, moment - time.time()))
 
 
-def thread_times(process: Process) -> dict[Path, tuple[float, float]]:
-    """How long each thread has run, and has waited for a CPU, by the kernel's count."""
+def thread_times(process: Process, prefix: str = "") -> dict[Path, tuple[float, float]]:
+    """How long each thread whose name has this prefix has run, and has waited for a CPU, by the kernel's count."""
     times = {}
     with suppress(FileNotFoundError, ProcessLookupError):
         for thread in Path(f"/proc/{process.pid}/task").iterdir():
-            ran, waited, _ = (thread / "schedstat").read_text().split()
-            times[thread] = int(ran) / 1e9, int(waited) / 1e9
+            if (thread / "comm").read_text().startswith(prefix):
+                ran, waited, _ = (thread / "schedstat").read_text().split()
+                times[thread] = int(ran) / 1e9, int(waited) / 1e9
     return times
 
 
@@ -55,13 +57,13 @@ class Notes:
         threading.Thread(target=watch, daemon=True).start()
 
     def watch_use(self, process: Process) -> None:
-        """Notes whenever a thread of the process has filled its CPU."""
+        """Notes whenever one of the transport's own threads has filled its CPU."""
 
         def watch() -> None:
             while process.poll() is None:
-                before, since = thread_times(process), time.time()
+                before, since = thread_times(process, TRANSPORT_THREADS), time.time()
                 time.sleep(FULL_SAMPLE_S)
-                after, elapsed = thread_times(process), time.time() - since
+                after, elapsed = thread_times(process, TRANSPORT_THREADS), time.time() - since
                 shares = [(after[thread][0] - before[thread][0]) / elapsed for thread in after.keys() & before.keys()]
                 if max(shares, default=0) > FULL_SHARE:
                     self.add("full")
