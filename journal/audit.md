@@ -38,6 +38,20 @@ The audit has another stack for its phones, and a checker that only reads files.
    and that every whole packet is processed, which shedding breaks. All were reworded. Moves for load, ACK thinning and
    the early repeat had no test, and now have.
 
+## What is still open
+
+At 20,000 phones a server on separate machines, `good handshake` was broken 1, 4 and 2 times in three runs of earlier code.
+At `c68162c` it held, but `restart admission` was broken once, and three connections broke three more rules. No rule was
+changed for them, and the run was not repeated.
+
+- **A lost first flight seems to get only four chances**, at 0, 1, 3 and 7 s. With 30% of the gateway's datagrams dropped on
+  loopback, 3,672, 1,422, 334 and 111 handshakes ended near those times, and 51 never did. That is about one try at each
+  step. Most of the 51 timed out long after 12 s, so they had heard the server. Sending the flight again when a client
+  repeats its Initial (RFC 9002 6.2.3) should help, and has not been tried.
+- **A pause stretches quinn's round trip**, here to 0.9 s. With its flight lost, the phone then sent nothing for 4.6 s,
+  although it changed port five times, and its two probes fell in the two cuts. It seems not to acknowledge while its
+  window is full. The checker assumes that a phone recovers from a pause within 2.5 s.
+
 ## Where the audit was wrong
 
 Each was traced in the record before anything was changed. The corrected checker still finds the 5 streams above.
@@ -49,7 +63,7 @@ Each was traced in the record before anything was changed. The corrected checker
 | A phone timed out after 17.1 s, not 17 | Its handshake took 4.5 s, and quinn waits three probe timeouts. That is inferred: no RTT was noted then. | The bound uses the noted RTT. |
 | 3 phones were reset with no cause | A pause struck their handshake. They had finished, and the server never did. | A fault during an unanswered handshake is a cause. |
 | A phone never heard from the gateway | It changed port 0.12 s after its handshake, probably with its Finished lost. RFC 9000 9 forbids that. | Phones wait for HANDSHAKE_DONE. |
-| 36 phones were refused by a gateway that was not busy | It was taking 11,000 handshakes a second, which its load figure leaves out. That run has no count from the kernel. In a repeat, the figure was 76% with the workers at 96 to 98%. | Busy is a thread over 90% by the kernel's count, in place of the server's own 80%. |
+| 36 phones were refused by a gateway that was not busy | It was taking 11,000 handshakes a second, which its load figure leaves out. That run has no count from the kernel. In a repeat, the figure was 76% with the workers at 96 to 98%. | Busy is a worker over 90% by the kernel's count, in place of the server's own 80%. |
 
 The 5 s for a good handshake was left as it is, although it fails when the test network drops a fifth of the packets.
 
