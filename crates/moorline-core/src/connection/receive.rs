@@ -213,6 +213,9 @@ impl Connection {
         if let Some(space) = self.space_mut(level).filter(|_| !content.unfinished) {
             space.received.record(cx.now, number, arrival.ecn, content.ack_eliciting, policy);
         }
+        if level == Level::Initial && content.ack_eliciting && !self.has_ended() {
+            self.repeat_first_flight(cx.now);
+        }
         if level == Level::OneRtt && is_newest && content.non_probing && !self.has_ended() {
             self.on_newest_packet(cx, packet, origin, id);
         }

@@ -60,3 +60,19 @@ fn a_lone_ack_waits_nearly_as_long_as_was_advertised_and_the_peer_waits_for_it()
     assert_eq!((pings.len(), acks.len()), (1, 1));
     assert!((wait - 3 * MS..=wait).contains(&(acks[0] - pings[0] - RTT / 2)), "{acks:?}");
 }
+
+/// RFC 9002 6.2.3.
+#[test]
+fn a_server_repeats_its_flight_for_a_client_that_probes_but_only_four_times() {
+    let is_flight = |datagram: &Datagram| datagram.has(|frame| matches!(frame, Frame::Crypto { offset: 0, .. }));
+    let mut world = World::pair(|_| {});
+    let server = world[SERVER].address;
+    world.lose(move |datagram| datagram.from == server && is_flight(datagram));
+    let raw = world.add_raw_client(server, |_| {});
+    for _ in 0..20 {
+        world.run_for(40 * MS);
+        world[raw].send_payload(Level::Initial, &[RawPeer::encode(&[Frame::Ping]), vec![0; 1200]].concat());
+    }
+    let flights = world.sent_by(SERVER).filter(|datagram| datagram.has_level(Level::Initial) && is_flight(datagram));
+    assert_eq!(flights.count(), 1 + 4);
+}

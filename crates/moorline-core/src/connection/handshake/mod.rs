@@ -65,6 +65,8 @@ pub(super) struct Handshake {
     session: Option<Box<Session>>,
     pub deadline: Instant,
     pub last_sent: Instant,
+    /// Times that a server has sent its flight again ahead of the probe timeout.
+    pub early_repeats: u8,
     pub local_id: ConnectionId,
     /// The source ID of the peer's first Initial.
     pub peer_id: Option<ConnectionId>,
@@ -101,6 +103,7 @@ impl Handshake {
             session: None,
             deadline: now + micros(config.handshake_timeout),
             last_sent: now,
+            early_repeats: 0,
             local_id,
             peer_id: None,
             original_id,

@@ -1,15 +1,18 @@
 //! What acknowledgements, losses and probe timeouts do to a connection (RFC 9002 6).
 
 use super::congestion::Controller;
-use super::{SentFrame, SentFrames, SentPacket};
+use super::{SentFrame, SentFrames, SentPacket, Space};
 use crate::connection::{Connection, Context, LEVELS};
 use crate::wire::{Ack, Level};
-use crate::{Instant, Metric, Micros, Side, TapEvent, TransportError};
+use crate::{Instant, MILLISECOND, Metric, Micros, Side, TapEvent, TransportError};
 
 /// RFC 9002 7.6.1.
 const PERSISTENT_CONGESTION_TIMEOUTS: u64 = 3;
 /// What unanswered probes may add to the bytes in flight.
 const PROBE_BYTES_MAX: u64 = 64 << 10;
+const EARLY_REPEATS_MAX: u8 = 4;
+/// Initials that come sooner than this after the flight were sent before it could arrive.
+const EARLY_REPEAT_GAP: Micros = 25 * MILLISECOND;
 
 impl Connection {
     /// An ACK that comes during a change of path may be seconds late, and times neither path (RFC 9000 9.4).
@@ -299,6 +302,19 @@ impl Connection {
             if other == level || waits || (other == Level::OneRtt && self.established) {
                 self.probe(cx.now, other, if self.recovery.backoff > 1 { 2 } else { 1 });
             }
+        }
+    }
+
+    /// A client that still sends Initials which need an answer has probably missed the server's flight. With no
+    /// round trip measured yet, the probe timeout would take a second or more (RFC 9002 6.2.3).
+    pub(in crate::connection) fn repeat_first_flight(&mut self, now: Instant) {
+        let is_overdue = |space: &Space| !space.sent.is_empty() && now - space.sent.last_eliciting >= EARLY_REPEAT_GAP;
+        if self.side == Side::Server
+            && self.space(Level::Initial).is_some_and(is_overdue)
+            && let Some(handshake) = self.handshake.as_mut().filter(|it| it.early_repeats < EARLY_REPEATS_MAX)
+        {
+            handshake.early_repeats += 1;
+            [Level::Initial, Level::Handshake].into_iter().for_each(|level| self.probe(now, level, 1));
         }
     }
 
