@@ -40,17 +40,38 @@ The audit has another stack for its phones, and a checker that only reads files.
 
 ## What is still open
 
-At 20,000 phones a server on separate machines, `good handshake` was broken 1, 4 and 2 times in three runs of earlier code.
-At `c68162c` it held, but `restart admission` was broken once, and three connections broke three more rules. No rule was
-changed for them, and the run was not repeated.
+At 20,000 phones a server on separate machines, no run has kept every rule. `good handshake` was broken 1, 4 and 2 times in
+three runs of earlier code. The last two commits had one run each, with the same rules, load and network settings.
 
-- **A lost first flight seems to get only four chances**, at 0, 1, 3 and 7 s. With 30% of the gateway's datagrams dropped on
-  loopback, 3,672, 1,422, 334 and 111 handshakes ended near those times, and 51 never did. That is about one try at each
-  step. Most of the 51 timed out long after 12 s, so they had heard the server. Sending the flight again when a client
-  repeats its Initial (RFC 9002 6.2.3) should help, and has not been tried.
+| | `c68162c` | `d8cef82` |
+|---|---|---|
+| Connections, streams and bytes read | 10,872, 13,156 and 455 MB | 11,505, 14,006 and 516 MB |
+| Wrong bytes | 0 | 0 |
+| `restart admission` | **1 of 462.** A handshake began 0.1 s after a restart, and had not finished at the next kill, 10 s later. | 0 of 435 |
+| `true cause` | **3** timeouts after a pause and a cut | **1** close in a drain |
+| `no hang` | **1** of those phones, told 17.0 s after the server | **1** server, told 18.0 s after the phone |
+| `progress` | **1** of those phones | 0 |
+| `drain` | 0 of 554 | **1 of 536**, the same close |
+| Finished handshakes that met no fault, and those over 0.9 s and over 2 s | 9,979, 176 and 14 | 10,572, 136 and 4 |
+| Most that a server's interface dropped in a second | 35% | 37% |
+| The same for the gateway that restarts | 20% | 11% |
+
+- **A drain can close a handshake without code 0.** The phone dialled 31 ms before SIGTERM, was established 18 ms after it,
+  and got `APPLICATION_ERROR` 7 ms later. With 20 ms each way, the server closed before the phone's Finished arrived, and RFC 9000
+  10.2.3 hides the application's code in handshake packets. The phone is told at once, but the manual promises code 0. Letting such
+  a handshake finish before closing it should cure this, and has not been tried.
+- **A server can take longer to notice a lost phone than `no hang` allows.** The phone's close was presumably lost. The server's
+  keep-alive is half as long again as a client's would be, here 6 s, and restarts the 12 s idle timer (RFC 9000 10.1). It timed out
+  18.00 s after the last ACK. The rule allows 12 s, the phone's 3 s and 2 s to spare. Either the server must give up sooner,
+  or the rule must count the server's keep-alive. Neither was changed.
+- **The cure for lost first flights is likely, but not proved.** At `c68162c` a flight got only four chances, at 0, 1, 3 and 7 s.
+  With 30% of the gateway's datagrams dropped on loopback, 3,672, 1,422, 334 and 111 handshakes ended near those times, and 51
+  never did. `d8cef82` repeats the flight when a client probes for it (RFC 9002 6.2.3). The failure did not recur and fewer
+  handshakes were slow. But it had been 1 in 462, and the gateway that had it lost fewer packets this time.
 - **A pause stretches quinn's round trip**, here to 0.9 s. With its flight lost, the phone then sent nothing for 4.6 s,
   although it changed port five times, and its two probes fell in the two cuts. It seems not to acknowledge while its
-  window is full. The checker assumes that a phone recovers from a pause within 2.5 s.
+  window is full. The checker assumes that a phone recovers from a pause within 2.5 s. This fits the three timeouts at
+  `c68162c`. They did not recur at `d8cef82`, but nothing was changed for them.
 
 ## Where the audit was wrong
 
