@@ -161,6 +161,8 @@ Fixed after the reading:
 - A path challenge went unpadded with 1,200 to 1,399 bytes of budget left, to keep some for repeating it. RFC 9000 8.2.1 has
   no such exception, and 80,000 seeds showed no stall without it.
 - A probe on the handshake's timer repeated stream data that had left a millisecond before (seed 31170634).
+- While its challenge from the preferred address was unanswered, a server took no round-trip sample at all, and paced by
+  the initial 333 ms (seed 32039500).
 - Checking only used IDs' tokens had left a gap: after a Retire Prior To the old token was dropped, and the new one counted
   only from the next packet (seed 30316050). The old one now counts until its retirement has left.
 

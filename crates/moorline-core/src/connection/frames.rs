@@ -67,7 +67,7 @@ impl Connection {
         let (us, peer) = (self.side, self.side.peer());
         match frame {
             Frame::Padding | Frame::Ping | Frame::ImmediateAck | Frame::DataBlocked(_) => {}
-            Frame::Ack(ack) => self.on_ack(cx, origin.level, &ack, self.path.is_settled_on(origin.route))?,
+            Frame::Ack(ack) => self.on_ack(cx, origin.level, &ack, self.path.is_timed_by(origin.route))?,
             Frame::Stream { stream, offset, data, fin } => {
                 self.open_implied(cx, stream, peer)?;
                 if let Some((data, fin)) = self.streams.on_data(stream, offset, data, fin)? {

@@ -110,6 +110,12 @@ impl Path {
         self.is_on(route) && (self.trial.is_none() || self.last_validated() == self.route)
     }
 
+    /// Whether an ACK by `route` can time the path. Our own address may differ, as while a preferred one is validated.
+    #[inline]
+    pub fn is_timed_by(&self, route: Route) -> bool {
+        self.is_settled_on(Route { local: self.route.local, ..route })
+    }
+
     pub fn sends_to(&self, remote: SocketAddr) -> bool {
         let lent = self.trial.iter().flat_map(|trial| &trial.loans).map(|loan| loan.route);
         lent.chain(self.validation().map(|it| it.route)).chain([self.route]).any(|route| route.remote == remote)
