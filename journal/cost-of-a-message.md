@@ -123,7 +123,7 @@ load, at ba4e4af:
 - So the missing microsecond is a quarter of all user time. With only 100 very busy phones, and so far fewer misses, user time
   was still 2.4 µs a message, against 4.0 with 18,000.
 
-The limit is thus not proved, only dear: it would take most of that gap between cold and warm memory. What could win it
+The round ended at 80,000 phones, 2.6 times the best peer in the same runs. The limit is thus not proved, only dear: it would take most of that gap between cold and warm memory. What could win it
 is fewer cache lines for a turn, by splitting the connection's 1,350 bytes into hot and cold and keeping its keys and busiest
 stream on the same page. That was not built, and we estimate a third of the gap. AF_XDP would save 3 µs, but needs privilege.
 
