@@ -58,7 +58,7 @@ three runs of earlier code. The last two commits had one run each, with the same
 
 - **A drain can close a handshake without code 0.** The phone dialled 31 ms before SIGTERM, was established 18 ms after it,
   and got `APPLICATION_ERROR` 7 ms later. With 20 ms each way, the server closed before the phone's Finished arrived, and RFC 9000
-  10.2.3 hides the application's code in handshake packets. The phone is told at once, but the manual promises code 0. Letting such
+  10.2.3 hides the application's code in handshake packets. The phone is told at once, but the manual promised code 0, and now states this exception. Letting such
   a handshake finish before closing it should cure this, and has not been tried.
 - **A server can take longer to notice a lost phone than `no hang` allows.** The phone's close was presumably lost. The server's
   keep-alive is half as long again as a client's would be, here 6 s, and restarts the 12 s idle timer (RFC 9000 10.1). It timed out
