@@ -68,6 +68,7 @@ message to ride on within 25 ms. At 82,000 phones:
 The packets are surely 4% fewer. The saving in CPU is within the scatter here, where the allocator (below) was the
 larger noise. With 70 ms, one run at 100,000 phones had a median delay of 1.8 ms against 21. The price is that a phone's
 probe timeout is 25 ms longer, so the library keeps 25 ms, and only the gateway takes 50.
+On `cellular` that price did not show: p99 of all messages was 73 ms with 50, and 74 with 25 (medians of three).
 
 **The allocator.** We looked for the seconds in which p99 jumped, by sampling the workers' cores and listing every gap
 between two network calls. Nearly every gap of over 8 ms was a page fault on a huge page, which took 5 to 12 ms: the
