@@ -42,6 +42,8 @@ pub(super) struct Ending {
     /// `None` while draining, which sends nothing.
     pub farewell: Option<Farewell>,
     pub owes_close: bool,
+    /// The close that is owed has already left in 1-RTT, ahead of the handshake's levels.
+    pub has_sent_ahead: bool,
     has_sent_close: bool,
     datagrams_received: u32,
     /// When the state may be dropped.
@@ -85,6 +87,19 @@ impl Connection {
         matches!(self.phase, Phase::Open)
     }
 
+    /// Whether this is a server whose handshake has not finished, although its client's may have.
+    pub fn is_being_accepted(&self) -> bool {
+        self.side == Side::Server && !self.established
+    }
+
+    /// Such a client would heed a close at the handshake's levels, which hides the application's code. So it is
+    /// first sent one in 1-RTT (RFC 9000 10.2.3).
+    pub(super) fn closes_ahead(&self) -> bool {
+        matches!(&self.phase, Phase::Ended(ending) if !ending.has_sent_ahead)
+            && self.is_being_accepted()
+            && self.keys.is_some()
+    }
+
     pub(super) fn check_open(&self) -> Result<(), SendError> {
         match &self.phase {
             Phase::Open => Ok(()),
@@ -123,6 +138,9 @@ impl Connection {
         self.streams.publish(None);
         let refused_data = matches!(&self.phase, Phase::Flushing(flushing) if flushing.refused_data);
         let delivered = self.streams.is_delivered() && !refused_data;
+        if self.is_being_accepted() && !self.has_ended() {
+            self.keys = self.handshake.as_mut().and_then(|handshake| handshake.take_keys_ahead());
+        }
         self.end(cx, ConnectionError::Closed { delivered }, Some(farewell));
     }
 
@@ -179,6 +197,7 @@ impl Connection {
             error,
             owes_close: farewell.is_some(),
             farewell,
+            has_sent_ahead: false,
             has_sent_close: false,
             datagrams_received: 0,
             until: cx.now + if timed_out { 0 } else { self.closing_period() },
@@ -193,8 +212,9 @@ impl Connection {
     /// The closing period counts from the first close that really left.
     pub(super) fn on_close_sent(&mut self, now: Instant) {
         let until = now + self.closing_period();
+        let was_ahead = self.closes_ahead();
         if let Phase::Ended(ending) = &mut self.phase {
-            ending.owes_close = false;
+            (ending.owes_close, ending.has_sent_ahead) = (was_ahead, was_ahead);
             if !std::mem::replace(&mut ending.has_sent_close, true) {
                 ending.until = until;
             }

@@ -106,7 +106,8 @@ impl Connection {
 
     pub(super) fn plan(&self, now: Instant) -> Plan {
         if let Phase::Ended(ending) = &self.phase {
-            let size = if self.handshake.is_some() { CLOSE_PACKET_SIZE } else { BARE_CLOSE_PACKET_SIZE };
+            let is_coalesced = self.handshake.is_some() && !self.closes_ahead();
+            let size = if is_coalesced { CLOSE_PACKET_SIZE } else { BARE_CLOSE_PACKET_SIZE };
             let sends = ending.owes_close && self.path.budget() >= size;
             return if sends { Plan::Close } else { Plan::Nothing { until: Instant::NEVER } };
         }

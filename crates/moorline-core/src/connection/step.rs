@@ -4,7 +4,7 @@ use super::lifecycle::Phase;
 use super::next::{Plan, Timer};
 use super::streams::{Admitted, Assembler, StreamEvent};
 use super::{Connection, Context};
-use crate::{Code, ConnectionError, Handler, Instant, Metric, Outbox, Side, StreamId, Turn};
+use crate::{Code, ConnectionError, Handler, Instant, Metric, Outbox, StreamId, Turn};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 /// One segmented send's worth.
@@ -128,7 +128,7 @@ impl Connection {
         abandoned.iter().for_each(|operation| self.forgo(operation));
         let error = if let Phase::Ended(ending) = &self.phase { ending.error.clone() } else { error };
         self.call(cx, |handler, turn| handler.on_closed(turn, &error));
-        if let Some(service) = cx.service.clone().filter(|_| self.side == Side::Server && !self.established) {
+        if let Some(service) = cx.service.clone().filter(|_| self.is_being_accepted()) {
             self.guarded(cx, |connection, _| service.on_handshake_failed(connection.path.route.remote, &error));
         }
         self.guarded(cx, |connection, _| drop((connection.handler.take(), abandoned)));

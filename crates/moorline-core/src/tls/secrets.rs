@@ -23,7 +23,7 @@ thread_local! {
 }
 
 /// The secrets that one session has logged and not yet used, in the order of [`LABELS`].
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Logged([Option<TrafficSecret>; 4]);
 
 impl Logged {

@@ -102,6 +102,11 @@ impl Session {
         Ok(())
     }
 
+    /// A server's 1-RTT keys between its own Finished and the client's. They may seal, but not open (RFC 9001 5.7).
+    pub(crate) fn keys_ahead(&self) -> Option<OneRttKeys> {
+        self.secrets.clone().take_one_rtt(self.side(), self.suite().ok()?).map(OneRttKeys::new)
+    }
+
     fn read(&mut self, bytes: &[u8]) -> Result<(), TransportError> {
         let space = match self.reading {
             Level::Initial => Space::Initial,

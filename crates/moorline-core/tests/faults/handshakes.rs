@@ -126,9 +126,8 @@ impl Pool {
     }
 }
 
-/// Fault: application hook fails or is slow.
-#[test]
-fn a_hook_that_fails_panics_or_is_slow_affects_only_its_own_handshake() {
+/// A pair whose server's TLS runs on the pool.
+fn pair_with_moody_hook() -> (World, Arc<Pool>) {
     let (mut world, pool) = (World::new(), Arc::new(Pool::default()));
     let Credentials { chain, key } = &world.credentials;
     let key = rustls::crypto::aws_lc_rs::sign::any_supported_type(key).unwrap();
@@ -138,7 +137,26 @@ fn a_hook_that_fails_panics_or_is_slow_affects_only_its_own_handshake() {
         setup.tls_pool = Some(pool.clone());
     });
     world.add_client(|_| {});
+    (world, pool)
+}
 
+#[test]
+fn a_drain_tells_its_code_to_a_client_whose_finished_waits_at_the_pool() {
+    let (mut world, pool) = pair_with_moody_hook();
+    let client = world.dial();
+    while !client.log().established {
+        pool.serve_for(&mut world, MS);
+    }
+    world.run_for(RTT);
+    world[SERVER].endpoint.drain(1000, std::time::Duration::ZERO, 7);
+    world.expect(RTT, |_| matches!(client.error(), Some(ConnectionError::PeerClosed { code: 7, .. })));
+    assert!(world[SERVER].accepted().is_empty() && pool.take().len() == 1);
+}
+
+/// Fault: application hook fails or is slow.
+#[test]
+fn a_hook_that_fails_panics_or_is_slow_affects_only_its_own_handshake() {
+    let (mut world, pool) = pair_with_moody_hook();
     let slow = world.dial();
     world.run_for(RTT);
     let slow_jobs = pool.take();

@@ -12,6 +12,7 @@ mod cores;
 mod crowding;
 mod datagram_floods;
 mod deaf_peers;
+mod drains;
 mod early_writes;
 mod handshakes;
 mod ids;

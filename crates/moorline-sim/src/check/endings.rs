@@ -11,7 +11,8 @@ impl Checker {
         demand!(life == Life::Unborn, "P4 bad handshake", "{end} was established when {life:?}");
         let party = self.party_mut(end);
         (party.life, party.was_established) = (Life::Established, true);
-        if self.host_of(end).and_then(|host| self.machines.get(&host)).is_some_and(|machine| machine.is_draining) {
+        let machine = self.host_of(end).and_then(|host| self.machines.get(&host));
+        if machine.is_some_and(|machine| machine.drained_until == Instant::NEVER) {
             self.on_closing(end, DRAIN_CODE);
         }
         Ok(())
@@ -41,6 +42,19 @@ impl Checker {
                 } else {
                     self.reach("closed with data unconfirmed");
                 }
+            }
+            ConnectionError::PeerClosed { code: DRAIN_CODE, .. } if !peer.was_established => {
+                let was_drained = self.latest(end, |machine| machine.drained_until) >= self.pair(end).dialed_at;
+                demand!(was_drained, "P5 needless end", "{end} heard of a drain that there never was");
+                self.reach("drained in mid-handshake");
+            }
+            ConnectionError::PeerFailed(error)
+                if error.code == Code::APPLICATION_ERROR && end.side == Side::Client && party.was_established =>
+            {
+                let was_troubled = self.troubled_until(end) >= self.pair(end).dialed_at;
+                demand!(was_troubled, "P5 needless end", "{end} was established, and was not told the close's code");
+                let was_drained = self.latest(end, |machine| machine.drained_until) >= self.pair(end).dialed_at;
+                demand!(was_drained, "P5 needless end", "{end} heard of a close that nobody asked for");
             }
             ConnectionError::PeerClosed { code, .. } => {
                 demand!(peer.close_codes.contains(code), "P5 needless end", "{end} heard of a close with code {code}");

@@ -155,7 +155,8 @@ pub(super) struct Machine {
     pub strained_until: Instant,
     pub wall_clock_stepped_at: Instant,
     pub shut_down_at: Instant,
-    pub is_draining: bool,
+    /// `NEVER` while it drains.
+    pub drained_until: Instant,
     pub secrets: Vec<Secret>,
 }
 

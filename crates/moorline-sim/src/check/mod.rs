@@ -191,11 +191,12 @@ impl Checker {
             HostEvent::WallClockStepped => machine.wall_clock_stepped_at = now,
             HostEvent::ShuttingDown => (machine.shut_down_at, machine.down_until) = (Instant::NEVER, Instant::NEVER),
             HostEvent::Draining => {
-                machine.is_draining = true;
+                machine.drained_until = Instant::NEVER;
                 residents.into_iter().for_each(|end| self.on_closing(end, DRAIN_CODE));
             }
             HostEvent::Killed => {
-                (machine.is_draining, machine.shut_down_at) = (false, machine.shut_down_at.min(now));
+                machine.drained_until = machine.drained_until.min(now);
+                machine.shut_down_at = machine.shut_down_at.min(now);
                 let secrets = machine.secrets.clone();
                 for end in residents {
                     self.party_mut(end).last_secrets.get_or_insert_with(|| secrets.clone());

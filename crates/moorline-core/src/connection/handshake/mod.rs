@@ -9,7 +9,7 @@ pub(super) use epilogue::Epilogue;
 
 use super::recovery::Space;
 use super::{Connection, Context, Operation};
-use crate::keys::{self, LevelKeys};
+use crate::keys::{self, LevelKeys, OneRttKeys};
 use crate::tls::{Output, PeerInfo, Session};
 use crate::wire::{ConnectionId, Level, TAG_LEN, VERSION_1};
 use crate::{Code, ConnectionError, Ecn, Instant, Metric, Route, Side, TransportConfig, TransportError, Turn, micros};
@@ -63,6 +63,8 @@ pub(super) struct Handshake {
     pub levels: [Option<Box<EarlyLevel>>; 2],
     /// `None` while it is at the pool, and once it has finished.
     session: Option<Box<Session>>,
+    /// What [`Self::take_keys_ahead`] gives while the session is at the pool.
+    keys_ahead: Option<Box<OneRttKeys>>,
     pub deadline: Instant,
     pub last_sent: Instant,
     /// Times that a server has sent its flight again ahead of the probe timeout.
@@ -101,6 +103,7 @@ impl Handshake {
         Box::new(Self {
             levels: [EarlyLevel::new(keys), None],
             session: None,
+            keys_ahead: None,
             deadline: now + micros(config.handshake_timeout),
             last_sent: now,
             early_repeats: 0,
@@ -134,6 +137,11 @@ impl Handshake {
         }
     }
 
+    /// The 1-RTT keys of a server that has sent its Finished, and waits for the client's.
+    pub fn take_keys_ahead(&mut self) -> Option<OneRttKeys> {
+        self.keys_ahead.take().map(|keys| *keys).or_else(|| self.session.as_ref()?.keys_ahead())
+    }
+
     /// A failed handshake keeps only what its CONNECTION_CLOSE needs.
     pub fn shed(&mut self) {
         (self.session, self.early) = (None, Vec::new());
@@ -162,6 +170,7 @@ impl Connection {
         let Some(pool) = cx.endpoint.tls_pool().filter(|_| handshake.has_slow_hooks) else {
             return self.on_tls_step(cx, TlsStep::take(session, level, &bytes));
         };
+        handshake.keys_ahead = session.keys_ahead().map(Box::new);
         let connection = cx.endpoint.connection(self.key);
         // A connection that has ended meanwhile has no use for the result.
         let job = move || _ = connection.push(Operation::Tls(Box::new(TlsStep::take(session, level, &bytes))));

@@ -3,6 +3,7 @@
 //! `payload` chooses their frames, and `burst` is the short cut for bulk.
 
 mod burst;
+mod close_ahead;
 mod payload;
 
 use super::next::Plan;
@@ -71,6 +72,7 @@ impl Connection {
         };
         let datagram = out.space(size_max);
         let (size, ecn) = match plan {
+            Plan::Close if self.closes_ahead() => (self.build_close_ahead(cx, &id, datagram), Ecn::NotEct),
             Plan::Frames { .. } | Plan::Acks | Plan::Close if self.handshake.is_some() => {
                 (self.build_coalesced(cx, plan, &id, datagram), Ecn::NotEct)
             }

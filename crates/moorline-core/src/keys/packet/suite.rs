@@ -44,6 +44,7 @@ impl Suite {
 }
 
 /// The secret of one direction, level and generation.
+#[derive(Clone)]
 pub(crate) struct TrafficSecret(Zeroizing<[u8; HASH_LEN_MAX]>);
 
 /// What TLS agreed for one level.

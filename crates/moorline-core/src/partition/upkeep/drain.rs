@@ -43,7 +43,8 @@ impl Partition {
             // The next step starts again, for connections that arrived behind the cursor.
             let Some(slot) = self.residents.first_from(std::mem::take(&mut drain.cursor)) else { return };
             drain.cursor = slot + 1;
-            if self.residents.get(slot).is_some_and(Connection::is_open) {
+            // A handshake may finish first. Its client may be established already, and has then sent data.
+            if self.residents.get(slot).is_some_and(|it| it.is_open() && !it.is_being_accepted()) {
                 drain.closed += 1;
                 self.residents.with(&mut self.cx, slot, |connection, cx| connection.close(cx, code, REASON));
             }
