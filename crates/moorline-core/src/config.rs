@@ -8,7 +8,8 @@ use std::time::Duration;
 #[derive(Clone, Debug)]
 #[non_exhaustive]
 pub struct TransportConfig {
-    /// The connection ends when nothing arrives for this long, or the peer's timeout if shorter. 30 s.
+    /// The connection ends when nothing arrives for this long, or the peer's timeout if shorter. A packet that is
+    /// sent meanwhile prolongs that, by at most `keep_alive` or a third of the timeout. 30 s.
     pub idle_timeout: Duration,
     /// A client sends a PING after this much silence, and a server after half as much again. It is
     /// cut to a third of the negotiated idle timeout. 10 s.

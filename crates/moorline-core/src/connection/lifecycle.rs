@@ -3,15 +3,10 @@
 use super::recovery::FrameSink;
 use super::{Connection, Context};
 use crate::wire::{Frame, Level, VARINT_MAX};
-use crate::{
-    Code, ConnectionError, Instant, MILLISECOND, Metric, Micros, SendError, Side, TapEvent, TransportError, micros,
-};
+use crate::{Code, ConnectionError, Instant, Metric, Micros, SendError, Side, TapEvent, TransportError, micros};
 
 /// Short enough for the close to fit three times in the smallest datagram.
 const REASON_LEN_MAX: usize = 256;
-/// Keep-alives come this often while packets are unanswered. Otherwise a run of losses would back the
-/// probe timer off so far that a stream stayed silent for many seconds (P5).
-const UNANSWERED_KEEP_ALIVE: Micros = 2 * crate::SECOND;
 const NO_APPLICATION_PROTOCOL: Code = Code::from_tls_alert(120);
 
 pub(super) enum Phase {
@@ -149,6 +144,11 @@ impl Connection {
         self.end(cx, ConnectionError::Failed(error), Some(farewell));
     }
 
+    /// A timeout that comes sooner than the peer was promised must be announced (RFC 9000 10.1).
+    pub(super) fn abandon_peer(&mut self, cx: &mut Context) {
+        self.end(cx, ConnectionError::TimedOut, Some(Farewell::new(false, 0, "nothing arrived for the idle timeout")));
+    }
+
     /// The endpoint is going away, so nothing lingers.
     pub fn stop(&mut self, cx: &mut Context) {
         self.end(cx, ConnectionError::EndpointStopped, Some(Farewell::new(false, 0, "the endpoint was shut down")));
@@ -198,7 +198,8 @@ impl Connection {
             owes_close: farewell.is_some(),
             farewell,
             has_sent_ahead: false,
-            has_sent_close: false,
+            // Nothing lingers after a timeout, for nobody is likely to answer.
+            has_sent_close: timed_out,
             datagrams_received: 0,
             until: cx.now + if timed_out { 0 } else { self.closing_period() },
             application_told: false,
@@ -219,32 +220,6 @@ impl Connection {
                 ending.until = until;
             }
         }
-    }
-
-    /// RFC 9000 10.1.
-    pub(super) fn idle_timeout(&self) -> Micros {
-        (Micros::from(self.idle_timeout_ms) * MILLISECOND).max(3 * self.recovery.probe_timeout())
-    }
-
-    pub(super) fn idle_deadline(&self) -> Instant {
-        self.idle_since + self.idle_timeout()
-    }
-
-    /// Without keep-alives, a sender that waits for credit must still show that it is there.
-    pub(super) fn keep_alive_deadline(&self) -> Instant {
-        // Not the negotiated timeout alone, or a peer could ask for a PING in every tick.
-        let longest = self.idle_timeout() / 3;
-        let interval = match self.config.keep_alive {
-            _ if self.handshake.is_some() || self.space.sent.probes > 0 || !self.may_nudge() => return Instant::NEVER,
-            Some(interval) => micros(interval).min(longest),
-            None if self.streams.is_blocked_by_peer() => longest,
-            None => return Instant::NEVER,
-        };
-        // The client's turn comes first, since its packets also hold its NAT open.
-        let interval = if self.side == Side::Server { interval * 3 / 2 } else { interval };
-        let retry = UNANSWERED_KEEP_ALIVE.max(2 * self.recovery.probe_timeout());
-        let interval = if self.space.sent.is_empty() { interval } else { interval.min(retry) };
-        self.last_received.max(self.space.sent.last_eliciting) + interval
     }
 }
 

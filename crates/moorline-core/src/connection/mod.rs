@@ -8,6 +8,7 @@ mod context;
 mod datagrams;
 mod frames;
 mod handshake;
+mod idle;
 mod ids;
 mod lifecycle;
 mod next;

@@ -40,7 +40,7 @@ impl Connection {
     /// A connection that slept past its idle timeout ends before it takes anything more.
     pub fn check_idle(&mut self, cx: &mut Context) {
         if cx.now >= self.idle_deadline() && !self.has_ended() {
-            self.end_silently(cx, ConnectionError::TimedOut);
+            self.on_idle_deadline(cx);
         }
     }
 
@@ -51,7 +51,7 @@ impl Connection {
                 return;
             }
             match timer {
-                Timer::Idle => self.end_silently(cx, ConnectionError::TimedOut),
+                Timer::Idle => self.on_idle_deadline(cx),
                 Timer::Handshake => self.end_silently(cx, ConnectionError::HandshakeTimedOut),
                 Timer::Flush => self.end_flushing(cx),
                 Timer::Validation => self.on_validation_deadline(cx),

@@ -1,7 +1,7 @@
 //! Every connection that fails or ends must have a cause of its own (P2, P4, P5).
 
 use super::ledger::{Flow, Life};
-use super::{Checker, DRAIN_CODE, End, Intent, Verdict, demand};
+use super::{Checker, DRAIN_CODE, End, Intent, SLACK, Verdict, demand};
 use moorline_core::{Code, ConnectionError, Instant, Side};
 
 impl Checker {
@@ -77,6 +77,10 @@ impl Checker {
         let silence = self.now - wire.last_received_at;
         let idle_timeout = self.terms.transport.idle_timeout.as_micros() as u64;
         demand!(silence >= idle_timeout, "P5 needless end", "{end} timed out after only {silence} us");
+        // Long round trips stretch the timeout (RFC 9000 10.1), and a host that is down tells nobody.
+        let is_judged = 40 * wire.longest_rtt < idle_timeout && self.down_until(end) < wire.last_received_at;
+        let bound = idle_timeout + idle_timeout / 3 + 2 * SLACK;
+        demand!(silence <= bound || !is_judged, "P2 late timeout", "{end} timed out only after {silence} us");
         // Probes back off, so the last ones fall in the later part of the silence.
         let were_probes_lost = self.harmed_until(end) >= wire.last_received_at + silence / 8;
         let is_truly_idle =
@@ -106,8 +110,10 @@ impl Checker {
             {
                 self.was_harmed(end) || peer.is_over()
             }
+            // A peer that times out early says so (RFC 9000 10.1), and its own timeout has been judged.
             ConnectionError::PeerFailed(error) if error.code == Code::NO_ERROR => {
                 self.latest(end, |machine| machine.shut_down_at) >= self.pair(end).dialed_at
+                    || self.wire(end.peer()).is_some_and(|wire| wire.has_timed_out)
             }
             ConnectionError::EndpointStopped => self.down_until(end) == Instant::NEVER,
             ConnectionError::HandshakeTimedOut => party.life == Life::Established && self.was_harmed(end),

@@ -7,7 +7,7 @@ use super::{Checker, End, Fate, SLACK, Verdict, demand};
 use crate::run::dial_of;
 use crate::world::{HostId, MS, SECOND};
 use moorline_core::wire::{Ack, Frame, Level, Reader};
-use moorline_core::{Instant, Micros, Route, Side, TapEvent, TapPacket};
+use moorline_core::{ConnectionError, Instant, Micros, Route, Side, TapEvent, TapPacket};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Longer than any datagram takes that the network does not count as harmed.
@@ -29,6 +29,7 @@ pub(super) struct Wire {
     pub end: Option<End>,
     pub is_confirmed: bool,
     has_ended: bool,
+    pub has_timed_out: bool,
     pub last_received_at: Instant,
     pub route: Option<Route>,
     received_route: Option<Route>,
@@ -45,6 +46,7 @@ pub(super) struct Wire {
     challenges: Vec<(Route, u64)>,
     smoothed_rtt: Option<Micros>,
     latest_rtt: Micros,
+    pub longest_rtt: Micros,
     pub resends: Resends,
 }
 
@@ -56,6 +58,7 @@ impl Wire {
             end: None,
             is_confirmed: false,
             has_ended: false,
+            has_timed_out: false,
             last_received_at: Instant::default(),
             route: None,
             received_route: None,
@@ -69,6 +72,7 @@ impl Wire {
             challenges: Vec::new(),
             smoothed_rtt: None,
             latest_rtt: 0,
+            longest_rtt: 0,
             resends: Resends::default(),
         }
     }
@@ -104,6 +108,7 @@ impl Wire {
         if let Some(sent_at) = newest {
             let delay = if self.smoothed_rtt.is_some() { (ack.delay << 3).min(MAX_ACK_DELAY) } else { 0 };
             self.latest_rtt = (now - sent_at).saturating_sub(delay);
+            self.longest_rtt = self.longest_rtt.max(now - sent_at);
             self.smoothed_rtt = Some(self.smoothed_rtt.map_or(self.latest_rtt, |old| (7 * old + self.latest_rtt) / 8));
         }
     }
@@ -125,8 +130,9 @@ impl Checker {
                     self.wires[tap].resends.on_lost(*number);
                 }
             }
-            TapEvent::Closed(_) => {
+            TapEvent::Closed(error) => {
                 self.wires[tap].has_ended = true;
+                self.wires[tap].has_timed_out = **error == ConnectionError::TimedOut;
                 self.note_failed_handshake(tap);
             }
             TapEvent::Recovery(_) => {}

@@ -257,6 +257,8 @@ impl Phone {
     fn judge_end(&self, connection: &Turn<'_>, error: &ConnectionError) {
         let now = connection.now().0;
         let silent = matches!(error, ConnectionError::Reset | ConnectionError::TimedOut);
+        let was_given_up =
+            matches!(error, ConnectionError::PeerFailed(error) if error.code == moorline::Code::NO_ERROR);
         // Keep-alives and backed-off probes can stretch a cut this long into an idle timeout.
         let is_long = |cut: &Range<Micros>| {
             cut.end - cut.start >= KEEP_ALIVE && self.started < cut.end && now < cut.end + HANG_LIMIT
@@ -267,7 +269,7 @@ impl Phone {
                 return self.report(connection, Group::Hung, "after_kill".into(), error);
             }
             Some(_) if silent => "after_kill",
-            None if silent && was_cut_long => "after_long_outage",
+            None if (silent || was_given_up) && was_cut_long => "after_long_outage",
             _ if self.world.setting.expect_outages && could_be_an_outage(error) => "after_outside_outage",
             _ => return self.report(connection, Group::UnexpectedClose, cause(error), error),
         };
