@@ -47,6 +47,9 @@ pub struct TransportConfig {
     pub ecn: bool,
     /// Whether a client moves to the server's preferred address. On.
     pub use_preferred_address: bool,
+    /// For tests: a client also plays the NAT in front of it. `rebind_silently`, and a move to another worker's
+    /// port, then keep the connection ID, which an endpoint itself must not do (RFC 9000 9.5). Off.
+    pub imitate_nat: bool,
 }
 
 impl Default for TransportConfig {
@@ -69,6 +72,7 @@ impl Default for TransportConfig {
             accept_datagrams: true,
             ecn: false,
             use_preferred_address: true,
+            imitate_nat: false,
         }
     }
 }

@@ -261,9 +261,12 @@ impl Connection {
     }
 
     /// New IDs will steer the peer's packets here.
-    pub fn on_arrival(&mut self, cx: &Context) {
-        (self.destination, self.former_socket) = (None, None);
+    pub fn on_arrival(&mut self, cx: &mut Context) {
+        self.former_socket = None;
         self.local_ids.compare(cx.stamp());
+        if self.destination.take().is_some() {
+            self.on_partition_changed(cx);
+        }
     }
 
     /// Frees memory by ending the largest stream, or else the connection, with an error at both ends.

@@ -72,7 +72,9 @@ impl Connection {
     /// A confirmed connection moves between turns, whatever else it has to do.
     pub fn next_with_move(&self, now: Instant) -> Next {
         match self.destination {
-            Some(partition) if self.handshake.is_none() && !self.has_ended() => Next::MoveTo(partition.into()),
+            Some(partition) if self.handshake.is_none() && !self.has_ended() && self.may_change_partition() => {
+                Next::MoveTo(partition.into())
+            }
             _ => self.next(now),
         }
     }

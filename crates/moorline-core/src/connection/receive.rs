@@ -108,6 +108,7 @@ impl Connection {
                 }
                 Header::VersionNegotiation { source, versions, .. } => {
                     self.on_version_negotiation(cx, source, versions);
+                    self.on_scout_answered(cx, source);
                     break;
                 }
                 Header::Short { .. } | Header::UnknownVersion { .. } => break,

@@ -14,7 +14,7 @@ const TIMERS_PER_TURN: usize = 8;
 
 impl Connection {
     pub fn step(&mut self, cx: &mut Context, out: &mut Outbox) {
-        self.fire_timers(cx);
+        self.fire_timers(cx, out);
         self.dispatch(cx, EVENTS_PER_TURN);
         if self.is_flushed() {
             self.end_flushing(cx);
@@ -44,7 +44,7 @@ impl Connection {
         }
     }
 
-    fn fire_timers(&mut self, cx: &mut Context) {
+    fn fire_timers(&mut self, cx: &mut Context, out: &mut Outbox) {
         for _ in 0..TIMERS_PER_TURN {
             let (deadline, timer) = self.next_timer();
             if deadline > cx.now || self.has_ended() {
@@ -55,7 +55,7 @@ impl Connection {
                 Timer::Handshake => self.end_silently(cx, ConnectionError::HandshakeTimedOut),
                 Timer::Flush => self.end_flushing(cx),
                 Timer::Validation => self.on_validation_deadline(cx),
-                Timer::Move => self.make_waiting_move(cx),
+                Timer::Move => self.on_move_deadline(cx, out),
                 Timer::Recovery(level) => self.on_recovery_timer(cx, level),
                 Timer::Repeat => self.repeat_overdue(cx.now),
                 Timer::KeepAlive => {

@@ -228,8 +228,11 @@ impl<'a> Turn<'a> {
     }
 
     /// On a client, for tests: changes the source address as a NAT would, and sends a packet.
+    /// Without [`imitate_nat`](crate::TransportConfig::imitate_nat) it is [`Self::migrate`].
     pub fn rebind_silently(&mut self, local: Option<IpAddr>) {
-        if self.side() == Side::Client {
+        if !self.connection.config.imitate_nat {
+            self.migrate(local);
+        } else if self.side() == Side::Client {
             self.connection.path.rebind(local);
             self.ping();
         }
@@ -247,6 +250,8 @@ impl<'a> Turn<'a> {
 
     /// Moves the connection, with its handler, to that partition (modulo their number) after this turn.
     /// From then on it is moved for load only when moving others is not enough.
+    /// On a client it changes the port, and so waits as [`Self::migrate`] does for an unused ID. If the server
+    /// forbids migration, the connection stays.
     pub fn move_to(&mut self, partition: usize) {
         self.connection.books.is_placed = true;
         self.connection.move_to(self.cx, partition);

@@ -154,7 +154,7 @@ impl Partition {
             Mail::NetworkChanged => return self.for_all(|connection, cx| connection.on_network_changed(cx, None)),
             Mail::Reconfigured => return,
         };
-        connection.on_arrival(&self.cx);
+        connection.on_arrival(&mut self.cx);
         if self.stopped {
             self.stop_latecomer(&mut connection);
         }

@@ -149,6 +149,14 @@ pub fn write_version_negotiation(writer: &mut Writer, destination: &[u8], source
     writer.u32(random & 0xf0f0_f0f0 | 0x0a0a_0a0a);
 }
 
+/// A datagram of a reserved version, which belongs to no connection and draws Version Negotiation (RFC 9000 6.1
+/// and 15). The IDs may have up to 255 bytes each.
+pub fn scout(destination: &[u8], source: &[u8]) -> [u8; super::DATAGRAM_SIZE_MIN] {
+    let mut datagram = [0; super::DATAGRAM_SIZE_MIN];
+    write_long_start(&mut Writer::new(&mut datagram), 0, 0x1a2a_3a4a, destination, source);
+    datagram
+}
+
 /// Writes a Retry packet up to its integrity tag.
 pub fn write_retry(writer: &mut Writer, destination: &[u8], source: &[u8], token: &[u8]) {
     // The low four bits are arbitrary. These are the ones in the example of RFC 9001 A.4.

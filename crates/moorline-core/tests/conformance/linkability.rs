@@ -207,32 +207,8 @@ fn a_server_that_cannot_follow_asks_for_ids_where_its_budget_lets_it() {
 }
 
 #[test]
-fn a_client_with_no_unused_id_keeps_its_own_only_once_its_old_route_has_been_silent_for_3_s() {
-    for (deaf, wait, moves) in [(false, 20 * SECOND, false), (true, 2900 * MS, false), (true, 3100 * MS, true)] {
-        let (mut world, raw, client) = World::with_raw_server(|_| {}, |_| {});
-        world[raw].deaf = deaf;
-        world.turn(&client, |turn| turn.migrate(Some(ELSEWHERE)));
-        world.turn(&client, |turn| turn.ping());
-        world.run_for(wait);
-        assert_eq!(world.wire.iter().any(|datagram| datagram.from.ip() == ELSEWHERE), moves, "after {wait}");
-    }
-}
-
-#[test]
-fn a_server_with_no_unused_id_follows_under_its_own_once_the_client_has_stayed_away_for_a_second() {
-    let (mut world, raw, _) = World::with_raw_client(|_| {}, |_| {});
-    let away = world.new_address();
-    (world[raw].address, world[raw].destination) = (away, world[raw].peer_ids[&1].0);
-    for follows in [false, false, true] {
-        world[raw].send(&[Frame::Ping]);
-        world.run_for(600 * MS);
-        assert_eq!(world.bytes_sent_to(away) > 0, follows);
-    }
-}
-
-#[test]
 fn a_move_that_waits_for_an_id_does_not_undo_a_later_rebinding() {
-    let (mut world, raw, client) = World::with_raw_server(|_| {}, |_| {});
+    let (mut world, raw, client) = World::with_raw_server(|config| config.transport.imitate_nat = true, |_| {});
     let home = world[CLIENT].address.ip();
     world.turn(&client, |turn| turn.migrate(Some(ELSEWHERE)));
     world.turn(&client, move |turn| turn.rebind_silently(Some(home)));

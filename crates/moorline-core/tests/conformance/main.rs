@@ -11,5 +11,6 @@ mod limits;
 mod linkability;
 mod path_validation;
 mod paths;
+mod scarce_ids;
 mod timers;
 mod tls;

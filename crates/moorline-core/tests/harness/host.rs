@@ -212,7 +212,8 @@ impl Host {
                 let mut datagram = Datagram::new(from, transmit.route.remote, bytes.to_vec());
                 // Zeros may follow the last packet.
                 let rest = |datagram: &Datagram| &bytes[datagram.packets.iter().map(|it| it.size).sum()..];
-                while from_connections && rest(&datagram).first().is_some_and(|&first| first != 0) {
+                let is_scout = bytes.starts_with(&[0xc0, 0x1a, 0x2a, 0x3a, 0x4a]);
+                while from_connections && !is_scout && rest(&datagram).first().is_some_and(|&first| first != 0) {
                     datagram.packets.push(sealed.pop_front().expect("the tap saw every packet"));
                 }
                 sent.push(Datagram { ecn: transmit.ecn, ..datagram });

@@ -123,6 +123,9 @@ impl Checker {
                     let now = self.now;
                     self.pair_mut(sender).transits[sender.side as usize].add(now, transit);
                     self.disturb(sender, fate);
+                    if datagram.is_long() {
+                        self.note_scout(sender, &datagram.bytes);
+                    }
                     if fate >= Fate::TooBig {
                         self.excuse_packets(sender, now);
                     }

@@ -6,7 +6,7 @@ use super::resends::{Cargo, Resends};
 use super::{Checker, End, Fate, SLACK, Verdict, demand};
 use crate::run::dial_of;
 use crate::world::{HostId, MS, SECOND};
-use moorline_core::wire::{Ack, Frame, Level, Reader};
+use moorline_core::wire::{Ack, Frame, Level, Reader, scout};
 use moorline_core::{ConnectionError, Instant, Micros, Route, Side, TapEvent, TapPacket};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -43,7 +43,9 @@ pub(super) struct Wire {
     acknowledged_until: u64,
     awaited_acknowledgement: u64,
     max_ack_delay: Micros,
-    challenges: Vec<(Route, u64)>,
+    challenges: Vec<(Route, u64, Instant)>,
+    /// A client is trying a new address with scouts, and has yet to challenge it.
+    pub is_scouting: bool,
     smoothed_rtt: Option<Micros>,
     latest_rtt: Micros,
     pub longest_rtt: Micros,
@@ -70,6 +72,7 @@ impl Wire {
             awaited_acknowledgement: 0,
             max_ack_delay: MAX_ACK_DELAY,
             challenges: Vec::new(),
+            is_scouting: false,
             smoothed_rtt: None,
             latest_rtt: 0,
             longest_rtt: 0,
@@ -82,7 +85,7 @@ impl Wire {
     }
 
     fn is_validating(&self) -> bool {
-        self.challenges.iter().any(|(route, _)| Some(*route) == self.route)
+        self.is_scouting || self.challenges.iter().any(|(route, ..)| Some(*route) == self.route)
     }
 
     pub fn has_recovered_from(&self, trouble: Instant) -> bool {
@@ -206,7 +209,8 @@ impl Checker {
                 if end.side == Side::Client {
                     self.wires[tap].resends.on_path_left();
                 }
-                self.wires[tap].challenges.push((route, data));
+                self.wires[tap].challenges.push((route, data, self.now));
+                self.wires[tap].is_scouting = false;
                 self.disturb(end, Fate::Jostled);
             }
             Frame::NewConnectionId { sequence, id, token, .. } => self.on_id_issued(end, sequence, id, token)?,
@@ -276,8 +280,9 @@ impl Checker {
                 }
             }
             Frame::PathResponse(data) => {
-                if let Some(&(validated, _)) = wire.challenges.iter().find(|(_, sent)| *sent == data) {
-                    wire.challenges.retain(|(route, _)| *route != validated);
+                if let Some(&(validated, _, sent_at)) = wire.challenges.iter().find(|(_, sent, _)| *sent == data) {
+                    wire.longest_rtt = wire.longest_rtt.max(self.now - sent_at);
+                    wire.challenges.retain(|(route, ..)| *route != validated);
                     wire.resends.on_path_left();
                     self.disturb(end, Fate::Jostled);
                 }
@@ -298,6 +303,15 @@ impl Checker {
             _ => {}
         }
         Ok(())
+    }
+
+    /// A scout begins the validation of a path, as a challenge does.
+    pub(super) fn note_scout(&mut self, sender: End, datagram: &[u8]) {
+        if let Some(tap) = self.party(sender).tap.filter(|_| datagram.starts_with(&scout(&[], &[])[..5])) {
+            self.wires[tap].is_scouting = true;
+            self.disturb(sender, Fate::Jostled);
+            self.reach("scouted before spending the last ID");
+        }
     }
 
     /// The network has lost some of what `sender` sent from `since` on.

@@ -166,5 +166,6 @@ fn draw_transport(rng: &mut StdRng, is_silent: bool) -> TransportConfig {
     transport.update_keys_every_packets = pick(rng, &[3, 30, 4_000_000]);
     transport.datagram_size_max = pick(rng, &[1200, 1472, 1472]);
     transport.ecn = rng.random_bool(0.25);
+    transport.imitate_nat = true;
     transport
 }

@@ -212,7 +212,7 @@ impl Connection {
         cx.metrics.add(Metric::HandshakesResumed, peer.resumed.into());
         tracing::debug!(remote = %self.path.route.remote, resumed = peer.resumed, "connection established");
         (self.established, self.peer, handshake.has_new_keys) = (true, Some(Box::new(peer)), true);
-        self.local_ids.set_peer_limit(handshake.peer_id_limit);
+        self.local_ids.set_peer_limit(self.side, handshake.peer_id_limit);
         epilogue.session = handshake.session.take().filter(|_| handshake.resumes);
         if self.side == Side::Server {
             let (issue, client) = (cx.endpoint.config().issue_address_tokens, self.path.route.remote.ip());

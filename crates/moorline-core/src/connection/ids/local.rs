@@ -5,11 +5,13 @@ use crate::connection::recovery::{FrameSink, SentFrame};
 use crate::endpoint::Key;
 use crate::keys::IssuedId;
 use crate::wire::Frame;
-use crate::{Code, Metric, TransportError};
+use crate::{Code, Metric, Side, TransportError};
 use smallvec::SmallVec;
 
 /// The one in use and two spares, so that a phone can move twice before a replacement arrives.
-const ISSUED_MAX: u64 = 3;
+const SERVER_ISSUES: u64 = 3;
+/// A server needs an ID to follow each of those moves, and one more if a NAT rebinds a phone just as it changes ID.
+const CLIENT_ISSUES: u64 = 4;
 
 /// What an ID depends on besides its connection. When any of it changes, the IDs are replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,7 +33,7 @@ pub(crate) struct LocalIds {
     unacknowledged: Vec<Announcement>,
     /// Sequence numbers that the peer has not retired, ascending. The IDs themselves need not be kept,
     /// since each names its connection.
-    active: SmallVec<[u64; ISSUED_MAX as usize]>,
+    active: SmallVec<[u64; SERVER_ISSUES as usize]>,
     next_sequence: u64,
     retire_prior_to: u64,
     counter: u32,
@@ -51,12 +53,17 @@ impl LocalIds {
     pub fn mint(&mut self, cx: &Context, key: Key) -> IssuedId {
         self.active.push(self.next_sequence);
         self.next_sequence += 1;
+        self.unlisted(cx, key)
+    }
+
+    /// An ID that reaches the connection, and that the peer is not told to use.
+    pub fn unlisted(&mut self, cx: &Context, key: Key) -> IssuedId {
         cx.keys.mint(cx.epoch, key.slot, key.tag, &mut self.counter, &cx.endpoint.steering(), cx.partition)
     }
 
     /// Allows spares, once the handshake is done.
-    pub fn set_peer_limit(&mut self, limit: u64) {
-        self.wanted = limit.min(ISSUED_MAX) as u8;
+    pub fn set_peer_limit(&mut self, side: Side, limit: u64) {
+        self.wanted = limit.min(if side == Side::Server { SERVER_ISSUES } else { CLIENT_ISSUES }) as u8;
     }
 
     pub fn compare(&mut self, stamp: Stamp) {

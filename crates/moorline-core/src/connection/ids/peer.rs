@@ -169,6 +169,10 @@ impl PeerIds {
         }
     }
 
+    pub fn is_retiring(&self) -> bool {
+        !self.retiring.is_empty()
+    }
+
     pub fn has_frames(&self) -> bool {
         self.retiring.iter().any(|it| it.unsent)
     }

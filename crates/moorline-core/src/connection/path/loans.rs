@@ -2,7 +2,7 @@
 //!
 //! The route in use has the current ID. Another route borrows a spare, which is retired afterwards.
 
-use super::covers;
+use super::{changes_local, covers};
 use crate::Route;
 use crate::connection::{Connection, Context};
 use crate::wire::ConnectionId;
@@ -26,6 +26,13 @@ impl Connection {
         self.loan(route).map(|(_, id)| id).or(current)
     }
 
+    /// After a server has gone back, a client that keeps its ID at a third `route` has linked that with the one that
+    /// was left, and not with the one in use. So it is the ID lent to that one which they may share.
+    pub(super) fn id_left_with_peer(&self, route: Route) -> Option<(u64, ConnectionId)> {
+        let (left, in_use) = (self.path.validation()?.route, self.path.route);
+        self.loan(left).filter(|_| left != in_use && route != in_use && !changes_local(left, in_use))
+    }
+
     /// Lends the route an ID if it has none. That ends earlier loans, or probes could hold every spare.
     pub(super) fn borrow_id(&mut self, cx: &Context, route: Route, may_share: bool) -> Option<ConnectionId> {
         if self.id_of(route, may_share).is_none() {
@@ -41,6 +48,9 @@ impl Connection {
     /// Makes the route's ID current, and returns false if it can get none. The old ID is lent to `heir`,
     /// or else retired.
     pub(super) fn adopt_id(&mut self, cx: &Context, route: Route, may_share: bool, heir: Option<Route>) -> bool {
+        if let Some((shared, _)) = self.id_left_with_peer(route).filter(|_| may_share) {
+            self.path.trial().loans.iter_mut().filter(|it| it.sequence == shared).for_each(|it| it.route = route);
+        }
         if self.borrow_id(cx, route, may_share).is_none() {
             return false;
         }

@@ -1,13 +1,10 @@
-//! Which route is in use: a client's moves, and how a server follows them (RFC 9000 9).
+//! Which route is in use: how a server follows its client, and a client goes to a preferred address (RFC 9000 9).
 
 use super::{Budget, Path, changes_local, same_hosts};
 use crate::connection::lifecycle::Phase;
 use crate::connection::{Connection, Context};
-use crate::{FormerSocket, Instant, Metric, Micros, Route, SECOND, Side};
-use std::net::{IpAddr, SocketAddr};
-
-const OLD_ROUTE_PATIENCE: Micros = 3 * SECOND;
-const NEW_ID_PATIENCE: Micros = SECOND;
+use crate::{Instant, Metric, Route};
+use std::net::SocketAddr;
 
 impl Connection {
     pub(super) fn switch_to(&mut self, cx: &mut Context, route: Route) {
@@ -35,16 +32,13 @@ impl Connection {
         let has_validated_id = old == validated || self.path.validation().is_some_and(|it| it.shares_id);
         // Whoever sent the packet, the validated route may be needed again, and its ID with it.
         let heir = Some(validated).filter(|_| has_validated_id && route != validated);
-        if !self.adopt_id(cx, route, kept_id || (route == validated && has_validated_id), heir)
-            && !self.has_waited_for_id(cx.now)
-        {
+        if !self.adopt_id(cx, route, kept_id || (route == validated && has_validated_id), heir) {
             // Only retirements bring new IDs, and a route that the client has left earns no budget for them.
             if old != validated {
                 self.revert(cx);
             }
             return false;
         }
-        self.path.trial().unfollowed_since = None;
         self.switch_to(cx, route);
         if route == validated {
             self.path.set_validated();
@@ -61,12 +55,6 @@ impl Connection {
             self.challenge_old_path(cx, validated, id);
         }
         true
-    }
-
-    /// Whether the client has been heard only elsewhere for so long that we follow it under the ID in use. That
-    /// departs from RFC 9000 9.5, but a client that hears no retirement gives no new ID.
-    fn has_waited_for_id(&mut self, now: Instant) -> bool {
-        now - *self.path.trial().unfollowed_since.get_or_insert(now) >= NEW_ID_PATIENCE
     }
 
     /// The client has gone over to our preferred address. We send from there only once that path has answered
@@ -107,9 +95,6 @@ impl Connection {
     /// The client's newest non-probing packet came by the route in use.
     #[inline]
     pub(in crate::connection) fn on_peer_stayed(&mut self, cx: &Context) {
-        if self.path.trial.as_mut().is_some_and(|trial| trial.unfollowed_since.take().is_some()) {
-            self.path.tidy();
-        }
         match self.path.validation() {
             None => {}
             Some(validation) if validation.route == self.path.route => self.hurry_validation(cx.now),
@@ -137,74 +122,13 @@ impl Connection {
         true
     }
 
-    /// A client moves to a new local address (RFC 9000 9.2), as soon as it may and has an ID for it.
-    pub(crate) fn migrate(&mut self, cx: &mut Context, local: Option<IpAddr>) {
-        if self.side == Side::Server || self.has_ended() {
-            return;
-        }
-        if let Some(handshake) = &mut self.handshake {
-            handshake.migration = Some(local);
-            return;
-        }
-        self.path.trial().migration = Some(local);
-        if self.peer_ids.unused() > 0 {
-            self.make_waiting_move(cx);
-        }
-    }
-
-    /// When a move stops waiting for an ID. One can come only by the old route, and that seems to be gone.
-    pub(in crate::connection) fn move_deadline(&self) -> Instant {
-        let waits = self.path.trial.as_ref().is_some_and(|trial| trial.migration.is_some());
-        if waits && self.sent_since_received { self.idle_since + OLD_ROUTE_PATIENCE } else { Instant::NEVER }
-    }
-
-    /// With no unused ID it keeps its own, as if a NAT had moved it. That departs from RFC 9000 9.5, which would
-    /// leave the connection to time out.
-    pub(in crate::connection) fn make_waiting_move(&mut self, cx: &mut Context) {
-        let Some(local) = self.path.trial().migration.take() else { return };
-        let old = self.path.route;
-        let route = if self.may_change_address() { Route { local, ..old } } else { old };
-        self.former_socket = self.former_socket.filter(|_| !self.may_change_address());
-        // The route may be the same and the socket new, so nothing of the old one is kept.
-        self.path.trial().errands.clear();
-        self.end_validation(cx);
-        self.adopt_id(cx, route, false, None);
-        self.switch_to(cx, route);
-        self.validate(cx.now, route, old);
-    }
-
     /// Gives a new ID to whatever waits for one.
     pub(in crate::connection) fn on_new_peer_id(&mut self, cx: &mut Context) {
-        if let Some(local) = self.path.trial.as_ref().and_then(|trial| trial.migration) {
-            self.migrate(cx, local);
+        if self.path.waiting_move().is_some() {
+            self.try_move(cx);
         } else if let Some(validation) = self.path.validation().filter(|it| it.route != self.path.route) {
             self.borrow_id(cx, validation.route, validation.shares_id);
         }
-    }
-
-    /// A second guess at a new socket in one silence must leave an ID for a real move.
-    pub fn can_try_new_socket(&self) -> bool {
-        self.has_ended() || !self.has_moved_unheard || self.peer_ids.unused() >= 2
-    }
-
-    /// If that has brought a new socket, the connection keeps to the `former` one until it may move, which is never
-    /// if its server forbids that.
-    pub fn on_network_changed(&mut self, cx: &mut Context, former: Option<FormerSocket>) {
-        if former.is_some() && self.is_unanswered() && !self.has_ended() {
-            (self.path.route.local, self.former_socket) = (None, None);
-            return self.dial_again(cx);
-        }
-        self.former_socket = self.former_socket.or(former);
-        if self.handshake.is_some() || self.may_change_address() {
-            self.migrate(cx, None);
-            self.has_moved_unheard = true;
-        }
-    }
-
-    /// RFC 9000 9 and 18.2. A server's ban does not cover its preferred address.
-    pub(in crate::connection) fn may_change_address(&self) -> bool {
-        let banned = self.epilogue.as_ref().and_then(|epilogue| epilogue.no_migration_at.as_deref());
-        self.side == Side::Client && self.handshake.is_none() && banned != Some(&self.path.route.remote)
     }
 
     /// When the peer was last heard, if the connection is open and settled on that route.

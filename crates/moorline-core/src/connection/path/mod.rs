@@ -1,15 +1,17 @@
 //! The network path and its amplification limit (RFC 9000 8 and 9).
 //!
-//! `migration` decides which route is in use, `validation` proves it, and `loans` gives each route its own ID.
+//! `migration` and `moves` decide which route is in use, `validation` proves it, and `loans` gives each route its own ID.
 
 mod loans;
 mod migration;
+mod moves;
 mod validation;
 
 pub(super) use validation::PathPacket;
 
 use crate::{Instant, Route};
 use loans::Loan;
+use moves::Move;
 use std::net::{IpAddr, SocketAddr};
 use validation::{Errand, Validation};
 
@@ -56,10 +58,7 @@ struct Trial {
     loans: Vec<Loan>,
     /// When the loans end, unless a validation needs them.
     loans_end: Instant,
-    /// A client's move that waits for an unused ID.
-    migration: Option<Option<IpAddr>>,
-    /// Since when a server has had no ID for where its client is.
-    unfollowed_since: Option<Instant>,
+    migration: Option<Move>,
 }
 
 impl Path {
@@ -125,11 +124,16 @@ impl Path {
     pub fn rebind(&mut self, local: Option<IpAddr>) {
         self.route.local = local;
         if let Some(Trial { validation, errands, loans, migration, .. }) = self.trial.as_deref_mut() {
-            migration.iter_mut().for_each(|wanted| *wanted = local);
+            migration.iter_mut().for_each(|waiting| waiting.local = local);
             validation.iter_mut().for_each(|validation| validation.route.local = local);
             errands.iter_mut().for_each(|errand| errand.route.local = local);
             loans.iter_mut().for_each(|loan| loan.route.local = local);
         }
+    }
+
+    #[inline]
+    fn waiting_move(&self) -> Option<&Move> {
+        self.trial.as_ref()?.migration.as_ref()
     }
 
     fn validation(&self) -> Option<&Validation> {
@@ -155,11 +159,7 @@ impl Path {
 
     fn tidy(&mut self) {
         self.trial.take_if(|it| {
-            it.validation.is_none()
-                && it.errands.is_empty()
-                && it.loans.is_empty()
-                && it.migration.is_none()
-                && it.unfollowed_since.is_none()
+            it.validation.is_none() && it.errands.is_empty() && it.loans.is_empty() && it.migration.is_none()
         });
     }
 }

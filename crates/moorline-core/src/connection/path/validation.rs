@@ -73,7 +73,7 @@ impl Connection {
 
     /// A response is never held back, however long the peer has been asked to hold ACKs (RFC 9000 8.2.2).
     /// However slow the old path had become, a new one is asked as often as by an Initial (8.2.1).
-    fn challenge_timeout(&self) -> Micros {
+    pub(super) fn challenge_timeout(&self) -> Micros {
         self.recovery.rtt.probe_timeout().min(Rtt::default().probe_timeout()) + MAX_ACK_DELAY
     }
 
@@ -127,7 +127,9 @@ impl Connection {
             (self.path.route, Some(*self.peer_ids.current()))
         } else {
             let is_rebinding = origin.kept_id && !changes_local(self.path.route, origin.route);
-            (origin.route, self.borrow_id(cx, origin.route, self.side == Side::Server && is_rebinding))
+            let may_share = self.side == Side::Server && is_rebinding;
+            let shared = self.id_left_with_peer(origin.route).filter(|_| may_share).map(|(_, id)| id);
+            (origin.route, shared.or_else(|| self.borrow_id(cx, origin.route, may_share)))
         };
         let Some(id) = id else { return };
         // All of a route's errands fit the smallest budget and leave in one packet, so budgets never add up.

@@ -4,13 +4,10 @@
 //! nobody speaks, which belongs to no connection and draws Version Negotiation (RFC 9000 6.1 and 15).
 
 use moorline_core::Instant;
-use moorline_core::wire::DATAGRAM_SIZE_MIN;
+use moorline_core::wire::{self, DATAGRAM_SIZE_MIN};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
-
-/// A long header, a reserved version, and the length of the destination ID. The source ID has the same.
-const START: [u8; 6] = [0xc0, 0x1a, 0x2a, 0x3a, 0x4a, 8];
 
 pub(super) struct Scout {
     socket: UdpSocket,
@@ -19,11 +16,8 @@ pub(super) struct Scout {
 
 impl Scout {
     pub fn send(now: Instant, socket: UdpSocket, server: SocketAddr) -> io::Result<Self> {
-        let mut packet = [0; DATAGRAM_SIZE_MIN];
-        packet[..START.len()].copy_from_slice(&START);
         // Random, since anything that this host counts would link one scout to the next.
-        packet[START.len()..][..8].copy_from_slice(&RandomState::new().hash_one(now.0).to_le_bytes());
-        packet[START.len() + 8] = 8;
+        let packet = wire::scout(&RandomState::new().hash_one(now.0).to_le_bytes(), &[0; 8]);
         socket.connect(crate::sys::for_socket(server, socket.local_addr()?.is_ipv6()))?;
         socket.send(&packet)?;
         Ok(Self { socket, sent_at: now })

@@ -1,0 +1,146 @@
+//! A client's moves to another local address, each under an unused ID (RFC 9000 9.2 and 9.5).
+//!
+//! In an outage no new IDs come, and a client that has spent them all can only time out. So it keeps the last one
+//! until a scout, which carries no ID of the server's, has shown that the new address gets answers.
+
+use super::Budget;
+use crate::connection::{Connection, Context};
+use crate::wire::{self, DATAGRAM_SIZE_MIN};
+use crate::{Ecn, FormerSocket, Instant, Micros, Outbox, Route, SECOND, Side};
+use rand::Rng;
+use std::net::IpAddr;
+
+/// As often as keep-alives go unanswered.
+const SCOUT_INTERVAL_MAX: Micros = 2 * SECOND;
+
+/// A move that waits for an ID, or for a scout's answer.
+pub(super) struct Move {
+    pub local: Option<IpAddr>,
+    /// The destination ID of this move's scouts, which their answers repeat.
+    mark: [u8; 8],
+    began: Instant,
+    next_scout: Instant,
+}
+
+impl Connection {
+    /// Moves as soon as the connection may, and has an ID for it.
+    pub(crate) fn migrate(&mut self, cx: &mut Context, local: Option<IpAddr>) {
+        if self.side == Side::Server || self.has_ended() {
+            return;
+        }
+        if let Some(handshake) = &mut self.handshake {
+            handshake.migration = Some(local);
+            return;
+        }
+        self.path.trial().migration = Some(Move { local, mark: cx.rng.random(), began: cx.now, next_scout: cx.now });
+        self.try_move(cx);
+    }
+
+    pub(super) fn try_move(&mut self, cx: &mut Context) {
+        if self.has_id_to_spend() {
+            self.make_move(cx);
+        }
+    }
+
+    /// The last ID is kept back only while a retirement, which will bring another, has not got through.
+    fn has_id_to_spend(&self) -> bool {
+        self.peer_ids.unused() > usize::from(self.peer_ids.is_retiring() && self.may_change_address())
+    }
+
+    fn scouted_move(&self) -> Option<&Move> {
+        self.path.waiting_move().filter(|_| self.peer_ids.unused() > 0)
+    }
+
+    /// A server need not answer scouts (RFC 9000 5.2.2), so the last ID is spent in any case before it is too late.
+    fn scouting_ends(&self) -> Instant {
+        self.idle_since + self.idle_timeout() / 2
+    }
+
+    #[inline]
+    pub(in crate::connection) fn move_deadline(&self) -> Instant {
+        match self.scouted_move() {
+            None => Instant::NEVER,
+            Some(_) if self.has_id_to_spend() => Instant::default(),
+            Some(waiting) => waiting.next_scout.min(self.scouting_ends()),
+        }
+    }
+
+    /// `out` is the new socket's, if there is one.
+    pub(in crate::connection) fn on_move_deadline(&mut self, cx: &mut Context, out: &mut Outbox) {
+        if self.has_id_to_spend() || cx.now >= self.scouting_ends() {
+            return self.make_move(cx);
+        }
+        let timeout = self.challenge_timeout();
+        let Some(waiting) = &mut self.path.trial().migration else { return };
+        waiting.next_scout = cx.now + timeout.max((cx.now - waiting.began).min(SCOUT_INTERVAL_MAX));
+        let (local, mark) = (waiting.local, waiting.mark);
+        out.space(DATAGRAM_SIZE_MIN).copy_from_slice(&wire::scout(&mark, &self.local_ids.unlisted(cx, self.key).id));
+        out.commit(Route { local, ..self.path.route }, Ecn::NotEct, DATAGRAM_SIZE_MIN);
+    }
+
+    /// Version Negotiation has come with this source ID.
+    pub(in crate::connection) fn on_scout_answered(&mut self, cx: &mut Context, source: &[u8]) {
+        if self.scouted_move().is_some_and(|waiting| waiting.mark == source) && !self.has_ended() {
+            self.make_move(cx);
+        }
+    }
+
+    /// There must be an unused ID.
+    fn make_move(&mut self, cx: &mut Context) {
+        let Some(Move { local, .. }) = self.path.trial().migration.take() else { return };
+        let old = self.path.route;
+        let route = if self.may_change_address() { Route { local, ..old } } else { old };
+        self.former_socket = self.former_socket.filter(|_| !self.may_change_address());
+        // The route may be the same and the socket new, so nothing of the old one is kept.
+        self.path.trial().errands.clear();
+        self.path.set_validated();
+        self.end_validation(cx);
+        self.adopt_id(cx, route, false, None);
+        self.switch_to(cx, route);
+        self.validate(cx.now, route, old);
+    }
+
+    /// Each of a client's partitions has a port of its own, so going to another is a move too.
+    pub(in crate::connection) fn may_change_partition(&self) -> bool {
+        !self.moves_with_partition() || (self.may_change_address() && self.has_id_to_spend())
+    }
+
+    pub(in crate::connection) fn on_partition_changed(&mut self, cx: &mut Context) {
+        if self.moves_with_partition() {
+            self.migrate(cx, self.path.waiting_move().map_or(self.path.route.local, |waiting| waiting.local));
+        }
+    }
+
+    fn moves_with_partition(&self) -> bool {
+        self.side == Side::Client && !self.config.imitate_nat
+    }
+
+    /// A second guess at a new socket in one silence must leave an ID for a real move.
+    pub fn can_try_new_socket(&self) -> bool {
+        self.has_ended() || !self.has_moved_unheard || self.peer_ids.unused() >= 2
+    }
+
+    /// If that has brought a new socket, the connection keeps to the `former` one until it may move, which is never
+    /// if its server forbids that.
+    pub fn on_network_changed(&mut self, cx: &mut Context, former: Option<FormerSocket>) {
+        if former.is_some() && self.is_unanswered() && !self.has_ended() {
+            (self.path.route.local, self.former_socket) = (None, None);
+            return self.dial_again(cx);
+        }
+        self.former_socket = self.former_socket.or(former);
+        if self.handshake.is_some() || self.may_change_address() {
+            self.migrate(cx, None);
+            self.has_moved_unheard = true;
+        }
+        // The system may have changed this very socket's address, so the old ID must not leave by it meanwhile.
+        if self.former_socket.is_none() && self.scouted_move().is_some() {
+            self.path.budget = Budget(Some(0));
+        }
+    }
+
+    /// RFC 9000 9 and 18.2. A server's ban does not cover its preferred address.
+    pub(in crate::connection) fn may_change_address(&self) -> bool {
+        let banned = self.epilogue.as_ref().and_then(|epilogue| epilogue.no_migration_at.as_deref());
+        self.side == Side::Client && self.handshake.is_none() && banned != Some(&self.path.route.remote)
+    }
+}

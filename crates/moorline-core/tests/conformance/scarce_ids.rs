@@ -1,0 +1,146 @@
+//! What each end does to keep an unused ID for the path that will work, and what it does with none (RFC 9000 9.5).
+
+use crate::harness::*;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+
+const ELSEWHERE: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 9, 9, 9));
+
+/// Between real endpoints with no NAT.
+#[track_caller]
+fn expect_one_path_an_id(world: &World) {
+    let mut paths: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
+    for datagram in world.wire.iter().filter(|datagram| datagram.bytes[0] & 0x80 == 0) {
+        paths.entry(&datagram.bytes[1..18]).or_default().insert((datagram.from, datagram.to));
+    }
+    assert!(paths.len() > 2 && paths.values().all(|paths| paths.len() == 1), "{:?}", paths.values());
+}
+
+/// The old address is gone at once. The client names the new one, or leaves it to its socket.
+fn move_client(world: &mut World, client: &App, names_it: bool) {
+    let new = world.new_address();
+    world[CLIENT].address = new;
+    if names_it {
+        world.turn(client, move |turn| turn.migrate(Some(new.ip())));
+    } else {
+        world[CLIENT].endpoint.network_changed();
+    }
+}
+
+#[test]
+fn a_client_survives_many_moves_in_a_cut_or_a_pause_and_uses_no_id_twice() {
+    let ways = [(false, false), (false, true), (true, false), (true, true)];
+    for ((is_paused, names_it), moves) in ways.into_iter().flat_map(|way| [2, 3, 8].map(|moves| (way, moves))) {
+        let (mut world, client, server) = World::connected(|_| {});
+        world[SERVER].paused = is_paused;
+        world.lose(move |_| !is_paused);
+        for _ in 0..moves {
+            move_client(&mut world, &client, names_it);
+            world.run_for(SECOND);
+        }
+        world[SERVER].paused = false;
+        world.heal();
+        world.expect(2 * SECOND + 3 * RTT, |world| {
+            server.log().paths.last().is_some_and(|route| route.remote == world[CLIENT].address)
+        });
+        world.expect_working(&client, &server);
+        expect_one_path_an_id(&world);
+    }
+}
+
+#[test]
+fn a_client_spends_its_last_id_halfway_to_the_timeout_if_its_server_ignores_other_versions() {
+    let (mut world, raw, client) = World::with_raw_server(|_| {}, |_| {});
+    world.issue_ids(raw, &[(1, 0), (2, 0)]);
+    world[raw].deaf = true;
+    world.turn(&client, |turn| turn.migrate(Some(Ipv4Addr::new(10, 8, 8, 8).into())));
+    world.turn(&client, |turn| turn.migrate(Some(ELSEWHERE)));
+    let has_moved = |world: &World| world.wire.iter().any(|it| it.from.ip() == ELSEWHERE && it.has(is_challenge));
+    assert!(!world.run_until(14 * SECOND, has_moved) && world.run_until(2 * SECOND, has_moved));
+}
+
+#[test]
+fn a_client_with_no_unused_id_times_out_where_it_is() {
+    let (mut world, raw, client) = World::with_raw_server(|_| {}, |_| {});
+    world[raw].deaf = true;
+    world.turn(&client, |turn| turn.migrate(Some(ELSEWHERE)));
+    world.expect(41 * SECOND, |_| client.error() == Some(ConnectionError::TimedOut));
+    assert!(world.wire.iter().all(|datagram| datagram.from.ip() != ELSEWHERE));
+}
+
+#[test]
+fn a_server_with_no_unused_id_never_follows_and_times_out_once_its_client_has() {
+    let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
+    let away = world.new_address();
+    (world[raw].address, world[raw].destination) = (away, world[raw].peer_ids[&1].0);
+    for _ in 0..10 {
+        world[raw].send(&[Frame::Ping]);
+        world.run_for(SECOND);
+    }
+    world.expect(41 * SECOND, |_| server.error() == Some(ConnectionError::TimedOut));
+    assert_eq!(world.bytes_sent_to(away), 0);
+}
+
+#[test]
+fn a_server_holds_more_of_a_clients_ids_than_it_gives() {
+    let (world, _, _) = World::connected(|_| {});
+    let is_new_id = |frame: &Frame<'_>| matches!(frame, Frame::NewConnectionId { .. });
+    let issued = |host| world.sent_by(host).flat_map(Datagram::frames).filter(is_new_id).count();
+    assert_eq!((issued(CLIENT), issued(SERVER)), (3, 2));
+}
+
+#[test]
+fn a_server_that_has_gone_back_links_a_rebinding_only_with_the_address_that_had_that_id() {
+    for frames in [&[Frame::Ping][..], &[Frame::PathChallenge(1), Frame::Ping]] {
+        let (mut world, raw, _) = World::with_raw_client(|_| {}, |_| {});
+        world.issue_ids(raw, &[(1, 0)]);
+        let away = world.new_address();
+        world[raw].move_to(away);
+        (world[raw].destination, world[raw].deaf) = (world[raw].peer_ids[&1].0, true);
+        world[raw].send(&[Frame::Ping]);
+        world.run_for(3100 * MS);
+        let rebound = SocketAddr::new(away.ip(), 1);
+        world[raw].move_to(rebound);
+        world[raw].send(frames);
+        world.run_for(RTT);
+        assert_eq!(world[raw].ids_used_at(rebound), [1].into());
+    }
+}
+
+#[test]
+fn only_a_client_that_imitates_a_nat_keeps_its_id_at_another_address_or_worker() {
+    let changes: [fn(&mut moorline_core::Turn<'_>); 2] =
+        [|turn| turn.rebind_silently(Some(ELSEWHERE)), |turn| turn.move_to(1)];
+    for (change, imitates) in changes.into_iter().flat_map(|change| [(change, false), (change, true)]) {
+        let mut world = World::new();
+        world.add_server(|_| {});
+        world.add_client(|setup| (setup.partitions, setup.config.transport.imitate_nat) = (2, imitates));
+        let (client, _) = world.connect();
+        world.turn(&client, |turn| turn.move_to(0));
+        world.quieten();
+        let id = |world: &mut World| {
+            world.turn(&client, |turn| turn.ping());
+            world.wire.last().unwrap().bytes[1..18].to_vec()
+        };
+        let before = id(&mut world);
+        world.turn(&client, change);
+        assert_eq!(id(&mut world) == before, imitates);
+    }
+}
+
+#[test]
+fn a_client_stays_with_its_worker_until_it_has_an_id_and_for_good_if_it_may_not_move() {
+    for is_forbidden in [false, true] {
+        let mut world = World::new();
+        world.add_server(|_| {});
+        world.add_client(|setup| setup.partitions = 2);
+        let raw = world.add_raw_server(|setup| setup.parameters.disable_active_migration = is_forbidden);
+        let client = world.dial_with(CLIENT, world[raw].address, world.client_tls());
+        world.quieten();
+        let home = world.turn(&client, |turn| turn.partition());
+        world.turn(&client, move |turn| turn.move_to(home + 1));
+        assert_eq!(world.turn(&client, |turn| turn.partition()), home);
+        world.issue_ids(raw, &[(1, 0)]);
+        assert_eq!(world.turn(&client, |turn| turn.partition()) == home, is_forbidden);
+    }
+}
