@@ -8,6 +8,7 @@ mod gathering;
 mod long_message;
 mod metrics;
 mod phone;
+mod roles;
 mod rooms;
 mod settings;
 mod ticker;

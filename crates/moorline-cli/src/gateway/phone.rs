@@ -3,11 +3,11 @@
 use super::Recipient;
 use super::gathering::Gathering;
 use super::long_message::{Budget, LongMessage};
-use super::rooms::{Room, Rooms};
+use super::roles::{Download, Role, Roles};
+use super::rooms::Rooms;
 use super::ticker::Ticker;
 use crate::harbor::{self, Header, HeaderError};
 use moorline::{Bytes, ConnectionRef, Handler, ReadError, SendError, StreamId, Turn};
-use smallvec::SmallVec;
 use std::sync::Arc;
 
 /// Below the default of 0, which the other kinds of stream keep.
@@ -23,40 +23,15 @@ pub struct Shared {
 }
 
 pub struct Phone {
-    /// The streams whose header has been read. A phone has about 8, so a search beats a map, and a
-    /// request that arrives whole, with its FIN, never gets an entry.
-    streams: SmallVec<[(StreamId, Role); 8]>,
-    long_messages: Vec<LongMessage>,
+    roles: Roles,
     gathering: Gathering,
     connection: ConnectionRef,
     shared: Arc<Shared>,
 }
 
-enum Role {
-    Echo,
-    Room(Arc<Room>),
-    Tick,
-    /// `phase` is where the next byte stands in the pattern.
-    Download {
-        left: u64,
-        phase: u8,
-        phone_is_done: bool,
-    },
-}
-
 impl Phone {
     pub fn new(connection: ConnectionRef, shared: Arc<Shared>) -> Self {
-        Self {
-            streams: SmallVec::new(),
-            long_messages: Vec::new(),
-            gathering: Gathering::default(),
-            connection,
-            shared,
-        }
-    }
-
-    fn find(&self, stream: StreamId) -> Option<usize> {
-        self.streams.iter().position(|(id, _)| *id == stream)
+        Self { roles: Roles::default(), gathering: Gathering::default(), connection, shared }
     }
 
     fn recipient(&self, stream: StreamId) -> Recipient {
@@ -74,11 +49,11 @@ impl Phone {
             }
         };
         let header_len = data.len() - body.len();
-        let role = match header {
+        match header {
             Header::Echo => {
                 let (taken, is_over) = echo(connection, stream, body, fin);
                 if !is_over {
-                    self.streams.push((stream, Role::Echo));
+                    self.roles.add_echo(stream);
                 }
                 return header_len + taken;
             }
@@ -86,48 +61,49 @@ impl Phone {
                 // Relays come through the queue, so none can get ahead of this. A stream that
                 // refuses it is reported to `on_send_ended`.
                 let _ = connection.post(stream, harbor::JOINED);
-                Role::Room(self.shared.rooms.join(room, self.recipient(stream)))
+                self.roles.add_room(stream, self.shared.rooms.join(room, self.recipient(stream)));
             }
             Header::Tick { period_ms, size } => {
                 self.shared.ticker.start(self.recipient(stream), period_ms, size);
-                Role::Tick
+                self.roles.add_tick(stream);
             }
             Header::Download { length } => {
                 connection.set_priority(stream, DOWNLOAD_PRIORITY);
-                Role::Download { left: length, phase: 0, phone_is_done: false }
+                self.roles.add_download(Download { stream, left: length, phase: 0, phone_is_done: false });
+                if length == 0 {
+                    let _ = connection.finish(stream);
+                }
+                self.on_writable(connection, stream);
             }
-        };
-        self.streams.push((stream, role));
-        if let Header::Download { length } = header {
-            if length == 0 {
-                let _ = connection.finish(stream);
-            }
-            self.on_writable(connection, stream);
         }
         header_len + self.on_data(connection, stream, body, fin)
     }
 
     /// Relays the whole messages in `data`. Returns how many bytes it took, or `None` if there is
     /// no memory in which to gather a long one.
-    fn relay(&mut self, connection: &mut Turn<'_>, index: usize, data: &[u8]) -> Option<usize> {
-        let (stream, Role::Room(room)) = &self.streams[index] else { return Some(0) };
-        let mut rest = data;
-        if let Some(place) = self.long_messages.iter().position(|message| message.stream() == *stream) {
-            if !self.long_messages[place].gather(&mut rest) {
+    fn relay(&mut self, connection: &mut Turn<'_>, stream: StreamId, data: &[u8]) -> Option<usize> {
+        let (mut rest, mut gathered) = (data, None);
+        if let Some(mut message) = self.roles.take_long_message(stream) {
+            if !message.gather(&mut rest) {
+                self.roles.keep_long_message(message);
                 return Some(data.len());
             }
-            room.relay(&self.connection, *stream, self.long_messages.swap_remove(place).into_bytes());
+            gathered = Some(message);
+        }
+        let Some(room) = self.roles.room(stream) else { return Some(0) };
+        if let Some(message) = gathered {
+            room.relay(&self.connection, stream, message.into_bytes());
         }
         let (whole, partial) = rest.split_at(harbor::whole_messages_len(rest));
         if !whole.is_empty() {
-            room.relay(&self.connection, *stream, Bytes::copy_from_slice(whole));
-            self.gathering.on_message(connection, *stream, room);
+            room.relay(&self.connection, stream, Bytes::copy_from_slice(whole));
+            self.gathering.on_message(connection, stream, room);
         }
         // The start of a message stays unread with the transport, unless the rest would then
         // never be given the credit to arrive.
         match harbor::framed_len(partial).filter(|&size| size > connection.config().stream_window as usize / 2) {
             Some(size) => {
-                self.long_messages.push(LongMessage::start(&self.shared.long_messages, *stream, size, partial)?)
+                self.roles.keep_long_message(LongMessage::start(&self.shared.long_messages, stream, size, partial)?)
             }
             None => return Some(data.len() - partial.len()),
         }
@@ -135,18 +111,15 @@ impl Phone {
     }
 
     /// Forgets a stream. With `finish`, its FIN follows every message and record sent to it so far.
-    fn forget(&mut self, index: usize, finish: bool) {
-        let (stream, role) = self.streams.swap_remove(index);
-        match role {
-            Role::Room(room) => {
-                self.long_messages.retain(|message| message.stream() != stream);
-                self.shared.rooms.leave(&room, &self.recipient(stream));
-                if finish {
-                    let _ = self.connection.finish(stream);
-                }
+    fn forget(&mut self, stream: StreamId, finish: bool) {
+        if let Some(room) = self.roles.room(stream) {
+            self.shared.rooms.leave(room, &self.recipient(stream));
+            if finish {
+                let _ = self.connection.finish(stream);
             }
-            Role::Tick => self.shared.ticker.stop(self.recipient(stream), finish),
-            Role::Echo | Role::Download { .. } => {}
+        }
+        if self.roles.remove(stream) == Some(Role::Tick) {
+            self.shared.ticker.stop(self.recipient(stream), finish);
         }
     }
 
@@ -154,16 +127,14 @@ impl Phone {
     fn abandon(&mut self, connection: &mut Turn<'_>, stream: StreamId, code: u64) {
         connection.reset(stream, code);
         connection.stop(stream, code);
-        if let Some(index) = self.find(stream) {
-            self.forget(index, false);
-        }
+        self.forget(stream, false);
     }
 
     /// The phone will send no more on a stream. A download goes on regardless.
-    fn on_phone_done(&mut self, index: usize) {
-        match &mut self.streams[index].1 {
-            Role::Download { left: 1.., phone_is_done, .. } => *phone_is_done = true,
-            _ => self.forget(index, true),
+    fn on_phone_done(&mut self, stream: StreamId) {
+        match self.roles.download(stream) {
+            Some(Download { left: 1.., phone_is_done, .. }) => *phone_is_done = true,
+            _ => self.forget(stream, true),
         }
     }
 }
@@ -189,29 +160,28 @@ fn echo(connection: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> 
 
 impl Handler for Phone {
     fn on_data(&mut self, connection: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> usize {
-        let Some(index) = self.find(stream) else { return self.begin(connection, stream, data, fin) };
-        match self.streams[index].1 {
+        let Some(role) = self.roles.of(stream) else { return self.begin(connection, stream, data, fin) };
+        match role {
             Role::Echo => {
                 let (taken, is_over) = echo(connection, stream, data, fin);
                 if is_over {
-                    self.forget(index, false);
+                    self.forget(stream, false);
                 }
                 return taken;
             }
-            Role::Room(_) => match self.relay(connection, index, data) {
+            Role::Room => match self.relay(connection, stream, data) {
                 Some(taken) if !fin => return taken,
-                Some(_) => self.on_phone_done(index),
+                Some(_) => self.on_phone_done(stream),
                 None => self.abandon(connection, stream, harbor::CODE_TOO_SLOW),
             },
-            Role::Tick | Role::Download { .. } if fin => self.on_phone_done(index),
-            Role::Tick | Role::Download { .. } => {}
+            Role::Tick | Role::Download if fin => self.on_phone_done(stream),
+            Role::Tick | Role::Download => {}
         }
         data.len()
     }
 
     fn on_writable(&mut self, connection: &mut Turn<'_>, stream: StreamId) {
-        let Some(index) = self.find(stream) else { return };
-        let Role::Download { left: left @ 1.., phase, phone_is_done } = &mut self.streams[index].1 else { return };
+        let Some(Download { left: left @ 1.., phase, phone_is_done, .. }) = self.roles.download(stream) else { return };
         while *left > 0 {
             let wanted = usize::try_from(*left).unwrap_or(usize::MAX);
             let mut run = Bytes::from_static(harbor::pattern(u64::from(*phase), wanted));
@@ -224,14 +194,14 @@ impl Handler for Phone {
         }
         let _ = connection.finish(stream);
         if *phone_is_done {
-            self.forget(index, false);
+            self.forget(stream, false);
         }
     }
 
     fn on_read_failed(&mut self, connection: &mut Turn<'_>, stream: StreamId, error: ReadError) {
-        match (self.find(stream), error) {
+        match (self.roles.of(stream), error) {
             (_, ReadError::Overflow) => self.abandon(connection, stream, harbor::CODE_TOO_SLOW),
-            (Some(index), _) if matches!(self.streams[index].1, Role::Download { .. }) => self.on_phone_done(index),
+            (Some(Role::Download), _) => self.on_phone_done(stream),
             _ => self.abandon(connection, stream, CODE_ABANDONED),
         }
     }
@@ -248,10 +218,10 @@ impl Handler for Phone {
 /// Here and not in `on_closed`, so that even a panic leaves no seat or tick behind.
 impl Drop for Phone {
     fn drop(&mut self) {
-        while !self.streams.is_empty() {
-            self.forget(0, false);
+        while let Some(stream) = self.roles.first() {
+            self.forget(stream, false);
         }
     }
 }
 
-const _: () = assert!(size_of::<Phone>() <= 320, "a phone with 8 streams should fit five cache lines");
+const _: () = assert!(size_of::<Phone>() <= 160, "a phone with 8 streams and 2 rooms should fit a block of 160 bytes");
