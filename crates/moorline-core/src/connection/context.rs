@@ -4,6 +4,7 @@ use super::ids::Stamp;
 use super::recovery::SentPacket;
 use crate::endpoint::Key;
 use crate::keys::FleetKeys;
+use crate::tls::PeerInfo;
 use crate::wire::ConnectionId;
 use crate::{Endpoint, FormerSocket, Instant, Metrics, Outbox, Route, Service};
 use rand::rngs::StdRng;
@@ -31,6 +32,8 @@ pub(crate) struct Context {
     pub suspects_network: bool,
     pub silent_server: Option<SocketAddr>,
     pub former_outboxes: Vec<(FormerSocket, Outbox)>,
+    /// What the last full handshake established, and the last resumed one.
+    pub last_peers: [Arc<PeerInfo>; 2],
     /// Scratch space for processing an ACK.
     pub acked: Vec<SentPacket>,
 }
@@ -38,6 +41,15 @@ pub(crate) struct Context {
 impl Context {
     pub fn stamp(&self) -> Stamp {
         Stamp { config_id: self.keys.minting_config(), epoch: self.epoch, partition: self.partition as u16 }
+    }
+
+    /// Most of a server's peers are alike, and then need only one copy.
+    pub fn share(&mut self, peer: PeerInfo) -> Arc<PeerInfo> {
+        let last = &mut self.last_peers[usize::from(peer.resumed)];
+        if **last != peer {
+            *last = Arc::new(peer);
+        }
+        last.clone()
     }
 
     pub fn hint(&self, key: Key, route: Route, id: &[u8]) {

@@ -113,7 +113,7 @@ pub(crate) struct Connection {
     /// `None` while none waits.
     datagrams: Option<Box<Datagrams>>,
     tap: Option<Box<dyn Tap>>,
-    peer: Option<Box<PeerInfo>>,
+    peer: Option<Arc<PeerInfo>>,
 }
 
 impl Connection {

@@ -80,6 +80,7 @@ impl Partition {
                 epoch: first_epoch,
                 rng,
                 handshakes: HashMap::new(),
+                last_peers: Default::default(),
                 windows_may_grow: true,
                 has_time_to_spare: true,
                 suspects_network: false,

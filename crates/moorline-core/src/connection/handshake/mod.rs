@@ -211,7 +211,7 @@ impl Connection {
         cx.metrics.count(Metric::HandshakesCompleted);
         cx.metrics.add(Metric::HandshakesResumed, peer.resumed.into());
         tracing::debug!(remote = %self.path.route.remote, resumed = peer.resumed, "connection established");
-        (self.established, self.peer, handshake.has_new_keys) = (true, Some(Box::new(peer)), true);
+        (self.established, self.peer, handshake.has_new_keys) = (true, Some(cx.share(peer)), true);
         self.local_ids.set_peer_limit(self.side, handshake.peer_id_limit);
         epilogue.session = handshake.session.take().filter(|_| handshake.resumes);
         if self.side == Side::Server {

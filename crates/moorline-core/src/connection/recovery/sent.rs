@@ -200,7 +200,8 @@ impl SentPackets {
     }
 
     pub fn shrink(&mut self) {
-        self.in_flight.shrink_to(2 * self.in_flight.len());
+        // A power of two, as when it grows: allocators keep memory for each size in use.
+        self.in_flight.shrink_to(if self.is_empty() { 0 } else { (self.len() + 1).next_power_of_two() });
     }
 
     pub fn free_if_empty(&mut self) {

@@ -9,11 +9,15 @@ const GAPS_MAX: usize = 4096;
 /// A piece may leave a hole in the buffer of this many times its own size: a few lost packets.
 const HOLE_PER_BYTE: u64 = 4;
 
-/// Small buffers, which are many, grow in small steps. Large ones double, to save copying, but only
-/// to a power of two, as windows mostly are.
+/// Small buffers, which are many, grow in small steps. Above 8 KiB the steps are few, since allocators keep
+/// half a megabyte for each size in use. Large buffers double, to a power of two, as windows mostly are.
 fn capacity_for(len: usize) -> usize {
     let doubled = len.next_power_of_two();
-    if doubled <= 32 << 10 { len.next_multiple_of(doubled.div_ceil(8)) } else { doubled }
+    match doubled {
+        ..=0x2000 => len.next_multiple_of(doubled.div_ceil(8)),
+        0x2001..=0x8000 => len.next_multiple_of(0x2000),
+        _ => doubled,
+    }
 }
 
 /// Bytes are copied to their place in one buffer, so no packet is pinned, memory stays in
