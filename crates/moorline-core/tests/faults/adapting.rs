@@ -56,3 +56,17 @@ fn busy_connections_leave_a_partition_only_while_it_is_the_busier() {
     assert_eq!(on_first_after([810, 800]), at_first);
     assert!(on_first_after([950, 500]) <= at_first - 5);
 }
+
+#[test]
+fn acks_that_are_held_back_on_request_do_not_stretch_the_round_trip_of_a_path_that_gets_a_little_faster() {
+    let (mut world, _, server) = World::connected(|_| {});
+    let stream = world.open(&server);
+    send_messages(&mut world, &server, stream, 200);
+    world.one_way -= 50;
+    for _ in 0..10 {
+        send_messages(&mut world, &server, stream, 1);
+        world.run_for(500 * MS);
+    }
+    let rtt = world.stats(&server).rtt.as_micros() as Micros;
+    assert!((2 * world.one_way..=RTT).contains(&rtt), "{rtt} µs");
+}

@@ -40,8 +40,9 @@ impl Rtt {
             return;
         }
         (self.latest, self.min) = (first.latest, self.min.min(first.latest));
-        let plausible = Micros::from(self.latest - self.min) >= ack_delay;
-        let adjusted = self.latest - if plausible { ack_delay as u32 } else { 0 };
+        // Never below the minimum (RFC 9002 5.3). But if no delay counted then, a trip that beat the minimum by
+        // a microsecond would add all of a held ACK's 250 ms.
+        let adjusted = self.latest - ack_delay.min((self.latest - self.min).into()) as u32;
         self.variance = (3 * self.variance + self.smoothed.abs_diff(adjusted)) / 4;
         self.smoothed = (7 * self.smoothed + adjusted) / 8;
     }
