@@ -1,6 +1,9 @@
 use super::support::*;
 use crate::*;
 use std::net::SocketAddr;
+use std::sync::Mutex;
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::Duration;
 
 #[test]
 fn echoes_come_back_on_either_back_end_with_any_number_of_workers() {
@@ -133,4 +136,49 @@ mod linux {
             assert_eq!(cpus, Cpus::allowed().for_worker(worker));
         }
     }
+}
+
+/// In the turn after each arrival it reports how much it has read, and holds its worker until it is released.
+struct Staller {
+    read: usize,
+    reports: Sender<usize>,
+    releases: Receiver<()>,
+}
+
+impl Handler for Staller {
+    fn on_datagram(&mut self, connection: &mut Turn<'_>, _: &[u8]) {
+        self.read += 1;
+        connection.set_timer(Some(connection.now()));
+    }
+
+    fn on_data(&mut self, _: &mut Turn<'_>, _: StreamId, data: &[u8], _: bool) -> usize {
+        data.len()
+    }
+
+    fn on_timer(&mut self, _: &mut Turn<'_>) {
+        _ = (self.reports.send(self.read), self.releases.recv());
+    }
+}
+
+#[test]
+fn a_worker_that_was_stalled_reads_all_that_waits_before_it_answers_any() {
+    let ((reports, reported), (release, releases)) = (channel(), channel());
+    let staller = Mutex::new(Some(Staller { read: 0, reports, releases }));
+    let server = server().serve(ANY_PORT, move |_: &mut Turn<'_>| staller.lock().unwrap().take().unwrap()).unwrap();
+    // Dropped before the server, whose worker it would otherwise hold.
+    let release = release;
+    let client = client().bind(ANY_PORT).unwrap();
+    let phone = Phone::connect(&client, server.local_addr());
+    let send_alone = || {
+        let sent = || client.endpoint().total(Metric::DatagramsSent);
+        let before = sent();
+        phone.connection.send_datagram(vec![0].into()).unwrap();
+        eventually(|| sent() > before);
+    };
+    send_alone();
+    assert_eq!(reported.recv(), Ok(1));
+    (0..150).for_each(|_| send_alone());
+    std::thread::sleep(Duration::from_millis(300));
+    release.send(()).unwrap();
+    assert_eq!(reported.recv(), Ok(151));
 }

@@ -36,6 +36,9 @@ use std::time::{Duration, SystemTime};
 /// The batches that one turn takes from each socket.
 const ESTABLISHED_BATCHES: usize = 8;
 const HANDSHAKE_BATCHES: usize = 2;
+/// A worker that has not read for this long may have been stalled, and then takes up to a full socket at once.
+const STALL: Micros = 250_000;
+const BATCHES_AFTER_STALL: usize = 512;
 /// The outboxes that may be filled before the socket is read again.
 const RUNS_PER_BATCH: usize = 4;
 /// How long a stopping worker waits for a blocked socket to take the last closes.
@@ -65,6 +68,7 @@ pub(crate) struct Worker {
     pub relief: Option<Relief>,
     outbox: Outbox,
     now: Instant,
+    last_read: Instant,
     ready: Ready,
     rhythm: Rhythm,
     meter: LoadMeter,
@@ -85,6 +89,7 @@ impl Worker {
             relief: None,
             outbox: Outbox::default(),
             now,
+            last_read: now,
             ready: Ready::ALL,
             rhythm: Rhythm::default(),
             meter: LoadMeter::new(now),
@@ -154,7 +159,7 @@ impl Worker {
             !self.ready.handshake || (0..HANDSHAKE_BATCHES).any(|_| !self.receive(Lane::Handshake));
         let (mut drained, mut backlog) = (!self.ready.established, Backlog::None);
         for _ in 0..ESTABLISHED_BATCHES {
-            drained = drained || !self.receive(Lane::Established);
+            drained = drained || !self.receive_established();
             backlog = self.run_partition(drained);
             if drained {
                 break;
@@ -169,6 +174,13 @@ impl Worker {
             released |= rebinder.serve(self.now, &self.port, &mut self.partition, &mut self.outbox);
         }
         caught_up && handshakes_drained && handshakes_done && !released
+    }
+
+    /// After a stall, every ACK of an old packet would stretch its sender's round trip, and so its probe timeout, to
+    /// seconds. So all that waits is read first, and each peer gets one ACK, of its newest packet.
+    fn receive_established(&mut self) -> bool {
+        let was_stalled = self.now - std::mem::replace(&mut self.last_read, self.now) > STALL;
+        (0..if was_stalled { BATCHES_AFTER_STALL } else { 1 }).all(|_| self.receive(Lane::Established))
     }
 
     /// Returns whether more may wait.
