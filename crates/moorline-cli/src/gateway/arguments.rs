@@ -115,3 +115,16 @@ impl Arguments {
         Ok(config)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use clap::{Args, Command, FromArgMatches};
+
+    #[test]
+    fn streams_get_three_quarters_of_the_memory_budget() {
+        let command = Arguments::augment_args(Command::new("gateway"));
+        let arguments = Arguments::from_arg_matches(&command.get_matches_from(["gateway", "--memory-budget", "64MiB"]));
+        assert_eq!(arguments.unwrap().config().unwrap().memory_budget, 48 << 20);
+    }
+}

@@ -1,7 +1,7 @@
 //! Starting, reloading, draining and restarting a gateway.
 
 use crate::site::{Gateway, Site, assert_echoes, block_on, open};
-use moorline::{ConnectionError, ReadError, RecvToEndError, SendError};
+use moorline::{Code, ConnectionError, ReadError, RecvToEndError, SendError};
 use rustix::process::Signal;
 use std::fs;
 use std::net::{TcpListener, UdpSocket};
@@ -107,6 +107,32 @@ fn sigterm_closes_every_connection_explicitly_and_exits() {
         }
     });
     assert!(gateway.await_exit().success());
+}
+
+#[test]
+fn a_second_sigterm_ends_a_drain_at_once_and_still_tells_every_phone() {
+    let site = Site::new();
+    let (mut gateway, client) = (site.gateway("--drain-per-s 1 --drain-timeout 1h"), site.client());
+    block_on(async {
+        // The drain alone would take 50 s or more.
+        let mut phones = Vec::new();
+        for _ in 0..100 {
+            phones.push(gateway.connect(&client).await);
+            assert_echoes(phones.last().unwrap()).await;
+        }
+        gateway.signal(Signal::TERM);
+        gateway.await_log("draining");
+        gateway.signal(Signal::TERM);
+        assert!(gateway.await_exit().success());
+        let mut shut_down = 0;
+        for phone in &phones {
+            match phone.closed().await {
+                ConnectionError::PeerFailed(error) if error.code == Code::NO_ERROR => shut_down += 1,
+                other => assert!(matches!(other, ConnectionError::PeerClosed { code: 0, .. }), "{other}"),
+            }
+        }
+        assert!(shut_down > 0);
+    });
 }
 
 #[test]

@@ -100,6 +100,28 @@ fn a_member_that_does_not_read_is_reset_and_holds_nobody_up() {
 }
 
 #[test]
+fn unfinished_long_messages_get_a_quarter_of_the_memory_budget() {
+    let site = Site::new();
+    let (gateway, client) = (site.gateway("--memory-budget 1MiB"), site.client());
+    block_on(async {
+        let (message, mut speakers) = (framed(60_000), Vec::new());
+        for room in 0..5 {
+            let connection = gateway.connect(&client).await;
+            let (mut send, recv) = join(&connection, room).await;
+            // More than a stream's window, so the gateway has begun to gather it when this returns.
+            let sent = send.send_all(&message[..59_000]).await;
+            speakers.push((connection, send, recv, sent));
+        }
+        let (_connection, _send, mut recv, _) = speakers.pop().unwrap();
+        assert_eq!(read_error(&mut recv).await, ReadError::Reset(1));
+        for (_connection, mut send, mut recv, sent) in speakers {
+            sent.and(send.send_all(&message[59_000..]).await).and(send.finish()).unwrap();
+            assert_eq!(recv.recv_to_end(100).await.unwrap(), b"");
+        }
+    });
+}
+
+#[test]
 fn ticks_are_numbered_stamped_and_patterned_until_fin() {
     let site = Site::new();
     let (gateway, client) = (site.gateway(CHURN), site.client());

@@ -276,3 +276,25 @@ fn a_client_whose_server_restarted_before_confirming_is_reset() {
     world.restart_server(|_| {});
     world.expect(SECOND, |_| client.error() == Some(ConnectionError::Reset));
 }
+
+#[test]
+fn an_address_draws_a_thousand_resets_at_once_and_a_thousand_a_second_and_others_are_still_answered() {
+    let (mut world, client, _) = World::connected(|_| {});
+    world.lose(|_| true);
+    world.turn(&client, |turn| turn.ping());
+    let old = world.wire.last().unwrap().clone();
+    world[CLIENT].paused = true;
+    world.restart_server(|_| {});
+    let resets_for = |world: &mut World, from, copies: usize| {
+        world.wire.clear();
+        (0..copies).for_each(|_| world.deliver(Datagram { from, ..old.clone() }));
+        world.wire.iter().filter(|datagram| datagram.to == from).count()
+    };
+    assert_eq!(resets_for(&mut world, old.from, 1500), 1000);
+    assert_eq!(world[SERVER].count(Metric::ResetsLimited), 500);
+    assert_eq!(resets_for(&mut world, std::net::SocketAddr::new(old.from.ip(), 1), 10), 10);
+    world.run_for(SECOND / 4);
+    assert_eq!(resets_for(&mut world, old.from, 1500), 250);
+    world.run_for(5 * SECOND);
+    assert_eq!(resets_for(&mut world, old.from, 1500), 1000);
+}
