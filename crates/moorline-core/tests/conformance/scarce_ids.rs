@@ -144,3 +144,23 @@ fn a_client_stays_with_its_worker_until_it_has_an_id_and_for_good_if_it_may_not_
         assert_eq!(world.turn(&client, |turn| turn.partition()) == home, is_forbidden);
     }
 }
+
+#[test]
+fn a_client_that_scouts_neither_spends_its_last_id_on_a_probe_nor_stays_mute_without_one() {
+    for is_probed in [true, false] {
+        let (mut world, raw, client) = World::with_raw_server(|_| {}, |_| {});
+        world.issue_ids(raw, &[(1, 0), (2, 0)]);
+        let home = world[CLIENT].address;
+        (world[raw].acks, world[raw].answers_challenges) = (false, false);
+        world.turn(&client, |turn| turn.migrate(Some(ELSEWHERE)));
+        world[CLIENT].endpoint.network_changed();
+        world.run_for(RTT);
+        world.wire.clear();
+        let frame = if is_probed { Frame::PathChallenge(1) } else { world[raw].new_id(3, 3) };
+        world[raw].remote = home;
+        world[raw].send(&[frame]);
+        world.run_for(SECOND);
+        let was_used = |sequence| world.wire.iter().any(|datagram| datagram.is_for(&world[raw].id(sequence)));
+        assert_eq!((was_used(2), was_used(3)), (false, !is_probed));
+    }
+}

@@ -36,6 +36,10 @@ impl Connection {
     /// Lends the route an ID if it has none. That ends earlier loans, or probes could hold every spare.
     pub(super) fn borrow_id(&mut self, cx: &Context, route: Route, may_share: bool) -> Option<ConnectionId> {
         if self.id_of(route, may_share).is_none() {
+            // What a waiting move needs is not for lending.
+            if self.path.waiting_move().is_some() {
+                return None;
+            }
             self.end_loans(cx);
             let (sequence, end) = (self.peer_ids.take_unused()?, cx.now + self.validation_patience());
             let trial = self.path.trial();

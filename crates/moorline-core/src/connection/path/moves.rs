@@ -39,6 +39,9 @@ impl Connection {
     pub(super) fn try_move(&mut self, cx: &mut Context) {
         if self.has_id_to_spend() {
             self.make_move(cx);
+        } else if self.scouted_move().is_none() {
+            // Only retirements bring another ID now, so it cannot stay mute.
+            self.path.set_validated();
         }
     }
 
