@@ -130,8 +130,10 @@ impl Connection {
     /// The guard calls this when it takes the connection back.
     pub fn leave(&mut self) {
         self.publish();
-        if self.side == Side::Server && self.established {
-            self.epilogue.take_if(|epilogue| epilogue.is_acknowledged());
+        let is_serving = self.side == Side::Server && self.established;
+        if is_serving && self.epilogue.take_if(|epilogue| epilogue.is_acknowledged()).is_some() {
+            // A client has opened its first streams by now. After a restart, thousands do within one audit period.
+            self.streams.shrink(0);
         }
     }
 
@@ -287,7 +289,9 @@ impl Connection {
         }
         self.space.received.shrink();
         self.space.sent.shrink();
-        self.streams.audit() & self.audit_in_flight()
+        let right = self.streams.audit() & self.audit_in_flight();
+        self.streams.shrink(cx.endpoint.config().audit_period.as_millis().try_into().unwrap_or(u32::MAX) / 4);
+        right
     }
 
     /// Takes the connection out of the endpoint's tables.

@@ -68,8 +68,8 @@ impl Streams {
         self.allowance.take(len.min(send.credit()), if small { ceiling.small } else { ceiling.bulk })
     }
 
-    fn open_position(&self, id: StreamId) -> Result<usize, SendError> {
-        let position = self.position(id).ok_or(SendError::NotOpen)?;
+    fn open_position(&mut self, id: StreamId) -> Result<usize, SendError> {
+        let position = self.fetch(id).ok_or(SendError::NotOpen)?;
         self.table.streams()[position].send.check_open().map(|()| position)
     }
 

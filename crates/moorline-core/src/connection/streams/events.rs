@@ -38,7 +38,7 @@ impl Streams {
 
     fn free(&mut self, position: usize) {
         let id = self.table.streams()[position].id;
-        self.read_on_freed += self.table.streams()[position].receive.consumed();
+        self.read_elsewhere += self.table.streams()[position].receive.consumed();
         self.table.remove(position);
         if id.initiator() == self.side {
             self.ours[id.direction() as usize].on_freed();

@@ -21,7 +21,7 @@ impl Streams {
     }
 
     pub fn pace(&self) -> Pace {
-        let mut pace = Pace { waiting: 0, unfinished: 0, moved: self.sent + self.read_on_freed };
+        let mut pace = Pace { waiting: 0, unfinished: 0, moved: self.sent + self.read_elsewhere };
         for stream @ Stream { send, receive, .. } in self.table.streams() {
             // An application that cannot send its answer leaves the next request unread.
             let unread = if stream.is_waiting() { receive.footprint() } else { receive.held_behind_gap() };

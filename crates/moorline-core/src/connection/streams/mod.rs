@@ -14,6 +14,7 @@ mod holdings;
 mod receive;
 mod send;
 mod send_buffer;
+mod shelf;
 mod strays;
 mod stream;
 mod table;
@@ -36,6 +37,7 @@ use counts::{Ours, Theirs};
 use departures::Departures;
 use receive::ReceiveHalf;
 use send::SendHalf;
+use shelf::Shelf;
 use stream::{Stream, Totals};
 use table::Table;
 
@@ -69,8 +71,9 @@ pub(crate) struct Streams {
     /// our unidirectional ones, and its own.
     window: u32,
     peer_windows: [u64; 3],
-    /// The bytes that were read on streams since freed.
-    read_on_freed: u64,
+    /// The bytes that were read on streams that are freed or shelved.
+    read_elsewhere: u64,
+    shelf: Shelf,
 }
 
 /// What one stream waits for.
@@ -108,7 +111,8 @@ impl Streams {
             theirs: [Theirs::new(config.bidirectional_streams), Theirs::new(config.unidirectional_streams)],
             window: config.stream_window,
             peer_windows: [0; 3],
-            read_on_freed: 0,
+            read_elsewhere: 0,
+            shelf: Shelf::default(),
         }
     }
 
@@ -129,9 +133,16 @@ impl Streams {
         Some(self.recent[0] as usize).filter(is_there).or_else(|| self.table.position(id))
     }
 
+    /// The same for a stream that is about to be used, and may have to come off the shelf.
+    #[inline]
+    fn fetch(&mut self, id: StreamId) -> Option<usize> {
+        self.position(id).or_else(|| self.unshelve(id))
+    }
+
     /// The only way to change a stream. Returns `None` if it is not open.
     fn update<R>(&mut self, id: StreamId, change: impl FnOnce(&mut Stream) -> R) -> Option<R> {
-        Some(self.update_at(self.position(id)?, change))
+        let position = self.fetch(id)?;
+        Some(self.update_at(position, change))
     }
 
     #[inline]
@@ -175,7 +186,7 @@ impl Streams {
     }
 
     fn update_all(&mut self, mut change: impl FnMut(&mut Stream)) {
-        (0..self.len()).for_each(|position| self.update_at(position, &mut change));
+        (0..self.table.streams().len()).for_each(|position| self.update_at(position, &mut change));
     }
 
     fn get(&self, id: StreamId) -> Option<&Stream> {
@@ -189,7 +200,8 @@ impl Streams {
             id,
             send: SendHalf::new((ours || both_ways).then_some(peer_window)),
             receive: ReceiveHalf::new((!ours || both_ways).then_some(self.window), self.growth.now_ms),
-            waiting_since: 0,
+            waiting_since: self.growth.now_ms,
+            was_shelved: false,
         });
     }
 
@@ -200,7 +212,7 @@ impl Streams {
     }
 
     pub fn len(&self) -> usize {
-        self.table.streams().len()
+        self.table.streams().len() + self.shelf.len()
     }
 
     /// The memory that counts against the budget.
@@ -266,14 +278,14 @@ impl Streams {
 
     /// Frees everything, after the connection has ended.
     pub fn clear(&mut self) {
-        (self.table, self.totals, self.departures) = Default::default();
+        (self.table, self.shelf, self.totals, self.departures) = Default::default();
     }
 
     /// Recomputes what `update` maintains. Returns whether it was right, and repairs it if not.
     pub fn audit(&mut self) -> bool {
         let mut totals = Totals::default();
         let mut right = true;
-        for position in 0..self.len() {
+        for position in 0..self.table.streams().len() {
             let stream = &self.table.streams()[position];
             totals.replace(Totals::default(), stream.totals());
             right &= self.table.filed(position) == stream.interests();
@@ -287,8 +299,17 @@ impl Streams {
                 self.departures.push(stream.id, stream.totals().unsent as usize, false);
             }
         }
-        self.update_all(|stream| stream.send.free_if_empty());
-        self.table.shrink();
         right
+    }
+
+    /// Gives back the memory that is not in use, and most of that of streams untouched for `idle_ms`.
+    pub fn shrink(&mut self, idle_ms: u32) {
+        self.shelve(idle_ms);
+        for position in 0..self.table.streams().len() {
+            if self.table.streams()[position].send.has_spare_buffer() {
+                self.update_at(position, |stream| stream.send.free_if_empty());
+            }
+        }
+        self.table.shrink();
     }
 }

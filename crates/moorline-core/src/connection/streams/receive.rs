@@ -59,6 +59,16 @@ pub(super) struct ReceiveHalf {
     pub defers_credit: bool,
 }
 
+/// All there is to a half that holds nothing and owes nothing.
+pub(super) struct RestingReceive {
+    consumed: u32,
+    limit: u32,
+    window: u32,
+    probation: u8,
+    is_open: bool,
+    defers_credit: bool,
+}
+
 /// When and how far windows may grow.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Growth {
@@ -93,6 +103,24 @@ impl ReceiveHalf {
             owes_stop: false,
             defers_credit: false,
         }
+    }
+
+    pub fn resting(&self) -> Option<RestingReceive> {
+        let Self { window, probation, defers_credit, .. } = *self;
+        let is_open = self.reader == Reader::Current && !self.size_is_final && !self.has_control();
+        let holds_nothing = self.consumed == self.highest && self.withheld == 0 && self.rare.is_none();
+        let (consumed, limit) = (self.consumed.try_into().ok()?, self.limit.try_into().ok()?);
+        let resting = RestingReceive { consumed, limit, window, probation, is_open, defers_credit };
+        ((is_open || self.is_over()) && holds_nothing).then_some(resting)
+    }
+
+    pub fn from_resting(resting: RestingReceive, now_ms: u32) -> Self {
+        let RestingReceive { consumed, limit, window, probation, is_open, defers_credit } = resting;
+        let (consumed, limit) = (consumed.into(), limit.into());
+        // A window that has lain idle is not what limits the peer.
+        let long_ago = now_ms.wrapping_sub(u32::MAX / 2);
+        let blank = Self::new(is_open.then_some(window), long_ago);
+        Self { consumed, highest: consumed, limit, probation, defers_credit, ..blank }
     }
 
     fn assembler(&self) -> Option<&Assembler> {

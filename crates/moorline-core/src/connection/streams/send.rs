@@ -42,6 +42,22 @@ pub(super) struct SendHalf {
     pub priority: i8,
 }
 
+/// All there is to a half that holds nothing and owes nothing.
+pub(super) struct RestingSend {
+    sent: u32,
+    limit: u32,
+    priority: i8,
+    is_open: bool,
+}
+
+impl From<RestingSend> for SendHalf {
+    fn from(RestingSend { sent, limit, priority, is_open }: RestingSend) -> Self {
+        let (sent, limit) = (sent.into(), limit.into());
+        let buffer = SendBuffer::starting_at(sent);
+        Self { buffer, sent, accepted: sent, limit, priority, ..Self::new(is_open.then_some(limit)) }
+    }
+}
+
 impl SendHalf {
     /// `limit` is `None` where only the peer sends.
     pub fn new(limit: Option<u64>) -> Self {
@@ -57,6 +73,13 @@ impl SendHalf {
             writer_waits: false,
             priority: 0,
         }
+    }
+
+    pub fn resting(&self) -> Option<RestingSend> {
+        let is_open = self.state == State::Open;
+        let rests = (is_open || self.is_over()) && self.held() == 0 && !self.writer_waits && self.rare.is_none();
+        let (sent, limit) = (self.sent.try_into().ok()?, self.limit.try_into().ok()?);
+        rests.then_some(RestingSend { sent, limit, priority: self.priority, is_open })
     }
 
     pub fn prefetch(&self) {
@@ -278,6 +301,10 @@ impl SendHalf {
         if self.state == State::Finished(Notice::Acked) && self.buffer.len() == 0 {
             self.state = State::Done;
         }
+    }
+
+    pub fn has_spare_buffer(&self) -> bool {
+        self.buffer.is_spare()
     }
 
     pub fn free_if_empty(&mut self) {

@@ -75,6 +75,10 @@ impl Bulk {
 }
 
 impl SendBuffer {
+    pub fn starting_at(offset: u64) -> Self {
+        Self { start: offset, end: offset, ..Self::default() }
+    }
+
     pub fn prefetch(&self) {
         if self.tail.capacity() > 0 {
             prefetch_after(&self.tail, PREFETCHED_MAX.min(self.tail.capacity() - self.tail.len()));
@@ -185,6 +189,11 @@ impl SendBuffer {
         }
     }
 
+    /// Whether it is empty, and still has memory.
+    pub fn is_spare(&self) -> bool {
+        self.len() == 0 && self.tail.capacity() > 0
+    }
+
     pub fn free_if_empty(&mut self) {
         if self.len() == 0 {
             self.discard();
@@ -193,7 +202,7 @@ impl SendBuffer {
 
     /// Frees every byte.
     pub fn discard(&mut self) {
-        *self = Self { start: self.end, end: self.end, ..Self::default() };
+        *self = Self::starting_at(self.end);
     }
 }
 

@@ -9,8 +9,10 @@ pub(super) struct Stream {
     pub id: StreamId,
     pub send: SendHalf,
     pub receive: ReceiveHalf,
-    /// When it last sent, or began to have something to send, in milliseconds.
+    /// When it last sent, or began to have something to send, in milliseconds. With nothing to send, when it
+    /// last changed.
     pub waiting_since: u32,
+    pub was_shelved: bool,
 }
 
 impl Stream {

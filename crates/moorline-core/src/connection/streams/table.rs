@@ -2,7 +2,7 @@
 
 use super::Stream;
 use crate::StreamId;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 /// Why a stream needs attention.
 #[derive(Clone, Copy)]
@@ -70,7 +70,8 @@ impl Table {
         &mut self.streams[position]
     }
 
-    pub fn insert(&mut self, stream: Stream) {
+    /// Returns its position.
+    pub fn insert(&mut self, stream: Stream) -> usize {
         let position = self.streams.len();
         if position == self.streams.capacity() {
             // Doubling would waste a quarter of a typical connection's memory.
@@ -82,6 +83,18 @@ impl Table {
         let (Ok(at) | Err(at)) = self.search(stream.id);
         self.index.insert(at, Tagged::new(stream.id, position));
         self.streams.push(stream);
+        position
+    }
+
+    /// Positions change if any stream goes.
+    pub fn retain(&mut self, keep: impl FnMut(&Stream) -> bool) {
+        self.streams.retain(keep);
+        if self.streams.len() < self.index.len() {
+            self.index = self.streams.iter().zip(0..).map(|(stream, at)| Tagged::new(stream.id, at)).collect();
+            self.index.sort_unstable_by_key(|entry| entry.id());
+            self.marks = smallvec![[0; 4]; self.streams.len().div_ceil(64)];
+            (0..self.streams.len()).for_each(|position| self.file(position, self.streams[position].interests()));
+        }
     }
 
     /// The last stream takes the freed position.
@@ -131,7 +144,7 @@ impl Table {
     }
 
     pub fn shrink(&mut self) {
-        self.streams.shrink_to(self.streams.len() + 1 + self.streams.len() / 8);
+        self.streams.shrink_to(self.streams.len() + self.streams.len() / 8);
         self.index.shrink_to_fit();
         self.marks.shrink_to_fit();
     }

@@ -1,0 +1,177 @@
+//! Streams that nobody has used for a while, in a fifth of the memory.
+//!
+//! A phone keeps most of its streams open and says nothing on them. The auditor takes those out of the
+//! table, and the first use of one puts it back. A shelved stream holds no bytes and waits for nothing,
+//! so it is in no set and no total.
+
+use super::receive::{ReceiveHalf, RestingReceive};
+use super::send::{RestingSend, SendHalf};
+use super::{Stream, Streams};
+use crate::StreamId;
+
+/// A stream that has once come back must be idle this many times as long, so that a slow heartbeat never pays.
+const PATIENCE_AFTER_RETURN: u32 = 16;
+
+/// Its numbers have 32 bits. The rare stream that has outgrown them stays in the table.
+struct Shelved {
+    id: u32,
+    /// `None` once it has gone back. Closing the hole would cost a copy of the shelf for each stream.
+    halves: Option<(RestingSend, RestingReceive)>,
+}
+
+impl Shelved {
+    fn of(stream: &Stream) -> Option<Self> {
+        let halves = Some((stream.send.resting()?, stream.receive.resting()?));
+        (!stream.is_over()).then_some(Self { id: stream.id.0.try_into().ok()?, halves })
+    }
+}
+
+/// Sorted by ID.
+#[derive(Default)]
+pub(super) struct Shelf(Box<[Shelved]>);
+
+impl Shelf {
+    pub fn len(&self) -> usize {
+        self.0.iter().filter(|shelved| shelved.halves.is_some()).count()
+    }
+
+    fn take(&mut self, id: StreamId) -> Option<(RestingSend, RestingReceive)> {
+        let at = self.0.binary_search_by_key(&id.0, |shelved| shelved.id.into()).ok()?;
+        self.0[at].halves.take()
+    }
+
+    fn add(&mut self, newcomers: &mut Vec<Shelved>) {
+        newcomers.extend(std::mem::take(&mut self.0).into_iter().filter(|shelved| shelved.halves.is_some()));
+        newcomers.sort_unstable_by_key(|shelved| shelved.id);
+        self.0 = newcomers.drain(..).collect();
+    }
+}
+
+impl Streams {
+    /// Shelves the streams that are at rest, and have not been touched for `idle_ms`.
+    pub(super) fn shelve(&mut self, idle_ms: u32) {
+        let mut newcomers = Vec::new();
+        self.table.retain(|stream| {
+            let patience_ms = if stream.was_shelved { idle_ms.saturating_mul(PATIENCE_AFTER_RETURN) } else { idle_ms };
+            let is_idle = self.growth.now_ms.wrapping_sub(stream.waiting_since) >= patience_ms;
+            let Some(shelved) = is_idle.then(|| Shelved::of(stream)).flatten() else { return true };
+            self.read_elsewhere += stream.receive.consumed();
+            newcomers.push(shelved);
+            false
+        });
+        if !newcomers.is_empty() {
+            self.shelf.add(&mut newcomers);
+        }
+    }
+
+    /// Puts a stream back in the table if it is on the shelf, and returns its position.
+    #[cold]
+    pub(super) fn unshelve(&mut self, id: StreamId) -> Option<usize> {
+        let (send, receive) = self.shelf.take(id)?;
+        let (send, receive) = (SendHalf::from(send), ReceiveHalf::from_resting(receive, self.growth.now_ms));
+        self.read_elsewhere -= receive.consumed();
+        Some(self.table.insert(Stream { id, send, receive, waiting_since: self.growth.now_ms, was_shelved: true }))
+    }
+}
+
+const _: () = assert!(size_of::<Shelved>() == 32);
+
+#[cfg(test)]
+mod tests {
+    use super::super::{Room, Source};
+    use super::*;
+    use crate::connection::recovery::{FrameSink, SentFrame};
+    use crate::wire::TransportParameters;
+    use crate::{Code, Side, TransportConfig};
+
+    const ROOM: Room = Room { free: 10_000, beyond: 0, idle: true };
+    const IDLE_MS: u32 = 100;
+    const IDS: [StreamId; 3] = [StreamId(0), StreamId(4), StreamId(8)];
+
+    /// A server with the client's first three streams, on each of which either end may send 10 bytes.
+    fn streams() -> Streams {
+        let mut streams = Streams::new(Side::Server, &TransportConfig { stream_window: 10, ..Default::default() });
+        streams.set_peer_limits(&TransportParameters {
+            initial_max_data: 10_000,
+            initial_max_stream_data_bidi_local: 10,
+            ..Default::default()
+        });
+        while streams.open_implied(IDS[2], Side::Client).unwrap().is_some() {}
+        streams
+    }
+
+    fn receive(streams: &mut Streams, id: StreamId, offset: u64, data: &[u8]) -> Vec<u8> {
+        let (fresh, fin) = streams.on_data(id, offset, data, false).unwrap().unwrap();
+        streams.after_direct_read(id, fresh, fresh.len(), fin);
+        fresh.to_vec()
+    }
+
+    /// Returns the offset and length of what left.
+    fn send(streams: &mut Streams, id: StreamId, data: &[u8]) -> (u64, u16) {
+        streams.send(id, &Source::Borrowed(data), ROOM).unwrap();
+        let mut packet = [0; 100];
+        let mut sink = FrameSink::new(&mut packet);
+        streams.write_frames(&mut sink);
+        let range = |frame: &SentFrame| match *frame {
+            SentFrame::Stream { offset, len, .. } => Some((offset, len)),
+            _ => None,
+        };
+        sink.frames.iter().find_map(range).unwrap()
+    }
+
+    /// Returns the streams left in the table.
+    fn shrink_after(streams: &mut Streams, ms: u32) -> Vec<StreamId> {
+        streams.growth.now_ms += ms;
+        streams.shrink(IDLE_MS);
+        assert!(streams.audit());
+        streams.table.streams().iter().map(|stream| stream.id).collect()
+    }
+
+    #[test]
+    fn a_shelved_stream_goes_on_from_its_offsets_within_its_limits() {
+        let mut streams = streams();
+        receive(&mut streams, IDS[1], 0, b"abc");
+        send(&mut streams, IDS[1], b"1234");
+        streams.on_data_settled(IDS[1], 0..4, false, true);
+        let moved = streams.pace().moved;
+        shrink_after(&mut streams, IDLE_MS);
+        assert_eq!(shrink_after(&mut streams, IDLE_MS), []);
+        assert_eq!((streams.len(), streams.pace().moved), (3, moved));
+
+        assert_eq!(receive(&mut streams, IDS[1], 1, b"bcd"), b"d");
+        assert_eq!((streams.len(), streams.pace().moved), (3, moved + 1));
+        assert_eq!(send(&mut streams, IDS[1], b"0123456789"), (4, 6));
+        assert_eq!(streams.on_data(IDS[0], 10, b"x", false).unwrap_err().code, Code::FLOW_CONTROL_ERROR);
+    }
+
+    #[test]
+    fn a_stream_that_holds_bytes_stays_in_the_table() {
+        let mut streams = streams();
+        send(&mut streams, IDS[1], b"1234");
+        assert_eq!(streams.on_data(IDS[2], 1, b"b", false).unwrap(), None);
+        assert_eq!(shrink_after(&mut streams, IDLE_MS), IDS[1..]);
+    }
+
+    #[test]
+    fn a_stream_that_came_back_waits_longer_before_it_goes_again() {
+        let mut streams = streams();
+        assert_eq!(shrink_after(&mut streams, IDLE_MS - 1), IDS);
+        assert_eq!(shrink_after(&mut streams, 1), []);
+        receive(&mut streams, IDS[0], 0, b"a");
+        assert_eq!(shrink_after(&mut streams, PATIENCE_AFTER_RETURN * IDLE_MS - 1), IDS[..1]);
+        assert_eq!(shrink_after(&mut streams, 1), []);
+        assert_eq!(receive(&mut streams, IDS[0], 0, b"ab"), b"b");
+    }
+
+    #[test]
+    fn a_stream_that_ends_after_it_came_back_is_gone_for_good() {
+        let mut streams = streams();
+        shrink_after(&mut streams, IDLE_MS);
+        streams.finish(IDS[0]).unwrap();
+        streams.on_data_settled(IDS[0], 0..0, true, true);
+        streams.on_reset(IDS[0], 0, 0).unwrap();
+        while streams.next_event().is_some() {}
+        assert_eq!(streams.len(), 2);
+        assert_eq!(streams.on_data(IDS[0], 0, b"a", false).unwrap(), None);
+    }
+}
