@@ -36,6 +36,8 @@ fn a_fixed_set_of_seeds_keeps_every_promise_and_reaches_the_rare_events() {
         "retries_sent_total",
         "handshakes_refused_total",
         "stream_overflows_total",
+        "datagrams_dropped_total{cause=\"overload\"}",
+        "scouted before spending the last ID",
     ];
     for event in events {
         let is_reached = reports.iter().any(|report| report.reached.get(event).is_some_and(|&times| times > 0));

@@ -152,7 +152,7 @@ impl Connection {
         let opened = match (level, &mut self.keys, &mut self.handshake) {
             // 1-RTT packets wait until the handshake is complete (RFC 9001 5.7).
             (Level::OneRtt, Some(keys), _) if self.established => {
-                keys.open(packet, number_offset, self.space.received.expected(), cx.now, self.recovery.probe_timeout())?
+                keys.open(packet, number_offset, self.space.received.expected(), cx.now, self.recovery.key_timeout())?
             }
             (_, _, Some(handshake)) => match handshake.levels.get(level as usize) {
                 Some(Some(early)) => early.keys.open(packet, number_offset, early.space.received.expected()),

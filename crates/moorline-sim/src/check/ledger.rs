@@ -153,6 +153,7 @@ pub(super) struct Machine {
     /// When it last came up. `NEVER` while it is down.
     pub down_until: Instant,
     pub strained_until: Instant,
+    pub shed_until: Instant,
     pub wall_clock_stepped_at: Instant,
     pub shut_down_at: Instant,
     /// `NEVER` while it drains.

@@ -191,6 +191,8 @@ impl Checker {
             HostEvent::Backlogged => machine.down_until = machine.down_until.max(now),
             HostEvent::Strained(true) => machine.strained_until = Instant::NEVER,
             HostEvent::Strained(false) => machine.strained_until = machine.strained_until.min(now),
+            HostEvent::Shedding(true) => machine.shed_until = Instant::NEVER,
+            HostEvent::Shedding(false) => machine.shed_until = machine.shed_until.min(now),
             HostEvent::WallClockStepped => machine.wall_clock_stepped_at = now,
             HostEvent::ShuttingDown => (machine.shut_down_at, machine.down_until) = (Instant::NEVER, Instant::NEVER),
             HostEvent::Draining => {
@@ -267,8 +269,13 @@ impl Checker {
         self.latest(end, |machine| machine.down_until)
     }
 
+    /// Shedding excuses a dropped packet and a delay, but no timeout.
+    fn dropped_until(&self, end: End) -> Instant {
+        self.latest(end, |machine| machine.down_until.max(machine.shed_until))
+    }
+
     fn troubled_until(&self, end: End) -> Instant {
-        self.down_until(end).max(self.pair(end).troubled_at)
+        self.dropped_until(end).max(self.pair(end).troubled_at)
     }
 
     fn harmed_until(&self, end: End) -> Instant {

@@ -118,6 +118,8 @@ pub(crate) enum HostEvent<'a> {
     Killed,
     /// Whether it has reason to turn newcomers away.
     Strained(bool),
+    /// Whether it may drop packets of talkative connections unopened.
+    Shedding(bool),
     Draining,
     ShuttingDown,
     WallClockStepped,

@@ -12,8 +12,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// Longer than any datagram takes that the network does not count as harmed.
 const TRANSIT_MAX: Micros = SECOND;
-/// The default of RFC 9000 18.2, which is what Moorline advertises.
-const MAX_ACK_DELAY: Micros = 25 * MS;
 /// A packet may be dropped once this many have passed it (RFC 9000 13.2.3).
 const REORDERING_MAX: u64 = 60;
 /// The full-size packets that surely fit in a connection's queue, which takes 256 KiB from other partitions.
@@ -42,6 +40,8 @@ pub(super) struct Wire {
     received: BTreeSet<u64>,
     acknowledged_until: u64,
     awaited_acknowledgement: u64,
+    /// Both ends have the same.
+    advertised_ack_delay: Micros,
     max_ack_delay: Micros,
     challenges: Vec<(Route, u64, Instant)>,
     /// A client is trying a new address with scouts, and has yet to challenge it.
@@ -53,7 +53,7 @@ pub(super) struct Wire {
 }
 
 impl Wire {
-    pub fn new(host: HostId, side: Side) -> Self {
+    pub fn new(host: HostId, side: Side, max_ack_delay: Micros) -> Self {
         Self {
             host,
             side,
@@ -70,7 +70,8 @@ impl Wire {
             received: BTreeSet::new(),
             acknowledged_until: 0,
             awaited_acknowledgement: 0,
-            max_ack_delay: MAX_ACK_DELAY,
+            advertised_ack_delay: max_ack_delay,
+            max_ack_delay,
             challenges: Vec::new(),
             is_scouting: false,
             smoothed_rtt: None,
@@ -109,7 +110,7 @@ impl Wire {
             !is_acked && (sent_level != level || number + 3 > ack.largest)
         });
         if let Some(sent_at) = newest {
-            let delay = if self.smoothed_rtt.is_some() { (ack.delay << 3).min(MAX_ACK_DELAY) } else { 0 };
+            let delay = if self.smoothed_rtt.is_some() { (ack.delay << 3).min(self.advertised_ack_delay) } else { 0 };
             self.latest_rtt = (now - sent_at).saturating_sub(delay);
             self.longest_rtt = self.longest_rtt.max(now - sent_at);
             self.smoothed_rtt = Some(self.smoothed_rtt.map_or(self.latest_rtt, |old| (7 * old + self.latest_rtt) / 8));
@@ -326,7 +327,7 @@ impl Checker {
     pub(super) fn judge_decryption(&mut self, sender: End, since: Instant, number: u64) -> Verdict {
         let is_missing = self.party(sender).tap.and_then(|tap| self.wires[tap].undecrypted.remove(&number)).is_some();
         let is_excused = !self.party(sender.peer()).is_open()
-            || self.down_until(sender) >= since
+            || self.dropped_until(sender) >= since
             || self.wire(sender).is_some_and(|wire| number < wire.excused_below);
         demand!(!is_missing || is_excused, "P3 decrypt", "{sender}'s packet {number} arrived whole and was dropped");
         Ok(())

@@ -97,7 +97,8 @@ struct Taps(Recorder, HostId);
 impl TapFactory for Taps {
     fn open(&self, side: Side, _original_id: &[u8]) -> Option<Box<dyn Tap>> {
         let tap = self.0.with_checker(|checker| {
-            checker.wires.push(Wire::new(self.1, side));
+            let max_ack_delay = checker.terms.transport.max_ack_delay.as_micros() as u64;
+            checker.wires.push(Wire::new(self.1, side, max_ack_delay));
             checker.wires.len() - 1
         });
         self.0.remark(format_args!("  tap {tap} is a {side:?} on {:?}", self.1));

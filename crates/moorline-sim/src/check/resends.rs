@@ -10,8 +10,6 @@ use std::collections::BTreeMap;
 
 /// With this few packets in flight, one with new data may be repeated once.
 const THIN_PACKETS_MAX: usize = 8;
-/// After the handshake no probe timeout is shorter, since it includes the peer's ACK delay (RFC 9002 6.2.1).
-const PROBE_TIMEOUT_MIN: Micros = 20 * MS;
 /// The packet threshold of RFC 9002 6.1.1, and a number that the sender has skipped.
 const PASSED_MAX: u64 = 4;
 /// Two full datagrams (RFC 9002 6.2.4), and the rest of the packet whose frames fill the second.
@@ -81,7 +79,9 @@ impl Checker {
     pub(super) fn judge_resends(&mut self, tap: usize, end: End, number: u64, cargo: Cargo) -> Verdict {
         let (now, wire) = (self.now, &mut self.wires[tap]);
         let account = &mut wire.resends;
-        let timeout = if wire.is_confirmed { PROBE_TIMEOUT_MIN } else { MS };
+        // After the handshake a probe timeout includes the peer's ACK delay (RFC 9002 6.2.1).
+        let ack_delay = self.terms.transport.max_ack_delay.as_micros() as Micros;
+        let timeout = if wire.is_confirmed { ack_delay * 4 / 5 } else { MS };
         let is_unanswered = now - wire.last_received_at.max(account.probed_at) >= timeout;
         if is_unanswered || now - account.eliciting_at >= timeout {
             account.warranted += account.bytes_in_flight().min(PROBE_BYTES_MAX);

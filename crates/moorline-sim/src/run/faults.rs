@@ -182,9 +182,14 @@ impl Run {
 
     /// Loads partition `busy`, or all of them if there is no such partition.
     pub(super) fn report_load(&mut self, gateway: HostId, busy: usize, load: Load) {
+        let shed_permille = if load.overloaded { self.mix.shed_permille } else { 0 };
+        if shed_permille > 0 {
+            self.note_host(gateway, HostEvent::Shedding(true));
+        }
         self.world.visit_partitions(gateway, |partition, _, _| {
             if busy == partition.index() || busy == partition.endpoint().partitions() {
                 partition.set_load(load);
+                partition.set_shedding(shed_permille);
             }
         });
     }
@@ -193,7 +198,11 @@ impl Run {
         let is_last = !self.timeline.values().any(|step| matches!(step, Step::Relieve(other) if *other == gateway));
         if is_last {
             let load = Load { busy_permille: 0, queue_delay: 0, overloaded: false };
-            self.world.visit_partitions(gateway, |partition, _, _| partition.set_load(load));
+            self.world.visit_partitions(gateway, |partition, _, _| {
+                partition.set_load(load);
+                partition.set_shedding(0);
+            });
+            self.note_host(gateway, HostEvent::Shedding(false));
             if !self.process(gateway).is_draining {
                 self.note_host(gateway, HostEvent::Strained(false));
             }

@@ -41,6 +41,8 @@ pub(super) struct Mix {
     pub has_narrow_links: bool,
     /// Whether the auditor is asked at random moments too.
     pub is_audited_often: bool,
+    /// What an overloaded partition sheds.
+    pub shed_permille: u16,
 }
 
 pub(crate) fn pick<T: Clone>(rng: &mut StdRng, choices: &[T]) -> T {
@@ -65,7 +67,8 @@ impl<T: Copy> Weighted<T> {
 }
 
 impl Mix {
-    pub fn draw(rng: &mut StdRng) -> Self {
+    /// New choices come from `extra`, so that a seed that once failed keeps its calls and faults.
+    pub fn draw(rng: &mut StdRng, extra: &mut StdRng) -> Self {
         let is_silent = rng.random_bool(0.45);
         let gateways = pick(rng, &[1, 1, 2, 3]);
         let is_balanced = gateways > 1 && rng.random_bool(0.7);
@@ -98,7 +101,7 @@ impl Mix {
                 handshake_cost: pick(rng, &[100, 1_000]),
                 misrouted: pick(rng, &[0.0, 0.0, 0.05, 1.0]),
             },
-            config: draw_config(rng, is_silent),
+            config: draw_config(rng, extra, is_silent),
             is_balanced,
             offers_preferred_address: is_balanced && rng.random_bool(0.3),
             tls_pool_delay: pick(rng, &[None, None, None, None, Some(50), Some(80 * MS)]),
@@ -117,6 +120,7 @@ impl Mix {
             keeps_restart_hints: rng.random_bool(0.4),
             has_narrow_links: rng.random_bool(0.15),
             is_audited_often: rng.random_bool(0.3),
+            shed_permille: pick(extra, &[0, 300, 1000]),
         }
     }
 
@@ -132,9 +136,11 @@ impl Mix {
 /// More connections than any run makes, floods included.
 pub(super) const AMPLE: u32 = 1024;
 
-fn draw_config(rng: &mut StdRng, is_silent: bool) -> EndpointConfig {
+fn draw_config(rng: &mut StdRng, extra: &mut StdRng, is_silent: bool) -> EndpointConfig {
     let mut config = EndpointConfig::default();
     config.transport = draw_transport(rng, is_silent);
+    config.transport.max_ack_delay = Duration::from_millis(pick(extra, &[25, 25, 25, 3, 50, 50, 200]));
+    config.transport.imitate_nat = extra.random_bool(0.8);
     config.connections_max = if rng.random_bool(0.05) { 3 } else { AMPLE };
     config.handshakes_max = if rng.random_bool(0.1) { 4 } else { AMPLE };
     config.issue_address_tokens = rng.random_bool(0.7);
@@ -166,6 +172,5 @@ fn draw_transport(rng: &mut StdRng, is_silent: bool) -> TransportConfig {
     transport.update_keys_every_packets = pick(rng, &[3, 30, 4_000_000]);
     transport.datagram_size_max = pick(rng, &[1200, 1472, 1472]);
     transport.ecn = rng.random_bool(0.25);
-    transport.imitate_nat = true;
     transport
 }

@@ -92,7 +92,7 @@ fn fork(rng: &mut StdRng) -> StdRng {
 impl Run {
     fn new(seed: u64, is_traced: bool) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
-        let mix = Mix::draw(&mut rng);
+        let mix = Mix::draw(&mut rng, &mut StdRng::seed_from_u64(!seed));
         let mut world = World::new(rng.random());
         let threads = world.threads().clone();
         let recorder = Recorder::new(threads.clone(), mix.terms(), is_traced);

@@ -17,7 +17,7 @@ pub(super) const FLEET_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr
 const PUBLIC_PREFIX: u8 = 100;
 /// The ports that a NAT maps at a time: one for each of a phone's sockets.
 const PORT_BLOCK: u16 = 8;
-/// Less than any three probe timeouts, for which old keys are kept (RFC 9001 6.5).
+/// Less than old keys are ever kept for (RFC 9001 6.5).
 const JOSTLE_MAX: Micros = 30 * MS;
 /// A host whose datagrams wait longer than this in its sockets has more than its workers can carry.
 const BACKLOG_MIN: Micros = 10 * MS;

@@ -95,7 +95,7 @@ impl Connection {
             return;
         }
         if let Some(keys) = &mut self.keys {
-            keys.on_acked(ack.largest, now, recovery.probe_timeout());
+            keys.on_acked(ack.largest, now, recovery.key_timeout());
         }
         if let Some(ecn) = recovery.ecn.as_mut().filter(|_| advanced)
             && ecn.on_ack(acked.iter().filter(|packet| packet.ecn_marked).count() as u64, ack.ecn)

@@ -84,6 +84,11 @@ impl Recovery {
         self.rtt.probe_timeout() + self.ack_frequency.peer_delay()
     }
 
+    /// Old keys are kept for three of these. A short ACK delay must not make that less than reordering takes (P3).
+    pub fn key_timeout(&self) -> Micros {
+        self.probe_timeout().max(20 * MILLISECOND)
+    }
+
     /// Whether the next packet should ask for an immediate ACK.
     pub fn is_prompt_due(&self) -> bool {
         self.ack_frequency.is_prompt_due(self.usable_window(), self.rtt.smoothed())
