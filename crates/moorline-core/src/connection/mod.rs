@@ -112,9 +112,12 @@ pub(crate) struct Connection {
     epilogue: Option<Box<Epilogue>>,
     /// `None` while none waits.
     datagrams: Option<Box<Datagrams>>,
-    tap: Option<Box<dyn Tap>>,
+    /// Boxed twice, to take one word.
+    tap: Option<Box<Box<dyn Tap>>>,
     peer: Option<Arc<PeerInfo>>,
 }
+
+const _: () = assert!(size_of::<Connection>() <= 1280, "allocators would give each connection 1,536 bytes");
 
 impl Connection {
     /// The guard calls this before it lends the connection out.

@@ -118,7 +118,7 @@ impl Connection {
     }
 
     fn begin(&mut self, cx: &mut Context, handshake: Box<Handshake>, session: Result<Session, TransportError>) {
-        self.tap = cx.endpoint.taps().and_then(|taps| taps.open(self.side, &handshake.original_id));
+        self.tap = cx.endpoint.taps().and_then(|taps| taps.open(self.side, &handshake.original_id)).map(Box::new);
         self.handshake = Some(handshake);
         if let Err(error) = session.and_then(|session| self.start_tls(cx, Box::new(session))) {
             self.fail(cx, error);

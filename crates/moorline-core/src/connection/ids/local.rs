@@ -1,5 +1,6 @@
 //! The IDs that we have issued.
 
+use super::pending::Pending;
 use crate::connection::Context;
 use crate::connection::recovery::{FrameSink, SentFrame};
 use crate::endpoint::Key;
@@ -30,7 +31,7 @@ struct Announcement {
 }
 
 pub(crate) struct LocalIds {
-    unacknowledged: Vec<Announcement>,
+    unacknowledged: Pending<Announcement>,
     /// Sequence numbers that the peer has not retired, ascending. The IDs themselves need not be kept,
     /// since each names its connection.
     active: SmallVec<[u64; SERVER_ISSUES as usize]>,
@@ -114,7 +115,7 @@ impl LocalIds {
     }
 
     pub fn write_frames(&mut self, sink: &mut FrameSink<'_>) {
-        for Announcement { sequence, retire_prior_to, issued, unsent } in &mut self.unacknowledged {
+        for Announcement { sequence, retire_prior_to, issued, unsent } in self.unacknowledged.iter_mut() {
             let (sequence, retire_prior_to) = (*sequence, *retire_prior_to);
             let frame = Frame::NewConnectionId { sequence, retire_prior_to, id: issued.id, token: issued.token };
             if *unsent && sink.put(frame, SentFrame::NewId(sequence)) {
@@ -128,8 +129,5 @@ impl LocalIds {
             announcement.unsent |= announcement.sequence == sequence;
             !acked || announcement.sequence != sequence
         });
-        if self.unacknowledged.is_empty() {
-            self.unacknowledged = Vec::new();
-        }
     }
 }

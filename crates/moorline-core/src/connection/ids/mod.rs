@@ -2,6 +2,7 @@
 
 mod local;
 mod peer;
+mod pending;
 
 pub(crate) use local::{LocalIds, Stamp};
 pub(crate) use peer::PeerIds;

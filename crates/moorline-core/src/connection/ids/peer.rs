@@ -1,5 +1,6 @@
 //! The IDs that the peer has issued, and their reset tokens.
 
+use super::pending::Pending;
 use crate::connection::recovery::{FrameSink, SentFrame};
 use crate::range_set::RangeSet;
 use crate::wire::{ConnectionId, Frame, ResetToken};
@@ -37,9 +38,15 @@ struct Retirement {
 
 pub(crate) struct PeerIds {
     current: PeerId,
-    retiring: Vec<Retirement>,
+    retiring: Pending<Retirement>,
+    others: Box<Others>,
+}
+
+/// What only a change of ID needs.
+#[derive(Default)]
+struct Others {
     /// Ascending.
-    spare: Vec<PeerId>,
+    spare: SmallVec<[PeerId; PeerIds::LIMIT as usize - 1]>,
     retire_prior_to: u64,
     retired: RangeSet,
 }
@@ -49,9 +56,9 @@ impl PeerIds {
     pub const LIMIT: u64 = 4;
 
     pub fn new(id: ConnectionId) -> Self {
-        let (retiring, spare, retired) = Default::default();
+        let (retiring, others) = Default::default();
         let current = PeerId { sequence: 0, id, token: None, is_taken: true, is_used: true };
-        Self { current, retiring, spare, retire_prior_to: 0, retired }
+        Self { current, retiring, others }
     }
 
     pub fn current(&self) -> &ConnectionId {
@@ -60,7 +67,7 @@ impl PeerIds {
 
     /// Only the tokens of IDs that have been used, and are not retired, can reset the connection (RFC 9000 10.3.1).
     pub fn tokens(&self) -> SmallVec<[ResetToken; 2]> {
-        let held = self.spare.iter().chain([&self.current]).filter_map(PeerId::live_token);
+        let held = self.others.spare.iter().chain([&self.current]).filter_map(PeerId::live_token);
         held.chain(self.retiring.iter().filter_map(|it| it.token)).collect()
     }
 
@@ -70,21 +77,25 @@ impl PeerIds {
     }
 
     pub fn mark_used(&mut self, id: &ConnectionId) {
-        self.spare.iter_mut().chain([&mut self.current]).for_each(|it| it.is_used |= it.id == *id);
+        self.others.spare.iter_mut().chain([&mut self.current]).for_each(|it| it.is_used |= it.id == *id);
     }
 
     pub fn spare(&self, sequence: u64) -> Option<&ConnectionId> {
-        self.spare.iter().find(|spare| spare.sequence == sequence).map(|spare| &spare.id)
+        self.others.spare.iter().find(|spare| spare.sequence == sequence).map(|spare| &spare.id)
     }
 
     /// How many more routes can have an ID of their own. An empty ID links nothing, and never runs out.
     pub fn unused(&self) -> usize {
-        if self.current.id.is_empty() { usize::MAX } else { self.spare.iter().filter(|spare| !spare.is_taken).count() }
+        if self.current.id.is_empty() {
+            usize::MAX
+        } else {
+            self.others.spare.iter().filter(|spare| !spare.is_taken).count()
+        }
     }
 
     /// Sets a spare aside, and returns its sequence number.
     pub fn take_unused(&mut self) -> Option<u64> {
-        let spare = self.spare.iter_mut().find(|spare| !spare.is_taken)?;
+        let spare = self.others.spare.iter_mut().find(|spare| !spare.is_taken)?;
         spare.is_taken = true;
         Some(spare.sequence)
     }
@@ -108,28 +119,35 @@ impl PeerIds {
         if self.current.id.is_empty() {
             return Err(Code::PROTOCOL_VIOLATION.because("a new connection ID from a peer that uses none"));
         }
-        let twin =
-            self.spare.iter().copied().chain([self.current]).find(|known| known.sequence == sequence || known.id == id);
+        let twin = self
+            .others
+            .spare
+            .iter()
+            .copied()
+            .chain([self.current])
+            .find(|known| known.sequence == sequence || known.id == id);
         if twin.is_some_and(|twin| (twin.sequence, twin.id, twin.token) != (sequence, id, Some(token))) {
             return Err(Code::PROTOCOL_VIOLATION.because("a connection ID was issued twice, differently"));
         }
-        if twin.is_none() && !self.retired.contains(sequence) {
-            let at = self.spare.partition_point(|spare| spare.sequence < sequence);
-            self.spare.reserve_exact((Self::LIMIT as usize - 1).saturating_sub(self.spare.len()).max(1));
-            self.spare.insert(at, PeerId { sequence, id, token: Some(token), is_taken: false, is_used: false });
+        if twin.is_none() && !self.others.retired.contains(sequence) {
+            let at = self.others.spare.partition_point(|spare| spare.sequence < sequence);
+            self.others.spare.insert(at, PeerId { sequence, id, token: Some(token), is_taken: false, is_used: false });
         }
-        self.retire_prior_to = self.retire_prior_to.max(retire_prior_to);
-        while self.spare.first().is_some_and(|spare| spare.sequence < self.retire_prior_to) {
-            let outdated = self.spare.remove(0);
+        self.others.retire_prior_to = self.others.retire_prior_to.max(retire_prior_to);
+        while self.others.spare.first().is_some_and(|spare| spare.sequence < self.others.retire_prior_to) {
+            let outdated = self.others.spare.remove(0);
             self.retire(outdated);
         }
-        if self.current.sequence < self.retire_prior_to
+        if self.current.sequence < self.others.retire_prior_to
             && let Some(next) = self.take_unused()
         {
             let old = self.switch_to(next);
             self.retire_spare(old);
         }
-        if self.spare.len() as u64 >= Self::LIMIT || self.retiring.len().max(self.retired.len()) > RETIRING_MAX {
+        self.others.spare.shrink_to_fit();
+        if self.others.spare.len() as u64 >= Self::LIMIT
+            || self.retiring.len().max(self.others.retired.len()) > RETIRING_MAX
+        {
             return Err(Code::CONNECTION_ID_LIMIT_ERROR.because("too many connection IDs"));
         }
         Ok(())
@@ -137,35 +155,37 @@ impl PeerIds {
 
     /// Makes a spare current, and returns the sequence number of the old ID, which is then set aside in its turn.
     pub fn switch_to(&mut self, sequence: u64) -> u64 {
-        let at = self.spare.iter().position(|spare| spare.sequence == sequence).expect("it was set aside");
+        let at = self.others.spare.iter().position(|spare| spare.sequence == sequence).expect("it was set aside");
         let old = self.current.sequence;
-        std::mem::swap(&mut self.current, &mut self.spare[at]);
-        self.spare.sort_unstable_by_key(|spare| spare.sequence);
+        std::mem::swap(&mut self.current, &mut self.others.spare[at]);
+        self.others.spare.sort_unstable_by_key(|spare| spare.sequence);
         old
     }
 
     /// Lets another route have a spare that no packet has been sent to, or else retires it.
     pub fn give_back(&mut self, sequence: u64) {
-        match self.spare.iter_mut().find(|spare| spare.sequence == sequence) {
-            Some(spare) if !spare.is_used && sequence >= self.retire_prior_to => spare.is_taken = false,
+        match self.others.spare.iter_mut().find(|spare| spare.sequence == sequence) {
+            Some(spare) if !spare.is_used && sequence >= self.others.retire_prior_to => spare.is_taken = false,
             _ => self.retire_spare(sequence),
         }
     }
 
     pub fn retire_spare(&mut self, sequence: u64) {
-        if let Some(at) = self.spare.iter().position(|spare| spare.sequence == sequence) {
-            let spare = self.spare.remove(at);
+        if let Some(at) = self.others.spare.iter().position(|spare| spare.sequence == sequence) {
+            let spare = self.others.spare.remove(at);
             self.retire(spare);
         }
     }
 
     fn retire(&mut self, id: PeerId) {
         let sequence = id.sequence;
-        self.retired.insert(sequence..sequence + 1);
+        self.others.retired.insert(sequence..sequence + 1);
         self.retiring.push(Retirement { sequence, unsent: true, token: id.live_token() });
         // Frames that the peer gave up on leave holes for good. One that did come would be retired again.
-        if self.retired.len() > 8 && self.retired.first().is_some_and(|first| first.end <= self.retire_prior_to) {
-            self.retired.pop_first();
+        if self.others.retired.len() > 8
+            && self.others.retired.first().is_some_and(|first| first.end <= self.others.retire_prior_to)
+        {
+            self.others.retired.pop_first();
         }
     }
 
@@ -178,7 +198,7 @@ impl PeerIds {
     }
 
     pub fn write_frames(&mut self, sink: &mut FrameSink<'_>) {
-        for Retirement { sequence, unsent, token } in &mut self.retiring {
+        for Retirement { sequence, unsent, token } in self.retiring.iter_mut() {
             if *unsent && sink.put(Frame::RetireConnectionId(*sequence), SentFrame::RetireId(*sequence)) {
                 (*unsent, *token) = (false, None);
             }
@@ -190,8 +210,5 @@ impl PeerIds {
             *unsent |= *sequence == settled;
             !acked || *sequence != settled
         });
-        if self.retiring.is_empty() {
-            self.retiring = Vec::new();
-        }
     }
 }

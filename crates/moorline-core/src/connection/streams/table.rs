@@ -49,7 +49,7 @@ pub(super) struct Table {
     marks: SmallVec<[[u64; 4]; 1]>,
     streams: Vec<Stream>,
     /// Each stream's position, sorted by ID. Searching this touches no other stream's memory.
-    index: SmallVec<[Tagged; 10]>,
+    index: SmallVec<[Tagged; 6]>,
 }
 
 impl Table {
