@@ -102,7 +102,7 @@ impl Connection {
             }
             Frame::HandshakeDone => self.confirm(cx),
             Frame::NewConnectionId { sequence, retire_prior_to, id, token } => {
-                self.change_peer_id(cx, |ids| ids.on_new_id(sequence, retire_prior_to, id, token))?;
+                self.change_peer_id(cx, |ids| ids.on_new_id(us, sequence, retire_prior_to, id, token))?;
                 self.on_new_peer_id(cx);
             }
             Frame::RetireConnectionId(sequence) => self.local_ids.on_retired(sequence)?,

@@ -88,7 +88,7 @@ impl Connection {
             retry_source_connection_id: before_retry.map(|_| destination),
             stateless_reset_token: Some(first.token),
             preferred_address,
-            ..parameters::ours(&connection.config, !cx.siblings.is_empty())
+            ..parameters::ours(Side::Server, &connection.config, !cx.siblings.is_empty())
         };
         let mut handshake = Handshake::new(cx.now, &connection.config, first.id, original_id, keys);
         (handshake.peer_id, handshake.retry_id) = (Some(source), parameters.retry_source_connection_id);
@@ -106,7 +106,7 @@ impl Connection {
         let local_id = connection.local_ids.mint(cx, key).id;
         let parameters = TransportParameters {
             initial_source_connection_id: Some(local_id),
-            ..parameters::ours(&connection.config, false)
+            ..parameters::ours(Side::Client, &connection.config, false)
         };
         let keys = LevelKeys::initial(Side::Client, &original_id);
         let mut handshake = Handshake::new(cx.now, &connection.config, local_id, original_id, keys);

@@ -76,8 +76,17 @@ fn byte_at(stream: u64, offset: u64) -> Vec<Frame<'static>> {
 fn each_documented_bound_is_exact_and_has_its_error() {
     check_bound(Code::STREAM_LIMIT_ERROR, |_, excess| byte_at(1 + 4 * (127 + excess), 0));
     check_bound(Code::FLOW_CONTROL_ERROR, |_, excess| byte_at(1, 32_767 + excess));
-    check_bound(Code::CONNECTION_ID_LIMIT_ERROR, |raw, excess| (1..=3 + excess).map(|n| raw.new_id(n, 0)).collect());
+    check_bound(Code::CONNECTION_ID_LIMIT_ERROR, |raw, excess| (1..=7 + excess).map(|n| raw.new_id(n, 0)).collect());
     check_bound(Code::CONNECTION_ID_LIMIT_ERROR, |raw, excess| (1..=64 + excess).map(|n| raw.new_id(n, n)).collect());
+}
+
+#[test]
+fn a_server_holds_four_of_its_clients_ids_and_no_more() {
+    let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
+    world.issue_ids(raw, &[(1, 0), (2, 0), (3, 0)]);
+    assert_eq!(server.error(), None);
+    world.issue_ids(raw, &[(4, 0)]);
+    assert_eq!(server.failure(), Some(Code::CONNECTION_ID_LIMIT_ERROR));
 }
 
 #[test]

@@ -1,8 +1,11 @@
 //! What each end does to keep an unused ID for the path that will work, and what it does with none (RFC 9000 9.5).
 
 use crate::harness::*;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::time::Duration;
 
 const ELSEWHERE: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 9, 9, 9));
 
@@ -82,11 +85,13 @@ fn a_server_with_no_unused_id_never_follows_and_times_out_once_its_client_has() 
 }
 
 #[test]
-fn a_server_holds_more_of_a_clients_ids_than_it_gives() {
-    let (world, _, _) = World::connected(|_| {});
-    let is_new_id = |frame: &Frame<'_>| matches!(frame, Frame::NewConnectionId { .. });
-    let issued = |host| world.sent_by(host).flat_map(Datagram::frames).filter(is_new_id).count();
-    assert_eq!((issued(CLIENT), issued(SERVER)), (3, 2));
+fn a_server_gives_fewer_ids_than_it_holds_unless_its_client_offers_room_for_eight() {
+    for (limit, spares) in [(2, 1), (5, 2), (7, 2), (8, 4), (100, 4)] {
+        let (world, raw, _) = World::with_raw_client(|_| {}, |it| it.parameters.active_connection_id_limit = limit);
+        assert_eq!((world[raw].peer_ids.len() - 1, world[raw].peer_parameters.active_connection_id_limit), (spares, 4));
+    }
+    let (world, raw, _) = World::with_raw_server(|_| {}, |_| {});
+    assert_eq!((world[raw].peer_ids.len() - 1, world[raw].peer_parameters.active_connection_id_limit), (3, 8));
 }
 
 #[test]
@@ -163,4 +168,43 @@ fn a_client_that_scouts_neither_spends_its_last_id_on_a_probe_nor_stays_mute_wit
         let was_used = |sequence| world.wire.iter().any(|datagram| datagram.is_for(&world[raw].id(sequence)));
         assert_eq!((was_used(2), was_used(3)), (false, !is_probed));
     }
+}
+
+/// A phone that moves about twice a second, half of the time through its NAT, on a lossy path, while its server
+/// replaces its IDs and is paused once. Returns whether it survives.
+fn survives_roaming(seed: u64) -> bool {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let (mut world, client, server) = World::connected(|config| {
+        config.transport.imitate_nat = true;
+        config.rotate_reset_key_every = Duration::from_millis(500);
+    });
+    world[CLIENT].sees_local_address = true;
+    let stream = world.open(&client);
+    let (mut losses, mut burst) = (StdRng::seed_from_u64(!seed), 0u8);
+    world.set_link(move |_| {
+        burst = if losses.random_bool(0.02) { 2 } else { burst.saturating_sub(1) };
+        if burst > 0 { Fate::Lose } else { Fate::Pass }
+    });
+    for step in 0..500 {
+        world[SERVER].paused = (100..300).contains(&step);
+        if step % 10 == 0 {
+            world.turn(&client, move |turn| _ = turn.send(stream, &[0; 100]));
+        }
+        if step == 0 || rng.random_bool(0.02) {
+            world[CLIENT].address = world.new_address();
+            let (local, is_nat) = (Some(world[CLIENT].address.ip()), step > 0 && rng.random());
+            world.turn(&client, move |turn| if is_nat { turn.rebind_silently(local) } else { turn.migrate(local) });
+        }
+        world.run_for(10 * MS);
+    }
+    world.run_for(45 * SECOND);
+    client.error().is_none() && server.error().is_none()
+}
+
+#[test]
+fn a_roaming_phone_that_moves_again_within_a_round_trip_runs_out_of_ids_at_neither_end() {
+    // The first four exhaust a client that has only two spares, and the others its server.
+    let seeds = [216, 740, 1462, 1511, 7177, 8403, 9380].into_iter().chain(0..100);
+    let lost: Vec<_> = seeds.filter(|&seed| !survives_roaming(seed)).collect();
+    assert!(lost.is_empty(), "{lost:?}");
 }

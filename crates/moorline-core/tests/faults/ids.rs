@@ -24,16 +24,17 @@ fn ids_that_arrive_below_retire_prior_to_are_retired_once_and_never_used() {
 #[test]
 fn retirement_reaches_across_ids_that_have_not_arrived() {
     let (mut world, raw, client) = World::with_raw_server(|_| {}, |_| {});
-    assert_eq!(world[raw].peer_parameters.active_connection_id_limit, 4);
+    assert_eq!(world[raw].peer_parameters.active_connection_id_limit, 8);
     world[raw].received.clear();
-    world.issue_ids(raw, &[(7, 4), (4, 1), (5, 2), (6, 3), (1, 0), (2, 0), (3, 0)]);
-    assert_eq!(retired(&world[raw]), [0, 1, 2, 3]);
+    let sequences = [15].into_iter().chain(8..15).chain(1..8u64);
+    world.issue_ids(raw, &Vec::from_iter(sequences.map(|sequence| (sequence, sequence.saturating_sub(7)))));
+    assert_eq!(retired(&world[raw]), Vec::from_iter(0..8));
 
-    for _ in 0..3 {
+    for _ in 0..7 {
         world.turn(&client, |turn| turn.migrate(None));
         world.quieten();
     }
-    assert_eq!((used(&world[raw]), client.error()), ([4, 5, 6, 7].into(), None));
+    assert_eq!((used(&world[raw]), client.error()), ((8..16).collect(), None));
 }
 
 /// Fault: issuing past the peer's limit (RFC 9000 5.1.1, 19.16).

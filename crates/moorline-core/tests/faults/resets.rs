@@ -248,7 +248,7 @@ fn a_sibling_with_the_same_secret_never_gives_a_live_token_away() {
             let answers = answers_to(&mut world, sibling, &id, 100);
             assert!(answers.iter().all(|answer| ResetToken::tail_of(&answer.bytes) != token));
         }
-        assert_eq!(world[sibling].count(Metric::DatagramsReceived), 3);
+        assert_eq!(world[sibling].count(Metric::DatagramsReceived), 5);
     }
 }
 

@@ -73,7 +73,8 @@ pub struct Host {
     /// How many times a partition has gone round its loop.
     pub rounds: u64,
     pub service: Arc<Acceptor>,
-    is_server: bool,
+    /// Whether it learns which of its addresses a datagram came to. A server does.
+    pub sees_local_address: bool,
     workers: Vec<Worker>,
     sealed: Sealed,
     out: Outbox,
@@ -82,7 +83,7 @@ pub struct Host {
 impl Host {
     pub(super) fn new(address: SocketAddr, mut setup: EndpointSetup, service: Arc<Acceptor>) -> Self {
         let alarms: Vec<_> = (0..setup.partitions).map(|_| Arc::new(Alarm(true.into()))).collect();
-        let (sealed, is_server) = (Sealed::default(), setup.server.is_some());
+        let (sealed, sees_local_address) = (Sealed::default(), setup.server.is_some());
         setup.wakers = alarms.iter().map(|alarm| alarm.clone().into()).collect();
         setup.taps = Some(Arc::new(sealed.clone()));
         let (endpoint, partitions) = Endpoint::new(setup).unwrap();
@@ -100,7 +101,7 @@ impl Host {
             expected_panics: 0,
             rounds: 0,
             service,
-            is_server,
+            sees_local_address,
             workers: partitions.into_iter().zip(alarms).map(worker).collect(),
             sealed,
             out: Outbox::default(),
@@ -173,7 +174,7 @@ impl Host {
             .iter_mut()
             .map(|Datagram { from, to, ecn, bytes, .. }| Incoming {
                 bytes,
-                route: Route { remote: *from, local: self.is_server.then(|| to.ip()) },
+                route: Route { remote: *from, local: self.sees_local_address.then(|| to.ip()) },
                 ecn: *ecn,
             })
             .collect();

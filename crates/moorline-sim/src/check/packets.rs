@@ -311,7 +311,7 @@ impl Checker {
         if let Some(tap) = self.party(sender).tap.filter(|_| datagram.starts_with(&scout(&[], &[])[..5])) {
             self.wires[tap].is_scouting = true;
             self.disturb(sender, Fate::Jostled);
-            self.reach("scouted before spending the last ID");
+            self.reach("scouted before spending an ID");
         }
     }
 

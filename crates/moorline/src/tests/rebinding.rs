@@ -62,7 +62,7 @@ fn a_client_keeps_its_socket_through_an_outage() {
 }
 
 #[test]
-fn a_connection_that_runs_out_of_ids_stays_on_its_socket_until_it_has_another() {
+fn a_connection_that_moves_again_in_an_outage_stays_on_its_socket_until_the_server_answers() {
     for portable in [false, true] {
         let server = server().serve(ANY_PORT, echo).unwrap();
         let relay = relay(server.local_addr());
@@ -71,15 +71,15 @@ fn a_connection_that_runs_out_of_ids_stays_on_its_socket_until_it_has_another() 
         phone.expect_echo(100);
         relay.is_cut.store(true, Relaxed);
         let is_heard_from = |address| relay.seen.lock().unwrap().iter().any(|(from, _)| *from == address);
-        for _ in 0..2 {
-            client.rebind(ANY_PORT).unwrap();
-            eventually(|| is_heard_from(client.local_addr()));
-        }
-        let former = client.local_addr();
         client.rebind(ANY_PORT).unwrap();
+        eventually(|| is_heard_from(client.local_addr()));
+        let former = client.local_addr();
         phone.ask(100);
-        thread::sleep(Duration::from_millis(100));
-        assert!(!is_heard_from(client.local_addr()));
+        for _ in 0..6 {
+            client.rebind(ANY_PORT).unwrap();
+            thread::sleep(Duration::from_millis(100));
+            assert!(!is_heard_from(client.local_addr()));
+        }
 
         relay.is_cut.store(false, Relaxed);
         phone.expect_reply(100);

@@ -14,7 +14,7 @@ const IPV6_EXTRA: u16 = 20;
 const DATAGRAM_FRAME_SIZE_MAX: u64 = 65_535;
 
 /// `forwarded`: the peer's packets may have to fit in an envelope.
-pub(in crate::connection) fn ours(config: &TransportConfig, forwarded: bool) -> TransportParameters {
+pub(in crate::connection) fn ours(side: Side, config: &TransportConfig, forwarded: bool) -> TransportParameters {
     let envelope = if forwarded { ENVELOPE_OVERHEAD_V6 + usize::from(IPV6_EXTRA) } else { 0 };
     TransportParameters {
         max_idle_timeout_ms: micros(config.idle_timeout) / MILLISECOND,
@@ -27,7 +27,7 @@ pub(in crate::connection) fn ours(config: &TransportConfig, forwarded: bool) -> 
         initial_max_streams_uni: config.unidirectional_streams.into(),
         max_ack_delay_ms: config.max_ack_delay_ms(),
         min_ack_delay_us: Some(MIN_ACK_DELAY),
-        active_connection_id_limit: PeerIds::LIMIT,
+        active_connection_id_limit: PeerIds::limit(side),
         max_datagram_frame_size: if config.accept_datagrams { DATAGRAM_FRAME_SIZE_MAX } else { 0 },
         ..TransportParameters::default()
     }
@@ -69,7 +69,8 @@ impl Connection {
         self.recovery.peer_ack_delay_exponent = peer.ack_delay_exponent as u8;
         self.change_peer_id(cx, |ids| {
             ids.set_handshake_token(peer.stateless_reset_token);
-            peer.preferred_address.map_or(Ok(()), |preferred| ids.on_new_id(1, 0, preferred.id, preferred.token))
+            peer.preferred_address
+                .map_or(Ok(()), |preferred| ids.on_new_id(Side::Client, 1, 0, preferred.id, preferred.token))
         })
     }
 }

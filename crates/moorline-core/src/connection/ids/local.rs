@@ -1,5 +1,6 @@
 //! The IDs that we have issued.
 
+use super::PeerIds;
 use super::pending::Pending;
 use crate::connection::Context;
 use crate::connection::recovery::{FrameSink, SentFrame};
@@ -13,6 +14,9 @@ use smallvec::SmallVec;
 const SERVER_ISSUES: u64 = 3;
 /// A server needs an ID to follow each of those moves, and one more if a NAT rebinds a phone just as it changes ID.
 const CLIENT_ISSUES: u64 = 4;
+/// A client that offers as much room as ours gets two more. Others may move with each ID that they have before
+/// any answer, and so outrun the server's own spares.
+const SERVER_ISSUES_MAX: u64 = 5;
 
 /// What an ID depends on besides its connection. When any of it changes, the IDs are replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,7 +38,7 @@ pub(crate) struct LocalIds {
     unacknowledged: Pending<Announcement>,
     /// Sequence numbers that the peer has not retired, ascending. The IDs themselves need not be kept,
     /// since each names its connection.
-    active: SmallVec<[u64; SERVER_ISSUES as usize]>,
+    active: SmallVec<[u32; SERVER_ISSUES_MAX as usize]>,
     next_sequence: u64,
     retire_prior_to: u64,
     counter: u32,
@@ -52,7 +56,7 @@ impl LocalIds {
 
     /// Mints the next ID. The handshake carries the first ones itself.
     pub fn mint(&mut self, cx: &Context, key: Key) -> IssuedId {
-        self.active.push(self.next_sequence);
+        self.active.push(self.next_sequence as u32);
         self.next_sequence += 1;
         self.unlisted(cx, key)
     }
@@ -64,7 +68,11 @@ impl LocalIds {
 
     /// Allows spares, once the handshake is done.
     pub fn set_peer_limit(&mut self, side: Side, limit: u64) {
-        self.wanted = limit.min(if side == Side::Server { SERVER_ISSUES } else { CLIENT_ISSUES }) as u8;
+        self.wanted = match side {
+            Side::Client => limit.min(CLIENT_ISSUES),
+            Side::Server if limit >= PeerIds::limit(Side::Client) => SERVER_ISSUES_MAX,
+            Side::Server => limit.min(SERVER_ISSUES),
+        } as u8;
     }
 
     pub fn compare(&mut self, stamp: Stamp) {
@@ -77,11 +85,13 @@ impl LocalIds {
 
     /// One reissue waits for the last to finish (RFC 9000 5.1.2).
     fn may_reissue(&self) -> bool {
-        self.stale && self.wanted > 0 && self.active.first().is_none_or(|&oldest| oldest >= self.retire_prior_to)
+        self.stale
+            && self.wanted > 0
+            && self.active.first().is_none_or(|&oldest| u64::from(oldest) >= self.retire_prior_to)
     }
 
     fn is_short(&self) -> bool {
-        self.active.iter().filter(|&&sequence| sequence >= self.retire_prior_to).count() < self.wanted.into()
+        self.active.iter().filter(|&&sequence| u64::from(sequence) >= self.retire_prior_to).count() < self.wanted.into()
     }
 
     pub fn wants_minting(&self) -> bool {
@@ -89,6 +99,10 @@ impl LocalIds {
     }
 
     pub fn replenish(&mut self, cx: &Context, key: Key) {
+        // A connection has 32 bits' worth of IDs in all (RFC 9000 5.1.1).
+        if self.next_sequence + SERVER_ISSUES_MAX > u32::MAX.into() {
+            self.wanted = 0;
+        }
         if self.may_reissue() {
             (self.retire_prior_to, self.stamp, self.stale) = (self.next_sequence, cx.stamp(), false);
             cx.metrics.count(Metric::IdReissues);
@@ -104,7 +118,7 @@ impl LocalIds {
         if sequence >= self.next_sequence {
             return Err(Code::PROTOCOL_VIOLATION.because("retired a connection ID that was never issued"));
         }
-        self.active.retain(|active| *active != sequence);
+        self.active.retain(|active| u64::from(*active) != sequence);
         self.active.shrink_to_fit();
         self.on_settled(sequence, true);
         Ok(())

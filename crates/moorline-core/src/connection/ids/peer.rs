@@ -4,7 +4,7 @@ use super::pending::Pending;
 use crate::connection::recovery::{FrameSink, SentFrame};
 use crate::range_set::RangeSet;
 use crate::wire::{ConnectionId, Frame, ResetToken};
-use crate::{Code, TransportError};
+use crate::{Code, Side, TransportError};
 use smallvec::SmallVec;
 
 /// Retirements that may wait for an acknowledgement. RFC 9000 5.1.2 asks for twice the limit, but a
@@ -46,14 +46,16 @@ pub(crate) struct PeerIds {
 #[derive(Default)]
 struct Others {
     /// Ascending.
-    spare: SmallVec<[PeerId; PeerIds::LIMIT as usize - 1]>,
+    spare: SmallVec<[PeerId; PeerIds::limit(Side::Server) as usize - 1]>,
     retire_prior_to: u64,
     retired: RangeSet,
 }
 
 impl PeerIds {
-    /// The `active_connection_id_limit` that we advertise.
-    pub const LIMIT: u64 = 4;
+    /// The `active_connection_id_limit` that we advertise. A server pays for each ID with memory for every client.
+    pub const fn limit(side: Side) -> u64 {
+        if matches!(side, Side::Server) { 4 } else { 8 }
+    }
 
     pub fn new(id: ConnectionId) -> Self {
         let (retiring, others) = Default::default();
@@ -111,6 +113,7 @@ impl PeerIds {
     /// RFC 9000 19.15: retire first, add second, count last.
     pub fn on_new_id(
         &mut self,
+        side: Side,
         sequence: u64,
         retire_prior_to: u64,
         id: ConnectionId,
@@ -145,7 +148,7 @@ impl PeerIds {
             self.retire_spare(old);
         }
         self.others.spare.shrink_to_fit();
-        if self.others.spare.len() as u64 >= Self::LIMIT
+        if self.others.spare.len() as u64 >= Self::limit(side)
             || self.retiring.len().max(self.others.retired.len()) > RETIRING_MAX
         {
             return Err(Code::CONNECTION_ID_LIMIT_ERROR.because("too many connection IDs"));
@@ -189,8 +192,9 @@ impl PeerIds {
         }
     }
 
-    pub fn is_retiring(&self) -> bool {
-        !self.retiring.is_empty()
+    /// Retirements that the peer has not acknowledged.
+    pub fn retiring(&self) -> usize {
+        self.retiring.len()
     }
 
     pub fn has_frames(&self) -> bool {

@@ -37,7 +37,7 @@ impl Connection {
     pub(super) fn borrow_id(&mut self, cx: &Context, route: Route, may_share: bool) -> Option<ConnectionId> {
         if self.id_of(route, may_share).is_none() {
             // What a waiting move needs is not for lending.
-            if self.path.waiting_move().is_some() {
+            if self.path.waiting_move().is_some() && self.peer_ids.unused() <= 1 {
                 return None;
             }
             self.end_loans(cx);

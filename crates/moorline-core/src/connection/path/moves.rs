@@ -1,6 +1,6 @@
 //! A client's moves to another local address, each under an unused ID (RFC 9000 9.2 and 9.5).
 //!
-//! In an outage no new IDs come, and a client that has spent them all can only time out. So it keeps the last one
+//! In an outage no new IDs come, and a client that has spent them all can only time out. So it keeps the last few
 //! until a scout, which carries no ID of the server's, has shown that the new address gets answers.
 
 use super::Budget;
@@ -10,6 +10,8 @@ use crate::{Ecn, FormerSocket, Instant, Micros, Outbox, Route, SECOND, Side};
 use rand::Rng;
 use std::net::IpAddr;
 
+/// Even an address that answers may be left again before a new ID has come by it, so one is not enough.
+const IDS_KEPT: usize = 3;
 /// As often as keep-alives go unanswered.
 const SCOUT_INTERVAL_MAX: Micros = 2 * SECOND;
 
@@ -45,16 +47,16 @@ impl Connection {
         }
     }
 
-    /// The last ID is kept back only while a retirement, which will bring another, has not got through.
+    /// The last IDs are kept back only while a retirement, which will bring another, has not got through.
     fn has_id_to_spend(&self) -> bool {
-        self.peer_ids.unused() > usize::from(self.peer_ids.is_retiring() && self.may_change_address())
+        self.peer_ids.unused() > if self.peer_ids.retiring() > 0 && self.may_change_address() { IDS_KEPT } else { 0 }
     }
 
     fn scouted_move(&self) -> Option<&Move> {
         self.path.waiting_move().filter(|_| self.peer_ids.unused() > 0)
     }
 
-    /// A server need not answer scouts (RFC 9000 5.2.2), so the last ID is spent in any case before it is too late.
+    /// A server need not answer scouts (RFC 9000 5.2.2), so an ID is spent in any case before it is too late.
     fn scouting_ends(&self) -> Instant {
         self.idle_since + self.idle_timeout() / 2
     }
@@ -94,6 +96,10 @@ impl Connection {
         let old = self.path.route;
         let route = if self.may_change_address() { Route { local, ..old } } else { old };
         self.former_socket = self.former_socket.filter(|_| !self.may_change_address());
+        // The server may have followed the unanswered moves, and spent its own IDs on them (RFC 9000 9.5).
+        if self.peer_ids.retiring() >= 2 {
+            self.local_ids.replace_all();
+        }
         // The route may be the same and the socket new, so nothing of the old one is kept.
         self.path.trial().errands.clear();
         self.path.set_validated();
