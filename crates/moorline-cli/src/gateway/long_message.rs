@@ -13,6 +13,11 @@ impl Budget {
     }
 }
 
+/// Two sizes to each doubling, because the allocator keeps half a megabyte on each thread for every size in use.
+fn capacity_for(size: usize) -> usize {
+    size.next_multiple_of(size.next_power_of_two().div_ceil(4))
+}
+
 pub struct LongMessage {
     stream: StreamId,
     size: usize,
@@ -24,7 +29,7 @@ impl LongMessage {
     /// Begins a message of `size` bytes with its `first` ones. `None` if the budget is spent.
     pub fn start(budget: &Arc<Budget>, stream: StreamId, size: usize, first: &[u8]) -> Option<Self> {
         budget.0.fetch_update(Relaxed, Relaxed, |free| free.checked_sub(size as u64)).ok()?;
-        let mut bytes = Vec::with_capacity(size);
+        let mut bytes = Vec::with_capacity(capacity_for(size));
         bytes.extend_from_slice(first);
         Some(Self { stream, size, bytes, budget: budget.clone() })
     }
