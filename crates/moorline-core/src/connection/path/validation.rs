@@ -174,7 +174,7 @@ impl Connection {
         if !same_hosts(previous, route) {
             self.recovery.on_new_path(Rtt::guess(rtt));
             self.publish();
-            self.adapt_ack_frequency(0, true);
+            self.adapt_ack_frequency(cx, 0, false);
         }
         tracing::debug!(remote = %route.remote, previous = %previous.remote, "path changed");
         self.call(cx, |handler, turn| handler.on_path_changed(turn, route));

@@ -8,10 +8,12 @@ use crate::{Code, MILLISECOND, Micros, TransportError};
 
 /// Fewer ACKs make a lost last packet dearer, so a path must first carry some packets without a loss,
 /// and many more once it has lost one.
-const CLEAN_PACKETS_AT_FIRST: u16 = 48;
+const CLEAN_PACKETS_AT_FIRST: u16 = 12;
 const CLEAN_PACKETS_AFTER_LOSS: u16 = 400;
 /// Long enough for a game's own packets to carry nearly every ACK.
 const THINNED_DELAY: u32 = 250 * MILLISECOND as u32;
+/// A partition that is short of time asks for longer, at the price of a later probe for a path's first loss.
+const THINNED_DELAY_WHEN_BUSY: u32 = 2 * THINNED_DELAY;
 const THINNED_THRESHOLD: u16 = 63;
 /// A burst this large asks for its last packet to be acknowledged at once, in case that one is lost.
 const BURST_BYTES: u32 = 4096;
@@ -82,12 +84,14 @@ impl AckFrequency {
     }
 
     /// Takes the outcome of an ACK, and decides what to ask for. Returns whether that is now more ACKs.
-    pub fn observe(&mut self, acked: usize, any_lost: bool) -> bool {
+    pub fn observe(&mut self, acked: usize, any_lost: bool, has_time_to_spare: bool) -> bool {
         let left = self.probation.saturating_sub(acked.try_into().unwrap_or(u16::MAX));
         self.probation = if any_lost { CLEAN_PACKETS_AFTER_LOSS } else { left };
         self.has_lost |= any_lost;
         let wanted = if self.probation == 0 {
-            (THINNED_THRESHOLD, THINNED_DELAY.max(self.peer_default_delay))
+            // It never shortens by itself, so a load that hovers sends no stream of requests.
+            let delay = if has_time_to_spare { THINNED_DELAY } else { THINNED_DELAY_WHEN_BUSY };
+            (THINNED_THRESHOLD, delay.max(self.requested.1))
         } else {
             (1, self.peer_default_delay)
         };
@@ -97,6 +101,10 @@ impl AckFrequency {
             self.sequence += 1;
         }
         is_prompter
+    }
+
+    pub fn on_new_path(&mut self) {
+        self.probation = self.probation.max(CLEAN_PACKETS_AT_FIRST);
     }
 
     /// The request rides on a packet that is leaving anyway.
@@ -119,6 +127,11 @@ impl AckFrequency {
     /// Whether the peer may be holding ACKs for longer than usual.
     fn is_thinned(&self) -> bool {
         self.requested.0 > 1 || (self.sequence > 0 && self.notice != Notice::Acked)
+    }
+
+    /// After this long without a packet, the next one probably travels alone.
+    pub fn lone_gap(&self) -> Micros {
+        self.peer_delay.min(THINNED_DELAY.max(self.peer_default_delay)).into()
     }
 
     pub fn has_lately_lost(&self) -> bool {
@@ -157,5 +170,38 @@ impl AckFrequency {
         } else if sequence == self.sequence && self.notice == Notice::Sent {
             self.notice = Notice::Unsent;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn thinned() -> AckFrequency {
+        let mut frequency = AckFrequency { supported: true, ..AckFrequency::new(MAX_ACK_DELAY) };
+        frequency.observe(CLEAN_PACKETS_AT_FIRST.into(), false, true);
+        frequency
+    }
+
+    #[test]
+    fn a_busy_partition_asks_for_a_longer_delay_which_lasts_until_a_loss() {
+        let mut frequency = thinned();
+        let mut delay_after = |lost, has_time_to_spare| {
+            frequency.observe(1, lost, has_time_to_spare);
+            frequency.requested.1 / 1000
+        };
+        let delays =
+            [(false, true), (false, false), (false, true), (true, false)].map(|(lost, spare)| delay_after(lost, spare));
+        assert_eq!(delays, [250, 500, 500, 0]);
+    }
+
+    #[test]
+    fn a_new_path_is_on_probation_like_a_new_connection() {
+        let mut frequency = thinned();
+        frequency.on_new_path();
+        assert!(frequency.observe(usize::from(CLEAN_PACKETS_AT_FIRST) - 1, false, true));
+        assert_eq!(frequency.requested.0, 1);
+        frequency.observe(1, false, true);
+        assert_eq!(frequency.requested.0, THINNED_THRESHOLD);
     }
 }

@@ -45,7 +45,7 @@ impl Connection {
             }
             self.settle_acked(level, &acked);
             if level == Level::OneRtt {
-                self.adapt_ack_frequency(acked.len(), any_lost);
+                self.adapt_ack_frequency(cx, acked.len(), any_lost);
             }
             acked.clear();
             if !self.is_busy() {
@@ -61,9 +61,9 @@ impl Connection {
     /// A window that has shrunk may be full of packets whose ACK the peer still holds back. So the request for
     /// prompter ACKs passes it, as one packet may when recovery begins (RFC 9002 7.3.2). As a probe it is
     /// also small enough for a path that may have narrowed.
-    pub(in crate::connection) fn adapt_ack_frequency(&mut self, acked: usize, is_troubled: bool) {
+    pub(in crate::connection) fn adapt_ack_frequency(&mut self, cx: &Context, acked: usize, any_lost: bool) {
         let recovery = &mut self.recovery;
-        if recovery.ack_frequency.observe(acked, is_troubled)
+        if recovery.ack_frequency.observe(acked, any_lost, cx.has_time_to_spare)
             && (!recovery.window_is_open() || recovery.mtu.suspects_black_hole())
         {
             self.space.sent.probes = self.space.sent.probes.max(1);

@@ -120,6 +120,7 @@ impl Recovery {
     pub fn on_new_path(&mut self, rtt: Rtt) {
         (self.rtt, self.congestion, self.pacer) = (rtt, Cubic::default(), Pacer::default());
         self.mtu.restart();
+        self.ack_frequency.on_new_path();
         if let Some(ecn) = &mut self.ecn {
             ecn.on_new_path();
         }

@@ -28,7 +28,8 @@ impl Connection {
         }
         // A packet that travels alone would draw an ACK of its own anyway, so asking for it costs nothing.
         let ack_delay = recovery.ack_frequency.peer_delay();
-        let prompted = cx.now - sent.last_eliciting > ack_delay && recovery.ack_frequency.prompt(sink);
+        let prompted =
+            cx.now - sent.last_eliciting > recovery.ack_frequency.lone_gap() && recovery.ack_frequency.prompt(sink);
         let wait = recovery.rtt.smoothed() * 9 / 8 + MARGIN + if prompted { 0 } else { ack_delay };
         wait.div_ceil(MILLISECOND).try_into().unwrap_or(0)
     }
