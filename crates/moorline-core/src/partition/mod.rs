@@ -115,11 +115,20 @@ impl Partition {
         !self.posts.is_empty()
     }
 
+    /// Since when the oldest of them has waited.
+    pub fn oldest_post(&self) -> Option<Instant> {
+        self.posts.oldest()
+    }
+
     fn give_turns(&mut self, now: Instant, posts: usize, out: &mut Outbox) -> bool {
         self.advance_to(now);
         self.collect_mail();
         // Any other turn takes a post along, and then this one is not needed.
         let directory = self.cx.endpoint.directory();
+        for slot in self.posts.next(posts) {
+            directory.prefetch(slot);
+            self.residents.prefetch_seat(slot);
+        }
         let posted = self.posts.take(self.cx.now, posts).filter(|&slot| directory.is_slot_scheduled(slot));
         posted.for_each(|slot| self.residents.schedule(slot));
         self.residents.schedule_due(self.cx.now);

@@ -140,6 +140,8 @@ impl Worker {
         self.ready = Ready::ALL;
         if caught_up {
             self.rest();
+        } else if self.partition.has_posts() && self.help() {
+            self.now = sys::now();
         }
         true
     }
@@ -222,11 +224,11 @@ impl Worker {
 
     /// Gives new TLS work its share (Rule 5). Returns whether there is nothing left of it.
     fn start_handshakes(&mut self, time_to_spare: bool, worked: Micros) -> bool {
-        if self.partition.handshakes_waiting() == 0 {
+        self.ration.grant(time_to_spare, worked, self.replay.is_some());
+        if !self.ration.is_due(self.now, self.partition.handshakes_waiting()) {
             return true;
         }
         let start = self.now;
-        self.ration.grant(time_to_spare, worked, self.replay.is_some());
         while self.ration.is_left() && self.partition.start_handshake(self.now, &mut self.outbox) {
             let began = std::mem::replace(&mut self.now, sys::now());
             self.ration.spend(self.now - began);
@@ -260,10 +262,10 @@ impl Worker {
     fn flush(&mut self) {
         self.change_socket();
         // What a blocked socket holds must not be overtaken.
-        let is_behind = self.partition.has_posts() && !self.port.is_blocked();
+        let served_to = self.partition.oldest_post().filter(|_| !self.port.is_blocked()).unwrap_or(self.now);
         let mut send = |outbox: &mut Outbox| self.port.send(self.now, outbox, self.partition.metrics());
         match &self.relief {
-            Some(relief) => relief.flush(self.now, is_behind, &mut self.outbox, send),
+            Some(relief) => relief.flush(self.now, served_to, &mut self.outbox, send),
             None => send(&mut self.outbox),
         }
     }
@@ -271,7 +273,9 @@ impl Worker {
     fn report_load(&mut self) {
         self.write_hints();
         let queue = self.port.inspect_queues(self.partition.metrics());
-        self.partition.set_load(self.meter.report(self.now, self.port.traffic, queue));
+        let load = self.meter.report(self.now, self.port.traffic, queue);
+        self.partition.set_load(load);
+        self.ration.busy_permille = load.busy_permille;
         self.partition.set_shedding(self.meter.shed_permille);
         self.partition.set_unix_time(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs());
     }
@@ -302,7 +306,7 @@ impl Worker {
     fn help(&mut self) -> bool {
         let relief = self.relief.as_ref().filter(|_| !self.port.is_blocked());
         let send = |outbox: &mut Outbox| self.port.send(self.now, outbox, self.partition.metrics());
-        relief.is_some_and(|relief| relief.help(self.now, send))
+        relief.is_some_and(|relief| relief.help(self.now, self.partition.oldest_post().unwrap_or(self.now), send))
     }
 
     fn deadline(&self) -> Instant {

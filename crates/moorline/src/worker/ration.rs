@@ -1,6 +1,6 @@
 //! How much of a worker's time new TLS work gets (Rule 5): all that is spare, and a floor when none is.
 
-use moorline_core::Micros;
+use moorline_core::{Instant, Micros};
 
 /// The longest that established traffic waits for new TLS work, give or take one handshake.
 const SLICE: Micros = 500;
@@ -8,14 +8,32 @@ const SLICE: Micros = 500;
 const RUSH_SLICE: Micros = 1_500;
 /// With no time to spare, new handshakes get one part for this many of established traffic.
 const FLOOR_RATIO: Micros = 9;
+/// A handshake costs half as much straight after another, so a worker this busy lets a few gather, for at most this long.
+const BUSY_PERMILLE: u32 = 850;
+const GATHERED: usize = 5;
+const GATHERING_MAX: Micros = 25_000;
 
 #[derive(Default)]
 pub(super) struct Ration {
     /// Time that new handshakes have earned, or overdrawn, while there was none to spare.
     credit: i64,
+    pub busy_permille: u32,
+    /// When the queue was last empty.
+    emptied: Instant,
+    is_serving: bool,
 }
 
 impl Ration {
+    /// Whether those that wait should be served now. Once they are, it goes on until none is left.
+    pub fn is_due(&mut self, now: Instant, waiting: usize) -> bool {
+        if waiting == 0 {
+            (self.emptied, self.is_serving) = (now, false);
+        } else if self.busy_permille < BUSY_PERMILLE || waiting >= GATHERED || now - self.emptied >= GATHERING_MAX {
+            self.is_serving = true;
+        }
+        self.is_serving
+    }
+
     /// Begins a slice, after established traffic has been served for `worked`.
     pub fn grant(&mut self, time_to_spare: bool, worked: Micros, is_rush: bool) {
         let slice = if is_rush { RUSH_SLICE } else { SLICE } as i64;
@@ -28,5 +46,20 @@ impl Ration {
 
     pub fn spend(&mut self, took: Micros) {
         self.credit -= took as i64;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_busy_worker_gathers_handshakes_and_only_a_few_for_a_short_time() {
+        let mut ration = Ration { busy_permille: BUSY_PERMILLE - 1, ..Ration::default() };
+        assert!(ration.is_due(Instant(0), 1));
+        ration.busy_permille = BUSY_PERMILLE;
+        let mut dues = |steps: [(Micros, usize); 4]| steps.map(|(now, waiting)| ration.is_due(Instant(now), waiting));
+        assert_eq!(dues([(0, 0), (1, GATHERED - 1), (2, GATHERED), (3, 1)]), [false, false, true, true]);
+        assert_eq!(dues([(4, 0), (5, 1), (3 + GATHERING_MAX, 1), (4 + GATHERING_MAX, 1)]), [false, false, false, true]);
     }
 }

@@ -1,7 +1,8 @@
-//! A server's worker that is behind leaves its sealed datagrams for one with time to spare to send.
+//! A server's worker that is behind leaves its sealed datagrams for one that is less so to send.
 //!
 //! Sending is nearly half of a worker's time, needs no state, and works from any of the server's sockets.
-//! Moving connections evens out lasting differences. This evens out those of a few milliseconds.
+//! Moving connections evens out lasting differences. This evens out those of a few milliseconds, so that
+//! all the workers' posts wait about as long, and all gain alike from their sharing packets.
 
 use crate::sync::lock;
 use moorline_core::{Instant, Micros, Outbox};
@@ -9,10 +10,14 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
 
-/// A worker that had time to spare this lately will probably have more soon.
+/// A worker that has looked for datagrams to send this lately will probably look again soon.
 const OFFER_LASTS: Micros = 1_500;
-/// With this many transmits left for others, their owner sends them itself.
-const WAITING_MAX: usize = 128;
+/// A smaller difference between two backlogs is not worth moving datagrams between cores.
+const LEAD_MIN: Micros = 1_000;
+/// With this many transmits left for others, their owner sends them itself, unless another is at work.
+const WAITING_ENOUGH: usize = 128;
+/// With this many it waits for that one.
+const WAITING_MAX: usize = 512;
 
 /// One worker's datagrams on their way out. They leave in order, or the peers would see losses.
 #[derive(Default)]
@@ -23,8 +28,10 @@ struct Tray {
     leaving: Mutex<Outbox>,
     /// The transmits in both.
     count: AtomicUsize,
-    /// Until when its worker expects to have time for the others.
+    /// Until when its worker can be expected to look at the others' trays.
     offered_until: AtomicU64,
+    /// The time of the oldest work that its worker had left when it last said.
+    served_to: AtomicU64,
 }
 
 /// One worker's part in it.
@@ -78,16 +85,23 @@ impl Relief {
         self.trays[self.worker + 1..].iter().chain(&self.trays[..self.worker])
     }
 
-    /// Empties the outbox, through `send` or into the tray.
-    pub fn flush(&self, now: Instant, is_behind: bool, outbox: &mut Outbox, send: impl FnOnce(&mut Outbox)) {
+    /// Empties the outbox, through `send` or into the tray. This worker's oldest work is from `served_to`.
+    pub fn flush(&self, now: Instant, served_to: Instant, outbox: &mut Outbox, send: impl FnOnce(&mut Outbox)) {
         let tray = self.own();
-        let wants_help = is_behind && self.others().any(|other| now.0 < other.offered_until.load(Relaxed));
+        let is_ahead = |other: &Tray| {
+            now.0 < other.offered_until.load(Relaxed) && served_to.0 + LEAD_MIN <= other.served_to.load(Relaxed)
+        };
+        let wants_help = served_to + LEAD_MIN <= now && self.others().any(is_ahead);
         if !wants_help && tray.count.load(Acquire) == 0 {
             return send(outbox);
         }
-        if tray.add(outbox) >= WAITING_MAX {
-            tray.send(lock(&tray.leaving), send);
-        } else if !wants_help && let Some(leaving) = try_lock(&tray.leaving) {
+        tray.served_to.store(served_to.0, Relaxed);
+        let leaving = match tray.add(outbox) {
+            WAITING_MAX.. => Some(lock(&tray.leaving)),
+            ..WAITING_ENOUGH if wants_help => None,
+            _ => try_lock(&tray.leaving),
+        };
+        if let Some(leaving) = leaving {
             tray.send(leaving, send);
         }
     }
@@ -100,13 +114,14 @@ impl Relief {
         }
     }
 
-    /// Says that this worker has time to spare, and sends one other's datagrams. Returns whether it did.
-    pub fn help(&self, now: Instant, send: impl FnOnce(&mut Outbox)) -> bool {
+    /// Sends the datagrams of the worker that is furthest behind, if it is well behind this one. Returns whether it did.
+    pub fn help(&self, now: Instant, served_to: Instant, send: impl FnOnce(&mut Outbox)) -> bool {
         self.own().offered_until.store((now + OFFER_LASTS).0, Relaxed);
-        let mut others = self.others().filter(|tray| tray.count.load(Relaxed) > 0);
-        others
-            .find_map(|tray| Some((tray, try_lock(&tray.leaving)?)))
-            .is_some_and(|(tray, leaving)| tray.send(leaving, send))
+        self.own().served_to.store(served_to.0, Relaxed);
+        let waiting = self.others().filter(|tray| tray.count.load(Relaxed) > 0);
+        let behind = waiting.map(|tray| (tray.served_to.load(Relaxed), tray));
+        let furthest = behind.filter(|&(time, _)| time + LEAD_MIN <= served_to.0).min_by_key(|&(time, _)| time);
+        furthest.is_some_and(|(_, tray)| try_lock(&tray.leaving).is_some_and(|leaving| tray.send(leaving, send)))
     }
 }
 
@@ -116,6 +131,8 @@ mod tests {
     use moorline_core::{Ecn, Route};
     use std::net::SocketAddr;
     use std::sync::atomic::AtomicBool;
+
+    const START: Instant = Instant(1_000_000);
 
     /// The numbers in the datagrams that have been sent.
     #[derive(Default)]
@@ -139,7 +156,7 @@ mod tests {
     fn flush(relief: &Relief, now: Micros, is_behind: bool, number: u32, wire: &Wire) {
         let mut outbox = Outbox::default();
         outbox.push(Route::from(SocketAddr::from(([127, 0, 0, 1], 1))), Ecn::NotEct, &number.to_be_bytes());
-        relief.flush(Instant(now), is_behind, &mut outbox, wire.send());
+        relief.flush(START + now, if is_behind { Instant(0) } else { START + now }, &mut outbox, wire.send());
         assert!(outbox.is_empty());
     }
 
@@ -147,41 +164,54 @@ mod tests {
     fn datagrams_are_left_only_while_help_is_offered_and_only_so_many() {
         let (crew, wire) = (Relief::among(2).collect::<Vec<_>>(), Wire::default());
         flush(&crew[0], 0, true, 0, &wire);
-        assert!(!crew[1].help(Instant(0), wire.send()));
+        assert!(!crew[1].help(START, START, wire.send()));
         flush(&crew[0], 0, true, 1, &wire);
         assert_eq!(wire.len(), 1);
-        assert!(crew[1].help(Instant(0), wire.send()));
-        (2..2 + WAITING_MAX as u32).for_each(|number| flush(&crew[0], 0, true, number, &wire));
-        assert_eq!(wire.len(), 2 + WAITING_MAX);
+        assert!(crew[1].help(START, START, wire.send()));
+        (2..2 + WAITING_ENOUGH as u32).for_each(|number| flush(&crew[0], 0, true, number, &wire));
+        assert_eq!(wire.len(), 2 + WAITING_ENOUGH);
 
         flush(&crew[0], 0, true, 200, &wire);
         flush(&crew[0], OFFER_LASTS, true, 201, &wire);
         flush(&crew[0], 0, true, 202, &wire);
         crew[0].finish(wire.send());
-        assert_eq!(wire.0.lock().unwrap()[2 + WAITING_MAX..], [200, 201, 202]);
+        assert_eq!(wire.0.lock().unwrap()[2 + WAITING_ENOUGH..], [200, 201, 202]);
+    }
+
+    #[test]
+    fn a_worker_that_is_behind_helps_only_one_that_is_well_behind_it() {
+        let (crew, wire) = (Relief::among(2).collect::<Vec<_>>(), Wire::default());
+        crew[1].help(START, Instant(LEAD_MIN - 1), wire.send());
+        flush(&crew[0], 0, true, 0, &wire);
+        crew[1].help(START, Instant(LEAD_MIN), wire.send());
+        flush(&crew[0], 0, true, 1, &wire);
+        assert!(!crew[1].help(START, Instant(LEAD_MIN - 1), wire.send()));
+        assert_eq!(wire.len(), 1);
+        assert!(crew[1].help(START, Instant(LEAD_MIN), wire.send()));
     }
 
     #[test]
     fn a_panic_in_a_helpers_send_leaves_nothing_waiting_afterwards() {
         let (crew, wire) = (Relief::among(2).collect::<Vec<_>>(), Wire::default());
-        crew[1].help(Instant(0), wire.send());
+        crew[1].help(START, START, wire.send());
         flush(&crew[0], 0, true, 0, &wire);
-        std::panic::catch_unwind(|| crew[1].help(Instant(0), |_| std::panic::resume_unwind(Box::new(())))).unwrap_err();
+        std::panic::catch_unwind(|| crew[1].help(START, START, |_| std::panic::resume_unwind(Box::new(()))))
+            .unwrap_err();
         flush(&crew[0], 0, false, 1, &wire);
         assert_eq!(wire.len(), 1);
         flush(&crew[0], 0, true, 2, &wire);
-        assert!(crew[1].help(Instant(0), wire.send()));
+        assert!(crew[1].help(START, START, wire.send()));
     }
 
     #[test]
     fn every_datagram_leaves_once_and_in_order_whoever_sends_it() {
         let (crew, wire, done) = (Relief::among(3).collect::<Vec<_>>(), Wire::default(), AtomicBool::new(false));
-        crew[1].help(Instant(0), wire.send());
+        crew[1].help(START, START, wire.send());
         std::thread::scope(|scope| {
             for helper in &crew[1..] {
                 scope.spawn(|| {
                     while !done.load(Relaxed) {
-                        helper.help(Instant(0), wire.send());
+                        helper.help(START, START, wire.send());
                     }
                 });
             }

@@ -27,8 +27,16 @@ impl Posts {
         self.0.is_empty()
     }
 
+    pub fn oldest(&self) -> Option<Instant> {
+        self.0.front().map(|&(since, _)| since)
+    }
+
     pub fn longest_wait(&self, now: Instant) -> Micros {
-        self.0.front().map_or(0, |&(since, _)| now - since)
+        self.oldest().map_or(0, |since| now - since)
+    }
+
+    pub fn next(&self, count: usize) -> impl Iterator<Item = u32> {
+        self.0.iter().take(count).map(|&(_, slot)| slot)
     }
 
     /// Takes the oldest `count`, and any more that are overdue.
