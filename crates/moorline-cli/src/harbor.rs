@@ -87,11 +87,9 @@ pub fn whole_messages_len(bytes: &[u8]) -> usize {
     whole
 }
 
-/// Appends a tick record of `size` bytes to `out`.
-pub fn write_record(out: &mut Vec<u8>, sequence: u64, unix_ns: u64, size: u16) {
-    out.extend_from_slice(&sequence.to_be_bytes());
-    out.extend_from_slice(&unix_ns.to_be_bytes());
-    out.extend_from_slice(pattern(0, usize::from(size) - RECORD_HEAD_LEN));
+/// A tick record of `size` bytes: its head, and the rest.
+pub fn record(sequence: u64, unix_ns: u64, size: u16) -> ([[u8; 8]; 2], &'static [u8]) {
+    ([sequence, unix_ns].map(u64::to_be_bytes), pattern(0, usize::from(size) - RECORD_HEAD_LEN))
 }
 
 /// The clock of a tick record's timestamp.

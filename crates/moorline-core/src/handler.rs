@@ -59,6 +59,10 @@ pub trait Handler: Send + 'static {
     /// stream, and after [`Turn::resume_reading`].
     fn on_data(&mut self, connection: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> usize;
 
+    /// A hint that a packet for this connection is in the batch at hand. Reading the memory that
+    /// [`on_data`](Self::on_data) will need lets its cache misses overlap with those of other connections.
+    fn prefetch(&self) {}
+
     /// A stream's receiving half has ended without FIN. By default this resets its sending half.
     /// When the whole connection ends, only [`on_closed`](Self::on_closed) is called.
     fn on_read_failed(&mut self, connection: &mut Turn<'_>, stream: StreamId, error: ReadError) {

@@ -16,6 +16,7 @@ mod metrics;
 mod partition;
 mod prefetch;
 mod range_set;
+mod spares;
 mod stream_id;
 mod sync;
 #[cfg(test)]

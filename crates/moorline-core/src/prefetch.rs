@@ -26,8 +26,32 @@ pub(crate) fn prefetch_from_afar<T>(value: &T) {
     load::<SECOND_LEVEL>(std::ptr::from_ref(value).cast(), size_of::<T>());
 }
 
-/// Starts to load the place where `len` more bytes would be appended to `items`.
-#[inline]
-pub(crate) fn prefetch_after<T>(items: &[T], len: usize) {
-    load::<FIRST_LEVEL>(items.as_ptr_range().end.cast(), len);
+/// How much of a value to load.
+#[derive(Clone, Copy)]
+pub(crate) enum Reach {
+    /// One line. Finding a cold page costs more than loading several lines from it, and the processor can find
+    /// several pages at once only if it is asked for them together.
+    Page,
+    Whole,
+}
+
+impl Reach {
+    #[inline]
+    pub fn load<T: ?Sized>(self, value: &T) {
+        self.load_at(std::ptr::from_ref(value).cast(), size_of_val(value));
+    }
+
+    /// The place where `len` more bytes would be appended to `items`.
+    #[inline]
+    pub fn load_after<T>(self, items: &[T], len: usize) {
+        self.load_at(items.as_ptr_range().end.cast(), len);
+    }
+
+    #[inline]
+    fn load_at(self, start: *const u8, len: usize) {
+        match self {
+            Self::Page => branches::prefetch_read_data::<u8, SECOND_LEVEL>(start),
+            Self::Whole => load::<FIRST_LEVEL>(start, len),
+        }
+    }
 }

@@ -15,6 +15,7 @@ pub struct Gathering {
     followed: u16,
     messages: u8,
     since_ms: u32,
+    pub is_busy: bool,
 }
 
 impl Gathering {
@@ -23,11 +24,11 @@ impl Gathering {
         let Instant(now_us) = connection.now();
         let (now_ms, stream) = ((now_us / 1000) as u32, stream.index() as u16);
         if now_ms.wrapping_sub(self.since_ms) > BUSY_SPAN_MS {
-            *self = Self { followed: stream, messages: 0, since_ms: now_ms };
+            *self = Self { followed: stream, messages: 0, since_ms: now_ms, is_busy: false };
         }
         self.messages += u8::from(stream == self.followed);
         if self.messages == BUSY_MESSAGES {
-            (self.messages, self.since_ms) = (0, now_ms);
+            (self.messages, self.since_ms, self.is_busy) = (0, now_ms, true);
             if let Some(home) = room.home() {
                 connection.move_to(home);
             }

@@ -7,6 +7,7 @@ mod arguments;
 mod gathering;
 mod long_message;
 mod metrics;
+mod parcels;
 mod phone;
 mod roles;
 mod rooms;

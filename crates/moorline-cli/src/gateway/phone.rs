@@ -1,11 +1,11 @@
 //! One phone's streams, served on its connection's worker.
 
-use super::Recipient;
 use super::gathering::Gathering;
 use super::long_message::{Budget, LongMessage};
 use super::roles::{Download, Role, Roles};
-use super::rooms::Rooms;
+use super::rooms::{Room, Rooms};
 use super::ticker::Ticker;
+use super::{Recipient, parcels};
 use crate::harbor::{self, Header, HeaderError};
 use moorline::{Bytes, ConnectionRef, Handler, ReadError, SendError, StreamId, Turn};
 use std::sync::Arc;
@@ -96,7 +96,7 @@ impl Phone {
         }
         let (whole, partial) = rest.split_at(harbor::whole_messages_len(rest));
         if !whole.is_empty() {
-            room.relay(&self.connection, stream, Bytes::copy_from_slice(whole));
+            room.relay(&self.connection, stream, parcels::pack(&[whole]));
             self.gathering.on_message(connection, stream, room);
         }
         // The start of a message stays unread with the transport, unless the rest would then
@@ -159,6 +159,12 @@ fn echo(connection: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> 
 }
 
 impl Handler for Phone {
+    fn prefetch(&self) {
+        if self.gathering.is_busy {
+            self.roles.rooms().for_each(Room::prefetch);
+        }
+    }
+
     fn on_data(&mut self, connection: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> usize {
         let Some(role) = self.roles.of(stream) else { return self.begin(connection, stream, data, fin) };
         match role {

@@ -67,6 +67,10 @@ impl Roles {
         self.entries.first().map(|entry| entry.stream())
     }
 
+    pub fn rooms(&self) -> impl Iterator<Item = &Room> {
+        self.rooms.iter().map(|(_, room)| &**room)
+    }
+
     pub fn add_echo(&mut self, stream: StreamId) {
         self.entries.push(Entry::new(stream, Role::Echo));
     }

@@ -17,10 +17,11 @@ const GATHERED_MAX: usize = 16;
 
 pub struct Rooms([Mutex<HashMap<u64, Arc<Room>>>; SHARDS]);
 
+#[repr(C)]
 pub struct Room {
-    number: u64,
     /// Most rooms are small, and then need no second allocation or cache miss.
     members: RwLock<SmallVec<[Recipient; 4]>>,
+    number: u64,
 }
 
 impl Default for Rooms {
@@ -56,6 +57,11 @@ impl Rooms {
 }
 
 impl Room {
+    /// Reads both its ends, and so brings it into the cache.
+    pub fn prefetch(&self) {
+        std::hint::black_box((self.number, self.members.is_locked()));
+    }
+
     /// The partition on which a small room gathers: its first member's.
     pub fn home(&self) -> Option<usize> {
         let members = self.members.read();

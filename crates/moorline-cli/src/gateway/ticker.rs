@@ -1,10 +1,11 @@
 //! The application thread that sends tick records, as a game's simulation would.
 
-use super::Recipient;
 use super::wheel::{Key, Wheel};
+use super::{Recipient, parcels};
 use crate::harbor;
 use moorline::Bytes;
 use std::collections::HashMap;
+use std::hint::black_box;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -68,6 +69,8 @@ impl Schedule {
                 // Not waiting on the channel spares the workers a system call for each command.
                 Some(step_ms) if wait <= Duration::from_millis(1) => {
                     thread::sleep(wait);
+                    // Looking at every connection first lets their cache misses overlap.
+                    black_box(self.wheel.due(step_ms).filter(|tick| tick.recipient.connection.is_open()).count());
                     self.wheel.step(step_ms, Tick::send_record);
                 }
                 _ => match inbox.recv_timeout(wait) {
@@ -102,10 +105,9 @@ impl Tick {
     fn send_record(&mut self) -> u32 {
         let Recipient { connection, stream } = &self.recipient;
         if connection.post(*stream, Bytes::new()).is_ok() {
-            let mut record = Vec::with_capacity(self.size.into());
-            harbor::write_record(&mut record, self.sequence, harbor::unix_ns(), self.size);
+            let (head, rest) = harbor::record(self.sequence, harbor::unix_ns(), self.size);
             self.sequence += 1;
-            let _ = connection.post(*stream, record.into());
+            let _ = connection.post(*stream, parcels::pack(&[head.as_flattened(), rest]));
         }
         self.period_ms
     }

@@ -1,10 +1,9 @@
-//! A timer wheel of whole milliseconds, with no allocation for a timer that repeats.
+//! A timer wheel of whole milliseconds.
 
 use slab::Slab;
 
 /// Longer than most periods, so that few timers are passed over before they are due.
 const SLOTS: u64 = 1 << 14;
-const NONE: u32 = u32::MAX;
 
 /// Names a timer until it is removed.
 #[derive(Clone, Copy)]
@@ -12,22 +11,22 @@ pub struct Key(u32);
 
 struct Timer<T> {
     due_ms: u64,
-    previous: u32,
-    next: u32,
+    /// Its place in its slot, so that a timer due in a month can be removed today.
+    place: u32,
     value: T,
 }
 
 pub struct Wheel<T> {
     timers: Slab<Timer<T>>,
-    /// Each slot is a doubly linked list, so that a timer due in a month can be removed today.
-    heads: Vec<u32>,
+    /// Not linked lists, whose cache misses would come one after another.
+    slots: Vec<Vec<u32>>,
     /// The first millisecond that has not been stepped through.
     cursor_ms: u64,
 }
 
 impl<T> Wheel<T> {
     pub fn new() -> Self {
-        Self { timers: Slab::new(), heads: vec![NONE; SLOTS as usize], cursor_ms: 0 }
+        Self { timers: Slab::new(), slots: vec![Vec::new(); SLOTS as usize], cursor_ms: 0 }
     }
 
     /// Adds a timer that fires at `now_ms`, or in the next step if that one is past.
@@ -35,20 +34,17 @@ impl<T> Wheel<T> {
         if self.timers.is_empty() {
             self.cursor_ms = self.cursor_ms.max(now_ms);
         }
-        let timer = Timer { due_ms: now_ms.max(self.cursor_ms), previous: NONE, next: NONE, value };
-        let key = self.timers.insert(timer) as u32;
-        self.link(key);
+        let key = self.timers.insert(Timer { due_ms: now_ms.max(self.cursor_ms), place: 0, value }) as u32;
+        self.file(key);
         Key(key)
     }
 
     pub fn remove(&mut self, Key(key): Key) {
-        let Timer { due_ms, previous, next, .. } = self.timers.remove(key as usize);
-        match previous {
-            NONE => self.heads[slot(due_ms)] = next,
-            _ => self.timers[previous as usize].next = next,
-        }
-        if next != NONE {
-            self.timers[next as usize].previous = previous;
+        let Timer { due_ms, place, .. } = self.timers.remove(key as usize);
+        let keys = &mut self.slots[slot(due_ms)];
+        keys.swap_remove(place as usize);
+        if let Some(&moved) = keys.get(place as usize) {
+            self.timers[moved as usize].place = place;
         }
     }
 
@@ -57,32 +53,32 @@ impl<T> Wheel<T> {
         if self.timers.is_empty() {
             return None;
         }
-        (self.cursor_ms..).find(|&at| self.heads[slot(at)] != NONE)
+        (self.cursor_ms..).find(|&at| !self.slots[slot(at)].is_empty())
+    }
+
+    /// The timers that may be due in `step_ms`.
+    pub fn due(&self, step_ms: u64) -> impl Iterator<Item = &T> {
+        self.slots[slot(step_ms)].iter().map(|&key| &self.timers[key as usize].value)
     }
 
     /// Fires the timers due in `step_ms`, which comes from [`Self::next_step_ms`]. `fire` returns
     /// the timer's period, at least 1.
     pub fn step(&mut self, step_ms: u64, mut fire: impl FnMut(&mut T) -> u32) {
         self.cursor_ms = step_ms + 1;
-        let mut key = std::mem::replace(&mut self.heads[slot(step_ms)], NONE);
-        while key != NONE {
+        for key in std::mem::take(&mut self.slots[slot(step_ms)]) {
             let timer = &mut self.timers[key as usize];
-            let next = timer.next;
             if timer.due_ms == step_ms {
                 timer.due_ms += u64::from(fire(&mut timer.value));
             }
-            self.link(key);
-            key = next;
+            self.file(key);
         }
     }
 
-    fn link(&mut self, key: u32) {
+    fn file(&mut self, key: u32) {
         let timer = &mut self.timers[key as usize];
-        let next = std::mem::replace(&mut self.heads[slot(timer.due_ms)], key);
-        (timer.previous, timer.next) = (NONE, next);
-        if next != NONE {
-            self.timers[next as usize].previous = key;
-        }
+        let keys = &mut self.slots[slot(timer.due_ms)];
+        timer.place = keys.len() as u32;
+        keys.push(key);
     }
 }
 

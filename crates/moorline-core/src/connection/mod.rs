@@ -15,6 +15,7 @@ mod next;
 mod open;
 mod operation;
 mod path;
+mod prefetch;
 mod receive;
 mod recovery;
 mod silence;
@@ -28,6 +29,7 @@ pub(crate) use handshake::Parcel;
 pub(crate) use next::Next;
 pub(crate) use open::Newcomer;
 pub(crate) use operation::Operation;
+pub(crate) use prefetch::Use;
 pub(crate) use streams::Pace;
 pub use streams::StreamWriter;
 pub use turn::{BlockReason, Blocked, Stats, Turn};
@@ -65,13 +67,6 @@ impl From<IdContents> for IdInUse {
     fn from(id: IdContents) -> Self {
         Self { config_id: id.config_id, counter: id.counter }
     }
-}
-
-/// What a connection is about to be used for.
-#[derive(Clone, Copy)]
-pub(crate) enum Use {
-    Packet,
-    Turn,
 }
 
 pub(crate) struct Connection {
@@ -137,29 +132,6 @@ impl Connection {
         if is_serving && self.epilogue.take_if(|epilogue| epilogue.is_acknowledged()).is_some() {
             // A client has opened its first streams by now. After a restart, thousands do within one audit period.
             self.streams.shrink(0);
-        }
-    }
-
-    /// Starts to load what the connection points to, and will probably use next.
-    pub fn prefetch_parts(&self, next_use: Use) {
-        self.space.sent.prefetch(next_use);
-        self.space.received.prefetch();
-        self.streams.prefetch();
-        match (next_use, &self.keys, &self.handler) {
-            (Use::Packet, Some(keys), Some(handler)) => {
-                keys.prefetch_for_opening();
-                crate::prefetch::prefetch(&**handler);
-            }
-            (Use::Turn, Some(keys), _) => keys.prefetch_for_sealing(),
-            _ => {}
-        }
-    }
-
-    /// Brings the connection itself into the nearest cache, and starts on what its parts point to.
-    pub fn prefetch_last(&self, next_use: Use) {
-        crate::prefetch::prefetch(self);
-        if let Use::Turn = next_use {
-            self.streams.prefetch_buffer();
         }
     }
 

@@ -15,6 +15,7 @@ const SLOTS_PER_CHUNK: usize = if cfg!(loom) { 2 } else { 1024 };
 const POSTED_MAX: u32 = 16 << 20;
 /// The same for datagrams to send, and for packets that reached another partition.
 const DROPPABLE_MAX: u32 = 256 << 10;
+const PREFETCHED_MAX: usize = 4;
 
 /// Names one connection for good: a slot is reused, but with another random tag.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -65,6 +66,7 @@ pub(crate) enum Cost {
 
 pub(crate) trait Queued {
     fn cost(&self) -> Cost;
+    fn prefetch(&self) {}
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -183,6 +185,13 @@ impl<O: Queued, M> Directory<O, M> {
         }
     }
 
+    /// Starts to load what the queued operations point to, which another core may have written.
+    pub fn prefetch_operations(&self, slot: u32) {
+        if let Some(slot) = self.slot(slot).filter(|slot| slot.state().has(State::SCHEDULED)) {
+            lock(&slot.queue).operations.iter().take(PREFETCHED_MAX).for_each(O::prefetch);
+        }
+    }
+
     fn state(&self, key: Key) -> Option<State> {
         Some(self.slot(key.slot)?.state()).filter(|state| state.0 != 0 && state.tag() == key.tag)
     }
@@ -227,6 +236,8 @@ impl<O: Queued, M> Directory<O, M> {
     }
 
     pub fn is_open(&self, key: Key) -> bool {
+        // Whoever asks is usually about to queue something.
+        self.prefetch(key.slot);
         self.state(key).is_some_and(|state| !state.has(State::CLOSED))
     }
 

@@ -3,7 +3,8 @@
 use super::repeat::IN_FLIGHT_MAX;
 use super::rtt::Rtt;
 use crate::connection::Use;
-use crate::prefetch::{prefetch, prefetch_after};
+use crate::prefetch::Reach;
+use crate::spares::Spares;
 use crate::wire::{Frame, Writer};
 use crate::{Code, Direction, Instant, MILLISECOND, StreamId, TransportError};
 use smallvec::SmallVec;
@@ -14,6 +15,10 @@ use std::ops::Range;
 const PACKET_THRESHOLD: u64 = 3;
 /// What a phone in a match has in flight.
 const PREFETCHED_MAX: usize = 4;
+
+thread_local! {
+    static SPARE_QUEUES: Spares<SentPacket, 2> = const { Spares::new() };
+}
 
 /// Where a frame that must arrive stands.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -191,10 +196,10 @@ impl SentPackets {
         self.in_flight.iter()
     }
 
-    pub fn prefetch(&self, next_use: Use) {
+    pub fn prefetch(&self, next_use: Use, reach: Reach) {
         match (next_use, self.in_flight.back()) {
-            (Use::Packet, _) => self.in_flight.iter().take(PREFETCHED_MAX).for_each(prefetch),
-            (Use::Turn, Some(last)) => prefetch_after(std::slice::from_ref(last), size_of::<SentPacket>()),
+            (Use::Packet, _) => self.in_flight.iter().take(PREFETCHED_MAX).for_each(|packet| reach.load(packet)),
+            (Use::Turn, Some(last)) => reach.load_after(std::slice::from_ref(last), size_of::<SentPacket>()),
             (Use::Turn, None) => {}
         }
     }
@@ -206,7 +211,7 @@ impl SentPackets {
 
     pub fn free_if_empty(&mut self) {
         if self.in_flight.is_empty() {
-            self.in_flight = VecDeque::new();
+            SPARE_QUEUES.with(|spares| spares.keep(std::mem::take(&mut self.in_flight).into()));
         }
     }
 
@@ -214,6 +219,9 @@ impl SentPackets {
         self.last_eliciting = packet.time;
         self.probes = self.probes.saturating_sub(1);
         self.repeat_time = self.repeat_time.min(packet.repeat_time());
+        if self.in_flight.capacity() == 0 {
+            self.in_flight = SPARE_QUEUES.with(Spares::take).into();
+        }
         self.in_flight.push_back(packet);
     }
 

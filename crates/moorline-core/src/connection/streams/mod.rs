@@ -29,7 +29,7 @@ pub(crate) use send_buffer::{SendBuffer, Source};
 pub use writer::StreamWriter;
 
 use super::recovery::Notice;
-use crate::prefetch::prefetch;
+use crate::prefetch::Reach;
 use crate::wire::TransportParameters;
 use crate::{ConnectionError, Direction, SendError, Side, StreamId, TransportConfig};
 use allowance::Allowance;
@@ -175,13 +175,21 @@ impl Streams {
         result
     }
 
-    pub fn prefetch(&self) {
-        self.recent.iter().filter_map(|&position| self.table.streams().get(position as usize)).for_each(prefetch);
+    /// Starts to load the lines that [`Self::prefetch`] reads.
+    pub fn prefetch_pointers(&self) {
+        Reach::Page.load(&self.recent);
+        self.table.prefetch_pointer();
     }
 
-    pub fn prefetch_buffer(&self) {
+    #[inline]
+    pub fn prefetch(&self, reach: Reach) {
+        let recent = self.recent.iter().filter_map(|&position| self.table.streams().get(position as usize));
+        recent.for_each(|stream| reach.load(stream));
+    }
+
+    pub fn prefetch_buffer(&self, reach: Reach) {
         if let Some(stream) = self.table.streams().get(self.recent[0] as usize) {
-            stream.send.prefetch();
+            stream.send.prefetch(reach);
         }
     }
 

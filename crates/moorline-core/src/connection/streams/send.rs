@@ -6,6 +6,7 @@
 use super::send_buffer::{SendBuffer, Source};
 use super::writer::WriterHold;
 use crate::connection::recovery::{FrameSink, Notice, SentFrame};
+use crate::prefetch::Reach;
 use crate::wire::{self, Frame};
 use crate::{SendError, StreamId};
 use std::ops::Range;
@@ -82,8 +83,8 @@ impl SendHalf {
         rests.then_some(RestingSend { sent, limit, priority: self.priority, is_open })
     }
 
-    pub fn prefetch(&self) {
-        self.buffer.prefetch();
+    pub fn prefetch(&self, reach: Reach) {
+        self.buffer.prefetch(reach);
     }
 
     pub fn sent(&self) -> u64 {

@@ -1,7 +1,8 @@
 //! The bytes of one stream from the first unacknowledged to the last written.
 
-use crate::prefetch::prefetch_after;
+use crate::prefetch::Reach;
 use crate::range_set::RangeSet;
+use crate::spares::Spares;
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -12,6 +13,12 @@ const CHUNK_MIN: usize = 2048;
 const COPY_MAX: usize = 8192;
 /// About one message.
 const PREFETCHED_MAX: usize = 160;
+/// Most of a quiet connection's messages fit this.
+const SPARE_TAIL: usize = 256;
+
+thread_local! {
+    static SPARE_TAILS: Spares<u8, SPARE_TAIL> = const { Spares::new() };
+}
 
 /// Bytes that a caller offers, either borrowed or already shareable.
 pub(crate) enum Source<'a> {
@@ -79,9 +86,9 @@ impl SendBuffer {
         Self { start: offset, end: offset, ..Self::default() }
     }
 
-    pub fn prefetch(&self) {
+    pub fn prefetch(&self, reach: Reach) {
         if self.tail.capacity() > 0 {
-            prefetch_after(&self.tail, PREFETCHED_MAX.min(self.tail.capacity() - self.tail.len()));
+            reach.load_after(&self.tail, PREFETCHED_MAX.min(self.tail.capacity() - self.tail.len()));
         }
     }
 
@@ -108,6 +115,9 @@ impl SendBuffer {
         }
         match source {
             _ if len < CHUNK_MIN => {
+                if self.tail.capacity() == 0 && (1..=SPARE_TAIL).contains(&len) {
+                    self.tail = SPARE_TAILS.with(Spares::take);
+                }
                 self.end += len as u64;
                 self.tail.extend_from_slice(&source.as_slice()[..len]);
             }
@@ -202,7 +212,8 @@ impl SendBuffer {
 
     /// Frees every byte.
     pub fn discard(&mut self) {
-        *self = Self::starting_at(self.end);
+        let Self { tail, .. } = std::mem::replace(self, Self::starting_at(self.end));
+        SPARE_TAILS.with(|spares| spares.keep(tail));
     }
 }
 

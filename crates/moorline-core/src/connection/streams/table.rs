@@ -61,6 +61,10 @@ impl Table {
         Some(self.index[self.search(id).ok()?].value())
     }
 
+    pub fn prefetch_pointer(&self) {
+        crate::prefetch::prefetch_from_afar(&self.streams);
+    }
+
     pub fn streams(&self) -> &[Stream] {
         &self.streams
     }

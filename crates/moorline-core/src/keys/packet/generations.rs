@@ -3,7 +3,7 @@
 use super::cipher::{HeaderKey, PacketCipher, PacketKey};
 use super::protection::{self, Opened, Unmasked};
 use super::suite::{DirectionKeys, Suite, TrafficSecret, TrafficSecrets};
-use crate::prefetch::prefetch;
+use crate::prefetch::Reach;
 use crate::time::SECOND;
 use crate::{Code, Instant, Micros, TransportError};
 use std::hint::black_box;
@@ -175,18 +175,18 @@ impl Generations {
     }
 
     #[inline]
-    pub(super) fn prefetch_for_opening(&self) {
+    pub(super) fn prefetch_for_opening(&self, reach: Reach) {
         match &self.schedules {
-            Some(schedules) => prefetch(&schedules.receiving),
-            None => prefetch(&self.raw.receiving),
+            Some(schedules) => reach.load(&schedules.receiving),
+            None => reach.load(&self.raw.receiving),
         }
     }
 
     #[inline]
-    pub(super) fn prefetch_for_sealing(&self) {
+    pub(super) fn prefetch_for_sealing(&self, reach: Reach) {
         match &self.schedules {
-            Some(schedules) => prefetch(&schedules.sending),
-            None => prefetch(&self.raw.sending),
+            Some(schedules) => reach.load(&schedules.sending),
+            None => reach.load(&self.raw.sending),
         }
     }
 }

@@ -6,6 +6,7 @@
 use super::generations::{Generation, Generations};
 use super::protection::{KEY_PHASE_BIT, Opened};
 use super::suite::{Suite, TrafficSecret, TrafficSecrets};
+use crate::prefetch::Reach;
 use crate::{Code, Instant, Micros, TransportError};
 
 /// The first update comes this early, so that a peer that cannot follow one is found at once.
@@ -216,13 +217,23 @@ impl OneRttKeys {
     /// Starts to load the memory that the next [`Self::open`] will need.
     #[inline]
     pub fn prefetch_for_opening(&self) {
-        self.keys.prefetch_for_opening();
+        self.load_for_opening(Reach::Whole);
+    }
+
+    #[inline]
+    pub(crate) fn load_for_opening(&self, reach: Reach) {
+        self.keys.prefetch_for_opening(reach);
     }
 
     /// Starts to load the memory that the next [`Self::seal`] will need.
     #[inline]
     pub fn prefetch_for_sealing(&self) {
-        self.keys.prefetch_for_sealing();
+        self.load_for_sealing(Reach::Whole);
+    }
+
+    #[inline]
+    pub(crate) fn load_for_sealing(&self, reach: Reach) {
+        self.keys.prefetch_for_sealing(reach);
     }
 
     /// AES-128 keys from given secrets, for benchmarks that cannot wait for a million handshakes.

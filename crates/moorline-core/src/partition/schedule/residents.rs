@@ -4,7 +4,7 @@ use super::wheel::Wheel;
 use crate::connection::{Connection, Context, Next, Use};
 use crate::endpoint::Key;
 use crate::endpoint::Mail;
-use crate::prefetch::{prefetch, prefetch_from_afar};
+use crate::prefetch::{Reach, prefetch, prefetch_from_afar};
 use crate::{Code, Instant, Metric, Outbox};
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -13,6 +13,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 const STATE_AHEAD: usize = 3;
 const PARTS_AHEAD: usize = 2;
 const BUFFERS_AHEAD: usize = 1;
+/// One batch of datagrams.
+const PAGES_AHEAD: usize = 64;
 
 /// What the partition notes about a connection. It travels with it.
 pub(crate) struct Bookkeeping {
@@ -36,6 +38,13 @@ struct Seat {
     connection: Option<Box<Connection>>,
     /// It is in the run queue. This outlasts a connection that leaves, as its place in the queue does.
     queued: bool,
+}
+
+impl Seat {
+    /// Returns whether it must now join the run queue.
+    fn queue(&mut self) -> bool {
+        self.connection.is_some() && !std::mem::replace(&mut self.queued, true)
+    }
 }
 
 /// Connections are never lent mutably except through [`Residents::with`].
@@ -88,16 +97,17 @@ impl Residents {
     }
 
     pub fn schedule(&mut self, slot: u32) {
-        if let Some(seat) = self.seats.get_mut(slot as usize).filter(|seat| seat.connection.is_some() && !seat.queued) {
-            seat.queued = true;
+        if self.seats.get_mut(slot as usize).is_some_and(Seat::queue) {
             self.ready.push_back(slot);
         }
     }
 
     pub fn schedule_due(&mut self, now: Instant) {
-        while let Some(slot) = self.wheel.pop_due(now) {
-            self.schedule(slot);
-        }
+        self.wheel.take_due(now, |slot| {
+            if self.seats[slot as usize].queue() {
+                self.ready.push_back(slot);
+            }
+        });
     }
 
     pub fn ready(&self) -> &VecDeque<u32> {
@@ -114,10 +124,23 @@ impl Residents {
         }
     }
 
+    /// Has the processor find all the pages of a run's connections, which it can do for many at once.
+    #[inline]
+    fn find_pages(&self, next_use: Use, slots: impl Iterator<Item = u32> + Clone) {
+        let connections = slots.clone().filter_map(|slot| self.get(slot));
+        slots.for_each(|slot| self.wheel.prefetch(slot));
+        connections.clone().for_each(Connection::prefetch_pointers);
+        connections.clone().for_each(|connection| connection.prefetch_parts(next_use, Reach::Page));
+        connections.for_each(|connection| connection.prefetch_buffers(next_use, Reach::Page));
+    }
+
     /// Called before each of a run of connections is used, with the slot that is `n` places ahead.
     /// Each is loaded in three steps, since each needs the pointers that the last one brought.
     #[inline]
     pub fn look_ahead(&self, cx: &Context, next_use: Use, starting: bool, slot_at: impl Fn(usize) -> Option<u32>) {
+        if starting && slot_at(STATE_AHEAD).is_some() {
+            self.find_pages(next_use, (0..PAGES_AHEAD).filter_map(&slot_at));
+        }
         let newly_within = |distance| (if starting { 0 } else { distance }..=distance).filter_map(&slot_at);
         for slot in newly_within(STATE_AHEAD) {
             self.get(slot).into_iter().for_each(prefetch_from_afar);
@@ -126,10 +149,14 @@ impl Residents {
         }
         newly_within(PARTS_AHEAD)
             .filter_map(|slot| self.get(slot))
-            .for_each(|connection| connection.prefetch_parts(next_use));
-        newly_within(BUFFERS_AHEAD)
-            .filter_map(|slot| self.get(slot))
-            .for_each(|connection| connection.prefetch_last(next_use));
+            .for_each(|connection| connection.prefetch_parts(next_use, Reach::Whole));
+        for slot in newly_within(BUFFERS_AHEAD) {
+            cx.endpoint.directory().prefetch_operations(slot);
+            if let Some(connection) = self.get(slot) {
+                prefetch(connection);
+                connection.prefetch_buffers(next_use, Reach::Whole);
+            }
+        }
     }
 
     /// Gives the connection at the head of the run queue its turn. Returns false if there is none.

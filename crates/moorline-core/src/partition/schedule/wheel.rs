@@ -1,31 +1,29 @@
 //! A timer wheel with one entry for each connection.
 //!
 //! Most timers are pushed later before they fire, so that costs one store: the entry stays where it
-//! is, and is filed again when its bucket comes round. None of this touches the connection's memory.
+//! is, and is filed again when its bucket comes round. One that is brought forward is filed a second
+//! time, and its old place is skipped. None of this touches another connection's memory.
 
 use crate::Instant;
 
 /// A tick is 1,024 microseconds.
 const TICK_SHIFT: u32 = 10;
-/// About 17 s. A later timer is passed over once each time round.
-const BUCKETS: usize = 1 << 14;
-const NIL: u32 = u32::MAX;
+/// About 4 s. A later timer is passed over once each time round.
+const BUCKETS: usize = 1 << 12;
 
 #[derive(Clone, Copy)]
 struct Entry {
     /// The tick at which it should fire.
     wanted: u64,
-    /// The tick of the bucket that holds it, or `u64::MAX`.
+    /// The tick of the one place in a bucket that counts, or `u64::MAX`.
     filed: u64,
-    previous: u32,
-    next: u32,
 }
 
-const IDLE: Entry = Entry { wanted: u64::MAX, filed: u64::MAX, previous: NIL, next: NIL };
+const IDLE: Entry = Entry { wanted: u64::MAX, filed: u64::MAX };
 
 pub(super) struct Wheel {
     entries: Vec<Entry>,
-    heads: Box<[u32]>,
+    buckets: Box<[Vec<u32>]>,
     occupied: [u64; BUCKETS / 64],
     /// The first tick whose bucket has not been emptied.
     cursor: u64,
@@ -33,19 +31,15 @@ pub(super) struct Wheel {
 
 impl Wheel {
     pub fn new() -> Self {
-        Self { entries: Vec::new(), heads: vec![NIL; BUCKETS].into(), occupied: [0; BUCKETS / 64], cursor: 0 }
+        Self { entries: Vec::new(), buckets: vec![Vec::new(); BUCKETS].into(), occupied: [0; BUCKETS / 64], cursor: 0 }
     }
 
     pub fn set(&mut self, slot: u32, at: Instant) {
         if self.entries.len() <= slot as usize {
             self.entries.resize(slot as usize + 1, IDLE);
         }
-        let entry = &mut self.entries[slot as usize];
-        entry.wanted = at.0.div_ceil(1 << TICK_SHIFT);
-        if entry.wanted < entry.filed {
-            self.unlink(slot);
-            self.link(slot);
-        }
+        self.entries[slot as usize].wanted = at.0.div_ceil(1 << TICK_SHIFT);
+        self.file(slot);
     }
 
     pub fn prefetch(&self, slot: u32) {
@@ -55,8 +49,8 @@ impl Wheel {
     }
 
     pub fn cancel(&mut self, slot: u32) {
-        if (slot as usize) < self.entries.len() {
-            self.unlink(slot);
+        if let Some(entry) = self.entries.get_mut(slot as usize) {
+            *entry = IDLE;
         }
     }
 
@@ -66,33 +60,16 @@ impl Wheel {
         entry.filed != u64::MAX && entry.wanted <= at.0.div_ceil(1 << TICK_SHIFT)
     }
 
-    fn link(&mut self, slot: u32) {
+    /// Does nothing if it is already filed early enough.
+    fn file(&mut self, slot: u32) {
         let entry = &mut self.entries[slot as usize];
-        entry.filed = entry.wanted.clamp(self.cursor, self.cursor + BUCKETS as u64 - 1);
-        let bucket = entry.filed as usize % BUCKETS;
-        let next = std::mem::replace(&mut self.heads[bucket], slot);
-        (entry.previous, entry.next) = (NIL, next);
-        if next != NIL {
-            self.entries[next as usize].previous = slot;
+        let tick = entry.wanted.clamp(self.cursor, self.cursor + BUCKETS as u64 - 1);
+        if tick < entry.filed {
+            entry.filed = tick;
+            let bucket = tick as usize % BUCKETS;
+            self.buckets[bucket].push(slot);
+            self.occupied[bucket / 64] |= 1 << (bucket % 64);
         }
-        self.occupied[bucket / 64] |= 1 << (bucket % 64);
-    }
-
-    fn unlink(&mut self, slot: u32) {
-        let Entry { filed, previous, next, .. } = self.entries[slot as usize];
-        if std::mem::replace(&mut self.entries[slot as usize].filed, u64::MAX) == u64::MAX {
-            return;
-        }
-        if next != NIL {
-            self.entries[next as usize].previous = previous;
-        }
-        if previous != NIL {
-            self.entries[previous as usize].next = next;
-            return;
-        }
-        let bucket = filed as usize % BUCKETS;
-        self.heads[bucket] = next;
-        self.occupied[bucket / 64] &= !(u64::from(next == NIL) << (bucket % 64));
     }
 
     /// The first tick from the cursor whose bucket holds anything.
@@ -112,22 +89,27 @@ impl Wheel {
         self.next_tick().map_or(Instant::NEVER, |tick| Instant(tick << TICK_SHIFT))
     }
 
-    /// Removes and returns a slot whose timer is due.
-    pub fn pop_due(&mut self, now: Instant) -> Option<u32> {
+    /// Removes the timers that are due, and passes their slots to `fire`.
+    pub fn take_due(&mut self, now: Instant, mut fire: impl FnMut(u32)) {
         let now = now.0 >> TICK_SHIFT;
         while self.cursor <= now {
-            let slot = self.heads[self.cursor as usize % BUCKETS];
-            if slot == NIL {
-                self.cursor = self.next_tick().unwrap_or(u64::MAX).min(now + 1);
-                continue;
+            let Some(tick) = self.next_tick().filter(|&tick| tick <= now) else {
+                self.cursor = now + 1;
+                return;
+            };
+            self.cursor = tick + 1;
+            let bucket = tick as usize % BUCKETS;
+            self.occupied[bucket / 64] &= !(1 << (bucket % 64));
+            let slots = std::mem::take(&mut self.buckets[bucket]);
+            slots.iter().for_each(|&slot| self.prefetch(slot));
+            for slot in slots {
+                let entry = &mut self.entries[slot as usize];
+                if entry.filed == tick {
+                    entry.filed = u64::MAX;
+                    if entry.wanted <= now { fire(slot) } else { self.file(slot) }
+                }
             }
-            self.unlink(slot);
-            if self.entries[slot as usize].wanted <= now {
-                return Some(slot);
-            }
-            self.link(slot);
         }
-        None
     }
 }
 
@@ -151,10 +133,10 @@ mod tests {
             assert!(wanted.iter().flatten().all(|&at| wheel.next_deadline().0 < at + 1024));
             let scale = rng.random_range(1..26);
             now += rng.random_range(0..1 << scale);
-            while let Some(slot) = wheel.pop_due(Instant(now)) {
+            wheel.take_due(Instant(now), |slot| {
                 assert!(wanted[slot as usize].take().unwrap() <= now);
                 fired += 1;
-            }
+            });
             assert!(wanted.iter().flatten().all(|&at| at + 1024 > now));
         }
         assert!(fired > 10_000);

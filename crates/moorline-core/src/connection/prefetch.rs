@@ -1,0 +1,49 @@
+//! The memory that a connection will probably need next. Each step reads pointers that the one before has brought.
+
+use super::Connection;
+use crate::prefetch::{Reach, prefetch_from_afar};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+/// What a connection is about to be used for.
+#[derive(Clone, Copy)]
+pub(crate) enum Use {
+    Packet,
+    Turn,
+}
+
+impl Connection {
+    #[inline]
+    pub fn prefetch_pointers(&self) {
+        prefetch_from_afar(&self.keys);
+        prefetch_from_afar(&self.space.sent);
+        Reach::Page.load(&self.handler);
+        self.streams.prefetch_pointers();
+    }
+
+    #[inline(always)]
+    pub fn prefetch_parts(&self, next_use: Use, reach: Reach) {
+        self.space.sent.prefetch(next_use, reach);
+        if let Reach::Whole = reach {
+            self.space.received.prefetch();
+        }
+        self.streams.prefetch(reach);
+        match (next_use, &self.keys, &self.handler) {
+            (Use::Packet, Some(keys), Some(handler)) => {
+                keys.load_for_opening(reach);
+                reach.load(&**handler);
+            }
+            (Use::Turn, Some(keys), _) => keys.load_for_sealing(reach),
+            _ => {}
+        }
+    }
+
+    #[inline]
+    pub fn prefetch_buffers(&self, next_use: Use, reach: Reach) {
+        match (next_use, reach, &self.handler) {
+            (Use::Turn, ..) => self.streams.prefetch_buffer(reach),
+            // A panic in the application's hint loses nothing, and so ends nothing.
+            (Use::Packet, Reach::Page, Some(handler)) => _ = catch_unwind(AssertUnwindSafe(|| handler.prefetch())),
+            (Use::Packet, ..) => {}
+        }
+    }
+}
