@@ -34,7 +34,12 @@ impl Connection {
         if self.may_change_address() {
             cx.suspects_network |= self.has_asked_again();
             cx.silent_server = Some(self.path.route.remote);
-            self.nudge(cx.now, 2);
+            // What has only just left must not be sent again, or count as lost.
+            if self.space.sent.last_eliciting + self.recovery.probe_timeout() <= cx.now {
+                self.nudge(cx.now, 2);
+            } else {
+                self.owes_ping = true;
+            }
         }
         self.suspicion_time = cx.now + ANSWER_WAIT_MIN.max(2 * self.recovery.probe_timeout());
     }

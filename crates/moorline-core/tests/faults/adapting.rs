@@ -70,3 +70,21 @@ fn acks_that_are_held_back_on_request_do_not_stretch_the_round_trip_of_a_path_th
     let rtt = world.stats(&server).rtt.as_micros() as Micros;
     assert!((2 * world.one_way..=RTT).contains(&rtt), "{rtt} µs");
 }
+
+#[test]
+fn an_early_repeat_takes_no_window_from_accepted_bytes_that_wait_for_it() {
+    let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
+    world[raw].acks = false;
+    let (stream, first) = (world.open(&server), world.stats(&server).packets_sent);
+    (0..3).for_each(|_| world.write(&server, stream, pattern(1000), false));
+    world.run_for(30 * MS);
+    world.fill_window(&server, stream);
+    world.write(&server, stream, pattern(500), false);
+    world.run_for(15 * MS);
+    world.wire.clear();
+    world[raw].send_ack(std::iter::once(first..first + 2));
+    world.run_for(RTT / 2 + MS);
+    let offsets =
+        world.frames().filter_map(|it| if let Frame::Stream { offset, .. } = it { Some(offset) } else { None });
+    assert!(offsets.min().unwrap() > 3000);
+}

@@ -141,8 +141,10 @@ impl Connection {
             self.migrate(cx, None);
             self.has_moved_unheard = true;
         }
-        // The system may have changed this very socket's address, so the old ID must not leave by it meanwhile.
-        if self.former_socket.is_none() && self.scouted_move().is_some() {
+        // The system may have changed this very socket's address, so no old ID may leave by it meanwhile.
+        if self.former_socket.is_none() && self.path.route.local.is_none() && self.scouted_move().is_some() {
+            self.path.trial().errands.clear();
+            self.end_validation(cx);
             self.path.budget = Budget(Some(0));
         }
     }

@@ -36,6 +36,10 @@ impl Connection {
 
     pub(in crate::connection) fn repeat_overdue(&mut self, now: Instant) {
         let frames: SentFrames = self.space.sent.take_repeats(now);
+        // A repeat would go ahead of accepted bytes that wait for the window, and they have a deadline (P1).
+        if self.streams.unsent() > 0 && !self.recovery.window_is_open() {
+            return;
+        }
         frames.into_iter().for_each(|frame| self.settle(crate::wire::Level::OneRtt, frame, false));
     }
 }
