@@ -100,6 +100,11 @@ impl Outbox {
         })
     }
 
+    /// The bytes in all of them.
+    pub fn bytes(&self) -> usize {
+        self.used
+    }
+
     /// Whether nothing waits.
     pub fn is_empty(&self) -> bool {
         self.trains.is_empty()

@@ -18,6 +18,8 @@ const LEAD_MIN: Micros = 1_000;
 const WAITING_ENOUGH: usize = 128;
 /// With this many it waits for that one.
 const WAITING_MAX: usize = 512;
+/// Long transmits count as one for each of this many bytes, since a tray keeps the memory that it has once needed.
+const BYTES_PER_TRANSMIT: usize = 1024;
 
 /// One worker's datagrams on their way out. They leave in order, or the peers would see losses.
 #[derive(Default)]
@@ -50,11 +52,12 @@ fn try_lock(outbox: &Mutex<Outbox>) -> Option<MutexGuard<'_, Outbox>> {
 }
 
 impl Tray {
+    /// Returns how many transmits now count as waiting.
     fn add(&self, outbox: &mut Outbox) -> usize {
         let mut waiting = lock(&self.waiting);
         self.count.fetch_add(outbox.transmits().len(), Relaxed);
         waiting.append(outbox);
-        waiting.transmits().len()
+        waiting.transmits().len().max(waiting.bytes() / BYTES_PER_TRANSMIT)
     }
 
     /// Returns whether there was anything.
@@ -176,6 +179,19 @@ mod tests {
         flush(&crew[0], 0, true, 202, &wire);
         crew[0].finish(wire.send());
         assert_eq!(wire.0.lock().unwrap()[2 + WAITING_ENOUGH..], [200, 201, 202]);
+    }
+
+    #[test]
+    fn fewer_transmits_are_left_if_they_are_long() {
+        let crew: Vec<_> = Relief::among(2).collect();
+        crew[1].help(START, START, Outbox::clear);
+        let sent = [(); 4].map(|()| {
+            let (mut outbox, mut bytes) = (Outbox::default(), 0);
+            outbox.push(Route::from(SocketAddr::from(([127, 0, 0, 1], 1))), Ecn::NotEct, &[0; 40_000]);
+            crew[0].flush(START, Instant(0), &mut outbox, |leaving| bytes = leaving.bytes());
+            bytes
+        });
+        assert_eq!(sent, [0, 0, 0, 160_000]);
     }
 
     #[test]
