@@ -4,11 +4,12 @@
 //! has long left the caches, and these are still there.
 
 use std::cell::RefCell;
+use std::thread::LocalKey;
 
 /// About one batch of packets.
 const KEPT_MAX: usize = 128;
 
-/// Each has room for `CAPACITY` items.
+/// One thread's, each with room for `CAPACITY` items. A thread that is ending may have dropped them already.
 pub(crate) struct Spares<T, const CAPACITY: usize>(RefCell<Vec<Vec<T>>>);
 
 impl<T, const CAPACITY: usize> Spares<T, CAPACITY> {
@@ -16,16 +17,19 @@ impl<T, const CAPACITY: usize> Spares<T, CAPACITY> {
         Self(RefCell::new(Vec::new()))
     }
 
-    pub fn take(&self) -> Vec<T> {
-        self.0.borrow_mut().pop().unwrap_or_else(|| Vec::with_capacity(CAPACITY))
+    pub fn take(spares: &'static LocalKey<Self>) -> Vec<T> {
+        let spare = spares.try_with(|Self(kept)| kept.borrow_mut().pop());
+        spare.ok().flatten().unwrap_or_else(|| Vec::with_capacity(CAPACITY))
     }
 
-    pub fn keep(&self, mut buffer: Vec<T>) {
-        let mut kept = self.0.borrow_mut();
-        if buffer.capacity() == CAPACITY && kept.len() < KEPT_MAX {
-            buffer.clear();
-            crate::prefetch::prefetch(buffer.spare_capacity_mut());
-            kept.push(buffer);
-        }
+    pub fn keep(spares: &'static LocalKey<Self>, mut buffer: Vec<T>) {
+        _ = spares.try_with(|Self(kept)| {
+            let mut kept = kept.borrow_mut();
+            if buffer.capacity() == CAPACITY && kept.len() < KEPT_MAX {
+                buffer.clear();
+                crate::prefetch::prefetch(buffer.spare_capacity_mut());
+                kept.push(buffer);
+            }
+        });
     }
 }

@@ -211,7 +211,7 @@ impl SentPackets {
 
     pub fn free_if_empty(&mut self) {
         if self.in_flight.is_empty() {
-            SPARE_QUEUES.with(|spares| spares.keep(std::mem::take(&mut self.in_flight).into()));
+            Spares::keep(&SPARE_QUEUES, std::mem::take(&mut self.in_flight).into());
         }
     }
 
@@ -220,7 +220,7 @@ impl SentPackets {
         self.probes = self.probes.saturating_sub(1);
         self.repeat_time = self.repeat_time.min(packet.repeat_time());
         if self.in_flight.capacity() == 0 {
-            self.in_flight = SPARE_QUEUES.with(Spares::take).into();
+            self.in_flight = Spares::take(&SPARE_QUEUES).into();
         }
         self.in_flight.push_back(packet);
     }

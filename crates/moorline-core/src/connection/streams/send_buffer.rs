@@ -116,7 +116,7 @@ impl SendBuffer {
         match source {
             _ if len < CHUNK_MIN => {
                 if self.tail.capacity() == 0 && (1..=SPARE_TAIL).contains(&len) {
-                    self.tail = SPARE_TAILS.with(Spares::take);
+                    self.tail = Spares::take(&SPARE_TAILS);
                 }
                 self.end += len as u64;
                 self.tail.extend_from_slice(&source.as_slice()[..len]);
@@ -213,7 +213,7 @@ impl SendBuffer {
     /// Frees every byte.
     pub fn discard(&mut self) {
         let Self { tail, .. } = std::mem::replace(self, Self::starting_at(self.end));
-        SPARE_TAILS.with(|spares| spares.keep(tail));
+        Spares::keep(&SPARE_TAILS, tail);
     }
 }
 
@@ -221,6 +221,25 @@ impl SendBuffer {
 mod tests {
     use super::*;
     use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    #[test]
+    fn a_buffer_still_works_while_its_thread_is_ending() {
+        struct Late;
+        impl Drop for Late {
+            fn drop(&mut self) {
+                use_a_buffer();
+            }
+        }
+        fn use_a_buffer() {
+            let mut buffer = SendBuffer::default();
+            buffer.push(&Source::Borrowed(b"a"), 1);
+            assert_eq!(buffer.len(), 1);
+            buffer.discard();
+        }
+        thread_local!(static LATE: Late = const { Late });
+        // It is made before the spares, and so is dropped after them.
+        std::thread::spawn(|| LATE.with(|_| use_a_buffer())).join().unwrap();
+    }
 
     #[test]
     fn unacknowledged_bytes_survive_any_order_of_acks_and_losses() {
