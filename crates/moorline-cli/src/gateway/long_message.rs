@@ -28,8 +28,9 @@ pub struct LongMessage {
 impl LongMessage {
     /// Begins a message of `size` bytes with its `first` ones. `None` if the budget is spent.
     pub fn start(budget: &Arc<Budget>, stream: StreamId, size: usize, first: &[u8]) -> Option<Self> {
-        budget.0.fetch_update(Relaxed, Relaxed, |free| free.checked_sub(size as u64)).ok()?;
-        let mut bytes = Vec::with_capacity(capacity_for(size));
+        let capacity = capacity_for(size);
+        budget.0.fetch_update(Relaxed, Relaxed, |free| free.checked_sub(capacity as u64)).ok()?;
+        let mut bytes = Vec::with_capacity(capacity);
         bytes.extend_from_slice(first);
         Some(Self { stream, size, bytes, budget: budget.clone() })
     }
@@ -53,7 +54,7 @@ impl LongMessage {
 
 impl Drop for LongMessage {
     fn drop(&mut self) {
-        self.budget.0.fetch_add(self.size as u64, Relaxed);
+        self.budget.0.fetch_add(capacity_for(self.size) as u64, Relaxed);
     }
 }
 
@@ -62,14 +63,22 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_buffers_of_unfinished_messages_stay_within_the_budget() {
+        let budget = Arc::new(Budget::new(1 << 20));
+        let messages: Vec<_> = std::iter::from_fn(|| LongMessage::start(&budget, StreamId(0), 32_769, b"")).collect();
+        let taken: usize = messages.iter().map(|message| message.bytes.capacity()).sum();
+        assert!((15 << 16..=1 << 20).contains(&taken), "{taken} bytes");
+    }
+
+    #[test]
     fn a_message_holds_its_share_of_the_budget_until_it_is_whole() {
-        let budget = Arc::new(Budget::new(7));
+        let budget = Arc::new(Budget::new(8));
         let mut message = LongMessage::start(&budget, StreamId(0), 5, b"ab").unwrap();
         assert!(LongMessage::start(&budget, StreamId(4), 5, b"").is_none());
         assert!(!message.gather(&mut &b"c"[..]));
         let mut data = &b"denext"[..];
         assert!(message.gather(&mut data));
         assert_eq!((&message.into_bytes()[..], data), (&b"abcde"[..], &b"next"[..]));
-        assert!(LongMessage::start(&budget, StreamId(4), 7, b"").is_some());
+        assert!(LongMessage::start(&budget, StreamId(4), 8, b"").is_some());
     }
 }
