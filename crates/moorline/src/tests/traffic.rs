@@ -141,6 +141,7 @@ mod linux {
 /// In the turn after each arrival it reports how much it has read, and holds its worker until it is released.
 struct Staller {
     read: usize,
+    work: Duration,
     reports: Sender<usize>,
     releases: Receiver<()>,
 }
@@ -148,6 +149,7 @@ struct Staller {
 impl Handler for Staller {
     fn on_datagram(&mut self, connection: &mut Turn<'_>, _: &[u8]) {
         self.read += 1;
+        std::thread::sleep(self.work);
         connection.set_timer(Some(connection.now()));
     }
 
@@ -160,10 +162,10 @@ impl Handler for Staller {
     }
 }
 
-#[test]
-fn a_worker_that_was_stalled_reads_all_that_waits_before_it_answers_any() {
+/// How many of 150 datagrams, each of which takes `work`, a stalled worker reads before it next gives a turn.
+fn read_after_a_stall(work: Duration) -> usize {
     let ((reports, reported), (release, releases)) = (channel(), channel());
-    let staller = Mutex::new(Some(Staller { read: 0, reports, releases }));
+    let staller = Mutex::new(Some(Staller { read: 0, work, reports, releases }));
     let server = server().serve(ANY_PORT, move |_: &mut Turn<'_>| staller.lock().unwrap().take().unwrap()).unwrap();
     // Dropped before the server, whose worker it would otherwise hold.
     let release = release;
@@ -180,5 +182,15 @@ fn a_worker_that_was_stalled_reads_all_that_waits_before_it_answers_any() {
     (0..150).for_each(|_| send_alone());
     std::thread::sleep(Duration::from_millis(300));
     release.send(()).unwrap();
-    assert_eq!(reported.recv(), Ok(151));
+    reported.recv().unwrap() - 1
+}
+
+#[test]
+fn a_worker_that_was_stalled_reads_all_that_waits_before_it_answers_any() {
+    assert_eq!(read_after_a_stall(Duration::ZERO), 150);
+}
+
+#[test]
+fn a_worker_that_was_stalled_does_not_stall_again_on_what_waits() {
+    assert!(read_after_a_stall(Duration::from_millis(5)) <= sys::BATCH);
 }

@@ -181,8 +181,19 @@ impl Worker {
     /// After a stall, every ACK of an old packet would stretch its sender's round trip, and so its probe timeout, to
     /// seconds. So all that waits is read first, and each peer gets one ACK, of its newest packet.
     fn receive_established(&mut self) -> bool {
-        let was_stalled = self.now - std::mem::replace(&mut self.last_read, self.now) > STALL;
-        (0..if was_stalled { BATCHES_AFTER_STALL } else { 1 }).all(|_| self.receive(Lane::Established))
+        let start = self.now;
+        if start - std::mem::replace(&mut self.last_read, start) <= STALL {
+            return self.receive(Lane::Established);
+        }
+        // With a slow handler this could last for seconds, and would then pass for the next stall (P5).
+        for _ in 0..BATCHES_AFTER_STALL {
+            let more = self.receive(Lane::Established);
+            self.last_read = sys::now();
+            if !more || self.last_read - start >= STALL {
+                return more;
+            }
+        }
+        true
     }
 
     /// Returns whether more may wait.
