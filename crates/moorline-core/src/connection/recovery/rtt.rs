@@ -40,9 +40,13 @@ impl Rtt {
             return;
         }
         (self.latest, self.min) = (first.latest, self.min.min(first.latest));
-        // Never below the minimum (RFC 9002 5.3). But if no delay counted then, a trip that beat the minimum by
-        // a microsecond would add all of a held ACK's 250 ms.
-        let adjusted = self.latest - ack_delay.min((self.latest - self.min).into()) as u32;
+        // No delay is subtracted that would go below the minimum (RFC 9002 5.3). Such a sample may then only lower
+        // the estimate, or a trip that beat the minimum by a microsecond would add all of a held ACK's 250 ms.
+        let is_plausible = Micros::from(self.latest - self.min) >= ack_delay;
+        if !is_plausible && self.latest > self.smoothed {
+            return;
+        }
+        let adjusted = self.latest - if is_plausible { ack_delay as u32 } else { 0 };
         self.variance = (3 * self.variance + self.smoothed.abs_diff(adjusted)) / 4;
         self.smoothed = (7 * self.smoothed + adjusted) / 8;
     }
@@ -68,5 +72,22 @@ impl Rtt {
     /// RFC 9002 6.1.2.
     pub fn loss_delay(&self) -> Micros {
         GRANULARITY.max(Micros::from(self.smoothed.max(self.latest)) * 9 / 8)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// RFC 9002 5.3.
+    #[test]
+    fn a_delay_that_would_take_a_sample_below_the_minimum_is_not_subtracted_and_never_raises_the_estimate() {
+        let mut rtt = Rtt::default();
+        [1000, 9000].into_iter().for_each(|sample| rtt.sample(sample, 0));
+        assert_eq!(rtt.smoothed(), 2000);
+        rtt.sample(250_999, 250_000);
+        assert_eq!(rtt.smoothed(), 2000);
+        rtt.sample(1200, 500);
+        assert_eq!(rtt.smoothed(), 1900);
     }
 }
