@@ -52,6 +52,28 @@ fn a_client_survives_many_moves_in_a_cut_or_a_pause_and_uses_no_id_twice() {
 }
 
 #[test]
+fn a_client_that_is_still_reached_at_its_old_address_does_not_answer_from_the_new_one_under_the_old_id() {
+    let (mut world, client, server) = World::connected(|_| {});
+    world.lose(|_| true);
+    for _ in 0..2 {
+        move_client(&mut world, &client, false);
+        world.run_for(RTT);
+    }
+    // Its socket takes what comes to any of the host's addresses.
+    let (from, to) = (world[SERVER].address, world[CLIENT].address);
+    world.set_link(move |datagram| {
+        if datagram.from == from {
+            datagram.to = to;
+        }
+        Fate::Pass
+    });
+    let stream = world.upload(&server, 1000);
+    world.expect(SECOND, |_| server.send_end(stream) == Some(Ok(())));
+    world.wire.retain(|datagram| datagram.from != from);
+    expect_one_path_an_id(&world);
+}
+
+#[test]
 fn a_client_spends_its_last_id_halfway_to_the_timeout_if_its_server_ignores_other_versions() {
     let (mut world, raw, client) = World::with_raw_server(|_| {}, |_| {});
     world.issue_ids(raw, &[(1, 0), (2, 0)]);
