@@ -53,6 +53,11 @@ remain, and longer sweeps are worth their time.
 | With thinned ACKs, a flight's first ACK came too late on a path of 240 ms. | P1 deadline | `0d5413f` |
 | A server kept only 8 KB of a first flight that overtook the Finished. | P1 deadline | `db0bc52` |
 | A client probed every round trip, with no backoff, while a slow certificate hook ran. | P1 deadline | `e8660eb` |
+| A client that had fallen silent to scout lent its last ID to a probe, and never spoke again. | P5 needless end | `4a2cd22` |
+| With an ACK delay of 3 ms, old keys were dropped sooner than packets are reordered. | P3 decrypt | `8771784` |
+| An early repeat took the window from accepted bytes. | P1 deadline | `5bc6dd2` |
+| A client's probe of a silence sent again what had just left. | P5 waste | `5bc6dd2` |
+| A client with a fixed address fell silent to scout, for no reason. | P5 late ACK | `5bc6dd2` |
 
 A seed stops showing its fault as the transport changes, so the first four are also scripted in
 `crates/moorline-sim/tests/found.rs`.
@@ -83,6 +88,9 @@ Where the checker was wrong, and what it says now:
 | No timeout with a packet unacknowledged. | Path challenges are not repeated for ever. | No timeout with a stream unsettled. |
 | A timeout counts from the last packet seen. | A paused worker has a stale clock, and an ended connection still sees packets. | From the worker's own reading, until the end. |
 | A peer's close names its cause. | A close to an unvalidated address may have no room for a reason. | The peer's own error, with the same code, explains it. |
+| A close's code was asked for by the peer's application. | A drain's deadline closes a handshake that no application has seen. | Or by a drain since the dial. An established client must get the code unless its path was troubled. |
+| Only ACKs stretch an idle timeout. | So does a late answer to a challenge. | Both count as round trips. |
+| Only a challenge begins a validation. | A client may scout first, in silence. | So does a scout. |
 | Everything settles in a fixed time. | A 2,000-byte window at 240 ms is slow, not stuck. | The time counts from the last byte read. |
 
 ## Wasted retransmission

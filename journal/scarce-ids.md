@@ -1,0 +1,35 @@
+# Moving with few connection IDs
+
+**Problem.** RFC 9000 9.5 wants an unused ID for each move, and none comes while the server is paused or cut off. An end with
+none used to fall back on the ID in use, after 3 s or 1 s. That was the last departure from a MUST. A server's memory for each
+phone was not to grow, and a quiet connection was to send nothing more.
+
+Two tests measured each step. The fleet's fault test ran 260 times, 20 at once on 6 cores. `a_roaming_phone` is a phone on a
+virtual clock that moves twice a second, loses 4% of its packets, and has its server paused for 2 s.
+
+| Option | Outcome |
+|---|---|
+| Go back to an address whose ID was already used | Not built. That ID is retired by then, and a new socket has a new port. |
+| More spares for everyone | Not built. Any number runs out in a long outage. quinn spends one on every move, so the server would have to hold more too, at 48 bytes each. |
+| Two spares, and the last is kept until a scout is answered (`9319a07`) | Any number of moves in an outage survive. But the fleet's test lost a phone in 7 runs of 260, and 16 roaming phones of 6,000 died. Each of the four that were traced had moved again within about a round trip of spending its last ID. |
+| Four spares, and three are kept back | 3 of 12,000 died. Now the server had run out. |
+| And the client sends new IDs with its third unanswered move (`105df05`, kept) | 0 of 12,000, and 0 runs of 260. |
+
+A scout is a packet of a reserved version. It carries none of the server's IDs, so it links nothing, and Version Negotiation
+shows that the new address works. Only a client that offers room for eight IDs gets four spares. quinn offers five, and still
+gets two: with none left it keeps its ID, which lets the server keep its own. The server's record of them went from 64 to 32 bits
+an ID, so the connection is no larger.
+
+The risk is smaller, and not gone. It takes three moves in a row that each leave an address before its first answer.
+
+## What went wrong on the way
+
+- After `network_changed` a client cannot hold its old address, so it falls silent while it scouts. A challenge of the old
+  path then borrowed its last ID, and it never spoke again (seed 34202222). A probe no longer gets that ID.
+- A server that had gone back to the old address used that address's ID for a third one, which the client had linked only with
+  the second. The RFC's words allow that, and its purpose does not. The second's ID is now passed on.
+- The first version of the roaming test did not tell the client its own address, so every challenge seemed to come by another
+  path and cost an ID.
+
+`rebind_silently` and a client's `move_to` kept the ID on purpose, for load tests. Removing them would have broken programs, so
+they migrate unless `imitate_nat` is set.
