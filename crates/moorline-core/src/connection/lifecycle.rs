@@ -185,6 +185,9 @@ impl Connection {
             }
             return;
         }
+        if farewell.is_some() {
+            self.move_for_close(cx);
+        }
         cx.metrics.count(metric_of(&error, self.established));
         tracing::debug!(remote = %self.path.route.remote, established = self.established, %error, "connection ended");
         self.tap(cx.now, |_| TapEvent::Closed(&error));

@@ -51,14 +51,29 @@ fn a_client_survives_many_moves_in_a_cut_or_a_pause_and_uses_no_id_twice() {
     }
 }
 
-#[test]
-fn a_client_that_is_still_reached_at_its_old_address_does_not_answer_from_the_new_one_under_the_old_id() {
+/// The client's socket has changed its address twice in an outage, which goes on.
+fn scouting() -> (World, App, App) {
     let (mut world, client, server) = World::connected(|_| {});
     world.lose(|_| true);
     for _ in 0..2 {
         move_client(&mut world, &client, false);
         world.run_for(RTT);
     }
+    (world, client, server)
+}
+
+#[test]
+fn a_client_that_closes_while_it_scouts_says_so_under_a_new_id() {
+    let (mut world, client, server) = scouting();
+    world.heal();
+    world.turn(&client, |turn| turn.abort(7, ""));
+    world.expect(RTT, |_| matches!(server.error(), Some(ConnectionError::PeerClosed { code: 7, .. })));
+    expect_one_path_an_id(&world);
+}
+
+#[test]
+fn a_client_that_is_still_reached_at_its_old_address_does_not_answer_from_the_new_one_under_the_old_id() {
+    let (mut world, _, server) = scouting();
     // Its socket takes what comes to any of the host's addresses.
     let (from, to) = (world[SERVER].address, world[CLIENT].address);
     world.set_link(move |datagram| {

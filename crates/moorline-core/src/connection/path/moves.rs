@@ -95,6 +95,13 @@ impl Connection {
         }
     }
 
+    /// A client that has fallen mute has no more use for the IDs that it kept back, and needs one for its close.
+    pub(in crate::connection) fn move_for_close(&mut self, cx: &mut Context) {
+        if self.scouted_move().is_some() && self.path.budget() < u64::MAX {
+            self.make_move(cx);
+        }
+    }
+
     /// There must be an unused ID.
     fn make_move(&mut self, cx: &mut Context) {
         let Some(Move { local, .. }) = self.path.trial().migration.take() else { return };
