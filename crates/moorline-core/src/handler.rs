@@ -61,6 +61,7 @@ pub trait Handler: Send + 'static {
 
     /// A hint that a packet for this connection is in the batch at hand. Reading the memory that
     /// [`on_data`](Self::on_data) will need lets its cache misses overlap with those of other connections.
+    /// A panic here is ignored, and ends nothing.
     fn prefetch(&self) {}
 
     /// A stream's receiving half has ended without FIN. By default this resets its sending half.

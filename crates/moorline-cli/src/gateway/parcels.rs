@@ -7,6 +7,7 @@ use bytes::{Bytes, BytesMut};
 use std::cell::RefCell;
 
 const BLOCK: usize = 8 << 10;
+/// The transport keeps a message of 2 KiB or more without a copy, which would pin its block until the ACK.
 const SHORT_MAX: usize = 1 << 10;
 
 thread_local! {

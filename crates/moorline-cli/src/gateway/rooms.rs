@@ -17,6 +17,7 @@ const GATHERED_MAX: usize = 16;
 
 pub struct Rooms([Mutex<HashMap<u64, Arc<Room>>>; SHARDS]);
 
+/// The order of the fields is fixed for [`Self::prefetch`].
 #[repr(C)]
 pub struct Room {
     /// Most rooms are small, and then need no second allocation or cache miss.

@@ -28,7 +28,7 @@ impl ConnectionRef {
     }
 
     /// [`Turn::post`]. On a worker that is behind, it may wait 40 ms to share a packet. If 16 MiB already wait in
-    /// the queue, the stream is reset as for a full backlog.
+    /// the queue, the stream is reset as for a full backlog. An empty message is not queued.
     pub fn post(&self, stream: StreamId, data: Bytes) -> Result<(), Gone> {
         if data.is_empty() {
             return if self.is_open() { Ok(()) } else { Err(Gone) };

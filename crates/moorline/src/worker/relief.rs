@@ -133,7 +133,9 @@ mod tests {
     use super::*;
     use moorline_core::{Ecn, Route};
     use std::net::SocketAddr;
+    use std::sync::Barrier;
     use std::sync::atomic::AtomicBool;
+    use std::time::Duration;
 
     const START: Instant = Instant(1_000_000);
 
@@ -204,6 +206,27 @@ mod tests {
         assert!(!crew[1].help(START, Instant(LEAD_MIN - 1), wire.send()));
         assert_eq!(wire.len(), 1);
         assert!(crew[1].help(START, Instant(LEAD_MIN), wire.send()));
+    }
+
+    #[test]
+    fn a_worker_waits_for_a_slow_helper_only_once_its_tray_is_full() {
+        let (crew, wire, meeting) = (Relief::among(2).collect::<Vec<_>>(), Wire::default(), Barrier::new(2));
+        crew[1].help(START, START, wire.send());
+        flush(&crew[0], 0, true, 0, &wire);
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                crew[1].help(START, START, |outbox| {
+                    _ = (meeting.wait(), meeting.wait());
+                    std::thread::sleep(Duration::from_millis(20));
+                    wire.send()(outbox);
+                })
+            });
+            meeting.wait();
+            (1..WAITING_MAX as u32).for_each(|number| flush(&crew[0], 0, true, number, &wire));
+            meeting.wait();
+            flush(&crew[0], 0, true, WAITING_MAX as u32, &wire);
+            assert!(wire.0.lock().unwrap().iter().copied().eq(0..=WAITING_MAX as u32));
+        });
     }
 
     #[test]

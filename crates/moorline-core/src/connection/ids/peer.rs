@@ -67,10 +67,13 @@ impl PeerIds {
         &self.current.id
     }
 
+    fn held(&self) -> impl Iterator<Item = &PeerId> {
+        self.others.spare.iter().chain([&self.current])
+    }
+
     /// Only the tokens of IDs that have been used, and are not retired, can reset the connection (RFC 9000 10.3.1).
     pub fn tokens(&self) -> SmallVec<[ResetToken; 2]> {
-        let held = self.others.spare.iter().chain([&self.current]).filter_map(PeerId::live_token);
-        held.chain(self.retiring.iter().filter_map(|it| it.token)).collect()
+        self.held().filter_map(PeerId::live_token).chain(self.retiring.iter().filter_map(|it| it.token)).collect()
     }
 
     /// Whether the next packet on the route in use will be the first to its ID.
@@ -122,13 +125,7 @@ impl PeerIds {
         if self.current.id.is_empty() {
             return Err(Code::PROTOCOL_VIOLATION.because("a new connection ID from a peer that uses none"));
         }
-        let twin = self
-            .others
-            .spare
-            .iter()
-            .copied()
-            .chain([self.current])
-            .find(|known| known.sequence == sequence || known.id == id);
+        let twin = self.held().find(|known| known.sequence == sequence || known.id == id);
         if twin.is_some_and(|twin| (twin.sequence, twin.id, twin.token) != (sequence, id, Some(token))) {
             return Err(Code::PROTOCOL_VIOLATION.because("a connection ID was issued twice, differently"));
         }

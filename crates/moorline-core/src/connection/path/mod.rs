@@ -1,6 +1,7 @@
 //! The network path and its amplification limit (RFC 9000 8 and 9).
 //!
-//! `migration` and `moves` decide which route is in use, `validation` proves it, and `loans` gives each route its own ID.
+//! `migration` and `moves` decide which route is in use, `validation` proves it, and `loans` gives each route
+//! its own ID.
 
 mod loans;
 mod migration;

@@ -61,23 +61,23 @@ impl Connection {
         self.idle_since + self.idle_timeout() / 2
     }
 
-    /// A client that has fallen mute is still reached by its old address. It could answer only from the new one.
-    fn must_answer(&self) -> bool {
-        (1..u64::MAX).contains(&self.path.budget())
+    /// A mute client earns budget if its old address still reaches it, but could answer only from the new one.
+    fn may_stop_scouting(&self) -> bool {
+        self.has_id_to_spend() || (1..u64::MAX).contains(&self.path.budget())
     }
 
     #[inline]
     pub(in crate::connection) fn move_deadline(&self) -> Instant {
         match self.scouted_move() {
             None => Instant::NEVER,
-            Some(_) if self.has_id_to_spend() || self.must_answer() => Instant::default(),
+            Some(_) if self.may_stop_scouting() => Instant::default(),
             Some(waiting) => waiting.next_scout.min(self.scouting_ends()),
         }
     }
 
     /// `out` is the new socket's, if there is one.
     pub(in crate::connection) fn on_move_deadline(&mut self, cx: &mut Context, out: &mut Outbox) {
-        if self.has_id_to_spend() || self.must_answer() || cx.now >= self.scouting_ends() {
+        if self.may_stop_scouting() || cx.now >= self.scouting_ends() {
             return self.make_move(cx);
         }
         let timeout = self.challenge_timeout();

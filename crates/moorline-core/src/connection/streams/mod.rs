@@ -193,6 +193,7 @@ impl Streams {
         }
     }
 
+    /// Not the shelved ones, which have no writer and wait for nothing.
     fn update_all(&mut self, mut change: impl FnMut(&mut Stream)) {
         (0..self.table.streams().len()).for_each(|position| self.update_at(position, &mut change));
     }

@@ -40,9 +40,10 @@ impl Shelf {
         self.0[at].halves.take()
     }
 
-    fn add(&mut self, newcomers: &mut Vec<Shelved>) {
+    fn add(&mut self, mut newcomers: Vec<Shelved>) {
         newcomers.extend(std::mem::take(&mut self.0).into_iter().filter(|shelved| shelved.halves.is_some()));
         newcomers.sort_unstable_by_key(|shelved| shelved.id);
+        // A copy, since an allocator need not move a block that shrinks.
         self.0 = newcomers.drain(..).collect();
     }
 }
@@ -60,7 +61,7 @@ impl Streams {
             false
         });
         if !newcomers.is_empty() {
-            self.shelf.add(&mut newcomers);
+            self.shelf.add(newcomers);
         }
     }
 
