@@ -14,8 +14,8 @@ from .record import Lane
 from .rules import CONNECTION_RULES, LANE_RULES, ConnectionRule, LaneRule
 
 EXAMPLES = 5
-# These are judged only on a clean path with CPU to spare, or need two phones that happen to overlap.
-MAY_GO_UNTESTED = {"P1 deadline", "P5 prompt ACK", "P1 room complete"}
+# These are judged only on a clean path with CPU to spare, or need two phones that happen to overlap, or a long outage.
+MAY_GO_UNTESTED = {"P1 deadline", "P5 prompt ACK", "P1 room complete", "P2 whole timeout"}
 
 
 @dataclass

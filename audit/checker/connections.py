@@ -2,7 +2,7 @@
 
 import math
 
-from .record import RECOVERY_S, SKEW_S, Cases, Connection, Lane, require
+from .record import DRAIN_TIMEOUT_S, RECOVERY_S, SKEW_S, Cases, Connection, Lane, require
 
 HANDSHAKE_S = 5
 
@@ -38,11 +38,25 @@ def no_hang(lane: Lane, connection: Connection) -> Cases:
     if connection.established and lost < client.when("end"):
         waited = client.when("end") - lost
         yield require(waited < connection.silence_max, f"the phone waited {waited:.1f} s for a lost server")
-    if server and lane.killed_at(connection) > client.when("end") + connection.silence_max:
+    if server and lane.killed_at(connection) > client.when("end") + connection.server_silence_max:
         # A paused process learns nothing, and then reads packets that waited for it.
         waited = lane.working_time(client.when("end"), server.when("end")) if server.first("end") else math.inf
-        told = len(server.named("end")) == 1 and waited < connection.silence_max
-        yield require(told, f"the server waited {waited:.1f} s for a lost phone")
+        told = len(server.named("end")) == 1 and waited < connection.server_silence_max
+        yield require(told, f"the server waited {waited:.2f} s for a lost phone")
+
+
+def whole_timeout(lane: Lane, connection: Connection) -> Cases:
+    """A server waits the whole idle timeout after the last sign that it has heard its phone."""
+    if connection.server.how("end") != "timeout":
+        return
+    ended = connection.server.when("end")
+    notes = [note for stream in connection.streams.values() for note in stream.server]
+    signs = [note["t"] for note in notes if note["e"] == "got" or note.get("how") == "delivered"]
+    # What is noted after a pause, or as the connection ends, may have arrived long before.
+    prompt = [t for t in (connection.server.when("up"), *signs) if t < ended - SKEW_S and not lane.just_resumed(t)]
+    if prompt:
+        waited = ended - max(prompt)
+        yield require(waited > connection.dial["idle"] - SKEW_S, f"the server gave up after {waited:.2f} s")
 
 
 def true_cause(lane: Lane, connection: Connection) -> Cases:
@@ -59,9 +73,9 @@ def true_cause(lane: Lane, connection: Connection) -> Cases:
         elif how in ("timeout", "reset"):
             caused = min(lane.lost_at(connection), peer.when("end"), peer.when("close"), drained) < moment
         else:
-            # Until a handshake is confirmed, a close hides its code (RFC 9000 10.2.3).
+            # Until its handshake is confirmed, a phone's close hides its code (RFC 9000 10.2.3).
             early = own.when("up") + 1 > peer.when("close") and "application" in end.get("text", "").lower()
-            caused = early and peer.when("close") < moment
+            caused = early and peer is client and peer.when("close") < moment
         if end:
             yield require(caused, f"the {'phone' if own is client else 'server'} had no cause for {end}")
 
@@ -101,4 +115,14 @@ def drain(lane: Lane, connection: Connection) -> Cases:
         yield require(connection.dial["t"] < death.begin + SKEW_S, "a draining server admitted a newcomer")
         # A close that is lost is not repeated.
         explicit = ("closed", "peer_closed", "reset") if lane.lossy else ("closed", "peer_closed")
-        yield require(end.get("how") in explicit, f"the drain ended it {end}")
+        coded = end.get("code") in (None, 0, connection.server.first("close").get("code"))
+        yield require(end.get("how") in explicit and coded, f"the drain ended it {end}")
+
+
+def drain_handshake(lane: Lane, connection: Connection) -> Cases:
+    """Before a drain's deadline, a good handshake either finishes or is refused."""
+    ended = min(connection.client.when("up"), connection.client.when("end"))
+    during = any(f.kind == "drain" and f.begin < ended < f.begin + DRAIN_TIMEOUT_S - SKEW_S for f in lane.faults)
+    if connection.dial["flaw"] is None and during:
+        end = connection.client.first("end")
+        yield require(connection.established or end["how"] == "refused", f"the drain ended its handshake {end}")

@@ -10,8 +10,6 @@ GATEWAY_ACK_DELAY_S = 0.05
 LIBRARY_ACK_DELAY_S = 0.025
 # P5 allows 15 ms, and 10 more are for the round trip and the phone's wake-up, on loopback.
 ACK_SLACK_S = 0.025
-# A server with no unused ID follows under the one in use after this long.
-FOLLOW_AFTER_S = 1
 
 
 def _ports_by_id(datagrams: Events, way: str) -> dict[str, set[int]]:
@@ -29,17 +27,14 @@ def _linked_to(port: int, links: list[set[int]]) -> set[int]:
 
 
 def one_path_an_id(lane: Lane, connection: Connection) -> Cases:
-    """An ID comes to a second port only if the phone linked the two, or left the first 1 s ago (RFC 9000 9.5)."""
+    """An ID comes to a second port only if the phone linked the two by an ID of its own, as a NAT does (RFC 9000 9.5)."""
     links = list(_ports_by_id(connection.datagrams, "out").values())
-    sent = connection.datagrams.named("out")
     last_port: dict[str, int] = {}
     for datagram in connection.datagrams.named("in") if connection.client.first("rebind") else ():
         port: int = datagram["port"]
         previous = last_port.get(datagram["id"], port)
         last_port[datagram["id"]] = port
-        came = min((out["t"] for out in sent if out["port"] == previous), default=0)
-        left = min((out["t"] for out in sent if out["port"] != previous and out["t"] > came), default=math.inf)
-        allowed = port in _linked_to(previous, links) or datagram["t"] > left + FOLLOW_AFTER_S
+        allowed = port in _linked_to(previous, links)
         yield require(allowed, f"the ID {datagram['id']} came to the ports {previous} and {port}")
 
 

@@ -128,6 +128,11 @@ def fail_handshake(_: Lane, connection: Connection) -> bool:
     return True
 
 
+def abort_handshake(_: Lane, connection: Connection) -> bool:
+    connection.client[1:] = [{"e": "end", "how": "error", "t": connection.client[1]["t"]}]
+    return True
+
+
 def delay_handshake(_: Lane, connection: Connection) -> bool:
     for event in connection.client[1:]:
         event["t"] += 5
@@ -150,6 +155,28 @@ def keep_one_id(_: Lane, connection: Connection) -> bool:
         datagram["id"] = received[0]["id"]
     unlinked = len({datagram["id"] for datagram in sent}) == len(sent)
     return unlinked and len({datagram["port"] for datagram in received}) > 1
+
+
+def follow_late_under_one_id(lane: Lane, connection: Connection) -> bool:
+    for datagram in connection.datagrams.named("in"):
+        datagram["t"] += 60
+    return keep_one_id(lane, connection)
+
+
+def time_out_late(lane: Lane, connection: Connection) -> bool:
+    """The server gives up a phone that has left 0.4 s after P2's bound."""
+    ended = connection.server.when("end")
+    left = ended - connection.idle_timeout * 4 / 3 - 0.45
+    connection.client.first("end")["t"] = left
+    return ended < lane.killed_at(connection) and lane.calm(left, ended)
+
+
+def time_out_early(lane: Lane, connection: Connection) -> bool:
+    """The server gives up 0.4 s too soon after its last read."""
+    reads = [got["t"] for stream in connection.streams.values() for got in stream.server.named("got")]
+    heard = max(reads, default=connection.server.when("up"))
+    connection.server.first("end").update(how="timeout", t=heard + connection.dial["idle"] - 0.4)
+    return not lane.just_resumed(heard)
 
 
 def issue_twice(lane: Lane) -> None:

@@ -19,6 +19,8 @@ SKEW_S = 0.25
 RECOVERY_S = 3
 # The servers' deadline for a handshake.
 HANDSHAKE_TIMEOUT_S = 10
+# The servers' `--drain-timeout`.
+DRAIN_TIMEOUT_S = 4
 
 
 def require(holds: object, complaint: str) -> str | None:
@@ -73,10 +75,20 @@ class Connection:
         return bool(self.client.first("up"))
 
     @property
-    def silence_max(self) -> float:
-        """The idle timer restarts with a keep-alive, and runs for at least three probe timeouts (RFC 9000 10.1)."""
+    def idle_timeout(self) -> float:
+        """It is at least three probe timeouts (RFC 9000 10.1)."""
         probe_timeout = 3 * self.client.first("up").get("rtt", 0)
-        return float(max(self.dial["idle"], 3 * probe_timeout) + self.dial["keep_alive"] + 2)
+        return float(max(self.dial["idle"], 3 * probe_timeout))
+
+    @property
+    def silence_max(self) -> float:
+        """How long the phone may wait for a lost server. Its idle timer restarts with a keep-alive."""
+        return float(self.idle_timeout + self.dial["keep_alive"] + 2)
+
+    @property
+    def server_silence_max(self) -> float:
+        """P2 adds a third of the timeout and 50 ms."""
+        return min(self.idle_timeout * 4 / 3 + 0.05 + SKEW_S, self.silence_max)
 
 
 @dataclass
@@ -184,6 +196,9 @@ class Lane:
 
     def calm(self, since: float, until: float) -> bool:
         return not any(fault.begin - SKEW_S < until and since < fault.recovered for fault in self.faults)
+
+    def just_resumed(self, moment: float) -> bool:
+        return any(fault.kind == "pause" and fault.begin < moment < fault.recovered for fault in self.faults)
 
     def starved(self, since: float, until: float) -> bool:
         """Whether the kernel kept a thread of either end waiting for over 10 ms in that time."""

@@ -40,7 +40,8 @@ CONNECTION_RULES: dict[str, tuple[ConnectionRule, list[Doctoring]]] = {
         [on_end("client", "reset", -100), doctor.reset_a_live_phone],
     ),
     "P2 owed reset": (connections.owed_reset, [on_end("client", "reset", how="timeout")]),
-    "P2 no hang": (connections.no_hang, [on_end("client", "reset", 45)]),
+    "P2 no hang": (connections.no_hang, [on_end("client", "reset", 45), doctor.time_out_late]),
+    "P2 whole timeout": (connections.whole_timeout, [doctor.time_out_early]),
     "P4 bad handshake": (connections.bad_handshake, [doctor.establish]),
     "P4 good handshake": (connections.good_handshake, [doctor.fail_handshake]),
     "restart admission": (connections.welcome_back, [doctor.delay_handshake]),
@@ -50,8 +51,12 @@ CONNECTION_RULES: dict[str, tuple[ConnectionRule, list[Doctoring]]] = {
         connections.true_cause,
         [undisturbed(on_end("client", "closed", -1, how=how, code=0)) for how in ("timeout", "error", "peer_closed")],
     ),
-    "one path an ID": (datagrams.one_path_an_id, [doctor.keep_one_id]),
-    "drain": (connections.drain, [on_end("client", "peer_closed", how="timeout")]),
+    "one path an ID": (datagrams.one_path_an_id, [doctor.keep_one_id, doctor.follow_late_under_one_id]),
+    "drain": (
+        connections.drain,
+        [on_end("client", "peer_closed", how="timeout"), on_end("client", "peer_closed", code=9)],
+    ),
+    "drain handshake": (connections.drain_handshake, [doctor.abort_handshake]),
 }
 
 LANE_RULES: dict[str, tuple[LaneRule, list[Callable[[Lane], None]]]] = {
