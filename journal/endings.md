@@ -52,5 +52,8 @@ Every close had left within 0.8 s. The rest was the closing period, three probe 
   samples can lower the minimum, and a trip that beat it by microseconds counted as 250 ms. Up to 7% of a gateway's connections
   had probe timeouts over 0.4 s, which also delayed their recovery from loss.
 
-The delay is now subtracted down to the minimum (`3479e27`). With 6,000 phones on 6 cores, `deploy`'s four drains went from
+The delay was first subtracted down to the minimum (`3479e27`). With 6,000 phones on 6 cores, `deploy`'s four drains went from
 2.3 to 2.9 s to 1.2 to 1.6 s. The rest is the held ACKs' share of the probe timeout, which the RFC requires.
+
+The RFC's prose forbids that subtraction too. Such a sample is now left as it is, and skipped if it would raise the estimate
+(`6efd754`). One run of `deploy` then gave 1.4 to 1.7 s.

@@ -184,3 +184,52 @@ Seen and left:
 | Two scripted peers issue an ID before a move | Yes. They relied on what RFC 9000 9.5 forbids. | Yes | Unchanged. |
 | The next keys are ready early, not derived by a forgery | It tested the former design. | Yes | Unchanged. |
 | The harness skips trailing zeros, the relays pass scouts, and tests of hints flush | They follow new behaviour. | Yes. No assertion changed, and an outage stops scouts too. | Unchanged. |
+
+## Scarce IDs, endings, the shelf and the second round of speed
+
+All changes to the library and the gateway from ba4e4af on were read against the RFCs and the promises. Each fault was first
+shown by a test that failed.
+
+| Fault | Fix |
+|---|---|
+| A client that had fallen mute to scout earned budget from any datagram. It then answered from its new address under the old ID, against RFC 9000 9.5. | It moves as soon as it is reached. |
+| The same client's close waited for budget, so its server heard nothing. | It spends an ID on the close. |
+| Part of an ACK delay was subtracted where RFC 9002 5.3 says MUST NOT. The conformance page blamed only the pseudocode. | None is. See [endings](endings.md). |
+| The read after a stall was bounded only by its 512 batches. With a slow handler that is seconds without a send, and its own length passed for the next stall. The test shows the first half. | It ends after 250 ms, and the next stall is timed from its end. |
+| A long message was charged its length, and given up to half as much again. Unfinished ones could take three eighths of the gateway's budget. | Its buffer is charged. |
+| Using a spare buffer in a thread-local's destructor could abort the process. Only a user of `moorline-core` who keeps a partition there could meet it. | The spares are skipped once they are gone. |
+
+Found right:
+
+- **The shelf.** A stream with bytes, an error, a writer, an owed frame or withheld credit is never shelved. Every change
+  fetches a stream first, so late data, a lost limit and a wrong final size all find it. A close has nothing to tell one.
+- **The timer wheel.** A stale place counts only if its tick is the entry's, and each is gone within 4 s.
+- **Relief.** One lock still orders a tray's sends, and its owner empties it before it rests or stops.
+- **The idle timeout.** An end that gives up before the RFC's timer sends a close, as 10.1 requires.
+- **Drains.** The close ahead of a handshake acknowledges nothing, and its keys never open a packet.
+- **Thinning** never asks for less than the peer's `max_ack_delay`, and the probe timeout takes a longer delay as the request leaves.
+- **Gathering** waits 25 ms, a quarter of the wait that draws a Retry.
+- **The empty post** queues nothing, so it cannot hold a later one back or spoil a close's claim of delivery.
+- **Parcels** are under half the size at which the transport keeps a message without a copy. Only one that waits in a queue
+  pins its block.
+
+Seen and left:
+
+- A stuck worker's queues can pin all the parcels that the other threads cut meanwhile, and not only its own share. No budget
+  counts the difference.
+- A helper serves only the worker that is furthest behind. Another's tray then waits until it has 128 transmits, or its
+  owner catches up. This was not measured.
+- A worker that gathers handshakes cannot sleep, so after a sudden lull it spins for up to 25 ms.
+- `stats` counts a shelf's streams one by one.
+
+| Changed test or rule | Was the old one wrong? | As strict? |
+|---|---|---|
+| Two tests of using an ID on a second path are gone. | Yes. They demanded the departure from 9.5. | Stricter. Their successors demand that it never happens. |
+| A client's limit is 8 IDs, and a sibling is sent 5. | They follow the new numbers. | Yes. Both are exact, and the server's limit of 4 has a new test. |
+| The client that runs out of IDs moves once, then six times unheard. | It tested the former design. | Yes. Running out is now shown only on the virtual clock. |
+| The tray's test fills 128, which is no longer the most. | It follows the new rule. | No: nothing reached 512. A new test does. |
+| The simulator excuses shedding and scouting. | Neither was played before. | Yes. Neither excuses a timeout. |
+| The simulator draws ACK delays and `imitate_nat` for old seeds too. | | No: a seed that once failed keeps its calls and faults, but may no longer take the same course. |
+| The simulator accepts a NO_ERROR close from a peer that timed out. | It follows the new close. | Yes. That peer's timeout is judged, and now has an upper bound too. |
+| The phones accept NO_ERROR after a long cut. | It follows the new close. | Nearly. A shutdown during such a cut passes too. |
+| A long message's test has a budget of 8, not 7. | It follows the charge. | Yes. The whole budget must still come back. |
