@@ -80,10 +80,7 @@ impl Connection {
     }
 
     fn has_work(&self) -> bool {
-        self.streams.has_events()
-            || self.streams.can_admit(|| self.room())
-            || self.local_ids.wants_minting()
-            || self.is_flushed()
+        self.streams.has_events() || self.streams.can_admit(|| self.room()) || self.may_mint_ids() || self.is_flushed()
     }
 
     /// The earliest timer. Of those that are equally due, the one that ends the connection comes first.

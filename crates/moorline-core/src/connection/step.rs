@@ -19,7 +19,7 @@ impl Connection {
         if self.is_flushed() {
             self.end_flushing(cx);
         }
-        if self.local_ids.wants_minting() {
+        if self.may_mint_ids() {
             self.local_ids.replenish(cx, self.key);
         }
         let mut datagrams_left = DATAGRAMS_PER_TURN;

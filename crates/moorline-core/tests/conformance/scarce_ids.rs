@@ -245,3 +245,26 @@ fn a_roaming_phone_that_moves_again_within_a_round_trip_runs_out_of_ids_at_neith
     let lost: Vec<_> = seeds.filter(|&seed| !survives_roaming(seed)).collect();
     assert!(lost.is_empty(), "{lost:?}");
 }
+
+/// As quinn does with a full window: it takes each ID that it has, then keeps the last, and issues and answers nothing.
+#[test]
+fn a_server_gives_no_ids_to_a_client_that_has_not_answered_and_so_can_follow_all_its_moves() {
+    let (mut world, raw, _) = World::with_raw_client(|_| {}, |it| it.parameters.active_connection_id_limit = 5);
+    world.issue_ids(raw, &[(1, 0), (2, 0), (3, 0)]);
+    (world[raw].acks, world[raw].answers_challenges) = (false, false);
+    let mut sequence = 0;
+    for _ in 0..6 {
+        let place = world.new_address();
+        let mut frames = vec![Frame::Ping];
+        if let Some(&(id, _)) = world[raw].peer_ids.get(&(sequence + 1)) {
+            frames.push(Frame::RetireConnectionId(sequence));
+            (world[raw].destination, sequence) = (id, sequence + 1);
+        }
+        world[raw].address = place;
+        world[raw].send_payload(Level::OneRtt, &[RawPeer::encode(&frames), vec![0; 1100]].concat());
+        world.run_for(2 * RTT);
+        assert!(world.bytes_sent_to(place) > 0);
+    }
+    (world[raw].acks, world[raw].answers_challenges) = (true, true);
+    world.expect(SECOND, |world| world[raw].peer_ids.contains_key(&(sequence + 2)));
+}

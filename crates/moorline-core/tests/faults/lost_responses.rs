@@ -117,3 +117,37 @@ fn a_server_that_has_gone_back_heeds_a_reset_from_the_address_that_it_still_chal
         assert_eq!(server.error(), changes_id.then_some(ConnectionError::Reset));
     }
 }
+
+fn has_ack(datagram: &Datagram) -> bool {
+    datagram.has(|frame| matches!(frame, Frame::Ack(_)))
+}
+
+/// Some stacks send neither responses nor ACKs while their window is full, and only an ACK opens it.
+#[test]
+fn every_packet_to_an_address_that_has_not_answered_repeats_the_ack() {
+    let (mut world, raw, server) = after_move(true, 0);
+    world[raw].send_payload(Level::OneRtt, &[&RawPeer::encode(&[Frame::Ping])[..], &[0; 1100]].concat());
+    world[raw].send_payload(Level::OneRtt, &[&RawPeer::encode(&[Frame::Ping])[..], &[0; 1100]].concat());
+    world[raw].received.clear();
+    world.run_for(RTT);
+    world.upload(&server, 100);
+    world.run_for(900 * MS);
+    let received = &world[raw].received;
+    assert!(received.iter().filter(|it| it.has(is_challenge)).count() >= 4 && received.iter().all(has_ack));
+}
+
+/// The peer would take an ACK that comes later for a round trip of that length.
+#[test]
+fn probes_repeat_an_ack_for_a_second_and_no_longer() {
+    let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
+    world[raw].acks = false;
+    world[raw].send(&[Frame::Ping]);
+    world.run_for(RTT / 2);
+    let heard = world.now;
+    world.wire.clear();
+    world.turn(&server, |turn| turn.ping());
+    world.run_for(5 * SECOND);
+    let (early, late): (Vec<_>, Vec<_>) = world.sent_by(SERVER).partition(|it| it.sent - heard <= SECOND);
+    assert!(early.len() >= 4 && early.into_iter().all(has_ack));
+    assert!(!late.is_empty() && !late.into_iter().any(has_ack));
+}

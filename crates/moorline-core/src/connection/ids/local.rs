@@ -94,6 +94,11 @@ impl LocalIds {
         self.active.iter().filter(|&&sequence| u64::from(sequence) >= self.retire_prior_to).count() < self.wanted.into()
     }
 
+    /// Whether the peer is a client that is given no more spares than the server holds.
+    pub fn is_rationed(&self) -> bool {
+        u64::from(self.wanted) <= SERVER_ISSUES
+    }
+
     pub fn wants_minting(&self) -> bool {
         self.may_reissue() || self.is_short()
     }

@@ -3,9 +3,9 @@
 //! The route in use has the current ID. Another route borrows a spare, which is retired afterwards.
 
 use super::{changes_local, covers};
-use crate::Route;
 use crate::connection::{Connection, Context};
 use crate::wire::ConnectionId;
+use crate::{Route, Side};
 
 pub(super) struct Loan {
     pub route: Route,
@@ -31,6 +31,15 @@ impl Connection {
     pub(super) fn id_left_with_peer(&self, route: Route) -> Option<(u64, ConnectionId)> {
         let (left, in_use) = (self.path.validation()?.route, self.path.route);
         self.loan(left).filter(|_| left != in_use && route != in_use && !changes_local(left, in_use))
+    }
+
+    /// A client that has not answered at its new address is not replacing our spares either. With more IDs it could
+    /// move further than we can follow, whereas one that keeps its ID costs us none.
+    #[inline]
+    pub(in crate::connection) fn may_mint_ids(&self) -> bool {
+        let is_unanswered = || self.path.validation().is_some_and(|validation| validation.previous.is_some());
+        self.local_ids.wants_minting()
+            && !(self.side == Side::Server && self.local_ids.is_rationed() && is_unanswered())
     }
 
     /// Lends the route an ID if it has none. That ends earlier loans, or probes could hold every spare.

@@ -75,6 +75,11 @@ impl ReceivedPackets {
         self.has_news
     }
 
+    /// The peer takes an ACK's age for a round trip, so an old one would stretch its probe timeout for seconds.
+    pub fn is_worth_repeating(&self, now: Instant) -> bool {
+        now - self.largest_time <= crate::SECOND
+    }
+
     pub fn record(&mut self, now: Instant, number: u64, ecn: Ecn, eliciting: bool, policy: AckPolicy) {
         let expected = self.expected();
         if number >= expected {

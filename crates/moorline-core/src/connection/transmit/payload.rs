@@ -15,9 +15,13 @@ impl Connection {
             Plan::Frames { window } => is_probe || (window && self.has_frames(level)),
             _ => false,
         };
-        let ack_is_due = space.received.deadline <= cx.now || (eliciting && space.received.has_news());
+        // The last ACK may have been lost too, and some peers say nothing while their window is full.
+        let is_in_doubt = is_probe || self.path.budget() != u64::MAX || matches!(plan, Plan::Path(_));
+        let repeats_ack = is_in_doubt && level == Level::OneRtt && space.received.is_worth_repeating(cx.now);
+        let has_ack = space.received.has_news() || repeats_ack;
+        let ack_is_due = space.received.deadline <= cx.now || (eliciting && has_ack);
         let with_ack = match plan {
-            Plan::Path(packet) => self.write_path_frames(cx, packet, sink) && self.space.received.has_news(),
+            Plan::Path(packet) => self.write_path_frames(cx, packet, sink) && has_ack,
             Plan::MtuProbe(_) => {
                 sink.put(Frame::Ping, SentFrame::MtuProbe);
                 false
