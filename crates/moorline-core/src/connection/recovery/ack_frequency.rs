@@ -8,8 +8,10 @@ use crate::{Code, MILLISECOND, Micros, TransportError};
 
 /// Fewer ACKs make a lost last packet dearer, so a path must first carry some packets without a loss,
 /// and many more once it has lost one.
-const CLEAN_PACKETS_AT_FIRST: u16 = 12;
+const CLEAN_PACKETS_AT_FIRST: u16 = 48;
 const CLEAN_PACKETS_AFTER_LOSS: u16 = 400;
+/// A partition that is short of time trusts a path that has never lost a packet this many times sooner.
+const HASTE_WHEN_BUSY: usize = 8;
 /// Long enough for a game's own packets to carry nearly every ACK.
 const THINNED_DELAY: u32 = 250 * MILLISECOND as u32;
 /// A partition that is short of time asks for longer, at the price of a later probe for a path's first loss.
@@ -85,6 +87,7 @@ impl AckFrequency {
 
     /// Takes the outcome of an ACK, and decides what to ask for. Returns whether that is now more ACKs.
     pub fn observe(&mut self, acked: usize, any_lost: bool, has_time_to_spare: bool) -> bool {
+        let acked = if has_time_to_spare || self.has_lost { acked } else { acked * HASTE_WHEN_BUSY };
         let left = self.probation.saturating_sub(acked.try_into().unwrap_or(u16::MAX));
         self.probation = if any_lost { CLEAN_PACKETS_AFTER_LOSS } else { left };
         self.has_lost |= any_lost;
@@ -193,6 +196,16 @@ mod tests {
         let delays =
             [(false, true), (false, false), (false, true), (true, false)].map(|(lost, spare)| delay_after(lost, spare));
         assert_eq!(delays, [250, 500, 500, 0]);
+    }
+
+    #[test]
+    fn only_a_busy_partition_cuts_probation_short_and_never_after_a_loss() {
+        let is_thinned_early = |has_lost, has_time_to_spare| {
+            let mut frequency = AckFrequency { supported: true, has_lost, ..AckFrequency::new(MAX_ACK_DELAY) };
+            frequency.observe(usize::from(CLEAN_PACKETS_AT_FIRST) / HASTE_WHEN_BUSY, false, has_time_to_spare);
+            frequency.is_thinned()
+        };
+        assert!(is_thinned_early(false, false) && !is_thinned_early(false, true) && !is_thinned_early(true, false));
     }
 
     #[test]

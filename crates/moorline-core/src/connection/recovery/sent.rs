@@ -17,7 +17,7 @@ const PACKET_THRESHOLD: u64 = 3;
 const PREFETCHED_MAX: usize = 4;
 
 thread_local! {
-    static SPARE_QUEUES: Spares<SentPacket, 2> = const { Spares::new() };
+    static SPARE_QUEUES: Spares<SentPacket, 4> = const { Spares::new() };
 }
 
 /// Where a frame that must arrive stands.
