@@ -38,40 +38,57 @@ The audit has another stack for its phones, and a checker that only reads files.
    and that every whole packet is processed, which shedding breaks. All were reworded. Moves for load, ACK thinning and
    the early repeat had no test, and now have.
 
-## What is still open
+## 20,000 phones a server, on separate machines
 
-At 20,000 phones a server on separate machines, no run has kept every rule. `good handshake` was broken 1, 4 and 2 times in
-three runs of earlier code. The last two commits had one run each, with the same rules, load and network settings.
+`good handshake` was broken 1, 4 and 2 times in three early runs. Each later commit had one run, with the same load and
+network settings. The rules were tightened before `a25643b`.
 
-| | `c68162c` | `d8cef82` |
-|---|---|---|
-| Connections, streams and bytes read | 10,872, 13,156 and 455 MB | 11,505, 14,006 and 516 MB |
-| Wrong bytes | 0 | 0 |
-| `restart admission` | **1 of 462.** A handshake began 0.1 s after a restart, and had not finished at the next kill, 10 s later. | 0 of 435 |
-| `true cause` | **3** timeouts after a pause and a cut | **1** close in a drain |
-| `no hang` | **1** of those phones, told 17.0 s after the server | **1** server, told 18.0 s after the phone |
-| `progress` | **1** of those phones | 0 |
-| `drain` | 0 of 554 | **1 of 536**, the same close |
-| Finished handshakes that met no fault, and those over 0.9 s and over 2 s | 9,979, 176 and 14 | 10,572, 136 and 4 |
-| Most that a server's interface dropped in a second | 35% | 37% |
-| The same for the gateway that restarts | 20% | 11% |
+| | `c68162c` | `d8cef82` | `a25643b` |
+|---|---|---|---|
+| Connections, streams and MB read | 10,872, 13,156, 455 | 11,505, 14,006, 516 | 11,721, 14,132, 519 |
+| Wrong bytes | 0 | 0 | 0 |
+| `restart admission` | **1 of 462** | 0 of 435 | 0 of 494 |
+| `true cause` | **3** timeouts after a pause and a cut | **1** close in a drain | 0 |
+| `no hang` | **1** of those phones, after 17.0 s | **1** server, after 18.0 s | 0 |
+| `progress` | **1** of those phones | 0 | **1** phone, after a pause |
+| `drain` | 0 of 554 | **1 of 536**, the same close | 0 of 550 |
+| Most that a server's interface dropped in a second | 35% | 37% | 55% |
 
-- **A drain can close a handshake without code 0.** The phone dialled 31 ms before SIGTERM, was established 18 ms after it,
-  and got `APPLICATION_ERROR` 7 ms later. With 20 ms each way, the server closed before the phone's Finished arrived, and RFC 9000
-  10.2.3 hides the application's code in handshake packets. The phone is told at once, but the manual promised code 0, and now states this exception. Letting such
-  a handshake finish before closing it should cure this, and has not been tried.
-- **A server can take longer to notice a lost phone than `no hang` allows.** The phone's close was presumably lost. The server's
-  keep-alive is half as long again as a client's would be, here 6 s, and restarts the 12 s idle timer (RFC 9000 10.1). It timed out
-  18.00 s after the last ACK. The rule allows 12 s, the phone's 3 s and 2 s to spare. Either the server must give up sooner,
-  or the rule must count the server's keep-alive. Neither was changed.
-- **The cure for lost first flights is likely, but not proved.** At `c68162c` a flight got only four chances, at 0, 1, 3 and 7 s.
-  With 30% of the gateway's datagrams dropped on loopback, 3,672, 1,422, 334 and 111 handshakes ended near those times, and 51
-  never did. `d8cef82` repeats the flight when a client probes for it (RFC 9002 6.2.3). The failure did not recur and fewer
-  handshakes were slow. But it had been 1 in 462, and the gateway that had it lost fewer packets this time.
-- **A pause stretches quinn's round trip**, here to 0.9 s. With its flight lost, the phone then sent nothing for 4.6 s,
-  although it changed port five times, and its two probes fell in the two cuts. It seems not to acknowledge while its
-  window is full. The checker assumes that a phone recovers from a pause within 2.5 s. This fits the three timeouts at
-  `c68162c`. They did not recur at `d8cef82`, but nothing was changed for them.
+- **A first flight got only four chances**, at 0, 1, 3 and 7 s, and one handshake never finished. With 30% of the gateway's
+  datagrams dropped on loopback, 3,672, 1,422, 334 and 111 handshakes ended near those times, and 51 never did. `d8cef82`
+  repeats the flight when a client probes for it (RFC 9002 6.2.3).
+- **A drain closed a handshake without code 0.** The server closed before the phone's Finished arrived, and RFC 9000 10.2.3
+  hides the code in handshake packets. `bde6b4e` lets the handshake finish. `drain handshake` was added, and a server's
+  close lost its excuse for a hidden code.
+- **A server took 18.0 s to notice a lost phone**, since its own keep-alive of 6 s restarted the 12 s timer. The rule was left,
+  and `67cdd13` gives up sooner. The rule then went from 17 s to the new promise, 16.3 s with the clocks' skew.
+- **An ID could reach a second path** after 1 s, and the rule excused that. `9319a07` ended it, and the excuse went too.
+- **A pause stretched quinn's round trip**, to 0.9 s, so that its two probes fell in the two cuts. `a2bfb0d` reads all that
+  waits before it answers. That was taken for the whole cause of the timeouts at `c68162c`, and the next run showed another.
+- **An ACK was sent only once.** At `a25643b` a phone changed port in a pause, and never read again. It sent at 9.96, 13.52
+  and 20.63 s, an unbroken back-off, so no ACK reached it. Other packets did, at 8.65 and 10.05 s. A repeated challenge
+  carried no ACK, and quinn with a full window sends neither a response nor an ACK. So the server stayed at its amplification
+  limit. It heard the last probe, from a third new port, and did not answer, probably for want of an ID. The record decrypts
+  nothing, so this is read from the times and the code.
+
+With 8,000 phones a server, `c68162c` kept every rule, and the interfaces dropped up to 12%.
+
+## Overload on one machine
+
+| commit | cores | background phones | result |
+|---|---|---|---|
+| `d8cef82` | 18 | 20,000 a server, 4 workers | All rules kept. Busy servers refused 307 of 6,238 good handshakes. |
+| `c43f614` | 18 | 36,000 a gateway, 12,000 a recording server, 2 workers | Nothing wrong, stalled or hung. 21 of 292 returning phones were refused. |
+| `a5974e3` | 12 | 66,000, the gateway alone, 4 workers | Nothing wrong, stalled or hung. 36 refusals broke two rules, which then trusted the gateway's load figure. |
+| `b7ca05e` | 16, shared with compilers | As at `c43f614` | **2 stalls, and 7 of 330 returning phones answered late.** |
+
+At `b7ca05e` a thread of the gateway waited for a CPU in 19 of 20 samples, so the run says nothing about a regression.
+
+- **Stalls of 5.0 and 6.0 s** came while work waited up to 850 ms and a third of the arriving datagrams were dropped, at the
+  socket or by shedding. One phone got its ticks throughout, so its uplink was stuck. Its ACKs probably kept it from being spared
+  as a quiet phone. The other had measured a round trip of 0.9 s in its handshake, so each lost probe cost seconds.
+- **Returning phones were answered after 5.0 to 7.2 s.** A newcomer that had waited 2 s was dropped without an answer. That
+  fits twice into the time before quinn's fourth Initial, which was refused.
 
 ## Where the audit was wrong
 
