@@ -40,6 +40,11 @@ its socket 64 datagrams at a time, and each ACK of a packet from before the paus
 | Answers each batch | 1,127, 1,123 and 1,136 ms | 1,258 ms |
 | Reads the whole socket first, if it has not read for 250 ms (`a2bfb0d`) | 4, 4 and 4 ms | 14 ms |
 
+The next audit found a second cause: an ACK was written only once. A phone with a full window whose ACK was lost waited out
+its own backoff, although challenges and probes reached it. Those now repeat the ACK (`99aa7f3`), but only for a second. A later
+one would be a long sample again. The same phone had been given new IDs while it could return none, and outran the server's
+three. Holding a fourth would cost every phone 48 bytes and buy one move, so the server waits for the path's answer instead.
+
 A phone whose newest packet was dropped at a full socket, or whose window was full, still takes one long sample. The three
 timeouts themselves were never reproduced.
 

@@ -58,6 +58,7 @@ remain, and longer sweeps are worth their time.
 | An early repeat took the window from accepted bytes. | P1 deadline | `5bc6dd2` |
 | A client's probe of a silence sent again what had just left. | P5 waste | `5bc6dd2` |
 | A client with a fixed address fell silent to scout, for no reason. | P5 late ACK | `5bc6dd2` |
+| With thinned ACKs, one packet could fill the smallest window without asking for an ACK (seed 37420783). | P1 deadline | With this row |
 
 A seed stops showing its fault as the transport changes, so the first four are also scripted in
 `crates/moorline-sim/tests/found.rs`.
@@ -91,6 +92,7 @@ Where the checker was wrong, and what it says now:
 | A close's code was asked for by the peer's application. | A drain's deadline closes a handshake that no application has seen. | Or by a drain since the dial. An established client must get the code unless its path was troubled. |
 | Only ACKs stretch an idle timeout. | So does a late answer to a challenge. | Both count as round trips. |
 | Only a challenge begins a validation. | A client may scout first, in silence. | So does a scout. |
+| Only unharmed packets pass another. | One that left beside a lost packet had no record, and passes others just the same. | Any that arrives within 50 ms. |
 | Everything settles in a fixed time. | A 2,000-byte window at 240 ms is slow, not stuck. | The time counts from the last byte read. |
 
 ## Wasted retransmission

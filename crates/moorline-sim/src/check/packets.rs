@@ -257,16 +257,16 @@ impl Checker {
             self.disturb(end, Fate::Jostled);
         }
         let Some(sender) = self.party(end.peer()).tap.map(|tap| &mut self.wires[tap]) else { return Ok(()) };
-        if let Some(sent_at) = sender.undecrypted.remove(&number) {
-            // Only a packet that was sent soon after can have passed one that is still on its way.
-            let far_behind = sender.undecrypted.range(..number.saturating_sub(REORDERING_MAX)).next_back();
-            if let Some((&passed, _)) = far_behind.filter(|(_, earlier)| sent_at - **earlier <= SLACK) {
-                sender.excused_below = sender.excused_below.max(passed + 1);
-            }
-
+        let sent_at = sender.undecrypted.remove(&number);
+        // Only a packet that was sent soon after can have passed one that is still on its way. One that left beside a
+        // lost packet has no record, but was sent by now.
+        let far_behind = sender.undecrypted.range(..number.saturating_sub(REORDERING_MAX)).next_back();
+        if let Some((&passed, _)) = far_behind.filter(|(_, earlier)| sent_at.unwrap_or(self.now) - **earlier <= SLACK) {
+            sender.excused_below = sender.excused_below.max(passed + 1);
+        }
+        if sent_at.is_some() {
             self.reach("judged: an unharmed packet was decrypted");
         }
-
         Ok(())
     }
 

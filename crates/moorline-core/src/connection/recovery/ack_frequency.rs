@@ -147,10 +147,12 @@ impl AckFrequency {
 
     /// The peer counts packets and the window counts bytes, so we ask for an ACK every third of a window.
     /// On a long path we ask sooner, because accepted bytes beyond the window wait for the first of those ACKs (P1).
-    pub fn is_prompt_due(&self, window: u64, rtt: Micros) -> bool {
+    pub fn is_prompt_due(&self, window: u64, datagram_size: u16, rtt: Micros) -> bool {
         let unprompted = u64::from(self.unprompted_bytes);
         let is_overdue = self.unprompted_bytes >= BURST_BYTES && unprompted * rtt >= window * MAX_ACK_DELAY;
-        self.is_thinned() && (unprompted >= window / 3 || is_overdue)
+        // One packet can fill the smallest window, with nothing in it that asks.
+        let may_fill = unprompted + u64::from(datagram_size) >= window;
+        self.is_thinned() && (unprompted >= window / 3 || is_overdue || may_fill)
     }
 
     /// Whether to ask in the last packet that there is to send. Somebody may be waiting for a FIN's ACK.

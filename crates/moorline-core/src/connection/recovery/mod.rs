@@ -91,7 +91,7 @@ impl Recovery {
 
     /// Whether the next packet should ask for an immediate ACK.
     pub fn is_prompt_due(&self) -> bool {
-        self.ack_frequency.is_prompt_due(self.usable_window(), self.rtt.smoothed())
+        self.ack_frequency.is_prompt_due(self.usable_window(), self.mtu.size, self.rtt.smoothed())
     }
 
     pub fn room(&self) -> Room {
