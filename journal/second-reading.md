@@ -233,3 +233,4 @@ Seen and left:
 | The simulator accepts a NO_ERROR close from a peer that timed out. | It follows the new close. | Yes. That peer's timeout is judged, and now has an upper bound too. |
 | The phones accept NO_ERROR after a long cut. | It follows the new close. | Nearly. A shutdown during such a cut passes too. |
 | A long message's test has a budget of 8, not 7. | It follows the charge. | Yes. The whole budget must still come back. |
+| `P3 decrypt` counts a packet as passed by one that left beside a lost packet (e6d52e3). | Yes. It kept no record of such a packet, and so missed the reordering. | Yes. Over 60 packets must still have passed it, and the arrival time that stands in for the send can only narrow the excuse. |
