@@ -58,7 +58,7 @@ remain, and longer sweeps are worth their time.
 | An early repeat took the window from accepted bytes. | P1 deadline | `5bc6dd2` |
 | A client's probe of a silence sent again what had just left. | P5 waste | `5bc6dd2` |
 | A client with a fixed address fell silent to scout, for no reason. | P5 late ACK | `5bc6dd2` |
-| With thinned ACKs, one packet could fill the smallest window without asking for an ACK (seed 37420783). | P1 deadline | With this row |
+| With thinned ACKs, one packet could fill the smallest window without asking for an ACK (seed 37420783). | P1 deadline | `e6d52e3` |
 
 A seed stops showing its fault as the transport changes, so the first four are also scripted in
 `crates/moorline-sim/tests/found.rs`.

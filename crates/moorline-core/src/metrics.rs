@@ -60,7 +60,7 @@ metrics! {
     HandshakeFailedToken "handshake_failures_total{cause=\"invalid_token\"}" "Initials with an invalid Retry token.",
     HandshakeFailedLocal "handshake_failures_total{cause=\"local\"}" "Handshakes ended by a panic, an abort or a shutdown here.",
     HandshakesRefused "handshakes_refused_total" "Newcomers refused.",
-    HandshakesShed "handshakes_shed_total" "Initials dropped unanswered under overload.",
+    HandshakesShed "handshakes_shed_total" "Newcomers that were refused because their turn came too late.",
     RetriesSent "retries_sent_total" "Retry packets sent.",
     VersionNegotiationsSent "version_negotiations_sent_total" "Version Negotiation packets sent.",
     EndedByApplication "connections_ended_total{cause=\"application\"}" "Established connections that this end closed.",

@@ -71,6 +71,16 @@ fn initials_that_a_stuck_worker_never_reached_are_bounded_and_shed() {
     world.expect(3 * RTT, |_| client.log().confirmed);
 }
 
+/// Left unanswered, it would back off to 3 and then 7 s.
+#[test]
+fn a_newcomer_whose_turn_comes_too_late_is_refused_at_once() {
+    let mut world = World::pair(|_| {});
+    (world[SERVER].handshake_interval, world[SERVER].steer_to) = (2100 * MS, Some(0));
+    let [first, second] = [(); 2].map(|()| world.dial());
+    world.expect(2100 * MS + RTT + MS, |_| second.peer_failure() == Some(Code::CONNECTION_REFUSED));
+    assert!(first.log().confirmed && world[SERVER].count(Metric::HandshakesShed) == 1);
+}
+
 /// Fault: backlog and recovery.
 #[test]
 fn one_pause_causes_no_refusals() {

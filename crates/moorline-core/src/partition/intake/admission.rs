@@ -18,7 +18,7 @@ const REFUSE_AFTER: Micros = 400 * MILLISECOND;
 const RUSH_RETRY_AFTER: Micros = 1400 * MILLISECOND;
 const RUSH_REFUSE_AFTER: Micros = 1600 * MILLISECOND;
 const RUSH_WAITING_MAX: usize = 12_288;
-/// A newcomer that has waited this long may have given up. If not, it repeats its Initial.
+/// A newcomer that has waited this long may have given up. If not, a refusal spares it seconds of backoff.
 const STALE_AFTER: Micros = 2000 * MILLISECOND;
 /// When unfinished handshakes crowd the table, each gets only this long: enough to repeat a lost flight.
 const CROWDED_PATIENCE: Micros = 3000 * MILLISECOND;
@@ -174,6 +174,12 @@ impl Partition {
         let Some((since, flight)) = self.intake.waiting.pop() else { return false };
         if now - since > STALE_AFTER {
             self.cx.metrics.count(Metric::HandshakesShed);
+            // A late copy of its Initial must not end a handshake that has begun.
+            if let Some((knock, parcel)) =
+                flight.first().filter(|it| !self.cx.handshakes.contains_key(&it.0.destination))
+            {
+                self.turn_away(parcel.route, knock, Code::CONNECTION_REFUSED, out);
+            }
             return true;
         }
         for (knock, Parcel { mut bytes, route, ecn }) in flight {
