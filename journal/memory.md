@@ -81,3 +81,88 @@ With exact chunks and version 2, 50,000 phones on 4 workers for 3 minutes:
 So forced key updates and moves cost next to nothing. The second run shared its cores, and its delays were not valid.
 Both still crept up by about 5 MiB a minute when they ended. What is left to gain is in the layout: a connection of
 1,360 bytes takes a block of 1,536, and 7 or 8 streams take 1,280.
+
+## From 8.5 KB to 6.3 KB under lasting churn
+
+Back on mimalloc 3, a 30-minute soak reached 430 MiB. This time the counting allocator also sampled call stacks and walked
+the allocator's pages. All runs are of `harbor.toml` at 25,000 phones on 2 workers, with forced churn, after a minute.
+
+| Where, out of 232 MB resident | MB |
+|---|---|
+| Connections, at 1,368 bytes in blocks of 1,536 | 41 |
+| Stream tables | 35 |
+| Unacknowledged bytes and backlogs, nearly all of vanished phones | 27 |
+| Keys | 13 |
+| The gateway's record of each phone, at 264 bytes in blocks of 320 | 10 |
+| Records of sent packets | 10 |
+| Directory, peers' IDs, timers, rooms and the rest | 26 |
+| Program text, and the census itself | 19 |
+| The allocator's slack | 51 |
+
+We had suspected moves, leftovers of handshakes and closed connections. All that those left was 2 MB of peers' names.
+
+| Step | Resident, MiB |
+|---|---|
+| As it was | 221, with the census's 7 |
+| mimalloc 3.7, which has no 4 MiB pages and purges only whole huge pages (bca1b45) | 206, with the census |
+| A phone's record in 160 bytes (fcc6267), and one copy of like peers' names (0be4087) | 198 |
+| Idle streams shelved by the auditor | 184 |
+| Also shelved once at the end of the handshake (49c9f2d) | 186, with the census |
+| A connection in 1,280 bytes (afd18cc) | 170, and 174 from the 6th minute to the 12th |
+
+With the `release` profile on an otherwise idle machine, 50,000 phones on 4 workers took 3.9 KB each after the ramp and
+6.3 KB at the peak of 130 s. A million quiet phones on 8 workers took 3.2 KB each, and peaked at 3,276 MiB.
+
+These changes cost no CPU that we could see. Four alternating pairs of runs, at 14,000 phones on one worker, took 9.12,
+9.07, 9.09 and 8.97 µs a message before, and 8.78, 8.64, 9.32 and 8.49 after.
+
+One thing got worse. Under `non-readers.toml` the peak rose from 886 MiB to 972, and stayed there in a run of 80 s.
+Evictions seem to free scattered pages, and mimalloc 3.7 gives back only whole huge pages. A shorter delay before purging changed
+nothing. `MIMALLOC_ALLOW_THP=1`, which lets it split them, gave 888 MiB. We kept the default: the peak is within the budget,
+and faulting a huge page in again stalls a worker for milliseconds.
+
+### Shelving
+
+A stream that holds nothing and owes nothing is four offsets, a window and a few flags: 32 bytes in place of 160. Only a
+lookup that misses the table looks at the shelf, so a stream in use pays nothing.
+
+- **Shelving after 2.5 s every time** gave 186 MiB, and bringing streams back showed in the profile. Making a stream that has
+  once come back wait 40 s gave 184 MiB, and a slow heartbeat then never pays.
+- **The auditor alone saved less than the heap showed.** A ramp of 3 s left every phone with a full table for up to 10 s.
+  Those blocks were freed later, but others of their size had settled between them: 19 MB of pages held 5 MB. Shelving
+  when HANDSHAKE_DONE is acknowledged means that those pages are never taken.
+- **A stream with a writer on another thread is never shelved**, so the async handles gain nothing from this.
+
+### Not built
+
+| Option | Why not |
+|---|---|
+| Drop or shorten a vanished phone's backlog, 0.8 KB a phone | It cannot be told from a phone in a tunnel, and is promised 256 KiB a stream. |
+| Fewer or tighter records of probes to silent peers | About 0.1 KB a phone by our estimate, and it would touch how persistent congestion is found. |
+| A connection in 1,024 bytes | Its cold part would need a larger block than it saves, and flags that cache what `next` reads. |
+
+So 4 KB holds until phones begin to vanish, and not after.
+
+## Huge messages: 10 MB in use, and 60 MB resident
+
+On `huge-messages.toml` a phone seemed to take 320 KB, and we blamed the windows. But the heap of all 200 phones was 10 to
+15 MB. Capping windows at 1 MiB or 256 KiB changed nothing that we could tell from noise. The rest was fixed cost:
+
+- The allocator keeps a page of 512 KiB for each size from 10 KiB up on each thread, and huge pages make all of it resident.
+  Long room messages came in eight such sizes, and now in four (9bbe11f). The price is that one in a backlog may take
+  half as much again as the budget counts, where it was a quarter.
+- The trays in which workers leave datagrams for each other were bounded in transmits, and bulk grew each to 2 MB or more.
+  They now count bytes too (d6565b6).
+
+| Runs of 4 s with the referee, 4 workers on 3 cores | KB a phone | Cores |
+|---|---|---|
+| Before | 310 | 0.40 |
+| No huge pages, played by `moorline phones` | 147 | 0.48 |
+| Without the bound on trays | 262, 284, 249 | 0.41, 0.45, 0.51 |
+| Now | 203, 216, 180, 210, 234 | 0.36, 0.43, 0.47, 0.37, 0.53 |
+| quiche, in turn with those five | 241, 189, 242, 262, 273 | 0.47, 0.43, 0.55, 0.53, 0.61 |
+
+The referee fell behind in two of these runs: the one at 249 KB, and quiche's at 189.
+
+Huge pages stay, because `harbor` needs them. We also wrote a version that relays a long message as pieces of 8 KiB, and
+dropped it unmeasured: a drain that began between two pieces would have delivered half a message.
