@@ -125,12 +125,11 @@ impl Partition {
         self.collect_mail();
         // Any other turn takes a post along, and then this one is not needed.
         let directory = self.cx.endpoint.directory();
-        let posted = self.posts.take(self.cx.now, posts);
-        for &slot in &posted {
+        for slot in self.posts.next(posts) {
             directory.prefetch(slot);
             self.residents.prefetch_seat(slot);
         }
-        let posted = posted.into_iter().filter(|&slot| directory.is_slot_scheduled(slot));
+        let posted = self.posts.take(self.cx.now, posts).filter(|&slot| directory.is_slot_scheduled(slot));
         posted.for_each(|slot| self.residents.schedule(slot));
         self.residents.schedule_due(self.cx.now);
         self.keep_up();
