@@ -59,6 +59,7 @@ remain, and longer sweeps are worth their time.
 | A client's probe of a silence sent again what had just left. | P5 waste | `5bc6dd2` |
 | A client with a fixed address fell silent to scout, for no reason. | P5 late ACK | `5bc6dd2` |
 | With thinned ACKs, one packet could fill the smallest window without asking for an ACK (seed 37420783). | P1 deadline | `e6d52e3` |
+| A client ignored a reset for the ID under which it had just answered its old path (seed 38207906). | P2 ignored reset | The commit that adds that seed |
 
 A seed stops showing its fault as the transport changes, so the first four are also scripted in
 `crates/moorline-sim/tests/found.rs`.

@@ -298,3 +298,23 @@ fn an_address_draws_a_thousand_resets_at_once_and_a_thousand_a_second_and_others
     world.run_for(5 * SECOND);
     assert_eq!(resets_for(&mut world, old.from, 1500), 1000);
 }
+
+#[test]
+fn the_token_of_an_id_that_answered_a_probe_counts_while_its_retirement_waits_for_the_window() {
+    let (mut world, raw, client) = World::with_raw_server(|_| {}, |_| {});
+    world.issue_ids(raw, &[(1, 0), (2, 0)]);
+    world[CLIENT].sees_local_address = true;
+    let (home, other) = (world[CLIENT].address, world.new_address());
+    world[CLIENT].other_address = Some(other);
+    world.turn(&client, move |turn| turn.migrate(Some(home.ip())));
+    world.quieten();
+    world[raw].acks = false;
+    let stream = world.open(&client);
+    world.fill_window(&client, stream);
+    let challenge = world[raw].seal(Level::OneRtt, &RawPeer::encode(&[Frame::PathChallenge(1)]));
+    world.deliver(Datagram { to: other, ..challenge });
+    assert!(world.wire.last().unwrap().is_for(&world[raw].id(2)));
+    let bytes = [&[0x40; 30][..], &world[raw].reset_token(2).0].concat();
+    world.deliver(Datagram::new(world[raw].address, other, bytes));
+    assert_eq!(client.error(), Some(ConnectionError::Reset));
+}

@@ -33,7 +33,8 @@ struct Retirement {
     sequence: u64,
     unsent: bool,
     /// Until the frame first leaves the ID is not retired, and its successor may not have been used.
-    token: Option<ResetToken>,
+    /// A response that was promised to it may even be its first packet.
+    held: Option<PeerId>,
 }
 
 pub(crate) struct PeerIds {
@@ -73,7 +74,7 @@ impl PeerIds {
 
     /// Only the tokens of IDs that have been used, and are not retired, can reset the connection (RFC 9000 10.3.1).
     pub fn tokens(&self) -> SmallVec<[ResetToken; 2]> {
-        self.held().filter_map(PeerId::live_token).chain(self.retiring.iter().filter_map(|it| it.token)).collect()
+        self.held().chain(self.retiring.iter().flat_map(|it| &it.held)).filter_map(PeerId::live_token).collect()
     }
 
     /// Whether the next packet on the route in use will be the first to its ID.
@@ -82,7 +83,13 @@ impl PeerIds {
     }
 
     pub fn mark_used(&mut self, id: &ConnectionId) {
-        self.others.spare.iter_mut().chain([&mut self.current]).for_each(|it| it.is_used |= it.id == *id);
+        let retiring = self.retiring.iter_mut().flat_map(|it| &mut it.held);
+        self.others
+            .spare
+            .iter_mut()
+            .chain([&mut self.current])
+            .chain(retiring)
+            .for_each(|it| it.is_used |= it.id == *id);
     }
 
     pub fn spare(&self, sequence: u64) -> Option<&ConnectionId> {
@@ -180,7 +187,7 @@ impl PeerIds {
     fn retire(&mut self, id: PeerId) {
         let sequence = id.sequence;
         self.others.retired.insert(sequence..sequence + 1);
-        self.retiring.push(Retirement { sequence, unsent: true, token: id.live_token() });
+        self.retiring.push(Retirement { sequence, unsent: true, held: Some(id) });
         // Frames that the peer gave up on leave holes for good. One that did come would be retired again.
         if self.others.retired.len() > 8
             && self.others.retired.first().is_some_and(|first| first.end <= self.others.retire_prior_to)
@@ -199,9 +206,9 @@ impl PeerIds {
     }
 
     pub fn write_frames(&mut self, sink: &mut FrameSink<'_>) {
-        for Retirement { sequence, unsent, token } in self.retiring.iter_mut() {
+        for Retirement { sequence, unsent, held } in self.retiring.iter_mut() {
             if *unsent && sink.put(Frame::RetireConnectionId(*sequence), SentFrame::RetireId(*sequence)) {
-                (*unsent, *token) = (false, None);
+                (*unsent, *held) = (false, None);
             }
         }
     }
