@@ -102,6 +102,7 @@ Each was traced in the record before anything was changed. The corrected checker
 | 3 phones were reset with no cause | A pause struck their handshake. They had finished, and the server never did. | A fault during an unanswered handshake is a cause. |
 | A phone never heard from the gateway | It changed port 0.12 s after its handshake, probably with its Finished lost. RFC 9000 9 forbids that. | Phones wait for HANDSHAKE_DONE. |
 | 36 phones were refused by a gateway that was not busy | It was taking 11,000 handshakes a second, which its load figure leaves out. That run has no count from the kernel. In a repeat, the figure was 76% with the workers at 96 to 98%. | Busy is a worker over 90% by the kernel's count, in place of the server's own 80%. |
+| A server timed out 11.09 s after its last read | The read was of bytes that had waited 0.9 s behind a blocked echo. The timeout came 12.002 s after the phone's last packet. | Such a read counts from when the phone sent the bytes. So do reads after a pause or the end, which had not counted at all. |
 
 The 5 s for a good handshake was left as it is, although it fails when the test network drops a fifth of the packets.
 

@@ -1,8 +1,9 @@
 """Rules about how connections begin and end: P2, P4 and P5."""
 
 import math
+from collections.abc import Iterator
 
-from .record import DRAIN_TIMEOUT_S, RECOVERY_S, SKEW_S, Cases, Connection, Lane, require
+from .record import DRAIN_TIMEOUT_S, RECOVERY_S, SKEW_S, Cases, Connection, Lane, Stream, require
 
 HANDSHAKE_S = 5
 
@@ -45,18 +46,36 @@ def no_hang(lane: Lane, connection: Connection) -> Cases:
         yield require(told, f"the server waited {waited:.2f} s for a lost phone")
 
 
+def _prompt_signs(stream: Stream) -> Iterator[float]:
+    """The server's notes of what has just arrived. Bytes that an echo reads after a send may have waited for it."""
+    sent = -math.inf
+    for note in stream.server:
+        if note["e"] == "sent":
+            sent = note["t"]
+        elif note.get("how") == "delivered" or (note["e"] == "got" and note["t"] > sent + SKEW_S):
+            yield note["t"]
+
+
+def _sends_read(stream: Stream) -> Iterator[float]:
+    """When the phone sent the bytes that the server read. They cannot have arrived sooner."""
+    unmatched = stream.server.total("got")
+    for send in stream.client.named("sent"):
+        if unmatched > 0 and send["n"]:
+            yield send["t"]
+        unmatched -= send["n"]
+
+
 def whole_timeout(lane: Lane, connection: Connection) -> Cases:
     """A server waits the whole idle timeout after the last sign that it has heard its phone."""
     if connection.server.how("end") != "timeout":
         return
-    ended = connection.server.when("end")
-    notes = [note for stream in connection.streams.values() for note in stream.server]
-    signs = [note["t"] for note in notes if note["e"] == "got" or note.get("how") == "delivered"]
+    ended, streams = connection.server.when("end"), connection.streams.values()
+    noted = [connection.server.when("up"), *(moment for stream in streams for moment in _prompt_signs(stream))]
     # What is noted after a pause, or as the connection ends, may have arrived long before.
-    prompt = [t for t in (connection.server.when("up"), *signs) if t < ended - SKEW_S and not lane.just_resumed(t)]
-    if prompt:
-        waited = ended - max(prompt)
-        yield require(waited > connection.dial["idle"] - SKEW_S, f"the server gave up after {waited:.2f} s")
+    heard = [moment for moment in noted if moment < ended - SKEW_S and not lane.just_resumed(moment)]
+    heard += [moment for stream in streams for moment in _sends_read(stream)]
+    waited = ended - max(heard, default=connection.dial["t"])
+    yield require(waited > connection.dial["idle"] - SKEW_S, f"the server gave up after {waited:.2f} s")
 
 
 def true_cause(lane: Lane, connection: Connection) -> Cases:

@@ -171,12 +171,21 @@ def time_out_late(lane: Lane, connection: Connection) -> bool:
     return ended < lane.killed_at(connection) and lane.calm(left, ended)
 
 
-def time_out_early(lane: Lane, connection: Connection) -> bool:
-    """The server gives up 0.4 s too soon after its last read."""
-    reads = [got["t"] for stream in connection.streams.values() for got in stream.server.named("got")]
-    heard = max(reads, default=connection.server.when("up"))
-    connection.server.first("end").update(how="timeout", t=heard + connection.dial["idle"] - 0.4)
-    return not lane.just_resumed(heard)
+def _too_recently(connection: Connection) -> float:
+    return float(connection.server.when("end") - connection.dial["idle"] + 0.4)
+
+
+def time_out_after_a_read(lane: Lane, connection: Connection) -> bool:
+    moment = _too_recently(connection)
+    connection.streams[-1].server.append({"e": "got", "n": 1, "t": moment})
+    return not lane.just_resumed(moment)
+
+
+def time_out_after_a_send(_: Lane, connection: Connection) -> bool:
+    """The server reads the byte only as the connection ends."""
+    connection.streams[-1].client.append({"e": "sent", "n": 1, "t": _too_recently(connection)})
+    connection.streams[-1].server.append({"e": "got", "n": 1, "t": connection.server.when("end")})
+    return True
 
 
 def issue_twice(lane: Lane) -> None:

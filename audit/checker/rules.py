@@ -41,7 +41,7 @@ CONNECTION_RULES: dict[str, tuple[ConnectionRule, list[Doctoring]]] = {
     ),
     "P2 owed reset": (connections.owed_reset, [on_end("client", "reset", how="timeout")]),
     "P2 no hang": (connections.no_hang, [on_end("client", "reset", 45), doctor.time_out_late]),
-    "P2 whole timeout": (connections.whole_timeout, [doctor.time_out_early]),
+    "P2 whole timeout": (connections.whole_timeout, [doctor.time_out_after_a_read, doctor.time_out_after_a_send]),
     "P4 bad handshake": (connections.bad_handshake, [doctor.establish]),
     "P4 good handshake": (connections.good_handshake, [doctor.fail_handshake]),
     "restart admission": (connections.welcome_back, [doctor.delay_handshake]),
