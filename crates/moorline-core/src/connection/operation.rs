@@ -48,14 +48,6 @@ impl Queued for Operation {
             _ => Cost::Free,
         }
     }
-
-    fn prefetch(&self) {
-        /// About one message.
-        const PREFETCHED_MAX: usize = 320;
-        if let Self::Post { data, .. } | Self::Send { data, .. } = self {
-            crate::prefetch::prefetch(&data[..data.len().min(PREFETCHED_MAX)]);
-        }
-    }
 }
 
 impl Connection {

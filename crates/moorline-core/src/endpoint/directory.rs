@@ -15,7 +15,6 @@ const SLOTS_PER_CHUNK: usize = if cfg!(loom) { 2 } else { 1024 };
 const POSTED_MAX: u32 = 16 << 20;
 /// The same for datagrams to send, and for packets that reached another partition.
 const DROPPABLE_MAX: u32 = 256 << 10;
-const PREFETCHED_MAX: usize = 4;
 
 /// Names one connection for good: a slot is reused, but with another random tag.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -66,7 +65,6 @@ pub(crate) enum Cost {
 
 pub(crate) trait Queued {
     fn cost(&self) -> Cost;
-    fn prefetch(&self) {}
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -182,13 +180,6 @@ impl<O: Queued, M> Directory<O, M> {
     pub fn prefetch(&self, slot: u32) {
         if let Some(slot) = self.slot(slot) {
             crate::prefetch::prefetch(slot);
-        }
-    }
-
-    /// Starts to load what the queued operations point to, which another core may have written.
-    pub fn prefetch_operations(&self, slot: u32) {
-        if let Some(slot) = self.slot(slot).filter(|slot| slot.state().has(State::SCHEDULED)) {
-            lock(&slot.queue).operations.iter().take(PREFETCHED_MAX).for_each(O::prefetch);
         }
     }
 

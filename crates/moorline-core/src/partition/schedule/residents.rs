@@ -150,13 +150,9 @@ impl Residents {
         newly_within(PARTS_AHEAD)
             .filter_map(|slot| self.get(slot))
             .for_each(|connection| connection.prefetch_parts(next_use, Reach::Whole));
-        for slot in newly_within(BUFFERS_AHEAD) {
-            cx.endpoint.directory().prefetch_operations(slot);
-            if let Some(connection) = self.get(slot) {
-                prefetch(connection);
-                connection.prefetch_buffers(next_use, Reach::Whole);
-            }
-        }
+        newly_within(BUFFERS_AHEAD)
+            .filter_map(|slot| self.get(slot))
+            .for_each(|connection| connection.prefetch_buffers(next_use, Reach::Whole));
     }
 
     /// Gives the connection at the head of the run queue its turn. Returns false if there is none.
