@@ -107,6 +107,31 @@ fn a_worker_that_sheds_all_it_may_still_hears_a_quiet_client_and_one_that_moves(
 }
 
 #[test]
+fn a_client_whose_acks_keep_coming_still_has_its_rare_messages_spared() {
+    let (mut world, client, server) = World::connected(|_| {});
+    world.run_for(SECOND);
+    (0..2).for_each(|partition| world[SERVER].partition(partition).set_shedding(1000));
+    for _ in 0..10 {
+        for _ in 0..5 {
+            world.turn(&server, |turn| turn.ping());
+            world.run_for(100 * MS);
+        }
+        let stream = world.upload(&client, 100);
+        world.expect_whole(RTT, &server, stream, 100);
+    }
+}
+
+#[test]
+fn a_torrent_of_acks_is_shed_too() {
+    let (mut world, client, server) = World::connected(|_| {});
+    world.run_for(SECOND);
+    (0..2).for_each(|partition| world[SERVER].partition(partition).set_shedding(1000));
+    let stream = world.upload(&server, 50_000);
+    world.expect_whole(5 * SECOND, &client, stream, 50_000);
+    assert!(world[SERVER].count(Metric::DroppedOverload) > 0);
+}
+
+#[test]
 fn a_server_that_has_gone_back_heeds_a_reset_from_the_address_that_it_still_challenges() {
     for changes_id in [false, true] {
         let (mut world, raw, server) = after_move(changes_id, 4);

@@ -3,7 +3,7 @@
 use super::{Budget, Path, changes_local, same_hosts};
 use crate::connection::lifecycle::Phase;
 use crate::connection::{Connection, Context};
-use crate::{Instant, Metric, Route};
+use crate::{Instant, Metric, Micros, Route};
 use std::net::SocketAddr;
 
 impl Connection {
@@ -131,9 +131,10 @@ impl Connection {
         }
     }
 
-    /// When the peer was last heard, if the connection is open and settled on that route.
-    pub fn last_heard_by(&self, route: Route) -> Option<Instant> {
-        (self.handshake.is_none() && self.is_open() && self.path.is_settled_on(route)).then_some(self.last_received)
+    /// How long the peer has sent nothing, and nothing but ACKs, if the connection is open and settled on that route.
+    pub fn silences_on(&self, now: Instant, route: Route) -> Option<(Micros, Micros)> {
+        let is_settled = self.handshake.is_none() && self.is_open() && self.path.is_settled_on(route);
+        is_settled.then(|| (now - self.last_received, self.space.received.time_since_eliciting(now)))
     }
 
     /// Whether a client may listen to `route` (RFC 9000 9).

@@ -38,6 +38,8 @@ pub(crate) struct ReceivedPackets {
     /// When an ACK must leave.
     pub deadline: Instant,
     ecn: Option<Box<EcnCounts>>,
+    /// When the last ack-eliciting packet came, in milliseconds.
+    eliciting_at: u32,
     eliciting_unacked: u16,
     has_news: bool,
 }
@@ -50,6 +52,7 @@ impl Default for ReceivedPackets {
             largest_time: Instant::default(),
             deadline: Instant::NEVER,
             ecn: None,
+            eliciting_at: 0,
             eliciting_unacked: 0,
             has_news: false,
         }
@@ -80,6 +83,10 @@ impl ReceivedPackets {
         now - self.largest_time <= crate::SECOND
     }
 
+    pub fn time_since_eliciting(&self, now: Instant) -> Micros {
+        Micros::from(((now.0 / MILLISECOND) as u32).wrapping_sub(self.eliciting_at)) * MILLISECOND
+    }
+
     pub fn record(&mut self, now: Instant, number: u64, ecn: Ecn, eliciting: bool, policy: AckPolicy) {
         let expected = self.expected();
         if number >= expected {
@@ -97,6 +104,7 @@ impl ReceivedPackets {
         }
         self.has_news = true;
         if eliciting {
+            self.eliciting_at = (now.0 / MILLISECOND) as u32;
             self.eliciting_unacked = self.eliciting_unacked.saturating_add(1);
             let urgent = self.eliciting_unacked > policy.threshold
                 || (number != expected && policy.reports_reordering)
