@@ -113,7 +113,14 @@ impl Recovery {
     }
 
     fn pace(&mut self, now: Instant, size: u16) {
-        self.pacer.update(now, size, self.window(), self.rtt.for_pacing(), self.congestion.in_slow_start());
+        self.pacer.update(
+            now,
+            size,
+            self.in_flight,
+            self.window(),
+            self.rtt.for_pacing(),
+            self.congestion.in_slow_start(),
+        );
     }
 
     /// Forgets what was learnt about the old path (RFC 9000 9.4).

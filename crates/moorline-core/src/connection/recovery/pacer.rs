@@ -17,13 +17,30 @@ pub(crate) struct Pacer {
 
 impl Pacer {
     /// Charges `size` bytes, which may be none, and takes the rate from the window and round trip as they are now.
-    pub fn update(&mut self, now: Instant, size: u16, window: u64, rtt: Micros, slow_start: bool) {
+    pub fn update(&mut self, now: Instant, size: u16, in_flight: u64, window: u64, rtt: Micros, slow_start: bool) {
         let (now_ns, gain) = (now.0.saturating_mul(1000), if slow_start { 2.0 } else { 1.25 });
         // The debt is in bytes. Kept as time, a flight paced by the initial guess of 333 ms would hold up a fast path.
         let debt = if self.drained_ns > now_ns { (self.drained_ns - now_ns) as f32 / self.ns_per_byte } else { 0.0 };
         self.ns_per_byte = rtt as f32 * 1e3 / (window as f32 * gain);
-        self.drained_ns = now_ns + ((debt + f32::from(size)) * self.ns_per_byte) as u64;
+        // What is no longer in flight has left the path, however long a stale round trip says that it should take.
+        let debt = (debt + f32::from(size)).min(in_flight as f32);
+        self.drained_ns = now_ns + (debt * self.ns_per_byte) as u64;
         let burst_ns = (INITIAL_WINDOW as f32 * self.ns_per_byte).max(BURST_NS_MIN) as u64;
         self.release = Instant(self.drained_ns.saturating_sub(burst_ns) / 1000);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SECOND;
+
+    #[test]
+    fn only_bytes_that_are_still_in_flight_hold_back_the_next() {
+        let (mut pacer, now) = (Pacer::default(), Instant(10 * SECOND));
+        (1..=20).for_each(|sent| pacer.update(now, 1200, sent * 1200, 24_000, SECOND, false));
+        assert!(pacer.release > now + SECOND / 3);
+        pacer.update(now, 0, INITIAL_WINDOW - 1200, 24_000, SECOND, false);
+        assert!(pacer.release <= now);
     }
 }
