@@ -40,7 +40,9 @@ impl Partition {
 
     fn shuffle_interval(&self) -> Option<Micros> {
         let rate = u64::from(self.cx.endpoint.config().shuffle_per_s);
-        (rate > 0 && self.may_move()).then(|| (SECOND * self.cx.endpoint.partitions() as u64 / rate).max(1))
+        // Each connection is as likely to move as any other, or the partitions' shares would drift without bound.
+        let (ours, all) = (self.residents.len() as u64, || self.cx.endpoint.total(Metric::Connections));
+        (rate > 0 && self.may_move()).then(|| (SECOND * all().max(ours) / (rate * ours)).max(1))
     }
 
     pub(super) fn shuffle_deadline(&self) -> Instant {
