@@ -221,6 +221,7 @@ Seen and left:
   owner catches up. This was not measured.
 - A worker that gathers handshakes cannot sleep, so after a sudden lull it spins for up to 25 ms.
 - `stats` counts a shelf's streams one by one.
+- A pause of over 2 s now refuses the newcomers that were already in the queue. Before, their next Initial got in.
 
 | Changed test or rule | Was the old one wrong? | As strict? |
 |---|---|---|
@@ -234,3 +235,4 @@ Seen and left:
 | The phones accept NO_ERROR after a long cut. | It follows the new close. | Nearly. A shutdown during such a cut passes too. |
 | A long message's test has a budget of 8, not 7. | It follows the charge. | Yes. The whole budget must still come back. |
 | `P3 decrypt` counts a packet as passed by one that left beside a lost packet (e6d52e3). | Yes. It kept no record of such a packet, and so missed the reordering. | Yes. Over 60 packets must still have passed it, and the arrival time that stands in for the send can only narrow the excuse. |
+| The audit dates a read that follows an echo's send by when the phone sent those bytes (2691f9d). | Yes. The record shows a read 0.9 s after the phone had closed, and the timeout 12.002 s after that close. | Nearly. The limit is the same, and more reads are judged. But an echo's bytes that the path delayed now count from before their arrival, since the record has no better time. |
