@@ -20,6 +20,24 @@ Three things broke, all found by tests:
 - On a 240 ms path the first prompted ACK came too late for P1's deadline.
 - The timer for repeating a path challenge included the longer ACK delay, though responses are never held.
 
+## Thinning more on a busy worker
+
+Counting frames on one worker showed that 37% of the datagrams received were still lone ACKs. Two thirds of those were from
+connections on probation, which a quiet phone never left, and which every change of network began again at 400 packets.
+
+| | received for each message at 96,000 phones | tick p99.9 on `cellular.toml`, ms |
+|---|---|---|
+| Before | 0.54 | 114, 90, 80 |
+| 12 packets of probation for all, 500 ms when busy, and a new path like a new connection (8a124d4) | 0.46 | 145, 146, 145 |
+| 48 packets, but 6 on a worker that is 65% busy: **kept** (f7b00b8) | 0.45 | see `docs/performance.md` |
+
+On a lossy path most connections get through 12 packets, and each then pays for its first loss with a late probe. So the short probation
+is used only when time is short, as the second copy below is used only when it is not. On a path of 8 ms or more a lone message asks
+for its ACK anyway, so real quiet phones save less than these on loopback.
+
+A longer ACK delay of our own, 75 ms for 50, gave p99 of 34, 9.3 and 8.6 ms against 70, 20 and 8.2 at 103,000 phones. That is within the
+noise, and every phone's probe timeout would pay for it, so it was left.
+
 ## Repeating
 
 `cellular.toml`, 15,000 phones, 4 workers, three alternating runs of 8 s:

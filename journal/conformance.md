@@ -42,6 +42,9 @@ from connections that it has just heard, and raises that share while the socket 
 With a fixed time, a probe was spared and the data that its ACK called for was dropped, round after round. Fading makes
 that rarer, and does not end it: one echo in the last run below took 9.1 s that way.
 
+A phone that took ten ticks a second was never spared, because its ACKs counted as being heard. The audit saw such a phone's
+uplink stall for 5 s. An ACK now counts for 10 ms (b1dd9d1), which still sheds a download's torrent of them.
+
 With 30,000 phones and ten times the rebinds, the ramp never finishes, and runs differ widely. The same four builds had
 588 stalls, 7, 1,151 and 0. In the first and third the referee lagged, by 40 ms and 3 s at p99.9, so they are invalid. With 34,000
 phones there were 6 stalls before, and 2 and 185 (invalid) with part of the path's fixes.

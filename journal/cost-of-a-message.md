@@ -102,11 +102,10 @@ worker changed its method every 13 ms and timed its own share. Microseconds of u
 The guess was wrong. A test of bare loads on the same machine shows why so little can be won: the first line of a cold
 page costs 100 to 200 ns even when prefetched, and each further line 15 to 35 ns.
 
-## Why three times is out of reach on plain sockets
+## Where the second round ended
 
-Three times the best peer is about 100,000 phones, or 450,000 messages a second. On four full cores that is 8.9 µs
-each, and about 8.3 with the headroom that the delay budget needs. We spend 9.3. One worker at 20,000 phones and 92%
-load, at ba4e4af:
+Three times the best peer is about 95,000 phones, or 430,000 messages a second. With the headroom that the delay budget
+needs, that is about 8.5 µs each, and we spent 9.3. One worker at 20,000 phones and 92% load, at ba4e4af:
 
 | part | share |
 |---|---|
@@ -118,14 +117,65 @@ load, at ba4e4af:
 | Public-key arithmetic and hashing for new handshakes | 2% |
 | The rest of the transport and the gateway, with no file over 1.1% | 21% |
 
-- The kernel's 5.3 µs did not yield to any of 15 ways to send or receive (`socket-edge.md`).
-- Its packets are nearly one for each message. A phone in a match gets a message every 20 ms or so, and the budget lets
-  one wait 10 ms at the very most. At 0.95 packets a message p99 is already past 20 ms.
-- So the missing microsecond is a quarter of all user time. With only 100 very busy phones, and so far fewer misses, user time
-  was still 2.4 µs a message, against 4.0 with 18,000.
+The kernel's 5.3 µs did not yield to any of 15 ways to send or receive (`socket-edge.md`). We held 80,000 phones, 2.6 times
+the best peer, and thought that the rest lay in splitting a connection into hot and cold. That guess was wrong: nearly all of
+a connection is read on every turn, and what a turn waits for is pages more than lines.
 
-The round ended at 80,000 phones, 2.6 times the best peer in the same runs. The limit is thus not proved, only dear: it would take most of that gap between cold and warm memory. What could win it
-is fewer cache lines for a turn, by splitting the connection's 1,350 bytes into hot and cold and keeping its keys and busiest
-stream on the same page. That was not built, and we estimate a third of the gap. AF_XDP would save 3 µs, but needs privilege.
+## A third round, from 2.6 times
+
+Sharing the backlog among the workers gave the most (`where-the-backlog-waits.md`), and then fewer ACKs (`acks-and-repeats.md`).
+The rest was many changes of about 1% each.
+
+**Measuring 1%.** A core here runs at one of two speeds, 45% apart, and changes every few hundred milliseconds, presumably with its
+other hardware thread. Whole runs cannot show a small gain, nor can runs side by side on different cores. Two things can. Two
+gateways on the same core share its speed, which resolves about 1.5%. One build that changes its method every 16 ms resolves 0.5%.
+
+**Pages, then lines (a25643b).** A prefetch of a cold page holds the processor up until the page is found, and we asked for each
+connection's seven pages at three different times. Now one line of every page of a whole batch is asked for first. Microseconds for a
+received packet and for a sent one, at 88,000 phones, as the mean of two runs:
+
+| method | received | sent |
+|---|---|---|
+| Each connection a few places ahead, as before | 2.71 | 1.92 |
+| The pages of the whole batch first: **kept** | 2.59 | 1.80 |
+| The same in groups of 16 | 2.60 | 1.81 |
+| The same in a pipeline of groups of 8 | 2.64 | 1.82 |
+
+After that, a second prefetch of the connection into the first-level cache gained nothing, and neither did prefetching posted bytes.
+Both were removed (896def7). Loading the connection straight into the first level cost 12% more for a sent packet.
+
+**The others.** Shares are of all CPU, from profiles before and after.
+
+| change | result |
+|---|---|
+| Timer buckets are arrays, and a timer that is brought forward leaves its old place behind. A linked list touched three other timers for each change. | 1.3% to 0.6% |
+| The ticker looks at all its due connections before it posts, and an empty post joins no queue | 2.5% to 1.6% |
+| Short messages are cut from one block, and quiet connections reuse buffers that were just freed | Allocation 3.9% to 2.2%, with a newer mimalloc |
+| A busy worker gathers 5 handshakes. A first flight took 194 µs alone, and 102 straight after another. | About 1.5%, by those figures. A handshake's p99 rises to 22 ms on such a worker. |
+| `Handler::prefetch`, which reads a busy phone's rooms with the rest of the batch | Not told apart from the noise. The miss went from 0.66% in the relay to 0.34% in the hint. |
+| jemalloc | Its own share was under half of mimalloc's, but the total was 3% worse, within the noise. The misses only moved. |
+| `aes-gcm`, with keys expanded for each packet and kept inside the connection | Not built. It takes 264 ns for 130 bytes, against 120 and a prefetch with ring's schedule. |
+
+**The 6 ms stalls are all huge pages.** With them off, no worker stalled for 3 ms in 20 s, against 19 and 25 stalls of over 2 ms in two spans of 10 s with them. But user time
+rose by a tenth or more, so they stay. A stall in a worker's sending or its pause, which we had blamed on the host, was presumably the ticker's
+page fault on the same core. They come while the heap grows into memory that the host has never backed, and so are rare on a machine
+that has run before.
+
+## What is left
+
+At 96,000 phones, a25643b:
+
+| part | share |
+|---|---|
+| The kernel: 1.05 sends and 0.46 receives a message | 60% |
+| Waiting in prefetches, and for the queues of a message's recipients | 6% |
+| Ciphers | 4.5% |
+| Copies and other library calls | 3% |
+| Allocation | 2% |
+| Public-key arithmetic and hashing for new handshakes | 2% |
+| The rest of the transport and the gateway | 22% |
+
+Four times the peers would need under 7 µs a message, and the kernel alone takes 5. So that probably needs AF_XDP, which would save 3 µs
+but needs privilege.
 
 Handshakes are in `handshake-cost.md`, and bulk in `cost-of-a-byte.md`.

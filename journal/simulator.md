@@ -52,6 +52,7 @@ remain, and longer sweeps are worth their time.
 | With thinned ACKs, a window that shrank waited 100 ms for an ACK that nothing could ask for. | P1 deadline | `0252309` |
 | With thinned ACKs, a flight's first ACK came too late on a path of 240 ms. | P1 deadline | `0d5413f` |
 | A server kept only 8 KB of a first flight that overtook the Finished. | P1 deadline | `db0bc52` |
+| After one late ACK, the pacer held bytes back for a flight that was already acknowledged. | P1 deadline | `b644def` |
 | A client probed every round trip, with no backoff, while a slow certificate hook ran. | P1 deadline | `e8660eb` |
 | A client that had fallen silent to scout lent its last ID to a probe, and never spoke again. | P5 needless end | `4a2cd22` |
 | With an ACK delay of 3 ms, old keys were dropped sooner than packets are reordered. | P3 decrypt | `8771784` |

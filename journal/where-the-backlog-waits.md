@@ -42,3 +42,29 @@ At 90,000 phones, just past capacity, in six alternating pairs on an idle machin
 That is a modest gain: we had expected a tenth more phones. An earlier trial at 82,000 showed none, and 3% more CPU.
 In that one a worker answered its own offer of help and so copied its datagrams for nothing, and the allocator's stalls
 hid the rest.
+
+## Helping whoever is further behind (0bdc4d0)
+
+A trace of every turn showed why that gain was modest. Only a worker with nothing to do helped, and near capacity there is none. So one
+worker's posts waited 20 ms while another's waited 2 and shared no packets. The owner also waited for its helper whenever the tray was full.
+
+Now each worker says how old its oldest post is, and sends for any whose oldest is 1 ms older. The owner goes on working while a helper
+sends, up to 512 transmits. At 88,000 phones, in three alternating pairs, with about 3% less CPU from other changes:
+
+| | p99, ms | the four workers' longest waits, at p90 of 20 ms spans |
+|---|---|---|
+| Only the idle help | 17, 26, 693 | 14, 10, 17, 12; and 12, 13, 12, 7; and 19, 9, 27, 11 |
+| Whoever is less behind helps: **kept** | 12, 11, 11 | 8, 7, 7, 8; and 8, 7, 7, 8; and 8, 8, 7, 8 |
+
+## Letting late posts step aside (e6dbecd, removed in 67d8b10)
+
+The budget allows one message in a hundred to pass 10 ms. In order of arrival, a slow spell makes all of them late. So we let a post that
+had waited 8 ms give way to those that could still be on time, for up to 40 ms. Three alternating runs of 12 s, as p99 / p99.9 in ms:
+
+| phones | in order of arrival: **kept** | late ones step aside |
+|---|---|---|
+| 96,000 | 14 / 17, 8.2 / 11, 9.2 / 12 | 44 / 65 (host short of CPU), 9.4 / 29, 6.1 / 8 |
+| 103,000 | 24 / 30, 12 / 16, 10.4 / 15 | 70 / 110, 20 / 42, 8.2 / 23 |
+
+It passed once more, and twice again with a longer ACK delay, so it might win a step of capacity. But p99.9 nearly doubled, and whenever it failed
+it failed by more. Players would get 40 ms where they had 12, to please a percentile.
