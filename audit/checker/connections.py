@@ -46,14 +46,18 @@ def no_hang(lane: Lane, connection: Connection) -> Cases:
         yield require(told, f"the server waited {waited:.2f} s for a lost phone")
 
 
-def _prompt_signs(stream: Stream) -> Iterator[float]:
-    """The server's notes of what has just arrived. Bytes that an echo reads after a send may have waited for it."""
-    sent = -math.inf
+def _arrivals(stream: Stream) -> Iterator[float]:
+    """When bytes and ACKs reached the server. Bytes may have waited for all of an echo's sends since it last idled."""
+    sending, previous = 0.0, -math.inf
     for note in stream.server:
         if note["e"] == "sent":
-            sent = note["t"]
-        elif note.get("how") == "delivered" or (note["e"] == "got" and note["t"] > sent + SKEW_S):
+            sending += note["t"] - previous
+        elif note["e"] == "got":
+            sending = 0 if note["t"] > previous + SKEW_S else sending
+            yield note["t"] - sending
+        elif note.get("how") == "delivered":
             yield note["t"]
+        previous = note["t"]
 
 
 def _sends_read(stream: Stream) -> Iterator[float]:
@@ -70,7 +74,7 @@ def whole_timeout(lane: Lane, connection: Connection) -> Cases:
     if connection.server.how("end") != "timeout":
         return
     ended, streams = connection.server.when("end"), connection.streams.values()
-    noted = [connection.server.when("up"), *(moment for stream in streams for moment in _prompt_signs(stream))]
+    noted = [connection.server.when("up"), *(moment for stream in streams for moment in _arrivals(stream))]
     # What is noted after a pause, or as the connection ends, may have arrived long before.
     heard = [moment for moment in noted if moment < ended - SKEW_S and not lane.just_resumed(moment)]
     heard += [moment for stream in streams for moment in _sends_read(stream)]
