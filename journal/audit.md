@@ -43,16 +43,16 @@ The audit has another stack for its phones, and a checker that only reads files.
 `good handshake` was broken 1, 4 and 2 times in three early runs. Each later commit had one run, with the same load and
 network settings. The rules were tightened before `a25643b`.
 
-| | `c68162c` | `d8cef82` | `a25643b` |
-|---|---|---|---|
-| Connections, streams and MB read | 10,872, 13,156, 455 | 11,505, 14,006, 516 | 11,721, 14,132, 519 |
-| Wrong bytes | 0 | 0 | 0 |
-| `restart admission` | **1 of 462** | 0 of 435 | 0 of 494 |
-| `true cause` | **3** timeouts after a pause and a cut | **1** close in a drain | 0 |
-| `no hang` | **1** of those phones, after 17.0 s | **1** server, after 18.0 s | 0 |
-| `progress` | **1** of those phones | 0 | **1** phone, after a pause |
-| `drain` | 0 of 554 | **1 of 536**, the same close | 0 of 550 |
-| Most that a server's interface dropped in a second | 35% | 37% | 55% |
+| | `c68162c` | `d8cef82` | `a25643b` | `b644def` |
+|---|---|---|---|---|
+| Connections, streams and MB read | 10,872, 13,156, 455 | 11,505, 14,006, 516 | 11,721, 14,132, 519 | 11,784, 14,144, 509 |
+| Wrong bytes | 0 | 0 | 0 | 0 |
+| `restart admission` | **1 of 462** | 0 of 435 | 0 of 494 | 0 of 478 |
+| `true cause` | **3** timeouts after a pause and a cut | **1** close in a drain | 0 | 0 |
+| `no hang` | **1** of those phones, after 17.0 s | **1** server, after 18.0 s | 0 | 0 |
+| `progress` | **1** of those phones | 0 | **1** phone, after a pause | 0 |
+| `drain` | 0 of 554 | **1 of 536**, the same close | 0 of 550 | 0 of 532 |
+| Most that a server's interface dropped in a second | 35% | 37% | 55% | 28% |
 
 - **A first flight got only four chances**, at 0, 1, 3 and 7 s, and one handshake never finished. With 30% of the gateway's
   datagrams dropped on loopback, 3,672, 1,422, 334 and 111 handshakes ended near those times, and 51 never did. `d8cef82`
@@ -69,7 +69,8 @@ network settings. The rules were tightened before `a25643b`.
   and 20.63 s, an unbroken back-off, so no ACK reached it. Other packets did, at 8.65 and 10.05 s. A repeated challenge
   carried no ACK, and quinn with a full window sends neither a response nor an ACK. So the server stayed at its amplification
   limit. It heard the last probe, from a third new port, and did not answer, probably for want of an ID. The record decrypts
-  nothing, so this is read from the times and the code.
+  nothing, so this is read from the times and the code. `99aa7f3` repeats the ACK and rations IDs. The stall did not recur,
+  but it had been 1 of 53 roaming players, and the network dropped less.
 
 With 8,000 phones a server, `c68162c` kept every rule, and the interfaces dropped up to 12%.
 
@@ -81,14 +82,17 @@ With 8,000 phones a server, `c68162c` kept every rule, and the interfaces droppe
 | `c43f614` | 18 | 36,000 a gateway, 12,000 a recording server, 2 workers | Nothing wrong, stalled or hung. 21 of 292 returning phones were refused. |
 | `a5974e3` | 12 | 66,000, the gateway alone, 4 workers | Nothing wrong, stalled or hung. 36 refusals broke two rules, which then trusted the gateway's load figure. |
 | `b7ca05e` | 16, shared with compilers | As at `c43f614` | **2 stalls, and 7 of 330 returning phones answered late.** |
+| `a8d5551` | The same | The same | Only `whole timeout` complained, wrongly (see below). 2,481 of 6,530 good handshakes were refused. |
+| `b644def` | 16, mostly free | The same | All rules kept. 108 of 6,263 were refused. |
 
 At `b7ca05e` a thread of the gateway waited for a CPU in 19 of 20 samples, so the run says nothing about a regression.
 
 - **Stalls of 5.0 and 6.0 s** came while work waited up to 850 ms and a third of the arriving datagrams were dropped, at the
   socket or by shedding. One phone got its ticks throughout, so its uplink was stuck. Its ACKs probably kept it from being spared
   as a quiet phone. The other had measured a round trip of 0.9 s in its handshake, so each lost probe cost seconds.
+  `b1dd9d1` spares a phone of which only ACKs were heard. The run before it had no stall either, so it is not proved here.
 - **Returning phones were answered after 5.0 to 7.2 s.** A newcomer that had waited 2 s was dropped without an answer. That
-  fits twice into the time before quinn's fourth Initial, which was refused.
+  fits twice into the time before quinn's fourth Initial, which was refused. `a8d5551` refuses it at once.
 
 ## Where the audit was wrong
 
@@ -102,7 +106,7 @@ Each was traced in the record before anything was changed. The corrected checker
 | 3 phones were reset with no cause | A pause struck their handshake. They had finished, and the server never did. | A fault during an unanswered handshake is a cause. |
 | A phone never heard from the gateway | It changed port 0.12 s after its handshake, probably with its Finished lost. RFC 9000 9 forbids that. | Phones wait for HANDSHAKE_DONE. |
 | 36 phones were refused by a gateway that was not busy | It was taking 11,000 handshakes a second, which its load figure leaves out. That run has no count from the kernel. In a repeat, the figure was 76% with the workers at 96 to 98%. | Busy is a worker over 90% by the kernel's count, in place of the server's own 80%. |
-| A server timed out 11.09 s after its last read | The read was of bytes that had waited 0.9 s behind a blocked echo. The timeout came 12.002 s after the phone's last packet. | Such a read counts from when the phone sent the bytes. So do reads after a pause or the end, which had not counted at all. |
+| A server timed out 11.09 s after its last read | The read was of bytes that had waited 0.9 s behind a blocked echo. The timeout came 12.002 s after the phone's last packet. | A read is dated back by the time that the echo spent sending. Every read also counts from when the phone sent its bytes. The first correction left out all reads after a send, which was weaker on a slow path. |
 
 The 5 s for a good handshake was left as it is, although it fails when the test network drops a fifth of the packets.
 
