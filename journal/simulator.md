@@ -95,6 +95,8 @@ Where the checker was wrong, and what it says now:
 | Only ACKs stretch an idle timeout. | So does a late answer to a challenge. | Both count as round trips. |
 | Only a challenge begins a validation. | A client may scout first, in silence. | So does a scout. |
 | Only unharmed packets pass another. | One that left beside a lost packet had no record, and passes others just the same. | Any that arrives within 50 ms. |
+| Any ack-eliciting packet restarts the probe timer. | An answer on another path does not (RFC 9000 9.4). | Only those on the path in use. |
+| A probe is due by the world's clock. | A packet that was built just after a pause bears the time from before it. | By the worker's own reading. |
 | Everything settles in a fixed time. | A 2,000-byte window at 240 ms is slow, not stuck. | The time counts from the last byte read. |
 
 ## Wasted retransmission

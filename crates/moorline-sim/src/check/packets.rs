@@ -126,7 +126,7 @@ pub(super) fn frames<'a>(packet: &TapPacket<'a>) -> impl Iterator<Item = Frame<'
 impl Checker {
     pub(super) fn on_tapped(&mut self, tap: usize, reading: Instant, event: &TapEvent<'_>) -> Verdict {
         match event {
-            TapEvent::Sent(packet) => self.on_packet_sent(tap, packet)?,
+            TapEvent::Sent(packet) => self.on_packet_sent(tap, reading, packet)?,
             TapEvent::Received(packet) => self.on_packet_received(tap, reading, packet)?,
             TapEvent::Lost { level, number } => {
                 self.wires[tap].outstanding.remove(&(*level, *number));
@@ -160,7 +160,7 @@ impl Checker {
         }
     }
 
-    fn on_packet_sent(&mut self, tap: usize, packet: &TapPacket<'_>) -> Verdict {
+    fn on_packet_sent(&mut self, tap: usize, reading: Instant, packet: &TapPacket<'_>) -> Verdict {
         if let (Side::Client, Some(local)) = (self.wires[tap].side, packet.route.local) {
             self.bind(tap, End::client(dial_of(local)));
         }
@@ -182,8 +182,10 @@ impl Checker {
         }
         let mut cargo = Cargo::default();
         frames(packet).try_for_each(|frame| self.on_frame_sent(tap, end, packet.route, frame, &mut cargo))?;
-        if frames(packet).any(|frame| frame.is_ack_eliciting()) {
-            self.judge_resends(tap, end, packet.number, cargo)?;
+        // A probe of another path is not in flight on this one, and does not put off its timeout (RFC 9000 9.4).
+        let is_on_path = self.wires[tap].route.is_none_or(|route| route == packet.route);
+        if is_on_path && frames(packet).any(|frame| frame.is_ack_eliciting()) {
+            self.judge_resends(tap, end, reading, packet.number, cargo)?;
         }
         Ok(())
     }

@@ -76,8 +76,9 @@ pub(super) struct Cargo {
 }
 
 impl Checker {
-    pub(super) fn judge_resends(&mut self, tap: usize, end: End, number: u64, cargo: Cargo) -> Verdict {
-        let (now, wire) = (self.now, &mut self.wires[tap]);
+    /// `now` is the sender's own reading. A pause can come between that and the send, and then it seems long ago.
+    pub(super) fn judge_resends(&mut self, tap: usize, end: End, now: Instant, number: u64, cargo: Cargo) -> Verdict {
+        let wire = &mut self.wires[tap];
         let account = &mut wire.resends;
         // After the handshake a probe timeout includes the peer's ACK delay (RFC 9002 6.2.1).
         let ack_delay = self.terms.transport.max_ack_delay.as_micros() as Micros;
