@@ -183,8 +183,10 @@ impl Checker {
         let mut cargo = Cargo::default();
         frames(packet).try_for_each(|frame| self.on_frame_sent(tap, end, packet.route, frame, &mut cargo))?;
         // A probe of another path is not in flight on this one, and does not put off its timeout (RFC 9000 9.4).
-        let is_on_path = self.wires[tap].route.is_none_or(|route| route == packet.route);
-        if is_on_path && frames(packet).any(|frame| frame.is_ack_eliciting()) {
+        // No stream bytes are skipped, since a packet that holds any has just set the route.
+        let probes_another_path = self.wires[tap].route.is_some_and(|route| route != packet.route)
+            && frames(packet).any(|frame| matches!(frame, Frame::PathChallenge(_) | Frame::PathResponse(_)));
+        if !probes_another_path && frames(packet).any(|frame| frame.is_ack_eliciting()) {
             self.judge_resends(tap, end, reading, packet.number, cargo)?;
         }
         Ok(())

@@ -110,6 +110,11 @@ struct WireTap(Recorder, usize);
 
 impl Tap for WireTap {
     fn on_event(&mut self, reading: Instant, event: TapEvent<'_>) {
+        let reading = match event {
+            // The code under test names this time, and could excuse its own probes by backdating a packet.
+            TapEvent::Sent(_) => reading.clamp(self.0.threads.reading(), self.0.threads.now()),
+            _ => reading,
+        };
         self.0.note(Observation::Tapped { tap: self.1, reading, event: &event });
     }
 }

@@ -186,6 +186,7 @@ impl World {
     pub fn visit_partitions(&mut self, host: HostId, mut visit: impl FnMut(&mut Partition, Instant, &mut Outbox)) {
         for worker in 0..self.host(host).workers.len() {
             let partition = &mut self.hosts[usize::from(host.0)].workers[worker].partition;
+            self.threads.set_reading(self.threads.now());
             visit(partition, self.threads.now(), &mut self.out);
             self.flush(host, worker);
             self.wake_worker(host, worker);
@@ -299,6 +300,7 @@ impl World {
             self.network.on_read(id, now - arrival);
         }
         let unix_s = (UNIX_START_S + now.0 / SECOND).saturating_add_signed(host.wall_clock_error_s);
+        self.threads.set_reading(worker.reading_at(now));
         let next = match worker.step(now, unix_s, &self.scheduling, &mut self.out) {
             Next::Step(work) => now + work,
             Next::SleepUntil(deadline) => deadline,

@@ -23,6 +23,7 @@ pub(super) enum Request {
 #[derive(Default)]
 struct Shared {
     now: AtomicU64,
+    reading: AtomicU64,
     requests: Mutex<Vec<Request>>,
 }
 
@@ -34,6 +35,11 @@ impl Threads {
     /// The virtual time.
     pub fn now(&self) -> Instant {
         Instant(self.0.now.load(Relaxed))
+    }
+
+    /// When the worker that is running last read the clock.
+    pub(crate) fn reading(&self) -> Instant {
+        Instant(self.0.reading.load(Relaxed))
     }
 
     /// Runs `task` as an application thread, from `delay` on. It is polled again only when it is woken.
@@ -48,6 +54,10 @@ impl Threads {
 
     pub(super) fn set_now(&self, now: Instant) {
         self.0.now.store(now.0, Relaxed);
+    }
+
+    pub(super) fn set_reading(&self, reading: Instant) {
+        self.0.reading.store(reading.0, Relaxed);
     }
 
     pub(super) fn waker(&self, thread: Thread) -> Waker {

@@ -62,6 +62,11 @@ impl Worker {
         self.inbox.front().filter(|_| matches!(self.phase, Phase::Receive | Phase::Asleep)).map(|(arrival, _)| *arrival)
     }
 
+    /// The time that a step at `now` will give its partition.
+    pub fn reading_at(&self, now: Instant) -> Instant {
+        if matches!(self.phase, Phase::Receive | Phase::Asleep) { now } else { self.reading }
+    }
+
     /// True if it was asleep, and so needs a step.
     pub fn wake(&mut self) -> bool {
         let was_asleep = self.phase == Phase::Asleep;
