@@ -48,6 +48,11 @@ three. Holding a fourth would cost every phone 48 bytes and buy one move, so the
 A phone whose newest packet was dropped at a full socket, or whose window was full, still takes one long sample. The three
 timeouts themselves were never reproduced.
 
+Our own estimate had the same fault. A pause fell just before a phone's Finished, so the server's first sample was 2 s and its
+probe timeout 7 s. Its answer was lost, and the phone timed out. A partition that comes 250 ms after its deadline now takes no sample
+from what was in flight. The time since the last read would not do, since an idle worker sleeps through a long path's whole round trip. A
+Finished that the network itself delays by 2 s still counts, as RFC 9002 requires.
+
 ## Drains of 3 s
 
 Every close had left within 0.8 s. The rest was the closing period, three probe timeouts, which lasted up to 2 s on loopback.

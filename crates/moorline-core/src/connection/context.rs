@@ -14,6 +14,8 @@ use std::sync::Arc;
 
 pub(crate) struct Context {
     pub now: Instant,
+    /// When the partition last came back from a stall.
+    pub resumed_at: Instant,
     /// The wall clock, for tokens only.
     pub unix_s: u64,
     pub partition: usize,

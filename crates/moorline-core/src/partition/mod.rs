@@ -28,6 +28,8 @@ use upkeep::Upkeep;
 const TURNS_PER_RUN: usize = 256;
 /// About one outbox.
 const POSTS_PER_RUN: usize = 64;
+/// A thread that comes this long after its deadline was paused, or starved.
+const STALL: Micros = 250_000;
 const SPARE_TIME_BELOW_PERMILLE: u32 = 650;
 
 /// How a partition's thread is coping, as that thread measures it.
@@ -70,6 +72,7 @@ impl Partition {
             intake: Intake::new(rng.next_u64()),
             cx: Context {
                 now: Instant::default(),
+                resumed_at: Instant::default(),
                 unix_s: 0,
                 partition: index,
                 endpoint: endpoint.clone(),
@@ -181,6 +184,12 @@ impl Partition {
             return self.cx.now;
         }
         self.residents.next_deadline().min(self.upkeep_deadline())
+    }
+
+    fn note_stall(&mut self, now: Instant) {
+        if now - self.cx.now > STALL && now - self.next_deadline() > STALL {
+            self.cx.resumed_at = now;
+        }
     }
 
     fn has_turns_to_give(&self) -> bool {

@@ -78,3 +78,30 @@ fn steps_of_the_wall_clock_disturb_neither_timers_nor_reset_tokens() {
         world.expect(RTT, |_| client.error() == Some(ConnectionError::Reset));
     }
 }
+
+#[test]
+fn a_pause_that_holds_up_the_finished_is_not_taken_for_the_round_trip() {
+    let mut world = World::pair(|_| {});
+    let client = world.dial();
+    world.run_for(RTT);
+    world[SERVER].paused = true;
+    world.run_for(2 * SECOND);
+    world[SERVER].paused = false;
+    world.set_link(|_| Fate::Lose);
+    world.run_for(600 * MS);
+    world.heal();
+    world.expect(SECOND, |_| client.log().confirmed);
+    world.run_for(SECOND);
+    let server = world[SERVER].accepted().remove(0);
+    assert!(world.stats(&server).rtt.as_micros() < 2 * RTT as u128);
+}
+
+#[test]
+fn a_worker_that_sleeps_through_a_long_round_trip_still_measures_it() {
+    let mut world = World::pair(|_| {});
+    world.set_link(|_| Fate::Delay(300 * MS));
+    world.dial();
+    world.run_for(3 * SECOND);
+    let server = world[SERVER].accepted().remove(0);
+    assert!((600..700).contains(&world.stats(&server).rtt.as_millis()));
+}

@@ -32,7 +32,8 @@ impl Connection {
         }
         if Some(ack.largest) > largest_before || !acked.is_empty() {
             let had_sample = self.recovery.rtt.has_sample();
-            if times_path {
+            // Our own stall is no part of the path, and would put off the next probe by seconds (RFC 9002 5.3).
+            if times_path && acked.first().is_some_and(|newest| newest.time >= cx.resumed_at) {
                 self.sample_rtt(cx.now, level, ack, &acked);
             }
             self.learn_from_ack(cx.now, level, ack, &acked, Some(ack.largest) > largest_before);

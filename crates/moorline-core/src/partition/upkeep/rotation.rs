@@ -38,6 +38,7 @@ impl Partition {
     /// Sets the time, which never runs backwards here, and what follows from it.
     #[inline]
     pub(in crate::partition) fn advance_to(&mut self, now: Instant) {
+        self.note_stall(now);
         self.cx.now = self.cx.now.max(now);
         if self.upkeep.rotation.settings_version != self.cx.endpoint.settings_version() {
             self.adopt_settings();
