@@ -43,17 +43,17 @@ The audit has another stack for its phones, and a checker that only reads files.
 `good handshake` was broken 1, 4 and 2 times in three early runs. Each later commit had one run, with the same load and
 network settings. The rules were tightened before `a25643b`.
 
-| | `c68162c` | `d8cef82` | `a25643b` | `b644def` | `462b9e8` |
-|---|---|---|---|---|---|
-| Connections, streams and MB read | 10,872, 13,156, 455 | 11,505, 14,006, 516 | 11,721, 14,132, 519 | 11,784, 14,144, 509 | 10,698, 12,725, 416 |
-| Wrong bytes | 0 | 0 | 0 | 0 | 0 |
-| `good handshake` | 0 | 0 | 0 of 7,571 | 0 of 7,613 | **2 of 6,790**, at 5.1 and 5.3 s |
-| `restart admission` | **1 of 462** | 0 of 435 | 0 of 494 | 0 of 478 | 0 of 427 |
-| `true cause` | **3** timeouts after a pause and a cut | **1** close in a drain | 0 | 0 | **1** timeout after a pause and a cut |
-| `no hang` | **1** of those phones, after 17.0 s | **1** server, after 18.0 s | 0 | 0 | 0 |
-| `progress` | **1** of those phones | 0 | **1** phone, after a pause | 0 | 0 |
-| `drain` | 0 of 554 | **1 of 536**, the same close | 0 of 550 | 0 of 532 | 0 of 570 |
-| Most that a server's interface dropped in a second | 35% | 37% | 55% | 28% | 30% |
+| | `c68162c` | `d8cef82` | `a25643b` | `b644def` | `462b9e8` | `4f7cde1` |
+|---|---|---|---|---|---|---|
+| Connections, streams and MB read | 10,872, 13,156, 455 | 11,505, 14,006, 516 | 11,721, 14,132, 519 | 11,784, 14,144, 509 | 10,698, 12,725, 416 | 10,045, 12,078, 384 |
+| Wrong bytes | 0 | 0 | 0 | 0 | 0 | 0 |
+| `good handshake` | 0 | 0 | 0 of 7,571 | 0 of 7,613 | **2 of 6,790**, at 5.1 and 5.3 s | 0 of 6,375 |
+| `restart admission` | **1 of 462** | 0 of 435 | 0 of 494 | 0 of 478 | 0 of 427 | 0 of 437 |
+| `true cause` | **3** timeouts after a pause and a cut | **1** close in a drain | 0 | 0 | **1** timeout after a pause and a cut | 0 |
+| `no hang` | **1** of those phones, after 17.0 s | **1** server, after 18.0 s | 0 | 0 | 0 | 0 |
+| `progress` | **1** of those phones | 0 | **1** phone, after a pause | 0 | 0 | 0 |
+| `drain` | 0 of 554 | **1 of 536**, the same close | 0 of 550 | 0 of 532 | 0 of 570 | 0 of 566 |
+| Most that a server's interface dropped in a second | 35% | 37% | 55% | 28% | 30% | 36% |
 
 - **A first flight got only four chances**, at 0, 1, 3 and 7 s, and one handshake never finished. With 30% of the gateway's
   datagrams dropped on loopback, 3,672, 1,422, 334 and 111 handshakes ended near those times, and 51 never did. `d8cef82`
@@ -76,6 +76,9 @@ network settings. The rules were tightened before `a25643b`.
   nothing more. A proxy that holds the Finished for 2 s and drops the next 0.6 s of answers shows it each time. The server
   sends nothing for 4.3 s, cannot read the phone's Handshake probes, answers its keep-alive with a bare ACK, and first probes after 5.1 s.
   With that probe in a cut, the first byte came 12.8 s after the dial. In the real run the bare ACKs were presumably lost too.
+  `4f7cde1` takes no sample across a worker's own stall. With SIGSTOP in place of the proxy's delay, data came again after
+  1.03 s and not 5.14 s (medians of 13 phones). A delay in the network still gives 12.9 s. `b644def` had the same fault and kept every
+  rule, so a clean run proves little.
 
 With 8,000 phones a server, `c68162c` kept every rule, and the interfaces dropped up to 12%.
 
@@ -90,6 +93,7 @@ With 8,000 phones a server, `c68162c` kept every rule, and the interfaces droppe
 | `a8d5551` | The same | The same | Only `whole timeout` complained, wrongly (see below). 2,481 of 6,530 good handshakes were refused. |
 | `b644def` | 16, mostly free | The same | All rules kept. 108 of 6,263 were refused. |
 | `462b9e8` | The same | The same | All rules kept. 251 of 6,414 were refused. |
+| `4f7cde1` | The same | The same | All rules kept. 782 of 6,300 were refused. |
 
 At `b7ca05e` a thread of the gateway waited for a CPU in 19 of 20 samples, so the run says nothing about a regression.
 
