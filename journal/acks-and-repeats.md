@@ -29,10 +29,11 @@ connections on probation, which a quiet phone never left, and which every change
 |---|---|---|
 | Before | 0.54 | 114, 90, 80 |
 | 12 packets of probation for all, 500 ms when busy, and a new path like a new connection (8a124d4) | 0.46 | 145, 146, 145 |
-| 48 packets, but 6 on a worker that is 65% busy: **kept** (f7b00b8) | 0.45 | see `docs/performance.md` |
+| 48 packets, but 6 on a worker that is 65% busy: **kept** (f7b00b8) | 0.45 | 143, 128, 96 |
 
 On a lossy path most connections get through 12 packets, and each then pays for its first loss with a late probe. So the short probation
-is used only when time is short, as the second copy below is used only when it is not. On a path of 8 ms or more a lone message asks
+is used only when time is short, as the second copy below is used only when it is not. That won back only a part. The ramp may be busy
+enough to cut probation short, or a move may have helped by counting as a loss. Neither was tested. On a path of 8 ms or more a lone message asks
 for its ACK anyway, so real quiet phones save less than these on loopback.
 
 A longer ACK delay of our own, 75 ms for 50, gave p99 of 34, 9.3 and 8.6 ms against 70, 20 and 8.2 at 103,000 phones. That is within the
