@@ -175,6 +175,14 @@ At 96,000 phones, a25643b:
 | Public-key arithmetic and hashing for new handshakes | 2% |
 | The rest of the transport and the gateway | 22% |
 
+The round ended at 95,600 phones against 33,000, which is 2.9 times. At 99,000, p99 was 7, 11 and 12 ms. Here is what is known of the last 3.5%.
+
+- The kernel's share is fixed for each packet (`socket-edge.md`), and packets can only be shared by making messages wait.
+- What might close the gap costs players something: letting late posts step aside, or longer ACK delays either way. The first two were measured
+  and left, and our request to phones was not tried beyond 500 ms.
+- What costs them nothing is small. We know of four changes worth about 0.3% each: caching keys for slower connections, skipping the
+  timers' check in a post's turn, reading the handshake socket less often, and a smaller directory slot. None was built.
+
 Four times the peers would need under 7 µs a message, and the kernel alone takes 5. So that probably needs AF_XDP, which would save 3 µs
 but needs privilege.
 
