@@ -112,7 +112,7 @@ impl Outbox {
 
     /// Whether it holds a full batch. It can take more, but no further connection gets a turn.
     pub fn is_full(&self) -> bool {
-        self.trains.len() >= Self::FULL_TRAINS * crate::trial_batch() / 64 || self.used >= Self::FULL_BYTES
+        self.trains.len() >= Self::FULL_TRAINS || self.used >= Self::FULL_BYTES
     }
 
     /// Forgets everything.

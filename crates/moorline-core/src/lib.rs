@@ -36,23 +36,3 @@ pub use metrics::*;
 pub use partition::{FormerSocket, Load, Partition};
 pub use stream_id::*;
 pub use time::*;
-
-/// The trial's switches, which change every 16 ms, or as `SHIFT` says.
-pub static TRIAL: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(0);
-/// Whether a switch is on.
-#[inline]
-pub fn trial(bit: u32) -> bool {
-    TRIAL.load(std::sync::atomic::Ordering::Relaxed) & bit != 0
-}
-
-pub(crate) fn trial_batch() -> usize {
-    if trial(32) {
-        128
-    } else if trial(64) {
-        256
-    } else if trial(128) {
-        32
-    } else {
-        64
-    }
-}

@@ -55,15 +55,3 @@ impl Reach {
         }
     }
 }
-
-/// Takes the lines from whichever core wrote them last, so that a write need not ask again.
-#[inline]
-pub(crate) fn prefetch_to_write<T>(value: &T) {
-    for offset in (0..size_of::<T>()).step_by(CACHE_LINE) {
-        branches::prefetch_write_data::<u8, FIRST_LEVEL>(std::ptr::from_ref(value).cast::<u8>().wrapping_add(offset));
-    }
-}
-
-pub(crate) fn prefetch_address(address: usize) {
-    load::<SECOND_LEVEL>(std::ptr::without_provenance(address), 128);
-}

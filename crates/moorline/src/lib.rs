@@ -35,7 +35,6 @@ pub use handles::*;
 pub use link::{Link, Way};
 pub use moorline_core::keys::{Keyring, Secret, Stage};
 pub use moorline_core::tls::{ClientTls, ClientTlsBuilder, PeerInfo, ServerTls, ServerTlsBuilder};
-pub use moorline_core::trial;
 pub use moorline_core::{
     Admission, BlockReason, Blocked, Charge, Code, ConfigError, ConnectionError, ConnectionRef, DatagramError, Dial,
     DialError, Direction, Ecn, Endpoint, EndpointConfig, Gone, Handler, Incoming, Instant, Metric, Metrics, Micros,

@@ -11,21 +11,16 @@ const BLOCK: usize = 8 << 10;
 const SHORT_MAX: usize = 1 << 10;
 
 thread_local! {
-    static REST_OF_BLOCK: RefCell<[BytesMut; 8]> = RefCell::default();
+    static REST_OF_BLOCK: RefCell<BytesMut> = RefCell::default();
 }
 
 /// Copies `parts` into one message.
 pub fn pack(parts: &[&[u8]]) -> Bytes {
-    pack_for(0, parts)
-}
-
-pub fn pack_for(partition: usize, parts: &[&[u8]]) -> Bytes {
     let len = parts.iter().map(|part| part.len()).sum();
     if len > SHORT_MAX {
         return parts.concat().into();
     }
-    REST_OF_BLOCK.with_borrow_mut(|rests| {
-        let rest = &mut rests[partition % 8];
+    REST_OF_BLOCK.with_borrow_mut(|rest| {
         if rest.capacity() < len {
             *rest = BytesMut::with_capacity(BLOCK);
         }

@@ -107,13 +107,7 @@ impl Tick {
         if connection.post(*stream, Bytes::new()).is_ok() {
             let (head, rest) = harbor::record(self.sequence, harbor::unix_ns(), self.size);
             self.sequence += 1;
-            let _ = connection.post(
-                *stream,
-                parcels::pack_for(
-                    if moorline::trial(2) { connection.partition().unwrap_or(0) } else { 0 },
-                    &[head.as_flattened(), rest],
-                ),
-            );
+            let _ = connection.post(*stream, parcels::pack(&[head.as_flattened(), rest]));
         }
         self.period_ms
     }

@@ -39,10 +39,6 @@ pub(crate) enum Operation {
 }
 
 impl Queued for Operation {
-    fn address(&self) -> usize {
-        if let Self::Post { data, .. } = self { data.as_ptr().addr() } else { 0 }
-    }
-
     fn cost(&self) -> Cost {
         match self {
             Self::Post { data, .. } => Cost::Posted(data.len() + size_of::<Self>()),

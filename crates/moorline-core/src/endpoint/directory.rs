@@ -65,9 +65,6 @@ pub(crate) enum Cost {
 
 pub(crate) trait Queued {
     fn cost(&self) -> Cost;
-    fn address(&self) -> usize {
-        0
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -128,7 +125,7 @@ pub(crate) struct Delivery<M> {
     /// Connections with something in their queues.
     pub wakes: Vec<u32>,
     /// The same, where that is a post, which may wait a little for company.
-    pub posts: Vec<(u32, usize)>,
+    pub posts: Vec<u32>,
     pub mail: Vec<M>,
 }
 
@@ -182,7 +179,7 @@ impl<O: Queued, M> Directory<O, M> {
 
     pub fn prefetch(&self, slot: u32) {
         if let Some(slot) = self.slot(slot) {
-            if crate::trial(1) { crate::prefetch::prefetch_to_write(slot) } else { crate::prefetch::prefetch(slot) }
+            crate::prefetch::prefetch(slot);
         }
     }
 
@@ -193,11 +190,7 @@ impl<O: Queued, M> Directory<O, M> {
     /// Locks the slot, if the connection exists.
     fn lock(&self, key: Key) -> Option<(&Slot<O>, State, Locked<'_, O>)> {
         let slot = self.slot(key.slot)?;
-        if crate::trial(1) {
-            crate::prefetch::prefetch_to_write(slot)
-        } else {
-            crate::prefetch::prefetch(slot)
-        }
+        crate::prefetch::prefetch(slot);
         let queue = lock(&slot.queue);
         Some((slot, self.state(key)?, queue))
     }
@@ -256,7 +249,7 @@ impl<O: Queued, M> Directory<O, M> {
     /// Queues an operation, and makes sure that the owner will take it.
     pub fn push(&self, key: Key, operation: O) -> Result<(), Refusal> {
         // A refused operation may run the application's code when dropped, which is after the unlock.
-        let (cost, address) = (operation.cost(), operation.address());
+        let cost = operation.cost();
         let (slot, state, mut queue) = self.lock(key).ok_or(Refusal::Gone)?;
         if state.has(State::CLOSED) && !matches!(cost, Cost::Packet(_)) {
             return Err(Refusal::Gone);
@@ -272,11 +265,8 @@ impl<O: Queued, M> Directory<O, M> {
             slot.set(State(state.0 | State::SCHEDULED), &queue);
             let mut tray = lock(&self.inboxes[state.owner()].tray);
             let Delivery { wakes, posts, .. } = &mut tray.delivery;
-            if is_post(cost) {
-                posts.push((key.slot, address))
-            } else {
-                wakes.push(key.slot)
-            }
+            let list = if is_post(cost) { posts } else { wakes };
+            list.push(key.slot);
             drop(queue);
             self.rouse(state.owner(), tray);
         }

@@ -104,7 +104,7 @@ impl Partition {
     /// Takes mail, fires timers and gives connections their turns, until `out` is full or a bounded
     /// amount of work is done. Returns true if there is more: send the outbox and call again.
     pub fn run(&mut self, now: Instant, out: &mut Outbox) -> bool {
-        self.give_turns(now, POSTS_PER_RUN * crate::trial_batch() / 64, out) || self.has_posts()
+        self.give_turns(now, POSTS_PER_RUN, out) || self.has_posts()
     }
 
     /// Like [`Self::run`], but messages from [`crate::ConnectionRef::post`] are left to wait, for up to 40 ms, and are not
@@ -128,10 +128,7 @@ impl Partition {
         self.collect_mail();
         // Any other turn takes a post along, and then this one is not needed.
         let directory = self.cx.endpoint.directory();
-        for (slot, address) in self.posts.next(posts) {
-            if crate::trial(8) {
-                crate::prefetch::prefetch_address(address);
-            }
+        for slot in self.posts.next(posts) {
             directory.prefetch(slot);
             self.residents.prefetch_seat(slot);
         }
@@ -141,7 +138,7 @@ impl Partition {
         self.keep_up();
         for turn in 0..TURNS_PER_RUN {
             self.residents
-                .look_ahead(&self.cx, Use::Turn, turn % 64 == 0, |ahead| self.residents.ready().get(ahead).copied());
+                .look_ahead(&self.cx, Use::Turn, turn == 0, |ahead| self.residents.ready().get(ahead).copied());
             if out.is_full() || !self.residents.run_next(&mut self.cx, out) {
                 break;
             }

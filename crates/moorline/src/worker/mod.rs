@@ -128,17 +128,7 @@ impl Worker {
 
     /// One turn and the rest after it. Returns whether to go on.
     fn step(&mut self, signals: &Signals) -> bool {
-        let (start, before) = (self.now, self.port.traffic);
-        let made = self.partition.metrics().get(Metric::DatagramsSent);
         let caught_up = self.turn();
-        let traffic = self.port.traffic;
-        note_turn(
-            start,
-            sys::now() - start,
-            traffic.transmits_out - before.transmits_out,
-            traffic.datagrams_in - before.datagrams_in,
-            self.partition.metrics().get(Metric::DatagramsSent) - made,
-        );
         let finished = self.partition.is_finished();
         if let Some(relief) = self.relief.as_ref().filter(|_| caught_up || finished) {
             relief.finish(|outbox| self.port.send(self.now, outbox, self.partition.metrics()));
@@ -159,10 +149,6 @@ impl Worker {
     /// Returns whether everything is done.
     fn turn(&mut self) -> bool {
         let start = self.now;
-        let mode = MODES.0[(start.0 >> MODES.1) as usize % MODES.0.len()];
-        if moorline_core::TRIAL.load(std::sync::atomic::Ordering::Relaxed) != mode {
-            moorline_core::TRIAL.store(mode, std::sync::atomic::Ordering::Relaxed);
-        }
         if self.meter.is_due(start) {
             self.report_load();
         }
@@ -250,13 +236,6 @@ impl Worker {
     /// Gives new TLS work its share (Rule 5). Returns whether there is nothing left of it.
     fn start_handshakes(&mut self, time_to_spare: bool, worked: Micros) -> bool {
         self.ration.grant(time_to_spare, worked, self.replay.is_some());
-        let is_late = self
-            .partition
-            .oldest_post()
-            .is_some_and(|since| self.now - since > if moorline_core::trial(256) { 5_500 } else { 3_000 });
-        if moorline_core::trial(16) && is_late && self.partition.expected_wait() < 80_000 {
-            return true;
-        }
         if !self.ration.is_due(self.now, self.partition.handshakes_waiting()) {
             return true;
         }
@@ -345,27 +324,4 @@ impl Worker {
         let replay = self.replay.as_ref().map_or(Instant::NEVER, Replay::deadline);
         self.partition.next_deadline().min(self.meter.deadline()).min(replay)
     }
-}
-
-static MODES: std::sync::LazyLock<(Vec<u32>, u32)> = std::sync::LazyLock::new(|| {
-    let read = |name, default: &str| std::env::var(name).unwrap_or(default.into());
-    (read("MODES", "0").split(',').map(|mode| mode.parse().unwrap()).collect(), read("SHIFT", "14").parse().unwrap())
-});
-
-thread_local! { static TURNS: std::cell::RefCell<(u64, [[u64; 5]; 12])> = const { std::cell::RefCell::new((0, [[0; 5]; 12])) }; }
-
-fn note_turn(now: Instant, took: Micros, sent: u64, received: u64, made: u64) {
-    TURNS.with_borrow_mut(|(second, sums)| {
-        if took < 4_000 {
-            let sum = &mut sums[(now.0 >> MODES.1) as usize % MODES.0.len()];
-            sum.iter_mut().zip([1, took, sent, received, made]).for_each(|(sum, more)| *sum += more);
-        }
-        if std::mem::replace(second, now.0 >> 22) != now.0 >> 22
-            && let Ok(path) = std::env::var("TURNS")
-        {
-            let mut file = std::fs::OpenOptions::new().create(true).append(true).open(path).unwrap();
-            std::io::Write::write_all(&mut file, format!("[{second}, {sums:?}]\n").as_bytes()).unwrap();
-            *sums = [[0; 5]; 12];
-        }
-    });
 }

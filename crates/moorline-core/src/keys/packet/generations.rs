@@ -26,7 +26,6 @@ pub(super) struct Generations {
     counting_since: Instant,
     packets: u8,
     was_busy: bool,
-    is_slow: bool,
     suite: Suite,
 }
 
@@ -71,16 +70,12 @@ impl Generations {
             receiving_secret: peer,
             failures_left: suite.integrity_limit(),
         });
-        Self { raw, schedules: None, counting_since: Instant(0), packets: 0, was_busy: false, is_slow: false, suite }
-    }
-
-    fn cached(&self) -> Option<&Schedules> {
-        self.schedules.as_deref().filter(|_| !self.is_slow || crate::trial(4))
+        Self { raw, schedules: None, counting_since: Instant(0), packets: 0, was_busy: false, suite }
     }
 
     pub(super) fn seal(&mut self, number: u64, packet: &mut [u8], number_offset: usize) {
         self.packets = self.packets.saturating_add(1);
-        if let Some(schedules) = self.cached() {
+        if let Some(schedules) = &self.schedules {
             protection::seal(self.suite, &schedules.sending.0, &schedules.sending.1, number, packet, number_offset);
         } else {
             let DirectionKeys { header, packet: key } = &self.raw.sending;
@@ -89,7 +84,7 @@ impl Generations {
     }
 
     pub(super) fn unmask<'a>(&self, packet: &'a mut [u8], number_offset: usize, expected: u64) -> Option<Unmasked<'a>> {
-        let header = self.cached().map_or(&self.raw.receiving.header, |cached| &cached.receiving.0);
+        let header = self.schedules.as_ref().map_or(&self.raw.receiving.header, |cached| &cached.receiving.0);
         Unmasked::new(self.suite, header, packet, number_offset, expected)
     }
 
@@ -99,7 +94,7 @@ impl Generations {
         packet: Unmasked<'_>,
         now: Instant,
     ) -> Result<Option<Opened>, TransportError> {
-        let schedules = self.cached().filter(|_| generation == Generation::Current);
+        let schedules = self.schedules.as_ref().filter(|_| generation == Generation::Current);
         let expanded = schedules.is_none();
         let opened = match schedules {
             Some(schedules) => packet.open(&schedules.receiving.1),
@@ -163,9 +158,7 @@ impl Generations {
     #[cold]
     fn judge_rate(&mut self, now: Instant) {
         self.packets = 0;
-        let span = now - std::mem::replace(&mut self.counting_since, now);
-        self.is_slow = span > BUSY_SPAN && (self.is_slow || self.schedules.is_none());
-        if span > 3 * BUSY_SPAN {
+        if now - std::mem::replace(&mut self.counting_since, now) > BUSY_SPAN {
             return;
         }
         self.was_busy = true;
@@ -183,7 +176,7 @@ impl Generations {
 
     #[inline]
     pub(super) fn prefetch_for_opening(&self, reach: Reach) {
-        match self.cached() {
+        match &self.schedules {
             Some(schedules) => reach.load(&schedules.receiving),
             None => reach.load(&self.raw.receiving),
         }
@@ -191,7 +184,7 @@ impl Generations {
 
     #[inline]
     pub(super) fn prefetch_for_sealing(&self, reach: Reach) {
-        match self.cached() {
+        match &self.schedules {
             Some(schedules) => reach.load(&schedules.sending),
             None => reach.load(&self.raw.sending),
         }
