@@ -26,6 +26,14 @@ pub(crate) fn prefetch_from_afar<T>(value: &T) {
     load::<SECOND_LEVEL>(std::ptr::from_ref(value).cast(), size_of::<T>());
 }
 
+/// The same for an aligned value that another core may have written, so that a write need not ask that core again.
+#[inline]
+pub(crate) fn prefetch_to_write<T>(value: &T) {
+    for offset in (0..size_of::<T>()).step_by(CACHE_LINE) {
+        branches::prefetch_write_data::<u8, FIRST_LEVEL>(std::ptr::from_ref(value).cast::<u8>().wrapping_add(offset));
+    }
+}
+
 /// How much of a value to load.
 #[derive(Clone, Copy)]
 pub(crate) enum Reach {
