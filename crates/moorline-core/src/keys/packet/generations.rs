@@ -10,7 +10,7 @@ use std::hint::black_box;
 
 /// A connection is busy when this many packets pass within [`BUSY_SPAN`].
 const BUSY_PACKETS: u8 = 32;
-const BUSY_SPAN: Micros = SECOND;
+const BUSY_SPAN: Micros = 3 * SECOND;
 
 /// Which receiving keys a packet needs.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -210,7 +210,7 @@ mod tests {
     #[test]
     fn schedules_are_held_only_while_the_connection_is_busy() {
         let mut keys = keys();
-        let held = [(0, 20), (10, 100), (20, 2)].map(|(second, per_second)| {
+        let held = [(0, 9), (10, 12), (20, 2)].map(|(second, per_second)| {
             send(&mut keys, second * SECOND, per_second);
             keys.rest();
             keys.schedules.is_some()
