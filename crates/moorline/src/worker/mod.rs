@@ -236,7 +236,10 @@ impl Worker {
     /// Gives new TLS work its share (Rule 5). Returns whether there is nothing left of it.
     fn start_handshakes(&mut self, time_to_spare: bool, worked: Micros) -> bool {
         self.ration.grant(time_to_spare, worked, self.replay.is_some());
-        if !self.ration.is_due(self.now, self.partition.handshakes_waiting()) {
+        let post_wait = self.partition.oldest_post().map_or(0, |since| self.now - since);
+        if !self.ration.is_due(self.now, self.partition.handshakes_waiting())
+            || ration::gives_way(self.partition.expected_wait(), post_wait)
+        {
             return true;
         }
         let start = self.now;
@@ -306,7 +309,8 @@ impl Worker {
             Rest::Sleep if self.partition.prepare_to_sleep() => {
                 self.ready = self.port.sleep(self.now, self.deadline(), self.partition.metrics());
             }
-            Rest::Sleep | Rest::Skip => {}
+            Rest::Sleep => self.ration.stop_gathering(),
+            Rest::Skip => {}
         }
         let now = sys::now();
         self.meter.note_spare(now - self.now);

@@ -12,6 +12,15 @@ const FLOOR_RATIO: Micros = 9;
 const BUSY_PERMILLE: u32 = 850;
 const GATHERED: usize = 5;
 const GATHERING_MAX: Micros = 25_000;
+/// While posts wait this long, new handshakes give way, so that they take the delay of a short overload and messages
+/// do not. They do so for less than the wait that draws a Retry.
+const LATE_POST: Micros = 4_000;
+const GIVING_WAY_MAX: Micros = 75_000;
+
+/// Whether newcomers that have waited so long should go on waiting for posts.
+pub(super) fn gives_way(newcomer_wait: Micros, post_wait: Micros) -> bool {
+    post_wait >= LATE_POST && newcomer_wait < GIVING_WAY_MAX
+}
 
 #[derive(Default)]
 pub(super) struct Ration {
@@ -32,6 +41,11 @@ impl Ration {
             self.is_serving = true;
         }
         self.is_serving
+    }
+
+    /// The worker has nothing else to do, and cannot sleep while newcomers wait.
+    pub fn stop_gathering(&mut self) {
+        self.is_serving = true;
     }
 
     /// Begins a slice, after established traffic has been served for `worked`.
@@ -61,5 +75,18 @@ mod tests {
         let mut dues = |steps: [(Micros, usize); 4]| steps.map(|(now, waiting)| ration.is_due(Instant(now), waiting));
         assert_eq!(dues([(0, 0), (1, GATHERED - 1), (2, GATHERED), (3, 1)]), [false, false, true, true]);
         assert_eq!(dues([(4, 0), (5, 1), (3 + GATHERING_MAX, 1), (4 + GATHERING_MAX, 1)]), [false, false, false, true]);
+    }
+
+    #[test]
+    fn a_lull_ends_the_gathering_of_those_that_wait_and_of_no_others() {
+        let mut ration = Ration { busy_permille: BUSY_PERMILLE, ..Ration::default() };
+        ration.stop_gathering();
+        assert_eq!([1, 0, 1].map(|waiting| ration.is_due(Instant(0), waiting)), [true, false, false]);
+    }
+
+    #[test]
+    fn newcomers_give_way_only_to_late_posts_and_never_for_long() {
+        let waits = [(0, LATE_POST - 1), (GIVING_WAY_MAX - 1, LATE_POST), (GIVING_WAY_MAX, Micros::MAX)];
+        assert_eq!(waits.map(|(newcomer, post)| gives_way(newcomer, post)), [false, true, false]);
     }
 }
