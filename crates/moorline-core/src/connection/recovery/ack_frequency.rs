@@ -2,16 +2,19 @@
 //! it has asked of us.
 
 use super::received::{AckPolicy, MAX_ACK_DELAY, MIN_ACK_DELAY};
+use super::repeat::LONG_PATH;
 use super::sent::{FrameSink, Notice, SentFrame};
 use crate::wire::{Frame, TransportParameters};
 use crate::{Code, MILLISECOND, Micros, TransportError};
 
 /// Fewer ACKs make a lost last packet dearer, so a path must first carry some packets without a loss,
 /// and many more once it has lost one.
-const CLEAN_PACKETS_AT_FIRST: u16 = 48;
+const CLEAN_PACKETS_AT_FIRST: u16 = 192;
 const CLEAN_PACKETS_AFTER_LOSS: u16 = 400;
-/// A partition that is short of time trusts a path that has never lost a packet this many times sooner.
-const HASTE_WHEN_BUSY: usize = 8;
+/// A path that has never lost a packet is trusted this many times sooner if it is too short to have a radio in it,
+/// or if the partition is short of time.
+const HASTE_WHEN_NEAR: usize = 4;
+const HASTE_WHEN_BUSY: usize = 32;
 /// Long enough for a game's own packets to carry nearly every ACK.
 const THINNED_DELAY: u32 = 250 * MILLISECOND as u32;
 /// A partition that is short of time asks for longer, at the price of a later probe for a path's first loss.
@@ -86,8 +89,13 @@ impl AckFrequency {
     }
 
     /// Takes the outcome of an ACK, and decides what to ask for. Returns whether that is now more ACKs.
-    pub fn observe(&mut self, acked: usize, any_lost: bool, has_time_to_spare: bool) -> bool {
-        let acked = if has_time_to_spare || self.has_lost { acked } else { acked * HASTE_WHEN_BUSY };
+    pub fn observe(&mut self, acked: usize, any_lost: bool, has_time_to_spare: bool, rtt: Micros) -> bool {
+        let acked = match acked {
+            _ if self.has_lost => acked,
+            _ if !has_time_to_spare => acked * HASTE_WHEN_BUSY,
+            _ if rtt < LONG_PATH => acked * HASTE_WHEN_NEAR,
+            _ => acked,
+        };
         let left = self.probation.saturating_sub(acked.try_into().unwrap_or(u16::MAX));
         self.probation = if any_lost { CLEAN_PACKETS_AFTER_LOSS } else { left };
         self.has_lost |= any_lost;
@@ -184,7 +192,7 @@ mod tests {
 
     fn thinned() -> AckFrequency {
         let mut frequency = AckFrequency { supported: true, ..AckFrequency::new(MAX_ACK_DELAY) };
-        frequency.observe(CLEAN_PACKETS_AT_FIRST.into(), false, true);
+        frequency.observe(CLEAN_PACKETS_AT_FIRST.into(), false, true, LONG_PATH);
         frequency
     }
 
@@ -192,7 +200,7 @@ mod tests {
     fn a_busy_partition_asks_for_a_longer_delay_which_lasts_until_a_loss() {
         let mut frequency = thinned();
         let mut delay_after = |lost, has_time_to_spare| {
-            frequency.observe(1, lost, has_time_to_spare);
+            frequency.observe(1, lost, has_time_to_spare, LONG_PATH);
             frequency.requested.1 / 1000
         };
         let delays =
@@ -201,22 +209,26 @@ mod tests {
     }
 
     #[test]
-    fn only_a_busy_partition_cuts_probation_short_and_never_after_a_loss() {
-        let is_thinned_early = |has_lost, has_time_to_spare| {
+    fn only_a_busy_partition_or_a_short_path_cuts_probation_short_and_never_after_a_loss() {
+        let packets_needed = |(has_lost, has_time_to_spare, rtt)| {
             let mut frequency = AckFrequency { supported: true, has_lost, ..AckFrequency::new(MAX_ACK_DELAY) };
-            frequency.observe(usize::from(CLEAN_PACKETS_AT_FIRST) / HASTE_WHEN_BUSY, false, has_time_to_spare);
-            frequency.is_thinned()
+            (1..).find(|_| {
+                frequency.observe(1, false, has_time_to_spare, rtt);
+                frequency.is_thinned()
+            })
         };
-        assert!(is_thinned_early(false, false) && !is_thinned_early(false, true) && !is_thinned_early(true, false));
+        let cases =
+            [(false, true, LONG_PATH), (false, true, LONG_PATH - 1), (false, false, LONG_PATH), (true, false, 0)];
+        assert_eq!(cases.map(packets_needed), [192, 48, 6, 192].map(Some));
     }
 
     #[test]
     fn a_new_path_is_on_probation_like_a_new_connection() {
         let mut frequency = thinned();
         frequency.on_new_path();
-        assert!(frequency.observe(usize::from(CLEAN_PACKETS_AT_FIRST) - 1, false, true));
+        assert!(frequency.observe(usize::from(CLEAN_PACKETS_AT_FIRST) - 1, false, true, LONG_PATH));
         assert_eq!(frequency.requested.0, 1);
-        frequency.observe(1, false, true);
+        frequency.observe(1, false, true, LONG_PATH);
         assert_eq!(frequency.requested.0, THINNED_THRESHOLD);
     }
 }

@@ -9,7 +9,7 @@ use crate::connection::{Connection, Context};
 use crate::{Instant, MILLISECOND, Micros};
 
 /// On a shorter path the probe timeout is soon enough, and scheduling noise would cause repeats.
-const RTT_MIN: Micros = 8 * MILLISECOND;
+pub(super) const LONG_PATH: Micros = 8 * MILLISECOND;
 /// With more in flight, later packets reveal a loss sooner.
 pub(super) const IN_FLIGHT_MAX: usize = 8;
 const MARGIN: Micros = 2 * MILLISECOND;
@@ -19,7 +19,7 @@ impl Connection {
     /// it, or 0 for never.
     pub(in crate::connection) fn plan_repeat(&mut self, cx: &Context, sink: &mut FrameSink<'_>) -> u16 {
         let (sent, recovery) = (&self.space.sent, &mut self.recovery);
-        if recovery.rtt.min() < RTT_MIN || sent.len() >= IN_FLIGHT_MAX {
+        if recovery.rtt.min() < LONG_PATH || sent.len() >= IN_FLIGHT_MAX {
             return 0;
         }
         // On a path that loses packets, spare time buys a second copy before the first can be missed.
