@@ -53,6 +53,28 @@ fn the_challenges_end_when_the_client_is_heard_at_its_old_address() {
 }
 
 #[test]
+fn an_answer_that_a_detour_overtakes_validates_its_own_address_and_no_other() {
+    for comes_back in [true, false] {
+        let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
+        world[raw].answers_challenges = false;
+        let (away, detour) = (world.new_address(), world.new_address());
+        let visit = |world: &mut World, address| {
+            world[raw].address = address;
+            world[raw].send_payload(Level::OneRtt, &[&RawPeer::encode(&[Frame::Ping])[..], &[0; 1100]].concat());
+            world.run_for(MS);
+        };
+        [away, detour].into_iter().chain(comes_back.then_some(away)).for_each(|address| visit(&mut world, address));
+        world.run_for(RTT);
+        let to_away = world.sent_by(SERVER).filter(|it| it.to == away).flat_map(Datagram::frames);
+        let first =
+            to_away.filter_map(|it| if let Frame::PathChallenge(token) = it { Some(token) } else { None }).next();
+        world[raw].send(&[Frame::PathResponse(first.unwrap())]);
+        world.run_for(RTT);
+        assert_eq!(server.log().paths.len(), usize::from(comes_back));
+    }
+}
+
+#[test]
 fn an_acknowledged_challenge_is_repeated_without_backoff() {
     let (mut world, raw, server) = after_move(false, 1);
     world[raw].acks = true;

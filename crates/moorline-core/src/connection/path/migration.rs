@@ -45,12 +45,15 @@ impl Connection {
             self.end_validation(cx);
             return true;
         }
-        let earlier = self.path.trial().validation.take().filter(|earlier| earlier.route == route);
-        self.path.budget = earlier.as_ref().map_or(Budget::after(size, route, validated), |earlier| earlier.budget);
+        let earlier = self.path.trial().validation.take();
+        let resumed = earlier.as_ref().filter(|earlier| earlier.route == route);
+        self.path.budget = resumed.map_or(Budget::after(size, route, validated), |earlier| earlier.budget);
         let shares_id = has_validated_id && *self.peer_ids.current() == old_id;
         let validation = self.validate(cx.now, route, validated);
         validation.shares_id = shares_id;
-        validation.challenges = earlier.map(|earlier| earlier.challenges).unwrap_or_default();
+        if let Some(earlier) = earlier {
+            validation.take_over(earlier);
+        }
         if let Some(id) = self.borrow_id(cx, validated, shares_id) {
             self.challenge_old_path(cx, validated, id);
         }

@@ -24,7 +24,9 @@ pub(super) struct Validation {
     pub previous: Option<Route>,
     /// Both have the same ID, because the client kept its own.
     pub shares_id: bool,
-    pub challenges: Vec<Challenge>,
+    challenges: Vec<Challenge>,
+    /// Those of the routes that this one has displaced. The client may be back at one before its answers arrive.
+    set_aside: Vec<Challenge>,
     next_challenge: Instant,
     attempts: u8,
     pub deadline: Instant,
@@ -32,7 +34,17 @@ pub(super) struct Validation {
     in_flight_max: u64,
 }
 
-pub(super) struct Challenge {
+impl Validation {
+    /// Takes over from a validation that the client has moved on from, and goes on with any challenges of this route.
+    pub fn take_over(&mut self, earlier: Self) {
+        let all = earlier.set_aside.into_iter().chain(earlier.challenges);
+        (self.challenges, self.set_aside) = all.partition(|challenge| challenge.route == self.route);
+        self.set_aside.drain(..self.set_aside.len().saturating_sub(CHALLENGES_MAX));
+    }
+}
+
+struct Challenge {
+    route: Route,
     token: u64,
     sent: Instant,
     packet_number: u64,
@@ -84,6 +96,7 @@ impl Connection {
             previous: Some(previous),
             shares_id: false,
             challenges: Vec::new(),
+            set_aside: Vec::new(),
             next_challenge: now,
             attempts: 0,
             deadline: now + self.validation_patience(),
@@ -262,7 +275,7 @@ impl Connection {
                 validation.challenges.remove(0);
             }
             let padded = packet.size_max >= DATAGRAM_SIZE_MIN;
-            validation.challenges.push(Challenge { token, sent: cx.now, packet_number, padded });
+            validation.challenges.push(Challenge { route: packet.route, token, sent: cx.now, packet_number, padded });
             validation.next_challenge = cx.now + (timeout << validation.attempts.min(8));
             (validation.attempts, challenges) = (validation.attempts.saturating_add(1), true);
         }
