@@ -237,8 +237,9 @@ impl Worker {
     fn start_handshakes(&mut self, time_to_spare: bool, worked: Micros) -> bool {
         self.ration.grant(time_to_spare, worked, self.replay.is_some());
         let post_wait = self.partition.oldest_post().map_or(0, |since| self.now - since);
-        if !self.ration.is_due(self.now, self.partition.handshakes_waiting())
-            || ration::gives_way(self.partition.expected_wait(), post_wait)
+        let waiting = self.partition.handshakes_waiting();
+        if !self.ration.is_due(self.now, waiting)
+            || ration::gives_way(waiting, self.partition.expected_wait(), post_wait)
         {
             return true;
         }

@@ -13,13 +13,14 @@ const BUSY_PERMILLE: u32 = 850;
 const GATHERED: usize = 5;
 const GATHERING_MAX: Micros = 25_000;
 /// While posts wait this long, new handshakes give way, so that they take the delay of a short overload and messages
-/// do not. They do so for less than the wait that draws a Retry.
+/// do not. Only a few do, and for less than the wait that draws a Retry: a burst needs all its time to be served.
 const LATE_POST: Micros = 4_000;
 const GIVING_WAY_MAX: Micros = 75_000;
+const BURST: usize = 32;
 
-/// Whether newcomers that have waited so long should go on waiting for posts.
-pub(super) fn gives_way(newcomer_wait: Micros, post_wait: Micros) -> bool {
-    post_wait >= LATE_POST && newcomer_wait < GIVING_WAY_MAX
+/// Whether so many newcomers, which have waited so long, should go on waiting for posts.
+pub(super) fn gives_way(waiting: usize, newcomer_wait: Micros, post_wait: Micros) -> bool {
+    post_wait >= LATE_POST && waiting < BURST && newcomer_wait < GIVING_WAY_MAX
 }
 
 #[derive(Default)]
@@ -87,6 +88,11 @@ mod tests {
     #[test]
     fn newcomers_give_way_only_to_late_posts_and_never_for_long() {
         let waits = [(0, LATE_POST - 1), (GIVING_WAY_MAX - 1, LATE_POST), (GIVING_WAY_MAX, Micros::MAX)];
-        assert_eq!(waits.map(|(newcomer, post)| gives_way(newcomer, post)), [false, true, false]);
+        assert_eq!(waits.map(|(newcomer, post)| gives_way(1, newcomer, post)), [false, true, false]);
+    }
+
+    #[test]
+    fn a_burst_of_newcomers_never_gives_way() {
+        assert_eq!([BURST - 1, BURST].map(|waiting| gives_way(waiting, 0, Micros::MAX)), [true, false]);
     }
 }
