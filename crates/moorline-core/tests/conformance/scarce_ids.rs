@@ -209,12 +209,15 @@ fn a_client_that_scouts_neither_spends_its_last_id_on_a_probe_nor_stays_mute_wit
 
 /// A phone that moves about twice a second, half of the time through its NAT, on a lossy path, while its server
 /// replaces its IDs and is paused once. Returns whether it survives.
-fn survives_roaming(seed: u64) -> bool {
+fn survives_roaming(seed: u64, busy_permille: u32) -> bool {
     let mut rng = StdRng::seed_from_u64(seed);
     let (mut world, client, server) = World::connected(|config| {
         config.transport.imitate_nat = true;
         config.rotate_reset_key_every = Duration::from_millis(500);
     });
+    for index in 0..2 {
+        world[SERVER].partition(index).set_load(moorline_core::Load { busy_permille, ..Default::default() });
+    }
     world[CLIENT].sees_local_address = true;
     let stream = world.open(&client);
     let (mut losses, mut burst) = (StdRng::seed_from_u64(!seed), 0u8);
@@ -242,7 +245,9 @@ fn survives_roaming(seed: u64) -> bool {
 fn a_roaming_phone_that_moves_again_within_a_round_trip_runs_out_of_ids_at_neither_end() {
     // The first four exhaust a client that has only two spares, and the others its server.
     let seeds = [216, 740, 1462, 1511, 7177, 8403, 9380].into_iter().chain(0..100);
-    let lost: Vec<_> = seeds.filter(|&seed| !survives_roaming(seed)).collect();
+    // A busy server has the client hold its ACKs.
+    let runs = seeds.flat_map(|seed| [(seed, 0), (seed, 700)]);
+    let lost: Vec<_> = runs.filter(|&(seed, busy_permille)| !survives_roaming(seed, busy_permille)).collect();
     assert!(lost.is_empty(), "{lost:?}");
 }
 

@@ -7,10 +7,11 @@ use std::net::SocketAddr;
 /// Fault: validation behind a full window (RFC 9000 8.2.1, 9.4).
 #[test]
 fn a_download_that_fills_the_window_resumes_soon_after_the_address_changes() {
-    for client_is_told in [true, false] {
+    // After the longer start, the client has been asked to hold its ACKs.
+    for (client_is_told, start) in [(true, 200_000), (false, 200_000), (true, 600_000), (false, 600_000)] {
         let (mut world, client, server) = World::connected(|_| {});
         let stream = world.upload(&server, 5_000_000);
-        world.expect(SECOND, |_| client.read_len(stream) > 200_000);
+        world.expect(SECOND, |_| client.read_len(stream) > start);
 
         let address = world.new_address();
         world.treat(1, Fate::Lose, move |datagram| datagram.to == address && datagram.has(is_challenge));

@@ -292,8 +292,9 @@ impl Checker {
                     self.disturb(end, Fate::Jostled);
                 }
             }
-            Frame::AckFrequency { max_ack_delay_us, .. } => {
-                wire.max_ack_delay = wire.max_ack_delay.max(max_ack_delay_us)
+            Frame::AckFrequency { max_ack_delay_us, threshold, .. } => {
+                wire.max_ack_delay = wire.max_ack_delay.max(max_ack_delay_us);
+                self.reach(if threshold > 1 { "asked for fewer ACKs" } else { "asked for prompt ACKs again" });
             }
             Frame::MaxStreamData { stream, limit } => {
                 let flow = self.flow(end, stream);

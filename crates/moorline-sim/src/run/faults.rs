@@ -197,7 +197,7 @@ impl Run {
     pub(super) fn relieve(&mut self, gateway: HostId) {
         let is_last = !self.timeline.values().any(|step| matches!(step, Step::Relieve(other) if *other == gateway));
         if is_last {
-            let load = Load { busy_permille: 0, queue_delay: 0, overloaded: false };
+            let load = Load { busy_permille: self.mix.busy_permille, queue_delay: 0, overloaded: false };
             self.world.visit_partitions(gateway, |partition, _, _| {
                 partition.set_load(load);
                 partition.set_shedding(0);

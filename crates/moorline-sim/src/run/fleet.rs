@@ -115,6 +115,10 @@ impl Run {
             let setup = self.setup(host, Disk::Current);
             assert_eq!(self.world.add_host(setup), host);
             self.introduce_siblings(host);
+            let load = moorline_core::Load { busy_permille: self.mix.busy_permille, ..Default::default() };
+            if load.busy_permille > 0 {
+                self.world.visit_partitions(host, |partition, _, _| partition.set_load(load));
+            }
         }
     }
 

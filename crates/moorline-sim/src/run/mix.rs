@@ -43,6 +43,8 @@ pub(super) struct Mix {
     pub is_audited_often: bool,
     /// What an overloaded partition sheds.
     pub shed_permille: u16,
+    /// Every host's load between overloads. A busy one soon has its peers hold their ACKs.
+    pub busy_permille: u32,
 }
 
 pub(crate) fn pick<T: Clone>(rng: &mut StdRng, choices: &[T]) -> T {
@@ -121,6 +123,7 @@ impl Mix {
             has_narrow_links: rng.random_bool(0.15),
             is_audited_often: rng.random_bool(0.3),
             shed_permille: pick(extra, &[0, 300, 1000]),
+            busy_permille: pick(extra, &[0, 0, 700]),
         }
     }
 
