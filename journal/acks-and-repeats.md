@@ -32,12 +32,29 @@ connections on probation, which a quiet phone never left, and which every change
 | 48 packets, but 6 on a worker that is 65% busy: **kept** (f7b00b8) | 0.45 | 143, 128, 96 |
 
 On a lossy path most connections get through 12 packets, and each then pays for its first loss with a late probe. So the short probation
-is used only when time is short, as the second copy below is used only when it is not. That won back only a part. The ramp may be busy
-enough to cut probation short, or a move may have helped by counting as a loss. Neither was tested. On a path of 8 ms or more a lone message asks
+is used only when time is short, as the second copy below is used only when it is not. That won back only a part, for the reason in
+the next section. On a path of 8 ms or more a lone message asks
 for its ACK anyway, so real quiet phones save less than these on loopback.
 
 A longer ACK delay of our own, 75 ms for 50, gave p99 of 34, 9.3 and 8.6 ms against 70, 20 and 8.2 at 103,000 phones. That is within the
 noise, and every phone's probe timeout would pay for it, so it was left.
+
+## A longer probation on long paths (897e644)
+
+We suspected that the ramp was busy enough to cut probation short. But p99.9 was still 143 ms on a machine that the load hardly
+occupied. The cause is arithmetic. At 2% loss, 38% of connections get through 48 packets, and their first loss then waits for the next tick to
+reveal it: 100 ms and a round trip. Those were about one tick in 1,000, so the percentile jumped between two values.
+
+Only 2% get through 192 packets. A path under 8 ms probably has no radio in it, and keeps 48. A busy worker keeps 6, so capacity is not touched.
+Three alternating runs of `cellular.toml` at 15,000 phones, with 240 packets:
+
+| | tick p99.9, ms | packets received for each message |
+|---|---|---|
+| 48 packets | 104, 120, 142 | 1.25, 1.25, 1.24 |
+| 240 packets | 67, 57, 72 | 1.27, 1.27, 1.27 |
+
+We took 192, because a test holds that a clean path is thinned within 200. The change also cut the simulator's seeds that reach thinning on a long
+path from 351 in 1,500 to 107, and nothing showed it. Now the simulator counts that event, and a third of its seeds have busy hosts.
 
 ## Repeating
 

@@ -61,6 +61,7 @@ remain, and longer sweeps are worth their time.
 | A client with a fixed address fell silent to scout, for no reason. | P5 late ACK | `5bc6dd2` |
 | With thinned ACKs, one packet could fill the smallest window without asking for an ACK (seed 37420783). | P1 deadline | `e6d52e3` |
 | A client ignored a reset for the ID under which it had just answered its old path (seed 38207906). | P2 ignored reset | The commit that adds that seed |
+| A client's packets came from a second port, a third and the second again. The server had forgotten its challenge of the second, ignored the answer, and stayed at its amplification limit (seed 70101675). | P1 deadline | `0b3a7b1` |
 
 A seed stops showing its fault as the transport changes, so the first four are also scripted in
 `crates/moorline-sim/tests/found.rs`.

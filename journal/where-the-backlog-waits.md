@@ -68,3 +68,26 @@ had waited 8 ms give way to those that could still be on time, for up to 40 ms. 
 
 It passed once more, and twice again with a longer ACK delay, so it might win a step of capacity. But p99.9 nearly doubled, and whenever it failed
 it failed by more. Players would get 40 ms where they had 12, to please a percentile.
+
+## Handshakes give way (f761f2c, 63235ce)
+
+Near capacity, each millisecond that posts wait saves about 2.5% of the work. A slow spell therefore settles at a longer wait, and p99 is
+the wait in the slowest spells. Work that can be put off through a spell is worth as much as work that is saved. New handshakes are such
+work, but their floor of a tenth of the time is more than Harbor's churn needs, so they had never waited for anything.
+
+One gateway (08ef85a) changed its rule every half second and noted how long posts waited. These runs were on a faster machine, with an EPYC
+of family 26, whose speed drifted between them. Each cell is without giving way, then with it from a wait of 3 ms.
+
+| phones | mean wait, ms | posts that waited 6 ms, % | and 9 ms, % |
+|---|---|---|---|
+| 155,000, well within capacity | 0.71, 0.75 | 0.11, 0.15 | 0.01, 0.03 |
+| The same again | 0.70, 0.71 | 0.07, 0.13 | 0.02, 0.01 |
+| 176,000, just within it | 3.0, 2.8 | 5.8, 2.0 | 1.9, 0.5 |
+| The same again, and overloaded | 15.0, 13.6 | 74, 61 | 50, 36 |
+
+The method flatters it, since what one period puts off is done in the next. Four more runs left out each period's first 150 ms. All four
+were overloaded, and the mean wait fell by 2.0 to 3.3 ms from over 20. Starting from 5.5 ms did about as well as from 3, so we took 4.
+
+The price is that a handshake may take 75 ms longer on a gateway whose messages are already late. The first version had no other bound, and
+a second reader found that it spoiled the estimate of a growing queue. In a model, 109 of a burst of 450 newcomers were refused, where all had
+been served. Now only a queue of under 32 datagrams gives way, and in the same model 6 drew a Retry and none was refused.
