@@ -43,17 +43,17 @@ The audit has another stack for its phones, and a checker that only reads files.
 `good handshake` was broken 1, 4 and 2 times in three early runs. Each later commit had one run, with the same load and
 network settings. The rules were tightened before `a25643b`.
 
-| | `c68162c` | `d8cef82` | `a25643b` | `b644def` | `462b9e8` | `4f7cde1` |
-|---|---|---|---|---|---|---|
-| Connections, streams and MB read | 10,872, 13,156, 455 | 11,505, 14,006, 516 | 11,721, 14,132, 519 | 11,784, 14,144, 509 | 10,698, 12,725, 416 | 10,045, 12,078, 384 |
-| Wrong bytes | 0 | 0 | 0 | 0 | 0 | 0 |
-| `good handshake` | 0 | 0 | 0 of 7,571 | 0 of 7,613 | **2 of 6,790**, at 5.1 and 5.3 s | 0 of 6,375 |
-| `restart admission` | **1 of 462** | 0 of 435 | 0 of 494 | 0 of 478 | 0 of 427 | 0 of 437 |
-| `true cause` | **3** timeouts after a pause and a cut | **1** close in a drain | 0 | 0 | **1** timeout after a pause and a cut | 0 |
-| `no hang` | **1** of those phones, after 17.0 s | **1** server, after 18.0 s | 0 | 0 | 0 | 0 |
-| `progress` | **1** of those phones | 0 | **1** phone, after a pause | 0 | 0 | 0 |
-| `drain` | 0 of 554 | **1 of 536**, the same close | 0 of 550 | 0 of 532 | 0 of 570 | 0 of 566 |
-| Most that a server's interface dropped in a second | 35% | 37% | 55% | 28% | 30% | 36% |
+| | `c68162c` | `d8cef82` | `a25643b` | `b644def` | `462b9e8` | `4f7cde1` | `470da7e` |
+|---|---|---|---|---|---|---|---|
+| Connections, streams and MB read | 10,872, 13,156, 455 | 11,505, 14,006, 516 | 11,721, 14,132, 519 | 11,784, 14,144, 509 | 10,698, 12,725, 416 | 10,045, 12,078, 384 | 12,143, 14,727, 561 |
+| Wrong bytes | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| `good handshake` | 0 | 0 | 0 of 7,571 | 0 of 7,613 | **2 of 6,790**, at 5.1 and 5.3 s | 0 of 6,375 | 0 of 7,857 |
+| `restart admission` | **1 of 462** | 0 of 435 | 0 of 494 | 0 of 478 | 0 of 427 | 0 of 437 | 0 of 439 |
+| `true cause` | **3** timeouts after a pause and a cut | **1** close in a drain | 0 | 0 | **1** timeout after a pause and a cut | 0 | 0 |
+| `no hang` | **1** of those phones, after 17.0 s | **1** server, after 18.0 s | 0 | 0 | 0 | 0 | 0 |
+| `progress` | **1** of those phones | 0 | **1** phone, after a pause | 0 | 0 | 0 | 0 |
+| `drain` | 0 of 554 | **1 of 536**, the same close | 0 of 550 | 0 of 532 | 0 of 570 | 0 of 566 | 0 of 538 |
+| Most that a server's interface dropped in a second | 35% | 37% | 55% | 28% | 30% | 36% | 19% |
 
 - **A first flight got only four chances**, at 0, 1, 3 and 7 s, and one handshake never finished. With 30% of the gateway's
   datagrams dropped on loopback, 3,672, 1,422, 334 and 111 handshakes ended near those times, and 51 never did. `d8cef82`
@@ -80,6 +80,8 @@ network settings. The rules were tightened before `a25643b`.
   1.03 s and not 5.14 s (medians of 13 phones). A delay in the network still gives 12.9 s. `b644def` had the same fault and kept every
   rule, so a clean run proves little.
 
+The network dropped less at `470da7e` than in any earlier run of this size, so its faster handshakes do not show a gain.
+
 With 8,000 phones a server, `c68162c` kept every rule, and the interfaces dropped up to 12%.
 
 ## Overload on one machine
@@ -94,6 +96,7 @@ With 8,000 phones a server, `c68162c` kept every rule, and the interfaces droppe
 | `b644def` | 16, mostly free | The same | All rules kept. 108 of 6,263 were refused. |
 | `462b9e8` | The same | The same | All rules kept. 251 of 6,414 were refused. |
 | `4f7cde1` | The same | The same | All rules kept. 782 of 6,300 were refused. |
+| `470da7e` | The same | The same | All rules kept. 408 of 6,114 were refused. |
 
 At `b7ca05e` a thread of the gateway waited for a CPU in 19 of 20 samples, so the run says nothing about a regression.
 
@@ -131,3 +134,15 @@ Five of the simulator's patches were each given one `--quick` run with 96 phones
 | `failed-handshake-stops-listener` | Missed, since no handshake failed in the server's TLS. Phones that accept no usable signature were added, and `listener` then caught it. |
 | `token-under-wrong-key` | Missed. Probably no such ID was in use at the one kill. |
 | `close-claims-delivery` | Missed. Probably no recorded close had bytes still undelivered. |
+
+## The detour and the longer probation, at `470da7e`
+
+- **A detour validates no wrong address.** In seeds 83,000,000 to 83,099,999 a server matched every answer to a challenge of the
+  same route, and neither list passed 8. A first, wider assertion failed on clients, whose own address `imitate_nat` changes in
+  mid-validation. Without the fix, its test and seed 70101675 both fail. Without the check of the route, its test fails.
+- **The bound on challenges that are set aside has no test.** With that line removed, all of `moorline-core`'s tests pass.
+- **The simulator thins ACKs more often than before.** Of seeds 0 to 9,999, 3,115 did so with a probation of 48 packets, 2,166
+  with 192, and 4,285 once a third of the seeds had busy hosts. Probation ended on a path of 8 ms or more 6,142 times at first, and
+  11,611 times now. All 26 of its planted bugs are caught, the rarest after 3,213 seeds.
+- **Seven scripted tests no longer reach thinned ACKs**: three in `deaf_peers`, two in `lost_responses` and two in `wakeups`.
+  They still pass with a probation of 48.
