@@ -140,9 +140,9 @@ Five of the simulator's patches were each given one `--quick` run with 96 phones
 - **A detour validates no wrong address.** In seeds 83,000,000 to 83,099,999 a server matched every answer to a challenge of the
   same route, and neither list passed 8. A first, wider assertion failed on clients, whose own address `imitate_nat` changes in
   mid-validation. Without the fix, its test and seed 70101675 both fail. Without the check of the route, its test fails.
-- **The bound on challenges that are set aside has no test.** With that line removed, all of `moorline-core`'s tests pass.
+- **The bound on challenges that are set aside had no test.** With that line removed, all of `moorline-core`'s tests passed. It has one now.
 - **The simulator thins ACKs more often than before.** Of seeds 0 to 9,999, 3,115 did so with a probation of 48 packets, 2,166
   with 192, and 4,285 once a third of the seeds had busy hosts. Probation ended on a path of 8 ms or more 6,142 times at first, and
   11,611 times now. All 26 of its planted bugs are caught, the rarest after 3,213 seeds.
 - **Seven scripted tests no longer reach thinned ACKs**: three in `deaf_peers`, two in `lost_responses` and two in `wakeups`.
-  They still pass with a probation of 48.
+  They still pass with a probation of 48. The one of a blocked writer now also runs between busy ends, which thin.

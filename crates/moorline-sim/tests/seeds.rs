@@ -23,6 +23,8 @@ fn a_fixed_set_of_seeds_keeps_every_promise_and_reaches_the_rare_events() {
         "judged: stream bytes sent again",
         "empty send",
         "FIN alone",
+        "asked for fewer ACKs",
+        "asked for prompt ACKs again",
         "forged reset",
         "ended by reset",
         "ended by timeout",

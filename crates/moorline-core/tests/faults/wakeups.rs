@@ -365,14 +365,18 @@ fn copies_with_other_boundaries_may_be_acknowledged_in_any_order_and_twice() {
 /// Fault: blocked for longer than the idle timeout (RFC 9000 4.1).
 #[test]
 fn a_writer_blocked_for_three_idle_timeouts_keeps_the_connection_open() {
-    for writer_is_client in [true, false] {
+    for (writer_is_client, busy_permille) in [(true, 0), (false, 0), (true, 700), (false, 700)] {
         let (mut world, client, server) = World::connected(|config| config.transport.keep_alive = None);
+        for (host, index) in [(CLIENT, 0), (SERVER, 0), (SERVER, 1)] {
+            world[host].partition(index).set_load(moorline_core::Load { busy_permille, ..Default::default() });
+        }
         let (writer, reader) = if writer_is_client { (client, server) } else { (server, client) };
         reader.log().paused = true;
         let stream = world.upload(&writer, 100_000);
         world.run_for(90 * SECOND);
         let notices = world.frames().filter(|frame| matches!(frame, Frame::StreamDataBlocked { .. })).count();
         assert!((4..20).contains(&notices), "{notices}");
+        assert!(busy_permille == 0 || world.frames().any(|frame| matches!(frame, Frame::AckFrequency { .. })));
 
         world.resume(&reader, stream);
         world.expect_whole(SECOND, &reader, stream, 100_000);

@@ -294,3 +294,35 @@ impl Connection {
         challenges || self.path.affords(ACK_PACKET_SIZE)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn challenged(port: u16) -> Validation {
+        let (route, now) = (Route::from(std::net::SocketAddr::from(([10, 0, 0, 1], port))), Instant(0));
+        Validation {
+            route,
+            budget: Budget::UNLIMITED,
+            previous: None,
+            shares_id: false,
+            challenges: vec![Challenge { route, token: port.into(), sent: now, packet_number: 0, padded: true }],
+            set_aside: Vec::new(),
+            next_challenge: now,
+            attempts: 0,
+            deadline: now,
+            in_flight_max: 0,
+        }
+    }
+
+    #[test]
+    fn only_the_newest_challenges_are_set_aside_however_many_routes_a_client_passes() {
+        let last = (1..=100).fold(challenged(0), |earlier, port| {
+            let mut next = challenged(port);
+            next.take_over(earlier);
+            next.challenges = challenged(port).challenges;
+            next
+        });
+        assert!(last.set_aside.iter().map(|challenge| challenge.token).eq(92..100));
+    }
+}
