@@ -161,7 +161,43 @@ rose by a tenth or more, so they stay. A stall in a worker's sending or its paus
 page fault on the same core. They come while the heap grows into memory that the host has never backed, and so are rare on a machine
 that has run before.
 
-## What is left
+## A fourth round, from 2.9 times
+
+The third round ended at 95,600 phones against 33,000, so one more step of 3.5% seemed to be all that was missing. We built the small
+savings that we knew of into one gateway (08ef85a), which switched among them every 16 ms. Profile samples were sorted by their time, and user
+samples divided by the kernel's, which cancels the machine's speed. Two runs at 145,000 phones on an EPYC of family 26, as shares of all CPU:
+
+| change | saving, % | |
+|---|---|---|
+| None, entered twice: the method's error | 0.3, 0.1 | |
+| Key schedules from 11 packets a second, in place of 32 | 0.9, 0.8 | **Kept** (6fc7e42). It takes about 80 bytes a phone. |
+| A connection's queue prefetched for writing | 0.9, 0.1 | **Kept** (8ae2e73) |
+| A block of tick records for each worker, so that fewer cores share its count | 0.2, 0.1 | |
+| Posted bytes prefetched, again | 0.0, 0.2 | |
+| All four | 1.7, 1.0 | |
+
+Batches were timed at 175,000 phones, as a turn's time for each packet. Against 64, batches of 128 saved 0.4 and 0.6%, and of 256, 0.6% twice,
+for turns two and three times as long. Batches of 32 cost 1.2%. We kept 64. The seventh trial, in which handshakes give way to late posts, is in
+`where-the-backlog-waits.md`.
+
+A count of frames found little to remove. Of the packets sent, 94% carry messages, 3% are lone ACKs and under 1% go to vanished phones. We guessed that
+the lone ACKs came from acknowledging every second packet, but room messages are periodic, 67 ms apart, so they are the timer's.
+
+Four alternating pairs of 12 s at 95,600 phones, on an idle machine of the usual kind, all within budget:
+
+| | p99, ms | p99.9, ms | µs a message |
+|---|---|---|---|
+| Before (13e61f1) | 5.8, 6.2, 6.7, 9.5 | 9.4, 13.5, 9.0, 15.6 | 8.1, 8.2, 8.2, 8.5 |
+| After (26a0d18) | 7.0, 3.5, 5.4, 6.6 | 9.5, 4.9, 7.0, 8.1 | 8.4, 7.7, 8.1, 8.6 |
+
+The tail is probably shorter. The saving in CPU is lost in the scatter.
+
+**The wrong guess was the 3.5%.** A second search of the old code gave 3.0 times, and one of the new code gave 2.7. Our cost at one load
+ranged from 8.2 to 9.1 µs within that search, and quiche's capacity from 30,800 to 34,100 between machines. A ratio from one search is good to about
+5%, so holding three times on every machine needs a tenth less CPU, and not 3.5%. On family 26, single runs held 175,000 phones, and quiche
+held 50,000 and failed 58,000. A search there gave no figure, because the machine slowed until every stack was overloaded.
+
+## Why the limit is real
 
 At 96,000 phones, a25643b:
 
@@ -175,13 +211,17 @@ At 96,000 phones, a25643b:
 | Public-key arithmetic and hashing for new handshakes | 2% |
 | The rest of the transport and the gateway | 22% |
 
-The round ended at 95,600 phones against 33,000, which is 2.9 times. At 99,000, p99 was 7, 11 and 12 ms. Here is what is known of the last 3.5%.
+A tenth of all CPU would have to come from one of these.
 
-- The kernel's share is fixed for each packet (`socket-edge.md`), and packets can only be shared by making messages wait.
-- What might close the gap costs players something: letting late posts step aside, or longer ACK delays either way. The first two were measured
-  and left, and our request to phones was not tried beyond 500 ms.
-- What costs them nothing is small. We know of four changes worth about 0.3% each: caching keys for slower connections, skipping the
-  timers' check in a post's turn, reading the handshake socket less often, and a smaller directory slot. None was built.
+- **The kernel's cost for a packet.** It is fixed on plain sockets: 15 other ways to send or receive (`socket-edge.md`) and three other batch sizes won under 1%.
+- **The number of packets.** With no ACK sent alone, it would fall by 3%. Beyond that, packets are shared only by making messages wait, and the
+  scheduler already spends the delay budget on that.
+- **Our own 40%, by a quarter.** Nearly half of it is ciphers, copies, allocation and waiting for memory. In the rest no file has much over 1%, and the
+  last six trials won about 2% together. A second, special way to send a lone post might win 2% by our estimate, and would state the sending rules twice.
+- **Players' delay.** Letting late posts step aside, or longer ACK delays either way, might each win a step. The first two were measured and left, and our
+  request to phones was not tried beyond 500 ms.
+
+So this is the limit of this design on plain sockets, as far as we can find. It is no proof that another design could not do better.
 
 Four times the peers would need under 7 µs a message, and the kernel alone takes 5. So that probably needs AF_XDP, which would save 3 µs
 but needs privilege.
