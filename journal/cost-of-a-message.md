@@ -193,9 +193,24 @@ Four alternating pairs of 12 s at 95,600 phones, on an idle machine of the usual
 The tail is probably shorter. The saving in CPU is lost in the scatter.
 
 **The wrong guess was the 3.5%.** A second search of the old code gave 3.0 times, and one of the new code gave 2.7. Our cost at one load
-ranged from 8.2 to 9.1 µs within that search, and quiche's capacity from 30,800 to 34,100 between machines. A ratio from one search is good to about
+ranged from 8.2 to 9.1 µs within that search, and the host sometimes took its cores away. A ratio from one search is good to about
 5%, so holding three times on every machine needs a tenth less CPU, and not 3.5%. On family 26, single runs held 175,000 phones, and quiche
 held 50,000 and failed 58,000. A search there gave no figure, because the machine slowed until every stack was overloaded.
+
+### The earlier searches
+
+Each run's p99 in ms, bold if over budget. † marks stalled streams, and brackets a run that lost 4 s of CPU or more to the host.
+
+| commit | gateway | runs, by phones |
+|---|---|---|
+| `462b9e8` | Moorline | 92,400: **12.6**, 7.1, 3.9. 95,600: 8.4, 8.7. 99,000: 7.1, **11.7**, **11.1**. |
+| | quiche | 30,800: **94**†, 1.4, 1.1. 33,000: 1.8, 1.5. 34,100: **128**†, **51**†. 35,300: **7.8**†, **113**†. |
+| | s2n-quic | 30,800: 2.1, 2.2. 33,000: 6.6, **10.1**, 6.4. 34,100: **18.0**, **30**. 35,300: 8.5, **23**, **20**. |
+| `4f7cde1` | Moorline | 83,300: 4.1, 7.4. 89,300: 5.0, **12.3**, 6.6. 92,400: 7.9, 7.6. 95,600: (**31**), (**11.7**). |
+| | quiche | 27,800: **4.2**†, 1.3, 1.1. 29,800: **133**†, 2.7, 1.4. 30,800: 1.5, 1.3. 31,900: (**45**†), (**179**†). |
+| | s2n-quic | 24,200: 2.5, 2.0. 25,900: 1.8, 1.2. 26,800: 1.5, 1.0. 27,800: **11.2**, **11.1**. 31,900: (**29**), **32**. |
+
+Brackets were not kept for the first. The rule that repeats such runs was set after the second search, and before the third.
 
 ## Why the limit is real
 
@@ -216,8 +231,8 @@ A tenth of all CPU would have to come from one of these.
 - **The kernel's cost for a packet.** It is fixed on plain sockets: 15 other ways to send or receive (`socket-edge.md`) and three other batch sizes won under 1%.
 - **The number of packets.** With no ACK sent alone, it would fall by 3%. Beyond that, packets are shared only by making messages wait, and the
   scheduler already spends the delay budget on that.
-- **Our own 40%, by a quarter.** Nearly half of it is ciphers, copies, allocation and waiting for memory. In the rest no file has much over 1%, and the
-  last six trials won about 2% together. A second, special way to send a lone post might win 2% by our estimate, and would state the sending rules twice.
+- **Our own 40%, by a quarter.** Two fifths of it is ciphers, copies, allocation and waiting for memory. In the rest no file has much over 1%, and the
+  last four savings won 1 to 1.7% together. A second, special way to send a lone post might win 2% by our estimate, and would state the sending rules twice.
 - **Players' delay.** Letting late posts step aside, or longer ACK delays either way, might each win a step. The first two were measured and left, and our
   request to phones was not tried beyond 500 ms.
 

@@ -166,3 +166,17 @@ The referee fell behind in two of these runs: the one at 249 KB, and quiche's at
 
 Huge pages stay, because `harbor` needs them. We also wrote a version that relays a long message as pieces of 8 KiB, and
 dropped it unmeasured: a drain that began between two pieces would have delivered half a message.
+
+## The soak's slow rise
+
+Resident memory rises by about 7% over a soak, long after the churn has settled. To tell a leak from slack, a gateway counted its live bytes
+by size, with 30,000 phones and the stress flags.
+
+| minute | 1 | 5 | 10 | 15 | 21 |
+|---|---|---|---|---|---|
+| Resident, MiB | 210 | 218 | 218 | 226 | 228 |
+| Live, MiB | 158 | 158 | 159 | 160 | 165 |
+
+Live memory moves between 156 and 165 MiB with the backlogs of vanished phones. The one lasting step was a block that doubled from 3 MiB in minute 14,
+presumably a hash table that had filled with deleted entries. No other size gained more than 0.6 MiB. The rest is pages that the allocator keeps
+partly filled. We had suspected the timer wheel's buckets, but they are freed each time round.
