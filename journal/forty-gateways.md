@@ -32,9 +32,10 @@ explain it, but that was not proved. Loss recovery changed afterwards (`9b23d60`
 `--expect-outages` excuses every gateway of a `moorline phones` process. With one process for each gateway, 32 of
 them could run with no excuse at all, and the two 5 s faults could be held to no lost connection.
 
-## What the run found
+## The first run, at `2f9e930`
 
-All 40 verdicts were clean at the first attempt, so nothing was fixed. These needed an explanation:
+All 40 verdicts were clean at the first attempt, so nothing was fixed.
+[A table below](#the-full-size-again) has its main figures. These needed an explanation:
 
 - **The restart with hints was the slowest**: 39 s to 99%, against 15 s without. Hints tell all 50,000 phones at once,
   and the phones' two threads could not take that. Their sockets dropped 701,355 packets, while the gateway's dropped
@@ -71,6 +72,9 @@ vary, so the table does not say how much of the gain is the code's. The earlier 
 thread count, so this one took the default, 4. Its slowest tick is close enough to 10 s that a slower tunnel could still
 break the rule.
 
+The restarted gateway, at a quarter of the rate, kept every promise. All 48,916 lost connections ended by stateless
+reset, and no newcomer was refused.
+
 **A half does not fit either.** The gateway's tunnel reached 94% of its thread and dropped 2% of the packets. A quarter
 stays the rate.
 
@@ -80,5 +84,32 @@ why. This time a plain UDP echo ran beside the phones. At a quarter of the rate,
 tunnel and the machines' cores with the test, but none of Moorline's code. That is one gateway, which was within its
 budget, so it suggests the cause for the 15 and does not prove it.
 
-**The full size was not repeated**, because the machines could not be had: requests for 80, 68 and 24 all failed. So
-pauses, cut links and an empty disk at 50,000 phones on separate machines have been seen only at `2f9e930`.
+## The full size again
+
+The whole test ran once more at `b61f9b4`, with the echo beside every gateway's phones. All phones kept their two
+threads, so that the two runs have the same shape. The machines were different ones.
+
+| | `2f9e930` | `b61f9b4` |
+|---|---|---|
+| Runs that kept every promise | 40 of 40 | 40 of 40 |
+| Messages delivered and checked | 543.5 million | 543.9 million |
+| Connections lost, all at struck gateways | 248,474 | 247,675 |
+| Good handshakes refused: in all, and at untouched gateways | 8,982 and 375 | 8,110 and 40 |
+| An untouched gateway's cores, and most memory | 0.8 to 1.3, 326 MB | 0.8 to 1.2, 258 MB |
+| Untouched gateways within the delay budget | 17 of 32 | 10 of 32 |
+| Their median p50 / p99 / p99.9 | 3.4 / 9.4 / 16 ms | 3.7 / 20 / 79 ms |
+| Their worst p50 / p99 / p99.9 | 6.0 / 38 / 101 ms | 6.1 / 143 / 728 ms |
+| 99% in service after a pause of 5 s, and of 45 s | 3 s, 12 s | 4 s, 15 s |
+| After a cut of 5 s, and of 50 s | 5 s, 11 s | 4 s, 8 s |
+| After a kill and 45 s | 14 s | 10 s |
+| After a quick restart with hints, and without | 39 s, 15 s | 11 s, 16 s |
+| After a new machine | 20 s | 15 s |
+
+- **Delay was worse.** The echo's median p99 was 15 ms, so this network alone was over the budget. The first run had no
+  echo, so the two runs cannot rule out a change in the code's share.
+- **The slowest messages came after the 45 s pause**, and took 15 s. The phones' sockets dropped
+  185,714 packets in the rush. Long probe timeouts are again the likely cause, and again not proved.
+- **Gateways opened 36 envelopes and counted 36 socket errors**, with equal counts at each gateway, though no phone
+  dialled the wrong one. Random bytes sometimes decode as a sibling's ID, and 4% of the datagrams at untouched gateways
+  were again unroutable. The sibling would then send its reset from the first gateway's address, which it does not
+  have here. That fits the counts, but no packet was captured.
