@@ -58,7 +58,7 @@ protection included, with the figure after `touch` in brackets.
 | Bytes a connection | 1,860 (resident) | 464 (112 inline) | |
 
 Stored schedules win while they stay in the processor's caches, and not after. So keys are always held
-raw, and a connection that passes 32 packets in a second also gets schedules. The auditor's `rest` frees
+raw, and a connection that passes 32 packets in a second (in 3 s since 6fc7e42: see `cost-of-a-message.md`) also gets schedules. The auditor's `rest` frees
 them after a period without such a second. With 12% busy that averages about 630 bytes a phone. Counting
 "any use since the last sweep" as busy would have let keep-alives hold the schedules for ever.
 

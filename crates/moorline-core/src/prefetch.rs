@@ -26,7 +26,7 @@ pub(crate) fn prefetch_from_afar<T>(value: &T) {
     load::<SECOND_LEVEL>(std::ptr::from_ref(value).cast(), size_of::<T>());
 }
 
-/// The same for an aligned value that another core may have written, so that a write need not ask that core again.
+/// Starts to load an aligned value that another core may have written, so that a write need not ask that core again.
 #[inline]
 pub(crate) fn prefetch_to_write<T>(value: &T) {
     for offset in (0..size_of::<T>()).step_by(CACHE_LINE) {
