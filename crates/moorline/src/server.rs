@@ -65,7 +65,7 @@ impl ServerBuilder {
     }
 
     /// Where restart hints are kept: `/dev/shm/moorline-UID` on Linux, and under the temporary
-    /// directory elsewhere. Choose a file system in memory, since the workers write to it.
+    /// directory elsewhere. A thread of its own writes them, so a slow disk only leaves them stale.
     pub fn state_dir(mut self, path: impl Into<PathBuf>) -> Self {
         self.state_dir = Some(path.into());
         self

@@ -2,61 +2,58 @@
 
 use super::record::{Hint, RECORD_LEN};
 use crate::sync::lock;
-use crate::sys;
 use moorline_core::{RestartHints, Route};
-use std::fs::File;
-use std::mem;
-use std::sync::Mutex;
+use std::collections::BTreeMap;
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::{Arc, Mutex};
+use std::{io, mem, thread};
 
-/// On a slow disk the others could otherwise keep one worker writing for good. What is left goes with the next flush.
-const ROUNDS_MAX: usize = 4;
+/// The newest record of each slot that is not yet written. So it stays bounded while a disk hangs.
+type Changes = BTreeMap<u32, [u8; RECORD_LEN]>;
 
-/// Gathers changes until a worker flushes them. A busy server changes the same slots and their neighbours
-/// in quick succession, so several changes then share a system call.
+/// Gathers changes for a thread that writes them, since a worker must never wait for a disk (P5).
 ///
 /// The file is not mapped into memory, because then anyone who truncated it would kill the server with SIGBUS.
 pub(crate) struct Recorder {
-    /// Oldest first.
-    changes: Mutex<Vec<(u32, [u8; RECORD_LEN])>>,
-    file: Mutex<File>,
+    changes: Arc<Mutex<Changes>>,
+    /// The thread ends when this is dropped.
+    bell: SyncSender<()>,
 }
 
 impl Recorder {
-    pub(super) fn new(file: File) -> Self {
-        Self { changes: Mutex::default(), file: Mutex::new(file) }
+    /// `write_at` is given bytes and their offset in the file.
+    pub(super) fn start(mut write_at: impl FnMut(&[u8], u64) + Send + 'static) -> io::Result<Self> {
+        let changes = Arc::<Mutex<Changes>>::default();
+        let (bell, rings) = sync_channel(1);
+        let recorder = Self { changes: changes.clone(), bell };
+        thread::Builder::new().name("moorline-hints".into()).spawn(move || {
+            for () in rings {
+                let taken = mem::take(&mut *lock(&changes));
+                write(taken, &mut write_at);
+            }
+        })?;
+        Ok(recorder)
     }
 
     fn change(&self, slot: u32, record: [u8; RECORD_LEN]) {
-        lock(&self.changes).push((slot, record));
+        lock(&self.changes).insert(slot, record);
     }
 
-    /// Writes what has changed, unless another worker is writing. That one then takes these changes too.
+    /// Has what has changed written, and does not wait for that.
     pub fn flush(&self) {
-        let mut changes = lock(&self.changes);
-        let Ok(file) = self.file.try_lock() else { return };
-        for _ in 0..ROUNDS_MAX {
-            if changes.is_empty() {
-                break;
-            }
-            let taken = mem::take(&mut *changes);
-            drop(changes);
-            write(&file, taken);
-            changes = lock(&self.changes);
+        if !lock(&self.changes).is_empty() {
+            // A ring that is still unheard serves as well.
+            self.bell.try_send(()).ok();
         }
-        // Released first, so that whoever adds the next change can also write it.
-        drop(file);
     }
 }
 
-fn write(file: &File, mut changes: Vec<(u32, [u8; RECORD_LEN])>) {
-    changes.reverse();
-    changes.sort_by_key(|&(slot, _)| slot);
-    changes.dedup_by_key(|&mut (slot, _)| slot);
+/// A busy server changes neighbouring slots in quick succession, and they share a system call.
+fn write(changes: Changes, write_at: &mut impl FnMut(&[u8], u64)) {
+    let changes = Vec::from_iter(changes);
     for run in changes.chunk_by(|one, next| one.0 + 1 == next.0) {
         let records: Vec<_> = run.iter().map(|&(_, record)| record).collect();
-        if let Err(error) = sys::write_at(file, records.as_flattened(), u64::from(run[0].0) * RECORD_LEN as u64) {
-            tracing::debug!(%error, "cannot write a restart hint");
-        }
+        write_at(records.as_flattened(), u64::from(run[0].0) * RECORD_LEN as u64);
     }
 }
 
@@ -70,5 +67,39 @@ impl RestartHints for Recorder {
 
     fn forget(&self, slot: u32) {
         self.change(slot, [0; RECORD_LEN]);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::net::SocketAddr;
+    use std::sync::mpsc::channel;
+    use std::time::Duration;
+
+    #[test]
+    fn a_disk_that_hangs_holds_up_no_caller_and_then_gets_each_slots_latest_change() {
+        let ((begun, writes), (release, released)) = (channel(), channel::<()>());
+        let disk = move |bytes: &[u8], offset: u64| {
+            let ids = bytes.as_chunks().0.iter().map(|record| Hint::decode(record).map(|hint| hint.id[0]));
+            begun.send((offset / RECORD_LEN as u64, ids.collect::<Vec<_>>())).unwrap();
+            // If the caller itself were held here, the later changes would come in many writes.
+            released.recv_timeout(Duration::from_secs(5)).ok();
+        };
+        let recorder = Recorder::start(disk).unwrap();
+        let record = |slot, id| {
+            recorder.record(slot, SocketAddr::from(([127, 0, 0, 9], 9)).into(), &[id; 17]);
+            recorder.flush();
+        };
+        record(7, 9);
+        assert_eq!(writes.recv(), Ok((7, vec![Some(9)])));
+
+        for (slot, id) in [(5, 1), (2, 2), (3, 3), (5, 4), (2, 5), (9, 6)] {
+            recorder.forget(slot);
+            record(slot, id);
+        }
+        recorder.forget(9);
+        drop((release, recorder));
+        assert_eq!(Vec::from_iter(writes), [(2, vec![Some(5), Some(3)]), (5, vec![Some(4)]), (9, vec![None])]);
     }
 }

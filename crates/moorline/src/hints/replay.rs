@@ -2,9 +2,9 @@
 
 use super::record::Hint;
 use moorline_core::{Instant, Metric, Micros, Outbox, Partition};
-use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::{fs, thread};
 
 /// A reset is sent for each this much of a worker's spare time. A handshake takes more, but many hints are for
 /// clients that are already back.
@@ -85,9 +85,12 @@ impl Replay {
             (self.next, self.passes, self.due) = (0, self.passes + 1, now + BETWEEN_PASSES);
         }
         if self.passes == PASSES || self.hints.is_empty() {
-            for path in self.files.take().and_then(Arc::into_inner).unwrap_or_default() {
-                fs::remove_file(path).ok();
-            }
+            self.files.take().and_then(Arc::into_inner).into_iter().for_each(delete);
         }
     }
+}
+
+/// On a thread of its own, since a worker must never wait for a disk. Files that stay are only replayed once more.
+fn delete(paths: Vec<PathBuf>) {
+    thread::Builder::new().spawn(|| paths.into_iter().for_each(|path| _ = fs::remove_file(path))).ok();
 }

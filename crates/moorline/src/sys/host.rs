@@ -60,7 +60,7 @@ impl Cpus {
 }
 
 /// Where this user's servers keep their restart hints. On Linux it is in memory, since hints are
-/// useless after a reboot and a write must never wait for a disk.
+/// useless after a reboot.
 pub(crate) fn default_state_dir() -> PathBuf {
     let parent = if cfg!(target_os = "linux") { "/dev/shm".into() } else { std::env::temp_dir() };
     #[cfg(unix)]

@@ -7,5 +7,5 @@ mod rebinding;
 mod restarts;
 mod slow_hooks;
 mod socket_faults;
-mod support;
+pub(crate) mod support;
 mod traffic;

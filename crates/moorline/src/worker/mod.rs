@@ -60,7 +60,7 @@ pub(crate) struct Worker {
     port: Port,
     /// A server's resets for the connections of its predecessor.
     pub replay: Option<Replay>,
-    /// A server's hints for its successor, written before a rest, and with each report of the load.
+    /// A server's hints for its successor, flushed before a rest, and with each report of the load.
     pub recorder: Option<Arc<Recorder>>,
     /// A client's way to a new socket.
     pub rebinder: Option<Rebinder>,
@@ -262,7 +262,7 @@ impl Worker {
         self.replay.take_if(|replay| replay.is_done());
     }
 
-    fn write_hints(&self) {
+    fn flush_hints(&self) {
         if let Some(recorder) = &self.recorder {
             recorder.flush();
         }
@@ -286,7 +286,7 @@ impl Worker {
     }
 
     fn report_load(&mut self) {
-        self.write_hints();
+        self.flush_hints();
         let queue = self.port.inspect_queues(self.partition.metrics());
         let load = self.meter.report(self.now, self.port.traffic, queue);
         self.partition.set_load(load);
@@ -302,7 +302,7 @@ impl Worker {
         let rest = self.rhythm.rest(self.now, self.now - woke, gathered, connections);
         // Hints that are not yet written are lost in a crash, so they wait only while many handshakes make them dear.
         if rest == Rest::Sleep || !self.rhythm.is_mostly_handshakes() {
-            self.write_hints();
+            self.flush_hints();
         }
         match rest {
             Rest::Pause(_) | Rest::Skip if self.help() => {}
