@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 
+from .datagrams import ack_time_max
 from .record import Connection, Events, Lane
 
 Doctoring = Callable[[Lane, Connection], bool]
@@ -145,6 +146,15 @@ def drop_answers(_: Lane, connection: Connection) -> bool:
     for datagram in connection.datagrams.named("in"):
         if any(0 < datagram["t"] - moment < 0.08 for moment in sent):
             connection.datagrams.remove(datagram)
+    return True
+
+
+def delay_answers(lane: Lane, connection: Connection) -> bool:
+    """Whatever arrived in time comes 1 ms too late."""
+    sent, late = [datagram["t"] for datagram in connection.datagrams.named("out")], ack_time_max(lane) + 0.001
+    for datagram in connection.datagrams.named("in"):
+        asked = max((moment for moment in sent if moment < datagram["t"]), default=0)
+        datagram["t"] = max(datagram["t"], asked + late)
     return True
 
 

@@ -45,7 +45,7 @@ CONNECTION_RULES: dict[str, tuple[ConnectionRule, list[Doctoring]]] = {
     "P4 bad handshake": (connections.bad_handshake, [doctor.establish]),
     "P4 good handshake": (connections.good_handshake, [doctor.fail_handshake]),
     "restart admission": (connections.welcome_back, [doctor.delay_handshake]),
-    "P5 prompt ACK": (datagrams.prompt_ack, [doctor.drop_answers]),
+    "P5 prompt ACK": (datagrams.prompt_ack, [doctor.drop_answers, doctor.delay_answers]),
     "P5 progress": (streams.progress, [doctor.stall]),
     "P3 P5 true cause": (
         connections.true_cause,

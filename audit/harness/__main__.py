@@ -2,11 +2,14 @@
 
 import argparse
 import hashlib
+import shutil
 import subprocess
+import tempfile
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
+from .cpus import watch_cpus
 from .notes import Notes, sleep_until
 from .plans import LANES, PLANS, Lane
 from .server import Server
@@ -27,9 +30,8 @@ def port_of(lane: Lane, flags: argparse.Namespace) -> int:
 
 def serve(lane: Lane, flags: argparse.Namespace, clients: Future[None] | None) -> None:
     plan = PLANS[lane.plan]
-    server = Server(
-        flags.record / lane.name, lane.program == "recorder", flags.host, port_of(lane, flags), flags.workers
-    )
+    places = flags.record / lane.name, flags.notes / lane.name
+    server = Server(*places, lane.program == "recorder", flags.host, port_of(lane, flags), flags.workers)
     try:
         server.start()
         for at_s, step in plan.steps:
@@ -46,9 +48,10 @@ def serve(lane: Lane, flags: argparse.Namespace, clients: Future[None] | None) -
 
 def dial(lane: Lane, flags: argparse.Namespace) -> None:
     directory, length_s = flags.record / lane.name, PLANS[lane.plan].length_s
-    notes = Notes(directory / "clients.jsonl")
+    notes = Notes(flags.notes / lane.name / "clients.jsonl")
     server = ["--connect", f"{flags.host}:{port_of(lane, flags)}", "--ca", flags.record / "cert.pem"]
-    recording = ["audit-client", *server, "--pad", flags.record / "pad", "--record", directory / "client.jsonl"]
+    recording = ["audit-client", *server, "--pad", flags.record / "pad"]
+    recording += ["--record", flags.notes / lane.name / "client.jsonl"]
     recording += ["--phones", flags.recorded, "--until", flags.start + length_s]
     recording += ["--recorder"] if lane.program == "recorder" else []
     load = ["moorline", "phones", WORKLOAD, *server, "--expect-outages", "--json", directory / "load.json"]
@@ -63,6 +66,20 @@ def dial(lane: Lane, flags: argparse.Namespace) -> None:
         notes.watch_lag(client)
         notes.add("exit", program="audit-client", code=client.wait())
         notes.add("exit", program="moorline phones", code=background.wait())
+
+
+def play(lanes: list[Lane], flags: argparse.Namespace) -> None:
+    for lane in lanes:
+        (flags.record / lane.name).mkdir()
+        (flags.notes / lane.name).mkdir()
+    watch_cpus([Notes(flags.notes / lane.name / f"cpus-{flags.side}.jsonl") for lane in lanes])
+    with ThreadPoolExecutor(2 * len(lanes)) as pool:
+        jobs = []
+        for lane in lanes:
+            clients = pool.submit(dial, lane, flags) if flags.side != "servers" else None
+            jobs += [clients, pool.submit(serve, lane, flags, clients) if flags.side != "clients" else None]
+        for job in filter(None, jobs):
+            job.result()
 
 
 def main() -> None:
@@ -84,14 +101,14 @@ def main() -> None:
         return prepare(flags.record)
     lanes = [x for x in LANES if (x.name == flags.lane if flags.lane else (x.plan == "quick") == flags.quick)]
     print(f"Playing {', '.join(lane.name for lane in lanes)} for {PLANS[lanes[0].plan].length_s} s", flush=True)
-    with ThreadPoolExecutor(2 * len(lanes)) as pool:
-        jobs = []
-        for lane in lanes:
-            (flags.record / lane.name).mkdir()
-            clients = pool.submit(dial, lane, flags) if flags.side != "servers" else None
-            jobs += [clients, pool.submit(serve, lane, flags, clients) if flags.side != "clients" else None]
-        for job in filter(None, jobs):
-            job.result()
+    # A note's write can wait tens of milliseconds for a disk, and would hold up the very thing that it times.
+    with tempfile.TemporaryDirectory(prefix="moorline-audit-", dir="/dev/shm") as memory:
+        flags.notes = Path(memory)
+        try:
+            play(lanes, flags)
+        finally:
+            for lane_notes in flags.notes.iterdir():
+                shutil.copytree(lane_notes, flags.record / lane_notes.name, dirs_exist_ok=True)
 
 
 main()

@@ -17,9 +17,9 @@ DOWNTIME_S = 1
 class Server:
     process: Process
 
-    def __init__(self, directory: Path, recorder: bool, host: str, port: int, workers: int) -> None:
+    def __init__(self, directory: Path, memory: Path, recorder: bool, host: str, port: int, workers: int) -> None:
         self.directory, self.recorder, self.host, self.port, self.workers = directory, recorder, host, port, workers
-        self.notes = Notes(directory / "faults.jsonl")
+        self.memory, self.notes = memory, Notes(memory / "faults.jsonl")
         self.keyring, self.state, self.backup = directory / "keyring", directory / "state", directory / "old-state"
         self.lives = 0
         self._keys("create")
@@ -27,7 +27,7 @@ class Server:
     def start(self) -> None:
         self.lives += 1
         files = self.directory.parent
-        record = self.directory / f"server-{self.lives}.jsonl"
+        record = self.memory / f"server-{self.lives}.jsonl"
         command = ["audit-server", "--record", record] if self.recorder else ["moorline", "gateway"]
         command += ["--listen", f"{self.host}:{self.port}", "--metrics", f"127.0.0.1:{self.port}", "--id", "7"]
         command += ["--cert", files / "cert.pem", "--key", files / "key.pem", "--secret-file", self.keyring]
