@@ -47,15 +47,11 @@ def fresh_ids(lane: Lane) -> Cases:
             yield require(holder == number, f"connections {holder} and {number} were both given the ID {name}")
 
 
-def ack_time_max(lane: Lane) -> float:
-    return (LIBRARY_ACK_DELAY_S if lane.recorded else GATEWAY_ACK_DELAY_S) + ACK_SLACK_S
-
-
 def prompt_ack(lane: Lane, connection: Connection) -> Cases:
     """A silent phone's first packet under a new ID retires the old one. It is answered within the ACK delay."""
     if lane.lossy or connection.dial["role"] != "Sleeper":
         return
-    allowed = ack_time_max(lane)
+    allowed = (LIBRARY_ACK_DELAY_S if lane.recorded else GATEWAY_ACK_DELAY_S) + ACK_SLACK_S
     over = min(connection.client.when("close"), connection.client.when("end"), lane.lost_at(connection))
     heard = [datagram["t"] for datagram in connection.datagrams.named("in")]
     first_uses = {datagram["id"]: datagram["t"] for datagram in reversed(connection.datagrams.named("out"))}
@@ -63,5 +59,5 @@ def prompt_ack(lane: Lane, connection: Connection) -> Cases:
         due = sent + allowed
         busy = lane.starved(sent - 0.1, due) or lane.overloaded(sent, due)
         if due < over and lane.calm(sent, due) and not busy:
-            waited = lane.running_time(sent, next((moment for moment in heard if moment > sent), math.inf))
+            waited = next((moment for moment in heard if moment > sent), math.inf) - sent
             yield require(waited <= allowed, f"the packet of {sent} was answered after {waited * 1000:.0f} ms")

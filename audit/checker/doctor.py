@@ -2,7 +2,6 @@
 
 from collections.abc import Callable
 
-from .datagrams import ack_time_max
 from .record import Connection, Events, Lane
 
 Doctoring = Callable[[Lane, Connection], bool]
@@ -64,6 +63,12 @@ def deafen(events: Events) -> None:
 
 def forget(name: str) -> Callable[[Events], None]:
     return lambda events: events.remove(events.first(name))
+
+
+def forget_server_outcome(lane: Lane, connection: Connection) -> bool:
+    """A phone's close may never leave, and a kill may then come before the server has any outcome to forget."""
+    outlived = connection.server.when("end") + 1 < lane.killed_at(connection)
+    return outlived and on_every_stream("server", forget("send_end"))(lane, connection)
 
 
 def rewrite(name: str, **fields: object) -> Callable[[Events], None]:
@@ -150,11 +155,11 @@ def drop_answers(_: Lane, connection: Connection) -> bool:
 
 
 def delay_answers(lane: Lane, connection: Connection) -> bool:
-    """Whatever arrived in time comes 1 ms too late."""
-    sent, late = [datagram["t"] for datagram in connection.datagrams.named("out")], ack_time_max(lane) + 0.001
-    for datagram in connection.datagrams.named("in"):
-        asked = max((moment for moment in sent if moment < datagram["t"]), default=0)
-        datagram["t"] = max(datagram["t"], asked + late)
+    """Each answer comes 1 ms after the documented limit, and nothing else arrives sooner."""
+    late = 0.051 if lane.recorded else 0.076
+    sent, answer = connection.datagrams.named("out"), connection.datagrams.first("in")
+    answers = [{**answer, "t": datagram["t"] + late} for datagram in sent]
+    connection.datagrams[:] = sent + [x for x in answers if not any(0 < x["t"] - y["t"] < late - 1e-4 for y in sent)]
     return True
 
 

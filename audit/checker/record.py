@@ -139,7 +139,6 @@ class Lane:
         self.load: Event = json.loads(load.read_text()) if load.exists() else {}
         self.metrics = self.servers.named("metrics")
         self.lags = sorted((e["t"], e["since"]) for e in self.servers.named("behind") + self.clients.named("behind"))
-        self.standstills = [event for path in directory.glob("cpus-*.jsonl") for event in read_events(path)]
         self.faults = self._faults()
         self.stops: list[float] = []
         self.connections: dict[int, Connection] = defaultdict(Connection)
@@ -205,11 +204,6 @@ class Lane:
         """Whether the kernel kept a thread of either end waiting for over 10 ms in that time."""
         nearby = self.lags[bisect_left(self.lags, (since, 0)) : bisect_left(self.lags, (until + 5, 0))]
         return any(began < until for _, began in nearby)
-
-    def running_time(self, since: float, until: float) -> float:
-        """That time, less the longest part of it for which one CPU stood still."""
-        overlaps = (min(until, still["until"]) - max(since, still["since"]) for still in self.standstills)
-        return float(until - since - max([0, *overlaps]))
 
     def overloaded(self, since: float, until: float) -> bool:
         """The kernel says whether a thread was full, since the server's figure for load leaves new handshakes out."""

@@ -32,7 +32,7 @@ CONNECTION_RULES: dict[str, tuple[ConnectionRule, list[Doctoring]]] = {
     ),
     "P1 outcome": (
         streams.outcome,
-        [undisturbed(on_every_stream(side, doctor.forget("send_end"))) for side in ("client", "server")],
+        [undisturbed(on_every_stream("client", doctor.forget("send_end"))), undisturbed(doctor.forget_server_outcome)],
     ),
     "P1 deadline": (streams.deadline, [on_every_stream("client", doctor.delay_reads(0.07))]),
     "P2 true reset": (

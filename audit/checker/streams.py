@@ -146,8 +146,8 @@ def deadline(lane: Lane, connection: Connection) -> Cases:
         for sequence, sent, _, arrived in content.ticks(stream):
             due = sent + DEADLINE_S
             if lane.calm(sent, due) and not lane.starved(sent - 0.1, due):
-                took = lane.running_time(sent, arrived)
-                yield require(took <= DEADLINE_S, f"stream {number}: tick {sequence} took {took * 1000:.0f} ms")
+                late = f"stream {number}: tick {sequence} took {(arrived - sent) * 1000:.0f} ms"
+                yield require(arrived <= due, late)
 
 
 def progress(lane: Lane, connection: Connection) -> Cases:

@@ -3,13 +3,13 @@
 import argparse
 import hashlib
 import shutil
+import signal
 import subprocess
 import tempfile
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
-from .cpus import watch_cpus
 from .notes import Notes, sleep_until
 from .plans import LANES, PLANS, Lane
 from .server import Server
@@ -72,7 +72,6 @@ def play(lanes: list[Lane], flags: argparse.Namespace) -> None:
     for lane in lanes:
         (flags.record / lane.name).mkdir()
         (flags.notes / lane.name).mkdir()
-    watch_cpus([Notes(flags.notes / lane.name / f"cpus-{flags.side}.jsonl") for lane in lanes])
     with ThreadPoolExecutor(2 * len(lanes)) as pool:
         jobs = []
         for lane in lanes:
@@ -101,6 +100,7 @@ def main() -> None:
         return prepare(flags.record)
     lanes = [x for x in LANES if (x.name == flags.lane if flags.lane else (x.plan == "quick") == flags.quick)]
     print(f"Playing {', '.join(lane.name for lane in lanes)} for {PLANS[lanes[0].plan].length_s} s", flush=True)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     # A note's write can wait tens of milliseconds for a disk, and would hold up the very thing that it times.
     with tempfile.TemporaryDirectory(prefix="moorline-audit-", dir="/dev/shm") as memory:
         flags.notes = Path(memory)
