@@ -13,7 +13,11 @@ mod top;
 use clap::{Parser, Subcommand};
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;
+use tracing_appender::non_blocking::NonBlockingBuilder;
 use tracing_subscriber::{filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
+
+/// Past this, log lines are dropped.
+const UNWRITTEN_LINES_MAX: usize = 8192;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -74,9 +78,14 @@ impl Command {
 
 fn main() -> ExitCode {
     let Arguments { command, log } = Arguments::parse();
-    let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).with_ansi(io::stderr().is_terminal());
+    // A worker that logs must not wait for a slow reader (P5).
+    let (stderr, flusher) =
+        NonBlockingBuilder::default().buffered_lines_limit(UNWRITTEN_LINES_MAX).finish(io::stderr());
+    let lines = tracing_subscriber::fmt::layer().with_writer(stderr).with_ansi(io::stderr().is_terminal());
     tracing_subscriber::registry().with(lines).with(log).init();
-    command.run().unwrap_or_else(|error| {
+    let outcome = command.run();
+    drop(flusher);
+    outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE
     })

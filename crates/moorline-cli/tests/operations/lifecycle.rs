@@ -177,3 +177,16 @@ fn a_restarted_gateway_resets_its_old_connections_with_or_without_hints() {
         });
     }
 }
+
+#[test]
+fn a_log_that_nobody_reads_holds_up_no_phone() {
+    let site = Site::new();
+    let gateway = site.gateway("--log debug");
+    let client = site.client();
+    // Each visit logs over 100 bytes, and a pipe holds 64 KiB.
+    block_on(async {
+        for _ in 0..1500 {
+            assert_echoes(&gateway.connect(&client).await).await;
+        }
+    });
+}

@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Output, Stdio};
-use std::sync::mpsc::{Receiver, channel};
+use std::sync::mpsc::{Receiver, sync_channel};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -86,7 +86,8 @@ pub struct Gateway {
 impl Gateway {
     pub fn start(mut command: Command) -> Self {
         let mut child = command.spawn().unwrap();
-        let (lines, log) = channel();
+        // Bounded, so that the pipe fills if a test leaves a long log unread.
+        let (lines, log) = sync_channel(100);
         let stderr = BufReader::new(child.stderr.take().unwrap());
         thread::spawn(move || {
             stderr

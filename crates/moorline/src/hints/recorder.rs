@@ -26,7 +26,7 @@ impl Recorder {
         let changes = Arc::<Mutex<Changes>>::default();
         let (bell, rings) = sync_channel(1);
         let recorder = Self { changes: changes.clone(), bell };
-        thread::Builder::new().name("moorline-hints".into()).spawn(move || {
+        thread::Builder::new().name("restart-hints".into()).spawn(move || {
             for () in rings {
                 let taken = mem::take(&mut *lock(&changes));
                 write(taken, &mut write_at);

@@ -92,5 +92,6 @@ impl Replay {
 
 /// On a thread of its own, since a worker must never wait for a disk. Files that stay are only replayed once more.
 fn delete(paths: Vec<PathBuf>) {
-    thread::Builder::new().spawn(|| paths.into_iter().for_each(|path| _ = fs::remove_file(path))).ok();
+    let delete_all = || paths.into_iter().for_each(|path| _ = fs::remove_file(path));
+    thread::Builder::new().name("old-hints".into()).spawn(delete_all).ok();
 }
