@@ -123,6 +123,25 @@ Each was traced in the record before anything was changed. The corrected checker
 
 The 5 s for a good handshake was left as it is, although it fails when the test network drops a fifth of the packets.
 
+## An ACK after 51 ms
+
+CI failed once at `06dd9cc`: 1 of 3,685 ACKs came after 51 ms, where the rule allows 50. That record was not kept, so its cause is
+inferred. 25 ms twice suggested a timer that a move had lost, and that guess found no support: in 8 runs on a quiet disk the slowest
+of the library's 14,000 ACKs took 28 ms.
+
+Every `write` and `pwrite` was then timed, with `dd` and `sync` running beside the audit. 1 of 8 runs under the heavier load gave the same
+complaint, 51 ms again. Both threads of the recording client had spent 30 ms writing a note, from just before the ACK was due until it was noted.
+So the test was timing its own disk. Notes now stay in `/dev/shm` until the run ends, and the limit is the same. The servers' state
+stays on the disk. 8 runs under that load kept the rule.
+
+- **The same trace showed a fault in the product**: [workers waited for the disk](restart-hints.md#who-writes) too.
+- **An excuse for stopped CPUs was built and removed** (`7d1bda8`). Single virtual CPUs were seen to stand still for up to 12 ms, unnoticed by the
+  kernel's count of waiting. A process napping on each CPU noted that, and the rule subtracted it. The second reading refused it: no
+  such stop had broken a rule, a stop on an unrelated CPU hid planted faults, and on 4 CPUs the naps cost 13% of the judged ACKs.
+- **A doctoring crashed** in about 1 record of 30, on a stream whose server had no outcome before it was killed. The phone's close had
+  never left. In one run the server saw all 250 closes after which quinn sent a datagram, and none of the 10 after which it sent nothing. quinn
+  holds a close back for the congestion window if stream data is waiting.
+
 ## Planted bugs
 
 Five of the simulator's patches were each given one `--quick` run with 96 phones.

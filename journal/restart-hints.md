@@ -63,6 +63,41 @@ Cold, those three writes were 3.5% of a short visit, so changes are now gathered
 Writing only every 50 ms lost the newest hints at a kill, and the last phone then took 9.5 s. So they are written before
 every rest, and wait the 50 ms only while a worker never rests or does little but handshakes.
 
+## Who writes
+
+At first the workers did, and the docs asked for a directory in memory. That advice was no fix: with `--state-dir` on a busy
+disk, a worker spent up to 42 ms in one `pwrite`. It showed in a trace that was made for [a late ACK](audit.md#an-ack-after-51-ms).
+Now a worker only rings a thread, at the same moments as it used to write. Old files are deleted on another.
+
+| 5,000 phones, 2 workers, writes held for 10 s | workers write (`06dd9cc`) | a thread writes (`ae11bcc`) |
+|---|---|---|
+| p99 and longest delay | 9,765 and 11,215 ms | 2.1 and 13.4 ms |
+| Stalled streams, and refused phones | 189 and 165 | 0 and 0 |
+
+After a kill during the hang, about 90% were back in 1.5 s, and the rest had to wait for their keep-alive.
+
+The price, with the referee on 4 workers, old and new in turn. The host was short of CPU in the first two of the four pairs.
+
+| | workers write | a thread writes |
+|---|---|---|
+| µs a message at 50,000 phones | 10.9, 11.6, 9.3, 10.2 | 11.3†, 11.9, 9.9, 10.0 |
+| µs a message at 89,300 | 9.2, 9.7, 8.5, 8.2 | 9.7†, 9.8†, 8.8†, 8.7 |
+| p99 at 89,300, ms | 6.2, 14.0, 4.5, 3.8 | 27†, 12.8†, 4.3†, 4.4 |
+| µs a visit in `handshakes` | 215, 229, 186, 188 | 225, 204, 192, 179 |
+| `restart`: seconds until 99% were back | 9.9†, 8.0†, 5.0, 4.8 | 6.3†, 5.0, 4.7, 5.0 |
+
+† The run was invalid, because the referee lagged.
+
+The new code was dearer in 7 of the 8 `harbor` pairs, by up to 6%, while one build's runs differ by 20%. The kernel's count is sharper:
+at 89,300 the thread woke 714 times a second and took 2.2% of one core, which is 0.6% of the gateway, the writes included. That leaves
+out the workers' side of each wake-up and switch.
+
+Not built: a thread that writes on a timer would wake less, but leave hints stale. Writing in place only on tmpfs would save
+that 0.6%, at the price of a second way to write, which the default settings would never exercise.
+
+The gateway's log had the same fault. With `--log debug` and a pipe that nobody read, handshakes timed out. It now goes through
+`tracing-appender`. qlog traces and the key log are still written by the workers, since they are for a spare gateway.
+
 ## Pacing
 
 The first version sent 16,000 resets a second from each worker, five times what a worker could serve. A

@@ -237,3 +237,5 @@ Seen and left:
 | `P3 decrypt` counts a packet as passed by one that left beside a lost packet (e6d52e3). | Yes. It kept no record of such a packet, and so missed the reordering. | Yes. Over 60 packets must still have passed it, and the arrival time that stands in for the send can only narrow the excuse. |
 | The audit dates a read that follows an echo's send by when the phone sent those bytes (2691f9d). | Yes. The record shows a read 0.9 s after the phone had closed, and the timeout 12.002 s after that close. | Nearly. The limit is the same, and more reads are judged. But an echo's bytes that the path delayed now count from before their arrival, since the record has no better time. |
 | `P5 waste` goes by the sender's own clock and path (80eea1c). | Yes. In seed 52218740 an answer on another path seemed to restart the probe timer. In 52418355 a pause of 178 ms fell between a clock reading and its send. | No, though no resent byte went uncounted. It believed any time that the transport named, so a planted 20 ms of backdating failed 0 seeds in 600 instead of 11. It also skipped a few packets that were in flight. Now the time must lie between the worker's reading and the present, only challenges and responses are skipped, and 11 fail again. |
+| The audit keeps its notes in memory during a run (7d1bda8). | Yes. It [counted its own wait for the disk](audit.md#an-ack-after-51-ms) against the server. | Yes. With 1 delayed ACK in 200 planted 30 ms late, old and new each failed 3 runs of 3. |
+| The audit subtracts the time for which a CPU stood still (7d1bda8). | Not shown. | No, so it was removed. |
