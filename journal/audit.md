@@ -97,6 +97,7 @@ With 8,000 phones a server, `c68162c` kept every rule, and the interfaces droppe
 | `462b9e8` | The same | The same | All rules kept. 251 of 6,414 were refused. |
 | `4f7cde1` | The same | The same | All rules kept. 782 of 6,300 were refused. |
 | `470da7e` | The same | The same | All rules kept. 408 of 6,114 were refused. |
+| `3a0d046` | The same | The same | All rules kept. 203 of 6,151 were refused. |
 
 At `b7ca05e` a thread of the gateway waited for a CPU in 19 of 20 samples, so the run says nothing about a regression.
 
@@ -141,6 +142,41 @@ stays on the disk. 8 runs under that load kept the rule.
 - **A doctoring crashed** in about 1 record of 30, on a stream whose server had no outcome before it was killed. The phone's close had
   never left. In one run the server saw all 250 closes after which quinn sent a datagram, and none of the 10 after which it sent nothing. quinn
   holds a close back for the congestion window if stream data is waiting.
+
+## A phone that stayed silent after a short cut
+
+`audit/run` broke `no hang` at `3a0d046`, in 1 of 20,862 cases, and was not repeated. The run on 8 machines was not made for that commit.
+
+| seconds | the record |
+|---|---|
+| 13.008 | The phone finishes its handshake and sends 12,744 bytes, which fills its window. The server reads 8,129, and a 2 s cut takes all its answers. |
+| 15.02 | The phone gets its first 1-RTT packet, a probe. |
+| 21.00 | An 18 s cut begins. |
+| 25.01 | The server times out. It has heard nothing since 13.009, although the path worked for 6 s. |
+| 27.48 | The phone sends at last, which restarts its idle timer. |
+| 39.49 | It times out, 18.5 s after the long cut began. |
+
+The server repeats an ACK [only for a second](endings.md), so its probes after the cut had none. quinn sends nothing while its window
+is full, neither an ACK nor a keep-alive. It also keeps the back-off of its Handshake probes when it discards those keys, against
+RFC 9002 6.2.2. Nine of them fit into the cut, and 512 times its 1-RTT probe timeout of 28.3 ms is the 14.48 s that it waited. The record decrypts
+nothing, so this is read from the times and both stacks' code.
+
+A proxy that cuts every connection for 2 s at its Finished shows the same, with no second cut. Each row is one run on loopback.
+
+| server | phones with a 12 s timeout that stayed that long | timed out by the server 12 s after the handshake |
+|---|---|---|
+| `470da7e` | 25 | 8 |
+| `3a0d046` | 21 | 4 |
+| `3a0d046`, repeating an ACK for 60 s | 21 | 0 |
+
+So the fault is older than the last two changes. The third row only tests the cause: what such late ACKs do to a phone's round trip was not measured.
+
+The runs before, on one machine:
+
+| where | commit | background phones a server | connections | streams | read | result |
+|---|---|---|---|---|---|---|
+| `audit/run`, on 16 shared cores | `470da7e` | 3,000 | 10,218 | 13,216 | 1,000 MB | All 30 rules kept, with 2,482 deadlines and 1,208 ACKs judged. All 52 doctored records caught. |
+| Peak load, on 16 shared cores | `470da7e` | 36,000 a gateway, 12,000 a recording server | 8,462 | 11,150 | 807 MB | All 30 rules kept, with 1,367 deadlines judged. Busy servers refused 408 of 6,114 good handshakes. |
 
 ## Planted bugs
 

@@ -239,3 +239,6 @@ Seen and left:
 | `P5 waste` goes by the sender's own clock and path (80eea1c). | Yes. In seed 52218740 an answer on another path seemed to restart the probe timer. In 52418355 a pause of 178 ms fell between a clock reading and its send. | No, though no resent byte went uncounted. It believed any time that the transport named, so a planted 20 ms of backdating failed 0 seeds in 600 instead of 11. It also skipped a few packets that were in flight. Now the time must lie between the worker's reading and the present, only challenges and responses are skipped, and 11 fail again. |
 | The audit keeps its notes in memory during a run (7d1bda8). | Yes. It [counted its own wait for the disk](audit.md#an-ack-after-51-ms) against the server. | Yes. With 1 delayed ACK in 200 planted 30 ms late, old and new each failed 3 runs of 3. |
 | The audit subtracts the time for which a CPU stood still (7d1bda8). | Not shown. | No, so it was removed. |
+| The doctoring `delay_answers` puts each answer 1 ms past the documented limit (7ee6596). | Yes. It could leave an answer in time, and so blamed a sound rule on 7 of 364 connections. It also took its limit from the rule, and would have followed a looser one. | Stricter. All 364 are caught. A rule loosened by 2 ms is exposed on 298 of them. |
+| The doctoring `forget_server_outcome` skips a server that was killed first (7ee6596). | Yes. It crashed on 113 of 6,766 connections, which had no outcome to forget. | Yes. Old and new are both caught on the other 6,653, and the rule is unchanged. |
+| The CLI's tests read only 100 lines of a gateway's log ahead (a2c96aa). | No, but it could never fill the pipe. | Yes. No line is dropped and no assertion changed. The new test fills the pipe, but not the queue behind it. |
