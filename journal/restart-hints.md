@@ -96,7 +96,8 @@ Not built: a thread that writes on a timer would wake less, but leave hints stal
 that 0.6%, at the price of a second way to write, which the default settings would never exercise.
 
 The gateway's log had the same fault. With `--log debug` and a pipe that nobody read, handshakes timed out. It now goes through
-`tracing-appender`. qlog traces and the key log are still written by the workers, since they are for a spare gateway.
+`tracing-appender`. The other commands keep writing in place: a queue loses its tail at exit, and that library then complains on standard output,
+which for `connect` is the stream. qlog traces and the key log are still written by the workers, since they are for a spare gateway.
 
 ## Pacing
 

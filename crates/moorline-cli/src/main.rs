@@ -13,7 +13,8 @@ mod top;
 use clap::{Parser, Subcommand};
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;
-use tracing_appender::non_blocking::NonBlockingBuilder;
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
+use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::{filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
 
 /// Past this, log lines are dropped.
@@ -76,11 +77,18 @@ impl Command {
     }
 }
 
+/// A gateway's workers must not wait for a slow reader (P5). The tools wait, and so lose no line.
+fn log_writer(command: &Command) -> (BoxMakeWriter, Option<WorkerGuard>) {
+    if !matches!(command, Command::Gateway(_)) {
+        return (BoxMakeWriter::new(io::stderr), None);
+    }
+    let (queue, flusher) = NonBlockingBuilder::default().buffered_lines_limit(UNWRITTEN_LINES_MAX).finish(io::stderr());
+    (BoxMakeWriter::new(queue), Some(flusher))
+}
+
 fn main() -> ExitCode {
     let Arguments { command, log } = Arguments::parse();
-    // A worker that logs must not wait for a slow reader (P5).
-    let (stderr, flusher) =
-        NonBlockingBuilder::default().buffered_lines_limit(UNWRITTEN_LINES_MAX).finish(io::stderr());
+    let (stderr, flusher) = log_writer(&command);
     let lines = tracing_subscriber::fmt::layer().with_writer(stderr).with_ansi(io::stderr().is_terminal());
     tracing_subscriber::registry().with(lines).with(log).init();
     let outcome = command.run();
