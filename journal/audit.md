@@ -171,6 +171,14 @@ A proxy that cuts every connection for 2 s at its Finished shows the same, with 
 
 So the fault is older than the last two changes. The third row only tests the cause: what such late ACKs do to a phone's round trip was not measured.
 
+**The fix** repeats an ACK of any age, but only until HANDSHAKE_DONE is acknowledged. That is the one time at which a phone's back-off can
+outgrow the outage, since it grows on probes that the server cannot read. It is also when RFC 9002 5.3 lets a client subtract the whole ACK delay.
+Ours did not, and the new test showed its round trip stretched by the ACK, so it does now. In six runs of each behind the proxy, 16 of 125 phones
+were timed out before, and 0 of 98 after.
+
+Two others were not built. Repeating every ACK would stretch the round trip of each phone whose last ACK an outage took, which
+[has cost connections before](endings.md). A lone ACK after an unanswered probe would spare those, but RFC 9000 13.2.1 allows only one for each packet.
+
 The runs before, on one machine:
 
 | where | commit | background phones a server | connections | streams | read | result |

@@ -42,7 +42,7 @@ its socket 64 datagrams at a time, and each ACK of a packet from before the paus
 
 The next audit found a second cause: an ACK was written only once. A phone with a full window whose ACK was lost waited out
 its own backoff, although challenges and probes reached it. Those now repeat the ACK (`99aa7f3`), but only for a second. A later
-one would be a long sample again. The same phone had been given new IDs while it could return none, and outran the server's
+one would be a long sample again ([except straight after a handshake](audit.md#a-phone-that-stayed-silent-after-a-short-cut)). The same phone had been given new IDs while it could return none, and outran the server's
 three. Holding a fourth would cost every phone 48 bytes and buy one move, so the server waits for the path's answer instead.
 
 A phone whose newest packet was dropped at a full socket, or whose window was full, still takes one long sample. The three

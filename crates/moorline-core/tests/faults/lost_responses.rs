@@ -198,3 +198,25 @@ fn probes_repeat_an_ack_for_a_second_and_no_longer() {
     assert!(early.len() >= 4 && early.into_iter().all(has_ack));
     assert!(!late.is_empty() && !late.into_iter().any(has_ack));
 }
+
+/// quinn keeps the back-off of its Handshake probes. With a full window, only an ACK then ends its silence.
+#[test]
+fn probes_repeat_an_ack_of_any_age_to_a_client_that_lacks_handshake_done() {
+    let mut world = World::pair(|_| {});
+    let client = world.dial();
+    world.expect(RTT, |_| client.log().established);
+    let stream = world.upload(&client, 100);
+    let server = world[SERVER].address;
+    world.run_for(RTT / 4);
+    world.set_link(|_| Fate::Lose);
+    world.run_for(1500 * MS);
+    assert!(world[SERVER].accepted().len() == 1 && !client.log().confirmed);
+
+    world.wire.clear();
+    world.set_link(move |datagram| if datagram.to == server { Fate::Lose } else { Fate::Delay(RTT / 2) });
+    world.expect(5 * SECOND, |_| client.log().confirmed);
+    assert!(world.sent_by(SERVER).next().is_some_and(has_ack));
+    assert!(world.stats(&client).rtt.as_micros() < 2 * RTT as u128);
+    world.heal();
+    world.expect_whole(5 * SECOND, &world[SERVER].accepted()[0], stream, 100);
+}

@@ -53,6 +53,10 @@ impl Epilogue {
         self.done == Notice::Acked && self.token_notice == Notice::Acked && self.crypto.is_acknowledged()
     }
 
+    pub fn client_may_lack_done(&self) -> bool {
+        self.done != Notice::Acked
+    }
+
     pub fn has_frames(&self) -> bool {
         self.done == Notice::Unsent || self.token_notice == Notice::Unsent || self.crypto.has_frames()
     }

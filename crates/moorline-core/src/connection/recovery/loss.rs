@@ -77,7 +77,12 @@ impl Connection {
         // A clock that ran backwards gives no sample. The partition makes it stand still instead.
         if let Some(newest) = acked.first().filter(|packet| packet.number == ack.largest && packet.time < now) {
             let claimed = ack.delay.saturating_mul(1 << recovery.peer_ack_delay_exponent);
-            let delay = if level == Level::OneRtt { claimed.min(recovery.ack_frequency.peer_delay()) } else { 0 };
+            let delay = match level {
+                // The peer's limit applies only once the handshake is confirmed (RFC 9002 5.3).
+                Level::OneRtt if self.handshake.is_some() => claimed,
+                Level::OneRtt => claimed.min(recovery.ack_frequency.peer_delay()),
+                _ => 0,
+            };
             recovery.rtt.sample(now - newest.time, delay);
         }
     }

@@ -78,9 +78,9 @@ impl ReceivedPackets {
         self.has_news
     }
 
-    /// The peer takes an ACK's age for a round trip, so an old one would stretch its probe timeout for seconds.
-    pub fn is_worth_repeating(&self, now: Instant) -> bool {
-        now - self.largest_time <= crate::SECOND
+    /// How long ago the largest packet came.
+    pub fn age(&self, now: Instant) -> Micros {
+        now - self.largest_time
     }
 
     pub fn time_since_eliciting(&self, now: Instant) -> Micros {
@@ -127,7 +127,7 @@ impl ReceivedPackets {
 
     /// Writes an ACK frame. Returns one more than its largest number, or 0 if it wrote none.
     pub fn write(&mut self, now: Instant, writer: &mut Writer<'_>) -> u64 {
-        let delay = (now - self.largest_time) >> ACK_DELAY_EXPONENT;
+        let delay = self.age(now) >> ACK_DELAY_EXPONENT;
         if self.ranges.is_empty()
             || !wire::write_ack(writer, self.ranges.iter().rev(), delay, self.ecn.as_deref().copied())
         {

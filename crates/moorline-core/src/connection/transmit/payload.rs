@@ -5,8 +5,16 @@ use crate::connection::next::{CLOSE_PACKET_SIZE, Plan};
 use crate::connection::recovery::{FrameSink, SentFrame};
 use crate::connection::{Connection, Context};
 use crate::wire::{Frame, Level};
+use crate::{Instant, SECOND};
 
 impl Connection {
+    /// The peer takes an ACK's age for a round trip, so an old one would stretch its probe timeout for seconds.
+    /// A client that is not yet confirmed may discount that age (RFC 9002 5.3), and may need the ACK most:
+    /// its back-off grows on Handshake probes that we can no longer read.
+    fn is_ack_worth_repeating(&self, now: Instant) -> bool {
+        self.space.received.age(now) <= SECOND || self.epilogue.as_ref().is_some_and(|it| it.client_may_lack_done())
+    }
+
     /// Returns one more than the largest packet number that it acknowledged, or 0.
     pub(super) fn write_frames(&mut self, cx: &mut Context, level: Level, plan: Plan, sink: &mut FrameSink<'_>) -> u64 {
         let Some(space) = self.space(level) else { return 0 };
@@ -17,7 +25,7 @@ impl Connection {
         };
         // The last ACK may have been lost too, and some peers say nothing while their window is full.
         let is_in_doubt = is_probe || self.path.budget() != u64::MAX || matches!(plan, Plan::Path(_));
-        let repeats_ack = is_in_doubt && level == Level::OneRtt && space.received.is_worth_repeating(cx.now);
+        let repeats_ack = is_in_doubt && level == Level::OneRtt && self.is_ack_worth_repeating(cx.now);
         let has_ack = space.received.has_news() || repeats_ack;
         let ack_is_due = space.received.deadline <= cx.now || (eliciting && has_ack);
         let with_ack = match plan {
