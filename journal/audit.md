@@ -43,17 +43,17 @@ The audit has another stack for its phones, and a checker that only reads files.
 `good handshake` was broken 1, 4 and 2 times in three early runs. Each later commit had one run, with the same load and
 network settings. The rules were tightened before `a25643b`.
 
-| | `c68162c` | `d8cef82` | `a25643b` | `b644def` | `462b9e8` | `4f7cde1` | `470da7e` |
-|---|---|---|---|---|---|---|---|
-| Connections, streams and MB read | 10,872, 13,156, 455 | 11,505, 14,006, 516 | 11,721, 14,132, 519 | 11,784, 14,144, 509 | 10,698, 12,725, 416 | 10,045, 12,078, 384 | 12,143, 14,727, 561 |
-| Wrong bytes | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
-| `good handshake` | 0 | 0 | 0 of 7,571 | 0 of 7,613 | **2 of 6,790**, at 5.1 and 5.3 s | 0 of 6,375 | 0 of 7,857 |
-| `restart admission` | **1 of 462** | 0 of 435 | 0 of 494 | 0 of 478 | 0 of 427 | 0 of 437 | 0 of 439 |
-| `true cause` | **3** timeouts after a pause and a cut | **1** close in a drain | 0 | 0 | **1** timeout after a pause and a cut | 0 | 0 |
-| `no hang` | **1** of those phones, after 17.0 s | **1** server, after 18.0 s | 0 | 0 | 0 | 0 | 0 |
-| `progress` | **1** of those phones | 0 | **1** phone, after a pause | 0 | 0 | 0 | 0 |
-| `drain` | 0 of 554 | **1 of 536**, the same close | 0 of 550 | 0 of 532 | 0 of 570 | 0 of 566 | 0 of 538 |
-| Most that a server's interface dropped in a second | 35% | 37% | 55% | 28% | 30% | 36% | 19% |
+| | `c68162c` | `d8cef82` | `a25643b` | `b644def` | `462b9e8` | `4f7cde1` | `470da7e` | `2753e05` |
+|---|---|---|---|---|---|---|---|---|
+| Connections, streams and MB read | 10,872, 13,156, 455 | 11,505, 14,006, 516 | 11,721, 14,132, 519 | 11,784, 14,144, 509 | 10,698, 12,725, 416 | 10,045, 12,078, 384 | 12,143, 14,727, 561 | 10,798, 12,821, 416 |
+| Wrong bytes | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| `good handshake` | 0 | 0 | 0 of 7,571 | 0 of 7,613 | **2 of 6,790**, at 5.1 and 5.3 s | 0 of 6,375 | 0 of 7,857 | 0 of 6,968 |
+| `restart admission` | **1 of 462** | 0 of 435 | 0 of 494 | 0 of 478 | 0 of 427 | 0 of 437 | 0 of 439 | 0 of 445 |
+| `true cause` | **3** timeouts after a pause and a cut | **1** close in a drain | 0 | 0 | **1** timeout after a pause and a cut | 0 | 0 | 0 |
+| `no hang` | **1** of those phones, after 17.0 s | **1** server, after 18.0 s | 0 | 0 | 0 | 0 | 0 | 0 |
+| `progress` | **1** of those phones | 0 | **1** phone, after a pause | 0 | 0 | 0 | 0 | 0 |
+| `drain` | 0 of 554 | **1 of 536**, the same close | 0 of 550 | 0 of 532 | 0 of 570 | 0 of 566 | 0 of 538 | 0 of 558 |
+| Most that a server's interface dropped in a second | 35% | 37% | 55% | 28% | 30% | 36% | 19% | 33% |
 
 - **A first flight got only four chances**, at 0, 1, 3 and 7 s, and one handshake never finished. With 30% of the gateway's
   datagrams dropped on loopback, 3,672, 1,422, 334 and 111 handshakes ended near those times, and 51 never did. `d8cef82`
@@ -98,6 +98,7 @@ With 8,000 phones a server, `c68162c` kept every rule, and the interfaces droppe
 | `4f7cde1` | The same | The same | All rules kept. 782 of 6,300 were refused. |
 | `470da7e` | The same | The same | All rules kept. 408 of 6,114 were refused. |
 | `3a0d046` | The same | The same | All rules kept. 203 of 6,151 were refused. |
+| `2753e05` | The same | The same | All rules kept. 260 of 6,136 were refused. |
 
 At `b7ca05e` a thread of the gateway waited for a CPU in 19 of 20 samples, so the run says nothing about a regression.
 
@@ -179,10 +180,45 @@ were timed out before, and 0 of 98 after.
 Two others were not built. Repeating every ACK would stretch the round trip of each phone whose last ACK an outage took, which
 [has cost connections before](endings.md). A lone ACK after an unanswered probe would spare those, but RFC 9000 13.2.1 allows only one for each packet.
 
-The runs before, on one machine:
+### What the fix leaves, at `2753e05`
+
+A proxy found each phone's Finished by its packet header, and cut that phone for 1, 2, 3 or 4 s. Each setting had one run with 96 phones at a time.
+Phones that closed during the cut are left out. The last column is the time from the cut's end to a stream's next read or outcome, for the phones that had one.
+
+| the cut | round trip | phones | lost | median and slowest |
+|---|---|---|---|---|
+| Both ways, from 4 ms after the Finished, at `3a0d046` (2 and 4 s) | loopback | 227 | **15** | 0.9 and 7.4 s |
+| The same, with the fix | loopback | 510 | 0 | 0.7 and 3.9 s |
+| The same (2 and 4 s) | 40 ms | 242 | 0 | 0.2 and 4.2 s |
+| The Finished and one more datagram arrive | loopback | 509 | 0 | 0.8 and 2.0 s |
+| Only towards the phone | loopback | 506 | 0 | 0.6 and 2.0 s |
+| Only towards the server, after the Finished | loopback | 520 | 0 | 0.5 and 5.3 s |
+| Only the Finished arrives | loopback | 485 | **27** | 0.7 and 7.8 s |
+| The same (2 and 4 s) | 40 ms | 232 | **1** | 1.7 and 14.4 s |
+| The Finished is cut too | loopback | 494 | **19** | 0.8 and 13.5 s |
+| The same (1 and 2 s) | 40 ms | 263 | 0 | 1.1 and 4.7 s |
+| The same (3 and 4 s) | 40 ms | 213 | **41** | 2.8 and 10.2 s |
+| As the second row for 4 s, and for 1 s more 2.5 s later | loopback | 111 | **5** | 1.5 and 3.6 s |
+
+The causes are read from sizes, times and code, since the proxy decrypts nothing.
+
+- **With no 1-RTT packet, there is no ACK to repeat.** quinn's Finished had none beside it in 241 of 241 handshakes, and some of its later
+  probes have none either. HANDSHAKE_DONE then ends its Handshake probes and leaves their back-off. `3a0d046` lost 4 of 117 and 3 of 127 in the same two ways.
+- **A late Finished is also the server's first round trip.** After one of 2.5 s, its first probe came 7.6 s later, and it timed out after 22.8 s, not 12.
+- **Only probes repeat the ACK, and each new packet puts the probe off.** A server that ticked every 200 ms sent only ticks from the cut's end until it timed out.
+  The phone got them, but had a full window and no HANDSHAKE_DONE. `3a0d046` lost 4 such phones in the same run.
+- **The 41 were never established at the server**, and 40 of them had no data to send. quinn's probes took turns between the Finished and a 1-RTT packet.
+
+The first proxy also shows flows that stay silent, or speak again after many seconds. In six runs, 710 were phones that had closed during the cut, 30 had sent no
+1-RTT datagram, as after a bad handshake, and 11 were closed phones whose port a new one took. None was a phone that stayed.
+
+The runs before:
 
 | where | commit | background phones a server | connections | streams | read | result |
 |---|---|---|---|---|---|---|
+| `audit/run`, on 16 shared cores | `3a0d046` | 3,000 | 10,110 | 13,092 | 970 MB | **`no hang` was broken by one phone**. The other 29 rules were kept, with 2,151 deadlines and 940 ACKs judged. All 53 doctored records caught. |
+| Peak load, on 16 shared cores | `3a0d046` | 36,000 a gateway, 12,000 a recording server | 8,839 | 11,583 | 825 MB | All 30 rules kept, with 1,407 deadlines judged. Busy servers refused 203 of 6,151 good handshakes. |
+| 8 machines | `470da7e` | 20,000 | 12,143 | 14,727 | 561 MB | All 28 rules kept that a lossy path allows. Of 7,857 good handshakes, 30 took over 0.9 s, and the slowest 1.1 s. |
 | `audit/run`, on 16 shared cores | `470da7e` | 3,000 | 10,218 | 13,216 | 1,000 MB | All 30 rules kept, with 2,482 deadlines and 1,208 ACKs judged. All 52 doctored records caught. |
 | Peak load, on 16 shared cores | `470da7e` | 36,000 a gateway, 12,000 a recording server | 8,462 | 11,150 | 807 MB | All 30 rules kept, with 1,367 deadlines judged. Busy servers refused 408 of 6,114 good handshakes. |
 
