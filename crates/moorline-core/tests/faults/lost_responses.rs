@@ -220,3 +220,23 @@ fn probes_repeat_an_ack_of_any_age_to_a_client_that_lacks_handshake_done() {
     world.heal();
     world.expect_whole(5 * SECOND, &world[SERVER].accepted()[0], stream, 100);
 }
+
+/// Each new packet puts the probe off, so a steady sender might never repeat the ACK.
+#[test]
+fn every_packet_repeats_the_ack_while_handshake_done_is_unacknowledged() {
+    let mut world = World::pair(|_| {});
+    let client = world.dial();
+    world.expect(RTT, |_| client.log().established);
+    world.upload(&client, 100);
+    world.run_for(RTT / 4);
+    world.set_link(|_| Fate::Lose);
+    world.run_for(1500 * MS);
+
+    world.wire.clear();
+    let server = world[SERVER].accepted().remove(0);
+    for _ in 0..3 {
+        world.turn(&server, |turn| turn.ping());
+        world.run_for(MS);
+    }
+    assert!(world.sent_by(SERVER).count() >= 3 && world.sent_by(SERVER).all(has_ack));
+}

@@ -8,11 +8,15 @@ use crate::wire::{Frame, Level};
 use crate::{Instant, SECOND};
 
 impl Connection {
-    /// The peer takes an ACK's age for a round trip, so an old one would stretch its probe timeout for seconds.
-    /// A client that is not yet confirmed may discount that age (RFC 9002 5.3), and may need the ACK most:
-    /// its back-off grows on Handshake probes that we can no longer read.
-    fn is_ack_worth_repeating(&self, now: Instant) -> bool {
-        self.space.received.age(now) <= SECOND || self.epilogue.as_ref().is_some_and(|it| it.client_may_lack_done())
+    /// The last ACK may have been lost too, and some peers say nothing while their window is full.
+    fn repeats_ack(&self, now: Instant, plan: Plan, is_probe: bool) -> bool {
+        // An unconfirmed client's back-off may have grown for seconds, on Handshake probes that we cannot read.
+        if self.epilogue.as_ref().is_some_and(|epilogue| epilogue.client_may_lack_done()) {
+            return true;
+        }
+        let is_in_doubt = is_probe || self.path.budget() != u64::MAX || matches!(plan, Plan::Path(_));
+        // The peer takes an ACK's age for a round trip, so an old one would stretch its probe timeout for seconds.
+        is_in_doubt && self.space.received.age(now) <= SECOND
     }
 
     /// Returns one more than the largest packet number that it acknowledged, or 0.
@@ -23,10 +27,7 @@ impl Connection {
             Plan::Frames { window } => is_probe || (window && self.has_frames(level)),
             _ => false,
         };
-        // The last ACK may have been lost too, and some peers say nothing while their window is full.
-        let is_in_doubt = is_probe || self.path.budget() != u64::MAX || matches!(plan, Plan::Path(_));
-        let repeats_ack = is_in_doubt && level == Level::OneRtt && self.is_ack_worth_repeating(cx.now);
-        let has_ack = space.received.has_news() || repeats_ack;
+        let has_ack = space.received.has_news() || (level == Level::OneRtt && self.repeats_ack(cx.now, plan, is_probe));
         let ack_is_due = space.received.deadline <= cx.now || (eliciting && has_ack);
         let with_ack = match plan {
             Plan::Path(packet) => self.write_path_frames(cx, packet, sink) && has_ack,
