@@ -209,6 +209,24 @@ The causes are read from sizes, times and code, since the proxy decrypts nothing
   The phone got them, but had a full window and no HANDSHAKE_DONE. `3a0d046` lost 4 such phones in the same run.
 - **The 41 were never established at the server**, and 40 of them had no data to send. quinn's probes took turns between the Finished and a 1-RTT packet.
 
+Two of these were then fixed. The same proxy, with old and new side by side:
+
+| the cut | server | phones | lost |
+|---|---|---|---|
+| 4 s, and 1 s more | `2753e05` | 345 | 11 |
+| | Every packet repeats the ACK until HANDSHAKE_DONE is acknowledged | 342 | 0 |
+| The Finished too, for 2 to 4 s, with a round trip of 40 or 100 ms | The same | 430 | 31 |
+| | A bare Handshake ACK that follows a gap is answered with an ACK and a PING | 434 | 24 |
+| | And a 1-RTT packet with the server's ID proves the address (later runs) | 908 | 0 |
+
+We had blamed quinn's back-off alone, and the first remedy hardly helped. The packet sizes showed why. The server probed at 1 and 3 s and never at 7 s:
+it had used up its amplification limit, and quinn's two small 1-RTT probes did not pay for a padded Initial. Both remedies were kept, since the
+first turns quinn's ACK of that probe into a new Finished. We feared that a Finished declared lost would be stuck behind quinn's full window.
+Cuts of 0.9 and 2.8 s at three round trips lost no phone, and after 0.9 s at 40 ms the median wait fell from 1.8 to 0.2 s.
+
+The case with no 1-RTT packet to acknowledge was left. Only a Handshake ACK would help, and repeating that needs keys that RFC 9001 4.9.2 has us drop.
+quinn's own server drops them at the same moment. It mostly strikes on loopback, where the Handshake probe timeout is a tenth of the other.
+
 The first proxy also shows flows that stay silent, or speak again after many seconds. In six runs, 710 were phones that had closed during the cut, 30 had sent no
 1-RTT datagram, as after a bad handshake, and 11 were closed phones whose port a new one took. None was a phone that stayed.
 

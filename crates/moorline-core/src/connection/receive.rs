@@ -159,6 +159,12 @@ impl Connection {
                 _ if level == Level::Initial || matches!(self.phase, Phase::Ended(_)) => return Ok(None),
                 _ => {
                     handshake.keep_for_later(packet, arrival.route, arrival.ecn);
+                    // Only a client that got our flight knows this ID (RFC 9000 8.1). If its Finished is lost,
+                    // our probes may have used up the amplification limit.
+                    let has_our_id = level == Level::OneRtt && packet[1..].starts_with(&handshake.local_id);
+                    if self.side == Side::Server && has_our_id {
+                        self.path.set_validated();
+                    }
                     return Ok(None);
                 }
             },
@@ -188,7 +194,7 @@ impl Connection {
         if received.is_duplicate(number) {
             return Ok(true);
         }
-        let is_newest = number >= received.expected();
+        let (is_newest, follows_gap) = (number >= received.expected(), number > received.expected());
         if opened.reserved_bits_set {
             return Err(Code::PROTOCOL_VIOLATION.because("reserved header bits were set"));
         }
@@ -216,6 +222,9 @@ impl Connection {
         }
         if level == Level::Initial && content.ack_eliciting && !self.has_ended() {
             self.repeat_first_flight(cx.now);
+        }
+        if level == Level::Handshake && follows_gap && !content.ack_eliciting && !self.has_ended() {
+            self.report_missing_finished(cx.now);
         }
         if level == Level::OneRtt && is_newest && content.non_probing && !self.has_ended() {
             self.on_newest_packet(cx, packet, origin, id);

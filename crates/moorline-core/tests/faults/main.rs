@@ -17,6 +17,7 @@ mod early_writes;
 mod handshakes;
 mod ids;
 mod key_updates;
+mod lost_finished;
 mod lost_peers;
 mod lost_responses;
 mod migration;

@@ -230,7 +230,7 @@ fn a_raised_stream_limit_admits_exactly_that_many_and_is_reported_blocked_again(
 }
 
 /// A pair whose server's first flight is over three times the client's.
-fn with_long_certificate() -> World {
+pub fn with_long_certificate() -> World {
     let mut world = World::new();
     world.credentials = Credentials::new(300);
     world.with_pair(|_| {})

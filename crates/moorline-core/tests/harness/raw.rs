@@ -23,6 +23,8 @@ pub struct RawSetup {
     pub parameters: TransportParameters,
     /// The length of its own IDs.
     pub id_len: usize,
+    /// The length of the ID that a client chooses for the server.
+    pub original_id_len: usize,
     /// What a client's first Initial carries.
     pub token: Vec<u8>,
     /// What its Initials are padded to.
@@ -43,7 +45,14 @@ impl Default for RawSetup {
             active_connection_id_limit: 8,
             ..TransportParameters::default()
         };
-        Self { parameters, id_len: 8, token: Vec::new(), initial_size: DATAGRAM_SIZE_MIN, deaf: false }
+        Self {
+            parameters,
+            id_len: 8,
+            original_id_len: 12,
+            token: Vec::new(),
+            initial_size: DATAGRAM_SIZE_MIN,
+            deaf: false,
+        }
     }
 }
 
@@ -115,7 +124,8 @@ impl RawPeer {
 
     pub(super) fn client(address: SocketAddr, server: SocketAddr, setup: RawSetup, tls: &ClientTls) -> Self {
         let mut peer = Self::new(Side::Client, address, server, setup);
-        peer.aim_initials_at(ConnectionId::new(format!("{:0>12}", address.ip().to_string()).as_bytes()).unwrap());
+        let original_id = format!("{:0>1$}", address.ip().to_string(), peer.setup.original_id_len);
+        peer.aim_initials_at(ConnectionId::new(original_id.as_bytes()).unwrap());
         peer.session = Some(Session::client(tls, NAME, peer.parameters()).unwrap());
         peer.advance_tls(Level::Initial, &[]);
         peer

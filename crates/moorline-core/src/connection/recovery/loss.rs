@@ -324,6 +324,18 @@ impl Connection {
         }
     }
 
+    /// A client whose bare ACK follows a gap has probably lost its Finished, and may have backed off beyond our
+    /// deadline. An ACK shows it the gap, and needs a PING beside it (RFC 9000 13.2.1).
+    pub(in crate::connection) fn report_missing_finished(&mut self, now: Instant) {
+        if self.side == Side::Server
+            && !self.established
+            && let Some(handshake) = self.handshake.as_mut().filter(|it| it.early_repeats < EARLY_REPEATS_MAX)
+        {
+            handshake.early_repeats += 1;
+            self.probe(now, Level::Handshake, 1);
+        }
+    }
+
     /// Asks the peer for an answer between probe timeouts, and leaves their backoff alone. Only a timeout's own
     /// probes may pass the window (RFC 9002 7), so these take the place of packets that one has found overdue,
     /// which may count as lost (6.2.4).

@@ -1,0 +1,51 @@
+//! An outage that takes a client's Finished. Its own probes may then be too rare to meet the server's deadline.
+
+use crate::harness::*;
+use crate::wakeups::with_long_certificate;
+
+/// The bytes that a client draws with one Initial and then one short packet. The server's long certificate
+/// leaves it waiting at the amplification limit. The packet is addressed to the server's ID, or the client's choice.
+fn bytes_drawn(uses_servers_id: bool) -> usize {
+    let mut world = with_long_certificate();
+    let (server, raw) =
+        (world[SERVER].address, world.add_raw_client(world[SERVER].address, |setup| setup.original_id_len = 17));
+    let (client, chosen) = (world[raw].address, world[raw].destination);
+    world.run_for(RTT * 3 / 4);
+    world.lose(move |datagram| datagram.to == server);
+    world.run_for(RTT);
+    let id = if uses_servers_id { world[raw].destination } else { chosen };
+    // Under the client's choice, a short packet reaches the connection only behind an Initial.
+    let initial = [&[0xc0, 0, 0, 0, 1, 17], &id[..], &[8], &world[raw].id(0)[..], &[0, 20], &[0; 20]].concat();
+    let mut bytes = [&initial, &[0x40][..], &id[..]].concat();
+    bytes.resize(1200, 0);
+    world.deliver(Datagram::new(client, server, bytes));
+    world.run_for(5 * SECOND);
+    world.bytes_sent_to(client)
+}
+
+/// RFC 9000 8.1.
+#[test]
+fn only_a_packet_with_the_servers_own_id_lifts_the_amplification_limit() {
+    assert!((6000..=7200).contains(&bytes_drawn(false)));
+    assert!(bytes_drawn(true) > 7200);
+}
+
+#[test]
+fn a_bare_ack_after_a_gap_is_answered_so_that_the_client_sees_its_loss() {
+    let mut world = World::pair(|_| {});
+    let (server, raw) = (world[SERVER].address, world.add_raw_client(world[SERVER].address, |_| {}));
+    world.lose(move |datagram| datagram.to == server && datagram.has_level(Level::Handshake));
+    world.run_for(2 * RTT);
+    world.heal();
+    let mut answers = 0;
+    for _ in 0..8 {
+        world.wire.clear();
+        world[raw].seal(Level::Handshake, &[0; 4]);
+        world[raw].acknowledge(Level::Handshake);
+        world.run_for(RTT / 2);
+        let is_answer = |it: &&Datagram| it.has(|f| matches!(f, Frame::Ack(_))) && it.has(|f| f == Frame::Ping);
+        answers += world.sent_by(SERVER).filter(is_answer).count();
+    }
+    assert!(world[SERVER].accepted().is_empty());
+    assert_eq!(answers, 4, "a client that only leaves gaps draws no endless exchange");
+}
