@@ -99,6 +99,7 @@ With 8,000 phones a server, `c68162c` kept every rule, and the interfaces droppe
 | `470da7e` | The same | The same | All rules kept. 408 of 6,114 were refused. |
 | `3a0d046` | The same | The same | All rules kept. 203 of 6,151 were refused. |
 | `2753e05` | The same | The same | All rules kept. 260 of 6,136 were refused. |
+| `552c0cb` | The same, with one compiler | The same | All rules kept. 525 of 6,117 were refused. |
 
 At `b7ca05e` a thread of the gateway waited for a CPU in 19 of 20 samples, so the run says nothing about a regression.
 
@@ -234,11 +235,69 @@ The runs before:
 
 | where | commit | background phones a server | connections | streams | read | result |
 |---|---|---|---|---|---|---|
+| `audit/run`, on 16 shared cores | `2753e05` | 3,000 | 10,103 | 13,102 | 993 MB | All 30 rules kept, with 2,038 deadlines and 948 ACKs judged. All 53 doctored records caught. |
+| Peak load, on 16 shared cores | `2753e05` | 36,000 a gateway, 12,000 a recording server | 8,730 | 11,468 | 797 MB | All 30 rules kept, with 1,180 deadlines judged. Busy servers refused 260 of 6,136 good handshakes. |
+| 8 machines | `2753e05` | 20,000 | 10,798 | 12,821 | 416 MB | All 28 rules kept that a lossy path allows. Of 6,968 good handshakes, 166 took over 0.9 s, and the slowest 3.1 s. |
 | `audit/run`, on 16 shared cores | `3a0d046` | 3,000 | 10,110 | 13,092 | 970 MB | **`no hang` was broken by one phone**. The other 29 rules were kept, with 2,151 deadlines and 940 ACKs judged. All 53 doctored records caught. |
 | Peak load, on 16 shared cores | `3a0d046` | 36,000 a gateway, 12,000 a recording server | 8,839 | 11,583 | 825 MB | All 30 rules kept, with 1,407 deadlines judged. Busy servers refused 203 of 6,151 good handshakes. |
 | 8 machines | `470da7e` | 20,000 | 12,143 | 14,727 | 561 MB | All 28 rules kept that a lossy path allows. Of 7,857 good handshakes, 30 took over 0.9 s, and the slowest 1.1 s. |
 | `audit/run`, on 16 shared cores | `470da7e` | 3,000 | 10,218 | 13,216 | 1,000 MB | All 30 rules kept, with 2,482 deadlines and 1,208 ACKs judged. All 52 doctored records caught. |
 | Peak load, on 16 shared cores | `470da7e` | 36,000 a gateway, 12,000 a recording server | 8,462 | 11,150 | 807 MB | All 30 rules kept, with 1,367 deadlines judged. Busy servers refused 408 of 6,114 good handshakes. |
+
+## The lost Finished, checked at `552c0cb`
+
+The same proxy, with cuts of 1 to 4 s unless the row says otherwise.
+
+| the cut | round trip | lost at `2753e05` | lost at `552c0cb` | median and slowest |
+|---|---|---|---|---|
+| Both ways, from 4 ms after the Finished | loopback | 0 of 510 | 0 of 520 | 0.4 and 2.1 s |
+| The same (2 and 4 s) | 40 ms | 0 of 242 | 0 of 249 | 0.1 and 2.1 s |
+| The Finished and one more datagram arrive | loopback | 0 of 509 | 0 of 500 | 0.7 and 2.1 s |
+| Only towards the phone | loopback | 0 of 506 | 0 of 501 | 0.6 and 2.0 s |
+| Only towards the server | loopback | 0 of 520 | **1** of 518 | 0.5 and 4.1 s |
+| The same (2 and 4 s), old and new side by side | loopback | 0 of 219 | 0 of 224 | slowest 7.6 s |
+| Only the Finished arrives | loopback | **27** of 485 | **43** of 476 | 0.8 and 7.5 s |
+| The same, old and new side by side | loopback | **9** of 482 | **8** of 471 | slowest 16.1 s |
+| The same (2 and 4 s) | 40 ms | **1** of 232 | **1** of 238 | 1.7 and 14.9 s |
+| The Finished is cut too | loopback | **19** of 494 | **15** of 498 | 0.8 and 13.5 s |
+| The same (1 and 2 s) | 40 ms | 0 of 263 | 0 of 264 | 1.1 and 4.6 s |
+| The same (3 and 4 s) | 40 ms, and now 100 ms too | **41** of 213 | 0 of 333 | 1.8 and 9.4 s |
+| 4 s, and 1 s more | loopback | **5** of 111 | 0 of 351 | 1.3 and 2.0 s |
+
+So both cures hold. Losses with only the Finished let through vary fivefold between runs, and not between the two servers.
+
+- **The repeated ACK can crowd out an unreliable datagram for ever.** The largest one leaves 3 bytes beside a 20-byte ID and 6 beside ours.
+  The packet then holds only the ACK, which no window counts, and the next is planned at once. In a scripted test the server sent 8.4 million
+  in one instant, and closed when its keys wore out. That took a 300 ms cut with our client, and no loss with 20-byte IDs. `37503a6` passes both tests.
+- **No way was found to prove an address without hearing from the server there.** Its ID has 72 random bits and goes only to that address.
+  A handshake listens to no other, forwarding keeps the sender's address, and a Retry has an ID of its own. This was read from the code.
+- **The phone that was lost to a cut towards the server** sent from three new ports, under new IDs, and heard nothing at any. The server went on
+  sending to the first. The phone's first 1-RTT packets, which would carry its spare IDs, were all in the cut.
+
+Two of the three records broke rules, and neither run was repeated.
+
+- **`audit/run`: an ACK after 53 ms.** It was due after 25. The recording client, which made about 1,800 notes a second, made none from 26 to 52 ms, and had
+  gaps of 22 and 26 ms on either side. Its server made none from 31 to 53 ms, and another lane's client none from 18 to 47 ms. The kernel counted no
+  wait for a CPU. That fits stopped virtual CPUs, but the record does not show when the ACK left.
+- **8 machines: 13 phones, all of `gateway-restarts`**, between 10 and 35 s. `good handshake` was broken 3 times in 6,483, `restart admission` 5 in 342, `progress` 4 times,
+  and `owed reset` once in 736. The interfaces' counters show a loss between the two machines that began before the first fault. Why it began and ended is not known.
+  The gateway sent no more than in the run before, and the recording server's lane lost 6 to 15% in the same spans. No single datagram can be traced.
+
+| seconds | datagrams a second from the gateway | dropped at its interface | lost in all | the same three at `2753e05` |
+|---|---|---|---|---|
+| 4 to 9 | 106,000 | 5% | 33% | 150,000, 27%, 27% |
+| 11 to 20 | 111,000 | 3% | 30% | 154,000, 11%, 12% |
+| 22 to 33 | 99,000 | 1% | 44% | 147,000, 4%, 6% |
+| 36 to 45 | 138,000 | 5% | 9% | 154,000, 9%, 10% |
+
+These rows left the manual:
+
+| rule | seen at | what happened |
+|---|---|---|
+| `true cause`, `progress` | `2753e05`, behind a proxy | **A cut of 1 to 4 s that takes all of a phone's first data can cost its connection.** With only the Finished let through, 28 of 717 phones were lost, and 12 others stalled for 5 to 14 s. With the Finished cut too, 19 of 494 were lost on loopback. The server has nothing to acknowledge, and quinn stays silent while its window is full. Where some data had reached the server, or only one direction was cut, none of 2,287 was lost, and one stalled for 5.3 s. |
+| `true cause` | `2753e05`, behind a proxy | **41 of 213 phones were reset** after a cut of 3 or 4 s took their Finished, with a 40 ms round trip. In the two that were traced, quinn next repeated it after 12 s, and a server gives a handshake 10 s. Cuts of 1 or 2 s cost none of 263. |
+| `true cause` | `2753e05`, behind a proxy | **5 of 111 phones were lost to two cuts**, of 4 s just after the handshake and of 1 s soon after. The server's ticks kept putting off its probe, so it repeated neither HANDSHAKE_DONE nor its ACK. |
+| `good handshake` | `462b9e8`, 8 machines | **2 of 6,790 took 5.1 and 5.3 s**, and the rule allows 5. Their gateway's interface was dropping over a fifth of its packets. P4 does not cover a handshake whose own datagrams are lost, and nothing was changed. |
 
 ## Planted bugs
 
