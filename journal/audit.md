@@ -269,6 +269,7 @@ So both cures hold. Losses with only the Finished let through vary fivefold betw
 - **The repeated ACK can crowd out an unreliable datagram for ever.** The largest one leaves 3 bytes beside a 20-byte ID and 6 beside ours.
   The packet then holds only the ACK, which no window counts, and the next is planned at once. In a scripted test the server sent 8.4 million
   in one instant, and closed when its keys wore out. That took a 300 ms cut with our client, and no loss with 20-byte IDs. `37503a6` passes both tests.
+  A repeat is now taken back whenever nothing else fits beside it. 600,000 seeds had missed the fault.
 - **No way was found to prove an address without hearing from the server there.** Its ID has 72 random bits and goes only to that address.
   A handshake listens to no other, forwarding keeps the sender's address, and a Retry has an ID of its own. This was read from the code.
 - **The phone that was lost to a cut towards the server** sent from three new ports, under new IDs, and heard nothing at any. The server went on

@@ -139,6 +139,11 @@ impl<'a> Writer<'a> {
         &self.buffer[..self.position]
     }
 
+    /// Starts again at the first byte.
+    pub(crate) fn rewind(&mut self) {
+        self.position = 0;
+    }
+
     /// Counts the next `count` bytes as written, and lends them to be filled.
     #[inline]
     pub fn reserve(&mut self, count: usize) -> &mut [u8] {

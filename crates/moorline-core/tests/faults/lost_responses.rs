@@ -240,3 +240,39 @@ fn every_packet_repeats_the_ack_while_handshake_done_is_unacknowledged() {
     }
     assert!(world.sent_by(SERVER).count() >= 3 && world.sent_by(SERVER).all(has_ack));
 }
+
+#[test]
+fn a_largest_datagram_leaves_while_handshake_done_is_unacknowledged() {
+    let mut world = World::pair(|_| {});
+    let client = world.dial();
+    world.expect(RTT, |_| client.log().established);
+    world.upload(&client, 100);
+    world.run_for(RTT / 4);
+    world.set_link(|_| Fate::Lose);
+    world.run_for(300 * MS);
+
+    world.wire.clear();
+    let server = world[SERVER].accepted().remove(0);
+    world.turn(&server, |turn| turn.send_datagram(&vec![0; turn.datagram_size_max().unwrap()]).unwrap());
+    world.run_for(MS);
+    assert!(world.sent_by(SERVER).count() <= 3);
+    assert!(world.sent_by(SERVER).any(|it| it.has(|f| matches!(f, Frame::Datagram(_)))));
+}
+
+#[test]
+fn a_largest_datagram_reaches_a_client_with_long_ids_on_a_clean_path() {
+    let mut world = World::pair(|_| {});
+    let raw = world.add_raw_client(world[SERVER].address, |setup| {
+        (setup.id_len, setup.parameters.max_datagram_frame_size) = (20, 65_535);
+    });
+    world.run_for(RTT);
+    world[raw].send(&[Frame::Ping]);
+    world.run_for(RTT * 3 / 4);
+
+    world.wire.clear();
+    let server = world[SERVER].accepted().remove(0);
+    world.turn(&server, |turn| turn.send_datagram(&vec![0; turn.datagram_size_max().unwrap()]).unwrap());
+    world.run_for(MS);
+    assert!(world.sent_by(SERVER).count() <= 3);
+    assert!(world.sent_by(SERVER).any(|it| it.has(|f| matches!(f, Frame::Datagram(_)))));
+}

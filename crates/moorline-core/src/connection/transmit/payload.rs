@@ -27,7 +27,8 @@ impl Connection {
             Plan::Frames { window } => is_probe || (window && self.has_frames(level)),
             _ => false,
         };
-        let has_ack = space.received.has_news() || (level == Level::OneRtt && self.repeats_ack(cx.now, plan, is_probe));
+        let has_news = space.received.has_news();
+        let has_ack = has_news || (level == Level::OneRtt && self.repeats_ack(cx.now, plan, is_probe));
         let ack_is_due = space.received.deadline <= cx.now || (eliciting && has_ack);
         let with_ack = match plan {
             Plan::Path(packet) => self.write_path_frames(cx, packet, sink) && has_ack,
@@ -49,6 +50,12 @@ impl Connection {
             self.write_eliciting(cx, level, is_probe, sink);
             if is_probe && !sink.ack_eliciting {
                 sink.put_once(Frame::Ping);
+            }
+            // A repeat gives way to a frame that does not fit beside it, or every packet would be that repeat alone.
+            if !sink.ack_eliciting && !has_news && acknowledged_below > 0 {
+                sink.writer.rewind();
+                self.write_eliciting(cx, level, is_probe, sink);
+                return 0;
             }
         }
         acknowledged_below
