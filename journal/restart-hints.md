@@ -92,6 +92,10 @@ The new code was dearer in 7 of the 8 `harbor` pairs, by up to 6%, while one bui
 at 89,300 the thread woke 714 times a second and took 2.2% of one core, which is 0.6% of the gateway, the writes included. That leaves
 out the workers' side of each wake-up and switch.
 
+A second set at `552c0cb`, on a quieter host, gave 8.2, 8.8, 8.8 and 8.7 µs a message at 92,400 against 9.4, 7.8, 8.4 and 8.3, and 183, 178, 194 and 192 µs a
+visit against 196, 172, 186 and 176. So the whole price may be a few percent. `flood` was the same (p99 2.2 to 2.3 ms against 2.2 to 2.9), and
+so was `restart` (4.3 to 4.9 s against 4.1 to 5.0).
+
 Not built: a thread that writes on a timer would wake less, but leave hints stale. Writing in place only on tmpfs would save
 that 0.6%, at the price of a second way to write, which the default settings would never exercise.
 
