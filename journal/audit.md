@@ -300,6 +300,38 @@ These rows left the manual:
 | `true cause` | `2753e05`, behind a proxy | **5 of 111 phones were lost to two cuts**, of 4 s just after the handshake and of 1 s soon after. The server's ticks kept putting off its probe, so it repeated neither HANDSHAKE_DONE nor its ACK. |
 | `good handshake` | `462b9e8`, 8 machines | **2 of 6,790 took 5.1 and 5.3 s**, and the rule allows 5. Their gateway's interface was dropping over a fifth of its packets. P4 does not cover a handshake whose own datagrams are lost, and nothing was changed. |
 
+## A stall of the phones, checked at `cc59f5b`
+
+That commit has the phones note their own stalls of over 10 ms. What they note during one, or within 2 ms of its end, is dated from its start.
+Each record below was judged with and without that. The last three rows are `--quick` runs on 4 CPUs, with 100 background and 48 recording phones.
+
+| runs | ACKs judged | dated anew | broken without | broken with |
+|---|---|---|---|---|
+| `audit/run`, peak load and two `--quick` | 1,300 | 7 | 0 | 0 |
+| Three with 1 delayed ACK in 200 planted 30 ms late | 3,963 | 2 | 5 | 5 |
+| One with a sound server, and the phones stopped for 30 ms twice a second | 1,062 | 20 | 1 | 1 |
+| Two such, with stops of 60 ms | 5,576 | 133 | 200 | 109 |
+
+- **The old rule does blame a sound server** for a stop of the phones. The new one cures under half of that, since the phones often need over 2 ms to catch up.
+- **It is a loosening.** It can only turn a broken case into a kept one, and still counts that case as judged. With every answer moved to 1 ms past the limit,
+  8 of 1,122 passed. In the first row's runs it also dated 13 of 2,629 ticks anew.
+- **A noted stall need not be one.** In `audit/run` they covered 4% of the time, and in 119 of the 580 the phones read a datagram well inside the stall.
+- **Lateness alone does not earn it.** None of the 5 planted ACKs was near a stall. A server that keeps the phones busy might, which was not tried.
+- **The naps cost no cases that we could see.** Side by side, twice, the new phones had 768 ACKs and 1,064 ticks judged, and the old 702 and 1,153.
+- Eight runs on 2 CPUs each judged no ACK at all, and are left out.
+
+The kernel's time of arrival for each datagram would need no excuse. It was not built.
+
+The repeated ACK that gives way (`b63adec`) was read for other packets that make no progress, and none was found. A repeat has no news, so writing it changes no state.
+
+These runs left the manual:
+
+| where | commit | background phones a server | connections | streams | read | result |
+|---|---|---|---|---|---|---|
+| `audit/run`, on 16 shared cores | `552c0cb` | 3,000 | 9,965 | 12,955 | 943 MB | **`prompt ACK` was broken by 1 of 879 ACKs.** The other 29 rules were kept, with 2,090 deadlines judged. All 53 doctored records caught. |
+| Peak load, on 16 shared cores | `552c0cb` | 36,000 a gateway, 12,000 a recording server | 8,007 | 10,604 | 738 MB | All 30 rules kept, with 836 deadlines judged. Busy servers refused 525 of 6,117 good handshakes. |
+| 8 machines | `552c0cb` | 20,000 | 10,090 | 11,898 | 384 MB | **13 phones of one gateway broke 4 rules about time**, while its network lost 30 to 44%. The other 24 rules that a lossy path allows were kept, and no byte was wrong. Of 6,483 good handshakes, 195 took over 0.9 s. |
+
 ## Planted bugs
 
 Five of the simulator's patches were each given one `--quick` run with 96 phones.
