@@ -320,7 +320,7 @@ Each record below was judged with and without that. The last three rows are `--q
 - **The naps cost no cases that we could see.** Side by side, twice, the new phones had 768 ACKs and 1,064 ticks judged, and the old 702 and 1,153.
 - Eight runs on 2 CPUs each judged no ACK at all, and are left out.
 
-The kernel's time of arrival for each datagram would need no excuse. It was not built.
+So it was removed. Both records above pass without it. The silent phones now note the kernel's time of arrival for each datagram, which needs no excuse.
 
 The repeated ACK that gives way (`b63adec`) was read for other packets that make no progress, and none was found. A repeat has no news, so writing it changes no state.
 

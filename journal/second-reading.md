@@ -242,4 +242,4 @@ Seen and left:
 | The doctoring `delay_answers` puts each answer 1 ms past the documented limit (7ee6596). | Yes. It could leave an answer in time, and so blamed a sound rule on 7 of 364 connections. It also took its limit from the rule, and would have followed a looser one. | Stricter. All 364 are caught. A rule loosened by 2 ms is exposed on 298 of them. |
 | The doctoring `forget_server_outcome` skips a server that was killed first (7ee6596). | Yes. It crashed on 113 of 6,766 connections, which had no outcome to forget. | Yes. Old and new are both caught on the other 6,653, and the rule is unchanged. |
 | The CLI's tests read only 100 lines of a gateway's log ahead (a2c96aa). | No, but it could never fill the pipe. | Yes. No line is dropped and no assertion changed. The new test fills the pipe, but not the queue behind it. |
-| The audit dates an ACK or tick from the start of a stall of its own phones (cc59f5b). | Yes. With the phones stopped for 60 ms at a time, it blamed a sound server for 200 of 5,576 ACKs. But the new one still does for 109. | No, it [only loosens](audit.md#a-stall-of-the-phones-checked-at-cc59f5b). Both catch the same 5 planted late ACKs, in 3 runs of 3. But 8 of 1,122 answers that are 1 ms late now pass, and the phones read datagrams during a fifth of the stalls that they noted. |
+| The audit dates an ACK or tick from the start of a stall of its own phones (cc59f5b). | Yes. With the phones stopped for 60 ms at a time, it blamed a sound server for 200 of 5,576 ACKs. But the new one still does for 109. | No, it [only loosens](audit.md#a-stall-of-the-phones-checked-at-cc59f5b), and was removed. Both catch the same 5 planted late ACKs, in 3 runs of 3. But 8 of 1,122 answers that are 1 ms late now pass, and the phones read datagrams during a fifth of the stalls that they noted. |

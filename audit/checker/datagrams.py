@@ -59,5 +59,5 @@ def prompt_ack(lane: Lane, connection: Connection) -> Cases:
         due = sent + allowed
         busy = lane.starved(sent - 0.1, due) or lane.overloaded(sent, due)
         if due < over and lane.calm(sent, due) and not busy:
-            waited = lane.arrival(next((moment for moment in heard if moment > sent), math.inf)) - sent
+            waited = next((moment for moment in heard if moment > sent), math.inf) - sent
             yield require(waited <= allowed, f"the packet of {sent} was answered after {waited * 1000:.0f} ms")

@@ -17,8 +17,6 @@ Cases = Iterator[str | None]
 SKEW_S = 0.25
 # How long a restarted server's phones take to dial again, all at once.
 RECOVERY_S = 3
-# How long the phones take to read what waited through a stall of theirs.
-CATCH_UP_S = 0.002
 # The servers' deadline for a handshake.
 HANDSHAKE_TIMEOUT_S = 10
 # The servers' `--drain-timeout`.
@@ -143,7 +141,6 @@ class Lane:
         self.lags = sorted((e["t"], e["since"]) for e in self.servers.named("behind") + self.clients.named("behind"))
         self.faults = self._faults()
         self.stops: list[float] = []
-        self.stalls = Events()
         self.connections: dict[int, Connection] = defaultdict(Connection)
         self._add(directory / "client.jsonl", "client")
         for path in sorted(directory.glob("server-*.jsonl")):
@@ -162,9 +159,6 @@ class Lane:
 
     def _add(self, path: Path, side: str) -> None:
         for event in read_events(path):
-            if event["e"] == "stall":
-                self.stalls.append(event)
-                continue
             if event["c"] is None:
                 self.stops.append(event["t"])
                 continue
@@ -210,10 +204,6 @@ class Lane:
         """Whether the kernel kept a thread of either end waiting for over 10 ms in that time."""
         nearby = self.lags[bisect_left(self.lags, (since, 0)) : bisect_left(self.lags, (until + 5, 0))]
         return any(began < until for _, began in nearby)
-
-    def arrival(self, noted: float) -> float:
-        """What the phones note as a stall of their own ends may have been waiting since it began."""
-        return min((s["since"] for s in self.stalls if s["since"] < noted < s["t"] + CATCH_UP_S), default=noted)
 
     def overloaded(self, since: float, until: float) -> bool:
         """The kernel says whether a thread was full, since the server's figure for load leaves new handshakes out."""

@@ -147,7 +147,7 @@ def deadline(lane: Lane, connection: Connection) -> Cases:
             due = sent + DEADLINE_S
             if lane.calm(sent, due) and not lane.starved(sent - 0.1, due):
                 late = f"stream {number}: tick {sequence} took {(arrived - sent) * 1000:.0f} ms"
-                yield require(lane.arrival(arrived) <= due, late)
+                yield require(arrived <= due, late)
 
 
 def progress(lane: Lane, connection: Connection) -> Cases:

@@ -5,21 +5,17 @@ mod roles;
 mod stream;
 mod tap;
 
-use audit_record::{Log, json, unix_time};
+use audit_record::{Log, unix_time};
 use clap::Parser;
 use dial::Dialler;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 /// Longer than any idle timeout and keep-alive together. What is still open then has hung.
 const PATIENCE: Duration = Duration::from_secs(45);
-
-const NAP: Duration = Duration::from_millis(2);
-/// What the rules allow for a phone's wake-up.
-const STALL: Duration = Duration::from_millis(10);
 
 #[derive(Parser)]
 struct Flags {
@@ -46,24 +42,11 @@ struct Flags {
     until: f64,
 }
 
-/// Notes when the phones could not have noticed an arrival. The thread that fires timers also polls the sockets.
-async fn note_stalls(log: Log) {
-    loop {
-        let due = unix_time() + NAP;
-        sleep(NAP).await;
-        if unix_time() > due + STALL {
-            log.note("stall", json!({"since": due.as_secs_f64()}));
-        }
-    }
-}
-
 #[tokio::main(worker_threads = 2)]
 async fn main() -> anyhow::Result<()> {
     let flags = Flags::parse();
     let until = Instant::now() + Duration::from_secs_f64(flags.until).saturating_sub(unix_time());
-    let log = Log::create(&flags.record)?;
-    tokio::spawn(note_stalls(log));
-    let dialler = Box::leak(Box::new(Dialler::new(&flags, log)?));
+    let dialler = Box::leak(Box::new(Dialler::new(&flags, Log::create(&flags.record)?)?));
     let phones: JoinSet<_> = (0..flags.phones).map(|slot| roles::play(dialler, slot, until)).collect();
     // A hang is left in the record for the checker to find.
     timeout_at(until + PATIENCE, phones.join_all()).await.into_iter().flatten().collect()

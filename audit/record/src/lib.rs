@@ -38,8 +38,13 @@ impl Log {
     }
 
     /// Appends an event with one system call and no buffer, so that SIGKILL loses none that was noted.
-    pub fn note(mut self, event: &str, mut fields: Value) {
-        fields["t"] = unix_time().as_secs_f64().into();
+    pub fn note(self, event: &str, fields: Value) {
+        self.note_at(unix_time(), event, fields);
+    }
+
+    /// The same for an event that happened at another time than now.
+    pub fn note_at(mut self, time: Duration, event: &str, mut fields: Value) {
+        fields["t"] = time.as_secs_f64().into();
         fields["e"] = event.into();
         fields["c"] = self.connection.into();
         fields["s"] = self.stream.into();
