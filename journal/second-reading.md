@@ -243,3 +243,4 @@ Seen and left:
 | The doctoring `forget_server_outcome` skips a server that was killed first (7ee6596). | Yes. It crashed on 113 of 6,766 connections, which had no outcome to forget. | Yes. Old and new are both caught on the other 6,653, and the rule is unchanged. |
 | The CLI's tests read only 100 lines of a gateway's log ahead (a2c96aa). | No, but it could never fill the pipe. | Yes. No line is dropped and no assertion changed. The new test fills the pipe, but not the queue behind it. |
 | The audit dates an ACK or tick from the start of a stall of its own phones (cc59f5b). | Yes. With the phones stopped for 60 ms at a time, it blamed a sound server for 200 of 5,576 ACKs. But the new one still does for 109. | No, it [only loosens](audit.md#a-stall-of-the-phones-checked-at-cc59f5b), and was removed. Both catch the same 5 planted late ACKs, in 3 runs of 3. But 8 of 1,122 answers that are 1 ms late now pass, and the phones read datagrams during a fifth of the stalls that they noted. |
+| The audit's silent phones note the kernel's time of arrival (0cf715e). | Yes. With a sound server and the phones stopped for 30 or 60 ms at a time, 137 of 6,927 ACKs were late by the time of reading. By the kernel's time none was, of 11,878. Stops of 60 ms still broke `deadline`, in 3 runs of 6. | Yes. With 1 delayed ACK in 200 planted 30 ms late, old and new each failed 3 runs of 3, on 7 of 5,169 and 8 of 6,082 ACKs. Side by side they judged 4,289 and 4,302. On loopback, none of 8,872 stamps came before its datagram was sent. |
