@@ -221,19 +221,25 @@ fn probes_repeat_an_ack_of_any_age_to_a_client_that_lacks_handshake_done() {
     world.expect_whole(5 * SECOND, &world[SERVER].accepted()[0], stream, 100);
 }
 
-/// Each new packet puts the probe off, so a steady sender might never repeat the ACK.
-#[test]
-fn every_packet_repeats_the_ack_while_handshake_done_is_unacknowledged() {
+/// The server has the Finished and some data, and everything since has been lost.
+fn cut_after_first_data(length: Micros) -> (World, App) {
     let mut world = World::pair(|_| {});
     let client = world.dial();
     world.expect(RTT, |_| client.log().established);
     world.upload(&client, 100);
     world.run_for(RTT / 4);
     world.set_link(|_| Fate::Lose);
-    world.run_for(1500 * MS);
+    world.run_for(length);
 
     world.wire.clear();
     let server = world[SERVER].accepted().remove(0);
+    (world, server)
+}
+
+/// Each new packet puts the probe off, so a steady sender might never repeat the ACK.
+#[test]
+fn every_packet_repeats_the_ack_while_handshake_done_is_unacknowledged() {
+    let (mut world, server) = cut_after_first_data(1500 * MS);
     for _ in 0..3 {
         world.turn(&server, |turn| turn.ping());
         world.run_for(MS);
@@ -243,16 +249,7 @@ fn every_packet_repeats_the_ack_while_handshake_done_is_unacknowledged() {
 
 #[test]
 fn a_largest_datagram_leaves_while_handshake_done_is_unacknowledged() {
-    let mut world = World::pair(|_| {});
-    let client = world.dial();
-    world.expect(RTT, |_| client.log().established);
-    world.upload(&client, 100);
-    world.run_for(RTT / 4);
-    world.set_link(|_| Fate::Lose);
-    world.run_for(300 * MS);
-
-    world.wire.clear();
-    let server = world[SERVER].accepted().remove(0);
+    let (mut world, server) = cut_after_first_data(300 * MS);
     world.turn(&server, |turn| turn.send_datagram(&vec![0; turn.datagram_size_max().unwrap()]).unwrap());
     world.run_for(MS);
     assert!(world.sent_by(SERVER).count() <= 3);
