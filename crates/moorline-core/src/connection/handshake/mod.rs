@@ -67,7 +67,7 @@ pub(super) struct Handshake {
     keys_ahead: Option<Box<OneRttKeys>>,
     pub deadline: Instant,
     pub last_sent: Instant,
-    /// Times that a server has sent its flight again ahead of the probe timeout.
+    /// Times that a server has repeated its flight or reported a missing Finished, ahead of the probe timeout.
     pub early_repeats: u8,
     pub local_id: ConnectionId,
     /// The source ID of the peer's first Initial.
