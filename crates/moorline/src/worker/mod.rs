@@ -34,13 +34,17 @@ use std::thread;
 use std::time::{Duration, SystemTime};
 
 /// The batches that one turn takes from each socket.
-const ESTABLISHED_BATCHES: usize = 8;
+const ESTABLISHED_BATCHES: usize = 16;
 const HANDSHAKE_BATCHES: usize = 2;
+/// Slow handlers end the reading sooner, so that their replies leave in time (P1).
+const READING_MAX: Micros = 10_000;
 /// A worker that has not read for this long may have been stalled, and then takes up to a full socket at once.
 const STALL: Micros = 250_000;
 const BATCHES_AFTER_STALL: usize = 512;
 /// The outboxes that may be filled before the socket is read again.
 const RUNS_PER_BATCH: usize = 4;
+/// Each flush of the hints wakes their writer, so a worker that only pauses flushes no more often than this.
+const HINTS_INTERVAL: Micros = 4_000;
 /// How long a stopping worker waits for a blocked socket to take the last closes.
 const LAST_FLUSH: Micros = 250_000;
 const AFTER_PANIC: Duration = Duration::from_millis(10);
@@ -69,6 +73,7 @@ pub(crate) struct Worker {
     outbox: Outbox,
     now: Instant,
     last_read: Instant,
+    hints_flushed: Instant,
     ready: Ready,
     rhythm: Rhythm,
     meter: LoadMeter,
@@ -90,6 +95,7 @@ impl Worker {
             outbox: Outbox::default(),
             now,
             last_read: now,
+            hints_flushed: now,
             ready: Ready::ALL,
             rhythm: Rhythm::default(),
             meter: LoadMeter::new(now),
@@ -159,14 +165,8 @@ impl Worker {
         // First, so that a phone's Finished is read before the data that it sent next.
         let handshakes_drained =
             !self.ready.handshake || (0..HANDSHAKE_BATCHES).any(|_| !self.receive(Lane::Handshake));
-        let (mut drained, mut backlog) = (!self.ready.established, Backlog::None);
-        for _ in 0..ESTABLISHED_BATCHES {
-            drained = drained || !self.receive_established();
-            backlog = self.run_partition(drained);
-            if drained {
-                break;
-            }
-        }
+        let drained = !self.ready.established || self.drain_established();
+        let backlog = self.run_partition(drained);
         self.meter.note_turn(start, self.now, drained, backlog == Backlog::Crowd);
         let caught_up = drained && backlog == Backlog::None && !self.partition.has_posts();
         let handshakes_done = self.start_handshakes(caught_up, self.now - start);
@@ -178,22 +178,23 @@ impl Worker {
         caught_up && handshakes_drained && handshakes_done && !released
     }
 
-    /// After a stall, every ACK of an old packet would stretch its sender's round trip, and so its probe timeout, to
-    /// seconds. So all that waits is read first, and each peer gets one ACK, of its newest packet.
-    fn receive_established(&mut self) -> bool {
+    /// Reads before anything is sent, since an ACK that the socket drops draws probes, which draw more drops (Rule 7).
+    /// After a stall, every ACK of an old packet would also stretch its sender's round trip to seconds. So then all
+    /// that waits is read, and each peer gets one ACK, of its newest packet. Returns whether the socket is empty.
+    fn drain_established(&mut self) -> bool {
         let start = self.now;
-        if start - std::mem::replace(&mut self.last_read, start) <= STALL {
-            return self.receive(Lane::Established);
-        }
-        // With a slow handler this could last for seconds, and would then pass for the next stall (P5).
-        for _ in 0..BATCHES_AFTER_STALL {
+        let was_stalled = start - self.last_read > STALL;
+        let (batches, time) =
+            if was_stalled { (BATCHES_AFTER_STALL, STALL) } else { (ESTABLISHED_BATCHES, READING_MAX) };
+        for _ in 0..batches {
             let more = self.receive(Lane::Established);
-            self.last_read = sys::now();
-            if !more || self.last_read - start >= STALL {
-                return more;
+            self.now = sys::now();
+            self.last_read = self.now;
+            if !more || self.now - start >= time {
+                return !more;
             }
         }
-        true
+        false
     }
 
     /// Returns whether more may wait.
@@ -247,7 +248,6 @@ impl Worker {
         while self.ration.is_left() && self.partition.start_handshake(self.now, &mut self.outbox) {
             let began = std::mem::replace(&mut self.now, sys::now());
             self.ration.spend(self.now - began);
-            self.rhythm.note_handshake(self.now - began);
         }
         let backlog = self.run_partition(false);
         if time_to_spare {
@@ -262,7 +262,8 @@ impl Worker {
         self.replay.take_if(|replay| replay.is_done());
     }
 
-    fn flush_hints(&self) {
+    fn flush_hints(&mut self) {
+        self.hints_flushed = self.now;
         if let Some(recorder) = &self.recorder {
             recorder.flush();
         }
@@ -300,13 +301,12 @@ impl Worker {
         let gathered = (traffic.datagrams_in - before.datagrams_in).max(traffic.transmits_out - before.transmits_out);
         let connections = self.partition.metrics().get(Metric::Connections);
         let rest = self.rhythm.rest(self.now, self.now - woke, gathered, connections);
-        // Hints that are not yet written are lost in a crash, so they wait only while many handshakes make them dear.
-        if rest == Rest::Sleep || !self.rhythm.is_mostly_handshakes() {
+        if rest == Rest::Sleep || self.now - self.hints_flushed >= HINTS_INTERVAL {
             self.flush_hints();
         }
         match rest {
             Rest::Pause(_) | Rest::Skip if self.help() => {}
-            Rest::Pause(pause) => thread::sleep(Duration::from_micros(pause)),
+            Rest::Pause(pause) => thread::sleep(Duration::from_micros(pause.min(self.deadline() - self.now))),
             Rest::Sleep if self.partition.prepare_to_sleep() => {
                 self.ready = self.port.sleep(self.now, self.deadline(), self.partition.metrics());
             }

@@ -7,13 +7,10 @@
 
 use moorline_core::{Instant, Micros};
 
-/// The longest pause among messages, and so the most that it adds to their delay.
+/// The longest pause, and so the most that it adds to a message's delay.
 const PAUSE: Micros = 500;
 /// Work and pause together should not pass this, since a message waits for half of it on average.
 const CYCLE: Micros = 800;
-/// The pause and the cycle when the work is mostly new handshakes. Their code and tables are several times the
-/// size of a message's, and each wake-up finds them cold.
-const HANDSHAKE_CYCLE: Micros = 3_000;
 /// A shorter pause than this saves less than it costs.
 const PAUSE_MIN: Micros = 100;
 /// The choice is made again after this many rests.
@@ -41,23 +38,9 @@ pub(super) struct Rhythm {
     last_rest: Instant,
     rests: u64,
     gathered: u64,
-    worked: Micros,
-    handshakes: u64,
-    handshake_work: Micros,
-    is_mostly_handshakes: bool,
 }
 
 impl Rhythm {
-    /// Counts a new handshake whose first flight took `worked`.
-    pub fn note_handshake(&mut self, worked: Micros) {
-        self.handshakes += 1;
-        self.handshake_work += worked;
-    }
-
-    pub fn is_mostly_handshakes(&self) -> bool {
-        self.is_mostly_handshakes
-    }
-
     /// Chooses the rest after `worked` microseconds that dealt with `gathered` datagrams.
     pub fn rest(&mut self, now: Instant, worked: Micros, gathered: u64, connections: u64) -> Rest {
         // Between two bursts, a pause would be followed by a sleep, and so wake the worker twice.
@@ -65,15 +48,11 @@ impl Rhythm {
         let is_lull = gathered == 0 || (gathered == 1 && rested > 2 * PAUSE);
         self.rests += 1;
         self.gathered += gathered;
-        self.worked += worked;
         if self.rests == WINDOW {
             self.choose(now, connections);
             (self.window_start, self.rests, self.gathered) = (now, 0, 0);
-            (self.worked, self.handshakes, self.handshake_work) = (0, 0, 0);
         }
-        let (pause, cycle) =
-            if self.is_mostly_handshakes { (HANDSHAKE_CYCLE, HANDSHAKE_CYCLE) } else { (PAUSE, CYCLE) };
-        match pause.min(cycle.saturating_sub(worked)) {
+        match PAUSE.min(CYCLE.saturating_sub(worked)) {
             _ if !self.pausing || is_lull => Rest::Sleep,
             pause @ PAUSE_MIN.. => Rest::Pause(pause),
             _ => Rest::Skip,
@@ -81,8 +60,6 @@ impl Rhythm {
     }
 
     fn choose(&mut self, now: Instant, connections: u64) {
-        // The first flight is about half of a handshake. A client that dials again and again brings one in two rests.
-        self.is_mostly_handshakes = self.handshake_work * 3 > self.worked && self.handshakes >= WINDOW * 3 / 4;
         if self.pausing {
             self.pausing = connections >= CONNECTIONS_MIN && self.gathered >= WINDOW * 3 / 2;
             if !self.pausing && self.on_trial {
@@ -135,24 +112,6 @@ mod tests {
         assert_eq!(rhythm.rest(now, 10, 0, 10_000), Rest::Sleep);
         assert_eq!(rhythm.rest(now + 5_000, 10, 1, 10_000), Rest::Sleep);
         assert_eq!(rhythm.rest(now + 9_000, 10, 4, 10_000), Rest::Pause(PAUSE));
-    }
-
-    /// The rest that follows many turns, each with `messages` of work and `handshakes` in every two.
-    fn settled_rest(messages: Micros, handshakes: u64) -> Rest {
-        let mut rhythm = Rhythm::default();
-        let turn = |turn: u64| {
-            let begun = (handshakes + turn % 2) / 2;
-            (0..begun).for_each(|_| rhythm.note_handshake(80));
-            rhythm.rest(Instant(turn * 100), messages + begun * 160, 4, 10_000)
-        };
-        (0..100).map(turn).reduce(|_, last| last).unwrap()
-    }
-
-    #[test]
-    fn the_pause_is_long_only_while_a_crowd_of_handshakes_is_most_of_the_work() {
-        assert_eq!(settled_rest(40, 2), Rest::Pause(HANDSHAKE_CYCLE - 200));
-        assert_eq!(settled_rest(140, 2), Rest::Pause(PAUSE));
-        assert_eq!(settled_rest(40, 1), Rest::Pause(PAUSE));
     }
 
     #[test]
