@@ -147,7 +147,7 @@ stays on the disk. 8 runs under that load kept the rule.
 
 ## A phone that stayed silent after a short cut
 
-`audit/run` broke `no hang` at `3a0d046`, in 1 of 20,862 cases, and was not repeated. The run on 8 machines was not made for that commit.
+`testbed/audit/run` broke `no hang` at `3a0d046`, in 1 of 20,862 cases, and was not repeated. The run on 8 machines was not made for that commit.
 
 | seconds | the record |
 |---|---|
@@ -235,13 +235,13 @@ The runs before:
 
 | where | commit | background phones a server | connections | streams | read | result |
 |---|---|---|---|---|---|---|
-| `audit/run`, on 16 shared cores | `2753e05` | 3,000 | 10,103 | 13,102 | 993 MB | All 30 rules kept, with 2,038 deadlines and 948 ACKs judged. All 53 doctored records caught. |
+| `testbed/audit/run`, on 16 shared cores | `2753e05` | 3,000 | 10,103 | 13,102 | 993 MB | All 30 rules kept, with 2,038 deadlines and 948 ACKs judged. All 53 doctored records caught. |
 | Peak load, on 16 shared cores | `2753e05` | 36,000 a gateway, 12,000 a recording server | 8,730 | 11,468 | 797 MB | All 30 rules kept, with 1,180 deadlines judged. Busy servers refused 260 of 6,136 good handshakes. |
 | 8 machines | `2753e05` | 20,000 | 10,798 | 12,821 | 416 MB | All 28 rules kept that a lossy path allows. Of 6,968 good handshakes, 166 took over 0.9 s, and the slowest 3.1 s. |
-| `audit/run`, on 16 shared cores | `3a0d046` | 3,000 | 10,110 | 13,092 | 970 MB | **`no hang` was broken by one phone**. The other 29 rules were kept, with 2,151 deadlines and 940 ACKs judged. All 53 doctored records caught. |
+| `testbed/audit/run`, on 16 shared cores | `3a0d046` | 3,000 | 10,110 | 13,092 | 970 MB | **`no hang` was broken by one phone**. The other 29 rules were kept, with 2,151 deadlines and 940 ACKs judged. All 53 doctored records caught. |
 | Peak load, on 16 shared cores | `3a0d046` | 36,000 a gateway, 12,000 a recording server | 8,839 | 11,583 | 825 MB | All 30 rules kept, with 1,407 deadlines judged. Busy servers refused 203 of 6,151 good handshakes. |
 | 8 machines | `470da7e` | 20,000 | 12,143 | 14,727 | 561 MB | All 28 rules kept that a lossy path allows. Of 7,857 good handshakes, 30 took over 0.9 s, and the slowest 1.1 s. |
-| `audit/run`, on 16 shared cores | `470da7e` | 3,000 | 10,218 | 13,216 | 1,000 MB | All 30 rules kept, with 2,482 deadlines and 1,208 ACKs judged. All 52 doctored records caught. |
+| `testbed/audit/run`, on 16 shared cores | `470da7e` | 3,000 | 10,218 | 13,216 | 1,000 MB | All 30 rules kept, with 2,482 deadlines and 1,208 ACKs judged. All 52 doctored records caught. |
 | Peak load, on 16 shared cores | `470da7e` | 36,000 a gateway, 12,000 a recording server | 8,462 | 11,150 | 807 MB | All 30 rules kept, with 1,367 deadlines judged. Busy servers refused 408 of 6,114 good handshakes. |
 
 ## The lost Finished, checked at `552c0cb`
@@ -277,7 +277,7 @@ So both cures hold. Losses with only the Finished let through vary fivefold betw
 
 Two of the three records broke rules, and neither run was repeated.
 
-- **`audit/run`: an ACK after 53 ms.** It was due after 25. The recording client, which made about 1,800 notes a second, made none from 26 to 52 ms, and had
+- **`testbed/audit/run`: an ACK after 53 ms.** It was due after 25. The recording client, which made about 1,800 notes a second, made none from 26 to 52 ms, and had
   gaps of 22 and 26 ms on either side. Its server made none from 31 to 53 ms, and another lane's client none from 18 to 47 ms. The kernel counted no
   wait for a CPU. That fits stopped virtual CPUs, but the record does not show when the ACK left.
 - **8 machines: 13 phones, all of `gateway-restarts`**, between 10 and 35 s. `good handshake` was broken 3 times in 6,483, `restart admission` 5 in 342, `progress` 4 times,
@@ -307,7 +307,7 @@ Each record below was judged with and without that. The last three rows are `--q
 
 | runs | ACKs judged | dated anew | broken without | broken with |
 |---|---|---|---|---|
-| `audit/run`, peak load and two `--quick` | 1,300 | 7 | 0 | 0 |
+| `testbed/audit/run`, peak load and two `--quick` | 1,300 | 7 | 0 | 0 |
 | Three with 1 delayed ACK in 200 planted 30 ms late | 3,963 | 2 | 5 | 5 |
 | One with a sound server, and the phones stopped for 30 ms twice a second | 1,062 | 20 | 1 | 1 |
 | Two such, with stops of 60 ms | 5,576 | 133 | 200 | 109 |
@@ -315,7 +315,7 @@ Each record below was judged with and without that. The last three rows are `--q
 - **The old rule does blame a sound server** for a stop of the phones. The new one cures under half of that, since the phones often need over 2 ms to catch up.
 - **It is a loosening.** It can only turn a broken case into a kept one, and still counts that case as judged. With every answer moved to 1 ms past the limit,
   8 of 1,122 passed. In the first row's runs it also dated 13 of 2,629 ticks anew.
-- **A noted stall need not be one.** In `audit/run` they covered 4% of the time, and in 119 of the 580 the phones read a datagram well inside the stall.
+- **A noted stall need not be one.** In `testbed/audit/run` they covered 4% of the time, and in 119 of the 580 the phones read a datagram well inside the stall.
 - **Lateness alone does not earn it.** None of the 5 planted ACKs was near a stall. A server that keeps the phones busy might, which was not tried.
 - **The naps cost no cases that we could see.** Side by side, twice, the new phones had 768 ACKs and 1,064 ticks judged, and the old 702 and 1,153.
 - Eight runs on 2 CPUs each judged no ACK at all, and are left out.
@@ -328,7 +328,7 @@ These runs left the manual:
 
 | where | commit | background phones a server | connections | streams | read | result |
 |---|---|---|---|---|---|---|
-| `audit/run`, on 16 shared cores | `552c0cb` | 3,000 | 9,965 | 12,955 | 943 MB | **`prompt ACK` was broken by 1 of 879 ACKs.** The other 29 rules were kept, with 2,090 deadlines judged. All 53 doctored records caught. |
+| `testbed/audit/run`, on 16 shared cores | `552c0cb` | 3,000 | 9,965 | 12,955 | 943 MB | **`prompt ACK` was broken by 1 of 879 ACKs.** The other 29 rules were kept, with 2,090 deadlines judged. All 53 doctored records caught. |
 | Peak load, on 16 shared cores | `552c0cb` | 36,000 a gateway, 12,000 a recording server | 8,007 | 10,604 | 738 MB | All 30 rules kept, with 836 deadlines judged. Busy servers refused 525 of 6,117 good handshakes. |
 | 8 machines | `552c0cb` | 20,000 | 10,090 | 11,898 | 384 MB | **13 phones of one gateway broke 4 rules about time**, while its network lost 30 to 44%. The other 24 rules that a lossy path allows were kept, and no byte was wrong. Of 6,483 good handshakes, 195 took over 0.9 s. |
 

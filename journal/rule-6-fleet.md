@@ -3,7 +3,7 @@
 ## The problem
 
 Behind a balancer that hashes addresses, a phone that changes network lands on a gateway that has never
-heard of it. To see how bad that is, `scripts/fleet_lab` was run with each gateway's list cut down to
+heard of it. To see how bad that is, `testbed/fleet_lab` was run with each gateway's list cut down to
 itself: 4 gateways behind kernel ECMP, and 400 phones that each move every 10 s. In 32 s, 125 connections
 were lost and 566 streams stalled. No gateway reset a sibling's connection, so the phones could only time
 out. That run also shows that the lab's checks can fail.

@@ -1,0 +1,65 @@
+"""Writes docs/interop.md."""
+
+import subprocess
+import tomllib
+from importlib.metadata import version
+from pathlib import Path
+
+from .cases import CASES
+from .cell import Cell, Outcome
+from .limits import LIMITS
+from .relay import Side
+
+PEERS = ["quinn", "s2n-quic", "quiche", "MsQuic", "aioquic", "quic-go"]
+
+INTRODUCTION = """# Interoperability
+
+Moorline against six other QUIC stacks, as client and as server, over UDP on loopback. This page is written by:
+
+    testbed/interop/run --write-docs
+
+A relay between the two ends impairs the path and records it. The record is then decrypted, and a cell passes only if
+it shows that the case really happened, every byte came back intact, neither end sent a transport error, and Moorline
+counted no panic and no audit repair. [interop/README.md](../testbed/interop/README.md) says how to run a part or add a stack.
+"""
+
+
+def versions() -> dict[str, str]:
+    lock = tomllib.loads((Path(__file__).parents[2] / "Cargo.lock").read_text())
+    crates = {package["name"]: package["version"] for package in lock["package"]}
+    query = ["dpkg-query", "--show", "--showformat=${Version}", "golang-github-lucas-clemente-quic-go-dev"]
+    found = {peer: f"{crates[peer.lower()]} (crates.io)" for peer in PEERS if peer.lower() in crates}
+    found["aioquic"] = f"{version('aioquic')} (PyPI)"
+    found["quic-go"] = f"{subprocess.check_output(query, text=True)} (Debian)"
+    return found
+
+
+def table(header: list[str], rows: list[list[str]]) -> str:
+    return "".join(f"| {' | '.join(row)} |\n" for row in [header, ["---"] * len(header), *rows])
+
+
+def tally(outcomes: dict[Cell, Outcome]) -> str:
+    failed = sum(outcome.failure is not None for outcome in outcomes.values())
+    limited = sum(outcome.limit is not None for outcome in outcomes.values())
+    passed = len(outcomes) - failed - limited
+    return f"Of {len(outcomes)} cells, {passed} pass, {limited} meet a peer's limit, and {failed} fail."
+
+
+def page(outcomes: dict[Cell, Outcome]) -> str:
+    met = [limit for limit in LIMITS if any(outcome.limit == limit for outcome in outcomes.values())]
+
+    def entry(outcome: Outcome) -> str:
+        if outcome.limit:
+            return f"{outcome.limit.peer}'s limit ({met.index(outcome.limit) + 1})"
+        return "**FAIL**" if outcome.failure else "pass"
+
+    parts = [INTRODUCTION, tally(outcomes) + "\n"]
+    for role in Side:
+        rows = [[case, *(entry(outcomes[Cell(case, peer, role)]) for peer in PEERS)] for case in CASES]
+        parts += [f"## Their {role}, Moorline's {role.other}\n", table(["case", *PEERS], rows)]
+    notes = (f"{number}. {limit.peer} {limit.reason}.\n" for number, limit in enumerate(met, 1))
+    parts += ["## The peers' limits\n", "".join(notes)]
+    parts += ["## The cases\n", "The round trip is 10 ms unless the case changes it, and the MTU is 1,500 bytes.\n"]
+    parts += [table(["case", "what the record must show"], [[name, case.summary] for name, case in CASES.items()])]
+    parts += ["## Versions\n", table(["stack", "version"], [list(item) for item in versions().items()])]
+    return "\n".join(parts)
