@@ -3,12 +3,14 @@
 //! Everything happens on the caller's thread, in an order that the seed fixes. A partition runs only when its
 //! waker, a datagram or its own deadline says so, so a lost wake-up is a stall here, as it would be in production.
 
+mod bottleneck;
 mod credentials;
 mod host;
 mod network;
 mod threads;
 mod worker;
 
+pub use bottleneck::Bottleneck;
 pub use credentials::Credentials;
 pub use host::HostId;
 pub use network::{Datagram, Network};
