@@ -89,6 +89,17 @@ impl Connection {
         }
     }
 
+    /// A handler may take one message from each offer, so this goes on for as long as bytes are read.
+    fn dispatch_remaining(&mut self, cx: &mut Context) {
+        loop {
+            let moved = self.streams.pace().moved;
+            self.dispatch(cx, EVENTS_PER_TURN + 8 * self.streams.len());
+            if !self.streams.has_events() || self.streams.pace().moved == moved {
+                return;
+            }
+        }
+    }
+
     fn tell(&mut self, cx: &mut Context, event: StreamEvent) {
         match event {
             StreamEvent::Readable(stream, assembler, fin) => {
@@ -122,7 +133,7 @@ impl Connection {
             return;
         }
         let error = ending.error.clone();
-        self.dispatch(cx, EVENTS_PER_TURN + 8 * self.streams.len());
+        self.dispatch_remaining(cx);
         self.streams.fail_writers(&error);
         let abandoned = cx.endpoint.directory().close(self.key);
         abandoned.iter().for_each(|operation| self.forgo(operation));

@@ -139,7 +139,8 @@ impl<'a> Turn<'a> {
         self.connection.streams.set_priority(stream, priority);
     }
 
-    /// Has the stream's unread bytes offered again.
+    /// Has the stream's unread bytes offered again. Inside that stream's `on_data`, those are the bytes that the call
+    /// leaves, so a handler that waits for more bytes should not ask.
     pub fn resume_reading(&mut self, stream: StreamId) {
         self.connection.streams.resume(stream);
     }

@@ -25,4 +25,5 @@ mod moved_close;
 mod overload;
 mod rehash;
 mod resets;
+mod resumed_reading;
 mod wakeups;

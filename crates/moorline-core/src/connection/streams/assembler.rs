@@ -1,6 +1,6 @@
 //! Received bytes that are out of order or not yet read.
 
-use super::strays::Strays;
+use super::fragments::Fragments;
 use crate::range_set::RangeSet;
 use crate::{Code, TransportError};
 
@@ -31,13 +31,13 @@ pub(crate) struct Assembler {
     contiguous: u64,
     beyond: RangeSet,
     buffer: Vec<u8>,
-    strays: Option<Box<Strays>>,
+    fragments: Option<Box<Fragments>>,
 }
 
 impl Assembler {
     pub fn starting_at(offset: u64) -> Self {
-        let (beyond, buffer, strays) = Default::default();
-        Self { base: offset, read: offset, contiguous: offset, beyond, buffer, strays }
+        let (beyond, buffer, fragments) = Default::default();
+        Self { base: offset, read: offset, contiguous: offset, beyond, buffer, fragments }
     }
 
     /// Returns whether more became readable. The caller has checked the range against its window.
@@ -46,14 +46,14 @@ impl Assembler {
         if self.is_within_reach(offset, data) {
             grew = self.place(offset, data)?;
         } else if !data.is_empty() {
-            self.strays.get_or_insert_default().push(offset, data);
+            self.fragments.get_or_insert_default().push(offset, data);
         }
-        let Some(mut strays) = self.strays.take() else { return Ok(grew) };
-        let all = strays.fill_half_of_span_from(self.buffer_end());
-        while let Some((offset, data)) = strays.pop_if(|offset, data| all || self.is_within_reach(offset, data)) {
+        let Some(mut fragments) = self.fragments.take() else { return Ok(grew) };
+        let all = fragments.fill_half_of_span_from(self.buffer_end());
+        while let Some((offset, data)) = fragments.pop_if(|offset, data| all || self.is_within_reach(offset, data)) {
             grew |= self.place(offset, &data)?;
         }
-        self.strays = Some(strays).filter(|strays| !strays.is_empty());
+        self.fragments = Some(fragments).filter(|fragments| !fragments.is_empty());
         Ok(grew)
     }
 
@@ -114,7 +114,7 @@ impl Assembler {
 
     /// The part of [`Self::held`] that cannot be read until the peer fills a gap.
     pub fn held_behind_gap(&self) -> u64 {
-        let has_gap = !self.beyond.is_empty() || self.strays.is_some();
+        let has_gap = !self.beyond.is_empty() || self.fragments.is_some();
         if has_gap { self.buffer_end() - self.contiguous + self.bookkeeping() } else { 0 }
     }
 
@@ -124,7 +124,7 @@ impl Assembler {
     }
 
     fn bookkeeping(&self) -> u64 {
-        self.beyond.footprint() + self.strays.as_ref().map_or(0, |strays| strays.footprint())
+        self.beyond.footprint() + self.fragments.as_ref().map_or(0, |fragments| fragments.footprint())
     }
 }
 

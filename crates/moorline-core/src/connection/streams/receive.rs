@@ -13,6 +13,8 @@ const HALVES_AFTER_LAG: u8 = 4;
 enum Reader {
     /// It has been offered all there is.
     Current,
+    /// Its `on_data` is running, and has the unread bytes on loan.
+    Reading,
     /// There is something to offer it.
     Behind,
     /// It has yet to hear of the peer's reset.
@@ -60,7 +62,7 @@ pub(super) struct ReceiveHalf {
 }
 
 /// All there is to a half that holds nothing and owes nothing.
-pub(super) struct RestingReceive {
+pub(super) struct CompactReceive {
     consumed: u32,
     limit: u32,
     window: u32,
@@ -105,17 +107,17 @@ impl ReceiveHalf {
         }
     }
 
-    pub fn resting(&self) -> Option<RestingReceive> {
+    pub fn compact(&self) -> Option<CompactReceive> {
         let Self { window, probation, defers_credit, .. } = *self;
         let is_open = self.reader == Reader::Current && !self.size_is_final && !self.has_control();
         let holds_nothing = self.consumed == self.highest && self.withheld == 0 && self.rare.is_none();
         let (consumed, limit) = (self.consumed.try_into().ok()?, self.limit.try_into().ok()?);
-        let resting = RestingReceive { consumed, limit, window, probation, is_open, defers_credit };
-        ((is_open || self.is_over()) && holds_nothing).then_some(resting)
+        let compact = CompactReceive { consumed, limit, window, probation, is_open, defers_credit };
+        ((is_open || self.is_over()) && holds_nothing).then_some(compact)
     }
 
-    pub fn from_resting(resting: RestingReceive, now_ms: u32) -> Self {
-        let RestingReceive { consumed, limit, window, probation, is_open, defers_credit } = resting;
+    pub fn from_compact(compact: CompactReceive, now_ms: u32) -> Self {
+        let CompactReceive { consumed, limit, window, probation, is_open, defers_credit } = compact;
         let (consumed, limit) = (consumed.into(), limit.into());
         // A window that has lain idle is not what limits the peer.
         let long_ago = now_ms.wrapping_sub(u32::MAX / 2);
@@ -128,7 +130,7 @@ impl ReceiveHalf {
     }
 
     fn is_reading(&self) -> bool {
-        matches!(self.reader, Reader::Current | Reader::Behind)
+        matches!(self.reader, Reader::Current | Reader::Reading | Reader::Behind)
     }
 
     pub fn highest(&self) -> u64 {
@@ -226,6 +228,7 @@ impl ReceiveHalf {
             self.progressed_at = now_ms;
         }
         if offset <= self.consumed && self.assembler().is_none() {
+            self.reader = Reader::Reading;
             return Ok(Some((&data[(self.consumed - offset) as usize..], self.size_is_final && end == self.highest)));
         }
         if self.store(offset, data)? || (new_fin && self.unread().1) {
@@ -245,6 +248,7 @@ impl ReceiveHalf {
             if taken < offered.len() {
                 self.store(self.consumed, &offered[taken..]).expect("in-order bytes leave no gap");
             }
+            self.after_offer();
         }
     }
 
@@ -252,7 +256,7 @@ impl ReceiveHalf {
     pub fn begin_read(&mut self) -> Option<(Option<Assembler>, bool)> {
         (self.reader == Reader::Behind).then(|| {
             let fin = self.unread().1;
-            self.reader = Reader::Current;
+            self.reader = Reader::Reading;
             (self.rare.as_mut().and_then(|rare| rare.assembler.take()), fin)
         })
     }
@@ -266,7 +270,19 @@ impl ReceiveHalf {
                 .filter(|assembler| assembler.held() > 0)
                 .map(|assembler| Box::new(Rare { assembler: Some(assembler), ..Rare::default() }));
             self.consume(taken, ended);
+            self.after_offer();
         }
+    }
+
+    /// A [`Self::resume`] during the offer stands if the reader left anything.
+    fn after_offer(&mut self) {
+        if self.reader == Reader::Reading || (self.reader == Reader::Behind && !self.has_unread()) {
+            self.reader = Reader::Current;
+        }
+    }
+
+    fn has_unread(&self) -> bool {
+        self.unread() != (&[][..], false)
     }
 
     fn consume(&mut self, len: usize, ended: bool) {
@@ -284,7 +300,7 @@ impl ReceiveHalf {
     }
 
     pub fn resume(&mut self) {
-        if self.reader == Reader::Current && self.unread() != (&[][..], false) {
+        if self.reader == Reader::Reading || (self.reader == Reader::Current && self.has_unread()) {
             self.reader = Reader::Behind;
         }
     }

@@ -4,7 +4,7 @@
 //! table, and the first use of one puts it back. A shelved stream holds no bytes and waits for nothing,
 //! so it is in no set and no total.
 
-use super::receive::{ReceiveHalf, RestingReceive};
+use super::receive::{CompactReceive, ReceiveHalf};
 use super::send::{RestingSend, SendHalf};
 use super::{Stream, Streams};
 use crate::StreamId;
@@ -16,12 +16,12 @@ const PATIENCE_AFTER_RETURN: u32 = 16;
 struct Shelved {
     id: u32,
     /// `None` once it has gone back. Closing the hole would cost a copy of the shelf for each stream.
-    halves: Option<(RestingSend, RestingReceive)>,
+    halves: Option<(RestingSend, CompactReceive)>,
 }
 
 impl Shelved {
     fn of(stream: &Stream) -> Option<Self> {
-        let halves = Some((stream.send.resting()?, stream.receive.resting()?));
+        let halves = Some((stream.send.resting()?, stream.receive.compact()?));
         (!stream.is_over()).then_some(Self { id: stream.id.0.try_into().ok()?, halves })
     }
 }
@@ -35,7 +35,7 @@ impl Shelf {
         self.0.iter().filter(|shelved| shelved.halves.is_some()).count()
     }
 
-    fn take(&mut self, id: StreamId) -> Option<(RestingSend, RestingReceive)> {
+    fn take(&mut self, id: StreamId) -> Option<(RestingSend, CompactReceive)> {
         let at = self.0.binary_search_by_key(&id.0, |shelved| shelved.id.into()).ok()?;
         self.0[at].halves.take()
     }
@@ -69,7 +69,7 @@ impl Streams {
     #[cold]
     pub(super) fn unshelve(&mut self, id: StreamId) -> Option<usize> {
         let (send, receive) = self.shelf.take(id)?;
-        let (send, receive) = (SendHalf::from(send), ReceiveHalf::from_resting(receive, self.growth.now_ms));
+        let (send, receive) = (SendHalf::from(send), ReceiveHalf::from_compact(receive, self.growth.now_ms));
         self.read_elsewhere -= receive.consumed();
         Some(self.table.insert(Stream { id, send, receive, waiting_since: self.growth.now_ms, was_shelved: true }))
     }
