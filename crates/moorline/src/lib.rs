@@ -16,6 +16,7 @@ pub mod files;
 mod handles;
 mod hints;
 mod link;
+#[cfg(feature = "metrics")]
 mod prometheus;
 mod qlog;
 mod server;
@@ -41,6 +42,7 @@ pub use moorline_core::{
     ReadError, Route, SendError, Service, Side, Stats, StreamId, StreamWriter, Transmit, TransportConfig,
     TransportError, Turn,
 };
+#[cfg(feature = "metrics")]
 pub use prometheus::prometheus;
 pub use rustls;
 pub use server::{Server, ServerBuilder};

@@ -1,9 +1,14 @@
 //! An endpoint's metrics in the Prometheus text format.
 
 use moorline_core::{Endpoint, Metric};
+use prometheus_client::encoding::prometheus_text::encode;
+use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge};
+use prometheus_client::registry::Registry;
 
 /// The gauges that are also given for each partition, as `moorline_partition_NAME{partition="0"}`.
 const BY_PARTITION: [Metric; 3] = [Metric::Connections, Metric::LoadPermille, Metric::QueueDelayMicros];
+
+type Labels = Vec<(&'static str, String)>;
 
 /// Every [`Metric`] of `endpoint`, as a page for Prometheus to scrape.
 ///
@@ -14,27 +19,40 @@ pub fn prometheus(endpoint: &Endpoint) -> String {
 }
 
 fn page(partitions: usize, read: impl Fn(usize, Metric) -> u64, total: impl Fn(Metric) -> u64) -> String {
-    let mut page = String::new();
-    for metrics in Metric::ALL.chunk_by(|&one, &other| family(one) == family(other)) {
-        page += &preamble(family(metrics[0]), &help(metrics));
-        for &metric in metrics {
-            let values = (0..partitions).map(|partition| read(partition, metric));
-            let value = match metric {
-                Metric::LoadPermille => values.sum::<u64>() / partitions as u64,
-                Metric::QueueDelayMicros => values.max().unwrap_or(0),
-                _ => total(metric),
-            };
-            page += &format!("moorline_{} {value}\n", metric.name());
+    let mut registry = Registry::with_prefix("moorline");
+    let overall = |metric| {
+        let values = (0..partitions).map(|partition| read(partition, metric));
+        match metric {
+            Metric::LoadPermille => values.sum::<u64>() / partitions as u64,
+            Metric::QueueDelayMicros => values.max().unwrap_or(0),
+            _ => total(metric),
         }
+    };
+    for metrics in Metric::ALL.chunk_by(|&one, &other| family(one) == family(other)) {
+        let series = metrics.iter().map(|&metric| (labels(metric), overall(metric)));
+        register(&mut registry, family(metrics[0]), &help(metrics), series);
     }
     for metric in BY_PARTITION {
-        let name = format!("partition_{}", metric.name());
-        page += &preamble(&name, metric.help());
-        for partition in 0..partitions {
-            page += &format!("moorline_{name}{{partition=\"{partition}\"}} {}\n", read(partition, metric));
-        }
+        let series = (0..partitions).map(|index| (vec![("partition", index.to_string())], read(index, metric)));
+        register(&mut registry, &format!("partition_{}", metric.name()), metric.help(), series);
     }
+    let mut page = String::new();
+    encode(&mut page, &registry).expect("a string takes any text");
     page
+}
+
+fn register(registry: &mut Registry, name: &str, help: &str, series: impl Iterator<Item = (Labels, u64)>) {
+    // The registry adds the full stop, and a counter's suffix.
+    let help = help.trim_end_matches('.');
+    if let Some(name) = name.strip_suffix("_total") {
+        let counters = Family::<Labels, Counter>::default();
+        series.for_each(|(labels, value)| _ = counters.get_or_create(&labels).inc_by(value));
+        registry.register(name, help, counters);
+    } else {
+        let gauges = Family::<Labels, Gauge>::default();
+        series.for_each(|(labels, value)| _ = gauges.get_or_create(&labels).set(value as i64));
+        registry.register(name, help, gauges);
+    }
 }
 
 /// A metric's name without its label.
@@ -42,18 +60,18 @@ fn family(metric: Metric) -> &'static str {
     metric.name().split_once('{').map_or(metric.name(), |(family, _label)| family)
 }
 
+fn labels(metric: Metric) -> Labels {
+    let label = metric.name().split_once('{').and_then(|(_family, label)| label.split_once('='));
+    label.map(|(key, value)| (key, value.trim_matches(['"', '}']).into())).into_iter().collect()
+}
+
 /// A family has one help line, so it tells each label's meaning.
 fn help(family: &[Metric]) -> String {
-    let one = |metric: &Metric| match metric.name().split('"').nth(1) {
-        Some(label) => format!("{label}: {}", metric.help()),
+    let one = |&metric: &Metric| match labels(metric).first() {
+        Some((_key, value)) => format!("{value}: {}", metric.help()),
         None => metric.help().into(),
     };
     family.iter().map(one).collect::<Vec<_>>().join(" ")
-}
-
-fn preamble(family: &str, help: &str) -> String {
-    let kind = if family.ends_with("_total") { "counter" } else { "gauge" };
-    format!("# HELP moorline_{family} {help}\n# TYPE moorline_{family} {kind}\n")
 }
 
 #[cfg(test)]

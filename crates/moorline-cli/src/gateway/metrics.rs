@@ -3,67 +3,67 @@
 use super::Settings;
 use anyhow::{Context, Result};
 use axum::http::header::CONTENT_TYPE;
+use axum::routing::get;
 use moorline::{Endpoint, files};
-use parking_lot::Mutex;
+use prometheus_client::encoding::prometheus_text;
+use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge};
+use prometheus_client::registry::Registry;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use tokio::net::TcpListener;
 
+type Info<const LABELS: usize> = Family<[(&'static str, String); LABELS], Gauge>;
+
+/// What the gateway adds to the endpoint's metrics: which settings are in use.
 pub struct Report {
-    id: Option<u16>,
-    secrets: Mutex<String>,
-    reloads: AtomicU64,
-    reloads_refused: AtomicU64,
+    registry: Registry,
+    secrets: Info<3>,
+    reloads: Counter,
+    reloads_refused: Counter,
 }
 
 impl Report {
     pub fn new(id: Option<u16>, settings: &Settings) -> Self {
-        Self { id, secrets: secret_lines(settings).into(), reloads: 0.into(), reloads_refused: 0.into() }
+        let (gateway, secrets) = (Info::default(), Info::default());
+        let (reloads, reloads_refused) = (Counter::default(), Counter::default());
+        let id = id.map(|id| id.to_string()).unwrap_or_default();
+        gateway.get_or_create(&[("id", id), ("version", env!("CARGO_PKG_VERSION").into())]).set(1);
+        let mut registry = Registry::with_prefix("moorline");
+        registry.register("gateway_info", "The gateway's number and version", gateway);
+        registry.register("reloads", "Reloads that took effect", reloads.clone());
+        registry.register("reloads_refused", "Reloads refused because of a bad file", reloads_refused.clone());
+        registry.register("secret_info", "The secrets of the keyring in use", secrets.clone());
+        let report = Self { registry, secrets, reloads, reloads_refused };
+        report.list_secrets(settings);
+        report
     }
 
     pub fn on_reloaded(&self, settings: &Settings) {
-        *self.secrets.lock() = secret_lines(settings);
-        self.reloads.fetch_add(1, Relaxed);
+        self.list_secrets(settings);
+        self.reloads.inc();
     }
 
     pub fn on_reload_refused(&self) {
-        self.reloads_refused.fetch_add(1, Relaxed);
+        self.reloads_refused.inc();
+    }
+
+    fn list_secrets(&self, settings: &Settings) {
+        self.secrets.clear();
+        for secret in settings.keyring.iter().flat_map(|keyring| keyring.secrets()) {
+            let labels = [
+                ("config_id", secret.config_id.to_string()),
+                ("stage", files::stage_name(secret.stage).into()),
+                ("fingerprint", files::fingerprint(secret)),
+            ];
+            self.secrets.get_or_create(&labels).set(1);
+        }
     }
 
     fn page(&self, endpoint: &Endpoint) -> String {
-        format!(
-            "{transport}\
-             # HELP moorline_gateway_info The gateway's number and version.\n\
-             # TYPE moorline_gateway_info gauge\n\
-             moorline_gateway_info{{id=\"{id}\",version=\"{version}\"}} 1\n\
-             # HELP moorline_reloads_total Reloads that took effect.\n\
-             # TYPE moorline_reloads_total counter\n\
-             moorline_reloads_total {reloads}\n\
-             # HELP moorline_reloads_refused_total Reloads refused because of a bad file.\n\
-             # TYPE moorline_reloads_refused_total counter\n\
-             moorline_reloads_refused_total {refused}\n\
-             # HELP moorline_secret_info The secrets of the keyring in use.\n\
-             # TYPE moorline_secret_info gauge\n\
-             {secrets}",
-            transport = moorline::prometheus(endpoint),
-            id = self.id.map(|id| id.to_string()).unwrap_or_default(),
-            version = env!("CARGO_PKG_VERSION"),
-            reloads = self.reloads.load(Relaxed),
-            refused = self.reloads_refused.load(Relaxed),
-            secrets = self.secrets.lock(),
-        )
+        let mut page = moorline::prometheus(endpoint);
+        prometheus_text::encode(&mut page, &self.registry).expect("a string takes any text");
+        page
     }
-}
-
-fn secret_lines(settings: &Settings) -> String {
-    let secrets = settings.keyring.iter().flat_map(|keyring| keyring.secrets());
-    secrets
-        .map(|secret| {
-            let (id, stage, print) = (secret.config_id, files::stage_name(secret.stage), files::fingerprint(secret));
-            format!("moorline_secret_info{{config_id=\"{id}\",stage=\"{stage}\",fingerprint=\"{print}\"}} 1\n")
-        })
-        .collect()
 }
 
 pub async fn bind(address: SocketAddr) -> Result<TcpListener> {
@@ -71,9 +71,8 @@ pub async fn bind(address: SocketAddr) -> Result<TcpListener> {
 }
 
 pub async fn serve(listener: TcpListener, endpoint: Endpoint, report: Arc<Report>) {
-    let page = async move || ([(CONTENT_TYPE, "text/plain; version=0.0.4")], report.page(&endpoint));
-    let routes = axum::Router::new().route("/metrics", axum::routing::get(page));
-    if let Err(error) = axum::serve(listener, routes).await {
+    let page = get(async move || ([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], report.page(&endpoint)));
+    if let Err(error) = axum::serve(listener, axum::Router::new().route("/metrics", page)).await {
         tracing::error!("metrics are no longer served: {error}");
     }
 }
