@@ -7,18 +7,12 @@ mod fleet;
 mod gateway;
 mod harbor;
 mod keys;
+mod logging;
 mod phones;
 mod top;
 
 use clap::{Parser, Subcommand};
-use std::io::{self, IsTerminal};
 use std::process::ExitCode;
-use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
-use tracing_subscriber::fmt::writer::BoxMakeWriter;
-use tracing_subscriber::{filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
-
-/// Past this, log lines are dropped.
-const UNWRITTEN_LINES_MAX: usize = 8192;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -29,16 +23,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 struct Arguments {
     #[command(subcommand)]
     command: Command,
-    /// What to log on standard error, such as `warn` or `info,moorline_core=debug`
-    #[arg(
-        long,
-        global = true,
-        env = "MOORLINE_LOG",
-        value_name = "FILTER",
-        default_value = "info",
-        display_order = 999
-    )]
-    log: Targets,
+    #[command(flatten)]
+    logging: logging::Arguments,
 }
 
 #[derive(Subcommand)]
@@ -77,20 +63,10 @@ impl Command {
     }
 }
 
-/// A gateway's workers must not wait for a slow reader (P5). The tools wait, and so lose no line.
-fn log_writer(command: &Command) -> (BoxMakeWriter, Option<WorkerGuard>) {
-    if !matches!(command, Command::Gateway(_)) {
-        return (BoxMakeWriter::new(io::stderr), None);
-    }
-    let (queue, flusher) = NonBlockingBuilder::default().buffered_lines_limit(UNWRITTEN_LINES_MAX).finish(io::stderr());
-    (BoxMakeWriter::new(queue), Some(flusher))
-}
-
 fn main() -> ExitCode {
-    let Arguments { command, log } = Arguments::parse();
-    let (stderr, flusher) = log_writer(&command);
-    let lines = tracing_subscriber::fmt::layer().with_writer(stderr).with_ansi(io::stderr().is_terminal());
-    tracing_subscriber::registry().with(lines).with(log).init();
+    let Arguments { command, logging } = Arguments::parse();
+    // A gateway's workers must not wait for a slow reader (P5). The tools wait, and so lose no line.
+    let flusher = logging.start(matches!(command, Command::Gateway(_)));
     let outcome = command.run();
     drop(flusher);
     outcome.unwrap_or_else(|error| {

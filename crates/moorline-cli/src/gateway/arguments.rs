@@ -49,7 +49,7 @@ pub struct Arguments {
     preferred_address: Vec<SocketAddr>,
 
     /// The most memory that all phones' streams and unfinished messages may take
-    #[arg(long, value_name = "SIZE", default_value = "1GiB", help_heading = "Limits")]
+    #[arg(long, value_name = "SIZE", default_value = "1GiB", value_parser = parse_budget, help_heading = "Limits")]
     memory_budget: ByteSize,
     /// Refuse newcomers past this many connections
     #[arg(long, value_name = "COUNT", default_value_t = EndpointConfig::default().connections_max, help_heading = "Limits")]
@@ -113,6 +113,14 @@ impl Arguments {
         }
         config.validate()?;
         Ok(config)
+    }
+}
+
+/// A number with no unit counts bytes, and a small one was meant as mebibytes.
+fn parse_budget(text: &str) -> Result<ByteSize, String> {
+    match text.parse()? {
+        size if size < ByteSize::mib(1) => Err(format!("{size} is under 1 MiB: write a size like 512MiB")),
+        size => Ok(size),
     }
 }
 

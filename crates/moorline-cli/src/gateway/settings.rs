@@ -2,12 +2,13 @@
 
 use super::Arguments;
 use crate::harbor;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use moorline::rustls::KeyLogFile;
 use moorline::{Endpoint, Keyring, ServerTls, files};
 use std::collections::HashMap;
 use std::fs;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
+use std::path::Path;
 use std::sync::Arc;
 
 pub struct Settings {
@@ -21,7 +22,7 @@ impl Settings {
         Ok(Self {
             tls: read_tls(arguments)?,
             keyring: arguments.secret_file.as_ref().map(files::read_keyring).transpose()?,
-            siblings: arguments.gateways.as_ref().map(files::read_gateway_list).transpose()?,
+            siblings: arguments.gateways.as_ref().map(|path| read_siblings(path, arguments)).transpose()?,
         })
     }
 
@@ -36,6 +37,24 @@ impl Settings {
         }
         Ok(())
     }
+}
+
+fn read_siblings(path: &Path, Arguments { id, listen, .. }: &Arguments) -> Result<HashMap<u16, SocketAddr>> {
+    let (list, name, id) = (files::read_gateway_list(path)?, path.display(), id.context("--gateways needs --id")?);
+    let is_ours = |address: &SocketAddr| {
+        let is_local = || listen.ip().is_unspecified() && UdpSocket::bind((address.ip(), 0)).is_ok();
+        address.port() == listen.port() && (address.ip() == listen.ip() || is_local())
+    };
+    if let Some((other, _)) = list.iter().find(|&(&number, address)| number != id && address == listen) {
+        bail!("{name} lists {listen} as gateway {other}, but --id is {id}");
+    }
+    // Only warnings, since a NAT or a list that leaves its reader out can make either right.
+    match list.get(&id) {
+        Some(address) if is_ours(address) => {}
+        Some(address) => tracing::warn!("{name} lists gateway {id} at {address}, where this one does not listen"),
+        None => tracing::warn!("{name} does not list gateway {id}: others that use it cannot forward to this one"),
+    }
+    Ok(list)
 }
 
 fn read_tls(Arguments { cert, key, .. }: &Arguments) -> Result<ServerTls> {

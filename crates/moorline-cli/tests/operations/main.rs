@@ -1,6 +1,7 @@
 //! The gateway and the operators' tools, run as processes on loopback.
 
 mod connect;
+mod input;
 mod keys;
 mod lifecycle;
 mod protocol;

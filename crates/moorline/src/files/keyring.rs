@@ -4,10 +4,14 @@ use super::{FileError, Line};
 use aws_lc_rs::hmac;
 use moorline_core::keys::{Keyring, Secret, Stage};
 use std::io::{self, Write};
+#[cfg(unix)]
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
 const MAGIC: &str = "moorline-keyring";
 const VERSION: &str = "1";
+#[cfg(unix)]
+const OTHERS_READ: u32 = 0o004;
 
 /// Reads a keyring, or a plain secret of 64 hex digits, which counts as config ID 0, minting.
 ///
@@ -16,12 +20,27 @@ const VERSION: &str = "1";
 /// 0 accepted 64-HEX-DIGITS
 /// 1 minting 64-HEX-DIGITS
 /// ```
+///
+/// It logs a warning if anyone may read the file, or if a secret is one byte repeated.
 pub fn read_keyring(path: impl AsRef<Path>) -> Result<Keyring, FileError> {
-    super::read(path.as_ref(), parse)
+    let (path, name) = (path.as_ref(), path.as_ref().display());
+    let keyring = super::read(path, parse)?;
+    #[cfg(unix)]
+    if path.metadata().is_ok_and(|file| file.mode() & OTHERS_READ != 0) {
+        tracing::warn!("every user may read {name}, and so reset any connection: use `chmod o-r`");
+    }
+    for Secret { config_id, bytes, .. } in keyring.secrets() {
+        if bytes.iter().all(|&byte| byte == bytes[0]) {
+            tracing::warn!("secret {config_id} of {name} is one byte repeated, so anyone can guess it: replace it");
+        }
+    }
+    Ok(keyring)
 }
 
-/// Writes a keyring that only its owner can read. A reader, or a crash, finds either the old file
-/// or the new one, whole. A file that is replaced keeps its owner, and a symbolic link its target.
+/// Writes a keyring. A reader, or a crash, finds either the old file or the new one, whole.
+///
+/// Only its owner can read a new file. One that is replaced keeps its owner, its group and their permissions, and
+/// gives other users none. A symbolic link keeps its target.
 pub fn write_keyring(path: impl AsRef<Path>, keyring: &Keyring) -> Result<(), FileError> {
     let path = path.as_ref();
     let mut text = format!("{MAGIC} {VERSION}\n");
@@ -53,7 +72,8 @@ fn replace(path: &Path, text: &str) -> io::Result<()> {
     let mut file = tempfile::NamedTempFile::new_in(directory)?;
     #[cfg(unix)]
     if let Ok(old) = path.metadata() {
-        std::os::unix::fs::fchown(&file, Some(std::os::unix::fs::MetadataExt::uid(&old)), None)?;
+        fchown(&file, Some(old.uid()), Some(old.gid()))?;
+        file.as_file().set_permissions(PermissionsExt::from_mode(old.mode() & 0o770))?;
     }
     file.write_all(text.as_bytes())?;
     file.as_file().sync_all()?;
@@ -135,10 +155,11 @@ mod tests {
     #[cfg(unix)]
     #[test]
     fn writing_replaces_a_links_target_with_a_private_file() {
-        use std::os::unix::fs::{PermissionsExt, symlink};
+        use std::os::unix::fs::symlink;
         let directory = tempfile::tempdir().unwrap();
         let (target, link) = (directory.path().join("target"), directory.path().join("link"));
         std::fs::write(&target, "old").unwrap();
+        std::fs::set_permissions(&target, PermissionsExt::from_mode(0o604)).unwrap();
         symlink(&target, &link).unwrap();
         let secret = |config_id, stage| Secret { config_id, stage, bytes: [config_id; 32] };
         let keyring = Keyring::new(vec![secret(2, Stage::Retired), secret(3, Stage::Minting)]).unwrap();

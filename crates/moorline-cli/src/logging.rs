@@ -1,0 +1,55 @@
+//! What the program logs on standard error, and in which form.
+
+use anyhow::{Result, ensure};
+use std::io::{self, IsTerminal};
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::fmt::writer::BoxMakeWriter;
+use tracing_subscriber::{Layer, layer::SubscriberExt, util::SubscriberInitExt};
+
+/// Past this, queued log lines are dropped.
+const UNWRITTEN_LINES_MAX: usize = 8192;
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Arguments {
+    /// What to log on standard error, such as `warn` or `info,moorline_core=debug`
+    #[arg(long, global = true, env = "MOORLINE_LOG", value_name = "FILTER", default_value = "info")]
+    #[arg(value_parser = parse_filter, display_order = 998)]
+    log: Targets,
+    /// The form of a log line
+    #[arg(long, global = true, env = "MOORLINE_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
+    #[arg(display_order = 999)]
+    log_format: Format,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Format {
+    Text,
+    Json,
+}
+
+impl Arguments {
+    /// With `queued`, no thread waits for the reader, and dropping the result flushes the queue.
+    pub fn start(self, queued: bool) -> Option<WorkerGuard> {
+        let queue = || NonBlockingBuilder::default().buffered_lines_limit(UNWRITTEN_LINES_MAX).finish(io::stderr());
+        let (queue, flusher) = queued.then(queue).unzip();
+        let writer = queue.map_or_else(|| BoxMakeWriter::new(io::stderr), BoxMakeWriter::new);
+        let lines = tracing_subscriber::fmt::layer().with_writer(writer);
+        let lines = match self.log_format {
+            Format::Text => lines.with_ansi(io::stderr().is_terminal()).boxed(),
+            Format::Json => lines.json().flatten_event(true).boxed(),
+        };
+        tracing_subscriber::registry().with(lines).with(self.log).init();
+        flusher
+    }
+}
+
+/// `Targets` takes any unknown word for a module's name, so a misspelt level would silence the whole log.
+fn parse_filter(text: &str) -> Result<Targets> {
+    for word in text.split(',').filter(|directive| !directive.contains('=')) {
+        let is_known = word.parse::<LevelFilter>().is_ok() || word.starts_with("moorline");
+        ensure!(is_known, "{word:?} is not a level: write off, error, warn, info, debug or trace, or MODULE=LEVEL");
+    }
+    Ok(text.parse()?)
+}
