@@ -15,6 +15,8 @@ pub trait RestartHints: Send + Sync {
     fn record(&self, slot: u32, route: Route, id: &[u8]);
     /// The connection in `slot` has ended.
     fn forget(&self, slot: u32);
+    /// Has the changes so far stored, and does not wait for that.
+    fn flush(&self) {}
 }
 
 /// Makes a [`Tap`] for each connection.

@@ -6,6 +6,7 @@
 
 mod config;
 mod connection;
+mod datapath;
 mod endpoint;
 mod error;
 mod handler;
@@ -36,3 +37,9 @@ pub use metrics::*;
 pub use partition::{FormerSocket, Load, Partition};
 pub use stream_id::*;
 pub use time::*;
+
+/// What only a driver needs: the event loop, and the datapath and the clock that it runs against.
+pub mod driver {
+    pub use crate::datapath::*;
+    pub use crate::partition::worker::{Next, Replay, SendStealing, Worker};
+}

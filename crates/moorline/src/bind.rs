@@ -1,11 +1,12 @@
 //! What starting a server and starting a client have in common.
 
+use crate::driver::Signals;
 use crate::qlog;
-use crate::sys::{Backend, SocketOptions};
 use crate::tls_pool::ThreadPool;
 use moorline_core::keys::ENVELOPE_OVERHEAD_V6;
 use moorline_core::wire::DATAGRAM_SIZE_MIN;
 use moorline_core::{ConfigError, EndpointConfig, EndpointSetup, TapFactory};
+use moorline_io::{Io, SocketOptions};
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -45,8 +46,8 @@ impl BindError {
     }
 }
 
-/// Puts something between a worker and its back end. Tests inject socket faults with it.
-pub(crate) type Decorator = Arc<dyn Fn(Box<dyn Backend>) -> Box<dyn Backend> + Send + Sync>;
+/// Puts something between a worker and its datapath. Tests inject socket faults with it.
+pub(crate) type Decorator = Arc<dyn Fn(Box<dyn Io>) -> Box<dyn Io> + Send + Sync>;
 
 pub(crate) struct Settings {
     pub workers: usize,
@@ -67,7 +68,7 @@ impl Settings {
             portable_sockets: false,
             taps: None,
             qlog_dir: qlog::default_directory(),
-            decorate: Arc::new(|backend| backend),
+            decorate: Arc::new(|io| io),
         }
     }
 
@@ -77,17 +78,22 @@ impl Settings {
             return Err(ConfigError(format!("workers must be from 1 to {WORKERS_MAX}").into()));
         }
         self.config.validate()?;
-        Ok(SocketOptions { portable: self.portable_sockets, local_addresses, ecn: self.config.transport.ecn })
+        Ok(SocketOptions {
+            portable: self.portable_sockets,
+            local_addresses,
+            ecn: self.config.transport.ecn,
+            receive_size_max: self.receive_size_max(),
+        })
     }
 
     /// The largest datagram that a worker must be able to receive.
-    pub fn receive_size_max(&self) -> usize {
+    fn receive_size_max(&self) -> usize {
         usize::from(self.config.transport.datagram_size_max).max(ETHERNET_PAYLOAD) + ENVELOPE_OVERHEAD_V6
     }
 
     pub fn endpoint_setup(
         &self,
-        backends: &[Box<dyn Backend>],
+        signals: &[Arc<Signals>],
         options: SocketOptions,
     ) -> Result<EndpointSetup, ConfigError> {
         let mut setup = EndpointSetup::new(self.workers);
@@ -97,7 +103,7 @@ impl Settings {
             setup.config.transport.datagram_size_max = DATAGRAM_SIZE_MIN as u16;
             setup.config.transport.ecn = false;
         }
-        setup.wakers = backends.iter().map(|backend| backend.waker()).collect();
+        setup.wakers = signals.iter().map(|signals| signals.clone().into()).collect();
         setup.tls_pool = Some(Arc::new(ThreadPool::new()));
         setup.taps = match (&self.taps, &self.qlog_dir) {
             (None, Some(directory)) => Some(qlog::taps(directory)?),

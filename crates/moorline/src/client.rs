@@ -1,12 +1,14 @@
 //! The side that makes connections.
 
 use crate::bind::{BindError, Settings, shared_builder_methods};
-use crate::link::Link;
+use crate::driver::{Driver, Signals};
+use crate::link::{Link, Linked};
 use crate::sys;
-use crate::worker::{Bindings, Crew, Port, Rebinder, Worker};
+use crate::worker_pool::WorkerPool;
+use moorline_core::driver::Worker;
 use moorline_core::tls::ClientTls;
 use moorline_core::{ConfigError, ConnectionRef, Dial, DialError, Endpoint, Handler};
-use socket2::Socket;
+use moorline_io::Bindings;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::{fmt, io};
@@ -54,35 +56,41 @@ impl ClientBuilder {
 
     /// Binds the address and starts the workers. Those after the first take any free port.
     pub fn bind(self, address: SocketAddr) -> Result<Client, BindError> {
+        let pin = self.settings.pin;
+        let (mut client, drivers) = self.bind_hosted(address)?;
+        client.pool.spawn(drivers, pin).map_err(BindError::at(address))?;
+        Ok(client)
+    }
+
+    /// Like [`Self::bind`], but starts no worker. The host runs each [`Driver`] on a thread of its own choosing.
+    pub fn bind_hosted(self, address: SocketAddr) -> Result<(Client, Vec<Driver>), BindError> {
         let options = self.settings.socket_options(self.source_addresses)?;
         if self.source_addresses && options.is_portable() {
             return Err(ConfigError("portable sockets cannot choose their source address".into()).into());
         }
         let failed = BindError::at(address);
-        let sockets = Bindings::bind(address, self.settings.workers, options).map_err(failed)?;
-        let local_addr = sys::local_addr(&sockets[0]).map_err(failed)?;
-        let handles = sockets.iter().map(Socket::try_clone).collect::<io::Result<Vec<_>>>().map_err(failed)?;
-        let backends = sockets.into_iter().map(|socket| sys::open(socket, options));
-        let backends = backends.collect::<io::Result<Vec<_>>>().map_err(failed)?;
+        let (bindings, sockets) = Bindings::bind(address, self.settings.workers, options).map_err(failed)?;
+        let bindings = Arc::new(bindings);
+        let datapaths = sockets.into_iter().enumerate().map(|(index, socket)| {
+            let io = (self.settings.decorate)(sys::open_client(socket, bindings.clone(), index)?);
+            Ok(match &self.links {
+                Some(make) => Box::new(Linked::new(io, make(index), options.receive_size_max)),
+                None => io,
+            })
+        });
+        let datapaths = datapaths.collect::<io::Result<Vec<_>>>().map_err(failed)?;
+        let signals = Vec::from_iter(datapaths.iter().map(|io| Signals::new(io.waker())));
 
-        let mut setup = self.settings.endpoint_setup(&backends, options)?;
+        let mut setup = self.settings.endpoint_setup(&signals, options)?;
         // A move would change the connection's port.
         setup.config.balance_load = false;
-        let wakers = setup.wakers.clone();
+        bindings.set_wakers(setup.wakers.clone());
         let (endpoint, partitions) = Endpoint::new(setup)?;
-
-        let bindings = Arc::new(Bindings::new(local_addr, wakers.clone(), options));
-        let workers = partitions.into_iter().zip(backends).zip(handles).enumerate();
-        let workers = workers.map(|(index, ((partition, backend), handle))| {
-            let link = self.links.as_ref().map(|make| make(index));
-            let size_max = self.settings.receive_size_max();
-            let port = Port::new((self.settings.decorate)(backend), size_max, link);
-            let mut worker = Worker::new(partition, port);
-            worker.rebinder = Some(Rebinder::new(bindings.clone(), index, self.auto_rebind, handle, size_max));
-            worker
+        let drivers = partitions.into_iter().zip(datapaths).zip(&signals).map(|((partition, io), signals)| {
+            Driver::new(Worker::new(partition, sys::now()).with_auto_rebind(self.auto_rebind), io, signals.clone())
         });
-        let crew = Crew::start(endpoint, wakers, workers.collect(), self.settings.pin).map_err(failed)?;
-        Ok(Client { crew, bindings, tls: self.tls })
+        let drivers = drivers.collect();
+        Ok((Client { pool: WorkerPool::new(endpoint, signals), bindings, tls: self.tls }, drivers))
     }
 }
 
@@ -90,7 +98,7 @@ impl ClientBuilder {
 /// [`Client::shut_down`] does.
 #[must_use = "dropping a client ends its connections"]
 pub struct Client {
-    crew: Crew,
+    pool: WorkerPool,
     bindings: Arc<Bindings>,
     tls: ClientTls,
 }
@@ -120,7 +128,7 @@ impl Client {
 
     /// Its metrics, and [`Endpoint::dial`] for a connection with settings of its own.
     pub fn endpoint(&self) -> &Endpoint {
-        self.crew.endpoint()
+        self.pool.endpoint()
     }
 
     /// Goes over to new sockets, as after a change of network, and migrates every connection to
@@ -138,7 +146,7 @@ impl Client {
 
     /// Why calls on a socket keep failing, while they do. A [`Client::rebind`] may cure it.
     pub fn socket_error(&self) -> Option<io::ErrorKind> {
-        self.bindings.error()
+        self.pool.socket_error()
     }
 
     /// Ends every connection now, without waiting for delivery. It returns once the servers have been told.

@@ -7,11 +7,12 @@
 //! - **Handlers.** [`ServerBuilder::serve`] and [`Client::dial`] run a [`Handler`] on the connection's own
 //!   worker, where it borrows what arrives and replies in the same turn. This is the fast path.
 
-#![deny(unsafe_code)]
+#![forbid(unsafe_code)]
 #![warn(missing_docs)]
 
 mod bind;
 mod client;
+mod driver;
 pub mod files;
 mod handles;
 mod hints;
@@ -21,19 +22,22 @@ mod prometheus;
 mod qlog;
 mod server;
 mod sync;
-mod sys;
 #[cfg(test)]
 mod tests;
 mod tls_pool;
 #[cfg(feature = "platform-trust")]
 mod trust;
-mod worker;
+mod worker_pool;
+
+use moorline_io as sys;
 
 pub use bind::BindError;
 pub use bytes::Bytes;
 pub use client::{Client, ClientBuilder};
+pub use driver::Driver;
 pub use handles::*;
 pub use link::{Link, Way};
+pub use moorline_core::driver::{Interest, Next, SocketId};
 pub use moorline_core::keys::{Keyring, Secret, Stage};
 pub use moorline_core::tls::{ClientTls, ClientTlsBuilder, PeerInfo, ServerTls, ServerTlsBuilder};
 pub use moorline_core::{
@@ -42,11 +46,11 @@ pub use moorline_core::{
     ReadError, Route, SendError, Service, Side, Stats, StreamId, StreamWriter, Transmit, TransportConfig,
     TransportError, Turn,
 };
+pub use moorline_io::now;
 #[cfg(feature = "metrics")]
 pub use prometheus::prometheus;
 pub use rustls;
 pub use server::{Server, ServerBuilder};
-pub use sys::now;
 #[cfg(feature = "platform-trust")]
 pub use trust::platform_trust;
 

@@ -1,13 +1,15 @@
 //! The side that accepts connections.
 
 use crate::bind::{BindError, Settings, shared_builder_methods};
+use crate::driver::{Driver, Signals};
 use crate::hints::{Hints, OwnFile};
 use crate::sys::{self, AddressLock};
-use crate::worker::{Crew, Port, Relief, Worker};
+use crate::worker_pool::WorkerPool;
+use moorline_core::driver::{SendStealing, Worker};
 use moorline_core::keys::{Identity, Keyring};
 use moorline_core::tls::ServerTls;
 use moorline_core::{ConfigError, Endpoint, Metric, Service};
-use socket2::Socket;
+use moorline_io::Socket;
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -73,6 +75,14 @@ impl ServerBuilder {
 
     /// Binds the address and starts the workers, which give each established connection to `service`.
     pub fn serve(self, address: SocketAddr, service: impl Service) -> Result<Server, BindError> {
+        let pin = self.settings.pin;
+        let (mut server, drivers) = self.serve_hosted(address, service)?;
+        server.pool.spawn(drivers, pin).map_err(BindError::at(address))?;
+        Ok(server)
+    }
+
+    /// Like [`Self::serve`], but starts no worker. The host runs each [`Driver`] on a thread of its own choosing.
+    pub fn serve_hosted(self, address: SocketAddr, service: impl Service) -> Result<(Server, Vec<Driver>), BindError> {
         let options = self.settings.socket_options(address.ip().is_unspecified())?;
         if self.siblings.is_some() && (self.keyring.is_none() || self.gateway_id.is_none()) {
             return Err(ConfigError("forwarding to siblings needs a keyring and a gateway number".into()).into());
@@ -80,34 +90,37 @@ impl ServerBuilder {
         let failed = BindError::at(address);
         let (lock, socket) = lock_and_bind(address, options).map_err(failed)?;
         let local_addr = sys::local_addr(&socket).map_err(failed)?;
-        let (backends, steer) = sys::open_shared(socket, self.settings.workers, options).map_err(failed)?;
+        let (datapaths, steer) = sys::open_server(socket, self.settings.workers, options).map_err(failed)?;
+        let datapaths = Vec::from_iter(datapaths.into_iter().map(&*self.settings.decorate));
+        let signals = Vec::from_iter(datapaths.iter().map(|io| Signals::new(io.waker())));
         let hints = self.open_hints(local_addr)?;
 
-        let mut setup = self.settings.endpoint_setup(&backends, options)?;
+        let mut setup = self.settings.endpoint_setup(&signals, options)?;
         setup.server = Some((self.tls, Arc::new(service)));
         setup.hints = hints.as_ref().map(|hints| hints.recorder.clone() as _);
         setup.identity = self.gateway_id.map_or_else(|| unnumbered(local_addr), Identity::Numbered);
         setup.keyring = self.keyring.unwrap_or(setup.keyring);
-        let wakers = setup.wakers.clone();
         let (endpoint, partitions) = Endpoint::new(setup)?;
         steer(&endpoint.steering()).map_err(failed)?;
         if let Some(siblings) = self.siblings {
             endpoint.set_siblings(siblings);
         }
 
-        let recorder = hints.as_ref().map(|hints| hints.recorder.clone());
         let (hint_file, replays) = hints.map(|hints| (hints.file, hints.replays)).unzip();
-        let mut replays = replays.into_iter().flatten();
-        let mut reliefs = Relief::among(self.settings.workers);
-        let workers = partitions.into_iter().zip(backends).map(|(partition, backend)| {
-            let port = Port::new((self.settings.decorate)(backend), self.settings.receive_size_max(), None);
-            let mut worker = Worker::new(partition, port);
-            (worker.replay, worker.recorder) = (replays.next(), recorder.clone());
-            worker.relief = reliefs.next();
-            worker
+        let (mut replays, mut stealing) = (replays.into_iter().flatten(), SendStealing::among(self.settings.workers));
+        let lock = Arc::new(lock);
+        let drivers = partitions.into_iter().zip(datapaths).zip(&signals).map(|((partition, io), signals)| {
+            let worker =
+                Worker::new(partition, sys::now()).with_replay(replays.next()).with_send_stealing(stealing.next());
+            let mut driver = Driver::new(worker, io, signals.clone());
+            driver.lock = Some(lock.clone());
+            driver
         });
-        let crew = Crew::start(endpoint, wakers, workers.collect(), self.settings.pin).map_err(failed)?;
-        Ok(Server { crew, local_addr, _hint_file: hint_file, _lock: lock })
+        let drivers = drivers.collect();
+        Ok((
+            Server { pool: WorkerPool::new(endpoint, signals), local_addr, _hint_file: hint_file, _lock: lock },
+            drivers,
+        ))
     }
 
     fn open_hints(&self, address: SocketAddr) -> Result<Option<Hints>, ConfigError> {
@@ -145,10 +158,10 @@ fn unnumbered(address: SocketAddr) -> Identity {
 #[must_use = "dropping a server shuts it down"]
 pub struct Server {
     // Dropped in this order: the lock goes only once nothing can send.
-    crew: Crew,
+    pool: WorkerPool,
     local_addr: SocketAddr,
     _hint_file: Option<OwnFile>,
-    _lock: AddressLock,
+    _lock: Arc<AddressLock>,
 }
 
 impl Server {
@@ -172,7 +185,7 @@ impl Server {
 
     /// Its metrics, and the settings that can change while it runs.
     pub fn endpoint(&self) -> &Endpoint {
-        self.crew.endpoint()
+        self.pool.endpoint()
     }
 
     /// Refuses new connections from now on. The established ones carry on.
@@ -186,7 +199,7 @@ impl Server {
     /// It blocks until none is left, so a handler must call [`Endpoint::drain`] instead.
     pub fn drain(&self, per_second: u32, deadline: Duration) {
         self.endpoint().drain(per_second, deadline, 0);
-        while !self.crew.is_finished() || self.endpoint().total(Metric::Connections) != 0 {
+        while !self.pool.is_finished() || self.endpoint().total(Metric::Connections) != 0 {
             thread::sleep(Duration::from_millis(5));
         }
     }

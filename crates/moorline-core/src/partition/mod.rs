@@ -1,13 +1,13 @@
 //! A partition: the connections of one core. `intake` brings their datagrams, `schedule` orders their turns, and
 //! `upkeep` audits, evicts, moves and drains them.
 //!
-//! One thread drives it in a loop: [`Partition::receive`], [`Partition::run`], send the outbox,
-//! [`Partition::start_handshake`] while there is time, and then pause or sleep.
+//! `worker` is the event loop that drives it.
 
 mod intake;
 mod schedule;
 mod sockets;
 mod upkeep;
+pub(crate) mod worker;
 
 pub(crate) use schedule::Bookkeeping;
 pub use sockets::FormerSocket;

@@ -11,9 +11,9 @@ mod recorder;
 mod replay;
 
 pub(crate) use recorder::Recorder;
-pub(crate) use replay::Replay;
 
 use crate::sys;
+use moorline_core::driver::Replay;
 use record::{Hint, RECORD_LEN};
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read};
@@ -63,7 +63,7 @@ impl Hints {
                 tracing::debug!(%error, "cannot write a restart hint");
             }
         })?);
-        Ok(Self { recorder, file, replays: Replay::share(&old_hints, old_files, workers) })
+        Ok(Self { recorder, file, replays: replay::share(&old_hints, old_files, workers) })
     }
 }
 
@@ -119,7 +119,7 @@ mod tests {
     }
 
     fn inherited(hints: &Hints) -> usize {
-        hints.replays.iter().map(Replay::len).sum()
+        hints.replays.iter().map(Replay::hints).sum()
     }
 
     #[test]

@@ -38,14 +38,6 @@ impl Recorder {
     fn change(&self, slot: u32, record: [u8; RECORD_LEN]) {
         lock(&self.changes).insert(slot, record);
     }
-
-    /// Has what has changed written, and does not wait for that.
-    pub fn flush(&self) {
-        if !lock(&self.changes).is_empty() {
-            // A ring that is still unheard serves as well.
-            self.bell.try_send(()).ok();
-        }
-    }
 }
 
 /// A busy server changes neighbouring slots in quick succession, and they share a system call.
@@ -67,6 +59,13 @@ impl RestartHints for Recorder {
 
     fn forget(&self, slot: u32) {
         self.change(slot, [0; RECORD_LEN]);
+    }
+
+    fn flush(&self) {
+        if !lock(&self.changes).is_empty() {
+            // A ring that is still unheard serves as well.
+            self.bell.try_send(()).ok();
+        }
     }
 }
 

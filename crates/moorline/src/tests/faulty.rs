@@ -1,9 +1,9 @@
-//! A back end that fails as a test tells it to.
+//! A datapath that fails as a test tells it to.
 
 use crate::bind::Decorator;
-use crate::sys::{BATCH, Backend, Inbox, Lane, Queue, Ready};
-use crate::{Ecn, Route, Transmit};
-use socket2::Socket;
+use crate::{Ecn, Incoming, Route, Transmit};
+use moorline_core::driver::{BATCH, Datapath, Interest, SocketId, SocketStats};
+use moorline_io::{Io, ReceiveBatch, send_error};
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::Waker;
@@ -37,7 +37,7 @@ impl Faults {
         let faults = self.clone();
         Arc::new(move |inner| {
             faults.lock().1.push(inner.waker());
-            Box::new(Faulty { inner, faults: faults.clone() })
+            Box::new(Faulty { inner, faults: faults.clone(), socket: SocketId::ESTABLISHED })
         })
     }
 
@@ -66,61 +66,99 @@ impl Faults {
 }
 
 struct Faulty {
-    inner: Box<dyn Backend>,
+    inner: Box<dyn Io>,
     faults: Faults,
+    /// The socket in use. A client's other sockets are sound.
+    socket: SocketId,
 }
 
-impl Backend for Faulty {
-    fn receive(&mut self, lane: Lane, inbox: &mut Inbox) -> io::Result<()> {
+impl Faulty {
+    fn strikes(&self, socket: SocketId) -> bool {
+        socket == self.socket || socket == SocketId::HANDSHAKE
+    }
+}
+
+impl Datapath for Faulty {
+    fn receive(&mut self, from: SocketId, take: &mut dyn FnMut(&mut [Incoming<'_>])) -> io::Result<bool> {
+        if !self.strikes(from) {
+            return self.inner.receive(from, take);
+        }
         let (error, junk_from) = self.faults.call(|plan| (plan.dead.or_else(|| plan.receive.pop()), plan.junk_from));
-        error.map_or_else(|| self.inner.receive(lane, inbox), |kind| Err(kind.into()))?;
+        let mut batch = ReceiveBatch::new(2000);
+        let copy = &mut |real: &mut [Incoming<'_>]| real.iter().for_each(|it| batch.push(it.route, it.ecn, it.bytes));
+        error.map_or_else(|| self.inner.receive(from, copy), |kind| Err(kind.into()))?;
         if self.faults.lock().0.black_hole {
-            inbox.clear();
+            batch.clear();
         }
         if let Some(route) = junk_from {
-            (inbox.len()..BATCH).for_each(|index| inbox.push(route, Ecn::NotEct, &[0x55; 20][..index % 20]));
+            (batch.len()..BATCH).for_each(|index| batch.push(route, Ecn::NotEct, &[0x55; 20][..index % 20]));
         }
-        Ok(())
+        batch.lend(take);
+        Ok(batch.len() == BATCH)
     }
 
-    fn send(&mut self, transmits: &[Transmit<'_>]) -> io::Result<usize> {
+    fn send(&mut self, by: SocketId, transmits: &[Transmit<'_>]) -> io::Result<usize> {
+        if !self.strikes(by) {
+            return self.inner.send(by, transmits);
+        }
         self.faults.call(|plan| {
             if let Some(kind) = plan.dead.or(plan.blocked.then_some(ErrorKind::WouldBlock)) {
                 return Err(kind.into());
             }
             let mut fault = |transmit| plan.send.as_mut()?(transmit);
             match transmits.iter().enumerate().find_map(|(index, transmit)| Some((index, fault(transmit)?))) {
-                Some((0, error)) => Err(error),
-                Some((index, _)) => self.inner.send(&transmits[..index]),
+                Some((0, error)) => Err(send_error(error)),
+                Some((index, _)) => self.inner.send(by, &transmits[..index]),
                 None if plan.black_hole => Ok(transmits.len()),
-                None => self.inner.send(transmits),
+                None => self.inner.send(by, transmits),
             }
         })
-    }
-
-    fn wait(&mut self, wanted: Ready, timeout: Option<Duration>) -> io::Result<Ready> {
-        let (always_ready, blocked) =
-            self.faults.call(|plan| (plan.dead.is_some() || plan.junk_from.is_some(), plan.blocked));
-        if always_ready && (wanted.established || wanted.writable) {
-            return Ok(Ready::ALL);
-        }
-        self.inner.wait(Ready { writable: wanted.writable && !blocked, ..wanted }, timeout)
-    }
-
-    fn waker(&self) -> Waker {
-        self.inner.waker()
     }
 
     fn can_segment(&self) -> bool {
         self.inner.can_segment()
     }
 
-    fn queue(&self, lane: Lane) -> Option<Queue> {
-        self.inner.queue(lane)
+    fn stats(&self, socket: SocketId) -> SocketStats {
+        self.inner.stats(socket)
     }
 
-    fn replace_socket(&mut self, socket: Socket) -> io::Result<()> {
+    fn open(&mut self) -> io::Result<SocketId> {
+        self.inner.open()
+    }
+
+    fn close(&mut self, socket: SocketId) {
+        self.inner.close(socket);
+    }
+
+    fn request_rebind(&mut self) -> io::Result<()> {
+        self.inner.request_rebind()
+    }
+
+    fn take_replacement(&mut self) -> Option<SocketId> {
+        self.socket = self.inner.take_replacement()?;
         self.faults.call(|plan| (plan.dead, plan.black_hole) = (None, false));
-        self.inner.replace_socket(socket)
+        Some(self.socket)
+    }
+}
+
+impl Io for Faulty {
+    fn wait(&mut self, interests: &[Interest], timeout: Option<Duration>) -> io::Result<()> {
+        let (always_ready, blocked) =
+            self.faults.call(|plan| (plan.dead.is_some() || plan.junk_from.is_some(), plan.blocked));
+        if always_ready && interests.iter().any(|it| it.socket == self.socket && (it.read || it.write)) {
+            return Ok(());
+        }
+        let interests = Vec::from_iter(interests.iter().map(|&it| Interest { write: it.write && !blocked, ..it }));
+        self.inner.wait(&interests, timeout)
+    }
+
+    fn waker(&self) -> Waker {
+        self.inner.waker()
+    }
+
+    #[cfg(unix)]
+    fn descriptor(&self, socket: SocketId) -> Option<std::os::fd::BorrowedFd<'_>> {
+        self.inner.descriptor(socket)
     }
 }

@@ -192,5 +192,5 @@ fn a_worker_that_was_stalled_reads_all_that_waits_before_it_answers_any() {
 
 #[test]
 fn a_worker_that_was_stalled_does_not_stall_again_on_what_waits() {
-    assert!(read_after_a_stall(Duration::from_millis(5)) <= sys::BATCH);
+    assert!(read_after_a_stall(Duration::from_millis(5)) <= moorline_core::driver::BATCH);
 }

@@ -1,7 +1,8 @@
 //! Received datagrams on their way to a partition.
 
-use super::BATCH;
+use moorline_core::driver::BATCH;
 use moorline_core::{Ecn, Incoming, Route};
+use smallvec::SmallVec;
 
 #[derive(Debug)]
 struct Arrival {
@@ -12,15 +13,15 @@ struct Arrival {
 
 /// A row of equal slots, each for one datagram. It is small enough to stay in the L2 cache.
 #[derive(Debug)]
-pub(crate) struct Inbox {
+pub struct ReceiveBatch {
     buffer: Vec<u8>,
     slot_size: usize,
     /// One for each slot in use: `None` if its datagram was cut short.
     arrivals: Vec<Option<Arrival>>,
 }
 
-impl Inbox {
-    /// An inbox for datagrams of up to `size_max` bytes.
+impl ReceiveBatch {
+    /// An empty batch for datagrams of up to `size_max` bytes.
     pub fn new(size_max: usize) -> Self {
         // A datagram that fills its slot counts as cut short. An odd number of cache lines spreads
         // the headers over all the cache's sets.
@@ -33,20 +34,26 @@ impl Inbox {
         self.arrivals.len()
     }
 
+    /// Whether there are none.
     pub fn is_empty(&self) -> bool {
         self.arrivals.is_empty()
     }
 
-    pub fn truncated(&self) -> usize {
+    pub(crate) fn truncated(&self) -> usize {
         self.arrivals.iter().filter(|arrival| arrival.is_none()).count()
     }
 
+    /// Forgets them.
     pub fn clear(&mut self) {
         self.arrivals.clear();
     }
 
-    /// The whole datagrams.
-    pub fn datagrams(&mut self) -> impl Iterator<Item = Incoming<'_>> {
+    /// Lends the whole datagrams, if there are any.
+    pub fn lend(&mut self, take: &mut dyn FnMut(&mut [Incoming<'_>])) {
+        self.datagrams().collect::<SmallVec<[_; BATCH]>>().chunks_mut(BATCH).for_each(take);
+    }
+
+    fn datagrams(&mut self) -> impl Iterator<Item = Incoming<'_>> {
         self.buffer.chunks_exact_mut(self.slot_size).zip(&self.arrivals).filter_map(|(slot, arrival)| {
             arrival.as_ref().map(|&Arrival { len, route, ecn }| Incoming { bytes: &mut slot[..len], route, ecn })
         })
@@ -60,12 +67,12 @@ impl Inbox {
         self.commit(len, route, ecn);
     }
 
-    pub(super) fn free_slots(&mut self) -> impl Iterator<Item = &mut [u8]> {
+    pub(crate) fn free_slots(&mut self) -> impl Iterator<Item = &mut [u8]> {
         self.buffer[self.arrivals.len() * self.slot_size..].chunks_exact_mut(self.slot_size)
     }
 
     /// Records what was put in the first free slot.
-    pub(super) fn commit(&mut self, len: usize, route: Route, ecn: Ecn) {
+    pub(crate) fn commit(&mut self, len: usize, route: Route, ecn: Ecn) {
         self.arrivals.push((len < self.slot_size).then_some(Arrival { len, route, ecn }));
     }
 }

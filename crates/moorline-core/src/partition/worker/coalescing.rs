@@ -1,11 +1,11 @@
-//! Whether a worker with nothing to do should sleep until woken, or pause for a fixed time.
+//! Wake-up coalescing: whether a worker with nothing to do should sleep until woken, or pause for a fixed time.
 //!
 //! Waking a thread costs several times what a packet does. Once wake-ups come faster than pauses
 //! would, pausing is cheaper, and nobody has to wake the worker at all. But a peer that waits for
 //! each answer also wakes it often, and a pause would only slow that peer down. So pauses must
 //! prove that they gather more than one thing at a time.
 
-use moorline_core::{Instant, Micros};
+use crate::{Instant, Micros};
 
 /// The longest pause, and so the most that it adds to a message's delay.
 const PAUSE: Micros = 500;
@@ -25,12 +25,12 @@ const CONNECTIONS_MIN: u64 = 16;
 pub(super) enum Rest {
     Sleep,
     Pause(Micros),
-    /// The last turn was so long that a batch has already gathered.
+    /// The last round was so long that a batch has already gathered.
     Skip,
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Rhythm {
+pub(super) struct Coalescing {
     pausing: bool,
     on_trial: bool,
     next_trial: Instant,
@@ -40,7 +40,7 @@ pub(super) struct Rhythm {
     gathered: u64,
 }
 
-impl Rhythm {
+impl Coalescing {
     /// Chooses the rest after `worked` microseconds that dealt with `gathered` datagrams.
     pub fn rest(&mut self, now: Instant, worked: Micros, gathered: u64, connections: u64) -> Rest {
         // Between two bursts, a pause would be followed by a sleep, and so wake the worker twice.
@@ -79,10 +79,16 @@ mod tests {
     use super::*;
 
     /// The share of rests that are pauses, when a sleep lasts `gap` and a pause gathers `per_pause`.
-    fn pause_share(rhythm: &mut Rhythm, now: &mut Instant, gap: Micros, per_pause: u64, connections: u64) -> f64 {
+    fn pause_share(
+        coalescing: &mut Coalescing,
+        now: &mut Instant,
+        gap: Micros,
+        per_pause: u64,
+        connections: u64,
+    ) -> f64 {
         let (mut gathered, mut pauses) = (1, 0);
         for _ in 0..100_000 {
-            (*now, gathered) = match rhythm.rest(*now, 10, gathered, connections) {
+            (*now, gathered) = match coalescing.rest(*now, 10, gathered, connections) {
                 Rest::Pause(pause) => {
                     pauses += 1;
                     (*now + pause, per_pause)
@@ -95,27 +101,27 @@ mod tests {
 
     #[test]
     fn a_crowd_is_batched_until_it_goes_quiet() {
-        let (mut rhythm, mut now) = (Rhythm::default(), Instant(0));
-        assert!(pause_share(&mut rhythm, &mut now, 50, 10, 10_000) > 0.99);
-        assert!(pause_share(&mut rhythm, &mut now, 2_000, 0, 10_000) < 0.001);
+        let (mut coalescing, mut now) = (Coalescing::default(), Instant(0));
+        assert!(pause_share(&mut coalescing, &mut now, 50, 10, 10_000) > 0.99);
+        assert!(pause_share(&mut coalescing, &mut now, 2_000, 0, 10_000) < 0.001);
     }
 
     #[test]
     fn a_peer_that_waits_for_each_answer_is_hardly_ever_paused() {
-        assert!(pause_share(&mut Rhythm::default(), &mut Instant(0), 50, 1, 10_000) < 0.005);
+        assert!(pause_share(&mut Coalescing::default(), &mut Instant(0), 50, 1, 10_000) < 0.005);
     }
 
     #[test]
     fn a_lull_is_slept_through_and_the_next_burst_is_batched_at_once() {
-        let (mut rhythm, mut now) = (Rhythm::default(), Instant(0));
-        pause_share(&mut rhythm, &mut now, 50, 10, 10_000);
-        assert_eq!(rhythm.rest(now, 10, 0, 10_000), Rest::Sleep);
-        assert_eq!(rhythm.rest(now + 5_000, 10, 1, 10_000), Rest::Sleep);
-        assert_eq!(rhythm.rest(now + 9_000, 10, 4, 10_000), Rest::Pause(PAUSE));
+        let (mut coalescing, mut now) = (Coalescing::default(), Instant(0));
+        pause_share(&mut coalescing, &mut now, 50, 10, 10_000);
+        assert_eq!(coalescing.rest(now, 10, 0, 10_000), Rest::Sleep);
+        assert_eq!(coalescing.rest(now + 5_000, 10, 1, 10_000), Rest::Sleep);
+        assert_eq!(coalescing.rest(now + 9_000, 10, 4, 10_000), Rest::Pause(PAUSE));
     }
 
     #[test]
     fn a_few_connections_are_never_paused() {
-        assert_eq!(pause_share(&mut Rhythm::default(), &mut Instant(0), 50, 10, 3), 0.0);
+        assert_eq!(pause_share(&mut Coalescing::default(), &mut Instant(0), 50, 10, 3), 0.0);
     }
 }

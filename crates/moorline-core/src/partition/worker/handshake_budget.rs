@@ -1,6 +1,6 @@
 //! How much of a worker's time new TLS work gets (Rule 5): all that is spare, and a floor when none is.
 
-use moorline_core::{Instant, Micros};
+use crate::{Instant, Micros};
 
 /// The longest that established traffic waits for new TLS work, give or take one handshake.
 const SLICE: Micros = 500;
@@ -24,7 +24,7 @@ pub(super) fn gives_way(waiting: usize, newcomer_wait: Micros, post_wait: Micros
 }
 
 #[derive(Default)]
-pub(super) struct Ration {
+pub(super) struct HandshakeBudget {
     /// Time that new handshakes have earned, or overdrawn, while there was none to spare.
     credit: i64,
     pub busy_permille: u32,
@@ -33,7 +33,7 @@ pub(super) struct Ration {
     is_serving: bool,
 }
 
-impl Ration {
+impl HandshakeBudget {
     /// Whether those that wait should be served now. Once they are, it goes on until none is left.
     pub fn is_due(&mut self, now: Instant, waiting: usize) -> bool {
         if waiting == 0 {
@@ -70,19 +70,19 @@ mod tests {
 
     #[test]
     fn only_a_busy_worker_gathers_handshakes_and_only_a_few_for_a_short_time() {
-        let mut ration = Ration { busy_permille: BUSY_PERMILLE - 1, ..Ration::default() };
-        assert!(ration.is_due(Instant(0), 1));
-        ration.busy_permille = BUSY_PERMILLE;
-        let mut dues = |steps: [(Micros, usize); 4]| steps.map(|(now, waiting)| ration.is_due(Instant(now), waiting));
+        let mut budget = HandshakeBudget { busy_permille: BUSY_PERMILLE - 1, ..HandshakeBudget::default() };
+        assert!(budget.is_due(Instant(0), 1));
+        budget.busy_permille = BUSY_PERMILLE;
+        let mut dues = |steps: [(Micros, usize); 4]| steps.map(|(now, waiting)| budget.is_due(Instant(now), waiting));
         assert_eq!(dues([(0, 0), (1, GATHERED - 1), (2, GATHERED), (3, 1)]), [false, false, true, true]);
         assert_eq!(dues([(4, 0), (5, 1), (3 + GATHERING_MAX, 1), (4 + GATHERING_MAX, 1)]), [false, false, false, true]);
     }
 
     #[test]
     fn a_lull_ends_the_gathering_of_those_that_wait_and_of_no_others() {
-        let mut ration = Ration { busy_permille: BUSY_PERMILLE, ..Ration::default() };
-        ration.stop_gathering();
-        assert_eq!([1, 0, 1].map(|waiting| ration.is_due(Instant(0), waiting)), [true, false, false]);
+        let mut budget = HandshakeBudget { busy_permille: BUSY_PERMILLE, ..HandshakeBudget::default() };
+        budget.stop_gathering();
+        assert_eq!([1, 0, 1].map(|waiting| budget.is_due(Instant(0), waiting)), [true, false, false]);
     }
 
     #[test]

@@ -1,13 +1,14 @@
 //! Socket options that `socket2` does not offer.
 
-use crate::sys::{Queue, SOCKET_BUFFER, SocketOptions};
+use crate::socket::{SOCKET_BUFFER, SocketOptions};
 use libc::{IPPROTO_IP, IPPROTO_IPV6, SOL_SOCKET, c_int};
+use moorline_core::driver::SocketStats;
 use socket2::Socket;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 
-pub(in crate::sys) fn configure(socket: &Socket, address: SocketAddr, options: SocketOptions) -> io::Result<()> {
+pub(crate) fn configure(socket: &Socket, address: SocketAddr, options: SocketOptions) -> io::Result<()> {
     // These pass the system's limits, for a process with CAP_NET_ADMIN.
     set(socket, SOL_SOCKET, libc::SO_RCVBUFFORCE, &(SOCKET_BUFFER as c_int)).ok();
     set(socket, SOL_SOCKET, libc::SO_SNDBUFFORCE, &(SOCKET_BUFFER as c_int)).ok();
@@ -25,9 +26,13 @@ pub(super) fn can_segment(socket: &Socket) -> bool {
     get::<1>(socket, libc::SOL_UDP, libc::UDP_SEGMENT).is_some()
 }
 
-pub(super) fn queue(socket: &Socket) -> Option<Queue> {
+pub(super) fn stats(socket: &Socket) -> Option<SocketStats> {
     let memory = get::<{ libc::SK_MEMINFO_DROPS as usize + 1 }>(socket, SOL_SOCKET, libc::SO_MEMINFO)?;
-    Some(Queue { bytes: memory[libc::SK_MEMINFO_RMEM_ALLOC as usize], drops: memory[libc::SK_MEMINFO_DROPS as usize] })
+    Some(SocketStats {
+        truncated: 0,
+        queued_bytes: memory[libc::SK_MEMINFO_RMEM_ALLOC as usize],
+        drops: memory[libc::SK_MEMINFO_DROPS as usize],
+    })
 }
 
 pub(super) fn set<T>(socket: &Socket, level: c_int, name: c_int, value: &T) -> io::Result<()> {

@@ -1,6 +1,22 @@
 //! A monotonic clock that keeps counting while the machine is suspended.
 
 use moorline_core::Instant;
+use moorline_core::driver::Clock;
+use std::time::SystemTime;
+
+/// The machine's clocks.
+#[derive(Clone, Copy, Debug)]
+pub struct SystemClock;
+
+impl Clock for SystemClock {
+    fn now(&mut self) -> Instant {
+        now()
+    }
+
+    fn unix_s(&mut self) -> u64 {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+    }
+}
 
 /// The time on the clock that all endpoints of this process use. It counts time spent suspended, so
 /// a phone that wakes after its idle timeout knows so at once (RFC 9000 10.1).

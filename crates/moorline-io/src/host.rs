@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 /// Proof that no other live server has this address in this network namespace (Rule 4). The kernel
 /// releases it when the process dies. Off Linux ports are never shared, so the bind is the lock.
 #[derive(Debug)]
-pub(crate) struct AddressLock {
+pub struct AddressLock {
     #[cfg(target_os = "linux")]
     _name: std::os::unix::net::UnixDatagram,
 }
@@ -21,6 +21,7 @@ impl AddressLock {
         Ok(Self { _name: net::UnixDatagram::bind_addr(&name)? })
     }
 
+    /// Never fails here.
     #[cfg(not(target_os = "linux"))]
     pub fn take(_address: SocketAddr) -> io::Result<Self> {
         Ok(Self {})
@@ -29,7 +30,7 @@ impl AddressLock {
 
 /// A set of CPUs. Off Linux it is empty, and threads are not pinned.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Cpus(Vec<usize>);
+pub struct Cpus(Vec<usize>);
 
 impl Cpus {
     /// Those on which the calling thread may run.
@@ -61,7 +62,7 @@ impl Cpus {
 
 /// Where this user's servers keep their restart hints. On Linux it is in memory, since hints are
 /// useless after a reboot.
-pub(crate) fn default_state_dir() -> PathBuf {
+pub fn default_state_dir() -> PathBuf {
     let parent = if cfg!(target_os = "linux") { "/dev/shm".into() } else { std::env::temp_dir() };
     #[cfg(unix)]
     return parent.join(format!("moorline-{}", rustix::process::geteuid().as_raw()));
@@ -71,7 +72,7 @@ pub(crate) fn default_state_dir() -> PathBuf {
 
 /// Creates the directory for its owner alone, or checks that nobody else can write to it.
 #[cfg(unix)]
-pub(crate) fn make_private_dir(path: &Path) -> io::Result<()> {
+pub fn make_private_dir(path: &Path) -> io::Result<()> {
     use std::os::unix::fs::{DirBuilderExt, MetadataExt};
     std::fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
     // The link's owner matters too: in a shared parent, anyone could have planted it.
@@ -83,13 +84,14 @@ pub(crate) fn make_private_dir(path: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// Creates the directory.
 #[cfg(not(unix))]
-pub(crate) fn make_private_dir(path: &Path) -> io::Result<()> {
+pub fn make_private_dir(path: &Path) -> io::Result<()> {
     std::fs::create_dir_all(path)
 }
 
 /// Creates a new file that only its owner can read.
-pub(crate) fn create_private_file(path: &Path) -> io::Result<std::fs::File> {
+pub fn create_private_file(path: &Path) -> io::Result<std::fs::File> {
     let mut options = std::fs::File::options();
     #[cfg(unix)]
     std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
@@ -97,7 +99,7 @@ pub(crate) fn create_private_file(path: &Path) -> io::Result<std::fs::File> {
 }
 
 /// Writes at an offset, which many threads may do at once.
-pub(crate) fn write_at(file: &std::fs::File, bytes: &[u8], offset: u64) -> io::Result<usize> {
+pub fn write_at(file: &std::fs::File, bytes: &[u8], offset: u64) -> io::Result<usize> {
     #[cfg(unix)]
     return std::os::unix::fs::FileExt::write_at(file, bytes, offset);
     #[cfg(windows)]

@@ -1,4 +1,4 @@
-//! Control messages: a datagram's local address, its ECN mark, and the size of a train's segments.
+//! Control messages: a datagram's local address, its ECN mark, and the size of a GSO batch's segments.
 //!
 //! They are read and written as plain bytes, in the layout of cmsg(3): a word of length, two
 //! `int`s for level and type, and the data, padded to a word.

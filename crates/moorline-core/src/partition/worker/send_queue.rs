@@ -1,7 +1,7 @@
 //! Getting transmits out through a socket that may block, fail or refuse an option.
 
-use crate::sys::{self, BATCH, Backend};
-use moorline_core::{Ecn, Metric, Metrics, Outbox, Transmit};
+use crate::driver::{BATCH, Datapath, SocketId};
+use crate::{Ecn, Metric, Metrics, Outbox, Transmit};
 use smallvec::SmallVec;
 use std::io::{self, ErrorKind};
 use std::mem;
@@ -27,24 +27,24 @@ impl Offloads {
 
     /// What is left to try for this transmit, the smallest sacrifice first.
     fn fallbacks(self, transmit: Transmit<'_>) -> impl Iterator<Item = Self> {
-        let (is_train, is_marked) = (transmit.bytes.len() > transmit.segment_size, transmit.ecn != Ecn::NotEct);
-        let singly = is_train.then_some(Self { segments: false, ..self });
+        let (is_batch, is_marked) = (transmit.bytes.len() > transmit.segment_size, transmit.ecn != Ecn::NotEct);
+        let singly = is_batch.then_some(Self { segments: false, ..self });
         let unmarked = is_marked.then_some(Self { ecn: false, ..self });
-        let plain = (is_train && is_marked).then_some(Self { segments: false, ecn: false });
+        let plain = (is_batch && is_marked).then_some(Self { segments: false, ecn: false });
         [singly, unmarked, plain].into_iter().flatten()
     }
 }
 
-pub(super) struct Sender {
+pub(super) struct SendQueue {
+    socket: SocketId,
     offloads: Offloads,
     held: Outbox,
     held_bytes: usize,
 }
 
-impl Sender {
-    pub fn new(backend: &dyn Backend) -> Self {
-        let offloads = Offloads { segments: backend.can_segment(), ecn: true };
-        Self { offloads, held: Outbox::default(), held_bytes: 0 }
+impl SendQueue {
+    pub fn new(socket: SocketId) -> Self {
+        Self { socket, offloads: Offloads { segments: true, ecn: true }, held: Outbox::default(), held_bytes: 0 }
     }
 
     /// Whether datagrams wait for the socket to become writable.
@@ -53,17 +53,18 @@ impl Sender {
     }
 
     /// Sends, holds or loses everything in the outbox. Returns the last error that lost a transmit.
-    pub fn send(&mut self, backend: &mut dyn Backend, outbox: &Outbox, metrics: &Metrics) -> Option<io::Error> {
+    pub fn send(&mut self, io: &mut dyn Datapath, outbox: &Outbox, metrics: &Metrics) -> Option<io::Error> {
         if self.is_blocked() {
             outbox.transmits().for_each(|transmit| self.hold(transmit, metrics));
             return None;
         }
+        self.offloads.segments &= io.can_segment();
         let mut queue = Transmits::new();
         outbox.transmits().for_each(|transmit| queue.extend(self.offloads.apply(transmit)));
         let (mut next, mut loss) = (0, None);
         while next < queue.len() {
             let offloads = self.offloads;
-            match backend.send(&queue[next..]).or_else(|error| self.recover(backend, queue[next], error, metrics)) {
+            match io.send(self.socket, &queue[next..]).or_else(|error| self.recover(io, queue[next], error, metrics)) {
                 Ok(sent) => next += sent,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 Err(error) => (next, loss) = (next + 1, Some(error)),
@@ -79,15 +80,15 @@ impl Sender {
     }
 
     /// Tries again with what is held.
-    pub fn resume(&mut self, backend: &mut dyn Backend, metrics: &Metrics) -> Option<io::Error> {
+    pub fn resume(&mut self, io: &mut dyn Datapath, metrics: &Metrics) -> Option<io::Error> {
         let held = mem::take(&mut self.held);
         self.held_bytes = 0;
-        self.send(backend, &held, metrics)
+        self.send(io, &held, metrics)
     }
 
     fn hold(&mut self, transmit: Transmit<'_>, metrics: &Metrics) {
         if self.held_bytes >= HELD_BYTES_MAX {
-            return metrics.add(Metric::SocketErrors, 1);
+            return metrics.count(Metric::SocketErrors);
         }
         self.held_bytes += transmit.bytes.len();
         self.held.end_train();
@@ -96,7 +97,7 @@ impl Sender {
 
     fn recover(
         &mut self,
-        backend: &mut dyn Backend,
+        io: &mut dyn Datapath,
         transmit: Transmit<'_>,
         error: io::Error,
         metrics: &Metrics,
@@ -104,17 +105,17 @@ impl Sender {
         if error.kind() == ErrorKind::WouldBlock {
             return Err(error);
         }
-        metrics.add(Metric::SocketErrors, 1);
+        metrics.count(Metric::SocketErrors);
         // The error may have been ICMP's answer to an earlier datagram, for another peer.
-        let error = match backend.send(&[transmit]) {
-            Err(error) if sys::may_be_refused_option(&error) => error,
+        let error = match io.send(self.socket, &[transmit]) {
+            Err(error) if matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::Unsupported) => error,
             result => return result,
         };
         // An option is given up only when doing without it works, so one bad address cannot cause that.
         for offloads in self.offloads.fallbacks(transmit) {
-            if offloads.apply(transmit).next().is_some_and(|piece| backend.send(&[piece]).is_ok()) {
+            if offloads.apply(transmit).next().is_some_and(|piece| io.send(self.socket, &[piece]).is_ok()) {
                 tracing::warn!(%error, ?offloads, "the socket refused an option, which is now off");
-                metrics.add(Metric::OffloadFallbacks, 1);
+                metrics.count(Metric::OffloadFallbacks);
                 self.offloads = offloads;
                 return Ok(1);
             }

@@ -1,8 +1,10 @@
 //! `recvmmsg` and `sendmmsg`.
 
 use super::control::Control;
-use crate::sys::{BATCH, Inbox, canonical, for_socket};
+use crate::ReceiveBatch;
+use crate::socket::{canonical, for_socket};
 use libc::{iovec, mmsghdr, sockaddr_in, sockaddr_in6};
+use moorline_core::driver::BATCH;
 use moorline_core::{Route, Transmit};
 use socket2::Socket;
 use std::net::{SocketAddr, SocketAddrV6};
@@ -69,21 +71,21 @@ impl Batch {
         Self(Box::new(unsafe { mem::zeroed() }))
     }
 
-    pub fn receive(&mut self, socket: &Socket, reads_control: bool, inbox: &mut Inbox) -> io::Result<()> {
+    pub fn receive(&mut self, socket: &Socket, reads_control: bool, batch: &mut ReceiveBatch) -> io::Result<()> {
         let control_len = if reads_control { size_of::<Control>() } else { 0 };
         let mut count = 0;
-        for slot in inbox.free_slots().take(BATCH) {
+        for slot in batch.free_slots().take(BATCH) {
             self.0.payloads[count] = iovec { iov_base: slot.as_mut_ptr().cast(), iov_len: slot.len() };
             self.link(count, size_of::<Address>(), control_len);
             count += 1;
         }
         // SAFETY: each of the first `count` headers points at its own address and control buffers and
-        // its own slot of the inbox, with their true sizes. All are exclusively borrowed for the call.
+        // its own slot of the batch, with their true sizes. All are exclusively borrowed for the call.
         let result =
             unsafe { libc::recvmmsg(socket.as_raw_fd(), self.0.headers.as_mut_ptr(), count as _, 0, ptr::null_mut()) };
         for (index, header) in self.0.headers[..checked(result)?].iter().enumerate() {
             let (local, ecn) = self.0.controls[index].read(header.msg_hdr.msg_controllen as _);
-            inbox.commit(header.msg_len as usize, Route { remote: self.0.addresses[index].read(), local }, ecn);
+            batch.commit(header.msg_len as usize, Route { remote: self.0.addresses[index].read(), local }, ecn);
         }
         Ok(())
     }

@@ -1,8 +1,8 @@
 //! How busy a worker is, and whether established traffic alone is too much for it (P5).
 
-use super::port::Traffic;
-use crate::sys::Queue;
-use moorline_core::{Instant, Load, Micros};
+use super::socket::Traffic;
+use crate::driver::SocketStats;
+use crate::{Instant, Load, Micros};
 
 /// How often the load is reported.
 const PERIOD: Micros = 50_000;
@@ -24,7 +24,7 @@ pub(super) struct LoadMeter {
     period_start: Instant,
     traffic_before: Traffic,
     spare: Micros,
-    longest_turn: Micros,
+    longest_round: Micros,
     caught_up: bool,
     /// Since when connections have been waiting for a turn without a break.
     crowded_since: Option<Instant>,
@@ -43,14 +43,14 @@ impl LoadMeter {
     }
 
     /// Rest, or new handshakes done instead. If those counted as load, a rush of them would make all
-    /// workers look alike, and none would relieve the one that is behind.
+    /// workers look alike, and none would send for the one that is behind.
     pub fn note_spare(&mut self, spare: Micros) {
         self.spare += spare;
     }
 
     /// `drained`: the established socket was left empty. `crowded`: many connections still wait to send.
-    pub fn note_turn(&mut self, start: Instant, end: Instant, drained: bool, crowded: bool) {
-        self.longest_turn = self.longest_turn.max(end - start);
+    pub fn note_round(&mut self, start: Instant, end: Instant, drained: bool, crowded: bool) {
+        self.longest_round = self.longest_round.max(end - start);
         self.caught_up |= drained && !crowded;
         self.crowded_since = crowded.then(|| self.crowded_since.unwrap_or(start));
     }
@@ -64,28 +64,28 @@ impl LoadMeter {
         if self.reported_busy { self.period_start + PERIOD } else { Instant::NEVER }
     }
 
-    /// Ends the period. `queue` has the established socket's backlog, and its drops in the period.
-    pub fn report(&mut self, now: Instant, traffic: Traffic, queue: Queue) -> Load {
+    /// Ends the period. `socket` has the established socket's backlog, and its drops in the period.
+    pub fn report(&mut self, now: Instant, traffic: Traffic, socket: SocketStats) -> Load {
         let elapsed = (now - self.period_start).max(1);
         let busy_permille = (elapsed.saturating_sub(self.spare) * 1000 / elapsed) as u32;
-        let behind = !self.caught_up && self.longest_turn > 0;
+        let behind = !self.caught_up && self.longest_round > 0;
         let queue_delay = if behind {
             let drained = traffic.bytes_in - self.traffic_before.bytes_in
                 + (traffic.datagrams_in - self.traffic_before.datagrams_in) * DATAGRAM_OVERHEAD;
-            let in_socket = (u64::from(queue.bytes) * elapsed).checked_div(drained).unwrap_or(0);
-            in_socket.max(self.crowded_since.map_or(self.longest_turn, |since| now - since))
+            let in_socket = (u64::from(socket.queued_bytes) * elapsed).checked_div(drained).unwrap_or(0);
+            in_socket.max(self.crowded_since.map_or(self.longest_round, |since| now - since))
         } else {
-            self.longest_turn
+            self.longest_round
         };
-        self.judge(behind && (queue_delay >= STRAINED_DELAY || queue.drops > 0), queue_delay);
-        self.shed_permille = match queue.drops {
+        self.judge(behind && (queue_delay >= STRAINED_DELAY || socket.drops > 0), queue_delay);
+        self.shed_permille = match socket.drops {
             _ if !self.overloaded => 0,
             0 if behind => self.shed_permille.saturating_sub(SHED_FALL),
             0 => self.shed_permille / 2,
             _ => (self.shed_permille + SHED_RISE).min(1000),
         };
         (self.period_start, self.traffic_before) = (now, traffic);
-        (self.spare, self.longest_turn, self.caught_up) = (0, 0, false);
+        (self.spare, self.longest_round, self.caught_up) = (0, 0, false);
         self.reported_busy = busy_permille >= 10 || self.overloaded;
         Load { busy_permille, queue_delay, overloaded: self.overloaded }
     }
@@ -113,10 +113,16 @@ mod tests {
     fn verdicts(backlogs: impl IntoIterator<Item = u64>) -> Vec<bool> {
         let (mut meter, mut now, mut traffic) = (LoadMeter::new(Instant(0)), Instant(0), Traffic::default());
         let play = |backlog: u64| {
-            meter.note_turn(now, now + 2_000, backlog == 0, false);
+            meter.note_round(now, now + 2_000, backlog == 0, false);
             now = now + PERIOD;
             traffic.datagrams_in += 5_000;
-            meter.report(now, traffic, Queue { bytes: (backlog * 100 * DATAGRAM_OVERHEAD) as u32, drops: 0 }).overloaded
+            meter
+                .report(
+                    now,
+                    traffic,
+                    SocketStats { truncated: 0, queued_bytes: (backlog * 100 * DATAGRAM_OVERHEAD) as u32, drops: 0 },
+                )
+                .overloaded
         };
         backlogs.into_iter().map(play).collect()
     }
@@ -132,9 +138,9 @@ mod tests {
         let (mut meter, mut now) = (LoadMeter::new(Instant(0)), Instant(0));
         let mut play = |drops: u32, periods| {
             for _ in 0..periods {
-                meter.note_turn(now, now + 2_000, drops == 0, false);
+                meter.note_round(now, now + 2_000, drops == 0, false);
                 now = now + PERIOD;
-                meter.report(now, Traffic::default(), Queue { bytes: 0, drops });
+                meter.report(now, Traffic::default(), SocketStats { truncated: 0, queued_bytes: 0, drops });
             }
             meter.shed_permille
         };

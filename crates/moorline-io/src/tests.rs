@@ -1,31 +1,40 @@
 use super::*;
-use moorline_core::{Ecn, Route};
-use std::net::UdpSocket;
+use moorline_core::driver::{SocketId, SocketStats};
+use moorline_core::{Ecn, Route, Transmit};
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::Arc;
 
 const PATIENCE: Option<Duration> = Some(Duration::from_secs(10));
-const READABLE: Ready = Ready { writable: false, ..Ready::ALL };
+const ESTABLISHED: SocketId = SocketId::ESTABLISHED;
+const READABLE: &[Interest] = &[Interest { socket: ESTABLISHED, read: true, write: false }];
+const OPTIONS: SocketOptions =
+    SocketOptions { portable: false, local_addresses: false, ecn: false, receive_size_max: 1472 };
 
-fn backend(address: &str, options: SocketOptions) -> (Box<dyn Backend>, u16) {
-    let socket = bind(address.parse().unwrap(), options).unwrap();
-    let port = local_addr(&socket).unwrap().port();
-    (open(socket, options).unwrap(), port)
+fn prepared_backend(address: &str, options: SocketOptions, prepare: impl FnOnce(&Socket)) -> (Box<dyn Io>, u16) {
+    let (bindings, mut sockets) = Bindings::bind(address.parse().unwrap(), 1, options).unwrap();
+    let port = bindings.local_addr().port();
+    prepare(&sockets[0]);
+    (open_client(sockets.remove(0), Arc::new(bindings), 0).unwrap(), port)
+}
+
+fn backend(address: &str, options: SocketOptions) -> (Box<dyn Io>, u16) {
+    prepared_backend(address, options, |_| {})
 }
 
 fn both_back_ends() -> [SocketOptions; 2] {
-    [false, true].map(|portable| SocketOptions { portable, ..SocketOptions::default() })
+    [false, true].map(|portable| SocketOptions { portable, ..OPTIONS })
 }
 
-fn receive(backend: &mut dyn Backend, lane: Lane, count: usize) -> Vec<(Vec<u8>, Route, Ecn)> {
-    let (mut inbox, mut received) = (Inbox::new(1472), Vec::new());
-    let deadline = now() + 10_000_000;
+fn receive(io: &mut dyn Io, socket: SocketId, count: usize) -> Vec<(Vec<u8>, Route, Ecn)> {
+    let (mut received, deadline) = (Vec::new(), now() + 10_000_000);
     while received.len() < count {
         assert!(now() < deadline, "only {} of {count} datagrams arrived", received.len());
-        inbox.clear();
-        backend.receive(lane, &mut inbox).unwrap();
-        if inbox.is_empty() {
-            backend.wait(READABLE, PATIENCE).unwrap();
+        let before = received.len();
+        io.receive(socket, &mut |batch| received.extend(batch.iter().map(|it| (it.bytes.to_vec(), it.route, it.ecn))))
+            .unwrap();
+        if received.len() == before {
+            io.wait(&[Interest { socket, ..READABLE[0] }], PATIENCE).unwrap();
         }
-        received.extend(inbox.datagrams().map(|datagram| (datagram.bytes.to_vec(), datagram.route, datagram.ecn)));
     }
     received
 }
@@ -41,9 +50,9 @@ fn a_dual_stack_socket_knows_an_ipv4_peer_by_its_plain_address() {
         let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
         peer.set_read_timeout(PATIENCE).unwrap();
         peer.send_to(b"ping", ("127.0.0.1", port)).unwrap();
-        let (bytes, route, _) = receive(&mut *backend, Lane::Established, 1).remove(0);
+        let (bytes, route, _) = receive(&mut *backend, ESTABLISHED, 1).remove(0);
         assert_eq!((&bytes[..], route.remote), (&b"ping"[..], peer.local_addr().unwrap()));
-        assert_eq!(backend.send(&[single(b"pong!", route, Ecn::NotEct)]).unwrap(), 1);
+        assert_eq!(backend.send(ESTABLISHED, &[single(b"pong!", route, Ecn::NotEct)]).unwrap(), 1);
         assert_eq!(peer.recv(&mut [0; 16]).unwrap(), 5);
     }
 }
@@ -54,10 +63,9 @@ fn a_datagram_too_large_for_its_slot_is_counted_and_not_delivered() {
     for options in both_back_ends() {
         let (mut backend, port) = backend("127.0.0.1:0", options);
         UdpSocket::bind("127.0.0.1:0").unwrap().send_to(&[7; 3000], ("127.0.0.1", port)).unwrap();
-        let mut inbox = Inbox::new(1472);
         backend.wait(READABLE, PATIENCE).unwrap();
-        backend.receive(Lane::Established, &mut inbox).unwrap();
-        assert_eq!((inbox.len(), inbox.truncated(), inbox.datagrams().count()), (1, 1, 0));
+        backend.receive(ESTABLISHED, &mut |_| panic!("it was delivered")).unwrap();
+        assert_eq!(backend.stats(ESTABLISHED).truncated, 1);
     }
 }
 
@@ -95,8 +103,8 @@ mod linux {
 
     /// Fault: large coalesced receive.
     #[test]
-    fn a_train_arrives_as_its_datagrams_with_their_mark_and_both_addresses() {
-        let options = SocketOptions { portable: false, local_addresses: true, ecn: true };
+    fn a_gso_batch_arrives_as_its_datagrams_with_their_mark_and_both_addresses() {
+        let options = SocketOptions { local_addresses: true, ecn: true, ..OPTIONS };
         let cases =
             [("0.0.0.0:0", "127.0.0.2", "127.0.0.3"), ("[::]:0", "127.0.0.2", "127.0.0.3"), ("[::]:0", "::1", "::1")];
         for (wildcard, from, to) in cases {
@@ -106,29 +114,29 @@ mod linux {
             let bytes: Vec<u8> = (0..63_500u32).map(|index| (index % 251) as u8).collect();
             let route = Route { remote: SocketAddr::new(to, port), local: Some(from) };
             assert!(sender.can_segment());
-            sender.send(&[Transmit { bytes: &bytes, segment_size: 1000, route, ecn: Ecn::Ect0 }]).unwrap();
+            sender.send(ESTABLISHED, &[Transmit { bytes: &bytes, segment_size: 1000, route, ecn: Ecn::Ect0 }]).unwrap();
             let back = Route { remote: SocketAddr::new(from, sender_port), local: Some(to) };
             let expected: Vec<_> = bytes.chunks(1000).map(|chunk| (chunk.to_vec(), back, Ecn::Ect0)).collect();
-            assert_eq!(receive(&mut *receiver, Lane::Established, 64), expected);
+            assert_eq!(receive(&mut *receiver, ESTABLISHED, 64), expected);
         }
     }
 
     #[test]
     fn the_kernel_steers_as_the_core_expects() {
-        let options = SocketOptions::default();
+        let options = OPTIONS;
         for workers in [1, 3, 4] {
             let socket = bind("127.0.0.1:0".parse().unwrap(), options).unwrap();
             let address = local_addr(&socket).unwrap();
-            let (mut backends, steer) = open_shared(socket, workers, options).unwrap();
-            let steering = Steering::new(0x9e37_79b9_7f4a_7c15, workers);
+            let (mut backends, steer) = open_server(socket, workers, options).unwrap();
+            let steering = moorline_core::keys::Steering::new(0x9e37_79b9_7f4a_7c15, workers);
             steer(&steering).unwrap();
             let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
             for number in 0..100u64 {
                 let id = number.wrapping_mul(0xd6e8_feb8_6659_fd93).to_be_bytes();
-                for (header, lane) in [(&[0x41][..], Lane::Established), (&[0xc3, 0, 0, 0, 1, 8], Lane::Handshake)] {
+                for (header, socket) in [(&[0x41][..], ESTABLISHED), (&[0xc3, 0, 0, 0, 1, 8], SocketId::HANDSHAKE)] {
                     let datagram = [header, &id].concat();
                     peer.send_to(&datagram, address).unwrap();
-                    assert_eq!(receive(&mut *backends[steering.partition_of(&id)], lane, 1)[0].0, datagram);
+                    assert_eq!(receive(&mut *backends[steering.partition_of(&id)], socket, 1)[0].0, datagram);
                 }
             }
         }
@@ -136,13 +144,11 @@ mod linux {
 
     #[test]
     fn what_overflows_a_socket_is_counted() {
-        let socket = bind("127.0.0.1:0".parse().unwrap(), SocketOptions::default()).unwrap();
-        socket.set_recv_buffer_size(4096).unwrap();
-        let (address, peer) = (local_addr(&socket).unwrap(), UdpSocket::bind("127.0.0.1:0").unwrap());
-        let backend = open(socket, SocketOptions::default()).unwrap();
-        (0..100).for_each(|_| assert!(peer.send_to(&[0; 1000], address).is_ok()));
-        let queue = backend.queue(Lane::Established).unwrap();
-        assert!(queue.bytes > 0 && (50..100).contains(&queue.drops), "{queue:?}");
+        let (backend, port) = prepared_backend("127.0.0.1:0", OPTIONS, |it| it.set_recv_buffer_size(4096).unwrap());
+        let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
+        (0..100).for_each(|_| assert!(peer.send_to(&[0; 1000], ("127.0.0.1", port)).is_ok()));
+        let stats @ SocketStats { queued_bytes, drops, .. } = backend.stats(ESTABLISHED);
+        assert!(queued_bytes > 0 && (50..100).contains(&drops), "{stats:?}");
     }
 
     #[test]
@@ -169,12 +175,12 @@ fn both_back_ends_forbid_fragmentation() {
 #[cfg(target_os = "linux")]
 #[test]
 fn a_group_is_bound_afresh_once_the_socket_that_held_its_port_is_closed() {
-    let first = bind("127.0.0.1:0".parse().unwrap(), SocketOptions::default()).unwrap();
+    let first = bind("127.0.0.1:0".parse().unwrap(), OPTIONS).unwrap();
     let inherited = first.try_clone().unwrap();
     let child = std::thread::spawn(move || {
         std::thread::sleep(Duration::from_millis(20));
         inherited.reuse_port().unwrap()
     });
-    assert_eq!(open_shared(first, 2, SocketOptions::default()).unwrap().0.len(), 2);
+    assert_eq!(open_server(first, 2, OPTIONS).unwrap().0.len(), 2);
     assert!(!child.join().unwrap(), "the option was set on a bound socket");
 }

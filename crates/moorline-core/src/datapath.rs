@@ -1,0 +1,90 @@
+//! What a worker's loop runs against: sockets and a clock. The kernel's UDP, AF_XDP and the simulator each supply them.
+
+use crate::{Incoming, Instant, Transmit};
+use std::io;
+
+/// The most datagrams in a received batch.
+pub const BATCH: usize = 64;
+
+/// A worker's source of time.
+pub trait Clock {
+    /// The monotonic time.
+    fn now(&mut self) -> Instant;
+    /// The wall clock, which only tokens use.
+    fn unix_s(&mut self) -> u64;
+}
+
+/// Names one of a worker's sockets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct SocketId(pub u16);
+
+impl SocketId {
+    /// A server's socket for short-header packets and for all its replies, and the socket that a client starts with.
+    pub const ESTABLISHED: Self = Self(0);
+    /// A server's socket for long-header packets (Rule 5). Without steering nothing arrives on it.
+    pub const HANDSHAKE: Self = Self(1);
+    /// Only sends envelopes, which may leave from any port. A dead sibling then takes no room from the phones' socket.
+    pub const SIBLINGS: Self = Self(2);
+    /// The lowest name that a datapath may give to a client's further sockets.
+    pub const FIRST_FREE: Self = Self(3);
+}
+
+/// The state of a socket's receive side. The counts wrap.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SocketStats {
+    /// The kernel memory that waiting datagrams take.
+    pub queued_bytes: u32,
+    /// Datagrams that found the socket full.
+    pub drops: u32,
+    /// Datagrams that were too large to receive.
+    pub truncated: u32,
+}
+
+/// What a sleeping worker awaits from one socket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Interest {
+    /// The socket.
+    pub socket: SocketId,
+    /// Whether a datagram should wake the worker.
+    pub read: bool,
+    /// Whether room to send should.
+    pub write: bool,
+}
+
+/// One worker's sockets. No call blocks. A datapath reports failures, and the loop decides what they mean.
+pub trait Datapath {
+    /// Lends `take` the datagrams that wait, up to a [`BATCH`]. Returns whether more may wait.
+    fn receive(&mut self, from: SocketId, take: &mut dyn FnMut(&mut [Incoming<'_>])) -> io::Result<bool>;
+
+    /// Sends the first few transmits, at least one, and says how many. An error is about the very first. `WouldBlock`
+    /// means that the socket is full. `InvalidInput` and `Unsupported` may mean that it refuses GSO or ECN.
+    fn send(&mut self, by: SocketId, transmits: &[Transmit<'_>]) -> io::Result<usize>;
+
+    /// Whether a transmit may hold several datagrams (GSO).
+    fn can_segment(&self) -> bool {
+        true
+    }
+
+    /// Zeros where the system does not say.
+    fn stats(&self, _socket: SocketId) -> SocketStats {
+        SocketStats::default()
+    }
+
+    /// Gives a client another socket on its present address, with any port.
+    fn open(&mut self) -> io::Result<SocketId> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// Closes a client's socket.
+    fn close(&mut self, _socket: SocketId) {}
+
+    /// Asks that a client's socket be replaced. The new one comes from [`Self::take_replacement`].
+    fn request_rebind(&mut self) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// A socket that a client is to go over to now, as after a change of network. The loop closes the old one.
+    fn take_replacement(&mut self) -> Option<SocketId> {
+        None
+    }
+}

@@ -1,0 +1,440 @@
+//! The event loop of one partition. Threads, hosts and the simulator all run this one, and do only its waiting.
+//!
+//! A round has four stages: receive, send, start handshakes, rest. Each is bounded, so that no kind of work can starve
+//! another. `socket` and `send_queue` are the loop's edge. `coalescing`, `handshake_budget` and `load` divide and
+//! measure its time. `stealing` and `replay` are only for servers, and `rebind` only for clients.
+
+mod coalescing;
+mod handshake_budget;
+mod load;
+mod rebind;
+mod replay;
+mod send_queue;
+mod socket;
+mod stealing;
+
+pub use replay::Replay;
+pub use stealing::SendStealing;
+
+use crate::driver::{BATCH, Clock, Datapath, Interest, SocketId};
+use crate::{Instant, MILLISECOND, Metric, Micros, Outbox, Partition};
+use coalescing::{Coalescing, Rest};
+use handshake_budget::HandshakeBudget;
+use load::LoadMeter;
+use rebind::Rebinder;
+use socket::{SocketIo, Traffic};
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+/// The batches that one round takes from each socket.
+const ESTABLISHED_BATCHES: usize = 16;
+const HANDSHAKE_BATCHES: usize = 2;
+/// Slow handlers end the reading sooner, so that their replies leave in time (P1).
+const READING_MAX: Micros = 10 * MILLISECOND;
+/// A worker that has not read for this long may have been stalled, and then takes up to a full socket at once.
+const STALL: Micros = 250 * MILLISECOND;
+const BATCHES_AFTER_STALL: usize = 512;
+/// The outboxes that may be filled before the socket is read again.
+const OUTBOXES_PER_ROUND: usize = 4;
+/// Each flush of the hints wakes their writer, so a worker that only pauses flushes no more often than this.
+const HINTS_INTERVAL: Micros = 4 * MILLISECOND;
+/// How long a stopping worker waits for a blocked socket to take the last closes.
+const LAST_FLUSH: Micros = 250 * MILLISECOND;
+/// The wait before a broken socket is tried again, or the loop after a panic.
+const RETRY: Micros = 10 * MILLISECOND;
+
+/// When a worker needs its next step. An earlier one does no harm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[must_use]
+pub enum Next {
+    /// At once.
+    Again,
+    /// At this time, which is near. Nothing will wake the worker, so that a batch can gather.
+    Pause(Instant),
+    /// At this time, when its waker is called, or when a socket that it watches is ready.
+    Sleep(Instant),
+    /// Never: it has been stopped, and its last close has left.
+    Stopped,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    Receive,
+    Send,
+    Handshakes,
+    Rest,
+}
+
+/// What a partition still has to send after its share of a round.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Backlog {
+    None,
+    /// Bulk data or upkeep, which nobody else waits behind.
+    Elastic,
+    /// A packet each for many connections.
+    Crowd,
+}
+
+/// What the stages of this round have found so far.
+#[derive(Clone, Copy, Default)]
+struct Round {
+    start: Instant,
+    established_drained: bool,
+    handshakes_drained: bool,
+    /// Nothing is left of the work that has been looked at.
+    caught_up: bool,
+}
+
+/// What a step borrows from its driver.
+struct Edge<'a> {
+    io: &'a mut dyn Datapath,
+    clock: &'a mut dyn Clock,
+}
+
+/// A partition and the loop that serves it.
+pub struct Worker {
+    partition: Partition,
+    /// A server's established socket, or the socket that a client is on.
+    socket: SocketIo,
+    handshake_socket: SocketIo,
+    outbox: Outbox,
+    replay: Option<Replay>,
+    rebinder: Option<Rebinder>,
+    stealing: Option<SendStealing>,
+    coalescing: Coalescing,
+    meter: LoadMeter,
+    handshake_budget: HandshakeBudget,
+    stage: Stage,
+    round: Round,
+    now: Instant,
+    last_read: Instant,
+    /// When the established socket was last known to be empty.
+    last_empty: Instant,
+    hints_flushed: Instant,
+    /// The rest that the last step asked for.
+    rest: Option<Next>,
+    /// The time and the traffic at the end of the last rest.
+    awake_since: (Instant, Traffic),
+    is_started: bool,
+    is_stopping: bool,
+    last_flush_ends: Instant,
+}
+
+impl Worker {
+    /// A client's worker changes socket only when its datapath brings a replacement.
+    pub fn new(partition: Partition, now: Instant) -> Self {
+        Self {
+            rebinder: partition.tls.is_none().then(|| Rebinder::new(now)),
+            partition,
+            socket: SocketIo::new(SocketId::ESTABLISHED),
+            handshake_socket: SocketIo::new(SocketId::HANDSHAKE),
+            outbox: Outbox::default(),
+            replay: None,
+            stealing: None,
+            coalescing: Coalescing::default(),
+            meter: LoadMeter::new(now),
+            handshake_budget: HandshakeBudget::default(),
+            stage: Stage::Receive,
+            round: Round::default(),
+            now,
+            last_read: now,
+            last_empty: now,
+            hints_flushed: now,
+            rest: None,
+            awake_since: (now, Traffic::default()),
+            is_started: false,
+            is_stopping: false,
+            last_flush_ends: Instant::NEVER,
+        }
+    }
+
+    /// Has a server reset the connections of its predecessor.
+    pub fn with_replay(self, replay: Option<Replay>) -> Self {
+        Self { replay, ..self }
+    }
+
+    /// Has a server's worker share its sending with the others.
+    pub fn with_send_stealing(self, stealing: Option<SendStealing>) -> Self {
+        Self { stealing, ..self }
+    }
+
+    /// Whether a client asks for a new socket when its own seems dead.
+    pub fn with_auto_rebind(mut self, automatic: bool) -> Self {
+        self.rebinder.iter_mut().for_each(|rebinder| rebinder.automatic = automatic);
+        self
+    }
+
+    /// Its partition.
+    pub fn partition(&self) -> &Partition {
+        &self.partition
+    }
+
+    /// Its partition, for checks between steps.
+    pub fn partition_mut(&mut self) -> &mut Partition {
+        &mut self.partition
+    }
+
+    /// The sockets to watch during a [`Next::Sleep`].
+    pub fn interests(&self) -> impl Iterator<Item = Interest> {
+        self.sockets().map(SocketIo::interest)
+    }
+
+    /// Why calls on its socket keep failing, while they do.
+    pub fn socket_error(&self) -> Option<io::ErrorKind> {
+        self.socket.breakage().map(io::Error::kind)
+    }
+
+    /// The longest that a datagram in the established socket can have waited: the time since that was last empty.
+    pub fn socket_wait(&self) -> Micros {
+        self.now - self.last_empty
+    }
+
+    /// Lets the loop end, once the endpoint has been shut down and the closes have left.
+    pub fn stop(&mut self) {
+        self.is_stopping = true;
+    }
+
+    /// Does one bounded stage of work, and never waits.
+    pub fn step(&mut self, io: &mut dyn Datapath, clock: &mut dyn Clock) -> Next {
+        let edge = &mut Edge { io, clock };
+        // The partition contains its connections' panics. Not even another may end the worker (P4).
+        catch_unwind(AssertUnwindSafe(|| self.run_stage(edge))).unwrap_or_else(|_| {
+            self.partition.metrics().count(Metric::Panics);
+            self.outbox.clear();
+            self.stage = Stage::Receive;
+            if self.is_stopping { Next::Stopped } else { Next::Pause(edge.clock.now() + RETRY) }
+        })
+    }
+
+    fn run_stage(&mut self, edge: &mut Edge<'_>) -> Next {
+        let before = std::mem::replace(&mut self.now, edge.clock.now());
+        if let Some(rest) = self.rest.take() {
+            self.end_rest(rest, before);
+        }
+        match self.stage {
+            Stage::Receive => {
+                self.receive(edge);
+                self.stage = Stage::Send;
+            }
+            Stage::Send => {
+                self.send(edge);
+                self.stage = Stage::Handshakes;
+            }
+            Stage::Handshakes => {
+                self.serve_the_rest(edge);
+                self.stage = Stage::Rest;
+            }
+            Stage::Rest => {
+                self.stage = Stage::Receive;
+                return self.end_round(edge);
+            }
+        }
+        Next::Again
+    }
+
+    fn receive(&mut self, edge: &mut Edge<'_>) {
+        self.round.start = self.now;
+        if !std::mem::replace(&mut self.is_started, true) || self.meter.is_due(self.now) {
+            self.report_load(edge);
+        }
+        self.change_socket(edge);
+        self.socket.resume(edge.io, self.partition.metrics());
+        // First, so that a phone's Finished is read before the data that it sent next.
+        self.round.handshakes_drained = (0..HANDSHAKE_BATCHES)
+            .any(|_| !self.handshake_socket.receive(self.now, edge.io, &mut self.partition, &mut self.outbox));
+        self.round.established_drained = self.drain_established(edge);
+    }
+
+    /// Reads before anything is sent, since an ACK that the socket drops draws probes, which draw more drops (Rule 7).
+    /// After a stall, every ACK of an old packet would also stretch its sender's round trip to seconds. So then all
+    /// that waits is read, and each peer gets one ACK, of its newest packet. Returns whether the socket is empty.
+    fn drain_established(&mut self, edge: &mut Edge<'_>) -> bool {
+        let start = self.now;
+        let was_stalled = start - self.last_read > STALL;
+        let (batches, time) =
+            if was_stalled { (BATCHES_AFTER_STALL, STALL) } else { (ESTABLISHED_BATCHES, READING_MAX) };
+        for _ in 0..batches {
+            let more = self.socket.receive(self.now, edge.io, &mut self.partition, &mut self.outbox);
+            let began = std::mem::replace(&mut self.now, edge.clock.now());
+            self.last_read = self.now;
+            if !more {
+                self.last_empty = began;
+                return true;
+            }
+            if self.now - start >= time {
+                break;
+            }
+        }
+        false
+    }
+
+    fn send(&mut self, edge: &mut Edge<'_>) {
+        let drained = self.round.established_drained;
+        let backlog = self.run_partition(edge, drained);
+        self.meter.note_round(self.round.start, self.now, drained, backlog == Backlog::Crowd);
+        self.round.caught_up = drained && backlog == Backlog::None && !self.partition.has_posts();
+    }
+
+    /// Posts get one outbox each time that the socket is empty, so that any backlog forms among them.
+    fn run_partition(&mut self, edge: &mut Edge<'_>, with_posts: bool) -> Backlog {
+        let mut transmits = 0;
+        for outbox in 0..OUTBOXES_PER_ROUND {
+            let run = if with_posts && outbox == 0 { Partition::run } else { Partition::run_pressing };
+            let more = run(&mut self.partition, self.now, &mut self.outbox);
+            transmits = self.outbox.transmits().len();
+            self.flush(edge);
+            self.now = edge.clock.now();
+            if !more {
+                return Backlog::None;
+            }
+        }
+        if transmits >= BATCH { Backlog::Crowd } else { Backlog::Elastic }
+    }
+
+    /// New handshakes, a predecessor's resets, and a client's other sockets.
+    fn serve_the_rest(&mut self, edge: &mut Edge<'_>) {
+        let handshakes_done = self.start_handshakes(edge, self.round.caught_up, self.now - self.round.start);
+        if let Some(replay) = &mut self.replay {
+            replay.send_due(self.now, &mut self.partition, &mut self.outbox);
+            self.replay.take_if(|replay| replay.is_done());
+        }
+        self.flush(edge);
+        let has_new_work = self.rebinder.as_mut().is_some_and(|rebinder| {
+            rebinder.serve(self.now, edge.io, &self.socket, &mut self.partition, &mut self.outbox)
+        });
+        self.round.caught_up &= self.round.handshakes_drained && handshakes_done && !has_new_work;
+    }
+
+    /// Gives new TLS work its share (Rule 5). Returns whether there is nothing left of it.
+    fn start_handshakes(&mut self, edge: &mut Edge<'_>, time_to_spare: bool, worked: Micros) -> bool {
+        self.handshake_budget.grant(time_to_spare, worked, self.replay.is_some());
+        let post_wait = self.partition.oldest_post().map_or(0, |since| self.now - since);
+        let waiting = self.partition.handshakes_waiting();
+        if !self.handshake_budget.is_due(self.now, waiting)
+            || handshake_budget::gives_way(waiting, self.partition.expected_wait(), post_wait)
+        {
+            return true;
+        }
+        let start = self.now;
+        while self.handshake_budget.is_left() && self.partition.start_handshake(self.now, &mut self.outbox) {
+            let began = std::mem::replace(&mut self.now, edge.clock.now());
+            self.handshake_budget.spend(self.now - began);
+        }
+        let backlog = self.run_partition(edge, false);
+        if time_to_spare {
+            self.meter.note_spare(self.now - start);
+        }
+        backlog == Backlog::None && !self.partition.has_posts() && self.partition.handshakes_waiting() == 0
+    }
+
+    fn end_round(&mut self, edge: &mut Edge<'_>) -> Next {
+        let finished = self.partition.is_finished();
+        if let Some(stealing) = self.stealing.as_ref().filter(|_| self.round.caught_up || finished) {
+            stealing.finish(|outbox| self.socket.send(edge.io, outbox, self.partition.metrics()));
+        }
+        if finished && self.is_stopping {
+            self.last_flush_ends = self.last_flush_ends.min(self.now + LAST_FLUSH);
+            let may_wait = self.socket.is_blocked() && self.now < self.last_flush_ends;
+            return if may_wait { Next::Pause(self.now + MILLISECOND) } else { Next::Stopped };
+        }
+        if self.round.caught_up {
+            let rest = self.choose_rest(edge);
+            return *self.rest.insert(rest);
+        }
+        if self.partition.has_posts() {
+            self.steal(edge);
+        }
+        Next::Again
+    }
+
+    fn choose_rest(&mut self, edge: &mut Edge<'_>) -> Next {
+        let ((woke, before), traffic) = (self.awake_since, self.traffic());
+        let gathered = (traffic.datagrams_in - before.datagrams_in).max(traffic.transmits_out - before.transmits_out);
+        let connections = self.partition.metrics().get(Metric::Connections);
+        let rest = self.coalescing.rest(self.now, self.now - woke, gathered, connections);
+        self.awake_since.1 = traffic;
+        if rest == Rest::Sleep || self.now - self.hints_flushed >= HINTS_INTERVAL {
+            self.flush_hints();
+        }
+        match rest {
+            Rest::Pause(_) | Rest::Skip if self.steal(edge) => {}
+            Rest::Pause(pause) => return Next::Pause(self.deadline().min(self.now + pause)),
+            Rest::Sleep if self.partition.prepare_to_sleep() => return Next::Sleep(self.deadline()),
+            Rest::Sleep => self.handshake_budget.stop_gathering(),
+            Rest::Skip => {}
+        }
+        Next::Again
+    }
+
+    fn end_rest(&mut self, rest: Next, began: Instant) {
+        self.meter.note_spare(self.now - began);
+        self.awake_since.0 = self.now;
+        // A datagram would have ended the sleep.
+        if let Next::Sleep(until) = rest {
+            self.last_empty = self.now.min(until).max(self.last_empty);
+        }
+    }
+
+    fn deadline(&self) -> Instant {
+        let replay = self.replay.as_ref().map_or(Instant::NEVER, Replay::deadline);
+        let retry = if self.interests().all(|interest| interest.read) { Instant::NEVER } else { self.now + RETRY };
+        self.partition.next_deadline().min(self.meter.deadline()).min(replay).min(retry)
+    }
+
+    /// Sends for a worker that is behind. A blocked socket would only hold that one's datagrams up, or lose them.
+    fn steal(&mut self, edge: &mut Edge<'_>) -> bool {
+        let stealing = self.stealing.as_ref().filter(|_| !self.socket.is_blocked());
+        let served_to = self.partition.oldest_post().unwrap_or(self.now);
+        let send = |outbox: &mut Outbox| self.socket.send(edge.io, outbox, self.partition.metrics());
+        stealing.is_some_and(|stealing| stealing.steal(self.now, served_to, send))
+    }
+
+    fn flush(&mut self, edge: &mut Edge<'_>) {
+        self.change_socket(edge);
+        // What a blocked socket holds must not be overtaken.
+        let served_to = self.partition.oldest_post().filter(|_| !self.socket.is_blocked()).unwrap_or(self.now);
+        let mut send = |outbox: &mut Outbox| self.socket.send(edge.io, outbox, self.partition.metrics());
+        match &self.stealing {
+            Some(stealing) => stealing.flush(self.now, served_to, &mut self.outbox, send),
+            None => send(&mut self.outbox),
+        }
+    }
+
+    fn change_socket(&mut self, edge: &mut Edge<'_>) {
+        if let Some(rebinder) = &mut self.rebinder {
+            rebinder.change_socket(edge.io, &mut self.socket, &mut self.partition, &mut self.outbox);
+        }
+    }
+
+    fn flush_hints(&mut self) {
+        self.hints_flushed = self.now;
+        if let Some(hints) = self.partition.endpoint().hints() {
+            hints.flush();
+        }
+    }
+
+    fn report_load(&mut self, edge: &mut Edge<'_>) {
+        self.flush_hints();
+        let metrics = self.partition.metrics();
+        self.handshake_socket.count_drops(edge.io, metrics, Metric::DroppedByHandshakeSocket);
+        let stats = self.socket.count_drops(edge.io, metrics, Metric::DroppedBySocket);
+        let load = self.meter.report(self.now, self.traffic(), stats);
+        self.partition.set_load(load);
+        self.handshake_budget.busy_permille = load.busy_permille;
+        self.partition.set_shedding(self.meter.shed_permille);
+        self.partition.set_unix_time(edge.clock.unix_s());
+    }
+
+    fn sockets(&self) -> impl Iterator<Item = &SocketIo> {
+        [&self.socket, &self.handshake_socket].into_iter().chain(self.rebinder.iter().flat_map(Rebinder::formers))
+    }
+
+    fn traffic(&self) -> Traffic {
+        let (established, handshake) = (self.socket.traffic, self.handshake_socket.traffic);
+        Traffic {
+            datagrams_in: established.datagrams_in + handshake.datagrams_in,
+            bytes_in: established.bytes_in + handshake.bytes_in,
+            ..established
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! When a client changes socket, and the old sockets that it keeps for connections that may not leave them.
+
+use super::socket::SocketIo;
+use crate::driver::{Datapath, SocketId};
+use crate::{Ecn, FormerSocket, Instant, MILLISECOND, Micros, Outbox, Partition, SECOND, Transmit, wire};
+use rand::RngCore;
+use std::net::SocketAddr;
+use std::{io, mem};
+
+/// Probe timeouts blame the socket only if nothing at all has arrived on it for this long.
+const SILENCE: Micros = SECOND;
+/// The wait after an automatic rebind. It doubles until something arrives, since the fault may be the peer's.
+const BACKOFF_MIN: Micros = 500 * MILLISECOND;
+const BACKOFF_MAX: Micros = 8 * SECOND;
+/// A reachability probe is judged at the next suspicion, which comes a second or more after the probe left.
+const PROBE_WAIT: Micros = 900 * MILLISECOND;
+/// How often a worker looks whether its former sockets are still in use.
+const FORMERS_REVIEW: Micros = 500 * MILLISECOND;
+
+/// Asks whether a silent server would answer another socket. In an outage it would not, and a move would only cost.
+///
+/// The question is a packet of a version that nobody speaks, which belongs to no connection and draws Version
+/// Negotiation (RFC 9000 6.1 and 15).
+struct ReachabilityProbe {
+    socket: SocketId,
+    server: SocketAddr,
+    sent_at: Instant,
+    is_answered: bool,
+}
+
+impl ReachabilityProbe {
+    /// The ID is random, since anything that this host counts would link one probe to the next.
+    fn send(now: Instant, io: &mut dyn Datapath, server: SocketAddr, id: u64) -> io::Result<Self> {
+        let (socket, bytes) = (io.open()?, &wire::scout(&id.to_le_bytes(), &[0; 8]));
+        let transmit = Transmit { bytes, segment_size: bytes.len(), route: server.into(), ecn: Ecn::NotEct };
+        io.send(socket, &[transmit]).inspect_err(|_| io.close(socket))?;
+        Ok(Self { socket, server, sent_at: now, is_answered: false })
+    }
+
+    fn poll_answer(&mut self, io: &mut dyn Datapath) -> bool {
+        let is_answered = &mut self.is_answered;
+        io.receive(self.socket, &mut |batch| *is_answered |= batch.iter().any(|it| it.route.remote == self.server))
+            .ok();
+        self.is_answered
+    }
+}
+
+/// One worker's watch over its socket.
+pub(super) struct Rebinder {
+    pub automatic: bool,
+    formers: Vec<(FormerSocket, SocketIo)>,
+    formers_reviewed: Instant,
+    probe: Option<ReachabilityProbe>,
+    is_breakage_logged: bool,
+    datagrams_in: u64,
+    heard_at: Instant,
+    backoff: Micros,
+    next_attempt: Instant,
+}
+
+impl Rebinder {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            automatic: false,
+            formers: Vec::new(),
+            formers_reviewed: now,
+            probe: None,
+            is_breakage_logged: false,
+            datagrams_in: 0,
+            heard_at: now,
+            backoff: 0,
+            next_attempt: now,
+        }
+    }
+
+    pub fn formers(&self) -> impl Iterator<Item = &SocketIo> {
+        self.formers.iter().map(|(_, socket)| socket)
+    }
+
+    /// Returns whether the partition has been given anything to do.
+    pub fn serve(
+        &mut self,
+        now: Instant,
+        io: &mut dyn Datapath,
+        socket: &SocketIo,
+        partition: &mut Partition,
+        out: &mut Outbox,
+    ) -> bool {
+        self.check(now, io, socket, partition);
+        let mut has_work = false;
+        for (name, former) in &mut self.formers {
+            former.resume(io, partition.metrics());
+            if let Some(mut waiting) = partition.take_former_outbox(*name) {
+                former.send(io, &mut waiting, partition.metrics());
+            }
+            let before = former.traffic.datagrams_in;
+            has_work |= former.receive(now, io, partition, out) || former.traffic.datagrams_in != before;
+        }
+        if now - self.formers_reviewed >= FORMERS_REVIEW {
+            self.close_unused_formers(io, partition);
+            self.formers_reviewed = now;
+        }
+        has_work
+    }
+
+    fn close_unused_formers(&mut self, io: &mut dyn Datapath, partition: &Partition) {
+        self.formers.extract_if(.., |(name, _)| !partition.is_using(*name)).for_each(|(_, former)| io.close(former.id));
+    }
+
+    /// Goes over to a new socket, if one waits. The outbox is then lost: its packets may not leave from the new socket
+    /// (RFC 9000 9.5), and may hold data that was sent after the old one was given up.
+    pub fn change_socket(
+        &mut self,
+        io: &mut dyn Datapath,
+        socket: &mut SocketIo,
+        partition: &mut Partition,
+        out: &mut Outbox,
+    ) {
+        let Some(replacement) = io.take_replacement() else { return };
+        out.clear();
+        self.close_unused_formers(io, partition);
+        self.end_probe(io);
+        let old = mem::replace(socket, SocketIo::new(replacement));
+        socket.traffic = old.traffic;
+        match partition.replace_socket() {
+            Some(name) => self.formers.push((name, old)),
+            None => io.close(old.id),
+        }
+    }
+
+    fn end_probe(&mut self, io: &mut dyn Datapath) {
+        if let Some(probe) = self.probe.take() {
+            io.close(probe.socket);
+        }
+    }
+
+    fn check(&mut self, now: Instant, io: &mut dyn Datapath, socket: &SocketIo, partition: &mut Partition) {
+        if socket.traffic.datagrams_in != self.datagrams_in {
+            (self.datagrams_in, self.heard_at, self.backoff) = (socket.traffic.datagrams_in, now, 0);
+            self.end_probe(io);
+        }
+        let breakage = socket.breakage();
+        if self.is_breakage_logged != breakage.is_some() {
+            self.is_breakage_logged =
+                breakage.inspect(|error| tracing::warn!(%error, "the socket keeps failing")).is_some();
+        }
+        let is_at_fault = self.is_only_this_socket_unanswered(now, io, partition);
+        if self.automatic && (is_at_fault || breakage.is_some()) && now >= self.next_attempt {
+            self.backoff = (self.backoff * 2).clamp(BACKOFF_MIN, BACKOFF_MAX);
+            self.next_attempt = now + self.backoff;
+            if (is_at_fault || partition.can_try_new_socket())
+                && let Err(error) = io.request_rebind()
+            {
+                tracing::warn!(%error, "cannot bind a new socket");
+            }
+        }
+    }
+
+    /// The reachability probe leaves together with a connection's PTO probe. If only the first is answered, the
+    /// silence is no outage.
+    fn is_only_this_socket_unanswered(
+        &mut self,
+        now: Instant,
+        io: &mut dyn Datapath,
+        partition: &mut Partition,
+    ) -> bool {
+        let (suspected, Some(server)) = (partition.take_network_suspicion(), partition.take_silent_server()) else {
+            return false;
+        };
+        let is_waiting = self.probe.as_ref().is_some_and(|probe| now - probe.sent_at < PROBE_WAIT);
+        if !self.automatic || is_waiting || now - self.heard_at < SILENCE {
+            return false;
+        }
+        if self.probe.as_mut().is_some_and(|probe| probe.poll_answer(io)) {
+            return suspected;
+        }
+        self.end_probe(io);
+        let probe = ReachabilityProbe::send(now, io, server, partition.cx.rng.next_u64());
+        self.probe = probe.inspect_err(|error| tracing::debug!(%error, "another socket cannot send either")).ok();
+        false
+    }
+}

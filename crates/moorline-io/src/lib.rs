@@ -1,0 +1,53 @@
+//! Moorline's boundary with the operating system: the datapaths, and every other system call that depends on the
+//! platform. Applications depend on the `moorline` crate instead.
+//!
+//! A datapath makes system calls and reports what they said. What to do about a failure is the business of the core's
+//! loop, so that it is the same on every platform.
+
+#![deny(unsafe_code)]
+#![warn(missing_docs)]
+
+mod bindings;
+mod clock;
+mod fragments;
+mod host;
+#[cfg(target_os = "linux")]
+mod linux;
+mod portable;
+mod receive_batch;
+mod socket;
+#[cfg(test)]
+mod tests;
+mod udp;
+
+pub use bindings::Bindings;
+pub use clock::{SystemClock, now};
+pub use host::*;
+pub use receive_batch::ReceiveBatch;
+pub use socket::{SocketOptions, bind, canonical, local_addr, send_error};
+pub use socket2::Socket;
+pub use udp::{Steer, open_client, open_server};
+
+use moorline_core::Instant;
+use moorline_core::driver::{Datapath, Interest};
+use std::io;
+use std::task::Waker;
+use std::time::Duration;
+
+/// A datapath that its worker can sleep on.
+pub trait Io: Datapath + Send {
+    /// Sleeps until one of the sockets is ready, the waker is called or the time is up.
+    fn wait(&mut self, interests: &[Interest], timeout: Option<Duration>) -> io::Result<()>;
+
+    /// Ends the current or next [`Self::wait`], from any thread.
+    fn waker(&self) -> Waker;
+
+    /// Called before each sleep. Returns when the datapath itself needs the worker again.
+    fn prepare_to_sleep(&mut self) -> Instant {
+        Instant::NEVER
+    }
+
+    /// A socket's descriptor, for a host that does its own waiting.
+    #[cfg(unix)]
+    fn descriptor(&self, socket: moorline_core::driver::SocketId) -> Option<std::os::fd::BorrowedFd<'_>>;
+}

@@ -1,0 +1,106 @@
+//! The back end for every platform: one datagram a call.
+
+use crate::ReceiveBatch;
+use crate::socket::{SocketOptions, canonical, for_socket};
+use crate::udp::{Backend, Entry};
+use mio::net::UdpSocket;
+use mio::{Events, Interest, Poll, Token};
+use moorline_core::driver::{BATCH, SocketStats};
+use moorline_core::{Ecn, Transmit};
+use socket2::Socket;
+use std::io;
+use std::sync::Arc;
+use std::task::{Wake, Waker};
+use std::time::Duration;
+
+struct PollWaker(mio::Waker);
+
+impl Wake for PollWaker {
+    fn wake(self: Arc<Self>) {
+        if let Err(error) = self.0.wake() {
+            tracing::error!(%error, "cannot wake a worker");
+        }
+    }
+}
+
+pub(crate) struct Registered {
+    socket: UdpSocket,
+    interest: Option<Interest>,
+}
+
+#[cfg(unix)]
+impl std::os::fd::AsFd for Registered {
+    fn as_fd(&self) -> std::os::fd::BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+pub(crate) struct Portable {
+    poll: Poll,
+    events: Events,
+    waker: Arc<PollWaker>,
+}
+
+impl Portable {
+    fn register(&self, registered: &mut Registered, interest: Option<Interest>) -> io::Result<()> {
+        let (registry, socket) = (self.poll.registry(), &mut registered.socket);
+        match (registered.interest, interest) {
+            (None, Some(interest)) => registry.register(socket, Token(1), interest)?,
+            (Some(old), Some(new)) if old != new => registry.reregister(socket, Token(1), new)?,
+            (Some(_), None) => registry.deregister(socket)?,
+            _ => {}
+        }
+        registered.interest = interest;
+        Ok(())
+    }
+}
+
+impl Backend for Portable {
+    type Socket = Registered;
+
+    fn new(_: SocketOptions) -> io::Result<Self> {
+        let poll = Poll::new()?;
+        let waker = Arc::new(PollWaker(mio::Waker::new(poll.registry(), Token(0))?));
+        Ok(Self { poll, events: Events::with_capacity(4), waker })
+    }
+
+    fn adopt(socket: Socket) -> Registered {
+        Registered { socket: UdpSocket::from_std(socket.into()), interest: None }
+    }
+
+    fn receive(&mut self, registered: &Registered, batch: &mut ReceiveBatch) -> io::Result<()> {
+        while batch.len() < BATCH {
+            let Some(slot) = batch.free_slots().next() else { break };
+            let (len, remote) = registered.socket.recv_from(slot)?;
+            batch.commit(len, canonical(remote).into(), Ecn::NotEct);
+        }
+        Ok(())
+    }
+
+    fn send(&mut self, registered: &Registered, is_v6: bool, transmits: &[Transmit<'_>]) -> io::Result<usize> {
+        let Some(first) = transmits.first() else { return Ok(0) };
+        registered.socket.send_to(first.bytes, for_socket(first.route.remote, is_v6)).map(|_| 1)
+    }
+
+    /// The events are edges, so only trying tells whether a socket is empty.
+    fn wait(&mut self, entries: &mut [Entry<Self>], timeout: Option<Duration>) -> io::Result<()> {
+        for Entry { socket, interest, .. } in entries {
+            let (read, write) =
+                (interest.read.then_some(Interest::READABLE), interest.write.then_some(Interest::WRITABLE));
+            self.register(socket, read.into_iter().chain(write).reduce(Interest::add))?;
+        }
+        self.poll.poll(&mut self.events, timeout)
+    }
+
+    fn waker(&self) -> Waker {
+        self.waker.clone().into()
+    }
+
+    fn can_segment(_: &Registered) -> bool {
+        false
+    }
+
+    fn stats(_: &Registered) -> SocketStats {
+        SocketStats::default()
+    }
+}

@@ -1,0 +1,87 @@
+//! Making UDP sockets, and the forms that their addresses and errors take.
+
+use crate::fragments;
+use socket2::{Domain, Protocol, Socket, Type};
+use std::io;
+use std::net::SocketAddr;
+
+/// Holds what arrives at a busy worker in about half a second, so that a hiccup loses nothing.
+pub(crate) const SOCKET_BUFFER: usize = 8 << 20;
+
+/// What an endpoint needs from its sockets.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SocketOptions {
+    /// Use only calls that every platform has. Local addresses and ECN marks are then not reported.
+    pub portable: bool,
+    /// Report the local address of each datagram.
+    pub local_addresses: bool,
+    /// Report ECN marks.
+    pub ecn: bool,
+    /// The largest datagram that a worker must be able to receive.
+    pub receive_size_max: usize,
+}
+
+impl SocketOptions {
+    /// Whether that was asked for, or is all that this platform has.
+    pub fn is_portable(self) -> bool {
+        self.portable || cfg!(not(target_os = "linux"))
+    }
+}
+
+/// Binds a socket that shares its port with no other.
+pub fn bind(address: SocketAddr, options: SocketOptions) -> io::Result<Socket> {
+    let socket = unbound(address, options)?;
+    socket.bind(&address.into())?;
+    Ok(socket)
+}
+
+pub(crate) fn unbound(address: SocketAddr, options: SocketOptions) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::DGRAM, Some(Protocol::UDP))?;
+    socket.set_nonblocking(true)?;
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
+    fragments::forbid(&socket, address)?;
+    // Linux cuts the request to its limit. Other systems refuse it, and keep their default.
+    socket.set_recv_buffer_size(SOCKET_BUFFER).ok();
+    socket.set_send_buffer_size(SOCKET_BUFFER).ok();
+    match options.is_portable() {
+        #[cfg(target_os = "linux")]
+        false => crate::linux::configure(&socket, address, options)?,
+        _ => {}
+    }
+    Ok(socket)
+}
+
+/// The address that a socket is bound to.
+pub fn local_addr(socket: &Socket) -> io::Result<SocketAddr> {
+    socket.local_addr()?.as_socket().ok_or_else(|| io::ErrorKind::InvalidInput.into())
+}
+
+/// The form in which the protocol knows an address: IPv4 is never IPv6-mapped.
+pub fn canonical(address: SocketAddr) -> SocketAddr {
+    match address {
+        SocketAddr::V6(mut v6) if v6.ip().to_ipv4_mapped().is_none() => {
+            v6.set_flowinfo(0);
+            v6.into()
+        }
+        _ => SocketAddr::new(address.ip().to_canonical(), address.port()),
+    }
+}
+
+/// The form in which a socket of that family takes an address.
+pub(crate) fn for_socket(address: SocketAddr, socket_is_v6: bool) -> SocketAddr {
+    match address {
+        SocketAddr::V4(v4) if socket_is_v6 => (v4.ip().to_ipv6_mapped(), v4.port()).into(),
+        _ => address,
+    }
+}
+
+/// A send's error as the loop knows it. A device that cannot do GSO answers EIO, which has no kind of its own.
+pub fn send_error(error: io::Error) -> io::Error {
+    #[cfg(unix)]
+    if rustix::io::Errno::from_io_error(&error) == Some(rustix::io::Errno::IO) {
+        return io::Error::new(io::ErrorKind::Unsupported, error);
+    }
+    error
+}

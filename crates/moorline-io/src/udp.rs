@@ -1,0 +1,200 @@
+//! The datapath on the kernel's UDP sockets: a worker's table of them, over a back end that makes the calls.
+
+use crate::portable::Portable;
+use crate::socket::{SocketOptions, local_addr, send_error};
+use crate::{Bindings, Io, ReceiveBatch};
+use moorline_core::driver::{BATCH, Datapath, Interest, SocketId, SocketStats};
+use moorline_core::keys::Steering;
+use moorline_core::{Incoming, Transmit};
+use socket2::Socket;
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+use std::{io, mem};
+
+/// One platform's calls. None but `wait` blocks.
+pub(crate) trait Backend: Send + Sized + 'static {
+    #[cfg(unix)]
+    type Socket: Send + std::os::fd::AsFd;
+    #[cfg(not(unix))]
+    type Socket: Send;
+
+    fn new(options: SocketOptions) -> io::Result<Self>;
+    fn adopt(socket: Socket) -> Self::Socket;
+    /// Adds up to [`BATCH`] datagrams to the empty batch. Fewer means that no more wait.
+    fn receive(&mut self, socket: &Self::Socket, batch: &mut ReceiveBatch) -> io::Result<()>;
+    fn send(&mut self, socket: &Self::Socket, is_v6: bool, transmits: &[Transmit<'_>]) -> io::Result<usize>;
+    /// Watches each entry as its `interest` says.
+    fn wait(&mut self, entries: &mut [Entry<Self>], timeout: Option<Duration>) -> io::Result<()>;
+    fn waker(&self) -> Waker;
+    fn can_segment(socket: &Self::Socket) -> bool;
+    fn stats(socket: &Self::Socket) -> SocketStats;
+}
+
+pub(crate) struct Entry<B: Backend> {
+    pub socket: B::Socket,
+    pub interest: Interest,
+    /// The last wait found nothing to read, which saves the next receive its call.
+    pub is_known_empty: bool,
+    is_v6: bool,
+    truncated: u32,
+}
+
+struct Udp<B: Backend> {
+    backend: B,
+    entries: Vec<Entry<B>>,
+    batch: ReceiveBatch,
+    can_segment: bool,
+    /// False for a worker that shares another's socket, and only sends.
+    receives: bool,
+    /// A client's source of new sockets, and this worker's index.
+    bindings: Option<(Arc<Bindings>, usize)>,
+    last_id: SocketId,
+}
+
+impl<B: Backend> Udp<B> {
+    fn new(established: Socket, options: SocketOptions) -> io::Result<Self> {
+        let mut udp = Self {
+            backend: B::new(options)?,
+            entries: Vec::new(),
+            batch: ReceiveBatch::new(options.receive_size_max),
+            can_segment: false,
+            receives: true,
+            bindings: None,
+            last_id: SocketId::FIRST_FREE,
+        };
+        udp.insert(SocketId::ESTABLISHED, established)?;
+        udp.can_segment = B::can_segment(&udp.entries[0].socket);
+        Ok(udp)
+    }
+
+    fn insert(&mut self, id: SocketId, socket: Socket) -> io::Result<SocketId> {
+        let (is_v6, interest) = (local_addr(&socket)?.is_ipv6(), Interest { socket: id, read: false, write: false });
+        self.entries.push(Entry { socket: B::adopt(socket), interest, is_known_empty: false, is_v6, truncated: 0 });
+        Ok(id)
+    }
+
+    /// Names go round, so that a host that watches the sockets by name never mistakes a new one for an old one.
+    fn add(&mut self, socket: Socket) -> io::Result<SocketId> {
+        let names = (self.last_id.0..u16::MAX).chain(SocketId::FIRST_FREE.0..self.last_id.0).skip(1);
+        self.last_id = names.map(SocketId).find(|&id| self.position(id).is_none()).ok_or(io::ErrorKind::OutOfMemory)?;
+        self.insert(self.last_id, socket)
+    }
+
+    fn position(&self, id: SocketId) -> Option<usize> {
+        self.entries.iter().position(|entry| entry.interest.socket == id)
+    }
+
+    fn entry(&self, id: SocketId) -> Option<&Entry<B>> {
+        self.position(id).map(|at| &self.entries[at])
+    }
+
+    fn bindings(&self) -> io::Result<&Bindings> {
+        self.bindings.as_ref().map(|(bindings, _)| &**bindings).ok_or(io::ErrorKind::Unsupported.into())
+    }
+}
+
+impl<B: Backend> Datapath for Udp<B> {
+    fn receive(&mut self, from: SocketId, take: &mut dyn FnMut(&mut [Incoming<'_>])) -> io::Result<bool> {
+        let Some(at) = self.position(from).filter(|_| self.receives) else { return Ok(false) };
+        let entry = &mut self.entries[at];
+        if mem::take(&mut entry.is_known_empty) {
+            return Ok(false);
+        }
+        self.batch.clear();
+        let result = self.backend.receive(&entry.socket, &mut self.batch);
+        entry.truncated = entry.truncated.wrapping_add(self.batch.truncated() as u32);
+        self.batch.lend(take);
+        match result {
+            Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error),
+            _ => Ok(self.batch.len() == BATCH),
+        }
+    }
+
+    fn send(&mut self, by: SocketId, transmits: &[Transmit<'_>]) -> io::Result<usize> {
+        let entry = &self.entries[self.position(by).ok_or(io::ErrorKind::NotConnected)?];
+        self.backend.send(&entry.socket, entry.is_v6, transmits).map_err(send_error)
+    }
+
+    fn can_segment(&self) -> bool {
+        self.can_segment
+    }
+
+    fn stats(&self, socket: SocketId) -> SocketStats {
+        let stats = |entry: &Entry<B>| SocketStats { truncated: entry.truncated, ..B::stats(&entry.socket) };
+        self.entry(socket).map(stats).unwrap_or_default()
+    }
+
+    fn open(&mut self) -> io::Result<SocketId> {
+        self.add(self.bindings()?.bind_another()?)
+    }
+
+    fn close(&mut self, socket: SocketId) {
+        self.entries.retain(|entry| entry.interest.socket != socket);
+    }
+
+    fn request_rebind(&mut self) -> io::Result<()> {
+        self.bindings()?.rebind_to_any_port()
+    }
+
+    fn take_replacement(&mut self) -> Option<SocketId> {
+        let (bindings, worker) = self.bindings.as_ref()?;
+        let added = self.add(bindings.take_fresh(*worker)?);
+        added.inspect_err(|error| tracing::warn!(%error, "a change of socket failed")).ok()
+    }
+}
+
+impl<B: Backend> Io for Udp<B> {
+    fn wait(&mut self, interests: &[Interest], timeout: Option<Duration>) -> io::Result<()> {
+        for Entry { interest, .. } in &mut self.entries {
+            let wanted = interests.iter().find(|wanted| wanted.socket == interest.socket);
+            (interest.read, interest.write) = wanted.map_or((false, false), |it| (it.read && self.receives, it.write));
+        }
+        self.backend.wait(&mut self.entries, timeout)
+    }
+
+    fn waker(&self) -> Waker {
+        self.backend.waker()
+    }
+
+    #[cfg(unix)]
+    fn descriptor(&self, socket: SocketId) -> Option<std::os::fd::BorrowedFd<'_>> {
+        self.entry(socket).map(|entry| std::os::fd::AsFd::as_fd(&entry.socket))
+    }
+}
+
+/// The datapath of a client's worker, which has a socket to itself.
+pub fn open_client(socket: Socket, bindings: Arc<Bindings>, worker: usize) -> io::Result<Box<dyn Io>> {
+    let (options, bindings) = (bindings.options, Some((bindings, worker)));
+    Ok(match options.is_portable() {
+        #[cfg(target_os = "linux")]
+        false => Box::new(Udp::<crate::linux::Linux> { bindings, ..Udp::new(socket, options)? }),
+        _ => Box::new(Udp::<Portable> { bindings, ..Udp::new(socket, options)? }),
+    })
+}
+
+/// Makes the kernel deliver each datagram to the worker that its connection ID names.
+pub type Steer = Box<dyn FnOnce(&Steering) -> io::Result<()>>;
+
+/// The datapaths of a server's workers, which share the address of `socket`.
+pub fn open_server(socket: Socket, workers: usize, options: SocketOptions) -> io::Result<(Vec<Box<dyn Io>>, Steer)> {
+    match options.is_portable() {
+        #[cfg(target_os = "linux")]
+        false => {
+            let (group, steer) = crate::linux::open_group(socket, workers, options)?;
+            let open = |(established, handshake)| {
+                let mut udp = Udp::<crate::linux::Linux>::new(established, options)?;
+                udp.insert(SocketId::HANDSHAKE, handshake)?;
+                Ok(Box::new(udp) as _)
+            };
+            Ok((group.into_iter().map(open).collect::<io::Result<_>>()?, steer))
+        }
+        // Only the first worker receives, so that one client's Initials all reach one partition.
+        _ => {
+            let open = |worker| {
+                Ok(Box::new(Udp::<Portable> { receives: worker == 0, ..Udp::new(socket.try_clone()?, options)? }) as _)
+            };
+            Ok(((0..workers).map(open).collect::<io::Result<_>>()?, Box::new(|_| Ok(()))))
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! One worker's loop on real sockets and the real clock, for a thread of ours or of the host's.
+
+use crate::sync::lock;
+use moorline_core::Instant;
+use moorline_core::driver::{Interest, Next, Worker};
+use moorline_io::{AddressLock, Io, SystemClock, now};
+use smallvec::SmallVec;
+use std::sync::atomic::{AtomicBool, Ordering::*};
+use std::sync::{Arc, Mutex};
+use std::task::{Wake, Waker};
+use std::time::Duration;
+use std::{fmt, io, thread};
+
+/// How long to rest instead when the system refuses to wait on the sockets.
+const AFTER_FAILED_WAIT: Duration = Duration::from_millis(10);
+
+/// What passes between a worker and its server or client. As a waker, it ends the worker's sleep.
+pub(crate) struct Signals {
+    pub is_stopping: AtomicBool,
+    /// Its partition has been drained or shut down, and is empty.
+    pub is_finished: AtomicBool,
+    pub socket_error: Mutex<Option<io::ErrorKind>>,
+    waker: Mutex<Waker>,
+}
+
+impl Signals {
+    pub fn new(waker: Waker) -> Arc<Self> {
+        let (is_stopping, is_finished, socket_error) = Default::default();
+        Arc::new(Self { is_stopping, is_finished, socket_error, waker: Mutex::new(waker) })
+    }
+}
+
+impl Wake for Signals {
+    fn wake(self: Arc<Self>) {
+        self.wake_by_ref();
+    }
+
+    fn wake_by_ref(self: &Arc<Self>) {
+        // A host's waker may step the worker at once, so it is not called under the lock.
+        let waker = lock(&self.waker).clone();
+        waker.wake();
+    }
+}
+
+/// A worker that the host runs itself, from [`ServerBuilder::serve_hosted`](crate::ServerBuilder::serve_hosted) or
+/// [`ClientBuilder::bind_hosted`](crate::ClientBuilder::bind_hosted). Its connections' handlers run inside
+/// [`Self::step`], and nothing happens to them between steps.
+///
+/// A thread can simply call [`Self::run`]. A game can call `step` in each frame, until it returns something other
+/// than [`Next::Again`]. Go on until [`Next::Stopped`] after dropping the server or client, or the peers are not told.
+#[must_use = "its connections make no progress unless it is run"]
+pub struct Driver {
+    worker: Worker,
+    io: Box<dyn Io>,
+    signals: Arc<Signals>,
+    socket_error: Option<io::ErrorKind>,
+    /// Last, since a server's lock goes only once nothing can send.
+    pub(crate) lock: Option<Arc<AddressLock>>,
+}
+
+impl Driver {
+    pub(crate) fn new(worker: Worker, io: Box<dyn Io>, signals: Arc<Signals>) -> Self {
+        Self { worker, io, signals, socket_error: None, lock: None }
+    }
+
+    /// Does a bounded piece of work, and says when to call again. It never waits. Times are those of [`crate::now`].
+    pub fn step(&mut self) -> Next {
+        if self.signals.is_stopping.load(Acquire) {
+            self.worker.stop();
+        }
+        let next = self.worker.step(&mut *self.io, &mut SystemClock);
+        let is_finished = self.worker.partition().is_finished();
+        if self.signals.is_finished.load(Relaxed) != is_finished {
+            self.signals.is_finished.store(is_finished, Release);
+        }
+        if self.socket_error != self.worker.socket_error() {
+            self.socket_error = self.worker.socket_error();
+            *lock(&self.signals.socket_error) = self.socket_error;
+        }
+        match next {
+            Next::Sleep(until) => Next::Sleep(until.min(self.io.prepare_to_sleep())),
+            next => next,
+        }
+    }
+
+    /// Blocks for as long as the last step asked. To be back sooner, pass an earlier time.
+    pub fn wait(&mut self, next: Next) {
+        let left = |until: Instant| (until != Instant::NEVER).then(|| Duration::from_micros(until - now()));
+        match next {
+            Next::Again | Next::Stopped => {}
+            Next::Pause(until) => thread::sleep(left(until).unwrap_or_default()),
+            Next::Sleep(until) => {
+                let interests: SmallVec<[Interest; 4]> = self.worker.interests().collect();
+                if let Err(error) = self.io.wait(&interests, left(until))
+                    && error.kind() != io::ErrorKind::Interrupted
+                {
+                    tracing::debug!(%error, "cannot wait for the sockets");
+                    thread::sleep(left(until).map_or(AFTER_FAILED_WAIT, |left| left.min(AFTER_FAILED_WAIT)));
+                }
+            }
+        }
+    }
+
+    /// Steps and waits until the server or client has been dropped, and its peers have been told.
+    pub fn run(&mut self) {
+        loop {
+            match self.step() {
+                Next::Stopped => return,
+                next => self.wait(next),
+            }
+        }
+    }
+
+    /// For a host that sleeps by its own means, and not in [`Self::wait`]: this waker is called from now on when
+    /// another thread has work for the worker.
+    pub fn set_waker(&mut self, waker: &Waker) {
+        lock(&self.signals.waker).clone_from(waker);
+    }
+
+    /// The sockets that such a host must watch during a [`Next::Sleep`]. They change when a client changes network.
+    #[cfg(unix)]
+    pub fn sockets(&self) -> impl Iterator<Item = (Interest, std::os::fd::BorrowedFd<'_>)> {
+        self.worker.interests().filter_map(|interest| Some((interest, self.io.descriptor(interest.socket)?)))
+    }
+
+    /// Drops the partition, and keeps the sockets open.
+    pub(crate) fn into_sockets(self) -> impl Send + 'static {
+        (self.io, self.lock)
+    }
+}
+
+impl fmt::Debug for Driver {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Driver").field("worker", &self.worker.partition().index()).finish_non_exhaustive()
+    }
+}

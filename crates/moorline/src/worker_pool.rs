@@ -1,0 +1,66 @@
+//! An endpoint's workers, which start and stop together.
+
+use crate::driver::{Driver, Signals};
+use crate::sync::lock;
+use moorline_core::Endpoint;
+use moorline_io::Cpus;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Release};
+use std::task::Wake;
+use std::thread::{self, JoinHandle};
+
+/// Dropping it shuts the endpoint down. If it has threads, it lets the closes leave, and then closes the sockets.
+pub(crate) struct WorkerPool {
+    endpoint: Endpoint,
+    signals: Vec<Arc<Signals>>,
+    threads: Vec<JoinHandle<Box<dyn Send>>>,
+}
+
+impl WorkerPool {
+    pub fn new(endpoint: Endpoint, signals: Vec<Arc<Signals>>) -> Self {
+        Self { endpoint, signals, threads: Vec::new() }
+    }
+
+    /// Gives each worker a thread.
+    pub fn spawn(&mut self, drivers: Vec<Driver>, pin: bool) -> io::Result<()> {
+        let allowed = pin.then(Cpus::allowed);
+        for (index, mut driver) in drivers.into_iter().enumerate() {
+            let cpu = allowed.as_ref().map(|allowed| allowed.for_worker(index));
+            self.threads.push(thread::Builder::new().name(format!("moorline-{index}")).spawn(move || {
+                cpu.inspect(Cpus::confine_this_thread);
+                driver.run();
+                Box::new(driver.into_sockets()) as _
+            })?);
+        }
+        Ok(())
+    }
+
+    pub fn endpoint(&self) -> &Endpoint {
+        &self.endpoint
+    }
+
+    /// Whether every partition has been drained or shut down, and is empty.
+    pub fn is_finished(&self) -> bool {
+        self.signals.iter().all(|signals| signals.is_finished.load(Acquire))
+    }
+
+    pub fn socket_error(&self) -> Option<io::ErrorKind> {
+        self.signals.iter().find_map(|signals| *lock(&signals.socket_error))
+    }
+}
+
+impl Drop for WorkerPool {
+    fn drop(&mut self) {
+        self.endpoint.shut_down();
+        for signals in &self.signals {
+            signals.is_stopping.store(true, Release);
+            signals.wake_by_ref();
+        }
+        // A handler may hold the last reference. Its worker cannot wait for itself, and all end unwatched.
+        if self.threads.iter().all(|worker| worker.thread().id() != thread::current().id()) {
+            // The sockets close only together, because closing one renumbers the rest (Rule 5).
+            drop(self.threads.drain(..).map(JoinHandle::join).collect::<Vec<_>>());
+        }
+    }
+}
