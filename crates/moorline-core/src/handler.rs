@@ -4,7 +4,7 @@ use crate::{ConnectionError, Direction, ReadError, Route, SendError, StreamId, T
 use std::any::Any;
 use std::net::SocketAddr;
 
-/// What to do with a newcomer's first packet.
+/// What to do with an incoming connection's first packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Admission {
     /// Go on with the handshake, if the endpoint has room.
@@ -20,7 +20,7 @@ pub trait Service: Send + Sync + 'static {
     /// Makes the handler of a connection whose handshake has succeeded.
     fn accept(&self, connection: &mut Turn<'_>) -> Box<dyn Handler>;
 
-    /// Decides about a newcomer, before any TLS work. An unvalidated address may be forged.
+    /// Decides about an incoming connection, before any TLS work. An unvalidated address may be forged.
     fn admit(&self, _remote: SocketAddr, _address_validated: bool) -> Admission {
         Admission::Accept
     }

@@ -27,7 +27,7 @@ mod turn;
 pub(crate) use context::Context;
 pub(crate) use handshake::Parcel;
 pub(crate) use next::Next;
-pub(crate) use open::Newcomer;
+pub(crate) use open::IncomingConnection;
 pub(crate) use operation::Operation;
 pub(crate) use prefetch::Use;
 pub(crate) use streams::Pace;
@@ -36,7 +36,7 @@ pub use turn::{BlockReason, Blocked, Stats, Turn};
 
 use crate::endpoint::Key;
 use crate::keys::{IdContents, OneRttKeys};
-use crate::partition::Bookkeeping;
+use crate::partition::Accounting;
 use crate::tls::PeerInfo;
 use crate::wire::Level;
 use crate::{FormerSocket, Handler, Instant, MILLISECOND, Metric, Side, Tap, TapEvent, TransportConfig};
@@ -71,7 +71,7 @@ impl From<IdContents> for IdInUse {
 
 pub(crate) struct Connection {
     pub key: Key,
-    pub books: Bookkeeping,
+    pub accounting: Accounting,
     side: Side,
     config: Arc<TransportConfig>,
     /// TLS has finished, and the application has the connection.
@@ -137,7 +137,7 @@ impl Connection {
 
     /// A busy connection keeps its emptied buffers until the auditor comes. A quiet one holds none.
     fn is_busy(&self) -> bool {
-        self.books.work >= BUSY_DATAGRAMS
+        self.accounting.work >= BUSY_DATAGRAMS
     }
 
     fn publish(&mut self) {

@@ -9,7 +9,7 @@ use super::streams::Streams;
 use super::{Connection, Context, IdInUse};
 use crate::endpoint::Key;
 use crate::keys::LevelKeys;
-use crate::partition::Bookkeeping;
+use crate::partition::Accounting;
 use crate::tls::{ServerTls, Session};
 use crate::wire::{ConnectionId, PreferredAddress, TransportParameters};
 use crate::{Dial, Handler, Instant, MILLISECOND, Route, Side, TransportConfig, TransportError, micros};
@@ -17,7 +17,7 @@ use rand::{Rng, RngCore};
 use std::sync::Arc;
 
 /// A client's first packet that has decrypted and been admitted.
-pub(crate) struct Newcomer {
+pub(crate) struct IncomingConnection {
     pub route: Route,
     pub destination: ConnectionId,
     pub source: ConnectionId,
@@ -66,13 +66,13 @@ impl Connection {
             datagrams: None,
             tap: None,
             peer: None,
-            books: Bookkeeping::new(cx.now),
+            accounting: Accounting::new(cx.now),
             config,
         })
     }
 
-    pub fn accept(cx: &mut Context, key: Key, tls: &ServerTls, newcomer: Newcomer) -> Box<Self> {
-        let Newcomer { route, destination, source, before_retry, validated, keys } = newcomer;
+    pub fn accept(cx: &mut Context, key: Key, tls: &ServerTls, incoming: IncomingConnection) -> Box<Self> {
+        let IncomingConnection { route, destination, source, before_retry, validated, keys } = incoming;
         let config = cx.endpoint.transport();
         let mut connection = Self::new(cx, key, Side::Server, config, Path::new(route, validated), source);
         let first = connection.local_ids.mint(cx, key);

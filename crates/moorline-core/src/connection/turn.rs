@@ -254,7 +254,7 @@ impl<'a> Turn<'a> {
     /// On a client it changes the port, and so waits as [`Self::migrate`] does for an unused ID. If the server
     /// forbids migration, the connection stays.
     pub fn move_to(&mut self, partition: usize) {
-        self.connection.books.is_placed = true;
+        self.connection.accounting.is_placed = true;
         self.connection.move_to(self.cx, partition);
     }
 

@@ -9,7 +9,7 @@ mod sockets;
 mod upkeep;
 pub(crate) mod worker;
 
-pub(crate) use schedule::Bookkeeping;
+pub(crate) use schedule::Accounting;
 pub use sockets::FormerSocket;
 
 use crate::connection::{Connection, Context, Use};
@@ -19,7 +19,7 @@ use crate::{Endpoint, Instant, Metric, Metrics, Micros, Outbox, Service};
 use intake::Intake;
 use rand::RngCore;
 use rand::rngs::StdRng;
-use schedule::{Posts, Residents};
+use schedule::{ConnectionTable, Posts};
 use std::collections::HashMap;
 use std::sync::Arc;
 use upkeep::Upkeep;
@@ -39,14 +39,14 @@ pub struct Load {
     pub busy_permille: u32,
     /// How long work has lately waited for it.
     pub queue_delay: Micros,
-    /// Established traffic alone is more than it can carry, so newcomers are refused.
+    /// Established traffic alone is more than it can carry, so incoming connections are refused.
     pub overloaded: bool,
 }
 
 /// One core's share of an endpoint. Dropping it ends its connections without telling their peers.
 pub struct Partition {
     cx: Context,
-    residents: Residents,
+    connections: ConnectionTable,
     /// Empty between calls, and kept for its capacity.
     delivery: Delivery<Mail>,
     /// `None` on a client.
@@ -91,7 +91,7 @@ impl Partition {
                 former_outboxes: Vec::new(),
                 acked: Vec::new(),
             },
-            residents: Residents::new(),
+            connections: ConnectionTable::new(),
             delivery: Delivery::default(),
             tls: settings.tls,
             load: Load::default(),
@@ -130,22 +130,22 @@ impl Partition {
         let directory = self.cx.endpoint.directory();
         for slot in self.posts.next(posts) {
             directory.prefetch(slot);
-            self.residents.prefetch_seat(slot);
+            self.connections.prefetch_entry(slot);
         }
         let posted = self.posts.take(self.cx.now, posts).filter(|&slot| directory.is_slot_scheduled(slot));
-        posted.for_each(|slot| self.residents.schedule(slot));
-        self.residents.schedule_due(self.cx.now);
+        posted.for_each(|slot| self.connections.schedule(slot));
+        self.connections.schedule_due(self.cx.now);
         self.keep_up();
         for turn in 0..TURNS_PER_RUN {
-            self.residents
-                .look_ahead(&self.cx, Use::Turn, turn == 0, |ahead| self.residents.ready().get(ahead).copied());
-            if out.is_full() || !self.residents.run_next(&mut self.cx, out) {
+            self.connections
+                .look_ahead(&self.cx, Use::Turn, turn == 0, |ahead| self.connections.ready().get(ahead).copied());
+            if out.is_full() || !self.connections.run_next(&mut self.cx, out) {
                 break;
             }
         }
         self.sweep();
         self.cx.metrics.set(Metric::Handshakes, self.cx.handshakes.len() as u64);
-        !self.residents.ready().is_empty()
+        !self.connections.ready().is_empty()
     }
 
     fn collect_mail(&mut self) {
@@ -153,7 +153,7 @@ impl Partition {
         self.cx.endpoint.directory().collect(self.cx.partition, &mut delivery);
         delivery.mail.drain(..).for_each(|mail| self.on_mail(mail));
         // A wake-up for a connection that has moved on is not needed: it got a turn when it arrived.
-        delivery.wakes.drain(..).for_each(|slot| self.residents.schedule(slot));
+        delivery.wakes.drain(..).for_each(|slot| self.connections.schedule(slot));
         delivery.posts.drain(..).for_each(|slot| self.posts.push(self.cx.now, slot));
         self.delivery = delivery;
     }
@@ -171,11 +171,11 @@ impl Partition {
         if self.stopped {
             self.stop_latecomer(&mut connection);
         }
-        self.residents.insert(&mut self.cx, connection);
+        self.connections.insert(&mut self.cx, connection);
     }
 
     fn for_all(&mut self, work: impl Fn(&mut Connection, &mut Context)) {
-        (0..self.residents.slots()).for_each(|slot| self.residents.with(&mut self.cx, slot, &work));
+        (0..self.connections.slots()).for_each(|slot| self.connections.with(&mut self.cx, slot, &work));
     }
 
     /// When [`Self::run`] next has something to do, if nothing arrives first.
@@ -183,7 +183,7 @@ impl Partition {
         if self.has_turns_to_give() {
             return self.cx.now;
         }
-        self.residents.next_deadline().min(self.upkeep_deadline())
+        self.connections.next_deadline().min(self.upkeep_deadline())
     }
 
     fn note_stall(&mut self, now: Instant) {
@@ -193,7 +193,7 @@ impl Partition {
     }
 
     fn has_turns_to_give(&self) -> bool {
-        !self.residents.ready().is_empty() || self.has_posts()
+        !self.connections.ready().is_empty() || self.has_posts()
     }
 
     /// Returns true if the thread may sleep until [`Self::next_deadline`] or a datagram, in which case

@@ -50,6 +50,6 @@ impl Partition {
     }
 
     fn connections(&self) -> impl Iterator<Item = &Connection> {
-        (0..self.residents.slots()).filter_map(|slot| self.residents.get(slot))
+        (0..self.connections.slots()).filter_map(|slot| self.connections.get(slot))
     }
 }

@@ -69,7 +69,7 @@ impl Connection {
         self.streams.on_run_sent(&run, written);
         cx.metrics.add(Metric::DatagramsSent, datagrams as u64);
         cx.metrics.add(Metric::BytesSent, (datagrams * size) as u64);
-        self.books.work += datagrams as u32;
+        self.accounting.work += datagrams as u32;
         datagrams
     }
 

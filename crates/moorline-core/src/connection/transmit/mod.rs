@@ -92,7 +92,7 @@ impl Connection {
         }
         cx.metrics.count(Metric::DatagramsSent);
         cx.metrics.add(Metric::BytesSent, size as u64);
-        self.books.work += 1;
+        self.accounting.work += 1;
     }
 
     #[cold]

@@ -1,7 +1,7 @@
-//! Rule 5: newcomers wait for spare time, then must prove their address, then are refused.
+//! Rule 5: incoming connections wait for spare time, then must prove their address, then are refused.
 
 use crate::Partition;
-use crate::connection::{Connection, Newcomer, Parcel};
+use crate::connection::{Connection, IncomingConnection, Parcel};
 use crate::endpoint::Key;
 use crate::keys::{self, AddressToken, LevelKeys};
 use crate::wire::{self, ConnectionId, DATAGRAM_SIZE_MIN, Frame, Header, LongType, TAG_LEN, Writer};
@@ -9,7 +9,7 @@ use crate::{Admission, Code, Ecn, Incoming, Instant, MILLISECOND, Metric, Micros
 use rand::RngCore;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-/// When the oldest newcomer has waited this long, later ones must prove their address.
+/// When the oldest incoming connection has waited this long, later ones must prove their address.
 const RETRY_AFTER: Micros = 100 * MILLISECOND;
 /// After this long they are refused. A client repeats its Initial after a second.
 const REFUSE_AFTER: Micros = 400 * MILLISECOND;
@@ -18,14 +18,14 @@ const REFUSE_AFTER: Micros = 400 * MILLISECOND;
 const RUSH_RETRY_AFTER: Micros = 1400 * MILLISECOND;
 const RUSH_REFUSE_AFTER: Micros = 1600 * MILLISECOND;
 const RUSH_WAITING_MAX: usize = 12_288;
-/// A newcomer that has waited this long may have given up. If not, a refusal spares it seconds of backoff.
+/// An incoming connection that has waited this long may have given up. If not, a refusal spares it seconds of backoff.
 const STALE_AFTER: Micros = 2000 * MILLISECOND;
 /// When unfinished handshakes crowd the table, each gets only this long: enough to repeat a lost flight.
 const CROWDED_PATIENCE: Micros = 3000 * MILLISECOND;
 const WAITING_MAX: usize = 2048;
 /// Datagrams that one verdict lets in. A post-quantum ClientHello with a ticket takes up to three.
 const FLIGHT_MAX: usize = 4;
-/// What one newcomer may have waiting on any verdicts, since all of it is served at once. TLS reads no further ahead.
+/// What one incoming connection may have waiting on any verdicts, since all of it is served at once. TLS reads no further ahead.
 const HELD_MAX: usize = 32;
 /// RFC 9000 7.2.
 const FIRST_ID_LEN_MIN: usize = 8;
@@ -41,7 +41,7 @@ pub(super) struct Begun {
 
 /// What an Initial's header says.
 #[derive(Clone, Copy)]
-pub(super) struct Knock {
+pub(super) struct InitialHeader {
     pub destination: ConnectionId,
     source: ConnectionId,
     number_offset: usize,
@@ -50,7 +50,7 @@ pub(super) struct Knock {
     validated: bool,
 }
 
-/// How long, and behind how many, newcomers may wait.
+/// How long, and behind how many, incoming connections may wait.
 struct Patience {
     retry_after: Micros,
     refuse_after: Micros,
@@ -70,7 +70,7 @@ impl Partition {
         }
     }
 
-    pub(super) fn on_newcomer(&mut self, datagram: &Incoming<'_>, out: &mut Outbox) {
+    pub(super) fn on_initial(&mut self, datagram: &Incoming<'_>, out: &mut Outbox) {
         // A partition that has slept must not judge by the memory that was held back then.
         self.keep_to_budget();
         self.make_room();
@@ -81,27 +81,30 @@ impl Partition {
         else {
             return cx.metrics.count(Metric::DroppedUnroutable);
         };
-        let mut knock = Knock { destination, source, number_offset, length, before_retry: None, validated: false };
+        let mut initial =
+            InitialHeader { destination, source, number_offset, length, before_retry: None, validated: false };
         match cx.keys.check_token(token, cx.unix_s, route.remote, &destination) {
             _ if destination.len() < FIRST_ID_LEN_MIN => return cx.metrics.count(Metric::DroppedUnroutable),
-            AddressToken::Retry { original_id } => (knock.before_retry, knock.validated) = (Some(original_id), true),
-            AddressToken::Validated => knock.validated = true,
+            AddressToken::Retry { original_id } => {
+                (initial.before_retry, initial.validated) = (Some(original_id), true)
+            }
+            AddressToken::Validated => initial.validated = true,
             AddressToken::Unknown => {}
             // It may not be sent a second Retry (RFC 9000 8.1.2).
-            AddressToken::InvalidRetry => return self.turn_away(route, &knock, Code::INVALID_TOKEN, out),
+            AddressToken::InvalidRetry => return self.turn_away(route, &initial, Code::INVALID_TOKEN, out),
         }
         let held = self.intake.waiting.held_for(route, destination);
         if held >= HELD_MAX {
             return self.cx.metrics.count(Metric::DroppedQueueFull);
         }
         let is_sequel = (1..FLIGHT_MAX).contains(&held) && self.intake.waiting.len() < self.patience().waiting_max;
-        match if is_sequel { Admission::Accept } else { self.decide(route, knock.validated) } {
+        match if is_sequel { Admission::Accept } else { self.decide(route, initial.validated) } {
             Admission::Refuse | Admission::Retry if held > 0 => self.cx.metrics.count(Metric::DroppedQueueFull),
-            Admission::Refuse => self.turn_away(route, &knock, Code::CONNECTION_REFUSED, out),
-            Admission::Retry if !knock.validated => self.send_retry(route, &knock, out),
+            Admission::Refuse => self.turn_away(route, &initial, Code::CONNECTION_REFUSED, out),
+            Admission::Retry if !initial.validated => self.send_retry(route, &initial, out),
             _ => {
                 let parcel = Parcel { bytes: datagram.bytes.to_vec(), route, ecn: datagram.ecn };
-                self.intake.waiting.push(self.cx.now, knock, parcel);
+                self.intake.waiting.push(self.cx.now, initial, parcel);
             }
         }
     }
@@ -126,7 +129,7 @@ impl Partition {
             }
             self.intake.begun.pop_front();
             if let Some(key) = unfinished {
-                return self.residents.with(&mut self.cx, key.slot, Connection::expire_handshake);
+                return self.connections.with(&mut self.cx, key.slot, Connection::expire_handshake);
             }
         }
     }
@@ -135,7 +138,7 @@ impl Partition {
         self.cx.endpoint.is_accepting() && self.cx.handshakes.len() < self.handshakes_max()
     }
 
-    /// How long a newcomer can expect to wait for [`Self::start_handshake`].
+    /// How long an incoming connection can expect to wait for [`Self::start_handshake`].
     pub fn expected_wait(&self) -> Micros {
         self.intake.waiting.expected_wait(self.cx.now)
     }
@@ -162,85 +165,85 @@ impl Partition {
         }
     }
 
-    /// How many newcomers' datagrams wait for [`Self::start_handshake`].
+    /// How many incoming connections' datagrams wait for [`Self::start_handshake`].
     pub fn handshakes_waiting(&self) -> usize {
         self.intake.waiting.len()
     }
 
-    /// Does the TLS work of the oldest waiting newcomer, or returns false if there is none. The caller
-    /// rations this, and the partition turns newcomers away when they have had to wait too long.
+    /// Does the TLS work of the oldest waiting incoming connection, or returns false if there is none. The caller
+    /// rations this, and the partition turns incoming connections away when they have had to wait too long.
     pub fn start_handshake(&mut self, now: Instant, out: &mut Outbox) -> bool {
         self.advance_to(now);
         let Some((since, flight)) = self.intake.waiting.pop() else { return false };
         if now - since > STALE_AFTER {
             self.cx.metrics.count(Metric::HandshakesShed);
             // A late copy of its Initial must not end a handshake that has begun.
-            if let Some((knock, parcel)) =
+            if let Some((initial, parcel)) =
                 flight.first().filter(|it| !self.cx.handshakes.contains_key(&it.0.destination))
             {
-                self.turn_away(parcel.route, knock, Code::CONNECTION_REFUSED, out);
+                self.turn_away(parcel.route, initial, Code::CONNECTION_REFUSED, out);
             }
             return true;
         }
-        for (knock, Parcel { mut bytes, route, ecn }) in flight {
-            let known = self.cx.handshakes.get(&knock.destination).copied();
-            if let Some(key) = known.or_else(|| self.admit(route, &knock, &bytes, out)) {
+        for (initial, Parcel { mut bytes, route, ecn }) in flight {
+            let known = self.cx.handshakes.get(&initial.destination).copied();
+            if let Some(key) = known.or_else(|| self.admit(route, &initial, &bytes, out)) {
                 self.deliver(key, &mut Incoming { bytes: &mut bytes, route, ecn }, None);
             }
         }
         true
     }
 
-    fn admit(&mut self, route: Route, knock: &Knock, bytes: &[u8], out: &mut Outbox) -> Option<Key> {
+    fn admit(&mut self, route: Route, initial: &InitialHeader, bytes: &[u8], out: &mut Outbox) -> Option<Key> {
         // What does not decrypt leaves no state behind.
-        let keys = LevelKeys::initial(Side::Server, &knock.destination);
-        if keys.open(&mut bytes[..knock.length].to_vec(), knock.number_offset, 0).is_none() {
+        let keys = LevelKeys::initial(Side::Server, &initial.destination);
+        if keys.open(&mut bytes[..initial.length].to_vec(), initial.number_offset, 0).is_none() {
             self.cx.metrics.count(Metric::DroppedUndecryptable);
             return None;
         }
         let (has_room, cx) = (self.has_room(), &mut self.cx);
         let key = has_room.then(|| cx.endpoint.directory().register(cx.rng.next_u64(), cx.partition)).flatten();
         let (Some(key), Some(tls)) = (key, &self.tls) else {
-            self.turn_away(route, knock, Code::CONNECTION_REFUSED, out);
+            self.turn_away(route, initial, Code::CONNECTION_REFUSED, out);
             return None;
         };
-        let Knock { destination, source, before_retry, validated, .. } = *knock;
-        let newcomer = Newcomer { route, destination, source, before_retry, validated, keys };
-        let connection = Connection::accept(cx, key, tls, newcomer);
-        self.residents.insert(cx, connection);
+        let InitialHeader { destination, source, before_retry, validated, .. } = *initial;
+        let incoming = IncomingConnection { route, destination, source, before_retry, validated, keys };
+        let connection = Connection::accept(cx, key, tls, incoming);
+        self.connections.insert(cx, connection);
         self.intake.begun.push_back(Begun { at: cx.now, destination, key });
         Some(key)
     }
 
     /// RFC 9000 17.2.5.
-    fn send_retry(&mut self, route: Route, knock: &Knock, out: &mut Outbox) {
+    fn send_retry(&mut self, route: Route, initial: &InitialHeader, out: &mut Outbox) {
         let cx = &mut self.cx;
         // It names no connection, but a QUIC-LB balancer must bring the answer back to this gateway.
         let (slot, tag, mut counter) = (cx.rng.next_u32() >> 8, cx.rng.next_u64() >> 24, cx.rng.next_u32());
         let retry_id = cx.keys.mint(cx.epoch, slot, tag, &mut counter, &cx.endpoint.steering(), cx.partition).id;
-        let token = cx.keys.retry_token(&mut cx.rng, cx.unix_s, route.remote, &knock.destination, &retry_id);
+        let token = cx.keys.retry_token(&mut cx.rng, cx.unix_s, route.remote, &initial.destination, &retry_id);
         let packet = out.space(ANSWER_SIZE_MAX);
         let mut writer = Writer::new(packet);
-        wire::write_retry(&mut writer, &knock.source, &retry_id, &token);
+        wire::write_retry(&mut writer, &initial.source, &retry_id, &token);
         let len = writer.position();
-        let tag = keys::retry_tag(&knock.destination, &packet[..len]);
+        let tag = keys::retry_tag(&initial.destination, &packet[..len]);
         packet[len..len + TAG_LEN].copy_from_slice(&tag);
         out.commit(route, Ecn::NotEct, len + TAG_LEN);
         cx.metrics.count(Metric::RetriesSent);
     }
 
     /// Closes in an Initial, and keeps no state (RFC 9000 5.2.2).
-    fn turn_away(&mut self, route: Route, knock: &Knock, code: Code, out: &mut Outbox) {
+    fn turn_away(&mut self, route: Route, initial: &InitialHeader, code: Code, out: &mut Outbox) {
         let packet = out.space(ANSWER_SIZE_MAX);
         let mut writer = Writer::new(packet);
         let offset =
-            wire::write_long_header(&mut writer, LongType::Initial, &knock.source, &knock.destination, &[], 0, 1);
+            wire::write_long_header(&mut writer, LongType::Initial, &initial.source, &initial.destination, &[], 0, 1);
         Frame::TransportClose { code: code.0, frame_type: 0, reason: &[] }.write(&mut writer);
         let size = writer.position() + TAG_LEN;
         wire::set_long_length(&mut packet[..size], offset);
-        LevelKeys::initial(Side::Server, &knock.destination).seal(0, &mut packet[..size], offset);
+        LevelKeys::initial(Side::Server, &initial.destination).seal(0, &mut packet[..size], offset);
         out.commit(route, Ecn::NotEct, size);
-        tracing::debug!(remote = %route.remote, %code, "newcomer turned away");
+        tracing::debug!(remote = %route.remote, %code, "incoming connection turned away");
         let refused = code == Code::CONNECTION_REFUSED;
         self.cx.metrics.count(if refused { Metric::HandshakesRefused } else { Metric::HandshakeFailedToken });
     }

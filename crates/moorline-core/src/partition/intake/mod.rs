@@ -1,6 +1,6 @@
 //! What becomes of a datagram before a connection has it.
 //!
-//! `routing` finds whose it is. A newcomer's goes on to `admission`, and one for a dead connection to `resets`.
+//! `routing` finds whose it is. An incoming connection's goes on to `admission`, and one for a dead connection to `resets`.
 
 mod admission;
 mod resets;

@@ -1,4 +1,4 @@
-//! Whose datagram is this? A connection's here, one's elsewhere, a newcomer's, or nobody's.
+//! Whose datagram is this? A connection's here, one's elsewhere, an incoming connection's, or nobody's.
 
 use crate::Partition;
 use crate::connection::{Operation, Parcel, Use};
@@ -35,7 +35,7 @@ fn key_of(id: IdContents) -> Key {
 
 impl Partition {
     /// Takes received datagrams, and runs the handlers that they concern. Answers that need no
-    /// connection go to `out`. Newcomers only join the queue for [`Self::start_handshake`].
+    /// connection go to `out`. Incoming connections only join the queue for [`Self::start_handshake`].
     pub fn receive(&mut self, now: Instant, batch: &mut [Incoming<'_>], out: &mut Outbox) {
         self.advance_to(now);
         self.cx.metrics.add(Metric::DatagramsReceived, batch.len() as u64);
@@ -43,10 +43,10 @@ impl Partition {
         for batch in batch.chunks_mut(DECODED_TOGETHER) {
             let mut ids = [None; DECODED_TOGETHER];
             for (id, datagram) in ids.iter_mut().zip(&*batch) {
-                *id = self.decode(datagram.bytes).inspect(|id| self.residents.prefetch_seat(id.slot));
+                *id = self.decode(datagram.bytes).inspect(|id| self.connections.prefetch_entry(id.slot));
             }
             for (index, datagram) in batch.iter_mut().enumerate() {
-                self.residents.look_ahead(&self.cx, Use::Packet, index == 0, |ahead| {
+                self.connections.look_ahead(&self.cx, Use::Packet, index == 0, |ahead| {
                     Some(ids.get(index + ahead)?.as_ref()?.slot)
                 });
                 if keys::is_envelope(datagram.bytes) {
@@ -81,7 +81,7 @@ impl Partition {
             (Some(Header::Long { kind: LongType::Initial, destination, .. }), _) => {
                 let known = self.cx.handshakes.get(&destination).copied();
                 if !known.is_some_and(|key| self.deliver(key, datagram, None)) {
-                    self.on_newcomer(datagram, out);
+                    self.on_initial(datagram, out);
                 }
             }
             (Some(Header::UnknownVersion { destination, source }), _) if datagram.bytes.len() >= DATAGRAM_SIZE_MIN => {
@@ -93,12 +93,12 @@ impl Partition {
 
     /// Returns false if the connection does not exist.
     pub(super) fn deliver(&mut self, key: Key, datagram: &mut Incoming<'_>, id: Option<IdContents>) -> bool {
-        if self.residents.holds(key) {
+        if self.connections.holds(key) {
             if self.intake.shed_permille > 0 && self.sheds(key, datagram.route) {
                 return true;
             }
-            self.residents.with(&mut self.cx, key.slot, |connection, cx| {
-                connection.books.work += 1;
+            self.connections.with(&mut self.cx, key.slot, |connection, cx| {
+                connection.accounting.work += 1;
                 connection.receive(cx, datagram, id);
             });
             return true;

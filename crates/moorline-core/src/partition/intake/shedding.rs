@@ -21,7 +21,7 @@ impl Partition {
 
     #[cold]
     pub(super) fn sheds(&mut self, key: Key, route: Route) -> bool {
-        let silences = self.residents.get(key.slot).and_then(|connection| connection.silences_on(self.cx.now, route));
+        let silences = self.connections.get(key.slot).and_then(|connection| connection.silences_on(self.cx.now, route));
         // The risk falls with the silence, or the data that a spared probe's ACK calls for would always be dropped.
         let silence = silences.map(|(whole, but_for_acks)| but_for_acks.min(whole * (SPARED_AFTER / SPARED_AFTER_ACK)));
         let recency = silence.map_or(0, |silence| SPARED_AFTER.saturating_sub(silence));

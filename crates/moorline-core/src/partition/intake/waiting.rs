@@ -1,9 +1,9 @@
-//! The queue of newcomers whose TLS work has not begun.
+//! The queue of incoming connections whose TLS work has not begun.
 //!
-//! A newcomer's datagrams share one place and one verdict. A ClientHello may span several, and a client that waits
+//! An incoming connection's datagrams share one place and one verdict. A ClientHello may span several, and a client that waits
 //! repeats it. Refusing a later one would leave the first to begin a handshake that can never finish.
 
-use super::admission::Knock;
+use super::admission::InitialHeader;
 use crate::connection::Parcel;
 use crate::wire::ConnectionId;
 use crate::{Instant, MILLISECOND, Micros, Route};
@@ -13,7 +13,7 @@ use std::collections::{HashMap, VecDeque};
 const SAMPLE_TIME_MIN: Micros = 100 * MILLISECOND;
 const SAMPLE_MIN: usize = 8;
 
-/// Where a newcomer sends from, and the ID that it made up.
+/// Where an incoming connection sends from, and the ID that it made up.
 type Caller = (Route, ConnectionId);
 
 struct Place {
@@ -26,7 +26,7 @@ struct Place {
 #[derive(Default)]
 pub(super) struct Waiting {
     places: VecDeque<Place>,
-    flights: HashMap<Caller, Vec<(Knock, Parcel)>>,
+    flights: HashMap<Caller, Vec<(InitialHeader, Parcel)>>,
     datagrams: usize,
 }
 
@@ -36,30 +36,30 @@ impl Waiting {
         self.datagrams
     }
 
-    /// How many of them are this newcomer's.
+    /// How many of them are this incoming connection's.
     pub fn held_for(&self, route: Route, destination: ConnectionId) -> usize {
         self.flights.get(&(route, destination)).map_or(0, Vec::len)
     }
 
-    pub fn push(&mut self, now: Instant, knock: Knock, parcel: Parcel) {
-        let caller = (parcel.route, knock.destination);
+    pub fn push(&mut self, now: Instant, initial: InitialHeader, parcel: Parcel) {
+        let caller = (parcel.route, initial.destination);
         let flight = self.flights.entry(caller).or_insert_with(|| {
             self.places.push_back(Place { caller, since: now, ahead: self.places.len() });
             Vec::with_capacity(1)
         });
-        flight.push((knock, parcel));
+        flight.push((initial, parcel));
         self.datagrams += 1;
     }
 
-    /// When the oldest newcomer came, and all that it has sent.
-    pub fn pop(&mut self) -> Option<(Instant, Vec<(Knock, Parcel)>)> {
+    /// When the oldest incoming connection came, and all that it has sent.
+    pub fn pop(&mut self) -> Option<(Instant, Vec<(InitialHeader, Parcel)>)> {
         let place = self.places.pop_front()?;
         let flight = self.flights.remove(&place.caller)?;
         self.datagrams -= flight.len();
         Some((place.since, flight))
     }
 
-    /// The oldest newcomer's wait, or more if the queue has grown behind it. Otherwise a growing queue
+    /// The oldest incoming connection's wait, or more if the queue has grown behind it. Otherwise a growing queue
     /// would take in clients that give up before their turn.
     pub fn expected_wait(&self, now: Instant) -> Micros {
         let Some(oldest) = self.places.front() else { return 0 };

@@ -21,7 +21,7 @@ impl Default for Sweep {
 
 impl Partition {
     pub(in crate::partition) fn sweep(&mut self) {
-        let (count, now) = (self.residents.len() as u64, self.cx.now);
+        let (count, now) = (self.connections.len() as u64, self.cx.now);
         if count == 0 {
             self.upkeep.sweep.due = Instant::NEVER;
             return;
@@ -37,7 +37,7 @@ impl Partition {
         self.upkeep.sweep.due = next;
         for _ in 0..visits {
             let Some(slot) =
-                self.residents.first_from(self.upkeep.sweep.cursor).or_else(|| self.residents.first_from(0))
+                self.connections.first_from(self.upkeep.sweep.cursor).or_else(|| self.connections.first_from(0))
             else {
                 return;
             };
@@ -49,26 +49,26 @@ impl Partition {
     /// Audits every connection at once, and returns how many needed repair.
     pub fn audit_all(&mut self, now: Instant) -> usize {
         self.advance_to(now);
-        (0..self.residents.slots()).filter(|&slot| !self.audit(slot)).count()
+        (0..self.connections.slots()).filter(|&slot| !self.audit(slot)).count()
     }
 
     /// Returns whether all was right.
     fn audit(&mut self, slot: u32) -> bool {
-        let Some(key) = self.residents.get(slot).map(|connection| connection.key) else { return true };
+        let Some(key) = self.connections.get(slot).map(|connection| connection.key) else { return true };
         // Whoever queued an operation has told this partition by now, so the inbox must show it.
-        let mut woken = self.residents.is_queued(slot) || !self.cx.endpoint.directory().has_operations(key);
+        let mut woken = self.connections.is_queued(slot) || !self.cx.endpoint.directory().has_operations(key);
         if !woken {
             self.collect_mail();
-            woken = self.residents.is_queued(slot) || self.posts.holds(slot) || !self.residents.holds(key);
+            woken = self.connections.is_queued(slot) || self.posts.holds(slot) || !self.connections.holds(key);
         }
-        let filed = self.residents.is_filed_rightly(slot, self.cx.now);
+        let filed = self.connections.is_filed_rightly(slot, self.cx.now);
         let (mut sound, overdue) = (true, self.upkeep.rotation.overdue_secrets(&self.cx));
-        self.residents.with(&mut self.cx, slot, |connection, cx| {
+        self.connections.with(&mut self.cx, slot, |connection, cx| {
             if !woken {
                 cx.endpoint.directory().take(key).into_iter().for_each(|operation| connection.apply(cx, operation));
             }
             sound = connection.audit(cx);
-            (connection.books.work, connection.books.work_since) = (0, cx.now);
+            (connection.accounting.work, connection.accounting.work_since) = (0, cx.now);
             let config_id = connection.config_in_use();
             if overdue[usize::from(config_id)] && cx.keys.stage(config_id) == Some(Stage::Retired) {
                 connection.fail(cx, Code::NO_ERROR.because("its connection ID is under a retired secret"));

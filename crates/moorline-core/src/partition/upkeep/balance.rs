@@ -31,17 +31,19 @@ pub(super) struct Balance {
 impl Partition {
     /// A client's partitions have sockets of their own, so its connections stay put.
     fn may_move(&self) -> bool {
-        self.cx.endpoint.partitions() > 1 && self.cx.endpoint.is_accepting() && self.residents.len() > 0
+        self.cx.endpoint.partitions() > 1 && self.cx.endpoint.is_accepting() && self.connections.len() > 0
     }
 
-    fn random_resident(&mut self) -> Option<u32> {
-        self.residents.first_from(self.cx.rng.random_range(0..self.residents.slots())).or(self.residents.first_from(0))
+    fn random_connection(&mut self) -> Option<u32> {
+        self.connections
+            .first_from(self.cx.rng.random_range(0..self.connections.slots()))
+            .or(self.connections.first_from(0))
     }
 
     fn shuffle_interval(&self) -> Option<Micros> {
         let rate = u64::from(self.cx.endpoint.config().shuffle_per_s);
         // Each connection is as likely to move as any other, or the partitions' shares would drift without bound.
-        let (ours, all) = (self.residents.len() as u64, || self.cx.endpoint.total(Metric::Connections));
+        let (ours, all) = (self.connections.len() as u64, || self.cx.endpoint.total(Metric::Connections));
         (rate > 0 && self.may_move()).then(|| (SECOND * all().max(ours) / (rate * ours)).max(1))
     }
 
@@ -59,9 +61,9 @@ impl Partition {
         let mut last = self.upkeep.balance.last_shuffle.unwrap_or(now).max(earliest);
         while last + interval <= now {
             last = last + interval;
-            let Some(slot) = self.random_resident() else { break };
+            let Some(slot) = self.random_connection() else { break };
             let destination = self.cx.partition + self.cx.rng.random_range(1..self.cx.endpoint.partitions());
-            self.residents.with(&mut self.cx, slot, |connection, cx| connection.move_to(cx, destination));
+            self.connections.with(&mut self.cx, slot, |connection, cx| connection.move_to(cx, destination));
         }
         self.upkeep.balance.last_shuffle = Some(last);
     }
@@ -91,14 +93,14 @@ impl Partition {
         let (gap, moves_placed) = (rate * (load - least) / load, load >= least + WIDE_GAP_PERMILLE);
         let mut moved = 0.0;
         for _ in 0..CANDIDATES {
-            let Some(slot) = self.random_resident().filter(|_| moved < gap / 8.0) else { break };
-            let Some(books) = self.residents.get(slot).map(|connection| &connection.books) else { break };
-            let work = f64::from(books.work) / (now - books.work_since).max(OBSERVED_MIN) as f64;
+            let Some(slot) = self.random_connection().filter(|_| moved < gap / 8.0) else { break };
+            let Some(accounting) = self.connections.get(slot).map(|connection| &connection.accounting) else { break };
+            let work = f64::from(accounting.work) / (now - accounting.work_since).max(OBSERVED_MIN) as f64;
             // A quiet connection is not worth its move, and one that is most of the gap would only reverse it.
-            let is_worth_it = work >= rate / self.residents.len() as f64 / 2.0 && moved + work <= gap / 2.0;
-            if is_worth_it && (moves_placed || !books.is_placed) {
+            let is_worth_it = work >= rate / self.connections.len() as f64 / 2.0 && moved + work <= gap / 2.0;
+            if is_worth_it && (moves_placed || !accounting.is_placed) {
                 moved += work;
-                self.residents.with(&mut self.cx, slot, |connection, cx| connection.move_to(cx, idlest));
+                self.connections.with(&mut self.cx, slot, |connection, cx| connection.move_to(cx, idlest));
             }
         }
     }

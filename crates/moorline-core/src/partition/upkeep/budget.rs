@@ -64,12 +64,12 @@ impl Partition {
             return;
         }
         // Whoever holds under half of an even share is not what fills the budget, and may be in a tunnel.
-        let even_share = self.share(Mark::EvictHoarders) / self.residents.len().max(1) as u64;
+        let even_share = self.share(Mark::EvictHoarders) / self.connections.len().max(1) as u64;
         let floor = if self.cx.windows_may_grow { u64::MAX } else { even_share / 2 };
-        let (mut slow_peers, all) = (std::mem::take(&mut self.upkeep.budget.slow_peers), 0..self.residents.slots());
+        let (mut slow_peers, all) = (std::mem::take(&mut self.upkeep.budget.slow_peers), 0..self.connections.slots());
         if now >= self.upkeep.budget.next_search {
             self.upkeep.budget.next_search = now + SEARCH_EVERY;
-            slow_peers = slow_peers.review(all.clone().filter_map(|slot| self.residents.get(slot)), floor);
+            slow_peers = slow_peers.review(all.clone().filter_map(|slot| self.connections.get(slot)), floor);
             let is_hoarder = |it: &Connection| slow_peers.includes(it, Hoarding, floor) || it.is_held_up_by_peer(now);
             self.evict_above(Mark::EvictHoarders, all.clone(), is_hoarder);
         } else {
@@ -99,12 +99,12 @@ impl Partition {
         }
         let target = self.held_here().saturating_sub(excess).max(share) / 16 * 15;
         let holding = |partition: &Self, slot| {
-            let connection = partition.residents.get(slot).filter(|it| it.held() > 0 && eligible(it))?;
+            let connection = partition.connections.get(slot).filter(|it| it.held() > 0 && eligible(it))?;
             Some((connection.held(), slot))
         };
         let mut largest: BinaryHeap<_> = slots.filter_map(|slot| holding(self, slot)).collect();
         while let Some((before, slot)) = largest.pop().filter(|_| self.held_here() > target) {
-            self.residents.with(&mut self.cx, slot, |connection, cx| {
+            self.connections.with(&mut self.cx, slot, |connection, cx| {
                 connection.evict(cx);
                 connection.tell_end(cx);
             });

@@ -22,7 +22,7 @@ impl Partition {
     pub(in crate::partition) fn begin_drain(&mut self, per_second: u32, deadline: Duration, code: u64) {
         let (now, period) = (self.cx.now, micros(deadline));
         // The last quarter of the time is left for the last closes to be acknowledged.
-        let needed = (self.residents.len() as u64 * SECOND).div_ceil((period / 4 * 3).max(1));
+        let needed = (self.connections.len() as u64 * SECOND).div_ceil((period / 4 * 3).max(1));
         let per_second = needed.max(u64::from(per_second).div_ceil(self.cx.endpoint.partitions() as u64)).max(1);
         self.upkeep.drain =
             Some(Drain { began: now, deadline: now + period, per_second, code, closed: 0, cursor: 0, next_step: now });
@@ -41,12 +41,12 @@ impl Partition {
         let due = (now - drain.began).saturating_mul(drain.per_second) / SECOND + 1;
         while drain.closed < due {
             // The next step starts again, for connections that arrived behind the cursor.
-            let Some(slot) = self.residents.first_from(std::mem::take(&mut drain.cursor)) else { return };
+            let Some(slot) = self.connections.first_from(std::mem::take(&mut drain.cursor)) else { return };
             drain.cursor = slot + 1;
             // A handshake may finish first. Its client may be established already, and has then sent data.
-            if self.residents.get(slot).is_some_and(|it| it.is_open() && !it.is_being_accepted()) {
+            if self.connections.get(slot).is_some_and(|it| it.is_open() && !it.is_being_accepted()) {
                 drain.closed += 1;
-                self.residents.with(&mut self.cx, slot, |connection, cx| connection.close(cx, code, REASON));
+                self.connections.with(&mut self.cx, slot, |connection, cx| connection.close(cx, code, REASON));
             }
         }
     }
@@ -66,7 +66,7 @@ impl Partition {
 
     /// Whether the endpoint has been drained or shut down, and this partition has nothing left to do.
     pub fn is_finished(&self) -> bool {
-        (self.stopped || self.upkeep.drain.is_some()) && self.residents.len() == 0
+        (self.stopped || self.upkeep.drain.is_some()) && self.connections.len() == 0
     }
 }
 
@@ -77,7 +77,7 @@ impl Drop for Partition {
         self.collect_mail();
         self.stop();
         let mut unsent = crate::Outbox::default();
-        while self.residents.run_next(&mut self.cx, &mut unsent) {
+        while self.connections.run_next(&mut self.cx, &mut unsent) {
             unsent.clear();
         }
     }

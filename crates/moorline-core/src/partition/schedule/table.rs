@@ -17,7 +17,7 @@ const BUFFERS_AHEAD: usize = 1;
 const PAGES_AHEAD: usize = 64;
 
 /// What the partition notes about a connection. It travels with it.
-pub(crate) struct Bookkeeping {
+pub(crate) struct Accounting {
     /// The bytes that are counted against the budget.
     held: u64,
     /// Datagrams sent and received since `work_since`.
@@ -27,38 +27,38 @@ pub(crate) struct Bookkeeping {
     pub is_placed: bool,
 }
 
-impl Bookkeeping {
+impl Accounting {
     pub fn new(now: Instant) -> Self {
         Self { held: 0, work: 0, work_since: now, is_placed: false }
     }
 }
 
 #[derive(Default)]
-struct Seat {
+struct Entry {
     connection: Option<Box<Connection>>,
     /// It is in the run queue. This outlasts a connection that leaves, as its place in the queue does.
     queued: bool,
 }
 
-impl Seat {
+impl Entry {
     /// Returns whether it must now join the run queue.
     fn queue(&mut self) -> bool {
         self.connection.is_some() && !std::mem::replace(&mut self.queued, true)
     }
 }
 
-/// Connections are never lent mutably except through [`Residents::with`].
-pub(crate) struct Residents {
+/// Connections are never lent mutably except through [`ConnectionTable::with`].
+pub(crate) struct ConnectionTable {
     /// Indexed by directory slot, which a connection ID names.
-    seats: Vec<Seat>,
+    entries: Vec<Entry>,
     ready: VecDeque<u32>,
     wheel: Wheel,
     count: usize,
 }
 
-impl Residents {
+impl ConnectionTable {
     pub fn new() -> Self {
-        Self { seats: Vec::new(), ready: VecDeque::new(), wheel: Wheel::new(), count: 0 }
+        Self { entries: Vec::new(), ready: VecDeque::new(), wheel: Wheel::new(), count: 0 }
     }
 
     pub fn len(&self) -> usize {
@@ -67,11 +67,11 @@ impl Residents {
 
     /// One more than the highest slot that was ever here.
     pub fn slots(&self) -> u32 {
-        self.seats.len() as u32
+        self.entries.len() as u32
     }
 
     pub fn get(&self, slot: u32) -> Option<&Connection> {
-        self.seats.get(slot as usize)?.connection.as_deref()
+        self.entries.get(slot as usize)?.connection.as_deref()
     }
 
     pub fn holds(&self, key: Key) -> bool {
@@ -86,25 +86,25 @@ impl Residents {
     /// A connection always gets a turn on arrival, which makes up for any wake-up that it missed.
     pub fn insert(&mut self, cx: &mut Context, connection: Box<Connection>) {
         let slot = connection.key.slot;
-        if self.seats.len() <= slot as usize {
-            self.seats.resize_with(slot as usize + 1, Seat::default);
+        if self.entries.len() <= slot as usize {
+            self.entries.resize_with(slot as usize + 1, Entry::default);
         }
         self.count += 1;
         cx.metrics.set(Metric::Connections, self.count as u64);
-        cx.metrics.add(Metric::HeldBytes, connection.books.held);
-        self.seats[slot as usize].connection = Some(connection);
+        cx.metrics.add(Metric::HeldBytes, connection.accounting.held);
+        self.entries[slot as usize].connection = Some(connection);
         self.schedule(slot);
     }
 
     pub fn schedule(&mut self, slot: u32) {
-        if self.seats.get_mut(slot as usize).is_some_and(Seat::queue) {
+        if self.entries.get_mut(slot as usize).is_some_and(Entry::queue) {
             self.ready.push_back(slot);
         }
     }
 
     pub fn schedule_due(&mut self, now: Instant) {
         self.wheel.take_due(now, |slot| {
-            if self.seats[slot as usize].queue() {
+            if self.entries[slot as usize].queue() {
                 self.ready.push_back(slot);
             }
         });
@@ -118,9 +118,9 @@ impl Residents {
         self.wheel.next_deadline()
     }
 
-    pub fn prefetch_seat(&self, slot: u32) {
-        if let Some(seat) = self.seats.get(slot as usize) {
-            prefetch(seat);
+    pub fn prefetch_entry(&self, slot: u32) {
+        if let Some(entry) = self.entries.get(slot as usize) {
+            prefetch(entry);
         }
     }
 
@@ -158,7 +158,7 @@ impl Residents {
     /// Gives the connection at the head of the run queue its turn. Returns false if there is none.
     pub fn run_next(&mut self, cx: &mut Context, out: &mut Outbox) -> bool {
         let Some(slot) = self.ready.pop_front() else { return false };
-        self.seats[slot as usize].queued = false;
+        self.entries[slot as usize].queued = false;
         out.end_train();
         self.with(cx, slot, |connection, cx| connection.step(cx, out));
         true
@@ -168,8 +168,8 @@ impl Residents {
     /// asks it what comes next. After a panic it only ends the connection.
     #[inline]
     pub fn with(&mut self, cx: &mut Context, slot: u32, work: impl FnOnce(&mut Connection, &mut Context)) {
-        let Some(seat) = self.seats.get_mut(slot as usize) else { return };
-        let Some(connection) = seat.connection.as_deref_mut() else { return };
+        let Some(entry) = self.entries.get_mut(slot as usize) else { return };
+        let Some(connection) = entry.connection.as_deref_mut() else { return };
         let next = catch_unwind(AssertUnwindSafe(|| {
             connection.enter(cx);
             if cx.endpoint.directory().is_scheduled(connection.key) {
@@ -181,9 +181,10 @@ impl Residents {
             work(connection, cx);
             connection.leave();
             let held = connection.held();
-            cx.metrics.add(Metric::HeldBytes, held.wrapping_sub(std::mem::replace(&mut connection.books.held, held)));
+            cx.metrics
+                .add(Metric::HeldBytes, held.wrapping_sub(std::mem::replace(&mut connection.accounting.held, held)));
             // One that is waiting for its turn will be asked after it.
-            (!seat.queued).then(|| connection.next_with_move(cx.now))
+            (!entry.queued).then(|| connection.next_with_move(cx.now))
         }));
         match next {
             Ok(None) => {}
@@ -195,17 +196,17 @@ impl Residents {
         }
     }
 
-    fn unseat(&mut self, cx: &mut Context, slot: u32) -> Option<Box<Connection>> {
-        let connection = self.seats[slot as usize].connection.take()?;
+    fn take_out(&mut self, cx: &mut Context, slot: u32) -> Option<Box<Connection>> {
+        let connection = self.entries[slot as usize].connection.take()?;
         self.wheel.cancel(slot);
         self.count -= 1;
         cx.metrics.set(Metric::Connections, self.count as u64);
-        cx.metrics.subtract(Metric::HeldBytes, connection.books.held);
+        cx.metrics.subtract(Metric::HeldBytes, connection.accounting.held);
         Some(connection)
     }
 
     fn hand_over(&mut self, cx: &mut Context, slot: u32, partition: usize) {
-        let Some(connection) = self.unseat(cx, slot) else { return };
+        let Some(connection) = self.take_out(cx, slot) else { return };
         tracing::trace!(slot, from = cx.partition, to = partition, "moving a connection");
         match cx.endpoint.directory().hand_over(connection.key, partition, Mail::Arrival(connection)) {
             Err(Mail::Arrival(mut connection)) => {
@@ -217,7 +218,7 @@ impl Residents {
     }
 
     fn remove(&mut self, cx: &mut Context, slot: u32) {
-        let Some(mut connection) = self.unseat(cx, slot) else { return };
+        let Some(mut connection) = self.take_out(cx, slot) else { return };
         connection.release(cx);
         let abandoned = cx.endpoint.directory().release(connection.key);
         // Dropping runs the application's code, which must not take the worker with it.
@@ -230,7 +231,7 @@ impl Residents {
     fn end_after_panic(&mut self, cx: &mut Context, slot: u32) {
         cx.metrics.count(Metric::Panics);
         tracing::error!(slot, "the transport panicked, and one connection was ended");
-        let Some(connection) = self.seats[slot as usize].connection.as_deref_mut() else { return };
+        let Some(connection) = self.entries[slot as usize].connection.as_deref_mut() else { return };
         let had_ended = connection.has_ended();
         let ended = catch_unwind(AssertUnwindSafe(|| {
             connection.fail(cx, Code::INTERNAL_ERROR.because("the transport panicked"));
@@ -242,7 +243,7 @@ impl Residents {
     }
 
     pub fn is_queued(&self, slot: u32) -> bool {
-        self.seats[slot as usize].queued
+        self.entries[slot as usize].queued
     }
 
     /// Whether the connection is filed where its state says that it should be.
