@@ -41,8 +41,9 @@ metrics! {
     PacketsLost "packets_lost_total" "Sent packets declared lost.",
     ProbeTimeouts "probe_timeouts_total" "Probe timeouts.",
     DroppedUnroutable "datagrams_dropped_total{cause=\"unroutable\"}" "Datagrams that were malformed or for no connection.",
+    DroppedUnknownConfig "datagrams_dropped_total{cause=\"unknown_config\"}" "Datagrams whose ID names a secret that the keyring lacks.",
     DroppedUndecryptable "datagrams_dropped_total{cause=\"undecryptable\"}" "Packets that did not decrypt.",
-    DroppedQueueFull "datagrams_dropped_total{cause=\"queue_full\"}" "Datagrams that found their connection's or newcomer's queue full.",
+    DroppedQueueFull "datagrams_dropped_total{cause=\"queue_full\"}" "Datagrams that found their connection's queue full.",
     DroppedOverload "datagrams_dropped_total{cause=\"overload\"}" "Datagrams of talkative connections that an overloaded worker dropped.",
     DroppedTruncated "datagrams_dropped_total{cause=\"truncated\"}" "Datagrams larger than the receive buffer.",
     DroppedBySocket "datagrams_dropped_total{cause=\"socket\"}" "Datagrams that the kernel dropped from the socket of established connections.",
@@ -59,8 +60,8 @@ metrics! {
     HandshakeFailedTimeout "handshake_failures_total{cause=\"timeout\"}" "Handshakes that passed their deadline.",
     HandshakeFailedToken "handshake_failures_total{cause=\"invalid_token\"}" "Initials with an invalid Retry token.",
     HandshakeFailedLocal "handshake_failures_total{cause=\"local\"}" "Handshakes ended by a panic, an abort or a shutdown here.",
-    HandshakesRefused "handshakes_refused_total" "Newcomers refused.",
-    HandshakesShed "handshakes_shed_total" "Newcomers that were refused because their turn came too late.",
+    HandshakesRefused "handshakes_refused_total" "Incoming connections refused.",
+    HandshakesShed "handshakes_shed_total" "Incoming connections that were refused because their turn came too late.",
     RetriesSent "retries_sent_total" "Retry packets sent.",
     VersionNegotiationsSent "version_negotiations_sent_total" "Version Negotiation packets sent.",
     EndedByApplication "connections_ended_total{cause=\"application\"}" "Established connections that this end closed.",
@@ -85,7 +86,8 @@ metrics! {
     AuditRepairs "audit_repairs_total" "Disagreements that the auditor found and repaired. Any is a bug.",
 }
 
-/// One partition's metrics. Only that partition's thread writes them, and any thread may read.
+/// One partition's metrics. Only that partition's thread writes them, and any thread may read. They are
+/// outputs: nothing that the endpoint decides depends on them.
 #[derive(Debug)]
 #[repr(align(128))]
 pub struct Metrics([AtomicU64; Metric::ALL.len()]);
@@ -114,9 +116,5 @@ impl Metrics {
 
     pub(crate) fn count(&self, metric: Metric) {
         self.add(metric, 1);
-    }
-
-    pub(crate) fn subtract(&self, metric: Metric, amount: u64) {
-        self.set(metric, self.get(metric).wrapping_sub(amount));
     }
 }

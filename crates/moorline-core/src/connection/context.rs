@@ -2,11 +2,11 @@
 
 use super::ids::Stamp;
 use super::recovery::SentPacket;
-use crate::endpoint::Key;
+use crate::endpoint::{Key, Usage};
 use crate::keys::FleetKeys;
 use crate::tls::PeerInfo;
 use crate::wire::ConnectionId;
-use crate::{Endpoint, FormerSocket, Instant, Metrics, Outbox, Route, Service};
+use crate::{Endpoint, FormerSocket, Instant, Metrics, Micros, Outbox, Route, Service};
 use rand::rngs::StdRng;
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -16,6 +16,9 @@ pub(crate) struct Context {
     pub now: Instant,
     /// When the partition last came back from a stall.
     pub resumed_at: Instant,
+    /// The longest that the datagram at hand may have waited for this partition. That delay is not the path's.
+    #[allow(dead_code)]
+    pub own_delay: Micros,
     /// The wall clock, for tokens only.
     pub unix_s: u64,
     pub partition: usize,
@@ -27,8 +30,8 @@ pub(crate) struct Context {
     /// The reset-key epoch for new IDs. Each ID bears its own, so partitions need not agree.
     pub epoch: u16,
     pub rng: StdRng,
-    /// This partition's unconfirmed server connections, by the ID that their client made up.
-    pub handshakes: HashMap<ConnectionId, Key>,
+    /// This partition's unconfirmed server connections, by their client's address and the ID that it made up.
+    pub handshakes: HashMap<(SocketAddr, ConnectionId), Key>,
     pub windows_may_grow: bool,
     pub has_time_to_spare: bool,
     pub suspects_network: bool,
@@ -43,6 +46,10 @@ pub(crate) struct Context {
 impl Context {
     pub fn stamp(&self) -> Stamp {
         Stamp { config_id: self.keys.minting_config(), epoch: self.epoch, partition: self.partition as u16 }
+    }
+
+    pub fn usage(&self) -> &Usage {
+        self.endpoint.usage(self.partition)
     }
 
     /// Most of a server's peers are alike, and then need only one copy.

@@ -39,7 +39,7 @@ use crate::keys::{IdContents, OneRttKeys};
 use crate::partition::Accounting;
 use crate::tls::PeerInfo;
 use crate::wire::Level;
-use crate::{FormerSocket, Handler, Instant, MILLISECOND, Metric, Side, Tap, TapEvent, TransportConfig};
+use crate::{FormerSocket, Handler, Instant, MILLISECOND, Metric, Micros, Side, Tap, TapEvent, TransportConfig};
 use datagrams::Datagrams;
 use handshake::{CryptoStream, EarlyLevel, Epilogue, Handshake};
 use ids::{LocalIds, PeerIds};
@@ -53,7 +53,7 @@ use streams::{Growth, Streams};
 const LEVELS: [Level; 3] = [Level::Initial, Level::Handshake, Level::OneRtt];
 /// A longer address token would leave an Initial too little room for its frames.
 const TOKEN_LEN_MAX: usize = 800;
-/// Datagrams since the auditor's last visit.
+/// Datagrams since housekeeping's last visit.
 const BUSY_DATAGRAMS: u32 = 24;
 
 /// Which of our IDs the peer sends to.
@@ -135,7 +135,7 @@ impl Connection {
         }
     }
 
-    /// A busy connection keeps its emptied buffers until the auditor comes. A quiet one holds none.
+    /// A busy connection keeps its emptied buffers until housekeeping comes. A quiet one holds none.
     fn is_busy(&self) -> bool {
         self.accounting.work >= BUSY_DATAGRAMS
     }
@@ -182,7 +182,7 @@ impl Connection {
     fn change_peer_id<R>(&mut self, cx: &Context, change: impl FnOnce(&mut PeerIds) -> R) -> R {
         let before = self.peer_ids.tokens();
         let result = change(&mut self.peer_ids);
-        cx.endpoint.reset_tokens().replace(self.key, &before, &self.peer_ids.tokens());
+        cx.endpoint.reset_tokens().replace(self.key, self.path.route.remote, &before, &self.peer_ids.tokens());
         result
     }
 
@@ -255,25 +255,29 @@ impl Connection {
         }
     }
 
-    /// The auditor's visit. It recomputes what is cached, and returns whether that was right. It also
-    /// starts on new IDs if the keys have rotated, and gives back memory that is not in use.
-    pub fn audit(&mut self, cx: &Context) -> bool {
+    /// Recomputes what is cached, and returns whether that was right.
+    pub fn audit(&mut self) -> bool {
+        self.streams.audit() & self.audit_in_flight()
+    }
+
+    /// Housekeeping's visit, once in each `period`. It starts on new IDs if the keys have rotated, and gives back
+    /// memory that is not in use.
+    pub fn tidy(&mut self, cx: &Context, period: Micros) {
         self.local_ids.compare(cx.stamp());
         if let Some(keys) = &mut self.keys {
             keys.rest();
         }
         self.space.received.shrink();
         self.space.sent.shrink();
-        let right = self.streams.audit() & self.audit_in_flight();
-        self.streams.shrink(cx.endpoint.config().audit_period.as_millis().try_into().unwrap_or(u32::MAX) / 4);
-        right
+        self.streams.shrink((period / MILLISECOND / 4) as u32);
     }
 
     /// Takes the connection out of the endpoint's tables.
     pub fn release(&mut self, cx: &mut Context) {
-        cx.endpoint.reset_tokens().replace(self.key, &self.peer_ids.tokens(), &[]);
+        let remote = self.path.route.remote;
+        cx.endpoint.reset_tokens().replace(self.key, remote, &self.peer_ids.tokens(), &[]);
         match (&self.handshake, self.side, cx.endpoint.hints()) {
-            (Some(handshake), Side::Server, _) => _ = cx.handshakes.remove(handshake.initial_id()),
+            (Some(handshake), Side::Server, _) => _ = cx.handshakes.remove(&(remote, *handshake.initial_id())),
             (None, Side::Server, Some(hints)) => hints.forget(self.key.slot),
             _ => {}
         }

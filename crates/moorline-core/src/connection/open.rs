@@ -93,9 +93,9 @@ impl Connection {
         let mut handshake = Handshake::new(cx.now, &connection.config, first.id, original_id, keys);
         (handshake.peer_id, handshake.retry_id) = (Some(source), parameters.retry_source_connection_id);
         handshake.has_slow_hooks = tls.has_slow_hooks();
-        cx.handshakes.insert(destination, key);
+        cx.handshakes.insert((route.remote, destination), key);
         connection.epilogue = Some(Epilogue::new(""));
-        connection.begin(cx, handshake, Session::server(tls, parameters.encode()));
+        connection.begin(cx, handshake, || Session::server(tls, parameters.encode()));
         connection
     }
 
@@ -113,15 +113,23 @@ impl Connection {
         handshake.token = cx.endpoint.take_address_token(&dial.server_name).unwrap_or_default();
         (handshake.has_slow_hooks, handshake.resumes) = (dial.tls.has_slow_hooks(), dial.tls.resumes());
         (connection.handler, connection.epilogue) = (Some(handler), Some(Epilogue::new(&dial.server_name)));
-        connection.begin(cx, handshake, Session::client(&dial.tls, &dial.server_name, parameters.encode()));
+        connection.begin(cx, handshake, || Session::client(&dial.tls, &dial.server_name, parameters.encode()));
         connection
     }
 
-    fn begin(&mut self, cx: &mut Context, handshake: Box<Handshake>, session: Result<Session, TransportError>) {
-        self.tap = cx.endpoint.taps().and_then(|taps| taps.open(self.side, &handshake.original_id)).map(Box::new);
-        self.handshake = Some(handshake);
-        if let Err(error) = session.and_then(|session| self.start_tls(cx, Box::new(session))) {
-            self.fail(cx, error);
-        }
+    /// The tap's factory and the TLS session's hooks are the application's code.
+    fn begin(
+        &mut self,
+        cx: &mut Context,
+        handshake: Box<Handshake>,
+        session: impl FnOnce() -> Result<Session, TransportError>,
+    ) {
+        let original_id = self.handshake.insert(handshake).original_id;
+        self.guarded(cx, |connection, cx| {
+            connection.tap = cx.endpoint.taps().and_then(|taps| taps.open(connection.side, &original_id)).map(Box::new);
+            if let Err(error) = session().and_then(|session| connection.start_tls(cx, Box::new(session))) {
+                connection.fail(cx, error);
+            }
+        });
     }
 }

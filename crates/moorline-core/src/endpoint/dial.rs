@@ -80,7 +80,7 @@ impl Endpoint {
 
     pub(crate) fn keep_address_token(&self, server_name: &str, token: &[u8]) {
         let tokens = &mut lock(&self.0.dialling).address_tokens;
-        if tokens.len() == ADDRESS_TOKENS_MAX {
+        if tokens.len() == ADDRESS_TOKENS_MAX && !tokens.contains_key(server_name) {
             tokens.clear();
         }
         tokens.insert(server_name.into(), token.to_vec());

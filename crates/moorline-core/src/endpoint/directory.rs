@@ -7,6 +7,7 @@
 use crate::sync::{AtomicU64, Mutex, MutexGuard, lock};
 use smallvec::SmallVec;
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::task::Waker;
 
@@ -107,7 +108,12 @@ struct Slot<O> {
 }
 
 /// Slots are allocated a chunk at a time, and never move.
-type Chunk<O> = OnceLock<Box<[Slot<O>]>>;
+struct Chunk<O> {
+    slots: Box<[Slot<O>]>,
+    /// Apart from the slots, so that those of a whole gateway fit a cache.
+    positions: Box<[AtomicU32]>,
+}
+
 type Locked<'a, O> = MutexGuard<'a, Queue<O>>;
 
 impl<O> Slot<O> {
@@ -156,7 +162,7 @@ struct FreeSlots {
 
 /// `O` is an operation on a connection, and `M` is mail for a partition.
 pub(crate) struct Directory<O, M> {
-    chunks: Box<[Chunk<O>]>,
+    chunks: Box<[OnceLock<Chunk<O>>]>,
     free: Mutex<FreeSlots>,
     capacity: u32,
     inboxes: Box<[Inbox<M>]>,
@@ -174,7 +180,13 @@ impl<O: Queued, M> Directory<O, M> {
     }
 
     fn slot(&self, slot: u32) -> Option<&Slot<O>> {
-        Some(&self.chunks.get(slot as usize / SLOTS_PER_CHUNK)?.get()?[slot as usize % SLOTS_PER_CHUNK])
+        Some(&self.chunks.get(slot as usize / SLOTS_PER_CHUNK)?.get()?.slots[slot as usize % SLOTS_PER_CHUNK])
+    }
+
+    /// Where the slot's connection is in its owner's table. Only the owner writes it, and to others it means nothing.
+    #[inline]
+    pub fn position(&self, slot: u32) -> Option<&AtomicU32> {
+        Some(&self.chunks.get(slot as usize / SLOTS_PER_CHUNK)?.get()?.positions[slot as usize % SLOTS_PER_CHUNK])
     }
 
     pub fn prefetch(&self, slot: u32) {
@@ -207,9 +219,11 @@ impl<O: Queued, M> Directory<O, M> {
             None => return None,
         };
         let new_slot = |_| Slot { state: AtomicU64::new(0), queue: Mutex::new(Queue::default()) };
-        let chunk = &self.chunks[index as usize / SLOTS_PER_CHUNK];
-        let slot =
-            &chunk.get_or_init(|| (0..SLOTS_PER_CHUNK).map(new_slot).collect())[index as usize % SLOTS_PER_CHUNK];
+        let chunk = self.chunks[index as usize / SLOTS_PER_CHUNK].get_or_init(|| Chunk {
+            slots: (0..SLOTS_PER_CHUNK).map(new_slot).collect(),
+            positions: (0..SLOTS_PER_CHUNK).map(|_| AtomicU32::new(0)).collect(),
+        });
+        let slot = &chunk.slots[index as usize % SLOTS_PER_CHUNK];
         drop(free);
         let key = Key { slot: index, tag: (random >> 24).max(1) };
         slot.set(State::new(key.tag, owner, 0), &lock(&slot.queue));

@@ -7,11 +7,13 @@ mod dial;
 mod directory;
 mod handle;
 mod reset_tokens;
+mod usage;
 
 pub use charge::Charge;
 pub use dial::Dial;
 pub(crate) use directory::{Cost, Delivery, Key, Queued, Refusal};
 pub use handle::ConnectionRef;
+pub(crate) use usage::Usage;
 
 use crate::config::require;
 use crate::connection::{Connection, Operation};
@@ -107,6 +109,7 @@ struct Shared {
     transport: Arc<TransportConfig>,
     steering: Steering,
     metrics: Box<[Arc<Metrics>]>,
+    usage: Box<[Usage]>,
     /// The sum of all [`Charge`]s.
     charged: Arc<AtomicU64>,
     settings: Mutex<Settings>,
@@ -145,6 +148,7 @@ impl Endpoint {
             config: setup.config,
             steering: Steering::new(rng.next_u64(), setup.partitions),
             metrics: (0..setup.partitions).map(|_| Arc::default()).collect(),
+            usage: (0..setup.partitions).map(|_| Usage::default()).collect(),
             settings: Mutex::new(Settings {
                 keys: Arc::new(FleetKeys::new(&setup.keyring, &setup.identity)),
                 tls: tls.map(|tls| tls.with_ticket_keys(&setup.keyring)),
@@ -245,6 +249,20 @@ impl Endpoint {
         let charged = if metric == Metric::HeldBytes { self.charged() } else { 0 };
         // One partition may give back what another took, so only the sum is meaningful.
         self.0.metrics.iter().map(|metrics| metrics.get(metric)).fold(charged, u64::wrapping_add)
+    }
+
+    /// How many connections the partitions hold, handshakes and closing ones included.
+    pub fn connections(&self) -> u64 {
+        self.0.usage.iter().map(|usage| usage.connections.get()).sum()
+    }
+
+    /// The bytes that count against the memory budget.
+    pub(crate) fn held(&self) -> u64 {
+        self.0.usage.iter().map(|usage| usage.held.get()).fold(self.charged(), u64::saturating_add)
+    }
+
+    pub(crate) fn usage(&self, partition: usize) -> &Usage {
+        &self.0.usage[partition]
     }
 
     pub(crate) fn charge(&self, bytes: usize) -> Charge {

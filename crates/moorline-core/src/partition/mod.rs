@@ -73,6 +73,7 @@ impl Partition {
             cx: Context {
                 now: Instant::default(),
                 resumed_at: Instant::default(),
+                own_delay: 0,
                 unix_s: 0,
                 partition: index,
                 endpoint: endpoint.clone(),
@@ -91,7 +92,7 @@ impl Partition {
                 former_outboxes: Vec::new(),
                 acked: Vec::new(),
             },
-            connections: ConnectionTable::new(),
+            connections: ConnectionTable::new(endpoint.clone()),
             delivery: Delivery::default(),
             tls: settings.tls,
             load: Load::default(),
@@ -130,15 +131,14 @@ impl Partition {
         let directory = self.cx.endpoint.directory();
         for slot in self.posts.next(posts) {
             directory.prefetch(slot);
-            self.connections.prefetch_entry(slot);
+            self.connections.prefetch_position(slot);
         }
         let posted = self.posts.take(self.cx.now, posts).filter(|&slot| directory.is_slot_scheduled(slot));
         posted.for_each(|slot| self.connections.schedule(slot));
         self.connections.schedule_due(self.cx.now);
         self.keep_up();
         for turn in 0..TURNS_PER_RUN {
-            self.connections
-                .look_ahead(&self.cx, Use::Turn, turn == 0, |ahead| self.connections.ready().get(ahead).copied());
+            self.connections.look_ahead(Use::Turn, turn == 0, |ahead| self.connections.ready().get(ahead).copied());
             if out.is_full() || !self.connections.run_next(&mut self.cx, out) {
                 break;
             }
@@ -168,14 +168,15 @@ impl Partition {
             Mail::Reconfigured => return,
         };
         connection.on_arrival(&mut self.cx);
-        if self.stopped {
-            self.stop_latecomer(&mut connection);
-        }
+        let slot = connection.key.slot;
         self.connections.insert(&mut self.cx, connection);
+        if self.stopped {
+            self.stop_latecomer(slot);
+        }
     }
 
     fn for_all(&mut self, work: impl Fn(&mut Connection, &mut Context)) {
-        (0..self.connections.slots()).for_each(|slot| self.connections.with(&mut self.cx, slot, &work));
+        self.connections.slots().into_iter().for_each(|slot| self.connections.with(&mut self.cx, slot, &work));
     }
 
     /// When [`Self::run`] next has something to do, if nothing arrives first.
@@ -213,8 +214,19 @@ impl Partition {
         self.load = load;
         self.cx.has_time_to_spare = load.busy_permille < SPARE_TIME_BELOW_PERMILLE;
         self.cx.metrics.set(Metric::LoadPermille, load.busy_permille.into());
-        self.cx.metrics.set(Metric::QueueDelayMicros, load.queue_delay.max(self.posts.longest_wait(self.cx.now)));
-        self.balance_load();
+        let delay = load.queue_delay.max(self.posts.longest_wait(self.cx.now));
+        self.cx.metrics.set(Metric::QueueDelayMicros, delay);
+        self.balance_load(delay);
+    }
+
+    /// The last report of [`Self::set_load`].
+    pub fn load(&self) -> Load {
+        self.load
+    }
+
+    /// How many connections it holds.
+    pub fn connections(&self) -> usize {
+        self.connections.len()
     }
 
     /// Its number within the endpoint.

@@ -24,7 +24,7 @@ impl Partition {
 
     /// Whether every connection has an ID to spare for a socket that is only a guess.
     pub fn can_try_new_socket(&self) -> bool {
-        self.connections().all(Connection::can_try_new_socket)
+        self.connections.iter().all(Connection::can_try_new_socket)
     }
 
     /// Says that what is put in the outbox from now on leaves from a new socket. A connection in its handshake, with
@@ -40,16 +40,12 @@ impl Partition {
 
     /// Whether a connection is still on that socket. It looks at all of them. Once false, the name may be used again.
     pub fn is_using(&self, socket: FormerSocket) -> bool {
-        self.connections().any(|connection| connection.former_socket == Some(socket))
+        self.connections.iter().any(|connection| connection.former_socket == Some(socket))
     }
 
     /// What waits to leave from that socket.
     pub fn take_former_outbox(&mut self, socket: FormerSocket) -> Option<Outbox> {
         let at = self.cx.former_outboxes.iter().position(|(other, _)| *other == socket)?;
         Some(self.cx.former_outboxes.swap_remove(at).1)
-    }
-
-    fn connections(&self) -> impl Iterator<Item = &Connection> {
-        (0..self.connections.slots()).filter_map(|slot| self.connections.get(slot))
     }
 }

@@ -26,4 +26,6 @@ mod overload;
 mod rehash;
 mod resets;
 mod resumed_reading;
+mod strangers;
+mod tables;
 mod wakeups;

@@ -233,7 +233,7 @@ impl Connection {
         }
         match self.side {
             Side::Server => {
-                cx.handshakes.remove(handshake.initial_id());
+                cx.handshakes.remove(&(self.path.route.remote, *handshake.initial_id()));
                 self.id_in_use = cx.keys.decode(&handshake.local_id).map_or(self.id_in_use, Into::into);
                 cx.hint(self.key, self.path.route, &handshake.local_id);
             }

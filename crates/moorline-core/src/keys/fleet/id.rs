@@ -3,7 +3,7 @@
 //! An ID has QUIC-LB's single-pass form, the only one that we use: a byte with the config ID and the
 //! length, then one AES block. To a balancer, the block is a 2-byte server ID and a 14-byte nonce.
 
-use super::{FleetKeys, Steering};
+use super::{FleetKeys, Keyring, Steering};
 use crate::wire::{ConnectionId, LOCAL_ID_LEN, ResetToken};
 use aes::cipher::{BlockCipherDecrypt, BlockCipherEncrypt, KeyInit};
 use aes::{Aes128, Aes128Enc};
@@ -111,6 +111,12 @@ fn encrypt(cipher: &impl BlockCipherEncrypt<BlockSize = aes::cipher::consts::U16
 #[inline]
 fn first_byte(config_id: u8) -> u8 {
     config_id << 5 | (LOCAL_ID_LEN as u8 - 1)
+}
+
+/// The config ID that `id` names, if it has our form.
+pub(crate) fn config_id_of(id: &[u8]) -> Option<u8> {
+    let &[first, ..] = <&[u8; LOCAL_ID_LEN]>::try_from(id).ok()?;
+    Some(first >> 5).filter(|&config_id| first == first_byte(config_id) && config_id <= Keyring::CONFIG_ID_MAX)
 }
 
 impl FleetKeys {

@@ -9,6 +9,7 @@ mod steering;
 
 pub use address_token::{AddressToken, retry_tag};
 pub use envelope::{ENVELOPE_OVERHEAD_V4, ENVELOPE_OVERHEAD_V6, is_envelope};
+pub(crate) use id::config_id_of;
 pub use id::{IdContents, IssuedId};
 pub use keyring::{Keyring, Secret, Stage};
 pub use steering::Steering;

@@ -7,6 +7,7 @@ use crate::keys::{self, AddressToken, LevelKeys};
 use crate::wire::{self, ConnectionId, DATAGRAM_SIZE_MIN, Frame, Header, LongType, TAG_LEN, Writer};
 use crate::{Admission, Code, Ecn, Incoming, Instant, MILLISECOND, Metric, Micros, Outbox, Route, Side};
 use rand::RngCore;
+use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 /// When the oldest incoming connection has waited this long, later ones must prove their address.
@@ -34,7 +35,7 @@ const ANSWER_SIZE_MAX: usize = 256;
 /// An admitted handshake, which may have finished since.
 pub(super) struct Begun {
     at: Instant,
-    destination: ConnectionId,
+    client: (SocketAddr, ConnectionId),
     /// A client can use one ID again and again, which must not keep this record at the front.
     key: Key,
 }
@@ -123,7 +124,7 @@ impl Partition {
     /// and keep everyone out until their deadlines.
     fn make_room(&mut self) {
         while let Some(oldest) = self.intake.begun.front() {
-            let unfinished = self.cx.handshakes.get(&oldest.destination).copied().filter(|&key| key == oldest.key);
+            let unfinished = self.cx.handshakes.get(&oldest.client).copied().filter(|&key| key == oldest.key);
             if unfinished.is_some() && !(self.is_crowded() && self.cx.now - oldest.at > CROWDED_PATIENCE) {
                 return;
             }
@@ -179,14 +180,14 @@ impl Partition {
             self.cx.metrics.count(Metric::HandshakesShed);
             // A late copy of its Initial must not end a handshake that has begun.
             if let Some((initial, parcel)) =
-                flight.first().filter(|it| !self.cx.handshakes.contains_key(&it.0.destination))
+                flight.first().filter(|it| !self.cx.handshakes.contains_key(&(it.1.route.remote, it.0.destination)))
             {
                 self.turn_away(parcel.route, initial, Code::CONNECTION_REFUSED, out);
             }
             return true;
         }
         for (initial, Parcel { mut bytes, route, ecn }) in flight {
-            let known = self.cx.handshakes.get(&initial.destination).copied();
+            let known = self.cx.handshakes.get(&(route.remote, initial.destination)).copied();
             if let Some(key) = known.or_else(|| self.admit(route, &initial, &bytes, out)) {
                 self.deliver(key, &mut Incoming { bytes: &mut bytes, route, ecn }, None);
             }
@@ -211,7 +212,7 @@ impl Partition {
         let incoming = IncomingConnection { route, destination, source, before_retry, validated, keys };
         let connection = Connection::accept(cx, key, tls, incoming);
         self.connections.insert(cx, connection);
-        self.intake.begun.push_back(Begun { at: cx.now, destination, key });
+        self.intake.begun.push_back(Begun { at: cx.now, client: (route.remote, destination), key });
         Some(key)
     }
 

@@ -19,6 +19,8 @@ pub(super) struct Intake {
     /// Until when clients that were reset from hints are expected back.
     rush_until: Instant,
     shed_permille: u16,
+    /// When an unknown config ID may next be logged.
+    next_warning: Instant,
 }
 
 impl Intake {
@@ -29,6 +31,7 @@ impl Intake {
             reset_limiter: resets::ResetLimiter::new(salt),
             rush_until: Instant::default(),
             shed_permille: 0,
+            next_warning: Instant::default(),
         }
     }
 }

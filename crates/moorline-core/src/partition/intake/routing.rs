@@ -5,13 +5,15 @@ use crate::connection::{Operation, Parcel, Use};
 use crate::endpoint::{Key, Refusal};
 use crate::keys::{self, ENVELOPE_OVERHEAD_V6, IdContents};
 use crate::wire::{self, DATAGRAM_SIZE_MIN, Header, LOCAL_ID_LEN, LongType, ResetToken, Writer};
-use crate::{Ecn, Incoming, Instant, Metric, Outbox, Route};
+use crate::{Ecn, Incoming, Instant, Metric, Micros, Outbox, Route, SECOND};
 use rand::RngCore;
 
 /// Room for a Version Negotiation packet with the longest IDs that any version allows.
 const NEGOTIATION_SIZE_MAX: usize = 600;
 
 const DECODED_TOGETHER: usize = 64;
+/// Anybody can send what draws a warning.
+const WARNING_INTERVAL: Micros = 60 * SECOND;
 
 /// The destination ID, if it is of the length that we issue.
 fn local_id(datagram: &[u8]) -> Option<&[u8]> {
@@ -43,12 +45,14 @@ impl Partition {
         for batch in batch.chunks_mut(DECODED_TOGETHER) {
             let mut ids = [None; DECODED_TOGETHER];
             for (id, datagram) in ids.iter_mut().zip(&*batch) {
-                *id = self.decode(datagram.bytes).inspect(|id| self.connections.prefetch_entry(id.slot));
+                *id = self.decode(datagram.bytes).inspect(|id| self.connections.prefetch_position(id.slot));
+            }
+            let mut positions = [None; DECODED_TOGETHER];
+            for (position, id) in positions.iter_mut().zip(&ids[..batch.len()]) {
+                *position = id.and_then(|id| self.connections.prefetch_entry(id.slot));
             }
             for (index, datagram) in batch.iter_mut().enumerate() {
-                self.connections.look_ahead(&self.cx, Use::Packet, index == 0, |ahead| {
-                    Some(ids.get(index + ahead)?.as_ref()?.slot)
-                });
+                self.connections.look_ahead(Use::Packet, index == 0, |ahead| *positions.get(index + ahead)?);
                 if keys::is_envelope(datagram.bytes) {
                     self.open_envelope(datagram, out);
                 } else {
@@ -64,9 +68,10 @@ impl Partition {
 
     fn route(&mut self, datagram: &mut Incoming<'_>, id: Option<IdContents>, out: &mut Outbox) {
         let ours = id.filter(|id| id.gateway == self.cx.keys.gateway());
-        if ours.is_some_and(|id| self.deliver(key_of(id), datagram, Some(id))) || self.is_reset(datagram) {
+        if ours.is_some_and(|id| self.deliver(key_of(id), datagram, Some(id))) {
             return;
         }
+        let may_be_reset = self.offer_as_reset(datagram);
         match (Header::parse(datagram.bytes), id) {
             (Some(header), Some(id)) if ours.is_none() && is_forwardable(&header) => self.forward(datagram, id, out),
             (Some(Header::Short { destination }), Some(_)) => {
@@ -79,7 +84,7 @@ impl Partition {
                 self.answer_with_reset(datagram.route, &destination, datagram.bytes.len(), out);
             }
             (Some(Header::Long { kind: LongType::Initial, destination, .. }), _) => {
-                let known = self.cx.handshakes.get(&destination).copied();
+                let known = self.cx.handshakes.get(&(datagram.route.remote, destination)).copied();
                 if !known.is_some_and(|key| self.deliver(key, datagram, None)) {
                     self.on_initial(datagram, out);
                 }
@@ -87,6 +92,8 @@ impl Partition {
             (Some(Header::UnknownVersion { destination, source }), _) if datagram.bytes.len() >= DATAGRAM_SIZE_MIN => {
                 self.negotiate_version(datagram.route, destination, source, out);
             }
+            _ if may_be_reset => {}
+            (Some(Header::Short { destination }), None) if self.tls.is_some() => self.drop_undecodable(destination),
             _ => self.cx.metrics.count(Metric::DroppedUnroutable),
         }
     }
@@ -117,11 +124,25 @@ impl Partition {
     }
 
     /// Passes on a datagram that ends in a token in use, whatever it looks like (RFC 9000 10.3.1).
-    fn is_reset(&mut self, datagram: &Incoming<'_>) -> bool {
+    /// A peer chose that token, and may have chosen the padding of others' Initials. So the datagram goes on its way too.
+    fn offer_as_reset(&mut self, datagram: &Incoming<'_>) -> bool {
         let endpoint = &self.cx.endpoint;
         let Some(token) = ResetToken::tail_of(datagram.bytes) else { return false };
-        let Some(key) = endpoint.reset_tokens().find(token) else { return false };
+        let Some(key) = endpoint.reset_tokens().find(token, datagram.route.remote) else { return false };
         endpoint.directory().push(key, Operation::Reset(Box::new((token, datagram.route)))).is_ok()
+    }
+
+    /// An ID of our form under an unknown config ID means that a sibling has a newer keyring, and its clients are lost.
+    fn drop_undecodable(&mut self, id: &[u8]) {
+        let Some(config_id) = keys::config_id_of(id) else { return self.cx.metrics.count(Metric::DroppedUnroutable) };
+        self.cx.metrics.count(Metric::DroppedUnknownConfig);
+        if self.cx.now >= self.intake.next_warning {
+            self.intake.next_warning = self.cx.now + WARNING_INTERVAL;
+            tracing::warn!(
+                config_id,
+                "dropped a packet whose ID names a secret that the keyring lacks; is the keyring out of date?"
+            );
+        }
     }
 
     /// Rule 6: sends a sibling's packet on to it.
@@ -138,11 +159,9 @@ impl Partition {
 
     /// What comes out of an envelope is never forwarded again.
     fn open_envelope(&mut self, envelope: &mut Incoming<'_>, out: &mut Outbox) {
-        if self.is_reset(envelope) {
-            return;
-        }
+        let may_be_reset = self.offer_as_reset(envelope);
         let Some(mut datagram) = self.cx.keys.open_envelope(envelope.bytes) else {
-            return self.cx.metrics.count(Metric::EnvelopesForged);
+            return self.cx.metrics.add(Metric::EnvelopesForged, (!may_be_reset).into());
         };
         let is_expected = Header::parse(datagram.bytes).as_ref().is_some_and(is_forwardable);
         match self.decode(datagram.bytes).filter(|id| is_expected && id.gateway == self.cx.keys.gateway()) {

@@ -6,4 +6,4 @@ mod wheel;
 
 pub(super) use posts::Posts;
 pub(crate) use table::Accounting;
-pub(super) use table::ConnectionTable;
+pub(super) use table::{ConnectionTable, Position};

@@ -5,9 +5,10 @@ use crate::connection::{Connection, Context, Next, Use};
 use crate::endpoint::Key;
 use crate::endpoint::Mail;
 use crate::prefetch::{Reach, prefetch, prefetch_from_afar};
-use crate::{Code, Instant, Metric, Outbox};
+use crate::{Code, Endpoint, Instant, Metric, Outbox};
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::Ordering::Relaxed;
 
 /// A connection takes longer to serve than memory takes to answer, so a short lead is enough.
 const STATE_AHEAD: usize = 3;
@@ -33,9 +34,13 @@ impl Accounting {
     }
 }
 
+/// An entry's place in its partition's table.
+pub(crate) type Position = u32;
+
 #[derive(Default)]
 struct Entry {
     connection: Option<Box<Connection>>,
+    slot: u32,
     /// It is in the run queue. This outlasts a connection that leaves, as its place in the queue does.
     queued: bool,
 }
@@ -48,69 +53,121 @@ impl Entry {
 }
 
 /// Connections are never lent mutably except through [`ConnectionTable::with`].
+///
+/// Callers name a connection by its directory slot. The entries, the run queue and the timers go by position, so
+/// that they grow with this partition's connections and not with the endpoint's.
 pub(crate) struct ConnectionTable {
-    /// Indexed by directory slot, which a connection ID names.
+    endpoint: Endpoint,
     entries: Vec<Entry>,
-    ready: VecDeque<u32>,
+    vacant: Vec<Position>,
+    ready: VecDeque<Position>,
     wheel: Wheel,
-    count: usize,
+    /// The sum of the connections' `Accounting::held`.
+    held: u64,
+    /// All the `Accounting::work` that was ever done here.
+    pub work: u64,
 }
 
 impl ConnectionTable {
-    pub fn new() -> Self {
-        Self { entries: Vec::new(), ready: VecDeque::new(), wheel: Wheel::new(), count: 0 }
+    pub fn new(endpoint: Endpoint) -> Self {
+        Self {
+            endpoint,
+            entries: Vec::new(),
+            vacant: Vec::new(),
+            ready: VecDeque::new(),
+            wheel: Wheel::new(),
+            held: 0,
+            work: 0,
+        }
     }
 
     pub fn len(&self) -> usize {
-        self.count
+        self.entries.len() - self.vacant.len()
     }
 
-    /// One more than the highest slot that was ever here.
-    pub fn slots(&self) -> u32 {
-        self.entries.len() as u32
+    /// One more than the highest position that was ever used.
+    pub fn positions(&self) -> Position {
+        self.entries.len() as Position
+    }
+
+    /// Where the slot's connection is, if it is here.
+    #[inline]
+    pub fn position(&self, slot: u32) -> Option<Position> {
+        let position = self.endpoint.directory().position(slot)?.load(Relaxed);
+        let entry = self.entries.get(position as usize)?;
+        (entry.slot == slot && entry.connection.is_some()).then_some(position)
+    }
+
+    fn at(&self, position: Position) -> Option<&Connection> {
+        self.entries.get(position as usize)?.connection.as_deref()
     }
 
     pub fn get(&self, slot: u32) -> Option<&Connection> {
-        self.entries.get(slot as usize)?.connection.as_deref()
+        self.at(self.position(slot)?)
     }
 
     pub fn holds(&self, key: Key) -> bool {
         self.get(key.slot).is_some_and(|connection| connection.key == key)
     }
 
-    /// The first connection at or after `slot`.
-    pub fn first_from(&self, slot: u32) -> Option<u32> {
-        (slot..self.slots()).find(|&slot| self.get(slot).is_some())
+    pub fn iter(&self) -> impl Iterator<Item = &Connection> + Clone {
+        self.entries.iter().filter_map(|entry| entry.connection.as_deref())
+    }
+
+    /// The slots of all the connections, for a caller that will change some.
+    pub fn slots(&self) -> Vec<u32> {
+        self.entries.iter().filter(|entry| entry.connection.is_some()).map(|entry| entry.slot).collect()
+    }
+
+    /// The slot of the first connection at or after `cursor`, which moves past it. At the end, the cursor starts again.
+    pub fn advance(&self, cursor: &mut Position) -> Option<u32> {
+        let position = (std::mem::take(cursor)..self.positions()).find(|&position| self.at(position).is_some())?;
+        *cursor = position + 1;
+        Some(self.entries[position as usize].slot)
     }
 
     /// A connection always gets a turn on arrival, which makes up for any wake-up that it missed.
     pub fn insert(&mut self, cx: &mut Context, connection: Box<Connection>) {
-        let slot = connection.key.slot;
-        if self.entries.len() <= slot as usize {
-            self.entries.resize_with(slot as usize + 1, Entry::default);
-        }
-        self.count += 1;
-        cx.metrics.set(Metric::Connections, self.count as u64);
-        cx.metrics.add(Metric::HeldBytes, connection.accounting.held);
-        self.entries[slot as usize].connection = Some(connection);
-        self.schedule(slot);
+        let position = self.vacant.pop().unwrap_or_else(|| {
+            self.entries.push(Entry::default());
+            self.positions() - 1
+        });
+        let (entry, slot) = (&mut self.entries[position as usize], connection.key.slot);
+        self.endpoint.directory().position(slot).expect("the slot is registered").store(position, Relaxed);
+        self.held += connection.accounting.held;
+        (entry.slot, entry.connection) = (slot, Some(connection));
+        self.publish(cx);
+        self.schedule_at(position);
+    }
+
+    fn publish(&self, cx: &Context) {
+        cx.usage().connections.set(self.len() as u64);
+        cx.usage().held.set(self.held);
+        cx.metrics.set(Metric::Connections, self.len() as u64);
+        cx.metrics.set(Metric::HeldBytes, self.held);
     }
 
     pub fn schedule(&mut self, slot: u32) {
-        if self.entries.get_mut(slot as usize).is_some_and(Entry::queue) {
-            self.ready.push_back(slot);
+        if let Some(position) = self.position(slot) {
+            self.schedule_at(position);
+        }
+    }
+
+    fn schedule_at(&mut self, position: Position) {
+        if self.entries[position as usize].queue() {
+            self.ready.push_back(position);
         }
     }
 
     pub fn schedule_due(&mut self, now: Instant) {
-        self.wheel.take_due(now, |slot| {
-            if self.entries[slot as usize].queue() {
-                self.ready.push_back(slot);
+        self.wheel.take_due(now, |position| {
+            if self.entries[position as usize].queue() {
+                self.ready.push_back(position);
             }
         });
     }
 
-    pub fn ready(&self) -> &VecDeque<u32> {
+    pub fn ready(&self) -> &VecDeque<Position> {
         &self.ready
     }
 
@@ -118,58 +175,73 @@ impl ConnectionTable {
         self.wheel.next_deadline()
     }
 
-    pub fn prefetch_entry(&self, slot: u32) {
-        if let Some(entry) = self.entries.get(slot as usize) {
-            prefetch(entry);
-        }
+    /// Starts to load what [`Self::prefetch_entry`] reads.
+    pub fn prefetch_position(&self, slot: u32) {
+        self.endpoint.directory().position(slot).into_iter().for_each(prefetch);
+    }
+
+    /// Starts to load the entry where the slot's connection probably is, and returns its position.
+    pub fn prefetch_entry(&self, slot: u32) -> Option<Position> {
+        let position = self.endpoint.directory().position(slot)?.load(Relaxed);
+        prefetch(self.entries.get(position as usize)?);
+        Some(position)
     }
 
     /// Has the processor find all the pages of a run's connections, which it can do for many at once.
     #[inline]
-    fn find_pages(&self, next_use: Use, slots: impl Iterator<Item = u32> + Clone) {
-        let connections = slots.clone().filter_map(|slot| self.get(slot));
-        slots.for_each(|slot| self.wheel.prefetch(slot));
+    fn find_pages(&self, next_use: Use, positions: impl Iterator<Item = Position> + Clone) {
+        let connections = positions.clone().filter_map(|position| self.at(position));
+        positions.for_each(|position| self.wheel.prefetch(position));
         connections.clone().for_each(Connection::prefetch_pointers);
         connections.clone().for_each(|connection| connection.prefetch_parts(next_use, Reach::Page));
         connections.for_each(|connection| connection.prefetch_buffers(next_use, Reach::Page));
     }
 
-    /// Called before each of a run of connections is used, with the slot that is `n` places ahead.
+    /// Called before each of a run of connections is used, with the position that is `n` places ahead.
     /// Each is loaded in three steps, since each needs the pointers that the last one brought.
     #[inline]
-    pub fn look_ahead(&self, cx: &Context, next_use: Use, starting: bool, slot_at: impl Fn(usize) -> Option<u32>) {
-        if starting && slot_at(STATE_AHEAD).is_some() {
-            self.find_pages(next_use, (0..PAGES_AHEAD).filter_map(&slot_at));
+    pub fn look_ahead(&self, next_use: Use, starting: bool, ahead: impl Fn(usize) -> Option<Position>) {
+        if starting && ahead(STATE_AHEAD).is_some() {
+            self.find_pages(next_use, (0..PAGES_AHEAD).filter_map(&ahead));
         }
-        let newly_within = |distance| (if starting { 0 } else { distance }..=distance).filter_map(&slot_at);
-        for slot in newly_within(STATE_AHEAD) {
-            self.get(slot).into_iter().for_each(prefetch_from_afar);
-            self.wheel.prefetch(slot);
-            cx.endpoint.directory().prefetch(slot);
+        let newly_within = |distance| (if starting { 0 } else { distance }..=distance).filter_map(&ahead);
+        for position in newly_within(STATE_AHEAD) {
+            self.at(position).into_iter().for_each(prefetch_from_afar);
+            self.wheel.prefetch(position);
+            self.endpoint.directory().prefetch(self.entries[position as usize].slot);
         }
         newly_within(PARTS_AHEAD)
-            .filter_map(|slot| self.get(slot))
+            .filter_map(|position| self.at(position))
             .for_each(|connection| connection.prefetch_parts(next_use, Reach::Whole));
         newly_within(BUFFERS_AHEAD)
-            .filter_map(|slot| self.get(slot))
+            .filter_map(|position| self.at(position))
             .for_each(|connection| connection.prefetch_buffers(next_use, Reach::Whole));
     }
 
     /// Gives the connection at the head of the run queue its turn. Returns false if there is none.
     pub fn run_next(&mut self, cx: &mut Context, out: &mut Outbox) -> bool {
-        let Some(slot) = self.ready.pop_front() else { return false };
-        self.entries[slot as usize].queued = false;
+        let Some(position) = self.ready.pop_front() else { return false };
+        self.entries[position as usize].queued = false;
         out.end_train();
-        self.with(cx, slot, |connection, cx| connection.step(cx, out));
+        self.guard(cx, position, |connection, cx| connection.step(cx, out));
         true
+    }
+
+    /// Lends out the slot's connection, if it is here.
+    #[inline]
+    pub fn with(&mut self, cx: &mut Context, slot: u32, work: impl FnOnce(&mut Connection, &mut Context)) {
+        if let Some(position) = self.position(slot) {
+            self.guard(cx, position, work);
+        }
     }
 
     /// The guard. It applies what waits in the connection's queue, lends the connection out, and then
     /// asks it what comes next. After a panic it only ends the connection.
     #[inline]
-    pub fn with(&mut self, cx: &mut Context, slot: u32, work: impl FnOnce(&mut Connection, &mut Context)) {
-        let Some(entry) = self.entries.get_mut(slot as usize) else { return };
+    fn guard(&mut self, cx: &mut Context, position: Position, work: impl FnOnce(&mut Connection, &mut Context)) {
+        let entry = &mut self.entries[position as usize];
         let Some(connection) = entry.connection.as_deref_mut() else { return };
+        let (held_before, work_before) = (self.held, connection.accounting.work);
         let next = catch_unwind(AssertUnwindSafe(|| {
             connection.enter(cx);
             if cx.endpoint.directory().is_scheduled(connection.key) {
@@ -180,34 +252,37 @@ impl ConnectionTable {
             }
             work(connection, cx);
             connection.leave();
+            self.work += u64::from(connection.accounting.work.saturating_sub(work_before));
             let held = connection.held();
-            cx.metrics
-                .add(Metric::HeldBytes, held.wrapping_sub(std::mem::replace(&mut connection.accounting.held, held)));
+            self.held = self.held + held - std::mem::replace(&mut connection.accounting.held, held);
             // One that is waiting for its turn will be asked after it.
             (!entry.queued).then(|| connection.next_with_move(cx.now))
         }));
+        if self.held != held_before {
+            self.publish(cx);
+        }
         match next {
             Ok(None) => {}
-            Ok(Some(Next::Run)) => self.schedule(slot),
-            Ok(Some(Next::WakeAt(at))) => self.wheel.set(slot, at),
-            Ok(Some(Next::MoveTo(partition))) => self.hand_over(cx, slot, partition),
-            Ok(Some(Next::Remove)) => self.remove(cx, slot),
-            Err(_) => self.end_after_panic(cx, slot),
+            Ok(Some(Next::Run)) => self.schedule_at(position),
+            Ok(Some(Next::WakeAt(at))) => self.wheel.set(position, at),
+            Ok(Some(Next::MoveTo(partition))) => self.hand_over(cx, position, partition),
+            Ok(Some(Next::Remove)) => self.remove(cx, position),
+            Err(_) => self.end_after_panic(cx, position),
         }
     }
 
-    fn take_out(&mut self, cx: &mut Context, slot: u32) -> Option<Box<Connection>> {
-        let connection = self.entries[slot as usize].connection.take()?;
-        self.wheel.cancel(slot);
-        self.count -= 1;
-        cx.metrics.set(Metric::Connections, self.count as u64);
-        cx.metrics.subtract(Metric::HeldBytes, connection.accounting.held);
+    fn take_out(&mut self, cx: &mut Context, position: Position) -> Option<Box<Connection>> {
+        let connection = self.entries[position as usize].connection.take()?;
+        self.wheel.cancel(position);
+        self.vacant.push(position);
+        self.held -= connection.accounting.held;
+        self.publish(cx);
         Some(connection)
     }
 
-    fn hand_over(&mut self, cx: &mut Context, slot: u32, partition: usize) {
-        let Some(connection) = self.take_out(cx, slot) else { return };
-        tracing::trace!(slot, from = cx.partition, to = partition, "moving a connection");
+    fn hand_over(&mut self, cx: &mut Context, position: Position, partition: usize) {
+        let Some(connection) = self.take_out(cx, position) else { return };
+        tracing::trace!(slot = connection.key.slot, from = cx.partition, to = partition, "moving a connection");
         match cx.endpoint.directory().hand_over(connection.key, partition, Mail::Arrival(connection)) {
             Err(Mail::Arrival(mut connection)) => {
                 connection.on_arrival(cx);
@@ -217,42 +292,46 @@ impl ConnectionTable {
         }
     }
 
-    fn remove(&mut self, cx: &mut Context, slot: u32) {
-        let Some(mut connection) = self.take_out(cx, slot) else { return };
-        connection.release(cx);
+    /// The restart hints and the drops are the application's code, which must not keep the slot or end the worker.
+    fn remove(&mut self, cx: &mut Context, position: Position) {
+        let Some(mut connection) = self.take_out(cx, position) else { return };
+        if catch_unwind(AssertUnwindSafe(|| connection.release(cx))).is_err() {
+            cx.metrics.count(Metric::Panics);
+        }
         let abandoned = cx.endpoint.directory().release(connection.key);
-        // Dropping runs the application's code, which must not take the worker with it.
         _ = catch_unwind(AssertUnwindSafe(|| drop((connection, abandoned))));
     }
 
     /// The connection sends a close, which needs only its keys (RFC 9000 11). If even that panics, its state is
     /// dropped, and the peer will get a stateless reset.
     #[cold]
-    fn end_after_panic(&mut self, cx: &mut Context, slot: u32) {
+    fn end_after_panic(&mut self, cx: &mut Context, position: Position) {
         cx.metrics.count(Metric::Panics);
-        tracing::error!(slot, "the transport panicked, and one connection was ended");
-        let Some(connection) = self.entries[slot as usize].connection.as_deref_mut() else { return };
+        let Some(connection) = self.entries[position as usize].connection.as_deref_mut() else { return };
+        tracing::error!(slot = connection.key.slot, "the transport panicked, and one connection was ended");
         let had_ended = connection.has_ended();
         let ended = catch_unwind(AssertUnwindSafe(|| {
             connection.fail(cx, Code::INTERNAL_ERROR.because("the transport panicked"));
             connection.tell_end(cx);
             // What the panic left half done is no finding of the auditor's.
-            connection.audit(cx);
+            connection.audit();
         }));
-        if had_ended || ended.is_err() { self.remove(cx, slot) } else { self.schedule(slot) }
+        if had_ended || ended.is_err() { self.remove(cx, position) } else { self.schedule_at(position) }
     }
 
     pub fn is_queued(&self, slot: u32) -> bool {
-        self.entries[slot as usize].queued
+        self.position(slot).is_some_and(|position| self.entries[position as usize].queued)
     }
 
     /// Whether the connection is filed where its state says that it should be.
     pub fn is_filed_rightly(&self, slot: u32, now: Instant) -> bool {
-        self.get(slot).is_none_or(|connection| match connection.next_with_move(now) {
-            _ if self.is_queued(slot) => true,
-            Next::WakeAt(at) => self.wheel.covers(slot, at),
-            Next::Run | Next::Remove => self.wheel.covers(slot, now),
-            Next::MoveTo(_) => false,
+        self.position(slot).zip(self.get(slot)).is_none_or(|(position, connection)| {
+            match connection.next_with_move(now) {
+                _ if self.is_queued(slot) => true,
+                Next::WakeAt(at) => self.wheel.covers(position, at),
+                Next::Run | Next::Remove => self.wheel.covers(position, now),
+                Next::MoveTo(_) => false,
+            }
         })
     }
 }

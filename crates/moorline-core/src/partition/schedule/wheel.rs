@@ -34,40 +34,40 @@ impl Wheel {
         Self { entries: Vec::new(), buckets: vec![Vec::new(); BUCKETS].into(), occupied: [0; BUCKETS / 64], cursor: 0 }
     }
 
-    pub fn set(&mut self, slot: u32, at: Instant) {
-        if self.entries.len() <= slot as usize {
-            self.entries.resize(slot as usize + 1, IDLE);
+    pub fn set(&mut self, position: u32, at: Instant) {
+        if self.entries.len() <= position as usize {
+            self.entries.resize(position as usize + 1, IDLE);
         }
-        self.entries[slot as usize].wanted = at.0.div_ceil(1 << TICK_SHIFT);
-        self.file(slot);
+        self.entries[position as usize].wanted = at.0.div_ceil(1 << TICK_SHIFT);
+        self.file(position);
     }
 
-    pub fn prefetch(&self, slot: u32) {
-        if let Some(entry) = self.entries.get(slot as usize) {
+    pub fn prefetch(&self, position: u32) {
+        if let Some(entry) = self.entries.get(position as usize) {
             crate::prefetch::prefetch(entry);
         }
     }
 
-    pub fn cancel(&mut self, slot: u32) {
-        if let Some(entry) = self.entries.get_mut(slot as usize) {
+    pub fn cancel(&mut self, position: u32) {
+        if let Some(entry) = self.entries.get_mut(position as usize) {
             *entry = IDLE;
         }
     }
 
-    /// Whether the slot's timer fires no later than it would if it were set to `at`.
-    pub fn covers(&self, slot: u32, at: Instant) -> bool {
-        let entry = self.entries.get(slot as usize).unwrap_or(&IDLE);
+    /// Whether the position's timer fires no later than it would if it were set to `at`.
+    pub fn covers(&self, position: u32, at: Instant) -> bool {
+        let entry = self.entries.get(position as usize).unwrap_or(&IDLE);
         entry.filed != u64::MAX && entry.wanted <= at.0.div_ceil(1 << TICK_SHIFT)
     }
 
     /// Does nothing if it is already filed early enough.
-    fn file(&mut self, slot: u32) {
-        let entry = &mut self.entries[slot as usize];
+    fn file(&mut self, position: u32) {
+        let entry = &mut self.entries[position as usize];
         let tick = entry.wanted.clamp(self.cursor, self.cursor + BUCKETS as u64 - 1);
         if tick < entry.filed {
             entry.filed = tick;
             let bucket = tick as usize % BUCKETS;
-            self.buckets[bucket].push(slot);
+            self.buckets[bucket].push(position);
             self.occupied[bucket / 64] |= 1 << (bucket % 64);
         }
     }
@@ -89,7 +89,7 @@ impl Wheel {
         self.next_tick().map_or(Instant::NEVER, |tick| Instant(tick << TICK_SHIFT))
     }
 
-    /// Removes the timers that are due, and passes their slots to `fire`.
+    /// Removes the timers that are due, and passes their positions to `fire`.
     pub fn take_due(&mut self, now: Instant, mut fire: impl FnMut(u32)) {
         let now = now.0 >> TICK_SHIFT;
         while self.cursor <= now {
@@ -100,13 +100,13 @@ impl Wheel {
             self.cursor = tick + 1;
             let bucket = tick as usize % BUCKETS;
             self.occupied[bucket / 64] &= !(1 << (bucket % 64));
-            let slots = std::mem::take(&mut self.buckets[bucket]);
-            slots.iter().for_each(|&slot| self.prefetch(slot));
-            for slot in slots {
-                let entry = &mut self.entries[slot as usize];
+            let positions = std::mem::take(&mut self.buckets[bucket]);
+            positions.iter().for_each(|&position| self.prefetch(position));
+            for position in positions {
+                let entry = &mut self.entries[position as usize];
                 if entry.filed == tick {
                     entry.filed = u64::MAX;
-                    if entry.wanted <= now { fire(slot) } else { self.file(slot) }
+                    if entry.wanted <= now { fire(position) } else { self.file(position) }
                 }
             }
         }
@@ -124,17 +124,17 @@ mod tests {
         let (mut wheel, mut wanted, mut now) = (Wheel::new(), [None::<u64>; 50], 1 << 40);
         let mut fired = 0;
         for _ in 0..50_000 {
-            let (slot, scale) = (rng.random_range(0..50), rng.random_range(8..27));
-            wanted[slot] = rng.random_ratio(9, 10).then(|| now + rng.random_range(1..1 << scale));
-            match wanted[slot] {
-                Some(at) => wheel.set(slot as u32, Instant(at)),
-                None => wheel.cancel(slot as u32),
+            let (position, scale) = (rng.random_range(0..50), rng.random_range(8..27));
+            wanted[position] = rng.random_ratio(9, 10).then(|| now + rng.random_range(1..1 << scale));
+            match wanted[position] {
+                Some(at) => wheel.set(position as u32, Instant(at)),
+                None => wheel.cancel(position as u32),
             }
             assert!(wanted.iter().flatten().all(|&at| wheel.next_deadline().0 < at + 1024));
             let scale = rng.random_range(1..26);
             now += rng.random_range(0..1 << scale);
-            wheel.take_due(Instant(now), |slot| {
-                assert!(wanted[slot as usize].take().unwrap() <= now);
+            wheel.take_due(Instant(now), |position| {
+                assert!(wanted[position as usize].take().unwrap() <= now);
                 fired += 1;
             });
             assert!(wanted.iter().flatten().all(|&at| at + 1024 > now));

@@ -1,7 +1,7 @@
 //! Moving connections between partitions: for load, and at random for tests.
 
 use crate::Partition;
-use crate::{Instant, MILLISECOND, Metric, Micros, SECOND};
+use crate::{Instant, MILLISECOND, Micros, SECOND};
 use rand::Rng;
 
 const CHECK_EVERY: Micros = 500 * MILLISECOND;
@@ -35,15 +35,14 @@ impl Partition {
     }
 
     fn random_connection(&mut self) -> Option<u32> {
-        self.connections
-            .first_from(self.cx.rng.random_range(0..self.connections.slots()))
-            .or(self.connections.first_from(0))
+        let mut cursor = self.cx.rng.random_range(0..self.connections.positions());
+        self.connections.advance(&mut cursor).or_else(|| self.connections.advance(&mut cursor))
     }
 
     fn shuffle_interval(&self) -> Option<Micros> {
         let rate = u64::from(self.cx.endpoint.config().shuffle_per_s);
         // Each connection is as likely to move as any other, or the partitions' shares would drift without bound.
-        let (ours, all) = (self.connections.len() as u64, || self.cx.endpoint.total(Metric::Connections));
+        let (ours, all) = (self.connections.len() as u64, || self.cx.endpoint.connections());
         (rate > 0 && self.may_move()).then(|| (SECOND * all().max(ours) / (rate * ours)).max(1))
     }
 
@@ -69,19 +68,19 @@ impl Partition {
     }
 
     /// Gives the idlest partition an eighth of the difference, measured in datagrams.
-    pub(in crate::partition) fn balance_load(&mut self) {
+    pub(in crate::partition) fn balance_load(&mut self, delay: Micros) {
+        let behind = delay.min(DELAY_COUNTED_MAX) / DELAY_PER_PERMILLE;
+        self.cx.usage().load_permille.set(u64::from(self.load.busy_permille) + behind);
         let (now, endpoint) = (self.cx.now, self.cx.endpoint.clone());
         self.upkeep.balance.loads.resize(endpoint.partitions(), 0.0);
         for (index, smoothed) in self.upkeep.balance.loads.iter_mut().enumerate() {
-            let metrics = endpoint.metrics(index);
-            let behind = metrics.get(Metric::QueueDelayMicros).min(DELAY_COUNTED_MAX) / DELAY_PER_PERMILLE;
-            *smoothed += ((metrics.get(Metric::LoadPermille) + behind) as f64 - *smoothed) / SMOOTHING;
+            *smoothed += (endpoint.usage(index).load_permille.get() as f64 - *smoothed) / SMOOTHING;
         }
         let elapsed = now - self.upkeep.balance.last_check;
         if elapsed < CHECK_EVERY || !endpoint.config().balance_load || !self.may_move() {
             return;
         }
-        let datagrams = self.cx.metrics.get(Metric::DatagramsSent) + self.cx.metrics.get(Metric::DatagramsReceived);
+        let datagrams = self.connections.work;
         let rate = (datagrams - self.upkeep.balance.datagrams_at_check) as f64 / elapsed as f64;
         (self.upkeep.balance.last_check, self.upkeep.balance.datagrams_at_check) = (now, datagrams);
         let loads = &self.upkeep.balance.loads;

@@ -7,7 +7,7 @@ use super::slow_peers::Offence::{Dawdling, Hoarding};
 use super::slow_peers::SlowPeers;
 use crate::Partition;
 use crate::connection::Connection;
-use crate::{Instant, MILLISECOND, Metric, Micros};
+use crate::{Instant, MILLISECOND, Micros};
 use std::collections::BinaryHeap;
 
 const CHECK_EVERY: Micros = 10 * MILLISECOND;
@@ -36,7 +36,7 @@ impl Partition {
     }
 
     fn excess_over(&self, mark: Mark) -> u64 {
-        self.cx.endpoint.total(Metric::HeldBytes).saturating_sub(self.level(mark))
+        self.cx.endpoint.held().saturating_sub(self.level(mark))
     }
 
     /// What this partition may hold whatever the others do. Charges cannot be evicted, so they come off the top.
@@ -45,7 +45,7 @@ impl Partition {
     }
 
     fn held_here(&self) -> u64 {
-        self.cx.metrics.get(Metric::HeldBytes)
+        self.cx.usage().held.get()
     }
 
     /// It is read afresh, since memory may have been freed elsewhere while this partition slept.
@@ -66,10 +66,11 @@ impl Partition {
         // Whoever holds under half of an even share is not what fills the budget, and may be in a tunnel.
         let even_share = self.share(Mark::EvictHoarders) / self.connections.len().max(1) as u64;
         let floor = if self.cx.windows_may_grow { u64::MAX } else { even_share / 2 };
-        let (mut slow_peers, all) = (std::mem::take(&mut self.upkeep.budget.slow_peers), 0..self.connections.slots());
+        let (mut slow_peers, all) =
+            (std::mem::take(&mut self.upkeep.budget.slow_peers), self.connections.slots().into_iter());
         if now >= self.upkeep.budget.next_search {
             self.upkeep.budget.next_search = now + SEARCH_EVERY;
-            slow_peers = slow_peers.review(all.clone().filter_map(|slot| self.connections.get(slot)), floor);
+            slow_peers = slow_peers.review(self.connections.iter(), floor);
             let is_hoarder = |it: &Connection| slow_peers.includes(it, Hoarding, floor) || it.is_held_up_by_peer(now);
             self.evict_above(Mark::EvictHoarders, all.clone(), is_hoarder);
         } else {

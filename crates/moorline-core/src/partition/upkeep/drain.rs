@@ -41,8 +41,7 @@ impl Partition {
         let due = (now - drain.began).saturating_mul(drain.per_second) / SECOND + 1;
         while drain.closed < due {
             // The next step starts again, for connections that arrived behind the cursor.
-            let Some(slot) = self.connections.first_from(std::mem::take(&mut drain.cursor)) else { return };
-            drain.cursor = slot + 1;
+            let Some(slot) = self.connections.advance(&mut drain.cursor) else { return };
             // A handshake may finish first. Its client may be established already, and has then sent data.
             if self.connections.get(slot).is_some_and(|it| it.is_open() && !it.is_being_accepted()) {
                 drain.closed += 1;
@@ -57,11 +56,14 @@ impl Partition {
     }
 
     /// A connection that was on its way here ends as those did that were here.
-    pub(in crate::partition) fn stop_latecomer(&mut self, connection: &mut Connection) {
-        if let Some(drain) = self.upkeep.drain.as_ref().filter(|drain| drain.deadline <= self.cx.now) {
-            connection.abort(&mut self.cx, drain.code, REASON);
-        }
-        connection.stop(&mut self.cx);
+    pub(in crate::partition) fn stop_latecomer(&mut self, slot: u32) {
+        let drain = self.upkeep.drain.as_ref().filter(|drain| drain.deadline <= self.cx.now);
+        self.connections.with(&mut self.cx, slot, |connection, cx| {
+            if let Some(drain) = drain {
+                connection.abort(cx, drain.code, REASON);
+            }
+            connection.stop(cx);
+        });
     }
 
     /// Whether the endpoint has been drained or shut down, and this partition has nothing left to do.

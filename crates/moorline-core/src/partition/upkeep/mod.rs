@@ -4,15 +4,19 @@ mod audit;
 mod balance;
 mod budget;
 mod drain;
+mod housekeeping;
 mod rotation;
 mod slow_peers;
+mod sweep;
 
 use crate::{Instant, Partition};
+use sweep::Sweep;
 
 pub(super) struct Upkeep {
     rotation: rotation::Rotation,
     budget: budget::Budget,
-    sweep: audit::Sweep,
+    audit: Sweep,
+    housekeeping: Sweep,
     balance: balance::Balance,
     drain: Option<drain::Drain>,
 }
@@ -22,7 +26,8 @@ impl Upkeep {
         Self {
             rotation: rotation::Rotation::new(first_epoch),
             budget: budget::Budget::default(),
-            sweep: audit::Sweep::default(),
+            audit: Sweep::default(),
+            housekeeping: Sweep::default(),
             balance: balance::Balance::default(),
             drain: None,
         }
@@ -37,8 +42,15 @@ impl Partition {
         self.continue_drain();
     }
 
+    /// Audits and tidies the connections that are due for it.
+    pub(super) fn sweep(&mut self) {
+        self.continue_audit();
+        self.continue_housekeeping();
+    }
+
     pub(super) fn upkeep_deadline(&self) -> Instant {
         let drain = self.upkeep.drain.as_ref().map_or(Instant::NEVER, |drain| drain.next_step);
-        self.budget_deadline().min(self.upkeep.sweep.due).min(self.shuffle_deadline()).min(drain)
+        let sweeps = self.upkeep.audit.due.min(self.upkeep.housekeeping.due);
+        self.budget_deadline().min(sweeps).min(self.shuffle_deadline()).min(drain)
     }
 }
