@@ -25,5 +25,5 @@ async fn a_connections_life_is_logged_and_a_peers_text_stays_on_one_line() {
     expect(&ends.client, "connection ended", ending).await;
     ends.listener.stop();
     ends.client.connect(ends.listener.local_addr(), "localhost").await.unwrap_err();
-    expect(&ends.client, "newcomer turned away", "code=CONNECTION_REFUSED").await;
+    expect(&ends.client, "incoming connection turned away", "code=CONNECTION_REFUSED").await;
 }
