@@ -1,6 +1,6 @@
 """Runs gateways behind a real address-hashing balancer, does things to them, and checks the outcome.
 
-It needs Linux, root, iproute2 and faketime, and touches no network but the namespaces that it makes.
+It needs Linux, root, iproute2, faketime and a C compiler, and touches no network but the namespaces that it makes.
 """
 
 import argparse
@@ -28,6 +28,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--gateways", type=int, default=4, choices=range(4, 251), metavar="4..250", help="default: 4")
     parser.add_argument("--phones", type=int, default=16000, help="in the whole fleet; default: %(default)s")
     parser.add_argument("--workers", type=int, default=2, help="for each gateway; default: %(default)s")
+    parser.add_argument("--stock", action="store_true", help="run gateways as an ordinary user, with stock buffers")
     arguments = parser.parse_args()
     if unknown := [name for name in arguments.scenarios if name not in BY_NAME]:
         parser.error(f"no scenario is called {unknown[0]}")
@@ -55,7 +56,9 @@ def main() -> int:
     arguments = parse_arguments()
     network.isolate()
     network.build(list(range(1, arguments.gateways + 1)))
-    options = Options(arguments.moorline.resolve(), arguments.gateways, arguments.phones, arguments.workers)
+    options = Options(
+        arguments.moorline.resolve(), arguments.gateways, arguments.phones, arguments.workers, arguments.stock
+    )
     failed = [name for name in arguments.scenarios or BY_NAME if not play(name, options)]
     print(f"FAILED: {', '.join(failed)}" if failed else "All held.")
     return bool(failed)

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -16,6 +17,8 @@ from typing import Any
 import network
 from network import FLEET_IP, METRICS_PORT, PORT
 
+ORDINARY_USER = 65534
+STOCK_BUFFER_BYTES = 2 * 212992
 CHURN = "--rotate-reset-key-every 2s --update-keys-every-packets 200 --shuffle-per-s 200"
 
 
@@ -25,6 +28,7 @@ class Options:
     gateways: int
     phones: int
     workers: int
+    stock: bool
 
 
 def wait_until(what: str, condition: Callable[[], bool], timeout_s: float = 60) -> None:
@@ -62,15 +66,26 @@ class Gateway:
             f"--state-dir {self.file('state').name} --metrics {network.own_ip(self.number)}:{METRICS_PORT} {self.flags}"
         )
         self.probes = 0
-        self.process = self.fleet.spawn(f"gateway{self.number}", words, self.file("log"), self.fake_clock())
+        self.process = self.fleet.spawn(f"gateway{self.number}", words, self.file("log"), self.wrapper())
         wait_until(f"gateway {self.number} is up", self.is_up)
+        if self.fleet.options.stock and self.largest_buffer() != STOCK_BUFFER_BYTES:
+            raise RuntimeError(f"gateway {self.number} has a socket buffer of {self.largest_buffer()} bytes")
 
-    def fake_clock(self) -> list[str]:
-        if not self.clock_offset_s:
-            return []
-        # The `faketime` program would fork, and signals would then miss the gateway.
-        library = subprocess.check_output(["faketime", "now", "printenv", "LD_PRELOAD"], text=True).strip()
-        return ["env", f"LD_PRELOAD={library}", f"FAKETIME={self.clock_offset_s:+}", "DONT_FAKE_MONOTONIC=1"]
+    def wrapper(self) -> list[str]:
+        """The command that gives the gateway its user, its socket buffers and its clock."""
+        user, libraries, clock = [], [], []
+        if self.fleet.options.stock:
+            user = ["setpriv", f"--reuid={ORDINARY_USER}", f"--regid={ORDINARY_USER}", "--clear-groups"]
+            libraries.append(str(self.fleet.directory / "stock_buffers.so"))
+        if self.clock_offset_s:
+            # The `faketime` program would fork, and signals would then miss the gateway.
+            libraries.append(subprocess.check_output(["faketime", "now", "printenv", "LD_PRELOAD"], text=True).strip())
+            clock = [f"FAKETIME={self.clock_offset_s:+}", "DONT_FAKE_MONOTONIC=1"]
+        return [*user, "env", f"LD_PRELOAD={' '.join(libraries)}", *clock]
+
+    def largest_buffer(self) -> int:
+        sockets = subprocess.check_output([*network.inside(f"gateway{self.number}"), "ss", "-uamn"], text=True)
+        return max(map(int, re.findall(r"[rt]b(\d+)", sockets)))
 
     def is_up(self) -> bool:
         with contextlib.suppress(ConnectionError):
@@ -106,6 +121,7 @@ class Gateway:
 
     def take_keyring(self) -> None:
         shutil.copy(self.fleet.directory / "keyring", self.file("keyring"))
+        self.fleet.hand_over(self.file("keyring"))
 
     def take_list(self, ips: dict[int, str]) -> None:
         self.file("list").write_text("".join(f"{number} {ip}:{PORT}\n" for number, ip in ips.items()))
@@ -123,15 +139,27 @@ class Fleet(contextlib.ExitStack):
         self.options, self.directory = options, directory
         self.numbers = list(range(1, options.gateways + 1))
         self.gateways: list[Gateway] = []
+        # An ordinary user may be unable to reach the checkout.
+        self.moorline = shutil.copy(options.moorline, directory / "moorline")
+        self.callback(os.remove, self.moorline)
+        if options.stock:
+            source = Path(__file__).with_name("stock_buffers.c")
+            subprocess.run(["cc", "-shared", "-fPIC", "-o", directory / "stock_buffers.so", source], check=True)
+        self.hand_over(directory)
+
+    def hand_over(self, path: Path) -> None:
+        """Makes a file the gateways' own."""
+        if self.options.stock:
+            os.chown(path, ORDINARY_USER, ORDINARY_USER)
 
     def run(self, words: str) -> None:
-        command = [str(self.options.moorline), *words.split()]
+        command = [self.moorline, *words.split()]
         subprocess.run(command, cwd=self.directory, check=True, stdout=subprocess.DEVNULL)
 
     def spawn(
         self, namespace: str, words: str, log: Path, wrapper: Iterable[str] = (), stdin: int = subprocess.DEVNULL
     ) -> subprocess.Popen[bytes]:
-        command = [*network.inside(namespace), *wrapper, os.fspath(self.options.moorline), *words.split()]
+        command = [*network.inside(namespace), *wrapper, self.moorline, *words.split()]
         with log.open("ab") as output:
             process = subprocess.Popen(command, cwd=self.directory, stdin=stdin, stdout=output, stderr=output)
         self.callback(process.wait)
@@ -140,6 +168,7 @@ class Fleet(contextlib.ExitStack):
 
     def start(self, flags: str = CHURN, preferred: bool = False, clock_offsets_s: tuple[int, ...] = (0,)) -> None:
         self.run("cert")
+        self.hand_over(self.directory / "key.pem")
         self.run("keys create keyring")
         network.balance_over(self.numbers)
         for number in self.numbers:

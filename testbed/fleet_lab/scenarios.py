@@ -6,6 +6,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable
+from dataclasses import replace
 from typing import Any
 
 import network
@@ -262,12 +263,37 @@ def miswired(fleet: Fleet, verdict: Verdict) -> None:
     verdict.equal("made-up envelopes counted", owner.count("envelopes_dropped_total"), 1000)
 
 
+def dead_siblings(fleet: Fleet, verdict: Verdict) -> None:
+    """All gateways but one vanish from its subnet, and it gets their phones' packets. Its own phone is not held up."""
+    # With one worker, what waits for three hosts is more than its socket holds.
+    fleet.options = replace(fleet.options, workers=1)
+    fleet.start(flags="")
+    survivor, *victims = fleet.gateways
+    Phones(fleet, duration_s=60, outages=True)
+    echo = start_echo(fleet, survivor)
+    # Nobody answers ARP for these, so each envelope waits in the kernel, and is charged to its socket.
+    unanswered = {victim.number: f"10.2.{survivor.number}.{victim.number + 2}" for victim in victims}
+    survivor.take_list({**unanswered, survivor.number: network.own_ip(survivor.number)})
+    survivor.reload()
+    for victim in victims:
+        victim.stop(signal.SIGKILL)
+    slowest_s, ends = 0.0, time.monotonic() + 8
+    while (started := time.monotonic()) < ends:
+        if not echo(100):
+            raise RuntimeError("an echo was wrong")
+        slowest_s = max(slowest_s, time.monotonic() - started)
+    forwarded = survivor.count("datagrams_forwarded_total")
+    verdict.check(forwarded > 1000, f"envelopes for the dead: {forwarded}")
+    verdict.check(slowest_s < 1, f"the slowest echo took {slowest_s:.2f} s")
+
+
 ALL: list[Callable[[Fleet, Verdict], None]] = [
     still,
     forwarding,
     preferred,
     full_packets,
     miswired,
+    dead_siblings,
     kill,
     kill_preferred,
     loss,
