@@ -1,11 +1,8 @@
 //! Keep-alives, and how long a silent peer is waited for (RFC 9000 10.1).
 
 use super::{Connection, Context};
-use crate::{ConnectionError, Instant, MILLISECOND, Micros, SECOND, Side, micros};
+use crate::{ConnectionError, Instant, MILLISECOND, Micros, Side, micros};
 
-/// Keep-alives come this often while packets are unanswered. Otherwise a run of losses would back the
-/// probe timer off so far that a stream stayed silent for many seconds (P5).
-const UNANSWERED_KEEP_ALIVE: Micros = 2 * SECOND;
 /// A client's keep-alive may leave this late, and still have the whole idle timeout.
 const LATENESS: Micros = 50 * MILLISECOND;
 
@@ -48,8 +45,6 @@ impl Connection {
         let interval = self.keep_alive_interval();
         // The client's turn comes first, since its packets also hold its NAT open.
         let interval = if self.side == Side::Server { interval * 3 / 2 } else { interval };
-        let retry = UNANSWERED_KEEP_ALIVE.max(2 * self.recovery.probe_timeout());
-        let interval = if self.space.sent.is_empty() { interval } else { interval.min(retry) };
         self.last_received.max(self.space.sent.last_eliciting) + interval
     }
 }

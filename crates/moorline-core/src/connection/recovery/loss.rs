@@ -40,7 +40,8 @@ impl Connection {
             // Packets between these two were all lost, which is what persistent congestion needs.
             let next_acked = acked.iter().rev().map(|packet| packet.number).find(|&n| Some(n) > largest_before);
             let silence = largest_before.filter(|_| had_sample).map(|last| last..next_acked.unwrap_or(ack.largest));
-            let any_lost = self.detect_losses(cx, level, silence.unwrap_or(0..0));
+            let newest_sent = acked.first().map_or(Instant::default(), |packet| packet.time);
+            let any_lost = self.detect_losses(cx, level, silence.unwrap_or(0..0), newest_sent);
             for packet in acked.iter().rev() {
                 self.on_packet_acked(cx.now, level, packet);
             }
@@ -150,10 +151,16 @@ impl Connection {
     }
 
     /// Returns whether any packet was lost to congestion. None numbered within `silence` was acknowledged.
-    fn detect_losses(&mut self, cx: &mut Context, level: Level, silence: std::ops::Range<u64>) -> bool {
+    fn detect_losses(
+        &mut self,
+        cx: &mut Context,
+        level: Level,
+        silence: std::ops::Range<u64>,
+        newest_sent: Instant,
+    ) -> bool {
         let (rtt, mut lost) = (self.recovery.rtt, Vec::new());
         if let Some(space) = self.space_mut(level) {
-            space.sent.take_lost(cx.now, &rtt, &mut lost);
+            space.sent.take_lost(cx.now, &rtt, newest_sent, &mut lost);
         }
         if lost.is_empty() {
             return false;
@@ -179,6 +186,15 @@ impl Connection {
         for packet in &lost {
             self.tap(cx.now, |_| TapEvent::Lost { level, number: packet.number });
             self.give_up_on(level, packet);
+        }
+        // Later levels may fill the window, and the peer can acknowledge none of that before it has this data.
+        // One packet may pass as recovery begins (RFC 9002 7.3.2).
+        if level != Level::OneRtt
+            && self.has_frames(level)
+            && !self.recovery.window_is_open()
+            && let Some(space) = self.space_mut(level)
+        {
+            space.sent.probes = space.sent.probes.max(1);
         }
         // Other threads must not go on taking what the old window offered, even for the rest of this batch (P1).
         self.publish();
@@ -261,38 +277,51 @@ impl Connection {
 
     /// When the loss timer or the probe timer fires, and for which space (RFC 9002 A.8).
     pub(in crate::connection) fn recovery_timer(&self) -> (Instant, Level) {
-        let backed_off = |timeout: Micros| timeout << self.recovery.backoff.min(20);
+        let interval_max = self.recovery.probe_interval_max();
+        // Streams may be waiting, so the time between backed-off PTOs is filled with probes within the window.
+        let timeout = if self.established { self.pto_period().min(interval_max) } else { self.pto_period() };
         let Some(handshake) = &self.handshake else {
             let sent = &self.space.sent;
-            let idle = sent.is_empty() || sent.probes > 0 || sent.loss_time != Instant::NEVER;
-            let probe =
-                if idle { Instant::NEVER } else { sent.last_eliciting + backed_off(self.recovery.probe_timeout()) };
+            // The loss timer replaces the PTO (RFC 9002 6.2.1), unless a wrong estimate has put it far off.
+            let timeout = if sent.loss_time == Instant::NEVER { timeout } else { interval_max };
+            let probe = if sent.is_empty() || sent.probes > 0 { Instant::NEVER } else { sent.last_eliciting + timeout };
             return (sent.loss_time.min(probe), Level::OneRtt);
         };
         let never = (Instant::NEVER, Level::Initial);
         let spaces = LEVELS.into_iter().filter_map(|level| Some((&self.space(level)?.sent, level)));
         let loss = spaces.clone().map(|(sent, level)| (sent.loss_time, level)).min().unwrap_or(never);
         // Probes that wait for the amplification limit leave as soon as it lifts.
-        if loss.0 != Instant::NEVER || spaces.clone().any(|(sent, _)| sent.probes > 0) {
+        if spaces.clone().any(|(sent, _)| sent.probes > 0) {
             return loss;
         }
-        let timeout = backed_off(self.recovery.rtt.probe_timeout());
+        let timeout = if loss.0 == Instant::NEVER { timeout } else { timeout.max(interval_max) };
         let mut early = spaces.filter(|&(_, level)| level != Level::OneRtt);
         let in_flight = early.clone().filter(|(sent, _)| !sent.is_empty());
-        match in_flight.map(|(sent, level)| (sent.last_eliciting + timeout, level)).min() {
+        let probe = match in_flight.map(|(sent, level)| (sent.last_eliciting + timeout, level)).min() {
             Some(probe) => probe,
             // The server may be stuck at its amplification limit (RFC 9002 6.2.2.1).
             None if !self.is_validated_by_peer() || self.established => early
                 .next_back()
                 .map_or(never, |(_, level)| (self.last_received.max(handshake.last_sent) + timeout, level)),
             None => never,
-        }
+        };
+        probe.min(loss)
+    }
+
+    /// With its backoff. The first is capped, so that no estimate can put off every probe.
+    fn pto_period(&self) -> Micros {
+        let recovery = &self.recovery;
+        let period = if self.handshake.is_some() { recovery.rtt.probe_timeout() } else { recovery.probe_timeout() };
+        period.min(recovery.probe_interval_max()) << recovery.backoff.min(20)
     }
 
     pub(in crate::connection) fn on_recovery_timer(&mut self, cx: &mut Context, level: Level) {
         if self.space(level).is_some_and(|space| space.sent.loss_time <= cx.now) {
-            self.detect_losses(cx, level, 0..0);
+            self.detect_losses(cx, level, 0..0, Instant::default());
             return;
+        }
+        if self.established && self.pto_period() > self.recovery.probe_interval_max() {
+            return self.nudge(cx.now, 1);
         }
         cx.metrics.count(Metric::ProbeTimeouts);
         self.recovery.backoff = self.recovery.backoff.saturating_add(1);
@@ -302,9 +331,10 @@ impl Connection {
             ecn.on_silence();
         }
         // Other spaces share the datagram (RFC 9002 6.2.4). A server that has dropped its handshake
-        // keys hears only the 1-RTT packet.
+        // keys hears only the 1-RTT packet. A lost ServerHello waits with nothing in flight, while Handshake packets
+        // that the client cannot read without it fill the window.
         for other in LEVELS {
-            let waits = self.space(other).is_some_and(|space| !space.sent.is_empty());
+            let waits = self.space(other).is_some_and(|space| !space.sent.is_empty() || self.has_frames(other));
             if other == level || waits || (other == Level::OneRtt && self.established) {
                 self.probe(cx.now, other, if self.recovery.backoff > 1 { 2 } else { 1 });
             }
@@ -343,7 +373,11 @@ impl Connection {
         if self.may_nudge() {
             let size = u64::from(self.recovery.mtu.size);
             let count = if self.recovery.backoff > 0 { count } else { 1 };
-            self.abandon_newest(now, Level::OneRtt, self.recovery.window().saturating_sub(u64::from(count) * size));
+            // The server reads no 1-RTT packet before it has the client's Finished.
+            let has_finished = self.space(Level::Handshake).is_some();
+            let needed = u64::from(count + u8::from(has_finished)) * size;
+            self.abandon_newest(now, Level::OneRtt, self.recovery.window().saturating_sub(needed));
+            self.probe(now, Level::Handshake, 1);
             self.probe(now, Level::OneRtt, count);
         }
     }

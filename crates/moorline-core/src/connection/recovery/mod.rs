@@ -24,6 +24,10 @@ pub(crate) use mtu::Mtu;
 use pacer::Pacer;
 pub(crate) use rtt::Rtt;
 
+/// While packets are unanswered, no longer passes without a probe. With a round trip to find a loss and one to repair
+/// it, streams then move within 2 s and three round trips of the path's return.
+const PROBE_INTERVAL_MAX: Micros = 1500 * MILLISECOND;
+
 /// One packet number space.
 #[derive(Debug, Default)]
 pub(crate) struct Space {
@@ -82,6 +86,11 @@ impl Recovery {
     /// The probe timeout of 1-RTT packets, without backoff.
     pub fn probe_timeout(&self) -> Micros {
         self.rtt.probe_timeout() + self.ack_frequency.peer_delay()
+    }
+
+    /// Only a peer that claims to hold its ACKs for over a second lengthens it.
+    fn probe_interval_max(&self) -> Micros {
+        PROBE_INTERVAL_MAX.max(self.ack_frequency.peer_delay() * 3 / 2)
     }
 
     /// Old keys are kept for three of these. A short ACK delay must not make that less than reordering takes (P3).

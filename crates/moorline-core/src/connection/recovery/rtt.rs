@@ -7,6 +7,10 @@ const GRANULARITY: Micros = MILLISECOND;
 /// Keeps every product of a round-trip time far from overflow.
 const SAMPLE_MAX: Micros = 100 * SECOND;
 
+/// An estimate is stale if its probe timeout is longer than this, and than [`STALE_FACTOR`] times a new sample.
+const STALE_TIMEOUT_MIN: Micros = SECOND;
+const STALE_FACTOR: Micros = 8;
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Rtt {
     smoothed: u32,
@@ -40,6 +44,12 @@ impl Rtt {
             return;
         }
         (self.latest, self.min) = (first.latest, self.min.min(first.latest));
+        // A peer's pause reads as a round trip of seconds, which the average would take dozens of samples to forget.
+        let without_delay = Self::guess(rtt.saturating_sub(ack_delay).max(self.min.into()));
+        if self.probe_timeout() > STALE_TIMEOUT_MIN.max(STALE_FACTOR * without_delay.smoothed()) {
+            (self.smoothed, self.variance) = (without_delay.smoothed, without_delay.variance);
+            return;
+        }
         // No delay is subtracted that would go below the minimum (RFC 9002 5.3). Such a sample may then only lower
         // the estimate, or a trip that beat the minimum by a microsecond would add all of a held ACK's 250 ms.
         let is_plausible = Micros::from(self.latest - self.min) >= ack_delay;

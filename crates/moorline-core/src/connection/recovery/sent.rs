@@ -6,13 +6,19 @@ use crate::connection::Use;
 use crate::prefetch::Reach;
 use crate::spares::Spares;
 use crate::wire::{Frame, Writer};
-use crate::{Code, Direction, Instant, MILLISECOND, StreamId, TransportError};
+use crate::{Code, Direction, Instant, MILLISECOND, Micros, StreamId, TransportError};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::ops::Range;
 
 /// RFC 9002 6.1.1.
 const PACKET_THRESHOLD: u64 = 3;
+/// A packet is lost once one that left this much later has arrived, however long the estimated round trip is.
+const REORDERING_MAX: Micros = 400 * MILLISECOND;
+/// Numbers are skipped only beside this many packets in flight: a thinner flow has no window to gain by cheating.
+const SKIP_FLIGHT_MIN: usize = 8;
+/// Each skip draws an ACK and lengthens later ones, so after the first the mean gap is at least half of this.
+const SKIP_SPAN_MIN: usize = 128;
 /// What a phone in a match has in flight.
 const PREFETCHED_MAX: usize = 4;
 
@@ -134,8 +140,10 @@ pub(crate) struct SentPackets {
     next: u64,
     /// One more than the largest acknowledged, or 0.
     acked_below: u64,
-    /// A number that is never used, to catch a peer that acknowledges blindly (RFC 9000 21.4).
+    /// The last number that was left out, to catch optimistic ACKs (RFC 9000 21.4).
     skipped: u64,
+    /// Packets to send before the next skip, or 0 if none is planned.
+    until_skip: u32,
     pub last_eliciting: Instant,
     /// When the next packet is lost by the time threshold.
     pub loss_time: Instant,
@@ -152,6 +160,7 @@ impl Default for SentPackets {
             next: 0,
             acked_below: 0,
             skipped: u64::MAX,
+            until_skip: 0,
             last_eliciting: Instant::default(),
             loss_time: Instant::NEVER,
             repeat_time: Instant::NEVER,
@@ -167,17 +176,22 @@ impl SentPackets {
 
     pub fn take_number(&mut self) -> u64 {
         let number = self.next;
-        self.next += if number + 1 == self.skipped { 2 } else { 1 };
+        self.next += 1;
+        if self.until_skip == 1 {
+            (self.skipped, self.next) = (self.next, self.next + 1);
+        }
+        self.until_skip = self.until_skip.saturating_sub(1);
         number
     }
 
-    /// Whether the last skip is well behind. Skips get rarer, as each draws an extra ACK.
     pub fn wants_skip(&self) -> bool {
-        self.next >= 64 && (self.skipped == u64::MAX || self.next > self.skipped * 2)
+        self.until_skip == 0 && self.len() >= SKIP_FLIGHT_MIN
     }
 
+    /// The next skip comes anywhere in the next three flights. Most are so judged before another replaces them.
     pub fn plan_skip(&mut self, random: u32) {
-        self.skipped = self.next + 1 + u64::from(random) % self.next;
+        let span_min = if self.skipped == u64::MAX { 0 } else { SKIP_SPAN_MIN };
+        self.until_skip = 1 + random % (3 * self.len()).max(span_min) as u32;
     }
 
     pub fn largest_acked(&self) -> Option<u64> {
@@ -272,12 +286,14 @@ impl SentPackets {
     }
 
     /// Moves the packets that are lost (RFC 9002 6.1) to `lost`, oldest first, and sets the loss timer.
-    pub fn take_lost(&mut self, now: Instant, rtt: &Rtt, lost: &mut Vec<SentPacket>) {
+    /// `newest_sent` is when the newest packet that has just been acknowledged left.
+    pub fn take_lost(&mut self, now: Instant, rtt: &Rtt, newest_sent: Instant, lost: &mut Vec<SentPacket>) {
         self.loss_time = Instant::NEVER;
         while let Some(packet) = self.in_flight.front().filter(|packet| packet.number + 1 < self.acked_below) {
             let skips = u64::from((packet.number..self.acked_below).contains(&self.skipped));
             let deadline = packet.time + rtt.loss_delay();
-            if deadline > now && packet.number + PACKET_THRESHOLD + skips >= self.acked_below {
+            let is_passed = packet.number + PACKET_THRESHOLD + skips < self.acked_below;
+            if deadline > now && !is_passed && newest_sent - packet.time < REORDERING_MAX {
                 self.loss_time = deadline;
                 break;
             }
