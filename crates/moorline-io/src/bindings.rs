@@ -1,17 +1,46 @@
 //! A client's address, and the new sockets that wait for its workers. Any thread may ask for a change.
 
-use crate::socket::{SocketOptions, bind, local_addr};
+use crate::socket::{SocketOptions, bind, local_addr, prepare};
 use socket2::Socket;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::sync::atomic::{AtomicBool, Ordering::*};
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 use std::task::Waker;
 
+/// Where a client's sockets come from.
+pub enum Local {
+    /// They are bound here. Only the first worker's can have the port asked for.
+    Address(SocketAddr),
+    /// The host has bound one, perhaps to a particular network. No other like it can be made.
+    Supplied(UdpSocket),
+}
+
 struct State {
     local_addr: SocketAddr,
+    is_supplied: bool,
     /// For each worker, a socket that it has yet to take.
     fresh: Vec<Option<Socket>>,
+}
+
+impl State {
+    fn new(local: Local, workers: usize, options: SocketOptions) -> io::Result<Self> {
+        let is_supplied = matches!(local, Local::Supplied(_));
+        let sockets = match local {
+            Local::Address(address) => (0..workers)
+                .map(|worker| bind(if worker == 0 { address } else { any_port(address) }, options))
+                .collect::<io::Result<_>>()?,
+            Local::Supplied(socket) if workers == 1 => {
+                let (address, socket) = (socket.local_addr()?, socket.into());
+                prepare(&socket, address, options)?;
+                vec![socket]
+            }
+            Local::Supplied(_) => {
+                return Err(io::Error::new(io::ErrorKind::InvalidInput, "a supplied socket serves only one worker"));
+            }
+        };
+        Ok(Self { local_addr: local_addr(&sockets[0])?, is_supplied, fresh: sockets.into_iter().map(Some).collect() })
+    }
 }
 
 /// Where a client's workers are bound. Each has a port of its own.
@@ -23,12 +52,12 @@ pub struct Bindings {
 }
 
 impl Bindings {
-    /// Binds a socket for each worker. Only the first can have the port asked for.
-    pub fn bind(address: SocketAddr, workers: usize, options: SocketOptions) -> io::Result<(Self, Vec<Socket>)> {
-        let sockets = bind_all(address, workers, options)?;
-        let state = Mutex::new(State { local_addr: local_addr(&sockets[0])?, fresh: Vec::new() });
+    /// Also returns each worker's first socket.
+    pub fn new(local: Local, workers: usize, options: SocketOptions) -> io::Result<(Self, Vec<Socket>)> {
+        let mut state = State::new(local, workers, options)?;
+        let sockets = Vec::from_iter(state.fresh.drain(..).flatten());
         let has_fresh = sockets.iter().map(|_| AtomicBool::new(false)).collect();
-        Ok((Self { options, wakers: OnceLock::new(), has_fresh, state }, sockets))
+        Ok((Self { options, wakers: OnceLock::new(), has_fresh, state: Mutex::new(state) }, sockets))
     }
 
     /// Says how to tell the workers of new sockets. Only the first call counts.
@@ -41,24 +70,30 @@ impl Bindings {
         self.state().local_addr
     }
 
-    /// Binds new sockets for all the workers. On failure the old ones stay in use.
-    pub fn rebind(&self, address: SocketAddr) -> io::Result<()> {
-        let sockets = bind_all(address, self.has_fresh.len(), self.options)?;
-        let local_addr = local_addr(&sockets[0])?;
-        *self.state() = State { local_addr, fresh: sockets.into_iter().map(Some).collect() };
+    /// Gives all the workers new sockets. On failure the old ones stay in use.
+    pub fn rebind(&self, local: Local) -> io::Result<()> {
+        let state = State::new(local, self.has_fresh.len(), self.options)?;
+        *self.state() = state;
         self.has_fresh.iter().for_each(|flag| flag.store(true, Release));
         self.wakers.get().into_iter().flatten().for_each(Waker::wake_by_ref);
         Ok(())
     }
 
     pub(crate) fn rebind_to_any_port(&self) -> io::Result<()> {
-        self.rebind(any_port(self.local_addr()))?;
+        self.rebind(Local::Address(self.another_port()?))?;
         tracing::info!(address = %self.local_addr(), "moved to a new socket");
         Ok(())
     }
 
     pub(crate) fn bind_another(&self) -> io::Result<Socket> {
-        bind(any_port(self.local_addr()), self.options)
+        bind(self.another_port()?, self.options)
+    }
+
+    fn another_port(&self) -> io::Result<SocketAddr> {
+        let state = self.state();
+        let refusal =
+            || io::Error::new(io::ErrorKind::Unsupported, "only the host can replace a socket that it supplied");
+        if state.is_supplied { Err(refusal()) } else { Ok(any_port(state.local_addr)) }
     }
 
     /// The socket that waits for this worker, if any.
@@ -71,10 +106,6 @@ impl Bindings {
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
-}
-
-fn bind_all(address: SocketAddr, workers: usize, options: SocketOptions) -> io::Result<Vec<Socket>> {
-    (0..workers).map(|worker| bind(if worker == 0 { address } else { any_port(address) }, options)).collect()
 }
 
 fn any_port(mut address: SocketAddr) -> SocketAddr {

@@ -1,32 +1,7 @@
-//! What an endpoint needs from its host besides sockets: a lock, CPUs and a private directory.
+//! What an endpoint needs from its host besides sockets: CPUs and a private directory.
 
 use std::io;
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-
-/// Proof that no other live server has this address in this network namespace (Rule 4). The kernel
-/// releases it when the process dies. Off Linux ports are never shared, so the bind is the lock.
-#[derive(Debug)]
-pub struct AddressLock {
-    #[cfg(target_os = "linux")]
-    _name: std::os::unix::net::UnixDatagram,
-}
-
-impl AddressLock {
-    /// Fails with `AddrInUse` if it is held.
-    #[cfg(target_os = "linux")]
-    pub fn take(address: SocketAddr) -> io::Result<Self> {
-        use std::os::{linux::net::SocketAddrExt, unix::net};
-        let name = net::SocketAddr::from_abstract_name(format!("moorline/{address}"))?;
-        Ok(Self { _name: net::UnixDatagram::bind_addr(&name)? })
-    }
-
-    /// Never fails here.
-    #[cfg(not(target_os = "linux"))]
-    pub fn take(_address: SocketAddr) -> io::Result<Self> {
-        Ok(Self {})
-    }
-}
 
 /// A set of CPUs. Off Linux it is empty, and threads are not pinned.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -40,6 +15,12 @@ impl Cpus {
             return Self((0..rustix::thread::CpuSet::MAX_CPU).filter(|&cpu| set.is_set(cpu)).collect());
         }
         Self::default()
+    }
+
+    /// Whether so many workers would have these CPUs to themselves: there is one for each, and no quota says that the
+    /// process has only a share of them. Otherwise two processes would pin themselves to the same few.
+    pub fn are_filled_by(&self, workers: usize) -> bool {
+        workers == self.0.len() && std::thread::available_parallelism().is_ok_and(|quota| quota.get() >= workers)
     }
 
     /// The one that falls to this worker.

@@ -20,12 +20,11 @@ mod socket;
 mod tests;
 mod udp;
 
-pub use bindings::Bindings;
+pub use bindings::{Bindings, Local};
 pub use clock::{SystemClock, now};
 pub use host::*;
 pub use receive_batch::ReceiveBatch;
 pub use socket::{SocketOptions, bind, canonical, local_addr, send_error};
-pub use socket2::Socket;
 pub use udp::{Steer, open_client, open_server};
 
 use moorline_core::Instant;

@@ -37,20 +37,25 @@ pub fn bind(address: SocketAddr, options: SocketOptions) -> io::Result<Socket> {
 
 pub(crate) fn unbound(address: SocketAddr, options: SocketOptions) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM, Some(Protocol::UDP))?;
-    socket.set_nonblocking(true)?;
     if address.is_ipv6() {
         socket.set_only_v6(false)?;
     }
-    fragments::forbid(&socket, address)?;
+    prepare(&socket, address, options)?;
+    Ok(socket)
+}
+
+/// Sets the options that every socket of ours has.
+pub(crate) fn prepare(socket: &Socket, address: SocketAddr, options: SocketOptions) -> io::Result<()> {
+    socket.set_nonblocking(true)?;
+    fragments::forbid(socket, address)?;
     // Linux cuts the request to its limit. Other systems refuse it, and keep their default.
     socket.set_recv_buffer_size(SOCKET_BUFFER).ok();
     socket.set_send_buffer_size(SOCKET_BUFFER).ok();
     match options.is_portable() {
         #[cfg(target_os = "linux")]
-        false => crate::linux::configure(&socket, address, options)?,
-        _ => {}
+        false => crate::linux::configure(socket, address, options),
+        _ => Ok(()),
     }
-    Ok(socket)
 }
 
 /// The address that a socket is bound to.

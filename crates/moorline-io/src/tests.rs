@@ -1,17 +1,18 @@
 use super::*;
 use moorline_core::driver::{SocketId, SocketStats};
 use moorline_core::{Ecn, Route, Transmit};
+use socket2::Socket;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 
 const PATIENCE: Option<Duration> = Some(Duration::from_secs(10));
 const ESTABLISHED: SocketId = SocketId::ESTABLISHED;
 const READABLE: &[Interest] = &[Interest { socket: ESTABLISHED, read: true, write: false }];
-const OPTIONS: SocketOptions =
+pub const OPTIONS: SocketOptions =
     SocketOptions { portable: false, local_addresses: false, ecn: false, receive_size_max: 1472 };
 
 fn prepared_backend(address: &str, options: SocketOptions, prepare: impl FnOnce(&Socket)) -> (Box<dyn Io>, u16) {
-    let (bindings, mut sockets) = Bindings::bind(address.parse().unwrap(), 1, options).unwrap();
+    let (bindings, mut sockets) = Bindings::new(Local::Address(address.parse().unwrap()), 1, options).unwrap();
     let port = bindings.local_addr().port();
     prepare(&sockets[0]);
     (open_client(sockets.remove(0), Arc::new(bindings), 0).unwrap(), port)
@@ -25,7 +26,7 @@ fn both_back_ends() -> [SocketOptions; 2] {
     [false, true].map(|portable| SocketOptions { portable, ..OPTIONS })
 }
 
-fn receive(io: &mut dyn Io, socket: SocketId, count: usize) -> Vec<(Vec<u8>, Route, Ecn)> {
+pub fn receive(io: &mut dyn Io, socket: SocketId, count: usize) -> Vec<(Vec<u8>, Route, Ecn)> {
     let (mut received, deadline) = (Vec::new(), now() + 10_000_000);
     while received.len() < count {
         assert!(now() < deadline, "only {} of {count} datagrams arrived", received.len());
@@ -129,7 +130,7 @@ mod linux {
             let address = local_addr(&socket).unwrap();
             let (mut backends, steer) = open_server(socket, workers, options).unwrap();
             let steering = moorline_core::keys::Steering::new(0x9e37_79b9_7f4a_7c15, workers);
-            steer(&steering).unwrap();
+            steer(&steering);
             let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
             for number in 0..100u64 {
                 let id = number.wrapping_mul(0xd6e8_feb8_6659_fd93).to_be_bytes();
@@ -149,16 +150,6 @@ mod linux {
         (0..100).for_each(|_| assert!(peer.send_to(&[0; 1000], ("127.0.0.1", port)).is_ok()));
         let stats @ SocketStats { queued_bytes, drops, .. } = backend.stats(ESTABLISHED);
         assert!(queued_bytes > 0 && (50..100).contains(&drops), "{stats:?}");
-    }
-
-    #[test]
-    fn an_address_has_one_lock_until_it_is_dropped() {
-        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
-        let address = socket.local_addr().unwrap();
-        let lock = AddressLock::take(address).unwrap();
-        assert_eq!(AddressLock::take(address).unwrap_err().kind(), io::ErrorKind::AddrInUse);
-        drop(lock);
-        AddressLock::take(address).unwrap();
     }
 }
 

@@ -174,9 +174,10 @@ pub fn open_client(socket: Socket, bindings: Arc<Bindings>, worker: usize) -> io
 }
 
 /// Makes the kernel deliver each datagram to the worker that its connection ID names.
-pub type Steer = Box<dyn FnOnce(&Steering) -> io::Result<()>>;
+pub type Steer = Box<dyn FnOnce(&Steering)>;
 
-/// The datapaths of a server's workers, which share the address of `socket`.
+/// The datapaths of a server's workers, which share the address of `socket`. While any is open, no other server can
+/// have that address.
 pub fn open_server(socket: Socket, workers: usize, options: SocketOptions) -> io::Result<(Vec<Box<dyn Io>>, Steer)> {
     match options.is_portable() {
         #[cfg(target_os = "linux")]
@@ -184,7 +185,9 @@ pub fn open_server(socket: Socket, workers: usize, options: SocketOptions) -> io
             let (group, steer) = crate::linux::open_group(socket, workers, options)?;
             let open = |(established, handshake)| {
                 let mut udp = Udp::<crate::linux::Linux>::new(established, options)?;
-                udp.insert(SocketId::HANDSHAKE, handshake)?;
+                if let Some(handshake) = handshake {
+                    udp.insert(SocketId::HANDSHAKE, handshake)?;
+                }
                 Ok(Box::new(udp) as _)
             };
             Ok((group.into_iter().map(open).collect::<io::Result<_>>()?, steer))
@@ -194,7 +197,7 @@ pub fn open_server(socket: Socket, workers: usize, options: SocketOptions) -> io
             let open = |worker| {
                 Ok(Box::new(Udp::<Portable> { receives: worker == 0, ..Udp::new(socket.try_clone()?, options)? }) as _)
             };
-            Ok(((0..workers).map(open).collect::<io::Result<_>>()?, Box::new(|_| Ok(()))))
+            Ok(((0..workers).map(open).collect::<io::Result<_>>()?, Box::new(|_| {})))
         }
     }
 }

@@ -6,7 +6,7 @@ use crate::tls_pool::ThreadPool;
 use moorline_core::keys::ENVELOPE_OVERHEAD_V6;
 use moorline_core::wire::DATAGRAM_SIZE_MIN;
 use moorline_core::{ConfigError, EndpointConfig, EndpointSetup, TapFactory};
-use moorline_io::{Io, SocketOptions};
+use moorline_io::{Cpus, Io, SocketOptions};
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -49,9 +49,15 @@ impl BindError {
 /// Puts something between a worker and its datapath. Tests inject socket faults with it.
 pub(crate) type Decorator = Arc<dyn Fn(Box<dyn Io>) -> Box<dyn Io> + Send + Sync>;
 
+pub(crate) enum Pin {
+    Never,
+    Always,
+    ToOwnCpus,
+}
+
 pub(crate) struct Settings {
     pub workers: usize,
-    pub pin: bool,
+    pub pin: Pin,
     pub config: EndpointConfig,
     pub portable_sockets: bool,
     pub taps: Option<Arc<dyn TapFactory>>,
@@ -63,12 +69,20 @@ impl Settings {
     pub fn new(workers: usize) -> Self {
         Self {
             workers: workers.min(WORKERS_MAX),
-            pin: false,
+            pin: Pin::Never,
             config: EndpointConfig::default(),
             portable_sockets: false,
             taps: None,
             qlog_dir: qlog::default_directory(),
             decorate: Arc::new(|io| io),
+        }
+    }
+
+    pub fn pins(&self) -> bool {
+        match self.pin {
+            Pin::Never => false,
+            Pin::Always => true,
+            Pin::ToOwnCpus => Cpus::allowed().are_filled_by(self.workers),
         }
     }
 
@@ -119,7 +133,14 @@ macro_rules! shared_builder_methods {
         /// Whether to pin each worker to one of the CPUs that the calling thread may use, in order. Off,
         /// since a library shares its cores. Pin when they are yours: it cuts delay under load. Linux only.
         pub fn pin(mut self, pin: bool) -> Self {
-            self.settings.pin = pin;
+            self.settings.pin = if pin { crate::bind::Pin::Always } else { crate::bind::Pin::Never };
+            self
+        }
+
+        /// Pins the workers only if the CPUs are evidently theirs: there is one worker for each CPU that the calling
+        /// thread may use, and no quota limits the process to a share of those.
+        pub fn pin_to_own_cpus(mut self) -> Self {
+            self.settings.pin = crate::bind::Pin::ToOwnCpus;
             self
         }
 

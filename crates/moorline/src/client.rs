@@ -8,8 +8,8 @@ use crate::worker_pool::WorkerPool;
 use moorline_core::driver::Worker;
 use moorline_core::tls::ClientTls;
 use moorline_core::{ConfigError, ConnectionRef, Dial, DialError, Endpoint, Handler};
-use moorline_io::Bindings;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use moorline_io::{Bindings, Local};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::{fmt, io};
 
@@ -56,20 +56,42 @@ impl ClientBuilder {
 
     /// Binds the address and starts the workers. Those after the first take any free port.
     pub fn bind(self, address: SocketAddr) -> Result<Client, BindError> {
-        let pin = self.settings.pin;
-        let (mut client, drivers) = self.bind_hosted(address)?;
-        client.pool.spawn(drivers, pin).map_err(BindError::at(address))?;
-        Ok(client)
+        self.start(Local::Address(address))
+    }
+
+    /// Starts one worker on a socket that the host has bound, as Android does to choose a network. The client makes it
+    /// non-blocking, and never replaces it by itself: watch [`Client::socket_error`], and call [`Client::rebind_to`].
+    pub fn adopt(self, socket: UdpSocket) -> Result<Client, BindError> {
+        self.start(Local::Supplied(socket))
     }
 
     /// Like [`Self::bind`], but starts no worker. The host runs each [`Driver`] on a thread of its own choosing.
     pub fn bind_hosted(self, address: SocketAddr) -> Result<(Client, Vec<Driver>), BindError> {
+        self.open(Local::Address(address))
+    }
+
+    /// Like [`Self::adopt`], but the host runs the worker.
+    pub fn adopt_hosted(self, socket: UdpSocket) -> Result<(Client, Vec<Driver>), BindError> {
+        self.open(Local::Supplied(socket))
+    }
+
+    fn start(self, local: Local) -> Result<Client, BindError> {
+        let pin = self.settings.pins();
+        let (mut client, drivers) = self.open(local)?;
+        client.pool.spawn(drivers, pin).map_err(BindError::at(client.local_addr()))?;
+        Ok(client)
+    }
+
+    fn open(self, local: Local) -> Result<(Client, Vec<Driver>), BindError> {
         let options = self.settings.socket_options(self.source_addresses)?;
         if self.source_addresses && options.is_portable() {
             return Err(ConfigError("portable sockets cannot choose their source address".into()).into());
         }
-        let failed = BindError::at(address);
-        let (bindings, sockets) = Bindings::bind(address, self.settings.workers, options).map_err(failed)?;
+        let failed = BindError::at(match &local {
+            Local::Address(address) => *address,
+            Local::Supplied(socket) => socket.local_addr().unwrap_or((Ipv4Addr::UNSPECIFIED, 0).into()),
+        });
+        let (bindings, sockets) = Bindings::new(local, self.settings.workers, options).map_err(failed)?;
         let bindings = Arc::new(bindings);
         let datapaths = sockets.into_iter().enumerate().map(|(index, socket)| {
             let io = (self.settings.decorate)(sys::open_client(socket, bindings.clone(), index)?);
@@ -136,7 +158,12 @@ impl Client {
     /// that may not move yet: one in its handshake, one with no unused ID, or one whose server forbids migration.
     /// One that lacks only an ID moves all the same once the old socket has been silent for 3 s.
     pub fn rebind(&self, address: SocketAddr) -> io::Result<()> {
-        self.bindings.rebind(address)
+        self.bindings.rebind(Local::Address(address))
+    }
+
+    /// Like [`Self::rebind`], with a socket that the host has bound. See [`ClientBuilder::adopt`].
+    pub fn rebind_to(&self, socket: UdpSocket) -> io::Result<()> {
+        self.bindings.rebind(Local::Supplied(socket))
     }
 
     /// The address that the first worker is bound to now.

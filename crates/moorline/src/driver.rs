@@ -3,7 +3,7 @@
 use crate::sync::lock;
 use moorline_core::Instant;
 use moorline_core::driver::{Interest, Next, Worker};
-use moorline_io::{AddressLock, Io, SystemClock, now};
+use moorline_io::{Io, SystemClock, now};
 use smallvec::SmallVec;
 use std::sync::atomic::{AtomicBool, Ordering::*};
 use std::sync::{Arc, Mutex};
@@ -54,13 +54,11 @@ pub struct Driver {
     io: Box<dyn Io>,
     signals: Arc<Signals>,
     socket_error: Option<io::ErrorKind>,
-    /// Last, since a server's lock goes only once nothing can send.
-    pub(crate) lock: Option<Arc<AddressLock>>,
 }
 
 impl Driver {
     pub(crate) fn new(worker: Worker, io: Box<dyn Io>, signals: Arc<Signals>) -> Self {
-        Self { worker, io, signals, socket_error: None, lock: None }
+        Self { worker, io, signals, socket_error: None }
     }
 
     /// Does a bounded piece of work, and says when to call again. It never waits. Times are those of [`crate::now`].
@@ -124,8 +122,8 @@ impl Driver {
     }
 
     /// Drops the partition, and keeps the sockets open.
-    pub(crate) fn into_sockets(self) -> impl Send + 'static {
-        (self.io, self.lock)
+    pub(crate) fn into_sockets(self) -> Box<dyn Io> {
+        self.io
     }
 }
 

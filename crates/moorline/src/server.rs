@@ -3,19 +3,18 @@
 use crate::bind::{BindError, Settings, shared_builder_methods};
 use crate::driver::{Driver, Signals};
 use crate::hints::{Hints, OwnFile};
-use crate::sys::{self, AddressLock};
+use crate::sys;
 use crate::worker_pool::WorkerPool;
 use moorline_core::driver::{SendStealing, Worker};
 use moorline_core::keys::{Identity, Keyring};
 use moorline_core::tls::ServerTls;
 use moorline_core::{ConfigError, Endpoint, Metric, Service};
-use moorline_io::Socket;
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fmt, io, thread};
+use std::{fmt, thread};
 
 /// Sets up a [`Server`].
 #[must_use]
@@ -75,7 +74,7 @@ impl ServerBuilder {
 
     /// Binds the address and starts the workers, which give each established connection to `service`.
     pub fn serve(self, address: SocketAddr, service: impl Service) -> Result<Server, BindError> {
-        let pin = self.settings.pin;
+        let pin = self.settings.pins();
         let (mut server, drivers) = self.serve_hosted(address, service)?;
         server.pool.spawn(drivers, pin).map_err(BindError::at(address))?;
         Ok(server)
@@ -88,7 +87,7 @@ impl ServerBuilder {
             return Err(ConfigError("forwarding to siblings needs a keyring and a gateway number".into()).into());
         }
         let failed = BindError::at(address);
-        let (lock, socket) = lock_and_bind(address, options).map_err(failed)?;
+        let socket = sys::bind(address, options).map_err(failed)?;
         let local_addr = sys::local_addr(&socket).map_err(failed)?;
         let (datapaths, steer) = sys::open_server(socket, self.settings.workers, options).map_err(failed)?;
         let datapaths = Vec::from_iter(datapaths.into_iter().map(&*self.settings.decorate));
@@ -101,26 +100,20 @@ impl ServerBuilder {
         setup.identity = self.gateway_id.map_or_else(|| unnumbered(local_addr), Identity::Numbered);
         setup.keyring = self.keyring.unwrap_or(setup.keyring);
         let (endpoint, partitions) = Endpoint::new(setup)?;
-        steer(&endpoint.steering()).map_err(failed)?;
+        steer(&endpoint.steering());
         if let Some(siblings) = self.siblings {
             endpoint.set_siblings(siblings);
         }
 
         let (hint_file, replays) = hints.map(|hints| (hints.file, hints.replays)).unzip();
         let (mut replays, mut stealing) = (replays.into_iter().flatten(), SendStealing::among(self.settings.workers));
-        let lock = Arc::new(lock);
         let drivers = partitions.into_iter().zip(datapaths).zip(&signals).map(|((partition, io), signals)| {
             let worker =
                 Worker::new(partition, sys::now()).with_replay(replays.next()).with_send_stealing(stealing.next());
-            let mut driver = Driver::new(worker, io, signals.clone());
-            driver.lock = Some(lock.clone());
-            driver
+            Driver::new(worker, io, signals.clone())
         });
         let drivers = drivers.collect();
-        Ok((
-            Server { pool: WorkerPool::new(endpoint, signals), local_addr, _hint_file: hint_file, _lock: lock },
-            drivers,
-        ))
+        Ok((Server { pool: WorkerPool::new(endpoint, signals), local_addr, _hint_file: hint_file }, drivers))
     }
 
     fn open_hints(&self, address: SocketAddr) -> Result<Option<Hints>, ConfigError> {
@@ -142,14 +135,6 @@ impl ServerBuilder {
     }
 }
 
-fn lock_and_bind(address: SocketAddr, options: sys::SocketOptions) -> io::Result<(AddressLock, Socket)> {
-    if address.port() != 0 {
-        return Ok((AddressLock::take(address)?, sys::bind(address, options)?));
-    }
-    let socket = sys::bind(address, options)?;
-    Ok((AddressLock::take(sys::local_addr(&socket)?)?, socket))
-}
-
 fn unnumbered(address: SocketAddr) -> Identity {
     Identity::Unnumbered([gethostname::gethostname().as_encoded_bytes(), format!(" {address}").as_bytes()].concat())
 }
@@ -157,11 +142,10 @@ fn unnumbered(address: SocketAddr) -> Identity {
 /// A running server. Dropping it ends every connection at once, as [`Server::shut_down`] does.
 #[must_use = "dropping a server shuts it down"]
 pub struct Server {
-    // Dropped in this order: the lock goes only once nothing can send.
+    // Dropped in this order: the hints go only once the peers have been told.
     pool: WorkerPool,
     local_addr: SocketAddr,
     _hint_file: Option<OwnFile>,
-    _lock: Arc<AddressLock>,
 }
 
 impl Server {

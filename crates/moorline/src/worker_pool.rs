@@ -3,7 +3,7 @@
 use crate::driver::{Driver, Signals};
 use crate::sync::lock;
 use moorline_core::Endpoint;
-use moorline_io::Cpus;
+use moorline_io::{Cpus, Io};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Release};
@@ -14,7 +14,7 @@ use std::thread::{self, JoinHandle};
 pub(crate) struct WorkerPool {
     endpoint: Endpoint,
     signals: Vec<Arc<Signals>>,
-    threads: Vec<JoinHandle<Box<dyn Send>>>,
+    threads: Vec<JoinHandle<Box<dyn Io>>>,
 }
 
 impl WorkerPool {
@@ -30,7 +30,7 @@ impl WorkerPool {
             self.threads.push(thread::Builder::new().name(format!("moorline-{index}")).spawn(move || {
                 cpu.inspect(Cpus::confine_this_thread);
                 driver.run();
-                Box::new(driver.into_sockets()) as _
+                driver.into_sockets()
             })?);
         }
         Ok(())

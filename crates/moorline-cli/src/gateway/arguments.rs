@@ -28,8 +28,11 @@ pub struct Arguments {
     /// Transport threads [default: one for each usable core]
     #[arg(long, value_name = "COUNT")]
     pub workers: Option<NonZeroUsize>,
-    /// Do not pin each worker to a core
+    /// Pin each worker to a core [default: only if there is a worker for every usable core, and no lower CPU quota]
     #[arg(long)]
+    pub pin: bool,
+    /// Never pin the workers
+    #[arg(long, conflicts_with = "pin")]
     pub no_pin: bool,
     /// Serve Prometheus text at /metrics on this TCP address
     #[arg(long, value_name = "ADDRESS")]

@@ -73,8 +73,8 @@ fn start(arguments: &Arguments, settings: Settings) -> Result<Server> {
         ticker: ticker::Ticker::spawn().context("cannot start the tick thread")?,
         long_messages: Arc::new(long_message::Budget::new(arguments.long_message_budget())),
     });
-    let mut builder =
-        Server::builder(settings.tls).config(config).pin(!arguments.no_pin).restart_hints(!arguments.no_restart_hints);
+    let mut builder = Server::builder(settings.tls).config(config).restart_hints(!arguments.no_restart_hints);
+    builder = if arguments.pin || arguments.no_pin { builder.pin(arguments.pin) } else { builder.pin_to_own_cpus() };
     if let Some(workers) = arguments.workers {
         builder = builder.workers(workers.get());
     }

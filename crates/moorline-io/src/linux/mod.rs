@@ -4,14 +4,16 @@
 
 mod batch;
 mod control;
+mod group;
 mod options;
 mod steering;
 
+pub(crate) use group::open_group;
 pub(crate) use options::configure;
 
-use crate::socket::{SocketOptions, local_addr, unbound};
+use crate::ReceiveBatch;
+use crate::socket::SocketOptions;
 use crate::udp::{Backend, Entry};
-use crate::{ReceiveBatch, Steer};
 use batch::Batch;
 use moorline_core::Transmit;
 use moorline_core::driver::SocketStats;
@@ -23,9 +25,6 @@ use std::sync::Arc;
 use std::task::{Wake, Waker};
 use std::time::Duration;
 use std::{io, iter};
-
-/// A child that another thread has just forked holds a closed socket until it calls `exec`.
-const RELEASE_WAIT: Duration = Duration::from_secs(1);
 
 struct EventWaker(OwnedFd);
 
@@ -44,34 +43,6 @@ pub(crate) struct Linux {
     reads_control: bool,
     waker: Arc<EventWaker>,
     batch: Batch,
-}
-
-/// Replaces `first`, which has proved that no other program has the port, with a reuseport group: each worker's
-/// established socket, then each one's handshake socket. The kernel numbers them in the order of binding.
-pub(crate) fn open_group(
-    first: Socket,
-    workers: usize,
-    options: SocketOptions,
-) -> io::Result<(Vec<(Socket, Socket)>, Steer)> {
-    let address = local_addr(&first)?;
-    drop(first);
-    let mut sockets = Vec::new();
-    let deadline = std::time::Instant::now() + RELEASE_WAIT;
-    while sockets.len() < 2 * workers {
-        let socket = unbound(address, options)?;
-        // socket(7) wants it on every member before it is bound.
-        socket.set_reuse_port(true)?;
-        match socket.bind(&address.into()) {
-            Ok(()) => sockets.push(socket),
-            Err(error) if error.kind() != io::ErrorKind::AddrInUse || std::time::Instant::now() > deadline => {
-                return Err(error);
-            }
-            Err(_) => std::thread::sleep(Duration::from_millis(1)),
-        }
-    }
-    let member = sockets[0].try_clone()?;
-    let handshake = sockets.split_off(workers);
-    Ok((sockets.into_iter().zip(handshake).collect(), Box::new(move |steering| steering::attach(&member, steering))))
 }
 
 impl Backend for Linux {
@@ -127,4 +98,25 @@ impl Backend for Linux {
     fn stats(socket: &Socket) -> SocketStats {
         options::stats(socket).unwrap_or_default()
     }
+}
+
+/// Makes `setsockopt` fail for this option, on the calling thread alone, as a sandbox would.
+#[cfg(test)]
+pub(crate) fn refuse_option(name: libc::c_int) {
+    use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W, seccomp_data, sock_filter};
+    let step = |code: u32, k, jf| sock_filter { code: code as u16, jt: 0, jf, k };
+    let third_argument =
+        std::mem::offset_of!(seccomp_data, args) + 16 + if cfg!(target_endian = "big") { 4 } else { 0 };
+    let mut code = [
+        step(BPF_LD | BPF_W | BPF_ABS, std::mem::offset_of!(seccomp_data, nr) as u32, 0),
+        step(BPF_JMP | BPF_JEQ, libc::SYS_setsockopt as u32, 3),
+        step(BPF_LD | BPF_W | BPF_ABS, third_argument as u32, 0),
+        step(BPF_JMP | BPF_JEQ, name as u32, 1),
+        step(BPF_RET, libc::SECCOMP_RET_ERRNO | libc::EPERM as u32, 0),
+        step(BPF_RET, libc::SECCOMP_RET_ALLOW, 0),
+    ];
+    let program = libc::sock_fprog { len: code.len() as u16, filter: code.as_mut_ptr() };
+    rustix::thread::set_no_new_privs(true).unwrap();
+    // SAFETY: the kernel only reads the program, which outlives the call.
+    assert_eq!(unsafe { libc::prctl(libc::PR_SET_SECCOMP, libc::SECCOMP_MODE_FILTER, &raw const program) }, 0);
 }

@@ -123,6 +123,28 @@ mod linux {
     }
 
     #[test]
+    fn a_worker_is_not_pinned_by_default_to_one_of_several_cpus_that_it_shares() {
+        let (sender, placements) = channel();
+        let service = move |_: &mut Turn<'_>| {
+            sender.send(Cpus::allowed()).unwrap();
+            Echo
+        };
+        let server = server().workers(1).pin_to_own_cpus().serve(ANY_PORT, service).unwrap();
+        Phone::connect(&client().bind(ANY_PORT).unwrap(), server.local_addr());
+        assert_eq!(placements.recv().unwrap(), Cpus::allowed());
+        assert!(Cpus::allowed().for_worker(0).are_filled_by(1));
+    }
+
+    #[test]
+    fn a_name_that_any_user_can_take_does_not_keep_a_server_from_starting() {
+        use std::os::{linux::net::SocketAddrExt, unix::net};
+        let address = server().serve(ANY_PORT, echo).unwrap().local_addr();
+        let name = net::SocketAddr::from_abstract_name(format!("moorline/{address}")).unwrap();
+        let _squatter = net::UnixDatagram::bind_addr(&name).unwrap();
+        eventually(|| server().serve(address, echo).is_ok());
+    }
+
+    #[test]
     fn pinned_workers_take_the_allowed_cpus_in_order() {
         let (sender, placements) = channel();
         let service = move |connection: &mut Turn<'_>| {

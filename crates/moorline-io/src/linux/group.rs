@@ -1,0 +1,115 @@
+//! A server's reuseport group. The port itself is the server's lock (Rule 4), so only those who could take the port can
+//! keep a server from starting, and the kernel releases it when the last socket closes.
+
+use super::steering;
+use crate::Steer;
+use crate::socket::{SocketOptions, local_addr, unbound};
+use moorline_core::keys::Steering;
+use socket2::Socket;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+use std::{fs, io};
+
+/// A child that another thread has just forked holds a closed socket until it calls `exec`.
+const RELEASE_WAIT: Duration = Duration::from_secs(1);
+
+/// One worker's established socket, and its handshake socket if the kernel steers.
+pub(crate) type Pair = (Socket, Option<Socket>);
+
+/// Replaces `first`, which has proved that no other program has the port, with a group: each worker's established
+/// socket, then each one's handshake socket. The kernel numbers them in the order of binding.
+pub(crate) fn open_group(first: Socket, workers: usize, options: SocketOptions) -> io::Result<(Vec<Pair>, Steer)> {
+    let address = local_addr(&first)?;
+    drop(first);
+    let mut sockets = bind_members(address, 2 * workers, options)?;
+    let (member, mut handshake) = (sockets[0].try_clone()?, sockets.split_off(workers));
+    // Steering is only a hint. Without it the kernel hashes addresses, which would fill the handshake sockets too.
+    let can_steer = steering::attach(&member, &Steering::new(0, workers)).inspect_err(warn_unsteered).is_ok();
+    if !can_steer {
+        handshake.clear();
+    }
+    let mut handshake = handshake.into_iter();
+    let steer = move |steering: &Steering| {
+        if can_steer && let Err(error) = steering::attach(&member, steering) {
+            warn_unsteered(&error);
+        }
+    };
+    Ok((sockets.into_iter().map(|established| (established, handshake.next())).collect(), Box::new(steer)))
+}
+
+fn warn_unsteered(error: &io::Error) {
+    tracing::warn!(%error, "the kernel refused the steering program, so workers pass packets to each other, which costs CPU");
+}
+
+/// Fails with `AddrInUse` if a server that started at the same moment has joined too. Whichever of the two looks later
+/// sees the other's sockets, so both never go on.
+fn bind_members(address: SocketAddr, count: usize, options: SocketOptions) -> io::Result<Vec<Socket>> {
+    let (mut sockets, deadline) = (Vec::new(), Instant::now() + RELEASE_WAIT);
+    while sockets.len() < count {
+        let socket = unbound(address, options)?;
+        // socket(7) wants it on every member before it is bound.
+        socket.set_reuse_port(true)?;
+        match socket.bind(&address.into()) {
+            Ok(()) => sockets.push(socket),
+            Err(error) if error.kind() != io::ErrorKind::AddrInUse || Instant::now() > deadline => return Err(error),
+            Err(_) => std::thread::sleep(Duration::from_millis(1)),
+        }
+    }
+    match has_strangers(&sockets, address) {
+        Ok(true) => return Err(io::ErrorKind::AddrInUse.into()),
+        Ok(false) => {}
+        Err(error) => tracing::warn!(%error, "cannot check in /proc that no other server started at the same moment"),
+    }
+    Ok(sockets)
+}
+
+/// Whether the kernel lists other sockets than ours at their address (proc_net(5)).
+fn has_strangers(sockets: &[Socket], address: SocketAddr) -> io::Result<bool> {
+    let inodes = sockets.iter().map(|socket| Ok(rustix::fs::fstat(socket)?.st_ino.to_string()));
+    let inodes = inodes.collect::<io::Result<Vec<_>>>()?;
+    let table = fs::read_to_string(format!("/proc/thread-self/net/udp{}", if address.is_ipv6() { "6" } else { "" }))?;
+    let rows = table.lines().filter_map(|row| {
+        let mut fields = row.split_whitespace();
+        Some((fields.nth(1)?, fields.nth(7).map(|inode| inodes.iter().any(|ours| ours == inode))?))
+    });
+    let ours = rows.clone().find_map(|(local, is_ours)| is_ours.then_some(local)).ok_or(io::ErrorKind::NotFound)?;
+    Ok(rows.into_iter().any(|row| row == (ours, false)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::linux::refuse_option;
+    use crate::tests::{OPTIONS, receive};
+    use moorline_core::driver::SocketId;
+    use std::net::UdpSocket;
+
+    /// Both have found the port free, and neither had yet bound its group.
+    #[test]
+    fn of_two_servers_that_start_at_the_same_moment_only_one_gets_the_port() {
+        for host in ["127.0.0.1:0", "[::]:0"] {
+            let first = crate::bind(host.parse().unwrap(), OPTIONS).unwrap();
+            let address = local_addr(&first).unwrap();
+            let winner = open_group(first, 2, OPTIONS).unwrap();
+            assert_eq!(bind_members(address, 2, OPTIONS).unwrap_err().kind(), io::ErrorKind::AddrInUse);
+            drop(winner);
+            bind_members(address, 2, OPTIONS).unwrap();
+        }
+    }
+
+    #[test]
+    fn where_the_kernel_refuses_to_steer_everything_arrives_on_the_established_socket() {
+        let test = || {
+            refuse_option(libc::SO_ATTACH_REUSEPORT_CBPF);
+            let first = crate::bind("127.0.0.1:0".parse().unwrap(), OPTIONS).unwrap();
+            let address = local_addr(&first).unwrap();
+            let (mut datapaths, steer) = crate::open_server(first, 1, OPTIONS).unwrap();
+            steer(&Steering::new(7, 1));
+            for first_byte in (0..=255).step_by(8) {
+                UdpSocket::bind("127.0.0.1:0").unwrap().send_to(&[first_byte; 30], address).unwrap();
+                assert_eq!(receive(&mut *datapaths[0], SocketId::ESTABLISHED, 1)[0].0, [first_byte; 30]);
+            }
+        };
+        std::thread::spawn(test).join().unwrap();
+    }
+}

@@ -1,0 +1,61 @@
+//! Hosts that bring their own threads or sockets.
+
+use super::faulty::Faults;
+use super::support::*;
+use crate::*;
+use std::io::ErrorKind;
+use std::net::UdpSocket;
+use std::thread;
+use std::time::Duration;
+
+#[test]
+fn one_thread_of_the_hosts_runs_a_server_and_a_client_a_frame_at_a_time() {
+    let (sender, threads) = std::sync::mpsc::channel();
+    let service = move |_: &mut Turn<'_>| {
+        sender.send(thread::current().id()).unwrap();
+        Echo
+    };
+    let (server, mut drivers) = server().workers(2).serve_hosted(ANY_PORT, service).unwrap();
+    let (client, more) = client().bind_hosted(ANY_PORT).unwrap();
+    drivers.extend(more);
+    let game = thread::spawn(move || {
+        let frame = |driver: &mut Driver| std::iter::repeat_with(|| driver.step()).find(|next| *next != Next::Again);
+        while !drivers.is_empty() {
+            drivers.retain_mut(|driver| frame(driver) != Some(Next::Stopped));
+            thread::sleep(Duration::from_millis(1));
+        }
+    });
+    let phone = Phone::connect(&client, server.local_addr());
+    phone.expect_echo(50_000);
+    assert_eq!(threads.recv().unwrap(), game.thread().id());
+    drop(server);
+    assert!(matches!(phone.ending(), ConnectionError::PeerClosed { .. } | ConnectionError::PeerFailed(_)));
+    drop(client);
+    game.join().unwrap();
+}
+
+#[test]
+fn a_client_runs_on_the_sockets_that_its_host_supplies_and_on_no_other() {
+    for portable in [false, true] {
+        let (server, faults) = (server().serve(ANY_PORT, echo).unwrap(), Faults::default());
+        let [first, second] = [(); 2].map(|()| UdpSocket::bind(ANY_PORT).unwrap());
+        let addresses = [&first, &second].map(|socket| socket.local_addr().unwrap());
+        let mut builder = client().portable_sockets(portable);
+        builder.settings.decorate = faults.decorator();
+        let client = builder.adopt(first).unwrap();
+        let phone = Phone::connect(&client, server.local_addr());
+        faults.change(|plan| plan.dead = Some(ErrorKind::NotConnected));
+        phone.ask(100);
+        eventually(|| client.socket_error().is_some());
+        assert_eq!(client.local_addr(), addresses[0]);
+        client.rebind_to(second).unwrap();
+        phone.expect_reply(100);
+        assert_eq!(client.local_addr(), addresses[1]);
+    }
+}
+
+#[test]
+fn a_supplied_socket_is_refused_for_several_workers() {
+    let error = client().workers(2).adopt(UdpSocket::bind(ANY_PORT).unwrap()).unwrap_err();
+    assert!(error.to_string().contains("only one worker"), "{error}");
+}
