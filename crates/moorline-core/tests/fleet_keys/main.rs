@@ -3,6 +3,7 @@
 mod envelopes;
 mod ids;
 mod keyring;
+mod released;
 mod tokens;
 
 use moorline_core::keys::*;
