@@ -17,6 +17,11 @@ pub enum Arguments {
         /// A keyring, or 64 hex digits
         file: PathBuf,
     },
+    /// Print the keys with which a QUIC-LB balancer reads gateways' numbers from connection IDs
+    QuicLb {
+        /// A keyring, or 64 hex digits
+        file: PathBuf,
+    },
     /// Take the next of the three steps that replace the secret
     Roll {
         /// The keyring, which is rewritten
@@ -94,6 +99,19 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             let keyring = files::read_keyring(&file)?;
             list(&keyring);
             println!("The next roll is {}.", Step::next_for(&keyring).describe());
+        }
+        Arguments::QuicLb { file } => {
+            let keyring = files::read_keyring(&file)?;
+            println!("config  server-id-length  nonce-length  key");
+            for secret in keyring.secrets() {
+                println!(
+                    "{:<6}  {:<16}  {:<12}  {:032x}",
+                    secret.config_id,
+                    2,
+                    14,
+                    u128::from_be_bytes(secret.quic_lb_key())
+                );
+            }
         }
         Arguments::Roll { file, step } => {
             let keyring = files::read_keyring(&file)?;

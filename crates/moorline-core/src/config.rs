@@ -124,7 +124,8 @@ pub struct EndpointConfig {
     pub memory_budget: u64,
     /// How long a reset-key epoch lasts. 1 hour.
     pub rotate_reset_key_every: Duration,
-    /// A connection still on a retired secret's IDs after this long is closed. 2 minutes.
+    /// When a secret is retired, every connection is sent new IDs. This long after the last, those that still use
+    /// the old ones are closed, and the secret is forgotten. 2 minutes.
     pub retired_secret_grace: Duration,
     /// How long the auditor takes to visit every connection. 10 s.
     pub audit_period: Duration,

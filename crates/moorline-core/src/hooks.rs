@@ -5,7 +5,7 @@ use crate::{ConnectionError, Instant, Route, Side, Stats};
 
 /// Threads for TLS sessions whose certificate hooks may be slow.
 pub trait TlsPool: Send + Sync {
-    /// Runs the job soon. Returns false if too many wait, and that handshake is refused.
+    /// Runs the job soon. Returns false if it cannot, and one handshake is refused. The endpoint bounds how many wait.
     fn run(&self, job: Box<dyn FnOnce() + Send>) -> bool;
 }
 

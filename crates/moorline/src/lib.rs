@@ -38,7 +38,7 @@ pub use driver::Driver;
 pub use handles::*;
 pub use link::{Link, Way};
 pub use moorline_core::driver::{Interest, Next, SocketId};
-pub use moorline_core::keys::{Keyring, Secret, Stage};
+pub use moorline_core::keys::{ExportError, Exporter, Keyring, Secret, Stage};
 pub use moorline_core::tls::{ClientTls, ClientTlsBuilder, PeerInfo, ServerTls, ServerTlsBuilder};
 pub use moorline_core::{
     Admission, BlockReason, Blocked, Charge, Code, ConfigError, ConnectionError, ConnectionRef, DatagramError, Dial,
@@ -56,7 +56,7 @@ pub use trust::platform_trust;
 
 /// Reading certificates and keys.
 pub mod tls {
-    pub use moorline_core::tls::{certificates_from_pem, private_key_from_pem};
+    pub use moorline_core::tls::{certificates_from_pem, crypto_provider, private_key_from_pem};
 }
 
 /// Keeps the guide's programs compiling.

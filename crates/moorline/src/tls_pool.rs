@@ -11,7 +11,6 @@ use std::time::Duration;
 
 /// Hooks mostly wait, for a database or a key server, so there can be more threads than cores.
 const THREADS_MAX: usize = 32;
-const WAITING_MAX: usize = 1024;
 const IDLE_LIFETIME: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -29,7 +28,7 @@ struct Shared {
     cpus: Cpus,
 }
 
-/// A bounded pool that has threads only while it has work.
+/// A bounded pool that has threads only while it has work. The endpoint orders and bounds the jobs.
 pub(crate) struct ThreadPool(Arc<Shared>);
 
 impl ThreadPool {
@@ -46,7 +45,7 @@ impl TlsPool for ThreadPool {
             let spawned = thread::Builder::new().name("moorline-tls".into()).spawn(move || shared.work());
             state.threads += usize::from(spawned.is_ok());
         }
-        if state.threads == 0 || state.jobs.len() >= WAITING_MAX {
+        if state.threads == 0 {
             return false;
         }
         state.jobs.push_back(job);
@@ -93,7 +92,7 @@ mod tests {
     use std::sync::{RwLock, mpsc};
 
     #[test]
-    fn a_full_pool_refuses_work_and_still_runs_all_that_it_took() {
+    fn a_pool_has_a_bounded_number_of_threads_and_runs_all_that_it_took() {
         let (pool, gate, (done, results)) = (ThreadPool::new(), Arc::new(RwLock::new(())), mpsc::channel());
         assert_eq!(pool.0.state().threads, 0);
         let closed_gate = gate.write().unwrap();
@@ -101,8 +100,8 @@ mod tests {
             let (gate, done) = (gate.clone(), done.clone());
             pool.run(Box::new(move || done.send(gate.read().is_ok()).unwrap()))
         };
-        let taken = (0..2 * WAITING_MAX).filter(offer).count();
-        assert!((WAITING_MAX..=WAITING_MAX + THREADS_MAX).contains(&taken));
+        let taken = (0..2000).filter(offer).count();
+        assert_eq!(taken, 2000);
         assert_eq!(pool.0.state().threads, THREADS_MAX);
         drop((closed_gate, done));
         assert_eq!(results.iter().count(), taken);

@@ -9,7 +9,7 @@ use std::sync::Arc;
 /// On Linux, `SSL_CERT_FILE` and `SSL_CERT_DIR` replace the system's bundle. Android needs the set-up
 /// that the `rustls-platform-verifier` crate describes. Loading is slow, so do it once.
 pub fn platform_trust() -> Result<ClientTlsBuilder, ConfigError> {
-    let verifier = Verifier::new(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
+    let verifier = Verifier::new(Arc::new(crate::tls::crypto_provider()))
         .map_err(|error| ConfigError(format!("cannot load the platform's trust store: {error}").into()))?;
     Ok(ClientTls::with_verifier(Arc::new(verifier)))
 }

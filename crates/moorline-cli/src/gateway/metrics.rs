@@ -17,14 +17,15 @@ type Info<const LABELS: usize> = Family<[(&'static str, String); LABELS], Gauge>
 /// What the gateway adds to the endpoint's metrics: which settings are in use.
 pub struct Report {
     registry: Registry,
-    secrets: Info<3>,
+    /// A secret that the gateway made for itself is not listed.
+    has_keyring: bool,
     reloads: Counter,
     reloads_refused: Counter,
 }
 
 impl Report {
     pub fn new(id: Option<u16>, settings: &Settings) -> Self {
-        let (gateway, secrets) = (Info::default(), Info::default());
+        let gateway = Info::default();
         let (reloads, reloads_refused) = (Counter::default(), Counter::default());
         let id = id.map(|id| id.to_string()).unwrap_or_default();
         gateway.get_or_create(&[("id", id), ("version", env!("CARGO_PKG_VERSION").into())]).set(1);
@@ -32,14 +33,10 @@ impl Report {
         registry.register("gateway_info", "The gateway's number and version", gateway);
         registry.register("reloads", "Reloads that took effect", reloads.clone());
         registry.register("reloads_refused", "Reloads refused because of a bad file", reloads_refused.clone());
-        registry.register("secret_info", "The secrets of the keyring in use", secrets.clone());
-        let report = Self { registry, secrets, reloads, reloads_refused };
-        report.list_secrets(settings);
-        report
+        Self { registry, has_keyring: settings.keyring.is_some(), reloads, reloads_refused }
     }
 
-    pub fn on_reloaded(&self, settings: &Settings) {
-        self.list_secrets(settings);
+    pub fn on_reloaded(&self) {
         self.reloads.inc();
     }
 
@@ -47,21 +44,27 @@ impl Report {
         self.reloads_refused.inc();
     }
 
-    fn list_secrets(&self, settings: &Settings) {
-        self.secrets.clear();
-        for secret in settings.keyring.iter().flat_map(|keyring| keyring.secrets()) {
+    /// The endpoint is asked, since it keeps a secret that left the file until its grace is over, and no longer.
+    fn secrets(&self, endpoint: &Endpoint) -> Registry {
+        let secrets = Info::default();
+        for secret in endpoint.keyring().secrets().iter().filter(|_| self.has_keyring) {
             let labels = [
                 ("config_id", secret.config_id.to_string()),
                 ("stage", files::stage_name(secret.stage).into()),
                 ("fingerprint", files::fingerprint(secret)),
             ];
-            self.secrets.get_or_create(&labels).set(1);
+            secrets.get_or_create(&labels).set(1);
         }
+        let mut registry = Registry::with_prefix("moorline");
+        registry.register("secret_info", "The secrets in force", secrets);
+        registry
     }
 
     fn page(&self, endpoint: &Endpoint) -> String {
         let mut page = moorline::prometheus(endpoint);
-        prometheus_text::encode(&mut page, &self.registry).expect("a string takes any text");
+        for registry in [&self.registry, &self.secrets(endpoint)] {
+            prometheus_text::encode(&mut page, registry).expect("a string takes any text");
+        }
         page
     }
 }

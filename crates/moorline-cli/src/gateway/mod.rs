@@ -98,9 +98,9 @@ fn start(arguments: &Arguments, settings: Settings) -> Result<Server> {
 }
 
 fn reload(arguments: &Arguments, endpoint: &Endpoint, report: &metrics::Report) {
-    match Settings::read(arguments).and_then(|settings| settings.apply(endpoint).map(|()| settings)) {
-        Ok(settings) => {
-            report.on_reloaded(&settings);
+    match Settings::read(arguments).and_then(|settings| settings.apply(endpoint)) {
+        Ok(()) => {
+            report.on_reloaded();
             tracing::info!("reloaded");
         }
         Err(error) => {

@@ -48,3 +48,13 @@ fn secrets_are_private_and_never_overwritten() {
         assert_eq!(site.path(file).metadata().unwrap().permissions().mode() & 0o777, 0o600);
     }
 }
+
+#[test]
+fn a_balancer_is_given_each_secrets_quic_lb_key() {
+    let site = Site::new();
+    site.write("plain", "01".repeat(32));
+    let listing = site.succeed("keys quic-lb plain");
+    // HMAC-SHA256 of "moorline v1 connection id" and three zero bytes, cut to 16 bytes.
+    let row = ["0", "2", "14", "7b6fe4a6879fdd1021c776bec00958d7"];
+    assert_eq!(listing.lines().nth(1).unwrap().split_whitespace().collect::<Vec<_>>(), row);
+}

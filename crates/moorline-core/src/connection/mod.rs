@@ -25,7 +25,7 @@ mod transmit;
 mod turn;
 
 pub(crate) use context::Context;
-pub(crate) use handshake::Parcel;
+pub(crate) use handshake::{Parcel, TlsJob};
 pub(crate) use next::Next;
 pub(crate) use open::IncomingConnection;
 pub(crate) use operation::Operation;
@@ -230,6 +230,11 @@ impl Connection {
     /// The secret under which the ID that the peer uses was minted.
     pub fn config_in_use(&self) -> u8 {
         self.id_in_use.config_id
+    }
+
+    /// Asks the peer to replace all our IDs.
+    pub fn reissue_ids(&mut self) {
+        self.local_ids.replace_all();
     }
 
     pub fn move_to(&mut self, cx: &Context, partition: usize) {

@@ -92,7 +92,6 @@ impl Connection {
         };
         let mut handshake = Handshake::new(cx.now, &connection.config, first.id, original_id, keys);
         (handshake.peer_id, handshake.retry_id) = (Some(source), parameters.retry_source_connection_id);
-        handshake.has_slow_hooks = tls.has_slow_hooks();
         cx.handshakes.insert((route.remote, destination), key);
         connection.epilogue = Some(Epilogue::new(""));
         connection.begin(cx, handshake, || Session::server(tls, parameters.encode()));
@@ -111,7 +110,7 @@ impl Connection {
         let keys = LevelKeys::initial(Side::Client, &original_id);
         let mut handshake = Handshake::new(cx.now, &connection.config, local_id, original_id, keys);
         handshake.token = cx.endpoint.take_address_token(&dial.server_name).unwrap_or_default();
-        (handshake.has_slow_hooks, handshake.resumes) = (dial.tls.has_slow_hooks(), dial.tls.resumes());
+        handshake.resumes = dial.tls.resumes();
         (connection.handler, connection.epilogue) = (Some(handler), Some(Epilogue::new(&dial.server_name)));
         connection.begin(cx, handshake, || Session::client(&dial.tls, &dial.server_name, parameters.encode()));
         connection

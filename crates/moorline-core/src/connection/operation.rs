@@ -7,7 +7,7 @@ use super::{Connection, Context};
 use crate::endpoint::{Cost, Queued};
 use crate::keys::IdContents;
 use crate::wire::ResetToken;
-use crate::{ConnectionError, Incoming, Metric, Route, SendError, StreamId, Turn};
+use crate::{ConnectionError, Incoming, Metric, Route, SendError, StreamId, TransportError, Turn};
 use bytes::Bytes;
 use std::any::Any;
 
@@ -35,7 +35,7 @@ pub(crate) enum Operation {
     Packet(Box<(Parcel, Option<IdContents>)>),
     /// The tail of a datagram that may be a stateless reset.
     Reset(Box<(ResetToken, Route)>),
-    Tls(Box<TlsStep>),
+    Tls(Box<Result<TlsStep, TransportError>>),
 }
 
 impl Queued for Operation {
@@ -70,10 +70,7 @@ impl Connection {
             Operation::Datagram(data) => _ = self.queue_datagram(data),
             Operation::Run(job) => _ = self.guarded(cx, |connection, cx| job(&mut Turn::new(connection, cx))),
             Operation::Message(message) => _ = self.call(cx, |handler, turn| handler.on_message(turn, message)),
-            Operation::Tls(step) => match self.on_tls_step(cx, *step) {
-                Ok(()) => self.continue_handshake(cx),
-                Err(error) => self.fail(cx, error),
-            },
+            Operation::Tls(result) => self.on_pool_result(cx, *result),
         }
     }
 

@@ -2,6 +2,7 @@
 
 use super::streams::Source;
 use super::{Connection, Context};
+use crate::keys::{Exporter, OneRttKeys};
 use crate::tls::PeerInfo;
 use crate::wire::VARINT_MAX;
 use crate::{
@@ -276,6 +277,11 @@ impl<'a> Turn<'a> {
     /// What the handshake established, once it has.
     pub fn peer(&self) -> Option<&PeerInfo> {
         self.connection.peer.as_deref()
+    }
+
+    /// Derives keying material that only the two ends share (RFC 8446 7.5). None until the connection is established.
+    pub fn exporter(&self) -> Option<Exporter> {
+        self.connection.keys.as_ref().filter(|_| self.connection.established).map(OneRttKeys::exporter)
     }
 
     /// The connection's figures.

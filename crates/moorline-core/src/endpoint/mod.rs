@@ -7,12 +7,15 @@ mod dial;
 mod directory;
 mod handle;
 mod reset_tokens;
+mod retirement;
+mod tls_queue;
 mod usage;
 
 pub use charge::Charge;
 pub use dial::Dial;
 pub(crate) use directory::{Cost, Delivery, Key, Queued, Refusal};
 pub use handle::ConnectionRef;
+pub(crate) use retirement::Retirement;
 pub(crate) use usage::Usage;
 
 use crate::config::require;
@@ -35,6 +38,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::task::Waker;
 use std::time::Duration;
+use tls_queue::TlsQueue;
 
 const PARTITIONS_MAX: usize = 1024;
 
@@ -99,6 +103,7 @@ pub(crate) enum Mail {
 #[derive(Clone)]
 pub(crate) struct Settings {
     pub keys: Arc<FleetKeys>,
+    pub retirements: Vec<Arc<Retirement>>,
     pub tls: Option<ServerTls>,
     pub siblings: Arc<HashMap<u16, SocketAddr>>,
 }
@@ -120,7 +125,7 @@ struct Shared {
     stopped: AtomicBool,
     reset_tokens: ResetTokens,
     dialling: Mutex<Dialling>,
-    tls_pool: Option<Arc<dyn TlsPool>>,
+    tls_queue: Option<Arc<TlsQueue>>,
     hints: Option<Arc<dyn RestartHints>>,
     taps: Option<Arc<dyn TapFactory>>,
 }
@@ -152,6 +157,7 @@ impl Endpoint {
             settings: Mutex::new(Settings {
                 keys: Arc::new(FleetKeys::new(&setup.keyring, &setup.identity)),
                 tls: tls.map(|tls| tls.with_ticket_keys(&setup.keyring)),
+                retirements: Vec::new(),
                 siblings: Arc::default(),
             }),
             charged: Arc::default(),
@@ -161,10 +167,11 @@ impl Endpoint {
             stopped: AtomicBool::new(false),
             reset_tokens: ResetTokens::new(),
             dialling: Mutex::new(Dialling::new(StdRng::from_rng(&mut rng))),
-            tls_pool: setup.tls_pool,
+            tls_queue: setup.tls_pool.map(TlsQueue::new),
             hints: setup.hints,
             taps: setup.taps,
         }));
+        lock(&endpoint.0.settings).update_retirements(setup.partitions);
         let first_epoch = rng.random();
         let partition = |index: usize| {
             let metrics = endpoint.0.metrics[index].clone();
@@ -208,13 +215,20 @@ impl Endpoint {
         self.tell_all(|| Mail::NetworkChanged);
     }
 
-    /// Replaces the fleet's secrets. Live connections go over to the minting one within an audit period.
+    /// Replaces the fleet's secrets. Live connections go over to the minting one within 10 s. One that is retired, or
+    /// left out, is forgotten once its grace is over.
     pub fn set_keyring(&self, keyring: &Keyring) -> Result<(), ConfigError> {
         self.reconfigure(|settings| {
             settings.keys = Arc::new(settings.keys.reloaded(keyring)?);
+            settings.update_retirements(self.partitions());
             settings.tls = settings.tls.as_ref().map(|tls| tls.with_ticket_keys(keyring));
             Ok(())
         })
+    }
+
+    /// The secrets in force: those of the last keyring and those that it left out, less any whose grace is over.
+    pub fn keyring(&self) -> Keyring {
+        lock(&self.0.settings).keys.keyring().clone()
     }
 
     /// Replaces a server's certificates and TLS settings, for handshakes that have yet to begin.
@@ -312,10 +326,6 @@ impl Endpoint {
 
     pub(crate) fn reset_tokens(&self) -> &ResetTokens {
         &self.0.reset_tokens
-    }
-
-    pub(crate) fn tls_pool(&self) -> Option<&dyn TlsPool> {
-        self.0.tls_pool.as_deref()
     }
 
     pub(crate) fn hints(&self) -> Option<&dyn RestartHints> {

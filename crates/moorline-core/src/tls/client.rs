@@ -2,7 +2,6 @@
 
 use super::identity::{Credentials, certificates_from_pem, root_store};
 use super::provider::{CIPHER_SUITES, provider};
-use super::secrets::Collector;
 use super::{Protocols, unusable};
 use crate::ConfigError;
 use rustls::client::Resumption;
@@ -154,7 +153,7 @@ impl ClientTlsBuilder {
             None => builder.with_no_client_auth(),
         };
         config.alpn_protocols = self.protocols.for_rustls()?;
-        config.key_log = Arc::new(Collector(self.key_log));
+        config.key_log = self.key_log.unwrap_or(config.key_log);
         if !self.resumption {
             config.resumption = Resumption::disabled();
         }

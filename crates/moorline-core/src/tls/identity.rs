@@ -50,10 +50,14 @@ pub(super) fn root_store(roots: Vec<CertificateDer<'static>>) -> Result<Arc<Root
 /// # Errors
 /// If there is none, or one is damaged.
 pub fn certificates_from_pem(text: &[u8]) -> Result<Vec<CertificateDer<'static>>, ConfigError> {
-    let text = without_byte_order_marks(text);
+    const WHAT: &str = "cannot read the certificate";
+    let text = normalized(text);
     let chain = CertificateDer::pem_slice_iter(&text).collect::<Result<Vec<_>, _>>();
     let chain = chain.and_then(|chain| if chain.is_empty() { Err(pem::Error::NoItemsFound) } else { Ok(chain) });
-    chain.map_err(|error| unusable("cannot read the certificate", explain(&text, &error)))
+    let chain = chain.map_err(|error| unusable(WHAT, explain(&text, &error)))?;
+    // The parser takes a section whose first line is damaged for a comment.
+    let ends = text.split(|byte| *byte == b'\n').filter(|line| line.starts_with(b"-----END CERTIFICATE-----"));
+    if ends.count() > chain.len() { Err(unusable(WHAT, "a PEM section has no BEGIN line")) } else { Ok(chain) }
 }
 
 /// The first private key in the text, in PKCS#8, SEC1 or PKCS#1 form.
@@ -61,7 +65,7 @@ pub fn certificates_from_pem(text: &[u8]) -> Result<Vec<CertificateDer<'static>>
 /// # Errors
 /// If there is none, or it is damaged or encrypted.
 pub fn private_key_from_pem(text: &[u8]) -> Result<PrivateKeyDer<'static>, ConfigError> {
-    let text = without_byte_order_marks(text);
+    let text = normalized(text);
     if text.windows(b" ENCRYPTED ".len()).any(|word| word == b" ENCRYPTED " || word == b"4,ENCRYPTED") {
         return Err(unusable("cannot read the private key", "it is encrypted; decrypt it with `openssl pkey`"));
     }
@@ -69,11 +73,23 @@ pub fn private_key_from_pem(text: &[u8]) -> Result<PrivateKeyDer<'static>, Confi
         .map_err(|error| unusable("cannot read the private key", explain(&text, &error)))
 }
 
-/// A chain that was joined from several files may have a mark before each certificate, and the
-/// parser would skip those certificates in silence.
-fn without_byte_order_marks(text: &[u8]) -> zeroize::Zeroizing<Vec<u8>> {
-    let lines = text.split_inclusive(|byte| *byte == b'\n');
-    lines.map(|line| line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line)).collect::<Vec<_>>().concat().into()
+/// Puts each BEGIN at the start of a line, since the parser skips any other section in silence. Files that were
+/// joined or pasted have them after a byte order mark, an indent, or the END of a file with no last newline.
+fn normalized(text: &[u8]) -> zeroize::Zeroizing<Vec<u8>> {
+    const BEGIN: &[u8] = b"-----BEGIN ";
+    // With room for every added newline, so that no copy of a key is left behind.
+    let mut lines = zeroize::Zeroizing::new(Vec::with_capacity(2 * text.len()));
+    for line in text.split_inclusive(|byte| *byte == b'\n') {
+        let mut line = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line).trim_ascii_start();
+        if line.starts_with(b"-----END ")
+            && let Some(begin) = line.windows(BEGIN.len()).position(|word| word == BEGIN)
+        {
+            lines.extend(line[..begin].iter().chain(b"\n"));
+            line = &line[begin..];
+        }
+        lines.extend(line);
+    }
+    lines
 }
 
 /// Never quotes the text, which may be a key.

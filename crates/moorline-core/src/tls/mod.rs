@@ -1,18 +1,17 @@
 //! TLS 1.3 for QUIC (RFC 9001 4), by rustls: each side's settings, and one handshake's [`Session`].
 
+mod chain;
 mod client;
 mod identity;
-mod no_keys;
 mod provider;
-mod schedule;
 mod secrets;
 mod server;
 mod session;
 mod tickets;
-mod transcript;
 
 pub use client::{ClientTls, ClientTlsBuilder};
 pub use identity::{certificates_from_pem, private_key_from_pem};
+pub use provider::crypto_provider;
 pub use server::{ServerTls, ServerTlsBuilder};
 pub use session::{Output, PeerInfo, Session};
 

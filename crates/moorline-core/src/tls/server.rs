@@ -1,14 +1,14 @@
 //! A server's TLS settings.
 
+use super::chain;
 use super::identity::{Credentials, certificates_from_pem, private_key_from_pem, root_store};
 use super::provider::{CIPHER_SUITES, provider};
-use super::secrets::Collector;
 use super::tickets::Tickets;
 use super::{Protocols, unusable};
 use crate::ConfigError;
 use crate::keys::Keyring;
 use rustls::crypto::CryptoProvider;
-use rustls::pki_types::{CertificateDer, DnsName, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, DnsName, PrivateKeyDer, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ClientHello, NoServerSessionStorage, ResolvesServerCert, WebPkiClientVerifier};
 use rustls::sign::CertifiedKey;
@@ -24,7 +24,11 @@ pub struct ServerTls {
     pub(super) protocols: Protocols,
     /// What tickets are bound to. None if there is no resumption.
     ticket_policy: Option<Arc<[u8]>>,
-    has_slow_hooks: bool,
+    /// None if clients are not asked for certificates.
+    pub(super) client_verifier: Option<Arc<dyn ClientCertVerifier>>,
+    pub(super) has_slow_verifier: bool,
+    has_resolver: bool,
+    expiry: Option<UnixTime>,
 }
 
 impl ServerTls {
@@ -39,6 +43,7 @@ impl ServerTls {
             resumption: None,
             key_log: None,
             cipher_suites: None,
+            checks_dates: true,
         }
     }
 
@@ -52,7 +57,12 @@ impl ServerTls {
 
     /// Whether handshakes call the application's resolver or verifier, and so run on the TLS pool.
     pub fn has_slow_hooks(&self) -> bool {
-        self.has_slow_hooks
+        self.has_resolver || self.has_slow_verifier
+    }
+
+    /// When the first of its certificates, or of their issuers, expires. None if a resolver chooses them.
+    pub fn expiry(&self) -> Option<UnixTime> {
+        self.expiry
     }
 
     /// The same settings, with session tickets that are good for a day on every server that has this
@@ -73,6 +83,9 @@ impl fmt::Debug for ServerTls {
     }
 }
 
+/// What tickets are bound to on a server that admits every client.
+pub(super) const OPEN_POLICY: &[u8] = b"anyone";
+
 enum ClientCheck {
     None,
     Roots(Vec<CertificateDer<'static>>),
@@ -83,7 +96,7 @@ impl ClientCheck {
     /// The verifier, and bytes that differ between servers that admit different clients.
     fn load(self, provider: &Arc<CryptoProvider>) -> Result<(Arc<dyn ClientCertVerifier>, Vec<u8>), ConfigError> {
         match self {
-            Self::None => Ok((WebPkiClientVerifier::no_client_auth(), b"anyone".to_vec())),
+            Self::None => Ok((WebPkiClientVerifier::no_client_auth(), OPEN_POLICY.to_vec())),
             Self::Roots(roots) => {
                 let policy = b"roots".iter().chain(roots.iter().flat_map(|root| root.iter())).copied().collect();
                 let verifier = WebPkiClientVerifier::builder_with_provider(root_store(roots)?, provider.clone());
@@ -91,7 +104,10 @@ impl ClientCheck {
             }
             Self::Custom(verifier) => {
                 let mut policy = [b"custom", &[u8::from(verifier.client_auth_mandatory())][..]].concat();
-                verifier.root_hint_subjects().iter().for_each(|name| policy.extend(name.as_ref()));
+                // One that asks for no certificate need not have hints, and rustls's own panics.
+                if verifier.offer_client_auth() {
+                    verifier.root_hint_subjects().iter().for_each(|name| policy.extend(name.as_ref()));
+                }
                 Ok((verifier, policy))
             }
         }
@@ -109,6 +125,7 @@ pub struct ServerTlsBuilder {
     resumption: Option<bool>,
     key_log: Option<Arc<dyn KeyLog>>,
     cipher_suites: Option<Vec<CipherSuite>>,
+    checks_dates: bool,
 }
 
 impl ServerTlsBuilder {
@@ -147,8 +164,8 @@ impl ServerTlsBuilder {
 
     /// Whether each client gets a ticket with which to resume. There is never 0-RTT data.
     ///
-    /// It is on by default unless clients present certificates. A resumed session is not verified
-    /// again and earns a new ticket, so it can outlive its certificate's expiry or revocation.
+    /// It is on by default unless clients present certificates. A resumed client's certificate is verified
+    /// again. If it no longer passes, that handshake fails, and the client's next is a full one.
     pub fn resumption(self, enabled: bool) -> Self {
         Self { resumption: Some(enabled), ..self }
     }
@@ -164,20 +181,29 @@ impl ServerTlsBuilder {
         Self { cipher_suites: Some(suites.to_vec()), ..self }
     }
 
+    /// Serves certificates that have expired or are not valid yet, for clients that pin them and for tests.
+    pub fn allow_invalid_dates(self) -> Self {
+        Self { checks_dates: false, ..self }
+    }
+
     /// Checks the settings and loads the keys.
     ///
     /// # Errors
-    /// If a key does not match its certificate, or a setting is unusable.
+    /// If a key does not match its certificate, a chain is damaged or outside its dates, or a setting is unusable.
     pub fn build(self) -> Result<ServerTls, ConfigError> {
         let suites = self.cipher_suites.as_deref().unwrap_or(&CIPHER_SUITES);
         let provider = Arc::new(provider(suites, true)?);
         if !suites.contains(&CipherSuite::TLS13_AES_128_GCM_SHA256) {
             return Err(ConfigError("a server's cipher suites must include TLS13_AES_128_GCM_SHA256".into()));
         }
-        let has_slow_hooks = self.resolver.is_some() || matches!(self.clients, ClientCheck::Custom(_));
-        let certificates = Certificates::load(self.default, self.named, &provider)?;
+        let (has_resolver, has_slow_verifier) =
+            (self.resolver.is_some(), matches!(self.clients, ClientCheck::Custom(_)));
+        let now = (self.checks_dates && !has_resolver).then(UnixTime::now);
+        let certificates = Certificates::load(self.default, self.named, &provider, now)?;
+        let expiry = (!has_resolver).then_some(certificates.expiry);
         let (verifier, policy) = self.clients.load(&provider)?;
-        let ticket_policy = self.resumption.unwrap_or(!verifier.offer_client_auth()).then(|| policy.into());
+        let client_verifier = verifier.offer_client_auth().then(|| verifier.clone());
+        let ticket_policy = self.resumption.unwrap_or(client_verifier.is_none()).then(|| policy.into());
         let mut config = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])
             .map_err(|cause| unusable("cannot set up TLS", cause))?
@@ -185,10 +211,18 @@ impl ServerTlsBuilder {
             .with_cert_resolver(self.resolver.unwrap_or_else(|| Arc::new(certificates)));
         config.ignore_client_order = self.cipher_suites.is_some();
         config.alpn_protocols = self.protocols.for_rustls()?;
-        config.key_log = Arc::new(Collector(self.key_log));
+        config.key_log = self.key_log.unwrap_or(config.key_log);
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
-        let tls = ServerTls { config: Arc::new(config), protocols: self.protocols, ticket_policy, has_slow_hooks };
+        let tls = ServerTls {
+            config: Arc::new(config),
+            protocols: self.protocols,
+            ticket_policy,
+            client_verifier,
+            has_slow_verifier,
+            has_resolver,
+            expiry,
+        };
         Ok(tls.with_ticket_keys(&Keyring::random()))
     }
 }
@@ -204,6 +238,7 @@ struct Certificates {
     default: Arc<CertifiedKey>,
     /// By lower-case name. A wildcard's starts at its dot.
     named: HashMap<String, Arc<CertifiedKey>>,
+    expiry: UnixTime,
 }
 
 impl Certificates {
@@ -211,15 +246,19 @@ impl Certificates {
         default: Credentials,
         named: Vec<(String, Credentials)>,
         provider: &CryptoProvider,
+        now: Option<UnixTime>,
     ) -> Result<Self, ConfigError> {
+        let default = default.load(provider)?;
+        let mut expiry = chain::check(&default.cert, now)?;
         let load_named = |(name, credentials): (String, Credentials)| {
             let what = format!("the certificate for {name:?}");
             DnsName::try_from(name.strip_prefix("*.").unwrap_or(&name)).map_err(|cause| unusable(&what, cause))?;
             let loaded = credentials.load(provider).map_err(|cause| unusable(&what, cause))?;
+            expiry = expiry.min(chain::check(&loaded.cert, now).map_err(|cause| unusable(&what, cause))?);
             Ok((name.trim_start_matches('*').trim_end_matches('.').to_ascii_lowercase(), loaded))
         };
         let named = named.into_iter().map(load_named).collect::<Result<_, ConfigError>>()?;
-        Ok(Self { default: default.load(provider)?, named })
+        Ok(Self { default, named, expiry })
     }
 }
 

@@ -1,14 +1,15 @@
 //! One handshake: CRYPTO bytes go in, and CRYPTO bytes, keys and facts about the peer come out.
 
 use super::provider::packet_suite;
-use super::secrets::Logged;
+use super::secrets::Collector;
 use super::{ClientTls, Protocols, ServerTls};
 use crate::keys::{LevelKeys, OneRttKeys, Suite};
 use crate::wire::Level;
 use crate::{Code, Side, TransportError};
-use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::quic::{ClientConnection, Connection, KeyChange, ServerConnection, Space, Version};
-use rustls::{AlertDescription, Error, HandshakeKind, PeerMisbehaved};
+use rustls::server::danger::ClientCertVerifier;
+use rustls::{AlertDescription, ClientConfig, Error, HandshakeKind, PeerMisbehaved, ServerConfig};
 use std::sync::Arc;
 
 /// What the handshake established about the peer.
@@ -43,7 +44,11 @@ pub struct Session {
     tls: Connection,
     protocols: Protocols,
     dialled_name: Option<Arc<str>>,
-    secrets: Logged,
+    secrets: Arc<Collector>,
+    /// A server's, if it asks for certificates.
+    client_verifier: Option<Arc<dyn ClientCertVerifier>>,
+    /// Whether a message of the Initial level may call a slow hook, and one of the Handshake level.
+    slow_hooks: [bool; 2],
     message: MessageBounds,
     reading: Level,
     writing: Level,
@@ -57,8 +62,11 @@ impl Session {
     pub fn client(tls: &ClientTls, server_name: &str, parameters: Vec<u8>) -> Result<Self, TransportError> {
         let name = ServerName::try_from(server_name)
             .map_err(|_| Code::INTERNAL_ERROR.because(format!("{server_name} is not a DNS name or an IP address")))?;
-        let connection = ClientConnection::new(tls.config.clone(), Version::V1, name.to_owned(), parameters);
-        Ok(Self::new(connection.map_err(internal)?.into(), &tls.protocols, Some(server_name.into())))
+        let mut config = ClientConfig::clone(&tls.config);
+        let secrets = Collector::install(&mut config.key_log);
+        let connection = ClientConnection::new(config.into(), Version::V1, name.to_owned(), parameters);
+        let session = Self::new(connection.map_err(internal)?.into(), &tls.protocols, secrets);
+        Ok(Self { dialled_name: Some(server_name.into()), slow_hooks: [false, tls.has_slow_hooks()], ..session })
     }
 
     /// Awaits a client's handshake.
@@ -66,16 +74,22 @@ impl Session {
     /// # Errors
     /// If rustls refuses the settings.
     pub fn server(tls: &ServerTls, parameters: Vec<u8>) -> Result<Self, TransportError> {
-        let connection = ServerConnection::new(tls.config.clone(), Version::V1, parameters);
-        Ok(Self::new(connection.map_err(internal)?.into(), &tls.protocols, None))
+        let mut config = ServerConfig::clone(&tls.config);
+        let secrets = Collector::install(&mut config.key_log);
+        let connection = ServerConnection::new(config.into(), Version::V1, parameters);
+        let session = Self::new(connection.map_err(internal)?.into(), &tls.protocols, secrets);
+        let slow_hooks = [tls.has_slow_hooks(), tls.has_slow_verifier];
+        Ok(Self { client_verifier: tls.client_verifier.clone(), slow_hooks, ..session })
     }
 
-    fn new(tls: Connection, protocols: &Protocols, dialled_name: Option<Arc<str>>) -> Self {
+    fn new(tls: Connection, protocols: &Protocols, secrets: Arc<Collector>) -> Self {
         Self {
             tls,
             protocols: protocols.clone(),
-            dialled_name,
-            secrets: Logged::default(),
+            dialled_name: None,
+            secrets,
+            client_verifier: None,
+            slow_hooks: [false; 2],
             message: MessageBounds::default(),
             reading: Level::Initial,
             writing: Level::Initial,
@@ -104,7 +118,14 @@ impl Session {
 
     /// A server's 1-RTT keys between its own Finished and the client's. They may seal, but not open (RFC 9001 5.7).
     pub(crate) fn keys_ahead(&self) -> Option<OneRttKeys> {
-        self.secrets.clone().take_one_rtt(self.side(), self.suite().ok()?).map(OneRttKeys::new)
+        self.secrets.one_rtt_keys(self.side(), self.suite().ok()?)
+    }
+
+    /// Whether [`Self::advance`] may call the application's resolver or verifier for these bytes. rustls only
+    /// buffers a message until it is whole.
+    pub(crate) fn may_block(&self, level: Level, bytes: &[u8]) -> bool {
+        let mut message = self.message;
+        self.slow_hooks.get(level as usize) == Some(&true) && message.take(bytes) > 0 && message.header_seen == 0
     }
 
     fn read(&mut self, bytes: &[u8]) -> Result<(), TransportError> {
@@ -113,7 +134,7 @@ impl Session {
             Level::Handshake => Space::Handshake,
             Level::OneRtt => Space::ApplicationData,
         };
-        self.secrets.collect(|| self.tls.read_hs_in_space(bytes, space)).map_err(|error| {
+        self.tls.read_hs_in_space(bytes, space).map_err(|error| {
             let code = |alert: AlertDescription| Code::from_tls_alert(alert.into());
             let code = match (&error, self.tls.alert()) {
                 // QUIC has its own codes for these two (RFC 9001 4.6.1 and 8.1).
@@ -156,8 +177,8 @@ impl Session {
         if self.side() == Side::Server {
             out.push(self.peer_parameters()?);
         }
-        let secrets = self.secrets.take_handshake(self.side(), self.suite()?);
-        out.push(Output::HandshakeKeys(LevelKeys::new(&secrets.ok_or_else(|| internal("no handshake secrets"))?)));
+        let keys = self.secrets.take_handshake_keys(self.side(), self.suite()?);
+        out.push(Output::HandshakeKeys(keys.ok_or_else(|| internal("no handshake secrets"))?));
         (self.reading, self.writing) = (Level::Handshake, Level::Handshake);
         Ok(())
     }
@@ -171,16 +192,38 @@ impl Session {
                 self.dialled_name.take()
             }
         };
-        let secrets = self.secrets.take_one_rtt(self.side(), self.suite()?);
-        out.push(Output::OneRttKeys(OneRttKeys::new(secrets.ok_or_else(|| internal("no 1-RTT secrets"))?)));
+        let resumed = self.tls.handshake_kind() == Some(HandshakeKind::Resumed);
+        if resumed {
+            self.verify_resumed_client()?;
+        }
+        let keys = self.secrets.one_rtt_keys(self.side(), self.suite()?);
+        out.push(Output::OneRttKeys(keys.ok_or_else(|| internal("no 1-RTT secrets"))?));
+        self.secrets.erase();
         self.reading = Level::OneRtt;
         Ok(PeerInfo {
             // rustls has already failed a handshake that agreed on none (RFC 9001 8.1).
             alpn: self.tls.alpn_protocol().and_then(|agreed| self.protocols.find(agreed)),
             server_name,
             certificates: self.tls.peer_certificates().map(Arc::from),
-            resumed: self.tls.handshake_kind() == Some(HandshakeKind::Resumed),
+            resumed,
         })
+    }
+
+    /// The ticket may be from a server with another verifier, or from before the certificate expired or was revoked.
+    fn verify_resumed_client(&self) -> Result<(), TransportError> {
+        let Some(verifier) = &self.client_verifier else { return Ok(()) };
+        let (alert, cause) = match self.tls.peer_certificates().and_then(<[_]>::split_first) {
+            None if verifier.client_auth_mandatory() => {
+                (AlertDescription::CertificateRequired, Error::NoCertificatesPresented)
+            }
+            None => return Ok(()),
+            Some((leaf, rest)) => match verifier.verify_client_cert(leaf, rest, UnixTime::now()) {
+                Ok(_) => return Ok(()),
+                Err(Error::InvalidCertificate(cause)) => (cause.clone().into(), cause.into()),
+                Err(cause) => (AlertDescription::HandshakeFailure, cause),
+            },
+        };
+        Err(Code::from_tls_alert(alert.into()).because(cause.to_string()))
     }
 
     fn peer_parameters(&self) -> Result<Output, TransportError> {
@@ -204,7 +247,7 @@ fn internal(cause: impl ToString) -> TransportError {
 }
 
 /// Finds where handshake messages end. Each is a type byte, a three-byte length and a body.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct MessageBounds {
     header_seen: u8,
     body_left: usize,

@@ -30,8 +30,8 @@ pub(super) struct Tickets {
 }
 
 impl Tickets {
-    /// A resumed session skips the check of the client's certificate, so tickets are valid only
-    /// among servers with the same `client_policy`.
+    /// Tickets open only among servers with the same `client_policy`. Elsewhere a client is asked for its
+    /// certificate afresh, where resuming with none, or with one for other roots, would fail.
     pub(super) fn new(
         keyring: &Keyring,
         client_policy: &[u8],
@@ -117,8 +117,8 @@ mod tests {
     }
 
     fn at(hour: u64) -> Tickets {
-        let random = rustls::crypto::aws_lc_rs::default_provider().secure_random;
-        Tickets::new(&Keyring::single([7; 32]), b"", Arc::new(Hour(hour)), random)
+        let random = crate::tls::crypto_provider().secure_random;
+        Tickets::new(&Keyring::single([7; 32]), crate::tls::server::OPEN_POLICY, Arc::new(Hour(hour)), random)
     }
 
     #[test]
@@ -127,6 +127,12 @@ mod tests {
         let good_hours: Vec<u64> = (900..1100).filter(|hour| at(*hour).decrypt(&ticket).is_some()).collect();
         assert_eq!(good_hours, Vec::from_iter(998..=1024));
         assert_eq!(at(1000).decrypt(&ticket).unwrap(), b"session");
+    }
+
+    #[test]
+    fn a_ticket_of_the_last_release_opens() {
+        let ticket = "00000003e8c470aad322bdba1739234621fa1269baaaed3a2d844f0b8b5fd2e762cc8873db734222f32334d2";
+        assert_eq!(at(1000).decrypt(&hex::decode(ticket).unwrap()).unwrap(), b"session");
     }
 
     #[test]

@@ -132,6 +132,8 @@ fn pair_with_moody_hook() -> (World, Arc<Pool>) {
     let Credentials { chain, key } = &world.credentials;
     let key = rustls::crypto::aws_lc_rs::sign::any_supported_type(key).unwrap();
     let tls = world.credentials.server().resolver(Arc::new(Moody(Arc::new(CertifiedKey::new(chain.clone(), key)))));
+    // Only with a verifier does a client's Finished go there too. This one asks for no certificate.
+    let tls = tls.client_verifier(rustls::server::WebPkiClientVerifier::no_client_auth());
     world.add_server(|setup| {
         setup.server.as_mut().unwrap().0 = tls.build().unwrap();
         setup.tls_pool = Some(pool.clone());

@@ -87,3 +87,14 @@ fn steering_follows_its_documented_formula_and_spreads_evenly() {
     }
     assert_ne!(Steering::new(1, 8).constants(), Steering::new(2, 8).constants());
 }
+
+#[test]
+fn a_balancer_reads_the_gateways_number_with_the_quic_lb_key() {
+    use aes::cipher::{BlockCipherDecrypt, KeyInit};
+    let cipher = aes::Aes128::new(&Keyring::single([1; 32]).minting().quic_lb_key().into());
+    for number in [0, 7, 0xabcd] {
+        let mut block = aes::Block::try_from(&mint(&gateway(number), 3).id[1..]).unwrap();
+        cipher.decrypt_block(&mut block);
+        assert_eq!(block[..2], number.to_be_bytes());
+    }
+}

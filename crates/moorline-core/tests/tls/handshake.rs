@@ -103,6 +103,15 @@ fn the_server_follows_the_clients_suite_and_derives_the_keys_that_rustls_does() 
         assert_eq!(client.negotiated_cipher_suite().unwrap().suite(), first);
         assert_eq!(client.handshake_kind(), Some(rustls::HandshakeKind::FullWithHelloRetryRequest));
 
+        let (exporter, client) = (server.keys.as_ref().unwrap().exporter(), quic::Connection::from(client));
+        for (len, context) in [(1, &b""[..]), (20, b""), (49, b"context"), (8160, &[7; 300])] {
+            let mut ours = vec![0; len];
+            exporter.export(&mut ours, b"EXPORTER-test", context).unwrap();
+            assert_eq!(ours, client.export_keying_material(vec![0; len], b"EXPORTER-test", Some(context)).unwrap());
+        }
+        assert!(exporter.export(&mut [0; 255 * 48 + 1], b"", b"").is_err());
+        assert!(exporter.export(&mut [0; 16], &[b'x'; 250], b"").is_err());
+
         let generations = [keys.local.packet, next.next_packet_keys().local, next.next_packet_keys().local];
         for (number, key) in (0..).zip(generations) {
             let (mut first_byte, mut number_field, mut body) = (0x40 | (number & 1) << 2, [number], vec![7; 10]);

@@ -1,6 +1,8 @@
 //! TLS handshakes in memory.
 
+mod chains;
 mod handshake;
 mod pair;
 mod pem;
+mod provider;
 mod resumption;

@@ -75,3 +75,20 @@ fn a_ticket_never_stands_in_for_a_certificate_that_was_not_checked() {
     assert!(pair.client_info().resumed);
     assert_eq!(pair.client_info().certificates.as_deref(), Some(&phone.chain()[..]));
 }
+
+#[test]
+fn a_resumed_client_must_still_pass_this_servers_verifier() {
+    let identity = Identity::new(NAME);
+    // Both have one name, so their verifiers look alike from outside.
+    let [phone, admin] = ["client"; 2].map(Identity::new);
+    let verifying = |trusted: &Identity| {
+        let mut roots = rustls::RootCertStore::empty();
+        roots.add_parsable_certificates(trusted.chain());
+        let provider = rustls::crypto::aws_lc_rs::default_provider().into();
+        let verifier = rustls::server::WebPkiClientVerifier::builder_with_provider(roots.into(), provider);
+        gateway(identity.server().client_verifier(verifier.build().unwrap()).resumption(true), &[(0, Stage::Minting)])
+    };
+    let client = identity.client().client_certificate(phone.chain(), phone.key()).build().unwrap();
+    assert_eq!([resumes(&client, &verifying(&phone)), resumes(&client, &verifying(&phone))], [false, true]);
+    assert!(connect(&client, &verifying(&admin)).err().unwrap().code.tls_alert().is_some());
+}

@@ -8,9 +8,9 @@ use crate::check::{HostEvent, Observation};
 use crate::world::{Credentials, HostId};
 use moorline_core::keys::{Identity, Keyring, Secret, Stage};
 use moorline_core::tls::ServerTls;
+use moorline_core::tls::crypto_provider;
 use moorline_core::{EndpointSetup, RestartHints, Route};
 use rand::Rng;
-use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use std::net::SocketAddr;
@@ -70,7 +70,7 @@ pub(super) fn server_tls(mix: &Mix) -> ServerTls {
     let mut builder = credentials.server().resumption(mix.resumes);
     if mix.tls_pool_delay.is_some() {
         let (chain, key) = (vec![credentials.certificate.clone()], credentials.key.clone_key());
-        let key = CertifiedKey::from_der(chain, key, &default_provider()).expect("the key matches");
+        let key = CertifiedKey::from_der(chain, key, &crypto_provider()).expect("the key matches");
         builder = builder.resolver(Arc::new(Resolver(key.into())));
     }
     builder.build().expect("the key matches")

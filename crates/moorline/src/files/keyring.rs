@@ -87,8 +87,12 @@ fn parse(lines: &[Line<'_>]) -> Result<Keyring, String> {
     let Some((first, entries)) = lines.split_first() else { return Err("it holds no secret".into()) };
     match first.fields[..] {
         [MAGIC, VERSION] => {
-            let secrets = entries.iter().map(|line| parse_entry(&line.fields).map_err(|problem| line.problem(problem)));
-            Keyring::new(secrets.collect::<Result<_, _>>()?).map_err(|error| error.to_string())
+            // A vector that grew would leave copies of the secrets behind.
+            let mut secrets = Vec::with_capacity(entries.len());
+            for line in entries {
+                secrets.push(parse_entry(&line.fields).map_err(|problem| line.problem(problem))?);
+            }
+            Keyring::new(secrets).map_err(|error| error.to_string())
         }
         [MAGIC, ..] => Err(first.problem(format!("this program reads only version {VERSION} of the keyring format"))),
         [digits] if entries.is_empty() => parse_bytes(digits).map(Keyring::single),

@@ -66,5 +66,7 @@ fn lines(text: &str) -> Vec<Line<'_>> {
 
 fn read<T>(path: &Path, parse: fn(&[Line<'_>]) -> Result<T, String>) -> Result<T, FileError> {
     let text = fs::read_to_string(path).map_err(|cause| FileError::Read { path: path.into(), cause })?;
+    // It may be a keyring.
+    let text = zeroize::Zeroizing::new(text);
     parse(&lines(&text)).map_err(|problem| FileError::Invalid { path: path.into(), problem })
 }

@@ -8,7 +8,7 @@ pub(super) use crypto_stream::CryptoStream;
 pub(super) use epilogue::Epilogue;
 
 use super::recovery::Space;
-use super::{Connection, Context, Operation};
+use super::{Connection, Context};
 use crate::keys::{self, LevelKeys, OneRttKeys};
 use crate::tls::{Output, PeerInfo, Session};
 use crate::wire::{ConnectionId, Level, TAG_LEN, VERSION_1};
@@ -41,20 +41,26 @@ pub(crate) struct Parcel {
     pub ecn: Ecn,
 }
 
-/// What one call of the TLS session gave.
+/// One call of the TLS session, which may be made on the pool.
+pub(crate) struct TlsJob {
+    session: Box<Session>,
+    level: Level,
+    bytes: Vec<u8>,
+}
+
+/// What that call gave.
 pub(crate) struct TlsStep {
     session: Box<Session>,
     outputs: Vec<Output>,
-    result: Result<(), TransportError>,
 }
 
-impl TlsStep {
+impl TlsJob {
     /// A panic in a certificate hook fails this handshake alone (Rule 5).
-    fn take(mut session: Box<Session>, level: Level, bytes: &[u8]) -> Self {
-        let mut outputs = Vec::new();
-        let result = catch_unwind(AssertUnwindSafe(|| session.advance(level, bytes, &mut outputs)));
-        let result = result.unwrap_or_else(|_| Err(Code::INTERNAL_ERROR.because("a TLS hook panicked")));
-        Self { session, outputs, result }
+    pub fn run(self) -> Result<TlsStep, TransportError> {
+        let (Self { mut session, level, bytes }, mut outputs) = (self, Vec::new());
+        let result = catch_unwind(AssertUnwindSafe(|| session.advance(level, &bytes, &mut outputs)));
+        result.unwrap_or_else(|_| Err(Code::INTERNAL_ERROR.because("a TLS hook panicked")))?;
+        Ok(TlsStep { session, outputs })
     }
 }
 
@@ -80,7 +86,7 @@ pub(super) struct Handshake {
     /// Keys have come since the early packets were last tried.
     pub has_new_keys: bool,
     pub peer_has_validated_us: bool,
-    pub has_slow_hooks: bool,
+    has_been_at_pool: bool,
     pub resumes: bool,
     pub peer_id_limit: u64,
     pub preferred_address: Option<SocketAddr>,
@@ -115,7 +121,7 @@ impl Handshake {
             early: Vec::new(),
             has_new_keys: false,
             peer_has_validated_us: false,
-            has_slow_hooks: false,
+            has_been_at_pool: false,
             resumes: false,
             peer_id_limit: 0,
             preferred_address: None,
@@ -152,8 +158,8 @@ impl Handshake {
 impl Connection {
     pub(super) fn start_tls(&mut self, cx: &mut Context, session: Box<Session>) -> Result<(), TransportError> {
         match self.side {
-            Side::Client => self.on_tls_step(cx, TlsStep::take(session, Level::Initial, &[])),
-            Side::Server => self.on_tls_step(cx, TlsStep { session, outputs: Vec::new(), result: Ok(()) }),
+            Side::Client => self.on_tls_step(cx, TlsJob { session, level: Level::Initial, bytes: Vec::new() }.run()?),
+            Side::Server => self.on_tls_step(cx, TlsStep { session, outputs: Vec::new() }),
         }
     }
 
@@ -166,19 +172,25 @@ impl Connection {
         });
         let Some((level, crypto)) = readable else { return Ok(()) };
         let Some(session) = handshake.session.take() else { return Ok(()) };
-        let bytes = crypto.take_readable();
-        let Some(pool) = cx.endpoint.tls_pool().filter(|_| handshake.has_slow_hooks) else {
-            return self.on_tls_step(cx, TlsStep::take(session, level, &bytes));
-        };
-        handshake.keys_ahead = session.keys_ahead().map(Box::new);
-        let connection = cx.endpoint.connection(self.key);
-        // A connection that has ended meanwhile has no use for the result.
-        let job = move || _ = connection.push(Operation::Tls(Box::new(TlsStep::take(session, level, &bytes))));
-        if pool.run(Box::new(job)) { Ok(()) } else { Err(Code::CONNECTION_REFUSED.because("too many handshakes wait")) }
+        let job = TlsJob { session, level, bytes: crypto.take_readable() };
+        if !(job.session.may_block(level, &job.bytes) && cx.endpoint.has_tls_pool()) {
+            return self.on_tls_step(cx, job.run()?);
+        }
+        handshake.keys_ahead = job.session.keys_ahead().map(Box::new);
+        let is_newcomer = self.side == Side::Server && !std::mem::replace(&mut handshake.has_been_at_pool, true);
+        cx.endpoint.queue_tls_job(cx.now, self.key, job, is_newcomer);
+        Ok(())
+    }
+
+    pub(super) fn on_pool_result(&mut self, cx: &mut Context, result: Result<TlsStep, TransportError>) {
+        cx.endpoint.shed_tls_jobs(cx.now);
+        match result.and_then(|step| self.on_tls_step(cx, step)) {
+            Ok(()) => self.continue_handshake(cx),
+            Err(error) => self.fail(cx, error),
+        }
     }
 
     pub(super) fn on_tls_step(&mut self, cx: &mut Context, step: TlsStep) -> Result<(), TransportError> {
-        step.result?;
         if let Some(handshake) = &mut self.handshake {
             handshake.session = Some(step.session);
         }

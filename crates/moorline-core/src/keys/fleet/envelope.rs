@@ -7,11 +7,10 @@
 //! The additions go at the end, so the ID stays where the kernel's steering looks for it. The
 //! datagram is already encrypted, so a MAC is enough. A replay is a duplicate packet, which QUIC drops.
 
-use super::{FleetKeys, SecretKeys, as_ipv6, truncated};
+use super::{FleetKeys, SecretKeys, as_ipv6};
 use crate::wire::{Reader, Writer};
 use crate::{Ecn, Incoming, Route};
 use aws_lc_rs::constant_time::verify_slices_are_equal;
-use aws_lc_rs::hmac;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 /// A forger can only guess online. 64 bits let a 1,452-byte IPv4 datagram cross a 1,500-byte link.
@@ -102,8 +101,7 @@ fn read_address(reader: &mut Reader, is_v6: bool) -> Option<IpAddr> {
 }
 
 fn mac(keys: &SecretKeys, to_gateway: u16, covered: &[u8]) -> [u8; MAC_LEN] {
-    let mut context = hmac::Context::with_key(&keys.envelope);
-    context.update(&to_gateway.to_be_bytes());
-    context.update(covered);
-    truncated(context)
+    let mut mac = [0; MAC_LEN];
+    keys.envelope.sign([&to_gateway.to_be_bytes(), covered], &mut mac);
+    mac
 }

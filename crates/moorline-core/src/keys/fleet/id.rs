@@ -101,6 +101,24 @@ impl ResetKey {
     }
 }
 
+/// The `aes` crate's own zeroing is a feature of the whole crate, and would slow every packet's header protection.
+fn erase(cipher: &mut impl KeyInit) {
+    *cipher = KeyInit::new(&Default::default());
+    zeroize::optimization_barrier(cipher);
+}
+
+impl Drop for IdCipher {
+    fn drop(&mut self) {
+        erase(&mut self.0);
+    }
+}
+
+impl Drop for ResetKey {
+    fn drop(&mut self) {
+        erase(&mut self.0);
+    }
+}
+
 fn encrypt(cipher: &impl BlockCipherEncrypt<BlockSize = aes::cipher::consts::U16>, block: Block) -> Block {
     let mut block = block.into();
     cipher.encrypt_block(&mut block);

@@ -2,6 +2,7 @@
 
 use crate::ConfigError;
 use std::fmt;
+use zeroize::Zeroize;
 
 /// Where a secret is in its life. Every gateway must accept a secret before any mints with it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -10,11 +11,11 @@ pub enum Stage {
     Accepted,
     /// Used for every new ID and token.
     Minting,
-    /// On its way out: it serves only the connections that still have IDs under it.
+    /// On its way out: it serves the connections that still have IDs under it, and is forgotten after their grace.
     Retired,
 }
 
-/// One of the fleet's secrets.
+/// One of the fleet's secrets. Its bytes are zeroed when it is dropped.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Secret {
     /// Names this secret in the first byte of each ID, from 0 to [`Keyring::CONFIG_ID_MAX`].
@@ -23,6 +24,22 @@ pub struct Secret {
     pub stage: Stage,
     /// Uniformly random bytes.
     pub bytes: [u8; 32],
+}
+
+impl Secret {
+    /// The AES-128 key with which a QUIC-LB balancer reads a numbered gateway's IDs under this secret's config ID.
+    ///
+    /// The server ID is the gateway's number in 2 big-endian bytes, the nonce has 14 bytes, and the first byte encodes
+    /// the length. The key lets its holder link a connection's IDs, but not make a reset, a token or a ticket.
+    pub fn quic_lb_key(&self) -> [u8; 16] {
+        *super::id_key(self, &super::Identity::Numbered(0))
+    }
+}
+
+impl Drop for Secret {
+    fn drop(&mut self) {
+        self.bytes.zeroize();
+    }
 }
 
 impl fmt::Debug for Secret {
@@ -78,19 +95,34 @@ impl Keyring {
         self.0.iter().find(|secret| secret.stage == Stage::Minting).expect("a keyring has a minting secret")
     }
 
-    /// `next`, plus our secrets that it leaves out, retired: live IDs may still use them.
+    /// `next`, plus our secrets that it leaves out, retired: live IDs may still use them. A retired secret that we
+    /// do not hold is left out, or loading a file again would bring back one that was forgotten.
     pub(super) fn followed_by(&self, next: &Self) -> Result<Self, ConfigError> {
-        let mut secrets = next.0.clone();
+        let is_held = |new: &Secret| self.0.iter().any(|old| (old.config_id, old.bytes) == (new.config_id, new.bytes));
+        let mut secrets = Self::empty();
+        secrets.extend(next.0.iter().filter(|new| new.stage != Stage::Retired || is_held(new)).cloned());
         for old in &self.0 {
             match next.0.iter().find(|new| new.config_id == old.config_id) {
-                None => secrets.push(Secret { stage: Stage::Retired, ..old.clone() }),
-                Some(new) if new.bytes == old.bytes || old.stage == Stage::Retired => {}
-                Some(Secret { config_id, .. }) => {
-                    let cause = format!("the secret with config ID {config_id} is in use: give the new one another ID");
+                Some(new) if new.bytes != old.bytes && old.stage != Stage::Retired => {
+                    let cause =
+                        format!("the secret with config ID {} is in use: give the new one another ID", old.config_id);
                     return Err(ConfigError(cause.into()));
                 }
+                _ if secrets.iter().any(|new| new.config_id == old.config_id) => {}
+                _ => secrets.push(Secret { stage: Stage::Retired, ..old.clone() }),
             }
         }
         Ok(Self(secrets))
+    }
+
+    pub(super) fn without(&self, config_id: u8) -> Self {
+        let mut secrets = Self::empty();
+        secrets.extend(self.0.iter().filter(|secret| secret.config_id != config_id).cloned());
+        Self(secrets)
+    }
+
+    /// With room for every secret, since growing would leave copies behind.
+    fn empty() -> Vec<Secret> {
+        Vec::with_capacity(usize::from(Self::CONFIG_ID_MAX) + 1)
     }
 }

@@ -14,12 +14,13 @@ pub use id::{IdContents, IssuedId};
 pub use keyring::{Keyring, Secret, Stage};
 pub use steering::Steering;
 
+use super::kdf::{Hash, Kdf};
 use crate::ConfigError;
 use address_token::TokenKey;
-use aws_lc_rs::hmac;
 use id::{IdCipher, ResetKey};
 use std::fmt;
 use std::net::{IpAddr, Ipv6Addr};
+use zeroize::Zeroizing;
 
 /// What sets a gateway apart from the others that hold the same secrets (RFC 9000 21.11).
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,47 +48,46 @@ enum Scope {
     Gateway,
 }
 
-/// Everything derived from one secret.
+/// Everything derived from one secret. Each key is zeroed when it is dropped.
 struct SecretKeys {
     id: IdCipher,
     stage: Stage,
     reset: ResetKey,
     retry: TokenKey,
     address: TokenKey,
-    envelope: hmac::Key,
+    envelope: Kdf,
 }
 
 impl SecretKeys {
     fn new(secret: &Secret, identity: &Identity) -> Self {
         let derive = |label, scope| derive_key(secret, label, scope, identity);
         Self {
-            id: IdCipher::new(derive("connection id", Scope::Fleet)),
+            id: IdCipher::new(*id_key(secret, identity)),
             stage: secret.stage,
-            reset: ResetKey::new(derive("stateless reset", Scope::Gateway)),
-            retry: TokenKey::new(derive("retry token", Scope::Gateway)),
-            address: TokenKey::new(derive("address token", Scope::Fleet)),
-            envelope: hmac::Key::new(hmac::HMAC_SHA256, &derive("envelope", Scope::Fleet)),
+            reset: ResetKey::new(*derive("stateless reset", Scope::Gateway)),
+            retry: TokenKey::new(*derive("retry token", Scope::Gateway)),
+            address: TokenKey::new(*derive("address token", Scope::Fleet)),
+            envelope: Kdf::new(Hash::Sha256, &*derive("envelope", Scope::Fleet)),
         }
     }
 }
 
-/// The secret is already uniform, so one HMAC derives a key. Each label ends at a zero byte and the
-/// identity is tagged and comes last, so no two keys share an input.
-fn derive_key(secret: &Secret, label: &str, scope: Scope, identity: &Identity) -> [u8; 16] {
-    let mut context = hmac::Context::with_key(&hmac::Key::new(hmac::HMAC_SHA256, &secret.bytes));
-    context.update(b"moorline v1 ");
-    context.update(label.as_bytes());
-    context.update(&[0, secret.config_id]);
-    match (identity, scope) {
-        (Identity::Numbered(_), Scope::Fleet) => context.update(&[0]),
-        (Identity::Numbered(gateway), Scope::Gateway) => context.update(&[&[1][..], &gateway.to_be_bytes()].concat()),
-        (Identity::Unnumbered(name), _) => context.update(&[&[2][..], name].concat()),
-    }
-    truncated(context)
+fn id_key(secret: &Secret, identity: &Identity) -> Zeroizing<[u8; 16]> {
+    derive_key(secret, "connection id", Scope::Fleet, identity)
 }
 
-fn truncated<const N: usize>(context: hmac::Context) -> [u8; N] {
-    *context.sign().as_ref().first_chunk().expect("HMAC-SHA256 gives 32 bytes")
+/// The secret is already uniform, so one HMAC derives a key. Each label ends at a zero byte and the
+/// identity is tagged and comes last, so no two keys share an input.
+fn derive_key(secret: &Secret, label: &str, scope: Scope, identity: &Identity) -> Zeroizing<[u8; 16]> {
+    let (tag, name) = match (identity, scope) {
+        (Identity::Numbered(_), Scope::Fleet) => (0, &[][..]),
+        (Identity::Numbered(gateway), Scope::Gateway) => (1, &gateway.to_be_bytes()[..]),
+        (Identity::Unnumbered(name), _) => (2, &name[..]),
+    };
+    let (parts, mut key) =
+        ([b"moorline v1 ", label.as_bytes(), &[0, secret.config_id, tag], name], Zeroizing::new([0; 16]));
+    Kdf::new(Hash::Sha256, &secret.bytes).sign(parts, &mut *key);
+    key
 }
 
 fn as_ipv6(address: IpAddr) -> Ipv6Addr {
@@ -116,10 +116,16 @@ impl FleetKeys {
         Self { by_config, minting_config, keyring: keyring.clone(), identity: identity.clone() }
     }
 
-    /// The keys after a change of keyring. A secret that `keyring` leaves out is kept as retired until
-    /// its config ID is taken again. Changing the bytes of one that is not retired is an error.
+    /// The keys after a change of keyring. A secret that `keyring` leaves out is kept as retired, and a retired one
+    /// that is not held is ignored. Changing the bytes of one that is not retired is an error.
     pub fn reloaded(&self, keyring: &Keyring) -> Result<Self, ConfigError> {
         Ok(Self::new(&self.keyring.followed_by(keyring)?, &self.identity))
+    }
+
+    /// The same keys, but for those of a retired secret.
+    pub(crate) fn without(&self, config_id: u8) -> Self {
+        debug_assert_eq!(self.stage(config_id), Some(Stage::Retired));
+        Self::new(&self.keyring.without(config_id), &self.identity)
     }
 
     /// The secrets in force, including those kept by [`Self::reloaded`].

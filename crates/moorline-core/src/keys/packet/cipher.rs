@@ -17,6 +17,7 @@ const KEY_FITS: &str = "the key has the suite's length";
 pub(super) struct HeaderKey(pub(super) [u8; KEY_LEN_MAX]);
 
 /// An AEAD key, padded with zeros, and its IV.
+#[derive(Clone)]
 pub(crate) struct PacketKey {
     key: [u8; KEY_LEN_MAX],
     iv: [u8; IV_LEN],

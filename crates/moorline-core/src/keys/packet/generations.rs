@@ -1,16 +1,16 @@
 //! Holds a connection's 1-RTT keys: always raw, and also expanded while the connection is busy.
 
 use super::cipher::{HeaderKey, PacketCipher, PacketKey};
+use super::exporter::Exporter;
 use super::protection::{self, Opened, Unmasked};
 use super::suite::{DirectionKeys, Suite, TrafficSecret, TrafficSecrets};
 use crate::prefetch::Reach;
-use crate::time::SECOND;
-use crate::{Code, Instant, Micros, TransportError};
+use crate::{Code, Instant, MILLISECOND, TransportError};
 use std::hint::black_box;
 
-/// A connection is busy when this many packets pass within [`BUSY_SPAN`].
+/// A connection is busy when this many packets pass within [`BUSY_SPAN_MS`].
 const BUSY_PACKETS: u8 = 32;
-const BUSY_SPAN: Micros = 3 * SECOND;
+const BUSY_SPAN_MS: u32 = 3_000;
 
 /// Which receiving keys a packet needs.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -23,7 +23,8 @@ pub(super) enum Generation {
 pub(super) struct Generations {
     raw: Box<Raw>,
     schedules: Option<Box<Schedules>>,
-    counting_since: Instant,
+    failures_left: u64,
+    counting_since_ms: u32,
     packets: u8,
     was_busy: bool,
     suite: Suite,
@@ -34,14 +35,17 @@ pub(super) struct Generations {
 struct Raw {
     sending: DirectionKeys,
     receiving: DirectionKeys,
-    previous: Option<PacketKey>,
+    /// A copy of `next` while no previous key is held.
+    previous: PacketKey,
     /// Derived ahead of need, so that no packet's time tells of its phase bit (RFC 9001 6.3).
     next: PacketKey,
     sending_secret: TrafficSecret,
     /// The secret of `next`.
     receiving_secret: TrafficSecret,
-    failures_left: u64,
+    exporter_secret: TrafficSecret,
 }
+
+const _: () = assert!(size_of::<Raw>() <= 384, "allocators would round it up to 448 bytes");
 
 /// With copies of the header keys, so that a busy connection never reads [`Raw`].
 struct Schedules {
@@ -51,26 +55,38 @@ struct Schedules {
 
 impl Raw {
     fn receiving_key(&self, generation: Generation) -> &PacketKey {
-        match (generation, &self.previous) {
-            (Generation::Current, _) => &self.receiving.packet,
-            (Generation::Previous, Some(previous)) => previous,
-            _ => &self.next,
+        match generation {
+            Generation::Previous => &self.previous,
+            Generation::Current => &self.receiving.packet,
+            Generation::Next => &self.next,
         }
     }
 }
 
 impl Generations {
-    pub(super) fn new(TrafficSecrets { suite, local, mut peer }: TrafficSecrets) -> Self {
-        let raw = Box::new(Raw {
-            sending: local.keys(suite),
-            receiving: peer.keys(suite),
-            previous: None,
-            next: peer.advance(suite),
-            sending_secret: local,
-            receiving_secret: peer,
+    pub(super) fn new(
+        TrafficSecrets { suite, local, mut peer }: TrafficSecrets,
+        exporter_secret: TrafficSecret,
+    ) -> Self {
+        let (sending, receiving, next) = (local.keys(suite), peer.keys(suite), peer.advance(suite));
+        let (previous, sending_secret, receiving_secret) = (next.clone(), local, peer);
+        Self {
+            raw: Box::new(Raw {
+                sending,
+                receiving,
+                previous,
+                next,
+                sending_secret,
+                receiving_secret,
+                exporter_secret,
+            }),
+            schedules: None,
             failures_left: suite.integrity_limit(),
-        });
-        Self { raw, schedules: None, counting_since: Instant(0), packets: 0, was_busy: false, suite }
+            counting_since_ms: 0,
+            packets: 0,
+            was_busy: false,
+            suite,
+        }
     }
 
     pub(super) fn seal(&mut self, number: u64, packet: &mut [u8], number_offset: usize) {
@@ -119,8 +135,8 @@ impl Generations {
     }
 
     pub(super) fn count_forgeries(&mut self, count: u64) -> Result<(), TransportError> {
-        let left = self.raw.failures_left.checked_sub(count);
-        self.raw.failures_left = left.ok_or(Code::AEAD_LIMIT_REACHED.because("too many packets failed to decrypt"))?;
+        let left = self.failures_left.checked_sub(count);
+        self.failures_left = left.ok_or(Code::AEAD_LIMIT_REACHED.because("too many packets failed to decrypt"))?;
         Ok(())
     }
 
@@ -137,15 +153,19 @@ impl Generations {
         if let Some(schedules) = &mut self.schedules {
             schedules.receiving.1 = next.expand(self.suite);
         }
-        self.raw.previous = Some(std::mem::replace(&mut self.raw.receiving.packet, next));
+        self.raw.previous = std::mem::replace(&mut self.raw.receiving.packet, next);
     }
 
     pub(super) fn drop_previous(&mut self) {
-        self.raw.previous = None;
+        self.raw.previous = self.raw.next.clone();
+    }
+
+    pub(super) fn exporter(&self) -> Exporter {
+        Exporter { suite: self.suite, secret: self.raw.exporter_secret.clone() }
     }
 
     pub(super) fn lower_failure_limit(&mut self, failures: u64) {
-        self.raw.failures_left = self.raw.failures_left.min(failures);
+        self.failures_left = self.failures_left.min(failures);
     }
 
     #[inline]
@@ -158,7 +178,8 @@ impl Generations {
     #[cold]
     fn judge_rate(&mut self, now: Instant) {
         self.packets = 0;
-        if now - std::mem::replace(&mut self.counting_since, now) > BUSY_SPAN {
+        let now_ms = (now.0 / MILLISECOND) as u32;
+        if now_ms.wrapping_sub(std::mem::replace(&mut self.counting_since_ms, now_ms)) > BUSY_SPAN_MS {
             return;
         }
         self.was_busy = true;
@@ -194,10 +215,11 @@ impl Generations {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Micros, SECOND};
 
     fn keys() -> Generations {
         let [local, peer] = [[1; 32]; 2].map(|bytes| TrafficSecret::new(&bytes));
-        Generations::new(TrafficSecrets { suite: Suite::Aes128, local, peer })
+        Generations::new(TrafficSecrets { suite: Suite::Aes128, local, peer }, TrafficSecret::new(&[]))
     }
 
     fn send(keys: &mut Generations, from: Micros, per_second: u64) {
@@ -221,11 +243,7 @@ mod tests {
     #[test]
     fn the_next_keys_are_ready_before_any_packet_needs_them() {
         let mut peer = keys();
-        let mut keys = Generations::new(TrafficSecrets {
-            suite: Suite::Aes128,
-            local: TrafficSecret::new(&[2; 32]),
-            peer: TrafficSecret::new(&[1; 32]),
-        });
+        let mut keys = keys();
         for _ in 0..3 {
             let mut packet = [0x40, 0, 1, 1, 1, 1].into_iter().chain([0; 16]).collect::<Vec<u8>>();
             peer.advance_sending();

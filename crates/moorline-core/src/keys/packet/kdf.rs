@@ -4,7 +4,7 @@
 //! cost about as much as the hashing, so this uses the RustCrypto crates.
 
 use hmac::{Hmac, KeyInit, Mac};
-use sha2::{Sha256, Sha384};
+use sha2::{Digest, Sha256, Sha384};
 
 /// The longest output of a [`Hash`].
 pub(crate) const HASH_LEN_MAX: usize = 48;
@@ -20,6 +20,13 @@ impl Hash {
         match self {
             Self::Sha256 => 32,
             Self::Sha384 => 48,
+        }
+    }
+
+    pub(crate) fn digest(self, data: &[u8]) -> Vec<u8> {
+        match self {
+            Self::Sha256 => Sha256::digest(data).to_vec(),
+            Self::Sha384 => Sha384::digest(data).to_vec(),
         }
     }
 }
@@ -49,6 +56,20 @@ impl Kdf {
             Self::Sha256(mac) => sign(mac.clone(), parts, output),
             Self::Sha384(mac) => sign(Hmac::clone(mac), parts, output),
         }
+    }
+
+    /// HKDF-Expand of the joined parts of `info`. Returns false if `output` is over 255 hashes long.
+    pub(crate) fn expand(&self, info: &[&[u8]], output: &mut [u8]) -> bool {
+        let hash_len = if matches!(self, Self::Sha256(_)) { Hash::Sha256 } else { Hash::Sha384 }.len();
+        if output.len() > usize::from(u8::MAX) * hash_len {
+            return false;
+        }
+        let mut previous: &[u8] = &[];
+        for (block, counter) in output.chunks_mut(hash_len).zip(1..=u8::MAX) {
+            self.sign([previous].into_iter().chain(info.iter().copied()).chain([&[counter][..]]), block);
+            previous = block;
+        }
+        true
     }
 
     /// HKDF-Expand-Label with an empty context (RFC 8446 7.1), for at most one hash of output.

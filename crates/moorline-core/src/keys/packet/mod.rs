@@ -1,6 +1,7 @@
 //! Packet protection (RFC 9001 5) and key updates (RFC 9001 6).
 
 mod cipher;
+mod exporter;
 mod generations;
 pub(crate) mod kdf;
 mod level;
@@ -11,6 +12,7 @@ mod suite;
 mod tests;
 
 pub(crate) use cipher::PacketKey;
+pub use exporter::{ExportError, Exporter};
 pub use level::LevelKeys;
 pub use one_rtt::OneRttKeys;
 pub use protection::Opened;

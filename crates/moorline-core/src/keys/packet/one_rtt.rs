@@ -3,6 +3,7 @@
 //! The sending generation is the receiving one, or one ahead of it while the peer has not yet
 //! followed an update that this end started.
 
+use super::exporter::Exporter;
 use super::generations::{Generation, Generations};
 use super::protection::{KEY_PHASE_BIT, Opened};
 use super::suite::{Suite, TrafficSecret, TrafficSecrets};
@@ -39,10 +40,10 @@ pub struct OneRttKeys {
 }
 
 impl OneRttKeys {
-    pub(crate) fn new(secrets: TrafficSecrets) -> Self {
+    pub(crate) fn new(secrets: TrafficSecrets, exporter_secret: TrafficSecret) -> Self {
         Self {
             sealed_max: secrets.suite.confidentiality_limit(),
-            keys: Generations::new(secrets),
+            keys: Generations::new(secrets, exporter_secret),
             generation: 0,
             sealed: 0,
             first_sealed: u64::MAX,
@@ -204,6 +205,11 @@ impl OneRttKeys {
         self.peer_is_behind
     }
 
+    /// The connection's exporter of keying material.
+    pub fn exporter(&self) -> Exporter {
+        self.keys.exporter()
+    }
+
     /// How many times the sending keys have changed.
     pub fn generation(&self) -> u64 {
         self.generation
@@ -239,11 +245,8 @@ impl OneRttKeys {
     /// AES-128 keys from given secrets, for benchmarks that cannot wait for a million handshakes.
     #[doc(hidden)]
     pub fn from_secrets(local: &[u8; 32], peer: &[u8; 32]) -> Self {
-        Self::new(TrafficSecrets {
-            suite: Suite::Aes128,
-            local: TrafficSecret::new(local),
-            peer: TrafficSecret::new(peer),
-        })
+        let [local, peer, exporter] = [local, peer, local].map(|bytes| TrafficSecret::new(bytes));
+        Self::new(TrafficSecrets { suite: Suite::Aes128, local, peer }, exporter)
     }
 
     /// Lowers the cipher's limits, so that tests can reach them.

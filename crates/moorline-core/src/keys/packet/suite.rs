@@ -43,7 +43,7 @@ impl Suite {
     }
 }
 
-/// The secret of one direction, level and generation.
+/// The secret of one direction, level and generation, or the exporter's.
 #[derive(Clone)]
 pub(crate) struct TrafficSecret(Zeroizing<[u8; HASH_LEN_MAX]>);
 
@@ -81,7 +81,7 @@ impl TrafficSecret {
         PacketKey::derive(suite, &self.kdf(suite))
     }
 
-    fn kdf(&self, suite: Suite) -> Kdf {
+    pub(super) fn kdf(&self, suite: Suite) -> Kdf {
         Kdf::new(suite.hash(), &self.0[..suite.hash().len()])
     }
 }

@@ -36,7 +36,10 @@ fn initial_packets_match_the_rfc() {
 fn chacha20_packet_and_next_secret_match_the_rfc() {
     let (suite, number) = (Suite::ChaCha20, 654_360_564);
     let secret = |name| TrafficSecret::new(&vector("A.5", name));
-    let mut keys = OneRttKeys::new(TrafficSecrets { suite, local: secret("secret"), peer: secret("secret") });
+    let mut keys = OneRttKeys::new(
+        TrafficSecrets { suite, local: secret("secret"), peer: secret("secret") },
+        TrafficSecret::new(&[]),
+    );
     let mut packet = [vector("A.5", "unprotected_header"), vector("A.5", "payload"), vec![0; TAG_LEN]].concat();
     keys.seal(number, &mut packet, 1);
     assert_eq!(packet, vector("A.5", "protected_packet"));
@@ -57,7 +60,11 @@ struct End {
 fn ends(suite: Suite) -> [End; 2] {
     [[1, 2], [2, 1]].map(|fills| {
         let [local, peer] = fills.map(|fill| TrafficSecret::new(&[fill; 48][..suite.hash().len()]));
-        End { keys: OneRttKeys::new(TrafficSecrets { suite, local, peer }), next_number: 0, now: Instant(0) }
+        End {
+            keys: OneRttKeys::new(TrafficSecrets { suite, local, peer }, TrafficSecret::new(&[])),
+            next_number: 0,
+            now: Instant(0),
+        }
     })
 }
 

@@ -5,6 +5,7 @@ mod balance;
 mod budget;
 mod drain;
 mod housekeeping;
+mod retirement;
 mod rotation;
 mod slow_peers;
 mod sweep;
@@ -14,6 +15,7 @@ use sweep::Sweep;
 
 pub(super) struct Upkeep {
     rotation: rotation::Rotation,
+    retirements: Vec<retirement::Progress>,
     budget: budget::Budget,
     audit: Sweep,
     housekeeping: Sweep,
@@ -25,6 +27,7 @@ impl Upkeep {
     pub fn new(first_epoch: u16) -> Self {
         Self {
             rotation: rotation::Rotation::new(first_epoch),
+            retirements: Vec::new(),
             budget: budget::Budget::default(),
             audit: Sweep::default(),
             housekeeping: Sweep::default(),
@@ -40,6 +43,7 @@ impl Partition {
         self.keep_to_budget();
         self.shuffle();
         self.continue_drain();
+        self.continue_retirements();
     }
 
     /// Audits and tidies the connections that are due for it.
@@ -51,6 +55,7 @@ impl Partition {
     pub(super) fn upkeep_deadline(&self) -> Instant {
         let drain = self.upkeep.drain.as_ref().map_or(Instant::NEVER, |drain| drain.next_step);
         let sweeps = self.upkeep.audit.due.min(self.upkeep.housekeeping.due);
+        let sweeps = self.upkeep.retirements.iter().map(|progress| progress.due).fold(sweeps, Instant::min);
         self.budget_deadline().min(sweeps).min(self.shuffle_deadline()).min(drain)
     }
 }

@@ -1,12 +1,6 @@
 //! Following the endpoint's settings and the reset-key epoch.
 
-use crate::Partition;
-use crate::connection::Context;
-use crate::keys::Stage;
-use crate::{Instant, Metric, micros};
-
-/// A QUIC-LB config ID has three bits.
-const CONFIG_IDS: usize = 8;
+use crate::{Instant, Metric, Partition, micros};
 
 pub(super) struct Rotation {
     settings_version: u64,
@@ -14,23 +8,11 @@ pub(super) struct Rotation {
     /// Epochs are counted from the clock's origin, so partitions agree without sharing anything.
     epochs_passed: Option<u64>,
     next_epoch: Instant,
-    retired_since: [Instant; CONFIG_IDS],
 }
 
 impl Rotation {
     pub fn new(first_epoch: u16) -> Self {
-        Self {
-            settings_version: u64::MAX,
-            first_epoch,
-            epochs_passed: None,
-            next_epoch: Instant::default(),
-            retired_since: [Instant::NEVER; CONFIG_IDS],
-        }
-    }
-
-    /// For each config ID, whether its secret was retired longer ago than connections are given.
-    pub fn overdue_secrets(&self, cx: &Context) -> [bool; CONFIG_IDS] {
-        self.retired_since.map(|since| since + micros(cx.endpoint.config().retired_secret_grace) <= cx.now)
+        Self { settings_version: u64::MAX, first_epoch, epochs_passed: None, next_epoch: Instant::default() }
     }
 }
 
@@ -52,10 +34,10 @@ impl Partition {
         self.upkeep.rotation.settings_version = self.cx.endpoint.settings_version();
         let settings = self.cx.endpoint.settings();
         (self.cx.keys, self.cx.siblings, self.tls) = (settings.keys, settings.siblings, settings.tls);
-        for (config_id, since) in (0..).zip(&mut self.upkeep.rotation.retired_since) {
-            let retired = self.cx.keys.stage(config_id) == Some(Stage::Retired);
-            *since = if retired { self.cx.now.min(*since) } else { Instant::NEVER };
-        }
+        self.follow_retirements(&settings.retirements);
+        // A gauge is summed over the partitions.
+        let expiry = self.tls.as_ref().and_then(|tls| tls.expiry()).filter(|_| self.cx.partition == 0);
+        self.cx.metrics.set(Metric::CertificateExpiry, expiry.map_or(0, |expiry| expiry.as_secs()));
     }
 
     fn begin_epoch(&mut self) {

@@ -1,4 +1,4 @@
-//! Spares rustls from expanding keys that nobody would use: QUIC has no TLS records, and packets are
+//! Spares rustls from setting up ciphers that nobody would use: QUIC has no TLS records, and packets are
 //! protected by [`crate::keys`].
 
 use rustls::crypto::cipher::{

@@ -1,0 +1,91 @@
+//! Certificate chains that would lock every client out.
+
+use crate::pair::{NAME, connect};
+use moorline_core::tls::{ClientTls, ServerTls};
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, date_time_ymd};
+
+struct Chain {
+    root: String,
+    intermediate: String,
+    leaf: String,
+    key: String,
+}
+
+/// The leaf and the intermediate are each valid from one year until another.
+fn chain(leaf_years: [i32; 2], intermediate_years: [i32; 2]) -> Chain {
+    let parameters = |name: &str, [from, until]: [i32; 2]| {
+        let mut parameters = CertificateParams::new([name.into()]).unwrap();
+        parameters.distinguished_name.push(DnType::CommonName, name);
+        parameters.is_ca = if name == NAME { IsCa::NoCa } else { IsCa::Ca(BasicConstraints::Unconstrained) };
+        (parameters.not_before, parameters.not_after) = (date_time_ymd(from, 1, 1), date_time_ymd(until, 1, 1));
+        (parameters, KeyPair::generate().unwrap())
+    };
+    let (root, middle, leaf) =
+        (parameters("root", VALID), parameters("ca", intermediate_years), parameters(NAME, leaf_years));
+    Chain {
+        root: root.0.self_signed(&root.1).unwrap().pem(),
+        intermediate: middle.0.signed_by(&middle.1, &Issuer::from_params(&root.0, &root.1)).unwrap().pem(),
+        leaf: leaf.0.signed_by(&leaf.1, &Issuer::from_params(&middle.0, &middle.1)).unwrap().pem(),
+        key: leaf.1.serialize_pem(),
+    }
+}
+
+const VALID: [i32; 2] = [2000, 3000];
+
+impl Chain {
+    fn load(&self, text: &str) -> Result<ServerTls, String> {
+        ServerTls::from_pem(text.as_bytes(), self.key.as_bytes()).and_then(|it| it.build()).map_err(|it| it.to_string())
+    }
+
+    #[track_caller]
+    fn assert_refused(&self, intermediate: &str, cause: &str) {
+        let error = self.load(&(self.leaf.clone() + intermediate)).unwrap_err();
+        assert!(error.contains(cause), "{error} lacks {cause}");
+    }
+}
+
+#[test]
+fn files_that_were_run_together_or_indented_are_read_whole() {
+    let chain = chain(VALID, VALID);
+    let client = ClientTls::trusting_pem(chain.root.as_bytes()).unwrap().build().unwrap();
+    let indented: String = chain.intermediate.lines().map(|line| format!("\n  {line}")).collect();
+    for rest in [chain.intermediate.clone(), format!("\u{feff}{}", chain.intermediate), indented] {
+        connect(&client, &chain.load(&(chain.leaf.trim_end().to_string() + &rest)).unwrap()).unwrap();
+    }
+}
+
+#[test]
+fn a_chain_outside_its_dates_is_refused() {
+    for (leaf, intermediate, cause) in [
+        ([2000, 2001], VALID, "the certificate expired on Jan  1 00:00:00 2001"),
+        ([2999, 3000], VALID, "the certificate is not valid until Jan  1 00:00:00 2999"),
+        (VALID, [2000, 2001], "certificate 2 of the chain expired"),
+    ] {
+        let chain = chain(leaf, intermediate);
+        chain.assert_refused(&chain.intermediate, cause);
+    }
+}
+
+#[test]
+fn a_damaged_intermediate_is_refused() {
+    let (chain, stranger) = (chain(VALID, VALID), chain(VALID, VALID));
+    let without_line = |lost| {
+        let kept = chain.intermediate.lines().enumerate().filter(|(index, _)| *index != lost);
+        kept.map(|(_, line)| format!("{line}\n")).collect::<String>()
+    };
+    chain.assert_refused(&without_line(0), "no BEGIN line");
+    chain.assert_refused(&without_line(3), "certificate 2 of the chain is damaged");
+    chain.assert_refused(&stranger.intermediate, "certificate 2 of the chain did not sign the certificate");
+}
+
+#[test]
+fn the_expiry_is_the_leafs_or_its_issuers_and_a_pinned_certificate_may_be_past_it() {
+    for (leaf, intermediate, year) in
+        [([2000, 2900], VALID, 2900), (VALID, [2000, 2800], 2800), ([2000, 2001], VALID, 2001)]
+    {
+        let chain = chain(leaf, intermediate);
+        let builder = ServerTls::from_pem((chain.leaf + &chain.intermediate).as_bytes(), chain.key.as_bytes()).unwrap();
+        let expiry = builder.allow_invalid_dates().build().unwrap().expiry().unwrap();
+        assert_eq!(expiry.as_secs() as i64, date_time_ymd(year, 1, 1).unix_timestamp());
+    }
+}
