@@ -3,10 +3,10 @@
 //! They are the packets that `plan` and `transmit` would send one by one. But what sending cannot change is
 //! asked once for them all, and the stream is updated once.
 
-use crate::connection::recovery::{SentFrame, SentFrames, SentPacket};
+use crate::Outbox;
+use crate::connection::recovery::SentFrame;
 use crate::connection::{Connection, Context};
-use crate::wire::{self, Level, TAG_LEN, Writer};
-use crate::{Ecn, Metric, Outbox, TapEvent, TapPacket};
+use crate::wire::{self, Level};
 
 impl Connection {
     /// Follows a packet of frames with up to `datagrams_max` more, and returns how many. A run's last packet
@@ -38,38 +38,25 @@ impl Connection {
         let (route, id, size) = (self.path.route, *self.peer_ids.current(), usize::from(self.recovery.mtu.size));
         let (mut datagrams, mut written) = (0, 0);
         while datagrams < datagrams_max && run.len - written > size && self.may_continue_burst(cx) {
-            let sent = &mut self.space.sent;
-            let number_len = wire::packet_number_len(sent.next_number(), sent.largest_acked());
-            let (number, offset) = (sent.take_number(), run.offset + written as u64);
-            let packet = out.space(size);
-            let mut writer = Writer::new(&mut packet[..size - TAG_LEN]);
-            let number_offset = wire::write_short_header(&mut writer, &id, number, number_len);
-            let len = wire::write_stream_header(&mut writer, run.stream, offset, run.len - written, false)
-                .expect("an empty packet has room for a STREAM frame");
-            self.streams.copy_from_run(&run, offset, writer.reserve(len));
-            let frames = &packet[number_offset + number_len..size - TAG_LEN];
-            self.tap(cx.now, |_| TapEvent::Sent(TapPacket { level: Level::OneRtt, number, size, route, frames }));
-            self.keys.as_mut().expect("the handshake is over").seal(number, packet, number_offset);
-            let ecn = self.mark();
+            let (datagram, offset) = (out.space(size), run.offset + written as u64);
+            let draft = self.draft(Level::OneRtt, &id, datagram, 0, |this, sink| {
+                let len = wire::write_stream_header(&mut sink.writer, run.stream, offset, run.len - written, false)
+                    .expect("an empty packet has room for a STREAM frame");
+                this.streams.copy_from_run(&run, offset, sink.writer.reserve(len));
+                sink.record(SentFrame::Stream { stream: run.stream, offset, len: len as u16, fin: false });
+                written += len;
+                0
+            });
+            let draft = draft.expect("it has a frame");
+            debug_assert_eq!(draft.end(), size, "the run fills the packet");
+            let ecn = self.mark(&draft);
+            self.seal(cx, draft, datagram, (route, ecn), self.streams.unsent() - written as u64);
             out.commit(route, ecn, size);
-            (datagrams, written) = (datagrams + 1, written + len);
-            let frame = SentFrame::Stream { stream: run.stream, offset, len: len as u16, fin: false };
-            let packet = SentPacket {
-                number,
-                time: cx.now,
-                acknowledged_below: 0,
-                size: size as u16,
-                repeat_after_ms: 0,
-                ecn_marked: ecn != Ecn::NotEct,
-                frames: SentFrames::from_buf([frame]),
-            };
-            self.track(Level::OneRtt, packet, self.streams.unsent() - written as u64);
+            datagrams += 1;
         }
         // Keys that wore out have ended the connection, but its streams stay until the application is told.
         self.streams.on_run_sent(&run, written);
-        cx.metrics.add(Metric::DatagramsSent, datagrams as u64);
-        cx.metrics.add(Metric::BytesSent, (datagrams * size) as u64);
-        self.accounting.work += datagrams as u32;
+        self.count_sent(cx, datagrams, datagrams * size);
         datagrams
     }
 

@@ -21,7 +21,10 @@ impl Connection {
 
     /// Returns one more than the largest packet number that it acknowledged, or 0.
     pub(super) fn write_frames(&mut self, cx: &mut Context, level: Level, plan: Plan, sink: &mut FrameSink<'_>) -> u64 {
-        let Some(space) = self.space(level) else { return 0 };
+        if let Plan::Close = plan {
+            return self.write_close(cx.now, level, sink);
+        }
+        let space = self.space(level).expect("only a close is sent before its level is in use");
         let is_probe = space.sent.probes > 0;
         let eliciting = match plan {
             Plan::Frames { window } => is_probe || (window && self.has_frames(level)),
@@ -36,17 +39,11 @@ impl Connection {
                 sink.put(Frame::Ping, SentFrame::MtuProbe);
                 false
             }
-            // The peer learns what arrived, so that its streams end as delivered.
-            Plan::Close => level == Level::OneRtt && self.path.budget() >= CLOSE_PACKET_SIZE,
             _ => ack_is_due,
         };
         let space = self.space_mut(level).filter(|_| with_ack);
         let acknowledged_below = space.map_or(0, |space| space.received.write(cx.now, &mut sink.writer));
-        if let Phase::Ended(ending) = &self.phase {
-            if let Some(farewell) = &ending.farewell {
-                farewell.write(level, sink);
-            }
-        } else if eliciting {
+        if eliciting {
             self.write_eliciting(cx, level, is_probe, sink);
             if is_probe && !sink.ack_eliciting {
                 sink.put_once(Frame::Ping);
@@ -57,6 +54,18 @@ impl Connection {
                 self.write_eliciting(cx, level, is_probe, sink);
                 return 0;
             }
+        }
+        acknowledged_below
+    }
+
+    #[cold]
+    fn write_close(&mut self, now: Instant, level: Level, sink: &mut FrameSink<'_>) -> u64 {
+        // The peer learns what arrived, so that its streams end as delivered.
+        let with_ack = level == Level::OneRtt && self.path.budget() >= CLOSE_PACKET_SIZE;
+        let space = self.space_mut(level).filter(|_| with_ack);
+        let acknowledged_below = space.map_or(0, |space| space.received.write(now, &mut sink.writer));
+        if let Phase::Ended(ending) = &self.phase {
+            ending.farewell.iter().for_each(|farewell| farewell.write(level, sink));
         }
         acknowledged_below
     }
