@@ -83,9 +83,12 @@ class Gateway:
             clock = [f"FAKETIME={self.clock_offset_s:+}", "DONT_FAKE_MONOTONIC=1"]
         return [*user, "env", f"LD_PRELOAD={' '.join(libraries)}", *clock]
 
+    def sockets(self) -> str:
+        """The UDP sockets on its host, with their buffers."""
+        return subprocess.check_output([*network.inside(f"gateway{self.number}"), "ss", "-Huamn"], text=True)
+
     def largest_buffer(self) -> int:
-        sockets = subprocess.check_output([*network.inside(f"gateway{self.number}"), "ss", "-uamn"], text=True)
-        return max(map(int, re.findall(r"[rt]b(\d+)", sockets)))
+        return max(map(int, re.findall(r"[rt]b(\d+)", self.sockets())))
 
     def is_up(self) -> bool:
         with contextlib.suppress(ConnectionError):

@@ -287,6 +287,30 @@ def dead_siblings(fleet: Fleet, verdict: Verdict) -> None:
     verdict.check(slowest_s < 1, f"the slowest echo took {slowest_s:.2f} s")
 
 
+def frozen_disk(fleet: Fleet, verdict: Verdict) -> None:
+    """The disk under a gateway's restart hints freezes. It is killed and restarted, and then drained and restarted."""
+    image, state = fleet.directory / "disk.img", fleet.directory / "state-2"
+    state.mkdir()
+    network.shell(f"mkfs.ext4 -q {image} 16M", f"mount -o loop {image} {state}")
+    fleet.hand_over(state)
+    fleet.callback(network.shell, f"umount --lazy {state}")
+    fleet.start()
+    Phones(fleet, duration_s=60, outages=True)
+    victim = fleet.gateways[1]
+    network.shell(f"fsfreeze --freeze {state}")
+    try:
+        for how in (signal.SIGKILL, signal.SIGTERM):
+            # Until a phone's change of address has sent the writer into the frozen filesystem.
+            time.sleep(2)
+            victim.process.send_signal(how)
+            wait_until("the address is free", lambda: not victim.sockets(), 30)
+            victim.start()
+            wait_until("its phones are back", lambda: victim.phones() > 0, 20)
+            verdict.check(victim.is_up(), f"it serves again after {how.name}")
+    finally:
+        network.shell(f"fsfreeze --unfreeze {state}")
+
+
 ALL: list[Callable[[Fleet, Verdict], None]] = [
     still,
     forwarding,
@@ -294,6 +318,7 @@ ALL: list[Callable[[Fleet, Verdict], None]] = [
     full_packets,
     miswired,
     dead_siblings,
+    frozen_disk,
     kill,
     kill_preferred,
     loss,

@@ -2,13 +2,12 @@
 
 use crate::harbor;
 use anyhow::{Context, Result, anyhow};
-use moorline::rustls::{AlertDescription as Alert, KeyLogFile};
+use moorline::rustls::AlertDescription as Alert;
 use moorline::tls::certificates_from_pem;
-use moorline::{Client, ClientTls, Code, ConnectError, Connection, ConnectionError, EndpointConfig};
+use moorline::{Client, ClientTls, ClientTlsBuilder, Code, ConnectError, Connection, ConnectionError, EndpointConfig};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
 
@@ -110,7 +109,8 @@ impl Arguments {
             (_, Some(path)) => ClientTls::trusting(read(path).with_context(|| unusable(path))?),
             (None, None) => moorline::platform_trust()?,
         };
-        Ok(builder.alpn([&self.alpn]).key_log(Arc::new(KeyLogFile::new())).build()?)
+        let builder = crate::logging::key_log()?.into_iter().fold(builder, ClientTlsBuilder::key_log);
+        Ok(builder.alpn([&self.alpn]).build()?)
     }
 
     fn explain(&self, remote: SocketAddr, error: &ConnectError) -> anyhow::Error {

@@ -1,7 +1,9 @@
 //! What the program logs on standard error, and in which form.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use moorline::rustls::KeyLog;
 use std::io::{self, IsTerminal};
+use std::sync::Arc;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
@@ -43,6 +45,13 @@ impl Arguments {
         tracing_subscriber::registry().with(lines).with(self.log).init();
         flusher
     }
+}
+
+/// The log of TLS secrets that `SSLKEYLOGFILE` asks for.
+pub fn key_log() -> Result<Option<Arc<dyn KeyLog>>> {
+    let path = std::env::var_os("SSLKEYLOGFILE").filter(|path| !path.is_empty());
+    path.map(|path| moorline::key_log(&path).with_context(|| format!("cannot write SSLKEYLOGFILE {path:?}")))
+        .transpose()
 }
 
 /// `Targets` takes any unknown word for a module's name, so a misspelt level would silence the whole log.

@@ -15,14 +15,18 @@ pub trait RestartHints: Send + Sync {
     fn record(&self, slot: u32, route: Route, id: &[u8]);
     /// The connection in `slot` has ended.
     fn forget(&self, slot: u32);
-    /// Has the changes so far stored, and does not wait for that.
-    fn flush(&self) {}
+    /// Has the changes so far stored, and does not wait for that. Returns false once for each failure to store.
+    fn flush(&self) -> bool {
+        true
+    }
 }
 
 /// Makes a [`Tap`] for each connection.
 pub trait TapFactory: Send + Sync {
     /// `original_id` is the client's first destination ID, which names the connection at both ends.
     fn open(&self, side: Side, original_id: &[u8]) -> Option<Box<dyn Tap>>;
+    /// Called once the endpoint's threads have ended, so that what the taps saw can be stored.
+    fn flush(&self) {}
 }
 
 /// Watches one connection's packets in the clear, for qlog and for checkers.

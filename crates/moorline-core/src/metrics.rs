@@ -72,6 +72,7 @@ metrics! {
     EndedByTimeout "connections_ended_total{cause=\"timeout\"}" "Established connections that timed out.",
     ResetsSent "stateless_resets_sent_total" "Stateless resets sent.",
     ResetsLimited "stateless_resets_limited_total" "Stateless resets withheld by the rate limit.",
+    HintFailures "restart_hint_failures_total" "Times that restart hints could not be read or written.",
     ResetKeyRotations "reset_key_rotations_total" "Reset-key epochs begun.",
     IdReissues "id_reissues_total" "Times that a connection replaced all its IDs.",
     KeyUpdates "key_updates_total" "Packet key updates, from either end.",

@@ -71,18 +71,31 @@ pub fn make_private_dir(path: &Path) -> io::Result<()> {
     std::fs::create_dir_all(path)
 }
 
-/// Creates a new file that only its owner can read.
-pub fn create_private_file(path: &Path) -> io::Result<std::fs::File> {
+/// Options under which a new file is its owner's alone.
+pub fn private_file() -> std::fs::OpenOptions {
+    #[cfg_attr(not(unix), expect(unused_mut))]
     let mut options = std::fs::File::options();
     #[cfg(unix)]
     std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
-    options.write(true).create_new(true).open(path)
+    options
 }
 
-/// Writes at an offset, which many threads may do at once.
-pub fn write_at(file: &std::fs::File, bytes: &[u8], offset: u64) -> io::Result<usize> {
-    #[cfg(unix)]
-    return std::os::unix::fs::FileExt::write_at(file, bytes, offset);
-    #[cfg(windows)]
-    std::os::windows::fs::FileExt::seek_write(file, bytes, offset)
+/// Starts a thread that shares no descriptor with its process but the standard three, on Linux 5.9 or later.
+/// `work` can use only the files that it opens itself, and must give none to another thread.
+pub fn spawn_without_descriptors(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    let thread = std::thread::Builder::new().name(name.into()).spawn(|| {
+        #[cfg(target_os = "linux")]
+        #[expect(unsafe_code)]
+        // SAFETY: `sigfillset` initializes the set before it is read. `close_range` closes only this thread's copies,
+        // and if it fails all stays shared.
+        unsafe {
+            // A signal handler would write to a descriptor that this thread no longer has.
+            let mut all = std::mem::MaybeUninit::uninit();
+            libc::sigfillset(all.as_mut_ptr());
+            libc::pthread_sigmask(libc::SIG_BLOCK, all.as_ptr(), std::ptr::null_mut());
+            libc::syscall(libc::SYS_close_range, 3_u32, u32::MAX, libc::CLOSE_RANGE_UNSHARE);
+        }
+        work();
+    });
+    thread.map(drop)
 }

@@ -1,7 +1,6 @@
 //! What starting a server and starting a client have in common.
 
 use crate::driver::Signals;
-use crate::qlog;
 use crate::tls_pool::ThreadPool;
 use moorline_core::keys::ENVELOPE_OVERHEAD_V6;
 use moorline_core::wire::DATAGRAM_SIZE_MIN;
@@ -9,7 +8,6 @@ use moorline_core::{ConfigError, EndpointConfig, EndpointSetup, TapFactory};
 use moorline_io::{Cpus, Io, SocketOptions};
 use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::sync::Arc;
 use thiserror::Error;
 
@@ -61,7 +59,8 @@ pub(crate) struct Settings {
     pub config: EndpointConfig,
     pub portable_sockets: bool,
     pub taps: Option<Arc<dyn TapFactory>>,
-    pub qlog_dir: Option<PathBuf>,
+    #[cfg(feature = "qlog")]
+    pub qlog_dir: Option<std::path::PathBuf>,
     pub decorate: Decorator,
 }
 
@@ -73,7 +72,8 @@ impl Settings {
             config: EndpointConfig::default(),
             portable_sockets: false,
             taps: None,
-            qlog_dir: qlog::default_directory(),
+            #[cfg(feature = "qlog")]
+            qlog_dir: None,
             decorate: Arc::new(|io| io),
         }
     }
@@ -119,10 +119,11 @@ impl Settings {
         }
         setup.wakers = signals.iter().map(|signals| signals.clone().into()).collect();
         setup.tls_pool = Some(Arc::new(ThreadPool::new()));
-        setup.taps = match (&self.taps, &self.qlog_dir) {
-            (None, Some(directory)) => Some(qlog::taps(directory)?),
-            (taps, _) => taps.clone(),
-        };
+        setup.taps = self.taps.clone();
+        #[cfg(feature = "qlog")]
+        if let (None, Some(directory)) = (&self.taps, &self.qlog_dir) {
+            setup.taps = Some(crate::diagnostics::qlog::taps(directory)?);
+        }
         Ok(setup)
     }
 }
@@ -157,8 +158,9 @@ macro_rules! shared_builder_methods {
             self
         }
 
-        /// Writes a qlog trace of each connection into this directory. The default is the `QLOGDIR`
-        /// environment variable, or else none. It is slow, so it suits a few connections.
+        /// Writes a qlog trace of each connection into this directory, for its owner alone. It is slow, so it
+        /// suits a few connections. Traces end early while the disk is 16 MiB behind, and after 1 GiB in all.
+        #[cfg(feature = "qlog")]
         pub fn qlog_dir(mut self, path: impl Into<std::path::PathBuf>) -> Self {
             self.settings.qlog_dir = Some(path.into());
             self

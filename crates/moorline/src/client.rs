@@ -107,12 +107,13 @@ impl ClientBuilder {
         // A move would change the connection's port.
         setup.config.balance_load = false;
         bindings.set_wakers(setup.wakers.clone());
+        let taps = setup.taps.clone();
         let (endpoint, partitions) = Endpoint::new(setup)?;
         let drivers = partitions.into_iter().zip(datapaths).zip(&signals).map(|((partition, io), signals)| {
             Driver::new(Worker::new(partition, sys::now()).with_auto_rebind(self.auto_rebind), io, signals.clone())
         });
         let drivers = drivers.collect();
-        Ok((Client { pool: WorkerPool::new(endpoint, signals), bindings, tls: self.tls }, drivers))
+        Ok((Client { pool: WorkerPool::new(endpoint, signals, taps), bindings, tls: self.tls }, drivers))
     }
 }
 

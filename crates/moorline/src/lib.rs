@@ -12,6 +12,8 @@
 
 mod bind;
 mod client;
+mod diagnostics;
+mod disk;
 mod driver;
 pub mod files;
 mod handles;
@@ -19,7 +21,6 @@ mod hints;
 mod link;
 #[cfg(feature = "metrics")]
 mod prometheus;
-mod qlog;
 mod server;
 mod sync;
 #[cfg(test)]
@@ -34,6 +35,7 @@ use moorline_io as sys;
 pub use bind::BindError;
 pub use bytes::Bytes;
 pub use client::{Client, ClientBuilder};
+pub use diagnostics::key_log;
 pub use driver::Driver;
 pub use handles::*;
 pub use link::{Link, Way};

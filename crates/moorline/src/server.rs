@@ -2,10 +2,10 @@
 
 use crate::bind::{BindError, Settings, shared_builder_methods};
 use crate::driver::{Driver, Signals};
-use crate::hints::{Hints, OwnFile};
+use crate::hints::Hints;
 use crate::sys;
 use crate::worker_pool::WorkerPool;
-use moorline_core::driver::{SendStealing, Worker};
+use moorline_core::driver::{Replay, SendStealing, Worker};
 use moorline_core::keys::{Identity, Keyring};
 use moorline_core::tls::ServerTls;
 use moorline_core::{ConfigError, Endpoint, Metric, Service};
@@ -14,7 +14,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fmt, thread};
+use std::{fmt, io, thread};
 
 /// Sets up a [`Server`].
 #[must_use]
@@ -66,7 +66,7 @@ impl ServerBuilder {
     }
 
     /// Where restart hints are kept: `/dev/shm/moorline-UID` on Linux, and under the temporary
-    /// directory elsewhere. A thread of its own writes them, so a slow disk only leaves them stale.
+    /// directory elsewhere. A disk that is slow, full or frozen only leaves them stale or missing.
     pub fn state_dir(mut self, path: impl Into<PathBuf>) -> Self {
         self.state_dir = Some(path.into());
         self
@@ -92,20 +92,20 @@ impl ServerBuilder {
         let (datapaths, steer) = sys::open_server(socket, self.settings.workers, options).map_err(failed)?;
         let datapaths = Vec::from_iter(datapaths.into_iter().map(&*self.settings.decorate));
         let signals = Vec::from_iter(datapaths.iter().map(|io| Signals::new(io.waker())));
-        let hints = self.open_hints(local_addr)?;
+        let (hints, replays) = self.open_hints(local_addr).transpose().map_err(failed)?.unzip();
 
         let mut setup = self.settings.endpoint_setup(&signals, options)?;
         setup.server = Some((self.tls, Arc::new(service)));
-        setup.hints = hints.as_ref().map(|hints| hints.recorder.clone() as _);
+        setup.hints = hints.as_ref().map(Hints::recorder);
         setup.identity = self.gateway_id.map_or_else(|| unnumbered(local_addr), Identity::Numbered);
         setup.keyring = self.keyring.unwrap_or(setup.keyring);
+        let taps = setup.taps.clone();
         let (endpoint, partitions) = Endpoint::new(setup)?;
         steer(&endpoint.steering());
         if let Some(siblings) = self.siblings {
             endpoint.set_siblings(siblings);
         }
 
-        let (hint_file, replays) = hints.map(|hints| (hints.file, hints.replays)).unzip();
         let (mut replays, mut stealing) = (replays.into_iter().flatten(), SendStealing::among(self.settings.workers));
         let drivers = partitions.into_iter().zip(datapaths).zip(&signals).map(|((partition, io), signals)| {
             let worker =
@@ -113,25 +113,13 @@ impl ServerBuilder {
             Driver::new(worker, io, signals.clone())
         });
         let drivers = drivers.collect();
-        Ok((Server { pool: WorkerPool::new(endpoint, signals), local_addr, _hint_file: hint_file }, drivers))
+        Ok((Server { pool: WorkerPool::new(endpoint, signals, taps), local_addr, _hints: hints }, drivers))
     }
 
-    fn open_hints(&self, address: SocketAddr) -> Result<Option<Hints>, ConfigError> {
-        if !self.restart_hints || self.keyring.is_none() {
-            return Ok(None);
-        }
+    fn open_hints(&self, address: SocketAddr) -> Option<io::Result<(Hints, Vec<Replay>)>> {
         let directory = self.state_dir.clone().unwrap_or_else(sys::default_state_dir);
-        match Hints::open(&directory, address, self.gateway_id, self.settings.workers) {
-            Ok(hints) => Ok(Some(hints)),
-            Err(error) => {
-                let message = format!("cannot keep restart hints in {}: {error}", directory.display());
-                if self.state_dir.is_some() {
-                    return Err(ConfigError(message.into()));
-                }
-                tracing::warn!("{message}");
-                Ok(None)
-            }
-        }
+        let is_useful = self.restart_hints && self.keyring.is_some();
+        is_useful.then(|| Hints::open(&directory, address, self.gateway_id, self.settings.workers))
     }
 }
 
@@ -145,7 +133,7 @@ pub struct Server {
     // Dropped in this order: the hints go only once the peers have been told.
     pool: WorkerPool,
     local_addr: SocketAddr,
-    _hint_file: Option<OwnFile>,
+    _hints: Option<Hints>,
 }
 
 impl Server {

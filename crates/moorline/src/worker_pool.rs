@@ -2,7 +2,7 @@
 
 use crate::driver::{Driver, Signals};
 use crate::sync::lock;
-use moorline_core::Endpoint;
+use moorline_core::{Endpoint, TapFactory};
 use moorline_io::{Cpus, Io};
 use std::io;
 use std::sync::Arc;
@@ -14,12 +14,13 @@ use std::thread::{self, JoinHandle};
 pub(crate) struct WorkerPool {
     endpoint: Endpoint,
     signals: Vec<Arc<Signals>>,
+    taps: Option<Arc<dyn TapFactory>>,
     threads: Vec<JoinHandle<Box<dyn Io>>>,
 }
 
 impl WorkerPool {
-    pub fn new(endpoint: Endpoint, signals: Vec<Arc<Signals>>) -> Self {
-        Self { endpoint, signals, threads: Vec::new() }
+    pub fn new(endpoint: Endpoint, signals: Vec<Arc<Signals>>, taps: Option<Arc<dyn TapFactory>>) -> Self {
+        Self { endpoint, signals, taps, threads: Vec::new() }
     }
 
     /// Gives each worker a thread.
@@ -61,6 +62,7 @@ impl Drop for WorkerPool {
         if self.threads.iter().all(|worker| worker.thread().id() != thread::current().id()) {
             // The sockets close only together, because closing one renumbers the rest (Rule 5).
             drop(self.threads.drain(..).map(JoinHandle::join).collect::<Vec<_>>());
+            self.taps.iter().for_each(|taps| taps.flush());
         }
     }
 }

@@ -12,7 +12,7 @@ fn connect_to(server: &rcgen::CertifiedKey<rcgen::KeyPair>, client: &Client) -> 
 }
 
 #[test]
-fn the_platform_store_decides_whom_to_trust_and_qlogdir_gets_the_traces() {
+fn the_platform_store_decides_whom_to_trust_and_qlogdir_turns_nothing_on() {
     let [trusted, stranger] = [(); 2].map(|()| rcgen::generate_simple_self_signed(["localhost".into()]).unwrap());
     let directory = tempfile::tempdir().unwrap();
     let (bundle, traces) = (directory.path().join("bundle.pem"), directory.path().join("traces"));
@@ -21,7 +21,7 @@ fn the_platform_store_decides_whom_to_trust_and_qlogdir_gets_the_traces() {
     temp_env::with_vars(settings, || {
         let client = Client::new(moorline::platform_trust().unwrap().resumption(false).build().unwrap()).unwrap();
         assert_eq!(connect_to(&trusted, &client), Ok(()));
-        assert_eq!(traces.read_dir().unwrap().count(), 2);
+        assert!(!traces.exists());
         let outcome = connect_to(&stranger, &client);
         assert!(matches!(outcome, Err(ConnectError::Handshake(ConnectionError::Failed(_)))), "{outcome:?}");
     });

@@ -3,13 +3,11 @@
 use super::Arguments;
 use crate::harbor;
 use anyhow::{Context, Result, bail};
-use moorline::rustls::KeyLogFile;
-use moorline::{Endpoint, Keyring, ServerTls, files};
+use moorline::{Endpoint, Keyring, ServerTls, ServerTlsBuilder, files};
 use std::collections::HashMap;
 use std::fs;
 use std::net::{SocketAddr, UdpSocket};
 use std::path::Path;
-use std::sync::Arc;
 
 pub struct Settings {
     pub tls: ServerTls,
@@ -60,7 +58,8 @@ fn read_siblings(path: &Path, Arguments { id, listen, .. }: &Arguments) -> Resul
 fn read_tls(Arguments { cert, key, .. }: &Arguments) -> Result<ServerTls> {
     let cert_pem = fs::read(cert).with_context(|| format!("cannot read the certificate {}", cert.display()))?;
     let key_pem = fs::read(key).with_context(|| format!("cannot read the private key {}", key.display()))?;
+    let key_log = crate::logging::key_log()?;
     ServerTls::from_pem(&cert_pem, &key_pem)
-        .and_then(|builder| builder.alpn([harbor::ALPN]).key_log(Arc::new(KeyLogFile::new())).build())
+        .and_then(|builder| key_log.into_iter().fold(builder.alpn([harbor::ALPN]), ServerTlsBuilder::key_log).build())
         .with_context(|| format!("cannot use {} with {}", cert.display(), key.display()))
 }

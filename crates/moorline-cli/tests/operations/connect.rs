@@ -38,9 +38,12 @@ fn traces_and_keys_are_written_when_the_environment_asks() {
     let site = Site::new();
     let mut command = site.gateway_command("127.0.0.1:0".parse().unwrap(), "");
     command.env("QLOGDIR", "traces").env("SSLKEYLOGFILE", "keys.log");
-    let gateway = Gateway::start(command);
+    let mut gateway = Gateway::start(command);
     assert!(site.run(&format!("connect {} --ca cert.pem", gateway.address), b"Ehello").status.success());
+    gateway.signal(rustix::process::Signal::TERM);
+    assert!(gateway.await_exit().success());
     assert!(fs::read_to_string(site.path("keys.log")).unwrap().contains("SERVER_TRAFFIC_SECRET_0"));
+    assert_eq!(std::os::unix::fs::MetadataExt::mode(&site.path("keys.log").metadata().unwrap()) & 0o777, 0o600);
     assert_eq!(site.path("traces").read_dir().unwrap().count(), 1);
 }
 

@@ -1,9 +1,10 @@
 //! Flags and files that cannot be what the operator meant.
 
-use crate::site::{Gateway, Site};
+use crate::site::{Gateway, Site, assert_echoes, block_on};
 use std::fs::{self, Permissions};
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+use std::time::Duration;
 
 /// What a gateway logs until it listens.
 fn start_up_log(site: &Site, flags: &str) -> Vec<String> {
@@ -73,4 +74,17 @@ fn json_logs_are_one_object_a_line() {
     let lines: Vec<serde_json::Value> = log.iter().map(|line| line.parse().unwrap()).collect();
     let is_metrics = |line: &serde_json::Value| line["message"].as_str().unwrap().starts_with("metrics at");
     assert!(lines.iter().any(|line| is_metrics(line) && line["level"] == "INFO"), "{log:?}");
+}
+
+#[test]
+fn a_state_directory_that_cannot_be_used_is_counted_and_keeps_no_gateway_down() {
+    let site = Site::new();
+    site.write("state", "a file is in the way");
+    let gateway = site.gateway("");
+    block_on(async {
+        assert_echoes(&gateway.connect(&site.client()).await).await;
+        while gateway.metric("restart_hint_failures_total") == 0 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    });
 }

@@ -1,52 +1,114 @@
 //! Writing this process's hints, one record for each slot.
 
 use super::record::{Hint, RECORD_LEN};
+use crate::disk::{DiskThread, Failure};
 use crate::sync::lock;
 use moorline_core::{RestartHints, Route};
 use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 use std::{io, mem, thread};
 
-/// The newest record of each slot that is not yet written. So it stays bounded while a disk hangs.
+/// After a failed write. The workers' next flush then tries again.
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+
+/// The newest record of each slot that is not yet written. So it stays bounded while a disk hangs or is full.
 type Changes = BTreeMap<u32, [u8; RECORD_LEN]>;
+
+#[derive(Default)]
+struct Requests {
+    changes: Changes,
+    delete_inherited: bool,
+    close: bool,
+}
+
+/// What the disk thread asks of the store.
+pub(super) enum Task<'a> {
+    Inherit,
+    Write { bytes: &'a [u8], offset: u64 },
+    DeleteInherited,
+    DeleteOwn,
+}
 
 /// Gathers changes for a thread that writes them, since a worker must never wait for a disk (P5).
 ///
 /// The file is not mapped into memory, because then anyone who truncated it would kill the server with SIGBUS.
-pub(crate) struct Recorder {
-    changes: Arc<Mutex<Changes>>,
+pub(super) struct Recorder {
+    requests: Arc<Mutex<Requests>>,
     /// The thread ends when this is dropped.
-    bell: SyncSender<()>,
+    wake: SyncSender<()>,
+    thread: DiskThread,
+    directory: PathBuf,
+    failures: AtomicU64,
 }
 
 impl Recorder {
-    /// `write_at` is given bytes and their offset in the file.
-    pub(super) fn start(mut write_at: impl FnMut(&[u8], u64) + Send + 'static) -> io::Result<Self> {
-        let changes = Arc::<Mutex<Changes>>::default();
-        let (bell, rings) = sync_channel(1);
-        let recorder = Self { changes: changes.clone(), bell };
-        thread::Builder::new().name("restart-hints".into()).spawn(move || {
-            for () in rings {
-                let taken = mem::take(&mut *lock(&changes));
-                write(taken, &mut write_at);
-            }
+    pub fn start(
+        directory: PathBuf,
+        mut store: impl FnMut(Task<'_>) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<Self> {
+        let (requests, (wake, wakes)) = (Arc::<Mutex<Requests>>::default(), sync_channel(1));
+        let shared = requests.clone();
+        let thread = DiskThread::spawn("restart-hints", move |failure| {
+            failure.note(store(Task::Inherit));
+            wakes.iter().any(|()| serve(&shared, &mut store, failure));
         })?;
-        Ok(recorder)
+        Ok(Self { requests, wake, thread, directory, failures: 0.into() })
     }
 
     fn change(&self, slot: u32, record: [u8; RECORD_LEN]) {
-        lock(&self.changes).insert(slot, record);
+        lock(&self.requests).changes.insert(slot, record);
+    }
+
+    fn wake(&self) {
+        // A wake-up that is still unheard serves as well.
+        self.wake.try_send(()).ok();
+    }
+
+    pub fn fail(&self, error: io::Error) {
+        self.thread.failure.note::<()>(Err(error));
+    }
+
+    pub fn delete_inherited(&self) {
+        lock(&self.requests).delete_inherited = true;
+        self.wake();
+    }
+
+    /// Has the file deleted, and waits a little for that.
+    pub fn close(&self) {
+        lock(&self.requests).close = true;
+        self.wake();
+        self.thread.wait();
     }
 }
 
-/// A busy server changes neighbouring slots in quick succession, and they share a system call.
-fn write(changes: Changes, write_at: &mut impl FnMut(&[u8], u64)) {
-    let changes = Vec::from_iter(changes);
-    for run in changes.chunk_by(|one, next| one.0 + 1 == next.0) {
-        let records: Vec<_> = run.iter().map(|&(_, record)| record).collect();
-        write_at(records.as_flattened(), u64::from(run[0].0) * RECORD_LEN as u64);
+/// Returns whether the recorder is closed.
+fn serve(requests: &Mutex<Requests>, store: &mut impl FnMut(Task<'_>) -> io::Result<()>, failure: &Failure) -> bool {
+    let Requests { mut changes, delete_inherited, close } = mem::take(&mut *lock(requests));
+    if delete_inherited {
+        failure.note(store(Task::DeleteInherited));
     }
+    if close {
+        failure.note(store(Task::DeleteOwn));
+    } else if failure.note(write(&changes, store)).is_none() {
+        thread::sleep(RETRY_AFTER);
+        // Only the newer changes are copied under the lock, which workers wait for.
+        let newer = &mut lock(requests).changes;
+        changes.extend(mem::take(newer));
+        *newer = changes;
+    }
+    close
+}
+
+/// A busy server changes neighbouring slots in quick succession, and they share a write.
+fn write(changes: &Changes, store: &mut impl FnMut(Task<'_>) -> io::Result<()>) -> io::Result<()> {
+    Vec::from_iter(changes).chunk_by(|one, next| one.0 + 1 == *next.0).try_for_each(|run| {
+        let records: Vec<_> = run.iter().map(|&(_, &record)| record).collect();
+        store(Task::Write { bytes: records.as_flattened(), offset: u64::from(*run[0].0) * RECORD_LEN as u64 })
+    })
 }
 
 impl RestartHints for Recorder {
@@ -61,31 +123,52 @@ impl RestartHints for Recorder {
         self.change(slot, [0; RECORD_LEN]);
     }
 
-    fn flush(&self) {
-        if !lock(&self.changes).is_empty() {
-            // A ring that is still unheard serves as well.
-            self.bell.try_send(()).ok();
+    fn flush(&self) -> bool {
+        if !lock(&self.requests).changes.is_empty() {
+            self.wake();
         }
+        let Some(error) = self.thread.failure.take() else { return true };
+        // Ever more rarely, since a full disk fails twice a second.
+        if (self.failures.fetch_add(1, Relaxed) + 1).is_power_of_two() {
+            tracing::warn!("cannot keep restart hints in {}: {error}", self.directory.display());
+        }
+        false
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::tests::support::eventually;
     use std::net::SocketAddr;
     use std::sync::mpsc::channel;
-    use std::time::Duration;
+
+    #[test]
+    fn a_full_disk_is_reported_and_gets_the_hints_once_it_has_room() {
+        let ((written, writes), mut refusals) = (channel(), 0..1);
+        let disk = move |task: Task<'_>| match task {
+            Task::Write { .. } if refusals.next().is_some() => Err(io::ErrorKind::StorageFull.into()),
+            Task::Write { offset, .. } => written.send(offset).map_err(io::Error::other),
+            _ => Ok(()),
+        };
+        let recorder = Recorder::start("disk".into(), disk).unwrap();
+        recorder.record(2, SocketAddr::from(([127, 0, 0, 9], 9)).into(), &[7; 17]);
+        eventually(|| !recorder.flush());
+        eventually(|| recorder.flush() && writes.try_recv() == Ok(2 * RECORD_LEN as u64));
+    }
 
     #[test]
     fn a_disk_that_hangs_holds_up_no_caller_and_then_gets_each_slots_latest_change() {
         let ((begun, writes), (release, released)) = (channel(), channel::<()>());
-        let disk = move |bytes: &[u8], offset: u64| {
+        let disk = move |task: Task<'_>| {
+            let Task::Write { bytes, offset } = task else { return Ok(()) };
             let ids = bytes.as_chunks().0.iter().map(|record| Hint::decode(record).map(|hint| hint.id[0]));
             begun.send((offset / RECORD_LEN as u64, ids.collect::<Vec<_>>())).unwrap();
             // If the caller itself were held here, the later changes would come in many writes.
             released.recv_timeout(Duration::from_secs(5)).ok();
+            Ok(())
         };
-        let recorder = Recorder::start(disk).unwrap();
+        let recorder = Recorder::start("disk".into(), disk).unwrap();
         let record = |slot, id| {
             recorder.record(slot, SocketAddr::from(([127, 0, 0, 9], 9)).into(), &[id; 17]);
             recorder.flush();

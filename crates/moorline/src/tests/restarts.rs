@@ -91,10 +91,12 @@ fn nothing_is_written_without_a_keyring_or_when_hints_are_off() {
 }
 
 #[test]
-fn an_unusable_state_directory_is_named() {
+fn an_unusable_state_directory_is_counted_and_the_server_serves() {
     let file = tempfile::NamedTempFile::new().unwrap();
-    let error = keyed_server(file.path()).serve(ANY_PORT, echo).unwrap_err().to_string();
-    assert!(error.contains("restart hints") && error.contains(file.path().to_str().unwrap()), "{error}");
+    let server = keyed_server(file.path()).serve(ANY_PORT, echo).unwrap();
+    let client = client().bind(ANY_PORT).unwrap();
+    Phone::crowd(&client, &server, 1)[0].expect_echo(10);
+    eventually(|| server.endpoint().total(Metric::HintFailures) > 0);
 }
 
 #[test]

@@ -1,3 +1,5 @@
+#![cfg(feature = "qlog")]
+
 use crate::support::*;
 use moorline::{Client, Server};
 use serde_json::Value;
@@ -20,6 +22,8 @@ async fn a_trace_accounts_for_every_stream_byte_and_keeps_a_peers_text_escaped()
     paths.sort();
     assert_eq!(paths.len(), 2);
     for (path, (side, event)) in paths.iter().zip([("client", "packet_sent"), ("server", "packet_received")]) {
+        #[cfg(unix)]
+        assert_eq!(std::os::unix::fs::MetadataExt::mode(&path.metadata().unwrap()) & 0o777, 0o600);
         let text = std::fs::read_to_string(path).unwrap();
         let records: Vec<Value> = text.split('\x1e').skip(1).map(|record| record.parse().unwrap()).collect();
         assert_eq!(records[0]["trace"]["vantage_point"]["type"], side);

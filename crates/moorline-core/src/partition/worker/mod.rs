@@ -408,8 +408,8 @@ impl Worker {
 
     fn flush_hints(&mut self) {
         self.hints_flushed = self.now;
-        if let Some(hints) = self.partition.endpoint().hints() {
-            hints.flush();
+        if self.partition.endpoint().hints().is_some_and(|hints| !hints.flush()) {
+            self.partition.metrics().count(Metric::HintFailures);
         }
     }
 

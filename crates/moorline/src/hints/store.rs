@@ -1,0 +1,151 @@
+//! The state directory, as the disk thread sees it.
+
+use super::record::{Hint, RECORD_LEN};
+use crate::sys;
+use std::fs::{self, File};
+use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
+use std::iter;
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+/// A connection ID has 24 bits for its slot.
+const SLOTS: usize = 1 << 24;
+const EXTENSION: &str = ".hints";
+/// Another address's unlocked file is deleted after this long, since its server is not coming back.
+pub(super) const ABANDONED_AFTER: Duration = Duration::from_secs(86_400);
+
+pub(super) struct Store {
+    directory: PathBuf,
+    /// Names the files of one address and gateway number.
+    prefix: String,
+    inherited: Vec<PathBuf>,
+    own: Option<(PathBuf, File)>,
+}
+
+impl Store {
+    pub fn new(directory: PathBuf, prefix: String) -> Self {
+        Self { directory, prefix, inherited: Vec::new(), own: None }
+    }
+
+    /// What can be read from the files that dead servers left for this address.
+    pub fn inherit(&mut self) -> io::Result<Vec<Hint>> {
+        sys::make_private_dir(&self.directory)?;
+        let mut hints = Vec::new();
+        for entry in fs::read_dir(&self.directory)?.flatten() {
+            let (name, Ok(metadata)) = (entry.file_name().to_string_lossy().into_owned(), entry.metadata()) else {
+                continue;
+            };
+            let is_ours = name.starts_with(&self.prefix);
+            let is_old = metadata.modified().is_ok_and(|time| time.elapsed().is_ok_and(|age| age > ABANDONED_AFTER));
+            if !(name.ends_with(EXTENSION) && metadata.is_file() && (is_ours || is_old)) {
+                continue;
+            }
+            // A live server in another network namespace may have the same address, and holds its file's lock.
+            let Some(file) = File::open(entry.path()).ok().filter(|file| file.try_lock().is_ok()) else { continue };
+            if is_ours {
+                hints.extend(read(file));
+            }
+            self.inherited.push(entry.path());
+        }
+        Ok(hints)
+    }
+
+    /// A file that stays is only replayed once more.
+    pub fn delete_inherited(&mut self) {
+        self.inherited.drain(..).for_each(|path| _ = fs::remove_file(path));
+    }
+
+    pub fn write_at(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let file = self.own_file()?;
+        file.seek(SeekFrom::Start(offset))?;
+        file.write_all(bytes)
+    }
+
+    /// Creates it if need be.
+    pub fn own_file(&mut self) -> io::Result<&mut File> {
+        let own = self.own.take().map_or_else(|| self.create(), Ok)?;
+        Ok(&mut self.own.insert(own).1)
+    }
+
+    fn create(&self) -> io::Result<(PathBuf, File)> {
+        sys::make_private_dir(&self.directory)?;
+        let started = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
+        let path = self.directory.join(format!("{}{started}{EXTENSION}", self.prefix));
+        let file = sys::private_file().write(true).create_new(true).open(&path)?;
+        file.try_lock()?;
+        Ok((path, file))
+    }
+
+    pub fn delete_own(&mut self) -> io::Result<()> {
+        self.own.take().map_or(Ok(()), |(path, _file)| fs::remove_file(path))
+    }
+}
+
+fn read(file: File) -> impl Iterator<Item = Hint> {
+    let (mut reader, mut record) = (BufReader::with_capacity(256 << 10, file), [0; RECORD_LEN]);
+    iter::from_fn(move || reader.read_exact(&mut record).ok().map(|()| Hint::decode(&record))).take(SLOTS).flatten()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::net::SocketAddr;
+    use std::path::Path;
+
+    fn open(directory: &Path, port: u16) -> (Store, usize) {
+        let mut store = Store::new(directory.into(), format!("{port}_"));
+        let inherited = store.inherit().unwrap().len();
+        (store, inherited)
+    }
+
+    /// Records slots 0 to 9, and forgets slot 3.
+    fn serve(store: &mut Store) -> PathBuf {
+        let hint = Hint { route: SocketAddr::from(([127, 0, 0, 9], 9)).into(), id: [7; 17] };
+        store.write_at(&hint.encode().repeat(10), 0).unwrap();
+        store.write_at(&[0; RECORD_LEN], 3 * RECORD_LEN as u64).unwrap();
+        store.own.as_ref().unwrap().0.clone()
+    }
+
+    fn crash(mut store: Store) -> PathBuf {
+        serve(&mut store)
+    }
+
+    #[test]
+    fn hints_survive_a_second_crash_before_they_are_replayed() {
+        let directory = tempfile::tempdir().unwrap();
+        crash(open(directory.path(), 1).0);
+        let (second, inherited) = open(directory.path(), 1);
+        assert_eq!(inherited, 9);
+        crash(second);
+        assert_eq!(open(directory.path(), 1).1, 18);
+    }
+
+    #[test]
+    fn the_hints_of_a_live_server_or_another_address_are_left_alone() {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut live, _) = open(directory.path(), 1);
+        let (lives, others) = (serve(&mut live), crash(open(directory.path(), 11).0));
+        let (mut next, inherited) = open(directory.path(), 1);
+        next.delete_inherited();
+        assert!(inherited == 0 && lives.exists() && others.exists());
+    }
+
+    #[test]
+    fn a_damaged_file_gives_the_hints_that_are_whole() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = crash(open(directory.path(), 1).0);
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[RECORD_LEN + 5] ^= 1;
+        fs::write(&path, &bytes[..8 * RECORD_LEN + 30]).unwrap();
+        assert_eq!(open(directory.path(), 1).1, 6);
+    }
+
+    #[test]
+    fn a_file_that_nobody_came_back_for_is_deleted() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = crash(open(directory.path(), 1).0);
+        File::options().write(true).open(&path).unwrap().set_modified(SystemTime::now() - 2 * ABANDONED_AFTER).unwrap();
+        open(directory.path(), 2).0.delete_inherited();
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+    }
+}
