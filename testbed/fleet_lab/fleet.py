@@ -84,8 +84,8 @@ class Gateway:
         return [*user, "env", f"LD_PRELOAD={' '.join(libraries)}", *clock]
 
     def sockets(self) -> str:
-        """The UDP sockets on its host, with their buffers."""
-        return subprocess.check_output([*network.inside(f"gateway{self.number}"), "ss", "-Huamn"], text=True)
+        """The listening sockets on its host, with their buffers."""
+        return subprocess.check_output([*network.inside(f"gateway{self.number}"), "ss", "-Htulmn"], text=True)
 
     def largest_buffer(self) -> int:
         return max(map(int, re.findall(r"[rt]b(\d+)", self.sockets())))
