@@ -33,3 +33,20 @@ The risk is smaller, and not gone. It takes three moves in a row that each leave
 
 `rebind_silently` and a client's `move_to` kept the ID on purpose, for load tests. Removing them would have broken programs, so
 they migrate unless `imitate_nat` is set.
+
+## Late in an outage
+
+A server need not answer scouts, so halfway to the idle timeout a waiting move spent an ID without an answer. From then on every
+move did so at once. A phone that kept changing network after 15 s of silence spent them all, and stayed at a dead address
+although its last one worked. Now a later move waits for half of the time that is left. With four spares the last goes after 26 s
+of 30 at the earliest, and a move that then finds none ends the connection with NO_VIABLE_PATH, so that the phone can dial at once.
+
+The first test passed with ten moves. Its client left the address to the system, and with no ID left it went on under the old one.
+The fault shows only where the client stays on its old socket, as the library's does.
+
+## Where a preferred address may lead
+
+A client followed any `preferred_address`, loopback included (RFC 9000 21.5.6). It now follows only to an address that is no nearer
+than the server's, in the order host, link, site, world. So a fleet with a public address cannot invite phones to private ones, which the
+RFC leaves to us: a phone that declines is still served by forwarding. A server that follows its client needs no such rule, since the
+kernel drops loopback sources that come from outside.

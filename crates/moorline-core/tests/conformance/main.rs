@@ -7,6 +7,7 @@ mod connection_ids;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod in_flight;
+mod late_migrations;
 mod limits;
 mod linkability;
 mod path_validation;

@@ -1,5 +1,6 @@
 //! Which route is in use: how a server follows its client, and a client goes to a preferred address (RFC 9000 9).
 
+use super::scope::may_follow;
 use super::{Budget, Path, changes_local, same_hosts};
 use crate::connection::lifecycle::Phase;
 use crate::connection::{Connection, Context};
@@ -149,7 +150,8 @@ impl Connection {
     /// RFC 9000 9.6. The server goes on sending from the old address until it has validated the move.
     pub(in crate::connection) fn try_preferred_address(&mut self, cx: &Context, remote: SocketAddr) {
         let route = Route { remote, ..self.path.route };
-        if remote != self.path.route.remote && self.borrow_id(cx, route, false).is_some() {
+        let is_allowed = remote != self.path.route.remote && may_follow(self.path.route.remote, remote);
+        if is_allowed && self.borrow_id(cx, route, false).is_some() {
             if let Some(epilogue) = &mut self.epilogue {
                 epilogue.server_addresses = Some(Box::new([self.path.route.remote, remote]));
             }

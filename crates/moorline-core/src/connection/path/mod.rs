@@ -6,6 +6,7 @@
 mod loans;
 mod migration;
 mod moves;
+mod scope;
 mod validation;
 
 pub(super) use validation::PathPacket;

@@ -6,7 +6,7 @@
 use super::Budget;
 use crate::connection::{Connection, Context};
 use crate::wire::{self, DATAGRAM_SIZE_MIN};
-use crate::{Ecn, FormerSocket, Instant, Micros, Outbox, Route, SECOND, Side};
+use crate::{Code, ConnectionError, Ecn, FormerSocket, Instant, Micros, Outbox, Route, SECOND, Side};
 use rand::Rng;
 use std::net::IpAddr;
 
@@ -34,6 +34,10 @@ impl Connection {
             handshake.migration = Some(local);
             return;
         }
+        if self.has_run_out_of_ids(cx.now) {
+            let error = Code::NO_VIABLE_PATH.because("the network changed again, and no connection ID is left");
+            return self.end_silently(cx, ConnectionError::Failed(error));
+        }
         self.path.trial().migration = Some(Move { local, mark: cx.rng.random(), began: cx.now, next_scout: cx.now });
         self.try_move(cx);
     }
@@ -56,9 +60,22 @@ impl Connection {
         self.path.waiting_move().filter(|_| self.peer_ids.unused() > 0)
     }
 
-    /// A server need not answer scouts (RFC 9000 5.2.2), so an ID is spent in any case before it is too late.
+    /// A server need not answer scouts (RFC 9000 5.2.2), so an ID is spent in any case before it is too late: halfway
+    /// through the silence. A later move waits for half of what is left, so that a run of moves cannot spend them all.
     fn scouting_ends(&self) -> Instant {
+        let began = self.path.waiting_move().map_or(Instant::default(), |waiting| waiting.began);
+        let halfway = self.silence_halfway();
+        if began < halfway { halfway } else { began + (self.idle_deadline() - began) / 2 }
+    }
+
+    fn silence_halfway(&self) -> Instant {
         self.idle_since + self.idle_timeout() / 2
+    }
+
+    /// The last ID went to an address that has long given no answer. Only an answer there could bring another.
+    fn has_run_out_of_ids(&self, now: Instant) -> bool {
+        let has_spent_all = self.peer_ids.unused() == 0 && self.peer_ids.retiring() > 0;
+        has_spent_all && self.may_change_address() && self.sent_since_received && now >= self.silence_halfway()
     }
 
     /// A mute client earns budget if its old address still reaches it, but could answer only from the new one.

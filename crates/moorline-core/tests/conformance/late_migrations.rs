@@ -1,0 +1,61 @@
+//! A client that changes network late in a silence, and one that is invited to an address where it must not go.
+
+use crate::harness::*;
+use moorline_core::wire::{ConnectionId, PreferredAddress, ResetToken};
+use std::net::SocketAddrV4;
+
+/// A connection whose client has sent into an outage for 16 s.
+fn long_silent() -> (World, App, App) {
+    let (mut world, client, server) = World::connected(|_| {});
+    world.lose(|_| true);
+    world.upload(&client, 100);
+    world.run_for(16 * SECOND);
+    (world, client, server)
+}
+
+/// The old address is gone for good.
+fn change_network(world: &mut World, client: &App) {
+    let address = world.new_address();
+    world[CLIENT].address = address;
+    client.connection.run(move |turn| turn.migrate(Some(address.ip()))).unwrap();
+}
+
+#[test]
+fn a_client_comes_back_however_often_it_changes_network_late_in_an_outage() {
+    for changes in 1..=10 {
+        let (mut world, client, server) = long_silent();
+        for _ in 0..changes {
+            change_network(&mut world, &client);
+            world.run_for(SECOND);
+        }
+        world.heal();
+        assert!(world.run_until(2 * SECOND + 5 * RTT, |_| server.read_len(client_stream(0)) == 100), "{changes}");
+        world.expect_working(&client, &server);
+    }
+}
+
+#[test]
+fn a_client_that_has_spent_its_last_id_unanswered_is_told_at_its_next_change_of_network() {
+    let (mut world, client, _) = long_silent();
+    for wait_ms in [100, 7_200, 3_500, 1_800] {
+        change_network(&mut world, &client);
+        world.run_for(wait_ms * MS);
+    }
+    assert_eq!(client.error(), None);
+    change_network(&mut world, &client);
+    world.expect(MS, |_| client.failure() == Some(Code::NO_VIABLE_PATH));
+}
+
+/// RFC 9000 21.5.6. The server is at a private address.
+#[test]
+fn a_client_tries_no_preferred_address_that_is_nearer_to_it_than_its_server() {
+    let refused = ["127.0.0.1:53", "169.254.0.9:53", "224.0.0.1:53", "255.255.255.255:53", "0.0.0.1:53", "10.1.1.1:0"];
+    let tried = ["10.1.1.1:443", "192.0.2.1:443"];
+    for (address, is_tried) in refused.map(|it| (it, false)).into_iter().chain(tried.map(|it| (it, true))) {
+        let address: SocketAddrV4 = address.parse().unwrap();
+        let (id, token) = (ConnectionId::new(b"chosen-by-the-server").unwrap(), ResetToken([1; 16]));
+        let preferred = PreferredAddress { v4: Some(address), v6: None, id, token };
+        let (world, ..) = World::with_raw_server(|_| {}, |raw| raw.parameters.preferred_address = Some(preferred));
+        assert_eq!(world.bytes_sent_to(address.into()) > 0, is_tried, "{address}");
+    }
+}
