@@ -86,7 +86,8 @@ pub enum ConnectionError {
     /// This end's application closed it.
     #[error("closed by this end{}", if *.delivered { "" } else { ", with data not confirmed as delivered" })]
     Closed {
-        /// Whether the peer had acknowledged every accepted byte and FIN of the streams not reset.
+        /// Whether the peer had acknowledged every accepted byte and FIN, but for streams that this end's application
+        /// had reset beforehand. A stream that the peer stopped needs no FIN.
         delivered: bool,
     },
     /// The peer's application closed it.
@@ -118,6 +119,44 @@ pub enum ConnectionError {
     /// This end's endpoint was shut down.
     #[error("the endpoint was shut down")]
     EndpointStopped,
+}
+
+impl ConnectionError {
+    /// Why the server refused the handshake, if it did.
+    pub fn refused(&self) -> Option<Refused> {
+        let Self::PeerFailed(TransportError { code: Code::CONNECTION_REFUSED, reason }) = self else { return None };
+        let known = [Refused::Draining, Refused::Overloaded].into_iter().find(|known| known.reason() == reason);
+        Some(known.unwrap_or(Refused::Other))
+    }
+}
+
+/// Why a server refused a handshake. It says so in the reason phrase of its CONNECTION_REFUSED, which is not
+/// authenticated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum Refused {
+    /// It has been stopped or drains, so try another.
+    Draining,
+    /// It is short of time, memory or room for now.
+    Overloaded,
+    /// Its application said no, or it gave no reason that is known here.
+    Other,
+}
+
+impl Refused {
+    fn reason(self) -> &'static str {
+        match self {
+            Self::Draining => "draining",
+            Self::Overloaded => "overloaded",
+            Self::Other => "",
+        }
+    }
+}
+
+impl From<Refused> for TransportError {
+    fn from(refused: Refused) -> Self {
+        Code::CONNECTION_REFUSED.because(refused.reason())
+    }
 }
 
 /// Why a stream takes no more data, or did not deliver what it took.

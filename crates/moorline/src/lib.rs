@@ -45,7 +45,7 @@ pub use moorline_core::tls::{ClientTls, ClientTlsBuilder, PeerInfo, ServerTls, S
 pub use moorline_core::{
     Admission, BlockReason, Blocked, Charge, Code, ConfigError, ConnectionError, ConnectionRef, DatagramError, Dial,
     DialError, Direction, Ecn, Endpoint, EndpointConfig, Gone, Handler, Incoming, Instant, Metric, Metrics, Micros,
-    ReadError, Route, SendError, Service, Side, Stats, StreamId, StreamWriter, Transmit, TransportConfig,
+    ReadError, Refused, Route, SendError, Service, Side, Stats, StreamId, StreamWriter, Transmit, TransportConfig,
     TransportError, Turn,
 };
 pub use moorline_io::now;

@@ -21,7 +21,7 @@ pub(super) struct Content {
     pub ack_eliciting: bool,
     pub non_probing: bool,
     pub wants_immediate_ack: bool,
-    /// The connection ended before all of them were applied, so the packet must not be acknowledged.
+    /// The connection is closing and did not apply all of them, so the packet must not be acknowledged.
     pub unfinished: bool,
 }
 
@@ -48,7 +48,7 @@ impl Connection {
             content.ack_eliciting |= frame.is_ack_eliciting();
             content.non_probing |= !frame.is_probing();
             content.wants_immediate_ack |= matches!(frame, Frame::ImmediateAck);
-            self.receive_frame(cx, frame, origin, &mut responses)?;
+            self.receive_frame(cx, frame, origin, &mut content, &mut responses)?;
         }
         // A response can have all that is in flight sent again, so an ACK beside it must count first.
         while let Some(token) = responses.pop().filter(|_| !self.has_ended()) {
@@ -62,6 +62,7 @@ impl Connection {
         cx: &mut Context,
         frame: Frame<'_>,
         origin: Origin,
+        content: &mut Content,
         responses: &mut Vec<u64>,
     ) -> Result<(), TransportError> {
         let (us, peer) = (self.side, self.side.peer());
@@ -70,11 +71,16 @@ impl Connection {
             Frame::Ack(ack) => self.on_ack(cx, origin.level, &ack, self.path.is_timed_by(origin.route))?,
             Frame::Stream { stream, offset, data, fin } => {
                 self.open_implied(cx, stream, peer)?;
-                if let Some((data, fin)) = self.streams.on_data(stream, offset, data, fin)? {
+                if !self.is_open() && !self.streams.is_repeat(stream, offset + data.len() as u64, fin) {
+                    content.unfinished = true;
+                    self.refuse_data(cx.now, stream);
+                } else if let Some((data, fin)) = self.streams.on_data(stream, offset, data, fin)? {
                     let taken = self.offer(cx, stream, data, fin);
                     self.streams.after_direct_read(stream, data, taken, fin);
                 }
             }
+            // After its own close the application is given nothing new.
+            Frame::ResetStream { .. } | Frame::Datagram(_) if !self.is_open() => {}
             Frame::ResetStream { stream, code, final_size } => {
                 self.open_implied(cx, stream, peer)?;
                 self.streams.on_reset(stream, code, final_size)?;
@@ -122,7 +128,9 @@ impl Connection {
     }
 
     fn open_implied(&mut self, cx: &mut Context, stream: StreamId, sender: Side) -> Result<(), TransportError> {
-        while let Some(opened) = self.streams.open_implied(stream, sender)? {
+        while self.is_open()
+            && let Some(opened) = self.streams.open_implied(stream, sender)?
+        {
             self.call(cx, |handler, turn| handler.on_stream_opened(turn, opened));
         }
         Ok(())

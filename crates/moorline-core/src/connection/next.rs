@@ -45,7 +45,7 @@ pub(super) enum Plan {
 pub(super) enum Timer {
     Idle,
     Handshake,
-    Flush,
+    Close,
     Validation,
     Move,
     Recovery(Level),
@@ -87,10 +87,9 @@ impl Connection {
     pub(super) fn next_timer(&self) -> (Instant, Timer) {
         let (recovery, level) = self.recovery_timer();
         let handshake = self.handshake.as_ref().filter(|_| !self.established);
-        let flush = if let Phase::Flushing(flushing) = &self.phase { flushing.deadline } else { Instant::NEVER };
         let timers = [
             (handshake.map_or(Instant::NEVER, |handshake| handshake.deadline), Timer::Handshake),
-            (flush, Timer::Flush),
+            (self.close_deadline(), Timer::Close),
             (self.validation_deadline(), Timer::Validation),
             (self.move_deadline(), Timer::Move),
             (recovery, Timer::Recovery(level)),
@@ -164,6 +163,7 @@ impl Connection {
     pub(super) fn has_own_frames(&self) -> bool {
         self.owes_ping
             || self.datagrams.is_some()
+            || self.owes_stops()
             || self.local_ids.has_frames()
             || self.peer_ids.has_frames()
             || self.epilogue.as_ref().is_some_and(|epilogue| epilogue.has_frames())

@@ -6,7 +6,7 @@ use super::streams::Source;
 use super::{Connection, Context};
 use crate::endpoint::{Cost, Queued};
 use crate::keys::IdContents;
-use crate::wire::ResetToken;
+use crate::wire::{ResetToken, VARINT_MAX};
 use crate::{ConnectionError, Incoming, Metric, Route, SendError, StreamId, TransportError, Turn};
 use bytes::Bytes;
 use std::any::Any;
@@ -62,8 +62,13 @@ impl Connection {
             _ if self.has_ended() => self.forgo(&operation),
             Operation::Send { stream, data } => self.streams.send_reserved(stream, &Source::Shared(&data)),
             // A stream that refuses a post has failed, which its handler or writer is told.
-            Operation::Post { stream, data } => _ = self.post(cx, stream, &Source::Shared(&data)),
-            Operation::Overflow(stream) => self.overflow(cx, stream),
+            Operation::Post { stream, data } => {
+                self.streams.has_discarded |= self.post(cx, stream, &Source::Shared(&data)).is_err()
+            }
+            Operation::Overflow(stream) => {
+                self.streams.has_discarded = true;
+                self.overflow(cx, stream);
+            }
             Operation::Finish(stream) => _ = self.finish(stream),
             Operation::AwaitRoom(stream) => self.streams.await_room(stream),
             Operation::ReturnCredit(stream, len) => self.streams.return_credit(stream, len),
@@ -86,9 +91,7 @@ impl Connection {
 
     /// Checks that the connection takes data. If it does not, its close can no longer claim delivery.
     fn check_takes_data(&mut self) -> Result<(), SendError> {
-        if let Phase::Flushing(flushing) = &mut self.phase {
-            flushing.refused_data = true;
-        }
+        self.streams.has_discarded |= !self.is_open();
         self.check_open()
     }
 
@@ -105,6 +108,13 @@ impl Connection {
     pub(super) fn finish(&mut self, stream: StreamId) -> Result<(), SendError> {
         self.check_takes_data()?;
         self.streams.finish(stream)
+    }
+
+    /// Ignored once a close has begun, which must deliver what was accepted. A writer is often dropped just then.
+    pub(super) fn reset(&mut self, stream: StreamId, code: u64) {
+        if self.is_open() {
+            self.streams.reset(stream, code.min(VARINT_MAX), SendError::Reset(code));
+        }
     }
 
     fn overflow(&mut self, cx: &Context, stream: StreamId) {

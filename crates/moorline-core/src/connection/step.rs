@@ -17,7 +17,7 @@ impl Connection {
         self.fire_timers(cx, out);
         self.dispatch(cx, EVENTS_PER_TURN);
         if self.is_flushed() {
-            self.end_flushing(cx);
+            self.advance_close(cx);
         }
         if self.may_mint_ids() {
             self.local_ids.replenish(cx, self.key);
@@ -53,7 +53,7 @@ impl Connection {
             match timer {
                 Timer::Idle => self.on_idle_deadline(cx),
                 Timer::Handshake => self.end_silently(cx, ConnectionError::HandshakeTimedOut),
-                Timer::Flush => self.end_flushing(cx),
+                Timer::Close => self.advance_close(cx),
                 Timer::Validation => self.on_validation_deadline(cx),
                 Timer::Move => self.on_move_deadline(cx, out),
                 Timer::Recovery(level) => self.on_recovery_timer(cx, level),

@@ -125,9 +125,10 @@ impl<'a> Turn<'a> {
         self.connection.finish(stream)
     }
 
-    /// Abandons the stream's sending half, unless it has already ended, and tells the peer `code`.
+    /// Abandons the stream's sending half, unless it has already ended, and tells the peer `code`. Once the connection
+    /// is closing this does nothing, since the close delivers what was taken.
     pub fn reset(&mut self, stream: StreamId, code: u64) {
-        self.connection.streams.reset(stream, code.min(VARINT_MAX), SendError::Reset(code));
+        self.connection.reset(stream, code);
     }
 
     /// Discards what is unread and what is to come, and asks the peer to stop sending.
@@ -196,6 +197,8 @@ impl<'a> Turn<'a> {
 
     /// Takes no more data, waits for the peer to acknowledge all that was taken, and closes. `on_closed`
     /// says whether that succeeded within [`TransportConfig::close_timeout`]. The reason is cut to 256 bytes.
+    ///
+    /// Streams, stream data and datagrams that arrive meanwhile are not offered, and the data is not acknowledged.
     pub fn close(&mut self, code: u64, reason: &str) {
         self.connection.close(self.cx, code, reason);
     }
@@ -203,6 +206,11 @@ impl<'a> Turn<'a> {
     /// Closes at once. Data that was not acknowledged may be lost, which both ends see as an error.
     pub fn abort(&mut self, code: u64, reason: &str) {
         self.connection.abort(self.cx, code, reason);
+    }
+
+    /// Whether this end has begun to close the connection, or it has ended.
+    pub fn is_closing(&self) -> bool {
+        !self.connection.is_open()
     }
 
     /// Sends a packet that the peer must acknowledge.

@@ -5,7 +5,7 @@
 
 use super::{Endpoint, Key, lock};
 use crate::connection::{Operation, TlsJob};
-use crate::{Code, Instant, MILLISECOND, Micros, TlsPool, micros};
+use crate::{Instant, MILLISECOND, Micros, Refused, TlsPool, TransportError, micros};
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
@@ -104,7 +104,7 @@ impl Endpoint {
     }
 
     fn refuse_tls_job(&self, key: Key) {
-        let refusal = Code::CONNECTION_REFUSED.because("too many handshakes wait");
+        let refusal = TransportError::from(Refused::Overloaded);
         _ = self.connection(key).push(Operation::Tls(Box::new(Err(refusal))));
     }
 

@@ -59,7 +59,9 @@ impl Checker {
         let has_cause = match outcome {
             Ok(()) => flow.is_finished && flow.has_fin_left,
             Err(SendError::Stopped(code)) => {
-                flow.stop_codes.contains(code) || *code == overflow_code && is_memory_tight
+                flow.stop_codes.contains(code)
+                    || flow.closing_stop_codes.contains(code)
+                    || *code == overflow_code && is_memory_tight
             }
             Err(SendError::Reset(code)) => flow.reset_codes.contains(code),
             Err(SendError::Overflow) => may_overflow,

@@ -115,6 +115,7 @@ impl Checker {
                 self.latest(end, |machine| machine.shut_down_at) >= self.pair(end).dialed_at
                     || self.wire(end.peer()).is_some_and(|wire| wire.has_timed_out)
             }
+            ConnectionError::Failed(error) if error.code == Code::NO_VIABLE_PATH => self.was_harmed(end),
             ConnectionError::EndpointStopped => self.down_until(end) == Instant::NEVER,
             ConnectionError::HandshakeTimedOut => party.life == Life::Established && self.was_harmed(end),
             _ => false,

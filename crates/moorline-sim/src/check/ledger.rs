@@ -126,6 +126,8 @@ pub(super) struct Flow {
     pub read_end: Option<ReadEnd>,
     pub stop_codes: Vec<u64>,
     pub has_reader_overflowed: bool,
+    /// The codes of the STOP_SENDING frames that the reader's transport sent while it was closing.
+    pub closing_stop_codes: Vec<u64>,
 }
 
 impl Flow {

@@ -207,6 +207,9 @@ impl Checker {
                 }
             }
             Frame::ResetStream { stream, .. } => self.flow(end, stream).is_cancelled_on_wire = true,
+            Frame::StopSending { stream, code } if !self.party(end).close_codes.is_empty() => {
+                self.flow(end.peer(), stream).closing_stop_codes.push(code);
+            }
             Frame::Ack(ack) => self.wires[tap].acknowledged_until = ack.largest + 1,
             Frame::HandshakeDone => self.wires[tap].confirm(),
             Frame::PathChallenge(data) => {
@@ -246,6 +249,12 @@ impl Checker {
     }
 
     fn on_decrypted(&mut self, tap: usize, end: End, packet: &TapPacket<'_>) -> Verdict {
+        // A closing end does not acknowledge new data, so to its peer the packet is lost, and a copy of it is no repeat.
+        if !self.party(end).close_codes.is_empty() && frames(packet).any(|frame| matches!(frame, Frame::Stream { .. }))
+        {
+            self.wires[tap].received.remove(&packet.number);
+            self.disturb(end, Fate::Jostled);
+        }
         let (wire, number) = (&mut self.wires[tap], packet.number);
         // A connection that has ended looks only for a close, and keeps no record.
         demand!(wire.received.insert(number) || wire.has_ended, "P3 once", "{end} processed packet {number} twice");

@@ -107,6 +107,8 @@ impl Streams {
             let send = &self.table.streams()[position].send;
             accepted = if send.backlog() == 0 { len.min(send.credit()) } else { 0 };
             self.append(position, source, accepted);
+        } else {
+            self.has_discarded = true;
         }
         self.allowance.refund(len - accepted);
     }

@@ -44,11 +44,13 @@ impl Streams {
     /// ends, because the sender may already count its data as delivered.
     pub fn evict_largest(&mut self, code: u64) -> bool {
         let size = |stream: &&Stream| stream.send.footprint().max(stream.receive.footprint());
-        let Some(id) = self.table.streams().iter().max_by_key(size).map(|stream| stream.id) else { return false };
-        let evict = |Stream { send, receive, .. }: &mut Stream| {
-            if send.footprint() >= receive.footprint() {
-                return send.reset(code, SendError::Overflow);
-            }
+        let Some(&Stream { id, ref send, ref receive, .. }) = self.table.streams().iter().max_by_key(size) else {
+            return false;
+        };
+        if send.footprint() >= receive.footprint() {
+            return self.reset(id, code, SendError::Overflow);
+        }
+        let evict = |Stream { receive, .. }: &mut Stream| {
             if receive.size_is_final() {
                 return false;
             }

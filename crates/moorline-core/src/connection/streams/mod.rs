@@ -6,6 +6,7 @@
 mod admission;
 mod allowance;
 mod assembler;
+mod closing;
 mod counts;
 mod departures;
 mod events;
@@ -22,6 +23,7 @@ mod writer;
 
 pub(crate) use admission::{Admitted, Room};
 pub(crate) use assembler::Assembler;
+pub(crate) use closing::Requests;
 pub(crate) use events::StreamEvent;
 pub(crate) use holdings::Pace;
 pub(crate) use receive::{Growth, over_budget};
@@ -59,6 +61,8 @@ pub(crate) struct Streams {
     /// The time, and what follows from it. The connection sets it before each use.
     pub growth: Growth,
     pub keeps_buffers: bool,
+    /// Whether bytes that were accepted have been thrown away, other than by their sender's own reset.
+    pub has_discarded: bool,
     owes_limit: bool,
     blocked_notice: Notice,
     side: Side,
@@ -102,6 +106,7 @@ impl Streams {
             receive_limit: Self::CONNECTION_WINDOW,
             growth: Growth::default(),
             keeps_buffers: false,
+            has_discarded: false,
             owes_limit: false,
             blocked_notice: Notice::Unsent,
             side,
@@ -244,7 +249,18 @@ impl Streams {
 
     /// Returns whether the stream was still live.
     pub fn reset(&mut self, id: StreamId, code: u64, cause: SendError) -> bool {
-        self.update(id, |stream| stream.send.reset(code, cause)).unwrap_or(false)
+        let reset = |Stream { send, .. }: &mut Stream| {
+            // A peer that stops a stream has no use for its FIN.
+            let discards = match cause {
+                SendError::Reset(_) => false,
+                SendError::Stopped(_) => send.held() > 0,
+                _ => true,
+            };
+            (send.reset(code, cause), discards)
+        };
+        let (was_live, discards) = self.update(id, reset).unwrap_or_default();
+        self.has_discarded |= was_live && discards;
+        was_live
     }
 
     pub fn stop(&mut self, id: StreamId, code: u64) {

@@ -67,7 +67,7 @@ pub(super) struct CompactReceive {
     limit: u32,
     window: u32,
     probation: u8,
-    is_open: bool,
+    pub is_open: bool,
     defers_credit: bool,
 }
 
@@ -129,7 +129,7 @@ impl ReceiveHalf {
         self.rare.as_ref()?.assembler.as_ref()
     }
 
-    fn is_reading(&self) -> bool {
+    pub fn is_reading(&self) -> bool {
         matches!(self.reader, Reader::Current | Reader::Reading | Reader::Behind)
     }
 

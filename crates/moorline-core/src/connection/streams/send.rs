@@ -48,7 +48,7 @@ pub(super) struct RestingSend {
     sent: u32,
     limit: u32,
     priority: i8,
-    is_open: bool,
+    pub is_open: bool,
 }
 
 impl From<RestingSend> for SendHalf {

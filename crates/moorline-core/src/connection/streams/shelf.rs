@@ -7,7 +7,7 @@
 use super::receive::{CompactReceive, ReceiveHalf};
 use super::send::{RestingSend, SendHalf};
 use super::{Stream, Streams};
-use crate::StreamId;
+use crate::{Direction, StreamId};
 
 /// A stream that has once come back must be idle this many times as long, so that a slow heartbeat never pays.
 const PATIENCE_AFTER_RETURN: u32 = 16;
@@ -33,6 +33,14 @@ pub(super) struct Shelf(Box<[Shelved]>);
 impl Shelf {
     pub fn len(&self) -> usize {
         self.0.iter().filter(|shelved| shelved.halves.is_some()).count()
+    }
+
+    /// Whether the peer has finished a stream on which this end has yet to.
+    pub fn owes_answer(&self) -> bool {
+        self.0.iter().any(|Shelved { id, halves }| {
+            StreamId((*id).into()).direction() == Direction::Bidirectional
+                && halves.as_ref().is_some_and(|(send, receive)| send.is_open && !receive.is_open)
+        })
     }
 
     fn take(&mut self, id: StreamId) -> Option<(RestingSend, CompactReceive)> {

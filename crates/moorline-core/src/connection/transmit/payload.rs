@@ -80,6 +80,7 @@ impl Connection {
         if let Some(epilogue) = &mut self.epilogue {
             epilogue.write_frames(sink);
         }
+        self.write_stops(sink);
         self.local_ids.write_frames(sink);
         if self.peer_ids.has_frames() {
             self.change_peer_id(cx, |ids| ids.write_frames(sink));

@@ -5,7 +5,9 @@ use crate::connection::{Connection, IncomingConnection, Parcel};
 use crate::endpoint::Key;
 use crate::keys::{self, AddressToken, LevelKeys};
 use crate::wire::{self, ConnectionId, DATAGRAM_SIZE_MIN, Frame, Header, LongType, TAG_LEN, Writer};
-use crate::{Admission, Code, Ecn, Incoming, Instant, MILLISECOND, Metric, Micros, Outbox, Route, Side};
+use crate::{
+    Admission, Code, Ecn, Incoming, Instant, MILLISECOND, Metric, Micros, Outbox, Refused, Route, Side, TransportError,
+};
 use rand::RngCore;
 use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -92,7 +94,7 @@ impl Partition {
             AddressToken::Validated => initial.validated = true,
             AddressToken::Unknown => {}
             // It may not be sent a second Retry (RFC 9000 8.1.2).
-            AddressToken::InvalidRetry => return self.turn_away(route, &initial, Code::INVALID_TOKEN, out),
+            AddressToken::InvalidRetry => return self.turn_away(route, &initial, Code::INVALID_TOKEN.because(""), out),
         }
         let held = self.intake.waiting.held_for(route, destination);
         if held >= HELD_MAX {
@@ -101,7 +103,8 @@ impl Partition {
         let is_sequel = (1..FLIGHT_MAX).contains(&held) && self.intake.waiting.len() < self.patience().waiting_max;
         match if is_sequel { Admission::Accept } else { self.decide(route, initial.validated) } {
             Admission::Refuse | Admission::Retry if held > 0 => self.cx.metrics.count(Metric::DroppedQueueFull),
-            Admission::Refuse => self.turn_away(route, &initial, Code::CONNECTION_REFUSED, out),
+            Admission::Refuse if !self.refuses_all() => self.turn_away(route, &initial, Refused::Other.into(), out),
+            Admission::Refuse => self.turn_away(route, &initial, self.refusal(), out),
             Admission::Retry if !initial.validated => self.send_retry(route, &initial, out),
             _ => {
                 let parcel = Parcel { bytes: datagram.bytes.to_vec(), route, ecn: datagram.ecn };
@@ -144,13 +147,23 @@ impl Partition {
         self.intake.waiting.expected_wait(self.cx.now)
     }
 
-    fn decide(&self, route: Route, validated: bool) -> Admission {
-        let (waited, patience) = (self.expected_wait(), self.patience());
-        let swamped = waited > patience.refuse_after || self.intake.waiting.len() >= patience.waiting_max;
+    /// Whether it refuses everybody, whatever the service would say.
+    fn refuses_all(&self) -> bool {
+        let patience = self.patience();
+        let swamped = self.expected_wait() > patience.refuse_after || self.intake.waiting.len() >= patience.waiting_max;
         let strained = self.load.overloaded || self.memory_is_short() || self.cx.endpoint.directory().is_full();
-        if swamped || strained || !self.has_room() {
+        swamped || strained || !self.has_room()
+    }
+
+    fn refusal(&self) -> TransportError {
+        if self.cx.endpoint.is_accepting() { Refused::Overloaded } else { Refused::Draining }.into()
+    }
+
+    fn decide(&self, route: Route, validated: bool) -> Admission {
+        if self.refuses_all() {
             return Admission::Refuse;
         }
+        let (waited, patience) = (self.expected_wait(), self.patience());
         let ask =
             |service: &dyn crate::Service| catch_unwind(AssertUnwindSafe(|| service.admit(route.remote, validated)));
         match self.cx.service.as_deref().map(ask) {
@@ -182,7 +195,7 @@ impl Partition {
             if let Some((initial, parcel)) =
                 flight.first().filter(|it| !self.cx.handshakes.contains_key(&(it.1.route.remote, it.0.destination)))
             {
-                self.turn_away(parcel.route, initial, Code::CONNECTION_REFUSED, out);
+                self.turn_away(parcel.route, initial, self.refusal(), out);
             }
             return true;
         }
@@ -205,7 +218,7 @@ impl Partition {
         let (has_room, cx) = (self.has_room(), &mut self.cx);
         let key = has_room.then(|| cx.endpoint.directory().register(cx.rng.next_u64(), cx.partition)).flatten();
         let (Some(key), Some(tls)) = (key, &self.tls) else {
-            self.turn_away(route, initial, Code::CONNECTION_REFUSED, out);
+            self.turn_away(route, initial, self.refusal(), out);
             return None;
         };
         let InitialHeader { destination, source, before_retry, validated, .. } = *initial;
@@ -234,12 +247,13 @@ impl Partition {
     }
 
     /// Closes in an Initial, and keeps no state (RFC 9000 5.2.2).
-    fn turn_away(&mut self, route: Route, initial: &InitialHeader, code: Code, out: &mut Outbox) {
+    fn turn_away(&mut self, route: Route, initial: &InitialHeader, error: TransportError, out: &mut Outbox) {
+        let TransportError { code, reason } = error;
         let packet = out.space(ANSWER_SIZE_MAX);
         let mut writer = Writer::new(packet);
         let offset =
             wire::write_long_header(&mut writer, LongType::Initial, &initial.source, &initial.destination, &[], 0, 1);
-        Frame::TransportClose { code: code.0, frame_type: 0, reason: &[] }.write(&mut writer);
+        Frame::TransportClose { code: code.0, frame_type: 0, reason: reason.as_bytes() }.write(&mut writer);
         let size = writer.position() + TAG_LEN;
         wire::set_long_length(&mut packet[..size], offset);
         LevelKeys::initial(Side::Server, &initial.destination).seal(0, &mut packet[..size], offset);

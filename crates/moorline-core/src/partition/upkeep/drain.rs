@@ -1,7 +1,7 @@
 //! Closing all of a partition's connections: gently, at a set rate, or all at once.
 
 use crate::Partition;
-use crate::connection::Connection;
+use crate::connection::{Connection, Context};
 use crate::{Instant, MILLISECOND, Micros, SECOND, micros};
 use std::time::Duration;
 
@@ -11,41 +11,56 @@ const REASON: &str = "the server is draining";
 pub(super) struct Drain {
     began: Instant,
     deadline: Instant,
-    per_second: u64,
+    /// This many connections are taken in hand in each such span.
+    rate: (u64, Micros),
+    /// How long each is then served while it has requests under way.
+    patience: Micros,
     code: u64,
-    closed: u64,
+    taken: u64,
     cursor: u32,
     pub next_step: Instant,
+}
+
+/// A close that has begun keeps its own code.
+fn cut_off(connection: &mut Connection, cx: &mut Context, code: u64) {
+    if connection.is_open() {
+        connection.abort(cx, code, REASON);
+    }
 }
 
 impl Partition {
     pub(in crate::partition) fn begin_drain(&mut self, per_second: u32, deadline: Duration, code: u64) {
         let (now, period) = (self.cx.now, micros(deadline));
-        // The last quarter of the time is left for the last closes to be acknowledged.
-        let needed = (self.connections.len() as u64 * SECOND).div_ceil((period / 4 * 3).max(1));
-        let per_second = needed.max(u64::from(per_second).div_ceil(self.cx.endpoint.partitions() as u64)).max(1);
+        let count = self.connections.len().max(1) as u64;
+        // The last quarter of the time is left for requests to finish, and for the last closes to be acknowledged.
+        let needed = (count, (period / 4 * 3).max(1));
+        let asked = (u64::from(per_second), SECOND * self.cx.endpoint.partitions() as u64);
+        let spread = count.saturating_mul(asked.1).checked_div(asked.0).unwrap_or(Micros::MAX);
+        let rate = if spread < needed.1 { asked } else { needed };
+        let patience = (period / 8 * 7).saturating_sub(spread.min(needed.1));
+        let deadline = now + period;
         self.upkeep.drain =
-            Some(Drain { began: now, deadline: now + period, per_second, code, closed: 0, cursor: 0, next_step: now });
+            Some(Drain { began: now, deadline, rate, patience, code, taken: 0, cursor: 0, next_step: now });
     }
 
     pub(super) fn continue_drain(&mut self) {
         let now = self.cx.now;
         let Some(drain) = self.upkeep.drain.as_mut().filter(|drain| drain.next_step <= now) else { return };
-        let code = drain.code;
+        let (code, patience) = (drain.code, drain.patience);
         if now >= drain.deadline {
             drain.next_step = Instant::NEVER;
-            self.for_all(|connection, cx| connection.abort(cx, code, REASON));
+            self.for_all(|connection, cx| cut_off(connection, cx, code));
             return self.stop();
         }
         drain.next_step = drain.deadline.min(now + STEP);
-        let due = (now - drain.began).saturating_mul(drain.per_second) / SECOND + 1;
-        while drain.closed < due {
+        let due = (now - drain.began).saturating_mul(drain.rate.0) / drain.rate.1;
+        while drain.taken < due {
             // The next step starts again, for connections that arrived behind the cursor.
             let Some(slot) = self.connections.advance(&mut drain.cursor) else { return };
-            // A handshake may finish first. Its client may be established already, and has then sent data.
-            if self.connections.get(slot).is_some_and(|it| it.is_open() && !it.is_being_accepted()) {
-                drain.closed += 1;
-                self.connections.with(&mut self.cx, slot, |connection, cx| connection.close(cx, code, REASON));
+            if self.connections.get(slot).is_some_and(|it| it.awaits_drain()) {
+                drain.taken += 1;
+                self.connections
+                    .with(&mut self.cx, slot, |connection, cx| connection.wind_down(cx, code, REASON, patience));
             }
         }
     }
@@ -60,7 +75,7 @@ impl Partition {
         let drain = self.upkeep.drain.as_ref().filter(|drain| drain.deadline <= self.cx.now);
         self.connections.with(&mut self.cx, slot, |connection, cx| {
             if let Some(drain) = drain {
-                connection.abort(cx, drain.code, REASON);
+                cut_off(connection, cx, drain.code);
             }
             connection.stop(cx);
         });

@@ -1,16 +1,28 @@
 //! How a connection ends: gracefully, at once, or in silence (RFC 9000 10).
 
+mod wind_down;
+
 use super::recovery::FrameSink;
 use super::{Connection, Context};
 use crate::wire::{Frame, Level, VARINT_MAX};
-use crate::{Code, ConnectionError, Instant, Metric, Micros, SendError, Side, TapEvent, TransportError, micros};
+use crate::{
+    Code, ConnectionError, Instant, MILLISECOND, Metric, Micros, SendError, Side, StreamId, TapEvent, TransportError,
+    micros,
+};
+use wind_down::{ANSWER_TIME, Verdict, WindDown};
 
 /// Short enough for the close to fit three times in the smallest datagram.
 const REASON_LEN_MAX: usize = 256;
+/// Streams that wait to be stopped by a graceful close. The peer repeats the data of any that find no room.
+const STOPS_MAX: usize = 16;
+/// Most closes are over by then, even if a thread was late, and the peer's writers then get the close's own code.
+const STOPS_AFTER_MIN: Micros = 500 * MILLISECOND;
 const NO_APPLICATION_PROTOCOL: Code = Code::from_tls_alert(120);
 
 pub(super) enum Phase {
     Open,
+    /// Open too, but a drain waits to close it.
+    WindingDown(Box<(WindDown, Farewell)>),
     /// A graceful close waits for the peer to acknowledge what was accepted.
     Flushing(Box<Flushing>),
     /// The RFC's closing and draining states.
@@ -19,9 +31,21 @@ pub(super) enum Phase {
 
 pub(super) struct Flushing {
     farewell: Farewell,
-    pub deadline: Instant,
-    /// Something that was queued after the close began had to be dropped.
-    pub refused_data: bool,
+    deadline: Instant,
+    /// Set if it waits only for a client's Finished to leave.
+    haste: Option<Haste>,
+    /// New data is not acknowledged. A peer that still sends some after this time is asked to stop, since it may be
+    /// waiting to close too, or have filled its window.
+    stops_from: Instant,
+    stops: Vec<StreamId>,
+}
+
+/// An end that does not wait for the streams.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Haste {
+    Abort,
+    /// The endpoint is going away.
+    Stop,
 }
 
 /// The content of our CONNECTION_CLOSE.
@@ -79,7 +103,13 @@ impl Connection {
     }
 
     pub fn is_open(&self) -> bool {
-        matches!(self.phase, Phase::Open)
+        matches!(self.phase, Phase::Open | Phase::WindingDown(_))
+    }
+
+    /// Whether a drain has yet to take it in hand. A handshake may finish first: its client may be established
+    /// already, and has then sent data.
+    pub fn awaits_drain(&self) -> bool {
+        matches!(self.phase, Phase::Open) && !self.is_being_accepted()
     }
 
     /// Whether this is a server whose handshake has not finished, although its client's may have.
@@ -97,7 +127,7 @@ impl Connection {
 
     pub(super) fn check_open(&self) -> Result<(), SendError> {
         match &self.phase {
-            Phase::Open => Ok(()),
+            Phase::Open | Phase::WindingDown(_) => Ok(()),
             Phase::Flushing(_) => Err(SendError::Connection(ConnectionError::Closed { delivered: false })),
             Phase::Ended(ending) => Err(SendError::Connection(ending.error.clone())),
         }
@@ -108,35 +138,129 @@ impl Connection {
         if !self.established {
             self.abort(cx, code, reason);
         } else if self.is_open() {
-            let (farewell, deadline) = (Farewell::new(true, code, reason), cx.now + micros(self.config.close_timeout));
-            self.phase = Phase::Flushing(Box::new(Flushing { farewell, deadline, refused_data: false }));
-            self.streams.publish(None);
+            self.flush(cx.now, Farewell::new(true, code, reason), micros(self.config.close_timeout), None);
         }
     }
 
     pub fn abort(&mut self, cx: &mut Context, code: u64, reason: &str) {
-        self.end_by_application(cx, Farewell::new(true, code, reason));
+        self.hasten(cx, Farewell::new(true, code, reason), Haste::Abort);
+    }
+
+    /// The endpoint is going away, so nothing lingers. A close that has begun keeps its code.
+    pub fn stop(&mut self, cx: &mut Context) {
+        let farewell = match &self.phase {
+            Phase::Flushing(flushing) => flushing.farewell.clone(),
+            _ => Farewell::new(false, 0, "the endpoint was shut down"),
+        };
+        self.hasten(cx, farewell, Haste::Stop);
+    }
+
+    /// Closes once no request is under way, or after `patience`.
+    pub fn wind_down(&mut self, cx: &mut Context, code: u64, reason: &str, patience: Micros) {
+        debug_assert!(self.awaits_drain());
+        self.phase = Phase::WindingDown(Box::new((WindDown::new(cx.now, patience), Farewell::new(true, code, reason))));
+    }
+
+    fn flush(&mut self, now: Instant, farewell: Farewell, limit: Micros, haste: Option<Haste>) {
+        let (deadline, stops_from) = (now + limit, now + self.closing_period().max(STOPS_AFTER_MIN));
+        self.phase = Phase::Flushing(Box::new(Flushing { farewell, deadline, haste, stops_from, stops: Vec::new() }));
+        self.streams.publish(None);
+    }
+
+    /// A server that lacks its client's Finished cannot read the application's code, and counts a failed handshake.
+    fn owes_finished(&self) -> bool {
+        self.side == Side::Client && self.established && self.has_frames(Level::Handshake)
+    }
+
+    fn hasten(&mut self, cx: &mut Context, farewell: Farewell, haste: Haste) {
+        match &self.phase {
+            Phase::Flushing(flushing) if flushing.haste.is_some() && haste == Haste::Abort => {}
+            _ if self.owes_finished() && !self.has_ended() => {
+                self.flush(cx.now, farewell, self.recovery.probe_timeout(), Some(haste));
+            }
+            _ => self.end_by_request(cx, farewell, Some(haste)),
+        }
     }
 
     /// A client that closed before confirmation could not tell whether the server had accepted it.
     pub(super) fn is_flushed(&self) -> bool {
-        matches!(self.phase, Phase::Flushing(_)) && self.streams.is_delivered() && self.handshake.is_none()
-    }
-
-    pub(super) fn end_flushing(&mut self, cx: &mut Context) {
-        if let Phase::Flushing(flushing) = &self.phase {
-            self.end_by_application(cx, flushing.farewell.clone());
+        match &self.phase {
+            Phase::Flushing(flushing) if flushing.haste.is_some() => !self.owes_finished(),
+            Phase::Flushing(_) => self.streams.is_delivered() && self.handshake.is_none(),
+            _ => false,
         }
     }
 
-    fn end_by_application(&mut self, cx: &mut Context, farewell: Farewell) {
+    #[inline]
+    pub(super) fn close_deadline(&self) -> Instant {
+        match &self.phase {
+            Phase::WindingDown(winding) => winding.0.next_check,
+            Phase::Flushing(flushing) => flushing.deadline,
+            Phase::Open | Phase::Ended(_) => Instant::NEVER,
+        }
+    }
+
+    /// Called at that deadline, and once all is flushed.
+    pub(super) fn advance_close(&mut self, cx: &mut Context) {
+        match &mut self.phase {
+            Phase::WindingDown(winding) => {
+                let (wind_down, farewell) = &mut **winding;
+                let limit = match wind_down.check(cx.now, self.streams.requests((ANSWER_TIME / MILLISECOND) as u32)) {
+                    Verdict::Serve => return,
+                    Verdict::Close => micros(self.config.close_timeout),
+                    // The peer is not served meanwhile, so a stream that is stuck must not hold the close up.
+                    Verdict::CutShort => 3 * self.recovery.probe_timeout(),
+                };
+                let farewell = farewell.clone();
+                self.flush(cx.now, farewell, limit, None);
+            }
+            Phase::Flushing(flushing) => {
+                let (farewell, haste) = (flushing.farewell.clone(), flushing.haste);
+                self.end_by_request(cx, farewell, haste);
+            }
+            Phase::Open | Phase::Ended(_) => {}
+        }
+    }
+
+    /// A closing application would never read the stream's new data, so its packet is not acknowledged (P1).
+    pub(super) fn refuse_data(&mut self, now: Instant, stream: StreamId) {
+        if let Phase::Flushing(flushing) = &mut self.phase
+            && now >= flushing.stops_from
+            && flushing.stops.len() < STOPS_MAX
+            && !flushing.stops.contains(&stream)
+        {
+            flushing.stops.push(stream);
+        }
+    }
+
+    #[inline]
+    pub(super) fn owes_stops(&self) -> bool {
+        matches!(&self.phase, Phase::Flushing(flushing) if !flushing.stops.is_empty())
+    }
+
+    /// If one is lost, the peer repeats its data, and so draws another.
+    #[inline]
+    pub(super) fn write_stops(&mut self, sink: &mut FrameSink<'_>) {
+        if let Phase::Flushing(flushing) = &mut self.phase {
+            let code = self.config.dropped_code;
+            flushing.stops.retain(|&stream| !sink.put_once(Frame::StopSending { stream, code }));
+        }
+    }
+
+    fn end_by_request(&mut self, cx: &mut Context, farewell: Farewell, haste: Option<Haste>) {
         self.streams.publish(None);
-        let refused_data = matches!(&self.phase, Phase::Flushing(flushing) if flushing.refused_data);
-        let delivered = self.streams.is_delivered() && !refused_data;
-        if self.is_being_accepted() && !self.has_ended() {
+        let delivered = self.streams.is_delivered() && !self.streams.has_discarded;
+        if self.is_being_accepted() && !self.has_ended() && farewell.from_application {
             self.keys = self.handshake.as_mut().and_then(|handshake| handshake.take_keys_ahead());
         }
-        self.end(cx, ConnectionError::Closed { delivered }, Some(farewell));
+        let error = match farewell.from_application {
+            true => ConnectionError::Closed { delivered },
+            false => ConnectionError::EndpointStopped,
+        };
+        self.end(cx, error, Some(farewell));
+        if let (Phase::Ended(ending), Some(Haste::Stop)) = (&mut self.phase, haste) {
+            (ending.until, ending.has_sent_close) = (cx.now, true);
+        }
     }
 
     pub fn fail(&mut self, cx: &mut Context, error: TransportError) {
@@ -147,14 +271,6 @@ impl Connection {
     /// A timeout that comes sooner than the peer was promised must be announced (RFC 9000 10.1).
     pub(super) fn abandon_peer(&mut self, cx: &mut Context) {
         self.end(cx, ConnectionError::TimedOut, Some(Farewell::new(false, 0, "nothing arrived for the idle timeout")));
-    }
-
-    /// The endpoint is going away, so nothing lingers.
-    pub fn stop(&mut self, cx: &mut Context) {
-        self.end(cx, ConnectionError::EndpointStopped, Some(Farewell::new(false, 0, "the endpoint was shut down")));
-        if let Phase::Ended(ending) = &mut self.phase {
-            (ending.until, ending.has_sent_close) = (cx.now, true);
-        }
     }
 
     /// Ends an unfinished handshake now, as its deadline would have.
