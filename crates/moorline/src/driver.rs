@@ -19,14 +19,16 @@ pub(crate) struct Signals {
     pub is_stopping: AtomicBool,
     /// Its partition has been drained or shut down, and is empty.
     pub is_finished: AtomicBool,
+    /// Set by a check of liveness, and cleared by the next step.
+    pub is_probed: AtomicBool,
     pub socket_error: Mutex<Option<io::ErrorKind>>,
     waker: Mutex<Waker>,
 }
 
 impl Signals {
     pub fn new(waker: Waker) -> Arc<Self> {
-        let (is_stopping, is_finished, socket_error) = Default::default();
-        Arc::new(Self { is_stopping, is_finished, socket_error, waker: Mutex::new(waker) })
+        let (is_stopping, is_finished, is_probed, socket_error) = Default::default();
+        Arc::new(Self { is_stopping, is_finished, is_probed, socket_error, waker: Mutex::new(waker) })
     }
 }
 
@@ -65,6 +67,9 @@ impl Driver {
     pub fn step(&mut self) -> Next {
         if self.signals.is_stopping.load(Acquire) {
             self.worker.stop();
+        }
+        if self.signals.is_probed.load(Relaxed) {
+            self.signals.is_probed.store(false, Relaxed);
         }
         let next = self.worker.step(&mut *self.io, &mut SystemClock);
         let is_finished = self.worker.partition().is_finished();

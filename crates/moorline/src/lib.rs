@@ -17,6 +17,7 @@ mod disk;
 mod driver;
 pub mod files;
 mod handles;
+mod health;
 mod hints;
 mod link;
 #[cfg(feature = "metrics")]
@@ -38,6 +39,7 @@ pub use client::{Client, ClientBuilder};
 pub use diagnostics::key_log;
 pub use driver::Driver;
 pub use handles::*;
+pub use health::Health;
 pub use link::{Link, Way};
 pub use moorline_core::driver::{Interest, Next, SocketId};
 pub use moorline_core::keys::{ExportError, Exporter, Keyring, Secret, Stage};

@@ -160,6 +160,11 @@ impl Server {
         self.pool.endpoint()
     }
 
+    /// Its liveness and readiness, for a supervisor or a balancer to check.
+    pub fn health(&self) -> crate::Health {
+        self.pool.health()
+    }
+
     /// Refuses new connections from now on. The established ones carry on.
     pub fn stop(&self) {
         self.endpoint().stop_accepting();

@@ -1,5 +1,6 @@
 //! An endpoint's workers, which start and stop together.
 
+use crate::Health;
 use crate::driver::{Driver, Signals};
 use crate::sync::lock;
 use moorline_core::{Endpoint, TapFactory};
@@ -39,6 +40,10 @@ impl WorkerPool {
 
     pub fn endpoint(&self) -> &Endpoint {
         &self.endpoint
+    }
+
+    pub fn health(&self) -> Health {
+        Health { endpoint: self.endpoint.clone(), workers: self.signals.clone() }
     }
 
     /// Whether every partition has been drained or shut down, and is empty.

@@ -34,7 +34,7 @@ pub struct Arguments {
     /// Never pin the workers
     #[arg(long, conflicts_with = "pin")]
     pub no_pin: bool,
-    /// Serve Prometheus text at /metrics on this TCP address
+    /// Serve /metrics, /healthz and /readyz on this TCP address
     #[arg(long, value_name = "ADDRESS")]
     pub metrics: Option<SocketAddr>,
     /// Write a qlog trace of every connection in this directory, which is slow

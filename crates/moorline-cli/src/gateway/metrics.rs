@@ -1,16 +1,21 @@
-//! The metrics page: the endpoint's own, and what an operator must know of the last reload.
+//! The operators' port: the metrics page, and the checks of liveness and readiness.
 
 use super::Settings;
 use anyhow::{Context, Result};
-use axum::http::header::CONTENT_TYPE;
+use axum::http::{StatusCode, header::CONTENT_TYPE};
 use axum::routing::get;
-use moorline::{Endpoint, files};
+use moorline::{Endpoint, Health, files};
 use prometheus_client::encoding::prometheus_text;
 use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge};
 use prometheus_client::registry::Registry;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::net::TcpListener;
+use tokio::task::spawn_blocking;
+
+/// Under the 1 s for which Kubernetes waits, so that the answer names the cause.
+const LIVENESS_PATIENCE: Duration = Duration::from_millis(800);
 
 type Info<const LABELS: usize> = Family<[(&'static str, String); LABELS], Gauge>;
 
@@ -73,9 +78,20 @@ pub async fn bind(address: SocketAddr) -> Result<TcpListener> {
     TcpListener::bind(address).await.with_context(|| format!("cannot serve metrics on {address}"))
 }
 
-pub async fn serve(listener: TcpListener, endpoint: Endpoint, report: Arc<Report>) {
+pub async fn serve(listener: TcpListener, endpoint: Endpoint, health: Health, report: Arc<Report>) {
     let page = get(async move || ([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], report.page(&endpoint)));
-    if let Err(error) = axum::serve(listener, axum::Router::new().route("/metrics", page)).await {
+    let for_readiness = health.clone();
+    let readiness = get(async move || verdict(for_readiness.is_ready(), "draining\n"));
+    let liveness = get(async move || {
+        let is_live = spawn_blocking(move || health.is_live(LIVENESS_PATIENCE)).await;
+        verdict(is_live.unwrap_or(false), "a worker is stuck\n")
+    });
+    let routes = axum::Router::new().route("/metrics", page).route("/readyz", readiness).route("/healthz", liveness);
+    if let Err(error) = axum::serve(listener, routes).await {
         tracing::error!("metrics are no longer served: {error}");
     }
+}
+
+fn verdict(holds: bool, otherwise: &'static str) -> (StatusCode, &'static str) {
+    if holds { (StatusCode::OK, "ok\n") } else { (StatusCode::SERVICE_UNAVAILABLE, otherwise) }
 }

@@ -19,6 +19,7 @@ pub use arguments::Arguments;
 
 use anyhow::{Context, Result};
 use moorline::{ConnectionRef, Endpoint, Metric, Server, StreamId, Turn};
+use sd_notify::NotifyState;
 use settings::Settings;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -48,13 +49,16 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     }
     if let Some(listener) = scrapes {
         tracing::info!("metrics at http://{}/metrics", listener.local_addr()?);
-        runtime.spawn(metrics::serve(listener, endpoint.clone(), report.clone()));
+        runtime.spawn(metrics::serve(listener, endpoint.clone(), server.health(), report.clone()));
     }
     tracing::info!(workers = endpoint.partitions(), "listening on {}", server.local_addr());
+    tell_systemd(NotifyState::Ready);
 
     while runtime.block_on(signals.next()) == Request::Reload {
         reload(&arguments, &endpoint, &report);
     }
+    server.stop();
+    tell_systemd(NotifyState::Stopping);
     tracing::info!(connections = endpoint.total(Metric::Connections), "draining; signal again to stop at once");
     runtime.spawn(async move {
         while signals.next().await == Request::Reload {}
@@ -95,6 +99,13 @@ fn start(arguments: &Arguments, settings: Settings) -> Result<Server> {
     }
     let accept = move |connection: &mut Turn<'_>| phone::Phone::new(connection.handle(), shared.clone());
     Ok(builder.serve(arguments.listen, accept)?)
+}
+
+/// It does nothing outside a unit of `Type=notify`.
+fn tell_systemd(state: NotifyState<'_>) {
+    if let Err(error) = sd_notify::notify(&[state]) {
+        tracing::warn!(%error, "cannot notify systemd");
+    }
 }
 
 fn reload(arguments: &Arguments, endpoint: &Endpoint, report: &metrics::Report) {

@@ -6,4 +6,5 @@ mod keys;
 mod lifecycle;
 mod protocol;
 mod site;
+mod supervision;
 mod top;

@@ -1,6 +1,7 @@
 //! Servers and clients on loopback. These are unit tests so that they can inject socket faults.
 
 mod faulty;
+mod health;
 mod hosting;
 mod lifecycle;
 mod links;
