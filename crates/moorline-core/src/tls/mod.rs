@@ -2,7 +2,9 @@
 
 mod chain;
 mod client;
+mod finished;
 mod identity;
+mod negotiation;
 mod provider;
 mod secrets;
 mod server;

@@ -39,9 +39,13 @@ impl Collector {
         self.secrets.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub(super) fn take_handshake_keys(&self, side: Side, suite: Suite) -> Option<LevelKeys> {
-        let [client, server, ..] = &mut *self.secrets();
-        Some(LevelKeys::new(&oriented(side, suite, client.take()?, server.take()?)))
+    pub(super) fn handshake_keys(&self, side: Side, suite: Suite) -> Option<LevelKeys> {
+        let [client, server, ..] = &*self.secrets();
+        Some(LevelKeys::new(&oriented(side, suite, client.clone()?, server.clone()?)))
+    }
+
+    pub(super) fn client_handshake_secret(&self) -> Option<TrafficSecret> {
+        self.secrets()[0].clone()
     }
 
     pub(super) fn one_rtt_keys(&self, side: Side, suite: Suite) -> Option<OneRttKeys> {

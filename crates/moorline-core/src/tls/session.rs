@@ -1,15 +1,12 @@
 //! One handshake: CRYPTO bytes go in, and CRYPTO bytes, keys and facts about the peer come out.
 
-use super::provider::packet_suite;
-use super::secrets::Collector;
-use super::{ClientTls, Protocols, ServerTls};
-use crate::keys::{LevelKeys, OneRttKeys, Suite};
+use super::finished::AwaitingFinished;
+use super::negotiation::Negotiation;
+use super::{ClientTls, ServerTls};
+use crate::keys::{LevelKeys, OneRttKeys};
 use crate::wire::Level;
-use crate::{Code, Side, TransportError};
-use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use rustls::quic::{ClientConnection, Connection, KeyChange, ServerConnection, Space, Version};
-use rustls::server::danger::ClientCertVerifier;
-use rustls::{AlertDescription, ClientConfig, Error, HandshakeKind, PeerMisbehaved, ServerConfig};
+use crate::{Code, TransportError};
+use rustls::pki_types::CertificateDer;
 use std::sync::Arc;
 
 /// What the handshake established about the peer.
@@ -40,18 +37,14 @@ pub enum Output {
 }
 
 /// The TLS state of one connection.
-pub struct Session {
-    tls: Connection,
-    protocols: Protocols,
-    dialled_name: Option<Arc<str>>,
-    secrets: Arc<Collector>,
-    /// A server's, if it asks for certificates.
-    client_verifier: Option<Arc<dyn ClientCertVerifier>>,
-    /// Whether a message of the Initial level may call a slow hook, and one of the Handshake level.
-    slow_hooks: [bool; 2],
-    message: MessageBounds,
-    reading: Level,
-    writing: Level,
+pub struct Session(Phase);
+
+enum Phase {
+    /// rustls is at work. A client stays here, for its tickets.
+    Negotiating(Box<Negotiation>),
+    /// A server knows all that its client has yet to say, and no longer needs rustls.
+    AwaitingFinished(Box<AwaitingFinished>),
+    Over,
 }
 
 impl Session {
@@ -60,13 +53,7 @@ impl Session {
     /// # Errors
     /// If it is neither.
     pub fn client(tls: &ClientTls, server_name: &str, parameters: Vec<u8>) -> Result<Self, TransportError> {
-        let name = ServerName::try_from(server_name)
-            .map_err(|_| Code::INTERNAL_ERROR.because(format!("{server_name} is not a DNS name or an IP address")))?;
-        let mut config = ClientConfig::clone(&tls.config);
-        let secrets = Collector::install(&mut config.key_log);
-        let connection = ClientConnection::new(config.into(), Version::V1, name.to_owned(), parameters);
-        let session = Self::new(connection.map_err(internal)?.into(), &tls.protocols, secrets);
-        Ok(Self { dialled_name: Some(server_name.into()), slow_hooks: [false, tls.has_slow_hooks()], ..session })
+        Ok(Self(Phase::Negotiating(Negotiation::client(tls, server_name, parameters)?)))
     }
 
     /// Awaits a client's handshake.
@@ -74,26 +61,7 @@ impl Session {
     /// # Errors
     /// If rustls refuses the settings.
     pub fn server(tls: &ServerTls, parameters: Vec<u8>) -> Result<Self, TransportError> {
-        let mut config = ServerConfig::clone(&tls.config);
-        let secrets = Collector::install(&mut config.key_log);
-        let connection = ServerConnection::new(config.into(), Version::V1, parameters);
-        let session = Self::new(connection.map_err(internal)?.into(), &tls.protocols, secrets);
-        let slow_hooks = [tls.has_slow_hooks(), tls.has_slow_verifier];
-        Ok(Self { client_verifier: tls.client_verifier.clone(), slow_hooks, ..session })
-    }
-
-    fn new(tls: Connection, protocols: &Protocols, secrets: Arc<Collector>) -> Self {
-        Self {
-            tls,
-            protocols: protocols.clone(),
-            dialled_name: None,
-            secrets,
-            client_verifier: None,
-            slow_hooks: [false; 2],
-            message: MessageBounds::default(),
-            reading: Level::Initial,
-            writing: Level::Initial,
-        }
+        Ok(Self(Phase::Negotiating(Negotiation::server(tls, parameters)?)))
     }
 
     /// Takes the next CRYPTO bytes of `level`, and appends what follows from them to `out`. A client
@@ -101,173 +69,56 @@ impl Session {
     ///
     /// # Errors
     /// A TLS alert, or `PROTOCOL_VIOLATION` for bytes at the wrong level. Each ends the connection.
-    pub fn advance(&mut self, level: Level, mut bytes: &[u8], out: &mut Vec<Output>) -> Result<(), TransportError> {
-        self.write(out)?;
-        // One message at a time, so that none is read at a level that an earlier one ended (RFC 9001 4.1.3).
-        while !bytes.is_empty() {
-            if level != self.reading {
-                return Err(Code::PROTOCOL_VIOLATION.because("TLS data at the wrong encryption level"));
-            }
-            let (piece, rest) = bytes.split_at(self.message.take(bytes));
-            bytes = rest;
-            self.read(piece)?;
-            self.write(out)?;
-        }
-        Ok(())
-    }
-
-    /// A server's 1-RTT keys between its own Finished and the client's. They may seal, but not open (RFC 9001 5.7).
-    pub(crate) fn keys_ahead(&self) -> Option<OneRttKeys> {
-        self.secrets.one_rtt_keys(self.side(), self.suite().ok()?)
-    }
-
-    /// Whether [`Self::advance`] may call the application's resolver or verifier for these bytes. rustls only
-    /// buffers a message until it is whole.
-    pub(crate) fn may_block(&self, level: Level, bytes: &[u8]) -> bool {
-        let mut message = self.message;
-        self.slow_hooks.get(level as usize) == Some(&true) && message.take(bytes) > 0 && message.header_seen == 0
-    }
-
-    fn read(&mut self, bytes: &[u8]) -> Result<(), TransportError> {
-        let space = match self.reading {
-            Level::Initial => Space::Initial,
-            Level::Handshake => Space::Handshake,
-            Level::OneRtt => Space::ApplicationData,
-        };
-        self.tls.read_hs_in_space(bytes, space).map_err(|error| {
-            let code = |alert: AlertDescription| Code::from_tls_alert(alert.into());
-            let code = match (&error, self.tls.alert()) {
-                // QUIC has its own codes for these two (RFC 9001 4.6.1 and 8.1).
-                (Error::PeerMisbehaved(PeerMisbehaved::InvalidMaxEarlyDataSize), _) => Code::PROTOCOL_VIOLATION,
-                (Error::PeerMisbehaved(PeerMisbehaved::SelectedUnofferedApplicationProtocol), _) => {
-                    code(AlertDescription::NoApplicationProtocol)
+    pub fn advance(&mut self, level: Level, bytes: &[u8], out: &mut Vec<Output>) -> Result<(), TransportError> {
+        match &mut self.0 {
+            Phase::Negotiating(negotiation) => {
+                negotiation.advance(level, bytes, out)?;
+                if let Some(awaiting) = negotiation.finish_ahead()? {
+                    self.0 = Phase::AwaitingFinished(awaiting);
                 }
-                (_, Some(alert)) => code(alert),
-                (Error::InvalidMessage(_), None) => code(AlertDescription::DecodeError),
-                (_, None) => code(AlertDescription::HandshakeFailure),
-            };
-            code.because(error.to_string())
-        })
-    }
-
-    fn write(&mut self, out: &mut Vec<Output>) -> Result<(), TransportError> {
-        let mut complete = None;
-        if self.reading == Level::Handshake && !self.tls.is_handshaking() {
-            complete = Some(self.complete(out)?);
-        }
-        loop {
-            let mut bytes = Vec::new();
-            let change = self.tls.write_hs(&mut bytes);
-            if !bytes.is_empty() {
-                out.push(Output::Crypto(self.writing, bytes));
-            } else if change.is_none() {
-                break;
             }
-            match change {
-                Some(KeyChange::Handshake { .. }) => self.enter_handshake_level(out)?,
-                Some(KeyChange::OneRtt { .. }) => self.writing = Level::OneRtt,
-                None => {}
+            _ if bytes.is_empty() => {}
+            Phase::AwaitingFinished(awaiting) if level == Level::Handshake => {
+                if awaiting.read(bytes)?
+                    && let Some(awaiting) = self.take_awaiting()
+                {
+                    awaiting.complete(out);
+                }
             }
+            Phase::Over if level == Level::OneRtt => return Err(unexpected_message()),
+            _ => return Err(wrong_level()),
         }
-        out.extend(complete.map(Output::Complete));
         Ok(())
     }
 
-    fn enter_handshake_level(&mut self, out: &mut Vec<Output>) -> Result<(), TransportError> {
-        if self.side() == Side::Server {
-            out.push(self.peer_parameters()?);
+    fn take_awaiting(&mut self) -> Option<Box<AwaitingFinished>> {
+        match std::mem::replace(&mut self.0, Phase::Over) {
+            Phase::AwaitingFinished(awaiting) => Some(awaiting),
+            _ => None,
         }
-        let keys = self.secrets.take_handshake_keys(self.side(), self.suite()?);
-        out.push(Output::HandshakeKeys(keys.ok_or_else(|| internal("no handshake secrets"))?));
-        (self.reading, self.writing) = (Level::Handshake, Level::Handshake);
-        Ok(())
     }
 
-    fn complete(&mut self, out: &mut Vec<Output>) -> Result<PeerInfo, TransportError> {
-        let server_name = match &self.tls {
-            Connection::Server(server) => server.server_name().map(Arc::from),
-            Connection::Client(_) => {
-                // Any sooner, a resuming client would be shown the parameters of its last connection.
-                out.push(self.peer_parameters()?);
-                self.dialled_name.take()
-            }
-        };
-        let resumed = self.tls.handshake_kind() == Some(HandshakeKind::Resumed);
-        if resumed {
-            self.verify_resumed_client()?;
+    /// A server's 1-RTT keys between its own Finished and the client's, for a close. They may seal, but not open
+    /// (RFC 9001 5.7). A session for which [`Self::may_block`] is false may be over afterwards.
+    pub(crate) fn take_keys_ahead(&mut self) -> Option<OneRttKeys> {
+        match &self.0 {
+            Phase::Negotiating(negotiation) => negotiation.keys_ahead(),
+            _ => self.take_awaiting().map(|awaiting| awaiting.keys),
         }
-        let keys = self.secrets.one_rtt_keys(self.side(), self.suite()?);
-        out.push(Output::OneRttKeys(keys.ok_or_else(|| internal("no 1-RTT secrets"))?));
-        self.secrets.erase();
-        self.reading = Level::OneRtt;
-        Ok(PeerInfo {
-            // rustls has already failed a handshake that agreed on none (RFC 9001 8.1).
-            alpn: self.tls.alpn_protocol().and_then(|agreed| self.protocols.find(agreed)),
-            server_name,
-            certificates: self.tls.peer_certificates().map(Arc::from),
-            resumed,
-        })
     }
 
-    /// The ticket may be from a server with another verifier, or from before the certificate expired or was revoked.
-    fn verify_resumed_client(&self) -> Result<(), TransportError> {
-        let Some(verifier) = &self.client_verifier else { return Ok(()) };
-        let (alert, cause) = match self.tls.peer_certificates().and_then(<[_]>::split_first) {
-            None if verifier.client_auth_mandatory() => {
-                (AlertDescription::CertificateRequired, Error::NoCertificatesPresented)
-            }
-            None => return Ok(()),
-            Some((leaf, rest)) => match verifier.verify_client_cert(leaf, rest, UnixTime::now()) {
-                Ok(_) => return Ok(()),
-                Err(Error::InvalidCertificate(cause)) => (cause.clone().into(), cause.into()),
-                Err(cause) => (AlertDescription::HandshakeFailure, cause),
-            },
-        };
-        Err(Code::from_tls_alert(alert.into()).because(cause.to_string()))
-    }
-
-    fn peer_parameters(&self) -> Result<Output, TransportError> {
-        let missing = Code::from_tls_alert(AlertDescription::MissingExtension.into());
-        let parameters = self.tls.quic_transport_parameters().ok_or(missing.because("no transport parameters"))?;
-        Ok(Output::PeerParameters(parameters.to_vec()))
-    }
-
-    fn side(&self) -> Side {
-        if matches!(self.tls, Connection::Client(_)) { Side::Client } else { Side::Server }
-    }
-
-    fn suite(&self) -> Result<Suite, TransportError> {
-        let agreed = self.tls.negotiated_cipher_suite();
-        agreed.and_then(|agreed| packet_suite(agreed.suite())).ok_or_else(|| internal("no cipher suite"))
+    /// Whether [`Self::advance`] may call the application's resolver or verifier for these bytes.
+    pub(crate) fn may_block(&self, level: Level, bytes: &[u8]) -> bool {
+        matches!(&self.0, Phase::Negotiating(negotiation) if negotiation.may_block(level, bytes))
     }
 }
 
-fn internal(cause: impl ToString) -> TransportError {
-    Code::INTERNAL_ERROR.because(cause.to_string())
+pub(super) fn wrong_level() -> TransportError {
+    Code::PROTOCOL_VIOLATION.because("TLS data at the wrong encryption level")
 }
 
-/// Finds where handshake messages end. Each is a type byte, a three-byte length and a body.
-#[derive(Clone, Copy, Default)]
-struct MessageBounds {
-    header_seen: u8,
-    body_left: usize,
-}
-
-impl MessageBounds {
-    const HEADER_LEN: u8 = 4;
-
-    /// How many of `bytes` belong to the current message.
-    fn take(&mut self, bytes: &[u8]) -> usize {
-        let header_len = bytes.len().min((Self::HEADER_LEN - self.header_seen).into());
-        for byte in &bytes[..header_len] {
-            self.body_left = (self.body_left << 8 | usize::from(*byte)) & 0xff_ffff;
-            self.header_seen += 1;
-        }
-        let body_len = self.body_left.min(bytes.len() - header_len);
-        self.body_left -= body_len;
-        if self.header_seen == Self::HEADER_LEN && self.body_left == 0 {
-            self.header_seen = 0;
-        }
-        header_len + body_len
-    }
+/// Only tickets may follow the handshake: QUIC has its own key update (RFC 9001 6).
+pub(crate) fn unexpected_message() -> TransportError {
+    let code = Code::from_tls_alert(rustls::AlertDescription::UnexpectedMessage.into());
+    code.because("a TLS message that may not follow the handshake")
 }

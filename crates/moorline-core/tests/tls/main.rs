@@ -1,6 +1,7 @@
 //! TLS handshakes in memory.
 
 mod chains;
+mod finished;
 mod handshake;
 mod pair;
 mod pem;

@@ -145,7 +145,7 @@ impl Handshake {
 
     /// The 1-RTT keys of a server that has sent its Finished, and waits for the client's.
     pub fn take_keys_ahead(&mut self) -> Option<OneRttKeys> {
-        self.keys_ahead.take().map(|keys| *keys).or_else(|| self.session.as_ref()?.keys_ahead())
+        self.keys_ahead.take().map(|keys| *keys).or_else(|| self.session.as_mut()?.take_keys_ahead())
     }
 
     /// A failed handshake keeps only what its CONNECTION_CLOSE needs.
@@ -172,11 +172,11 @@ impl Connection {
         });
         let Some((level, crypto)) = readable else { return Ok(()) };
         let Some(session) = handshake.session.take() else { return Ok(()) };
-        let job = TlsJob { session, level, bytes: crypto.take_readable() };
+        let mut job = TlsJob { session, level, bytes: crypto.take_readable() };
         if !(job.session.may_block(level, &job.bytes) && cx.endpoint.has_tls_pool()) {
             return self.on_tls_step(cx, job.run()?);
         }
-        handshake.keys_ahead = job.session.keys_ahead().map(Box::new);
+        handshake.keys_ahead = job.session.take_keys_ahead().map(Box::new);
         let is_newcomer = self.side == Side::Server && !std::mem::replace(&mut handshake.has_been_at_pool, true);
         cx.endpoint.queue_tls_job(cx.now, self.key, job, is_newcomer);
         Ok(())

@@ -81,7 +81,7 @@ impl TrafficSecret {
         PacketKey::derive(suite, &self.kdf(suite))
     }
 
-    pub(super) fn kdf(&self, suite: Suite) -> Kdf {
+    pub(crate) fn kdf(&self, suite: Suite) -> Kdf {
         Kdf::new(suite.hash(), &self.0[..suite.hash().len()])
     }
 }
