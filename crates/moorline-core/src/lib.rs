@@ -9,7 +9,6 @@ mod connection;
 mod datapath;
 mod endpoint;
 mod error;
-mod handler;
 mod hooks;
 mod io;
 pub mod keys;
@@ -27,10 +26,11 @@ pub mod tls;
 pub mod wire;
 
 pub use config::*;
-pub use connection::{BlockReason, Blocked, Stats, StreamWriter, Turn};
-pub use endpoint::{Charge, ConnectionRef, Dial, Endpoint, EndpointSetup};
+pub use connection::{BlockReason, Blocked, Stats};
+pub use endpoint::{
+    Admission, Charge, ConnectionRef, Dial, Endpoint, EndpointSetup, Handler, Service, StreamWriter, Turn,
+};
 pub use error::*;
-pub use handler::*;
 pub use hooks::*;
 pub use io::*;
 pub use metrics::*;

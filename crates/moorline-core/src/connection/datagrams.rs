@@ -44,13 +44,13 @@ impl Connection {
         Room { free: room.free.saturating_sub(claimed), beyond: room.beyond.min(datagrams.lead), ..room }
     }
 
-    pub(super) fn datagram_size_max(&self) -> Option<usize> {
+    pub fn datagram_size_max(&self) -> Option<usize> {
         let frame =
             usize::from(self.peer_datagram_frame_max).min(usize::from(self.recovery.mtu.size) - PACKET_OVERHEAD);
         frame.checked_sub(FRAME_OVERHEAD)
     }
 
-    pub(super) fn queue_datagram(&mut self, data: Bytes) -> Result<(), DatagramError> {
+    pub fn queue_datagram(&mut self, data: Bytes) -> Result<(), DatagramError> {
         self.check_open().map_err(|_| DatagramError::Closed)?;
         let limit = self.datagram_size_max().ok_or(DatagramError::Unsupported)?;
         if data.len() > limit {

@@ -1,7 +1,7 @@
 //! What each received frame does (RFC 9000 19).
 
 use super::handshake::Epilogue;
-use super::{Connection, Context, TOKEN_LEN_MAX};
+use super::{Connection, Context, Event, TOKEN_LEN_MAX};
 use crate::wire::{Frame, Level, Reader};
 use crate::{Code, Route, Side, StreamId, TransportError};
 
@@ -119,7 +119,7 @@ impl Connection {
             Frame::Datagram(_) if !self.config.accept_datagrams => {
                 return Err(Code::PROTOCOL_VIOLATION.because("datagrams were not offered"));
             }
-            Frame::Datagram(data) => _ = self.call(cx, |handler, turn| handler.on_datagram(turn, data)),
+            Frame::Datagram(data) => _ = self.notify(cx, Event::Datagram(data)),
             Frame::AckFrequency { sequence, threshold, max_ack_delay_us, reordering } => {
                 self.recovery.ack_frequency.on_frame(sequence, threshold, max_ack_delay_us, reordering)?;
             }
@@ -131,7 +131,7 @@ impl Connection {
         while self.is_open()
             && let Some(opened) = self.streams.open_implied(stream, sender)?
         {
-            self.call(cx, |handler, turn| handler.on_stream_opened(turn, opened));
+            self.notify(cx, Event::StreamOpened(opened));
         }
         Ok(())
     }

@@ -1,9 +1,10 @@
 //! One QUIC connection: a serialized state machine that exactly one partition owns at a time.
 //!
-//! A datagram enters through `receive` and `frames`, and other threads' requests through `operation`.
+//! A datagram enters through `receive` and `frames`, and the application's calls through `requests`.
 //! `next` says what the connection wants, `step` takes its turn, and `transmit` builds its datagrams.
 //! Each other concern has a small type of its own.
 
+mod application;
 mod context;
 mod datagrams;
 mod frames;
@@ -13,33 +14,33 @@ mod ids;
 mod lifecycle;
 mod next;
 mod open;
-mod operation;
 mod path;
 mod prefetch;
 mod receive;
 mod recovery;
+mod requests;
 mod silence;
+mod status;
 mod step;
 mod streams;
 mod transmit;
-mod turn;
 
+pub(crate) use application::{Application, Event};
 pub(crate) use context::Context;
+pub(crate) use handshake::TlsStep;
 pub(crate) use handshake::{Parcel, TlsJob};
 pub(crate) use next::Next;
 pub(crate) use open::IncomingConnection;
-pub(crate) use operation::Operation;
 pub(crate) use prefetch::Use;
-pub(crate) use streams::Pace;
-pub use streams::StreamWriter;
-pub use turn::{BlockReason, Blocked, Stats, Turn};
+pub use status::{BlockReason, Blocked, Stats};
+pub(crate) use streams::{Link, Pace, Source};
 
 use crate::endpoint::Key;
 use crate::keys::{IdContents, OneRttKeys};
 use crate::partition::Accounting;
 use crate::tls::PeerInfo;
 use crate::wire::Level;
-use crate::{FormerSocket, Handler, Instant, MILLISECOND, Metric, Micros, Side, Tap, TapEvent, TransportConfig};
+use crate::{FormerSocket, Instant, MILLISECOND, Metric, Micros, Side, Tap, TapEvent, TransportConfig};
 use datagrams::Datagrams;
 use handshake::{CryptoStream, EarlyLevel, Epilogue, Handshake};
 use ids::{LocalIds, PeerIds};
@@ -72,8 +73,8 @@ impl From<IdContents> for IdInUse {
 pub(crate) struct Connection {
     pub key: Key,
     pub accounting: Accounting,
-    side: Side,
-    config: Arc<TransportConfig>,
+    pub side: Side,
+    pub config: Arc<TransportConfig>,
     /// TLS has finished, and the application has the connection.
     established: bool,
     phase: Phase,
@@ -81,7 +82,7 @@ pub(crate) struct Connection {
     keys: Option<OneRttKeys>,
     space: Space,
     recovery: Recovery,
-    streams: Streams,
+    pub streams: Streams,
     path: Path,
     local_ids: LocalIds,
     peer_ids: PeerIds,
@@ -96,12 +97,12 @@ pub(crate) struct Connection {
     /// A client's socket was replaced, and nothing has arrived since.
     has_moved_unheard: bool,
     pub former_socket: Option<FormerSocket>,
-    owes_ping: bool,
-    application_timer: Instant,
+    pub owes_ping: bool,
+    pub application_timer: Instant,
     /// The partition that it should move to.
     destination: Option<u16>,
     /// `None` before a server's handshake is done, during a call, and after the last.
-    handler: Option<Box<dyn Handler>>,
+    handler: Option<Box<dyn Application>>,
     /// `None` once the handshake is confirmed.
     handshake: Option<Box<Handshake>>,
     epilogue: Option<Box<Epilogue>>,
@@ -109,7 +110,7 @@ pub(crate) struct Connection {
     datagrams: Option<Box<Datagrams>>,
     /// Boxed twice, to take one word.
     tap: Option<Box<Box<dyn Tap>>>,
-    peer: Option<Arc<PeerInfo>>,
+    pub peer: Option<Arc<PeerInfo>>,
 }
 
 const _: () = assert!(size_of::<Connection>() <= 1280, "allocators would give each connection 1,536 bytes");
@@ -140,7 +141,7 @@ impl Connection {
         self.accounting.work >= BUSY_DATAGRAMS
     }
 
-    fn publish(&mut self) {
+    pub fn publish(&mut self) {
         if self.streams.has_writers() {
             self.streams.publish(self.is_open().then(|| self.room()));
         }
@@ -196,7 +197,7 @@ impl Connection {
         }
     }
 
-    fn stats(&self) -> Stats {
+    pub fn stats(&self) -> Stats {
         Stats {
             rtt: Duration::from_micros(self.recovery.rtt.smoothed()),
             rtt_min: Duration::from_micros(self.recovery.rtt.min()),

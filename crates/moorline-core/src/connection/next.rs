@@ -170,7 +170,7 @@ impl Connection {
     }
 
     /// Why a stream's bytes are not leaving, if they are not.
-    pub(super) fn blocked(&self, now: Instant, stream: StreamId) -> Option<Blocked> {
+    pub fn blocked(&self, now: Instant, stream: StreamId) -> Option<Blocked> {
         let wait = self.streams.wait_of(stream)?;
         let reason = if wait.stream_credit {
             BlockReason::StreamCredit

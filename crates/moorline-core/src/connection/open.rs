@@ -6,13 +6,13 @@ use super::lifecycle::Phase;
 use super::path::Path;
 use super::recovery::{Recovery, Space};
 use super::streams::Streams;
-use super::{Connection, Context, IdInUse};
+use super::{Application, Connection, Context, IdInUse};
 use crate::endpoint::Key;
 use crate::keys::LevelKeys;
 use crate::partition::Accounting;
 use crate::tls::{ServerTls, Session};
 use crate::wire::{ConnectionId, PreferredAddress, TransportParameters};
-use crate::{Dial, Handler, Instant, MILLISECOND, Route, Side, TransportConfig, TransportError, micros};
+use crate::{Dial, Instant, MILLISECOND, Route, Side, TransportConfig, TransportError, micros};
 use rand::{Rng, RngCore};
 use std::sync::Arc;
 
@@ -98,7 +98,7 @@ impl Connection {
         connection
     }
 
-    pub fn dial(cx: &mut Context, key: Key, dial: Dial, handler: Box<dyn Handler>) -> Box<Self> {
+    pub fn dial(cx: &mut Context, key: Key, dial: Dial, handler: Box<dyn Application>) -> Box<Self> {
         let original_id = ConnectionId::new(&cx.rng.random::<[u8; 16]>()).unwrap_or_default();
         let config = dial.transport.unwrap_or_else(|| cx.endpoint.transport());
         let mut connection = Self::new(cx, key, Side::Client, config, Path::new(dial.route, true), original_id);

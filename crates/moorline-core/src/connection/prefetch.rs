@@ -42,7 +42,9 @@ impl Connection {
         match (next_use, reach, &self.handler) {
             (Use::Turn, ..) => self.streams.prefetch_buffer(reach),
             // A panic in the application's hint loses nothing, and so ends nothing.
-            (Use::Packet, Reach::Page, Some(handler)) => _ = catch_unwind(AssertUnwindSafe(|| handler.prefetch())),
+            (Use::Packet, Reach::Page, Some(handler)) => {
+                _ = catch_unwind(AssertUnwindSafe(|| handler.prefetch_state()))
+            }
             (Use::Packet, ..) => {}
         }
     }

@@ -3,9 +3,8 @@
 use super::lifecycle::Phase;
 use super::next::{Plan, Timer};
 use super::streams::{Admitted, Assembler, StreamEvent};
-use super::{Connection, Context};
-use crate::{Code, ConnectionError, Handler, Instant, Metric, Outbox, StreamId, Turn};
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use super::{Connection, Context, Event};
+use crate::{ConnectionError, Instant, Outbox, StreamId};
 
 /// One segmented send's worth.
 const DATAGRAMS_PER_TURN: usize = 44;
@@ -65,7 +64,7 @@ impl Connection {
                 Timer::Silence => self.on_silence(cx),
                 Timer::Application => {
                     self.application_timer = Instant::NEVER;
-                    self.call(cx, |handler, turn| handler.on_timer(turn));
+                    self.notify(cx, Event::Timer);
                 }
             }
         }
@@ -80,7 +79,7 @@ impl Connection {
             }
             match self.streams.admit(self.room(), !self.is_open()) {
                 Some(Admitted::Writable(stream)) => {
-                    self.call(cx, |handler, turn| handler.on_writable(turn, stream));
+                    self.notify(cx, Event::Writable(stream));
                     self.streams.resume(stream);
                 }
                 Some(Admitted::Served) => {}
@@ -109,21 +108,21 @@ impl Connection {
                 self.streams.end_read(stream, assembler, taken, ended);
             }
             StreamEvent::ReadFailed(stream, error) => {
-                self.call(cx, |handler, turn| handler.on_read_failed(turn, stream, error));
+                self.notify(cx, Event::ReadFailed(stream, error));
             }
             StreamEvent::SendEnded(stream, outcome) => {
-                self.call(cx, |handler, turn| handler.on_send_ended(turn, stream, outcome));
+                self.notify(cx, Event::SendEnded(stream, outcome));
                 self.streams.resume(stream);
             }
             StreamEvent::Available(direction) => {
-                self.call(cx, |handler, turn| handler.on_streams_available(turn, direction));
+                self.notify(cx, Event::StreamsAvailable(direction));
             }
         }
     }
 
     /// Returns how many bytes the handler took.
     pub(super) fn offer(&mut self, cx: &mut Context, stream: StreamId, data: &[u8], fin: bool) -> usize {
-        self.call(cx, |handler, turn| handler.on_data(turn, stream, data, fin)).unwrap_or(0).min(data.len())
+        self.notify(cx, Event::Data { stream, data, fin }).min(data.len())
     }
 
     /// Everything that arrived is offered first. Then every waiter gets the connection's error.
@@ -135,46 +134,17 @@ impl Connection {
         let error = ending.error.clone();
         self.dispatch_remaining(cx);
         self.streams.fail_writers(&error);
-        let abandoned = cx.endpoint.directory().close(self.key);
-        abandoned.iter().for_each(|operation| self.forgo(operation));
+        let (held_data, abandoned) = cx.endpoint.close_queue(self.key);
+        if held_data {
+            self.on_data_forgone();
+        }
         let error = if let Phase::Ended(ending) = &self.phase { ending.error.clone() } else { error };
-        self.call(cx, |handler, turn| handler.on_closed(turn, &error));
+        self.notify(cx, Event::Closed(&error));
         if let Some(service) = cx.service.clone().filter(|_| self.is_being_accepted()) {
             self.guarded(cx, |connection, _| service.on_handshake_failed(connection.path.route.remote, &error));
         }
         self.guarded(cx, |connection, _| drop((connection.handler.take(), abandoned)));
         self.streams.clear();
         (self.datagrams, self.epilogue) = (None, None);
-    }
-
-    /// Calls the handler, if there is one.
-    #[inline]
-    pub(super) fn call<R>(
-        &mut self,
-        cx: &mut Context,
-        call: impl FnOnce(&mut dyn Handler, &mut Turn<'_>) -> R,
-    ) -> Option<R> {
-        let mut handler = self.handler.take()?;
-        let result = self.guarded(cx, |connection, cx| call(&mut *handler, &mut Turn::new(connection, cx)));
-        match result {
-            Some(_) => self.handler = Some(handler),
-            None => _ = self.guarded(cx, |_, _| drop(handler)),
-        }
-        result
-    }
-
-    /// Runs the application's code. If it panics, this connection ends, and says so to the peer (Rule 5).
-    #[inline]
-    pub(super) fn guarded<R>(
-        &mut self,
-        cx: &mut Context,
-        code: impl FnOnce(&mut Self, &mut Context) -> R,
-    ) -> Option<R> {
-        let result = catch_unwind(AssertUnwindSafe(|| code(self, cx))).ok();
-        if result.is_none() {
-            cx.metrics.count(Metric::Panics);
-            self.fail(cx, Code::INTERNAL_ERROR.because("the application panicked"));
-        }
-        result
     }
 }

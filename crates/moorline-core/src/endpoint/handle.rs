@@ -1,7 +1,7 @@
 //! How any thread reaches a connection.
 
+use super::Operation;
 use super::directory::{Key, Refusal};
-use crate::connection::Operation;
 use crate::{Endpoint, Gone, StreamId, Turn};
 use bytes::Bytes;
 use std::any::Any;
@@ -47,12 +47,17 @@ impl ConnectionRef {
 
     /// [`Turn::reset`].
     pub fn reset(&self, stream: StreamId, code: u64) -> Result<(), Gone> {
-        self.run(move |turn| turn.reset(stream, code))
+        self.push(Operation::ResetStream(stream, code))
     }
 
     /// [`Turn::stop`].
     pub fn stop(&self, stream: StreamId, code: u64) -> Result<(), Gone> {
-        self.run(move |turn| turn.stop(stream, code))
+        self.push(Operation::StopStream(stream, code))
+    }
+
+    /// [`Turn::set_priority`].
+    pub fn set_priority(&self, stream: StreamId, priority: i8) -> Result<(), Gone> {
+        self.push(Operation::SetPriority(stream, priority))
     }
 
     /// [`Turn::return_credit`].
@@ -67,19 +72,17 @@ impl ConnectionRef {
 
     /// [`Turn::close`].
     pub fn close(&self, code: u64, reason: &str) -> Result<(), Gone> {
-        let reason = reason.to_owned();
-        self.run(move |turn| turn.close(code, &reason))
+        self.push(Operation::Close(code, reason.into()))
     }
 
     /// [`Turn::abort`].
     pub fn abort(&self, code: u64, reason: &str) -> Result<(), Gone> {
-        let reason = reason.to_owned();
-        self.run(move |turn| turn.abort(code, &reason))
+        self.push(Operation::Abort(code, reason.into()))
     }
 
     /// [`Turn::move_to`].
     pub fn move_to(&self, partition: usize) -> Result<(), Gone> {
-        self.run(move |turn| turn.move_to(partition))
+        self.push(Operation::MoveTo(partition))
     }
 
     /// Passes a value to [`Handler::on_message`](crate::Handler::on_message).

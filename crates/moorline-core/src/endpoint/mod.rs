@@ -1,30 +1,37 @@
 //! What all of an endpoint's partitions share, and the orders that reach them all.
 //!
-//! Any thread may use what is in this folder. A partition and its connections belong to one.
+//! Any thread may use what is in this folder, except a [`Turn`]. A partition and its connections belong to one thread.
 
 mod charge;
 mod dial;
 mod directory;
 mod handle;
+mod handler;
+mod operation;
 mod reset_tokens;
 mod retirement;
 mod tls_queue;
+mod turn;
 mod usage;
+mod writer;
 
 pub use charge::Charge;
 pub use dial::Dial;
 pub(crate) use directory::{Cost, Delivery, Key, Queued, Refusal};
 pub use handle::ConnectionRef;
+pub use handler::{Admission, Handler, Service};
+pub(crate) use operation::Operation;
 pub(crate) use retirement::Retirement;
+pub use turn::Turn;
 pub(crate) use usage::Usage;
+pub use writer::StreamWriter;
 
 use crate::config::require;
-use crate::connection::{Connection, Operation};
+use crate::connection::Connection;
 use crate::keys::{FleetKeys, Identity, Keyring, Steering};
 use crate::tls::ServerTls;
 use crate::{
-    ConfigError, EndpointConfig, Handler, Metric, Metrics, Partition, RestartHints, Service, TapFactory, TlsPool,
-    TransportConfig,
+    ConfigError, EndpointConfig, Metric, Metrics, Partition, RestartHints, TapFactory, TlsPool, TransportConfig,
 };
 use dial::Dialling;
 use directory::Directory;

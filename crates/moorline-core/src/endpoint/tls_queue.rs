@@ -3,8 +3,8 @@
 //! A handshake that has begun goes first and is never refused, since its client may count itself connected.
 //! Newcomers are refused, newest first, once their turn would come too late.
 
-use super::{Endpoint, Key, lock};
-use crate::connection::{Operation, TlsJob};
+use super::{Endpoint, Key, Operation, lock};
+use crate::connection::TlsJob;
 use crate::{Instant, MILLISECOND, Micros, Refused, TlsPool, TransportError, micros};
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};

@@ -8,11 +8,11 @@ pub(super) use crypto_stream::CryptoStream;
 pub(super) use epilogue::Epilogue;
 
 use super::recovery::Space;
-use super::{Connection, Context};
+use super::{Connection, Context, Event};
 use crate::keys::{self, LevelKeys, OneRttKeys};
 use crate::tls::{Output, PeerInfo, Session};
 use crate::wire::{ConnectionId, Level, TAG_LEN, VERSION_1};
-use crate::{Code, ConnectionError, Ecn, Instant, Metric, Route, Side, TransportConfig, TransportError, Turn, micros};
+use crate::{Code, ConnectionError, Ecn, Instant, Metric, Route, Side, TransportConfig, TransportError, micros};
 use rand::RngCore;
 use std::net::{IpAddr, SocketAddr};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -182,7 +182,7 @@ impl Connection {
         Ok(())
     }
 
-    pub(super) fn on_pool_result(&mut self, cx: &mut Context, result: Result<TlsStep, TransportError>) {
+    pub fn on_pool_result(&mut self, cx: &mut Context, result: Result<TlsStep, TransportError>) {
         cx.endpoint.shed_tls_jobs(cx.now);
         match result.and_then(|step| self.on_tls_step(cx, step)) {
             Ok(()) => self.continue_handshake(cx),
@@ -230,9 +230,9 @@ impl Connection {
             let (issue, client) = (cx.endpoint.config().issue_address_tokens, self.path.route.remote.ip());
             epilogue.announce(issue.then(|| cx.keys.address_token(&mut cx.rng, cx.unix_s, client)));
             let service = cx.service.clone().expect("only a server accepts connections");
-            self.handler = self.guarded(cx, |connection, cx| service.accept(&mut Turn::new(connection, cx)));
+            self.handler = self.guarded(cx, |connection, cx| service.application_for(connection, cx));
         }
-        self.call(cx, |handler, turn| handler.on_established(turn));
+        self.notify(cx, Event::Established);
     }
 
     /// RFC 9001 4.1.2 and 4.9.2.
@@ -256,13 +256,13 @@ impl Connection {
                     (None, Some(preferred)) => self.try_preferred_address(cx, preferred),
                     (None, None) => {}
                 }
-                self.call(cx, |handler, turn| handler.on_confirmed(turn));
+                self.notify(cx, Event::Confirmed);
             }
         }
     }
 
     /// Asks for new 1-RTT keys, and for a packet that will carry them.
-    pub(super) fn update_keys(&mut self) {
+    pub fn update_keys(&mut self) {
         if let Some(handshake) = &mut self.handshake {
             handshake.key_update = true;
         } else if let Some(keys) = &mut self.keys {

@@ -125,7 +125,7 @@ impl Connection {
             && self.keys.is_some()
     }
 
-    pub(super) fn check_open(&self) -> Result<(), SendError> {
+    pub fn check_open(&self) -> Result<(), SendError> {
         match &self.phase {
             Phase::Open | Phase::WindingDown(_) => Ok(()),
             Phase::Flushing(_) => Err(SendError::Connection(ConnectionError::Closed { delivered: false })),

@@ -4,7 +4,7 @@ use super::{AMPLIFICATION, Budget, Path, changes_local, same_hosts};
 use crate::connection::frames::Origin;
 use crate::connection::next::ACK_PACKET_SIZE;
 use crate::connection::recovery::{FrameSink, INITIAL_WINDOW, MAX_ACK_DELAY, Rtt, SentFrame};
-use crate::connection::{Connection, Context};
+use crate::connection::{Connection, Context, Event};
 use crate::wire::{self, ConnectionId, DATAGRAM_SIZE_MIN, Frame, Level, TAG_LEN};
 use crate::{Instant, Micros, Route, SECOND, Side};
 use rand::RngCore;
@@ -190,7 +190,7 @@ impl Connection {
             self.adapt_ack_frequency(cx, 0, false);
         }
         tracing::debug!(remote = %route.remote, previous = %previous.remote, "path changed");
-        self.call(cx, |handler, turn| handler.on_path_changed(turn, route));
+        self.notify(cx, Event::PathChanged(route));
     }
 
     #[inline]

@@ -2,8 +2,9 @@
 
 use super::allowance::Ceiling;
 use super::table::Interest;
-use super::{SMALL_WRITE_MAX, Source, StreamWriter, Streams};
-use crate::{ConnectionRef, SendError, StreamId};
+use super::{Link, SMALL_WRITE_MAX, Source, Streams};
+use crate::{SendError, StreamId};
+use std::sync::Arc;
 
 /// Connection credit that bulk streams leave to messages while anything is on its way.
 const CREDIT_KEPT_BACK: u64 = 4096;
@@ -129,16 +130,15 @@ impl Streams {
         self.update(id, |stream| stream.send.priority = priority);
     }
 
-    pub fn writer(&mut self, id: StreamId, connection: ConnectionRef, code: u64) -> Result<StreamWriter, SendError> {
+    pub fn attach_writer(&mut self, id: StreamId) -> Result<Arc<Link>, SendError> {
         let position = self.open_position(id)?;
         let send = &self.table.streams()[position].send;
         if send.writer().is_some() {
             return Err(SendError::NotOpen);
         }
-        let offsets = (send.accepted(), send.written(), send.limit());
-        let (writer, hold) = StreamWriter::new(connection, id, self.allowance.share(), offsets, code);
+        let (link, hold) = Link::new(self.allowance.share(), send.accepted(), send.written(), send.limit());
         self.update_at(position, |stream| stream.send.attach_writer(hold));
-        Ok(writer)
+        Ok(link)
     }
 
     pub fn has_writers(&self) -> bool {

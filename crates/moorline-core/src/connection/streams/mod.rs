@@ -13,22 +13,22 @@ mod events;
 mod fragments;
 mod frames;
 mod holdings;
+mod link;
 mod receive;
 mod send;
 mod send_buffer;
 mod shelf;
 mod stream;
 mod table;
-mod writer;
 
 pub(crate) use admission::{Admitted, Room};
 pub(crate) use assembler::Assembler;
 pub(crate) use closing::Requests;
 pub(crate) use events::StreamEvent;
 pub(crate) use holdings::Pace;
+pub(crate) use link::Link;
 pub(crate) use receive::{Growth, over_budget};
 pub(crate) use send_buffer::{SendBuffer, Source};
-pub use writer::StreamWriter;
 
 use super::recovery::Notice;
 use crate::prefetch::Reach;

@@ -3,8 +3,8 @@
 //! Four offsets divide its bytes: acknowledged, sent, accepted (sure to leave soon, Rule 3), and
 //! written. Bytes written but not accepted are the backlog of posted messages.
 
+use super::link::WriterHold;
 use super::send_buffer::{SendBuffer, Source};
-use super::writer::WriterHold;
 use crate::connection::recovery::{FrameSink, Notice, SentFrame};
 use crate::prefetch::Reach;
 use crate::wire::{self, Frame};

@@ -1,8 +1,8 @@
 //! Whose datagram is this? A connection's here, one's elsewhere, an incoming connection's, or nobody's.
 
 use crate::Partition;
-use crate::connection::{Operation, Parcel, Use};
-use crate::endpoint::{Key, Refusal};
+use crate::connection::{Parcel, Use};
+use crate::endpoint::{Key, Operation, Refusal};
 use crate::keys::{self, ENVELOPE_OVERHEAD_V6, IdContents};
 use crate::wire::{self, DATAGRAM_SIZE_MIN, Header, LOCAL_ID_LEN, LongType, ResetToken, Writer};
 use crate::{Ecn, Incoming, Instant, Metric, Micros, Outbox, Route, SECOND};

@@ -1,5 +1,6 @@
 //! What an application implements. Handlers run on their partition's thread, so they must not block.
 
+use crate::connection::{Application, Connection, Context, Event};
 use crate::{ConnectionError, Direction, ReadError, Route, SendError, StreamId, Turn};
 use std::any::Any;
 use std::net::SocketAddr;
@@ -41,7 +42,8 @@ impl<H: Handler, F: Fn(&mut Turn<'_>) -> H + Send + Sync + 'static> Service for 
 /// One connection's application. It moves between threads with its connection. If it panics, that
 /// connection alone ends, and the handler is dropped without further calls.
 #[allow(unused_variables)]
-pub trait Handler: Send + 'static {
+#[expect(private_bounds, reason = "every handler is an `Application`, which only a connection can call")]
+pub trait Handler: Application + Send + 'static {
     /// The handshake has succeeded, and streams can be opened.
     fn on_established(&mut self, connection: &mut Turn<'_>) {}
 
@@ -95,4 +97,37 @@ pub trait Handler: Send + 'static {
     /// The connection has ended, and with it every stream that had not. This is the last call.
     /// [`Turn::unread`] still gives the bytes that were left.
     fn on_closed(&mut self, connection: &mut Turn<'_>, error: &ConnectionError) {}
+}
+
+impl dyn Service {
+    pub(crate) fn application_for(&self, connection: &mut Connection, cx: &mut Context) -> Box<dyn Application> {
+        self.accept(&mut Turn::new(connection, cx))
+    }
+}
+
+impl<H: Handler> Application for H {
+    #[inline]
+    fn on_event(&mut self, connection: &mut Connection, cx: &mut Context, event: Event<'_>) -> usize {
+        let turn = &mut Turn::new(connection, cx);
+        match event {
+            Event::Data { stream, data, fin } => return self.on_data(turn, stream, data, fin),
+            Event::Established => self.on_established(turn),
+            Event::Confirmed => self.on_confirmed(turn),
+            Event::StreamOpened(stream) => self.on_stream_opened(turn, stream),
+            Event::ReadFailed(stream, error) => self.on_read_failed(turn, stream, error),
+            Event::Writable(stream) => self.on_writable(turn, stream),
+            Event::SendEnded(stream, outcome) => self.on_send_ended(turn, stream, outcome),
+            Event::StreamsAvailable(direction) => self.on_streams_available(turn, direction),
+            Event::Datagram(data) => self.on_datagram(turn, data),
+            Event::PathChanged(route) => self.on_path_changed(turn, route),
+            Event::Timer => self.on_timer(turn),
+            Event::Message(message) => self.on_message(turn, message),
+            Event::Closed(error) => self.on_closed(turn, error),
+        }
+        0
+    }
+
+    fn prefetch_state(&self) {
+        self.prefetch();
+    }
 }

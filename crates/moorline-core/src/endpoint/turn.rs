@@ -1,73 +1,14 @@
 //! What an application can do with a connection, on the thread that owns it.
 
-use super::streams::Source;
-use super::{Connection, Context};
-use crate::keys::{Exporter, OneRttKeys};
+use crate::connection::{Connection, Context, Source};
+use crate::keys::Exporter;
 use crate::tls::PeerInfo;
-use crate::wire::VARINT_MAX;
 use crate::{
-    ConnectionRef, DatagramError, Direction, Instant, Route, SendError, Side, StreamId, StreamWriter, TransportConfig,
+    Blocked, ConnectionRef, DatagramError, Direction, Instant, Route, SendError, Side, Stats, StreamId, StreamWriter,
+    TransportConfig,
 };
 use bytes::{Buf, Bytes};
 use std::net::IpAddr;
-use std::time::Duration;
-
-/// Why a stream's bytes are not leaving.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[non_exhaustive]
-pub enum BlockReason {
-    /// The peer has not read enough of this stream.
-    StreamCredit,
-    /// The peer has not read enough of the whole connection.
-    ConnectionCredit,
-    /// The congestion window is full.
-    Congestion,
-    /// The window is being spread over the round trip.
-    Pacing,
-    /// Packets were lost, or acknowledgements are overdue.
-    LossRecovery,
-    /// The peer's new address has not been proved yet.
-    PathValidation,
-}
-
-/// A stream that has bytes waiting.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Blocked {
-    /// What it waits for.
-    pub reason: BlockReason,
-    /// How long none of its new bytes have left.
-    pub duration: Duration,
-}
-
-/// A connection's figures at one moment.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-#[non_exhaustive]
-pub struct Stats {
-    /// The smoothed round-trip time.
-    pub rtt: Duration,
-    /// The least round-trip time on this path.
-    pub rtt_min: Duration,
-    /// Bytes that may be in flight.
-    pub congestion_window: u64,
-    /// Bytes sent and not yet acknowledged or lost.
-    pub bytes_in_flight: u64,
-    /// The largest UDP payload that the path is known to carry.
-    pub datagram_size: u64,
-    /// 1-RTT packet numbers used.
-    pub packets_sent: u64,
-    /// Packets declared lost.
-    pub packets_lost: u64,
-    /// Whether ECN is on, and this path and the peer have been seen to carry our marks.
-    pub ecn_validated: bool,
-    /// Packets that the network marked as congested on their way to the peer.
-    pub packets_marked_congested: u64,
-    /// Key updates, from either end.
-    pub key_updates: u64,
-    /// Streams not yet over in both directions.
-    pub open_streams: u64,
-    /// Stream bytes held, for sending and for reading.
-    pub held_bytes: u64,
-}
 
 /// A connection during its turn. What is done here takes effect at once, and leaves with the turn's
 /// other packets.
@@ -80,7 +21,7 @@ pub struct Turn<'a> {
 }
 
 impl<'a> Turn<'a> {
-    pub(crate) fn new(connection: &'a mut Connection, cx: &'a mut Context) -> Self {
+    pub(super) fn new(connection: &'a mut Connection, cx: &'a mut Context) -> Self {
         Self { connection, cx }
     }
 
@@ -95,17 +36,12 @@ impl<'a> Turn<'a> {
     /// Takes as many bytes as can leave within a round trip, and returns how many. If that is not
     /// all, [`on_writable`](crate::Handler::on_writable) follows.
     pub fn send(&mut self, stream: StreamId, data: &[u8]) -> Result<usize, SendError> {
-        self.send_from(stream, &Source::Borrowed(data))
+        self.connection.send(stream, &Source::Borrowed(data))
     }
 
     /// Like [`Self::send`], without a copy. It removes what it takes from the front of `data`.
     pub fn send_bytes(&mut self, stream: StreamId, data: &mut Bytes) -> Result<usize, SendError> {
-        self.send_from(stream, &Source::Shared(data)).inspect(|&taken| data.advance(taken))
-    }
-
-    fn send_from(&mut self, stream: StreamId, source: &Source<'_>) -> Result<usize, SendError> {
-        self.connection.check_open()?;
-        self.connection.streams.send(stream, source, self.connection.room())
+        self.connection.send(stream, &Source::Shared(data)).inspect(|&taken| data.advance(taken))
     }
 
     /// Takes a whole message without waiting, for fan-out. What cannot leave yet goes into the
@@ -133,7 +69,7 @@ impl<'a> Turn<'a> {
 
     /// Discards what is unread and what is to come, and asks the peer to stop sending.
     pub fn stop(&mut self, stream: StreamId, code: u64) {
-        self.connection.streams.stop(stream, code.min(VARINT_MAX));
+        self.connection.stop_stream(stream, code);
     }
 
     /// When streams wait for room, higher priorities get seven turns in eight. The default is 0.
@@ -174,10 +110,9 @@ impl<'a> Turn<'a> {
     /// Hands the stream's sending half to another thread. There is one writer for each stream.
     pub fn writer(&mut self, stream: StreamId) -> Result<StreamWriter, SendError> {
         self.connection.check_open()?;
-        let (handle, connection) = (self.handle(), &mut *self.connection);
-        let writer = connection.streams.writer(stream, handle, connection.config.dropped_code)?;
-        connection.publish();
-        Ok(writer)
+        let link = self.connection.streams.attach_writer(stream)?;
+        self.connection.publish();
+        Ok(StreamWriter::new(self.handle(), stream, link, self.config().dropped_code))
     }
 
     /// Why and for how long the stream's bytes have waited, or `None` if nothing holds them.
@@ -226,9 +161,7 @@ impl<'a> Turn<'a> {
     /// Lowers the cipher's limits, so that tests can reach them.
     #[doc(hidden)]
     pub fn lower_key_limits(&mut self, packets_per_key: u64, failures: u64) {
-        if let Some(keys) = &mut self.connection.keys {
-            keys.lower_limits(packets_per_key, failures);
-        }
+        self.connection.lower_key_limits(packets_per_key, failures);
     }
 
     /// On a client: moves to another source address under a fresh ID, and validates the new path.
@@ -240,12 +173,7 @@ impl<'a> Turn<'a> {
     /// On a client, for tests: changes the source address as a NAT would, and sends a packet.
     /// Without [`imitate_nat`](crate::TransportConfig::imitate_nat) it is [`Self::migrate`].
     pub fn rebind_silently(&mut self, local: Option<IpAddr>) {
-        if !self.connection.config.imitate_nat {
-            self.migrate(local);
-        } else if self.side() == Side::Client {
-            self.connection.path.rebind(local);
-            self.ping();
-        }
+        self.connection.rebind_silently(self.cx, local);
     }
 
     /// Sets or clears the one timer that calls [`on_timer`](crate::Handler::on_timer), up to 1 ms late.
@@ -263,8 +191,7 @@ impl<'a> Turn<'a> {
     /// On a client it changes the port, and so waits as [`Self::migrate`] does for an unused ID. If the server
     /// forbids migration, the connection stays.
     pub fn move_to(&mut self, partition: usize) {
-        self.connection.accounting.is_placed = true;
-        self.connection.move_to(self.cx, partition);
+        self.connection.place_on(self.cx, partition);
     }
 
     /// The partition that owns the connection now.
@@ -279,7 +206,7 @@ impl<'a> Turn<'a> {
 
     /// The path in use.
     pub fn route(&self) -> Route {
-        self.connection.path.route
+        self.connection.route()
     }
 
     /// What the handshake established, once it has.
@@ -289,7 +216,7 @@ impl<'a> Turn<'a> {
 
     /// Derives keying material that only the two ends share (RFC 8446 7.5). None until the connection is established.
     pub fn exporter(&self) -> Option<Exporter> {
-        self.connection.keys.as_ref().filter(|_| self.connection.established).map(OneRttKeys::exporter)
+        self.connection.exporter()
     }
 
     /// The connection's figures.

@@ -1,13 +1,10 @@
 //! What other threads can ask of a connection, through its queue (Rule 1).
 
-use super::handshake::{Parcel, TlsStep};
-use super::lifecycle::Phase;
-use super::streams::Source;
-use super::{Connection, Context};
-use crate::endpoint::{Cost, Queued};
+use super::{Cost, Endpoint, Key, Queued};
+use crate::connection::{Connection, Context, Event, Parcel, Source, TlsStep};
 use crate::keys::IdContents;
-use crate::wire::{ResetToken, VARINT_MAX};
-use crate::{ConnectionError, Incoming, Metric, Route, SendError, StreamId, TransportError, Turn};
+use crate::wire::ResetToken;
+use crate::{Incoming, Route, StreamId, TransportError, Turn};
 use bytes::Bytes;
 use std::any::Any;
 
@@ -28,7 +25,14 @@ pub(crate) enum Operation {
     Finish(StreamId),
     AwaitRoom(StreamId),
     ReturnCredit(StreamId, usize),
+    ResetStream(StreamId, u64),
+    StopStream(StreamId, u64),
+    SetPriority(StreamId, i8),
+    Close(u64, Box<str>),
+    Abort(u64, Box<str>),
+    MoveTo(usize),
     Datagram(Bytes),
+    /// The application's own closure. The transport's operations are all plain data.
     Run(Job),
     Message(Box<dyn Any + Send>),
     /// A datagram that reached another partition.
@@ -36,6 +40,22 @@ pub(crate) enum Operation {
     /// The tail of a datagram that may be a stateless reset.
     Reset(Box<(ResetToken, Route)>),
     Tls(Box<Result<TlsStep, TransportError>>),
+}
+
+impl Operation {
+    /// Whether a close that drops it can no longer claim that all was delivered.
+    fn holds_stream_data(&self) -> bool {
+        matches!(self, Self::Post { .. } | Self::Overflow(_) | Self::Finish(_))
+    }
+}
+
+impl Endpoint {
+    /// Closes an ended connection's queue. Returns whether stream data was still in it, and what it held, whose drop
+    /// may run the application's code.
+    pub(crate) fn close_queue(&self, key: Key) -> (bool, impl Sized + use<>) {
+        let abandoned = self.directory().close(key);
+        (abandoned.iter().any(Operation::holds_stream_data), abandoned)
+    }
 }
 
 impl Queued for Operation {
@@ -59,7 +79,11 @@ impl Connection {
             }
             Operation::Reset(reset) => self.check_for_reset(cx, Some(reset.0), reset.1),
             // Whoever queued the rest hears of the connection's end instead.
-            _ if self.has_ended() => self.forgo(&operation),
+            _ if self.has_ended() => {
+                if operation.holds_stream_data() {
+                    self.on_data_forgone();
+                }
+            }
             Operation::Send { stream, data } => self.streams.send_reserved(stream, &Source::Shared(&data)),
             // A stream that refuses a post has failed, which its handler or writer is told.
             Operation::Post { stream, data } => {
@@ -72,53 +96,16 @@ impl Connection {
             Operation::Finish(stream) => _ = self.finish(stream),
             Operation::AwaitRoom(stream) => self.streams.await_room(stream),
             Operation::ReturnCredit(stream, len) => self.streams.return_credit(stream, len),
+            Operation::ResetStream(stream, code) => self.reset(stream, code),
+            Operation::StopStream(stream, code) => self.stop_stream(stream, code),
+            Operation::SetPriority(stream, priority) => self.streams.set_priority(stream, priority),
+            Operation::Close(code, reason) => self.close(cx, code, &reason),
+            Operation::Abort(code, reason) => self.abort(cx, code, &reason),
+            Operation::MoveTo(partition) => self.place_on(cx, partition),
             Operation::Datagram(data) => _ = self.queue_datagram(data),
             Operation::Run(job) => _ = self.guarded(cx, |connection, cx| job(&mut Turn::new(connection, cx))),
-            Operation::Message(message) => _ = self.call(cx, |handler, turn| handler.on_message(turn, message)),
+            Operation::Message(message) => _ = self.notify(cx, Event::Message(message)),
             Operation::Tls(result) => self.on_pool_result(cx, *result),
         }
-    }
-
-    /// An operation came too late. If it held data, the close can no longer claim that all was delivered.
-    pub(super) fn forgo(&mut self, operation: &Operation) {
-        if let (Operation::Post { .. } | Operation::Overflow(_) | Operation::Finish(_), Phase::Ended(ending)) =
-            (operation, &mut self.phase)
-            && let ConnectionError::Closed { delivered } = &mut ending.error
-        {
-            *delivered = false;
-        }
-    }
-
-    /// Checks that the connection takes data. If it does not, its close can no longer claim delivery.
-    fn check_takes_data(&mut self) -> Result<(), SendError> {
-        self.streams.has_discarded |= !self.is_open();
-        self.check_open()
-    }
-
-    pub(super) fn post(&mut self, cx: &Context, stream: StreamId, source: &Source<'_>) -> Result<(), SendError> {
-        self.check_takes_data()?;
-        if self.streams.post(stream, source, self.room(), self.config.backlog_max.into())? {
-            return Ok(());
-        }
-        self.overflow(cx, stream);
-        Err(SendError::Overflow)
-    }
-
-    /// Refused once a close has begun, as a FIN after a refused post would pass off a part as the whole.
-    pub(super) fn finish(&mut self, stream: StreamId) -> Result<(), SendError> {
-        self.check_takes_data()?;
-        self.streams.finish(stream)
-    }
-
-    /// Ignored once a close has begun, which must deliver what was accepted. A writer is often dropped just then.
-    pub(super) fn reset(&mut self, stream: StreamId, code: u64) {
-        if self.is_open() {
-            self.streams.reset(stream, code.min(VARINT_MAX), SendError::Reset(code));
-        }
-    }
-
-    fn overflow(&mut self, cx: &Context, stream: StreamId) {
-        let was_live = self.streams.reset(stream, self.config.overflow_code, SendError::Overflow);
-        cx.metrics.add(Metric::StreamOverflows, was_live.into());
     }
 }

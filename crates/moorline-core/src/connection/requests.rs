@@ -1,0 +1,82 @@
+//! What an application asks of a connection, in a turn or through the connection's queue.
+
+use super::streams::Source;
+use super::{Connection, Context};
+use crate::keys::{Exporter, OneRttKeys};
+use crate::wire::VARINT_MAX;
+use crate::{Metric, Route, SendError, Side, StreamId};
+use std::net::IpAddr;
+
+impl Connection {
+    /// Checks that the connection takes data. If it does not, its close can no longer claim delivery.
+    fn check_takes_data(&mut self) -> Result<(), SendError> {
+        self.streams.has_discarded |= !self.is_open();
+        self.check_open()
+    }
+
+    #[inline]
+    pub fn send(&mut self, stream: StreamId, source: &Source<'_>) -> Result<usize, SendError> {
+        self.check_open()?;
+        self.streams.send(stream, source, self.room())
+    }
+
+    pub fn post(&mut self, cx: &Context, stream: StreamId, source: &Source<'_>) -> Result<(), SendError> {
+        self.check_takes_data()?;
+        if self.streams.post(stream, source, self.room(), self.config.backlog_max.into())? {
+            return Ok(());
+        }
+        self.overflow(cx, stream);
+        Err(SendError::Overflow)
+    }
+
+    /// Refused once a close has begun, as a FIN after a refused post would pass off a part as the whole.
+    pub fn finish(&mut self, stream: StreamId) -> Result<(), SendError> {
+        self.check_takes_data()?;
+        self.streams.finish(stream)
+    }
+
+    /// Ignored once a close has begun, which must deliver what was accepted. A writer is often dropped just then.
+    pub fn reset(&mut self, stream: StreamId, code: u64) {
+        if self.is_open() {
+            self.streams.reset(stream, code.min(VARINT_MAX), SendError::Reset(code));
+        }
+    }
+
+    pub fn overflow(&mut self, cx: &Context, stream: StreamId) {
+        let was_live = self.streams.reset(stream, self.config.overflow_code, SendError::Overflow);
+        cx.metrics.add(Metric::StreamOverflows, was_live.into());
+    }
+
+    pub fn stop_stream(&mut self, stream: StreamId, code: u64) {
+        self.streams.stop(stream, code.min(VARINT_MAX));
+    }
+
+    /// A move that the application chose, which balancing then avoids undoing.
+    pub fn place_on(&mut self, cx: &Context, partition: usize) {
+        self.accounting.is_placed = true;
+        self.move_to(cx, partition);
+    }
+
+    pub fn rebind_silently(&mut self, cx: &mut Context, local: Option<IpAddr>) {
+        if !self.config.imitate_nat {
+            self.migrate(cx, local);
+        } else if self.side == Side::Client {
+            self.path.rebind(local);
+            self.owes_ping = true;
+        }
+    }
+
+    pub fn route(&self) -> Route {
+        self.path.route
+    }
+
+    pub fn exporter(&self) -> Option<Exporter> {
+        self.keys.as_ref().filter(|_| self.established).map(OneRttKeys::exporter)
+    }
+
+    pub fn lower_key_limits(&mut self, packets_per_key: u64, failures: u64) {
+        if let Some(keys) = &mut self.keys {
+            keys.lower_limits(packets_per_key, failures);
+        }
+    }
+}
