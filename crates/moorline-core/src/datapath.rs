@@ -23,7 +23,7 @@ impl SocketId {
     pub const ESTABLISHED: Self = Self(0);
     /// A server's socket for long-header packets (Rule 5). Without steering nothing arrives on it.
     pub const HANDSHAKE: Self = Self(1);
-    /// Only sends envelopes, which may leave from any port. A dead sibling then takes no room from the phones' socket.
+    /// Only sends envelopes, which may leave from any port. The datapath must not let those for a dead sibling fill it.
     pub const SIBLINGS: Self = Self(2);
     /// The lowest name that a datapath may give to a client's further sockets.
     pub const FIRST_FREE: Self = Self(3);
@@ -34,6 +34,8 @@ impl SocketId {
 pub struct SocketStats {
     /// The kernel memory that waiting datagrams take.
     pub queued_bytes: u32,
+    /// The most that they may take.
+    pub capacity_bytes: u32,
     /// Datagrams that found the socket full.
     pub drops: u32,
     /// Datagrams that were too large to receive.

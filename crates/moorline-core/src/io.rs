@@ -144,6 +144,12 @@ impl Outbox {
         self.ended = self.trains.len();
     }
 
+    /// Forgets the transmits whose bytes fail the test.
+    pub(crate) fn retain(&mut self, keep: impl Fn(&[u8]) -> bool) {
+        self.trains.retain(|train| keep(&self.buffer[train.range.clone()]));
+        self.end_train();
+    }
+
     /// Room in which to build the next datagram.
     pub(crate) fn space(&mut self, size: usize) -> &mut [u8] {
         if self.buffer.len() < self.used + size {

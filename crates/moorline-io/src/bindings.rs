@@ -1,6 +1,6 @@
 //! A client's address, and the new sockets that wait for its workers. Any thread may ask for a change.
 
-use crate::socket::{SocketOptions, bind, local_addr, prepare};
+use crate::socket::{SocketOptions, any_port, bind, local_addr, prepare};
 use socket2::Socket;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
@@ -106,9 +106,4 @@ impl Bindings {
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
-}
-
-fn any_port(mut address: SocketAddr) -> SocketAddr {
-    address.set_port(0);
-    address
 }

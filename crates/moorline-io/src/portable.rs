@@ -26,6 +26,7 @@ impl Wake for PollWaker {
 pub(crate) struct Registered {
     socket: UdpSocket,
     interest: Option<Interest>,
+    capacity_bytes: u32,
 }
 
 #[cfg(unix)]
@@ -65,7 +66,8 @@ impl Backend for Portable {
     }
 
     fn adopt(socket: Socket) -> Registered {
-        Registered { socket: UdpSocket::from_std(socket.into()), interest: None }
+        let capacity_bytes = socket.recv_buffer_size().map_or(0, |size| size as u32);
+        Registered { socket: UdpSocket::from_std(socket.into()), interest: None, capacity_bytes }
     }
 
     fn receive(&mut self, registered: &Registered, batch: &mut ReceiveBatch) -> io::Result<()> {
@@ -100,7 +102,7 @@ impl Backend for Portable {
         false
     }
 
-    fn stats(_: &Registered) -> SocketStats {
-        SocketStats::default()
+    fn stats(registered: &Registered) -> SocketStats {
+        SocketStats { capacity_bytes: registered.capacity_bytes, ..SocketStats::default() }
     }
 }

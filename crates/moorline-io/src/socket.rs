@@ -63,6 +63,11 @@ pub fn local_addr(socket: &Socket) -> io::Result<SocketAddr> {
     socket.local_addr()?.as_socket().ok_or_else(|| io::ErrorKind::InvalidInput.into())
 }
 
+pub(crate) fn any_port(mut address: SocketAddr) -> SocketAddr {
+    address.set_port(0);
+    address
+}
+
 /// The form in which the protocol knows an address: IPv4 is never IPv6-mapped.
 pub fn canonical(address: SocketAddr) -> SocketAddr {
     match address {

@@ -144,6 +144,16 @@ mod linux {
     }
 
     #[test]
+    fn socket_buffers_that_the_system_caps_draw_a_warning() {
+        let socket = bind("127.0.0.1:0".parse().unwrap(), OPTIONS).unwrap();
+        socket.set_recv_buffer_size(212_992).unwrap();
+        let log = tempfile::NamedTempFile::new().unwrap();
+        let subscriber = tracing_subscriber::fmt().with_writer(Arc::new(log.reopen().unwrap())).finish();
+        tracing::subscriber::with_default(subscriber, || drop(open_server(socket, 1, OPTIONS).unwrap()));
+        assert!(std::fs::read_to_string(log.path()).unwrap().contains("raise net.core.rmem_max"));
+    }
+
+    #[test]
     fn what_overflows_a_socket_is_counted() {
         let (backend, port) = prepared_backend("127.0.0.1:0", OPTIONS, |it| it.set_recv_buffer_size(4096).unwrap());
         let peer = UdpSocket::bind("127.0.0.1:0").unwrap();

@@ -1,12 +1,14 @@
 //! The datapath on the kernel's UDP sockets: a worker's table of them, over a back end that makes the calls.
 
 use crate::portable::Portable;
-use crate::socket::{SocketOptions, local_addr, send_error};
+use crate::socket::{SOCKET_BUFFER, SocketOptions, any_port, bind, local_addr, send_error};
 use crate::{Bindings, Io, ReceiveBatch};
 use moorline_core::driver::{BATCH, Datapath, Interest, SocketId, SocketStats};
 use moorline_core::keys::Steering;
 use moorline_core::{Incoming, Transmit};
 use socket2::Socket;
+use std::io::ErrorKind::{NotConnected, WouldBlock};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
@@ -44,6 +46,8 @@ struct Udp<B: Backend> {
     backend: B,
     entries: Vec<Entry<B>>,
     batch: ReceiveBatch,
+    options: SocketOptions,
+    first_address: SocketAddr,
     can_segment: bool,
     /// False for a worker that shares another's socket, and only sends.
     receives: bool,
@@ -58,6 +62,8 @@ impl<B: Backend> Udp<B> {
             backend: B::new(options)?,
             entries: Vec::new(),
             batch: ReceiveBatch::new(options.receive_size_max),
+            options,
+            first_address: local_addr(&established)?,
             can_segment: false,
             receives: true,
             bindings: None,
@@ -89,6 +95,21 @@ impl<B: Backend> Udp<B> {
         self.position(id).map(|at| &self.entries[at])
     }
 
+    fn send_as_is(&mut self, by: SocketId, transmits: &[Transmit<'_>]) -> io::Result<usize> {
+        let entry = &self.entries[self.position(by).ok_or(NotConnected)?];
+        self.backend.send(&entry.socket, entry.is_v6, transmits).map_err(send_error)
+    }
+
+    /// Envelopes for a dead host on our link wait for ARP, and are charged to their socket meanwhile. A few dead
+    /// siblings fill it, and would then cut off the live ones, so a full one is left to the kernel. That bounds what
+    /// waits for each neighbour by itself.
+    fn renew_siblings_socket(&mut self) -> io::Result<()> {
+        self.close(SocketId::SIBLINGS);
+        let socket = bind(any_port(self.first_address), self.options)?;
+        socket.set_recv_buffer_size(0).ok();
+        self.insert(SocketId::SIBLINGS, socket).map(drop)
+    }
+
     fn bindings(&self) -> io::Result<&Bindings> {
         self.bindings.as_ref().map(|(bindings, _)| &**bindings).ok_or(io::ErrorKind::Unsupported.into())
     }
@@ -106,14 +127,19 @@ impl<B: Backend> Datapath for Udp<B> {
         entry.truncated = entry.truncated.wrapping_add(self.batch.truncated() as u32);
         self.batch.lend(take);
         match result {
-            Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error),
+            Err(error) if error.kind() != WouldBlock => Err(error),
             _ => Ok(self.batch.len() == BATCH),
         }
     }
 
     fn send(&mut self, by: SocketId, transmits: &[Transmit<'_>]) -> io::Result<usize> {
-        let entry = &self.entries[self.position(by).ok_or(io::ErrorKind::NotConnected)?];
-        self.backend.send(&entry.socket, entry.is_v6, transmits).map_err(send_error)
+        match self.send_as_is(by, transmits) {
+            Err(error) if by == SocketId::SIBLINGS && matches!(error.kind(), NotConnected | WouldBlock) => {
+                self.renew_siblings_socket()?;
+                self.send_as_is(by, transmits)
+            }
+            result => result,
+        }
     }
 
     fn can_segment(&self) -> bool {
@@ -179,6 +205,14 @@ pub type Steer = Box<dyn FnOnce(&Steering)>;
 /// The datapaths of a server's workers, which share the address of `socket`. While any is open, no other server can
 /// have that address.
 pub fn open_server(socket: Socket, workers: usize, options: SocketOptions) -> io::Result<(Vec<Box<dyn Io>>, Steer)> {
+    let granted = socket.recv_buffer_size()?.min(socket.send_buffer_size()?);
+    if granted < SOCKET_BUFFER {
+        tracing::warn!(
+            granted,
+            "the system caps socket buffers, so a short pause loses datagrams. On Linux, raise net.core.rmem_max and \
+             net.core.wmem_max to {SOCKET_BUFFER}"
+        );
+    }
     match options.is_portable() {
         #[cfg(target_os = "linux")]
         false => {

@@ -29,9 +29,10 @@ pub(super) fn can_segment(socket: &Socket) -> bool {
 pub(super) fn stats(socket: &Socket) -> Option<SocketStats> {
     let memory = get::<{ libc::SK_MEMINFO_DROPS as usize + 1 }>(socket, SOL_SOCKET, libc::SO_MEMINFO)?;
     Some(SocketStats {
-        truncated: 0,
+        capacity_bytes: memory[libc::SK_MEMINFO_RCVBUF as usize],
         queued_bytes: memory[libc::SK_MEMINFO_RMEM_ALLOC as usize],
         drops: memory[libc::SK_MEMINFO_DROPS as usize],
+        ..SocketStats::default()
     })
 }
 

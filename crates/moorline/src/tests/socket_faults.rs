@@ -206,3 +206,45 @@ fn a_client_leaves_a_socket_that_fails_or_goes_nowhere() {
         assert_ne!(client.local_addr(), first_address);
     }
 }
+
+#[test]
+fn a_sibling_whose_envelopes_fill_a_socket_holds_up_no_phone() {
+    let dead = UdpSocket::bind(ANY_PORT).unwrap();
+    let dead_address = dead.local_addr().unwrap();
+    let member = |number| server().keyring(Keyring::single([9; 32])).restart_hints(false).gateway_id(number);
+    let (mut builder, faults) = (member(1).siblings([(2, dead_address)].into()), Faults::default());
+    builder.settings.decorate = faults.decorator();
+    let (healthy, sibling) = (builder.serve(ANY_PORT, echo).unwrap(), member(2).serve(ANY_PORT, echo).unwrap());
+    let is_for_dead = move |transmit: &Transmit<'_>| transmit.route.remote == dead_address;
+    faults.change(|plan| plan.send = Some(Box::new(move |it| is_for_dead(it).then(|| ErrorKind::WouldBlock.into()))));
+
+    // A balancer sends copies of the sibling's phone's packets to the healthy gateway.
+    struct Misroute(Route);
+    impl Link for Misroute {
+        fn carry(&mut self, _: Instant, way: Way, route: Route, bytes: &[u8], pass: &mut dyn FnMut(Way, Route, &[u8])) {
+            pass(way, route, bytes);
+            if way == Way::Out && bytes[0] < 0x80 {
+                pass(way, self.0, bytes);
+            }
+        }
+
+        fn release(&mut self, _: Instant, _: &mut dyn FnMut(Way, Route, &[u8])) -> Instant {
+            Instant::NEVER
+        }
+    }
+    let route = healthy.local_addr().into();
+    let stray = client().link(move |_| Box::new(Misroute(route))).bind(ANY_PORT).unwrap();
+    Phone::connect(&stray, sibling.local_addr()).expect_echo(10);
+    eventually(|| healthy.endpoint().total(Metric::Forwarded) > 0);
+
+    Phone::connect(&client().bind(ANY_PORT).unwrap(), healthy.local_addr()).expect_echo(5_000);
+    assert_eq!(dead.recv_from(&mut [0; 2000]).unwrap().1.ip(), healthy.local_addr().ip());
+}
+
+#[test]
+fn the_size_of_the_socket_buffer_is_a_metric() {
+    for portable in [false, true] {
+        let server = server().portable_sockets(portable).serve(ANY_PORT, echo).unwrap();
+        eventually(|| server.endpoint().total(Metric::SocketBufferBytes) >= 4096);
+    }
+}

@@ -120,7 +120,11 @@ mod tests {
                 .report(
                     now,
                     traffic,
-                    SocketStats { truncated: 0, queued_bytes: (backlog * 100 * DATAGRAM_OVERHEAD) as u32, drops: 0 },
+                    SocketStats {
+                        queued_bytes: (backlog * 100 * DATAGRAM_OVERHEAD) as u32,
+                        drops: 0,
+                        ..SocketStats::default()
+                    },
                 )
                 .overloaded
         };
@@ -140,7 +144,7 @@ mod tests {
             for _ in 0..periods {
                 meter.note_round(now, now + 2_000, drops == 0, false);
                 now = now + PERIOD;
-                meter.report(now, Traffic::default(), SocketStats { truncated: 0, queued_bytes: 0, drops });
+                meter.report(now, Traffic::default(), SocketStats { queued_bytes: 0, drops, ..SocketStats::default() });
             }
             meter.shed_permille
         };

@@ -1,8 +1,10 @@
 //! A worker's record of one socket: what has crossed it, what waits for it, and what its failures mean.
 
 use super::send_queue::SendQueue;
-use crate::driver::{Datapath, Interest, SocketId, SocketStats};
+use crate::driver::{BATCH, Datapath, Interest, SocketId, SocketStats};
+use crate::keys::is_envelope;
 use crate::{Instant, Metric, Metrics, Outbox, Partition};
+use smallvec::SmallVec;
 use std::{io, mem};
 
 /// So many failed calls with nothing received between them mean that the socket itself is broken.
@@ -24,6 +26,24 @@ pub(super) struct SocketIo {
     failed_sends: u32,
     last_error: Option<io::Error>,
     counted: SocketStats,
+}
+
+/// Takes the envelopes out of the outbox, and sends them by their own socket. None waits, since one for a dead sibling
+/// would hold up those behind it.
+fn forward(io: &mut dyn Datapath, outbox: &mut Outbox, metrics: &Metrics) {
+    let envelopes: SmallVec<[_; BATCH]> = outbox.transmits().filter(|transmit| is_envelope(transmit.bytes)).collect();
+    let mut next = 0;
+    while next < envelopes.len() {
+        next += io.send(SocketId::SIBLINGS, &envelopes[next..]).unwrap_or_else(|error| {
+            tracing::debug!(%error, "cannot forward a datagram");
+            metrics.count(Metric::SocketErrors);
+            1
+        });
+    }
+    drop(envelopes);
+    if next > 0 {
+        outbox.retain(|bytes| !is_envelope(bytes));
+    }
 }
 
 impl SocketIo {
@@ -53,6 +73,9 @@ impl SocketIo {
             self.traffic.bytes_in += batch.iter().map(|datagram| datagram.bytes.len() as u64).sum::<u64>();
             partition.receive(now, batch, out);
         });
+        if !partition.cx.siblings.is_empty() {
+            forward(io, out, partition.metrics());
+        }
         self.failed_receives = if result.is_ok() { 0 } else { self.failed_receives.saturating_add(1) };
         result.unwrap_or_else(|error| {
             partition.metrics().count(Metric::SocketErrors);
@@ -114,6 +137,9 @@ impl SocketIo {
             (stats.drops.wrapping_sub(before.drops), stats.truncated.wrapping_sub(before.truncated));
         metrics.add(metric, drops.into());
         metrics.add(Metric::DroppedTruncated, truncated.into());
+        if self.id != SocketId::HANDSHAKE {
+            metrics.set(Metric::SocketBufferBytes, stats.capacity_bytes.into());
+        }
         SocketStats { drops, truncated, ..stats }
     }
 }
