@@ -29,7 +29,7 @@ impl SocketId {
     pub const FIRST_FREE: Self = Self(3);
 }
 
-/// The state of a socket's receive side. The counts wrap.
+/// The state of a socket. The counts wrap.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SocketStats {
     /// The kernel memory that waiting datagrams take.
@@ -40,6 +40,10 @@ pub struct SocketStats {
     pub drops: u32,
     /// Datagrams that were too large to receive.
     pub truncated: u32,
+    /// Datagrams that left by AF_XDP in place of this socket.
+    pub xdp_sent: u32,
+    /// AF_XDP rings that were given up.
+    pub xdp_stalls: u32,
 }
 
 /// What a sleeping worker awaits from one socket.

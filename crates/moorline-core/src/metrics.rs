@@ -52,6 +52,8 @@ metrics! {
     DroppedByHandshakeSocket "datagrams_dropped_total{cause=\"handshake_socket\"}" "Datagrams that the kernel dropped from the handshake socket.",
     SocketErrors "socket_errors_total" "Failed socket calls.",
     OffloadFallbacks "offload_fallbacks_total" "Socket options given up because the kernel refused them.",
+    XdpSent "xdp_datagrams_sent_total" "Datagrams sent by AF_XDP.",
+    XdpStalls "xdp_ring_stalls_total" "AF_XDP rings that stopped sending, and were given up for UDP sockets until replaced.",
     Misrouted "datagrams_misrouted_total" "Datagrams that reached a partition other than their connection's.",
     HandshakesCompleted "handshakes_completed_total" "Handshakes completed.",
     HandshakesResumed "handshakes_resumed_total" "Completed handshakes that resumed a session.",

@@ -19,6 +19,8 @@ mod socket;
 #[cfg(test)]
 mod tests;
 mod udp;
+#[cfg(target_os = "linux")]
+mod xdp;
 
 pub use bindings::{Bindings, Local};
 pub use clock::{SystemClock, now};
@@ -26,6 +28,8 @@ pub use host::*;
 pub use receive_batch::ReceiveBatch;
 pub use socket::{SocketOptions, bind, canonical, local_addr, send_error};
 pub use udp::{Steer, open_client, open_server};
+#[cfg(target_os = "linux")]
+pub use xdp::send_by_xdp;
 
 use moorline_core::Instant;
 use moorline_core::driver::{Datapath, Interest};

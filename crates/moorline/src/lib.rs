@@ -54,7 +54,7 @@ pub use moorline_io::now;
 #[cfg(feature = "metrics")]
 pub use prometheus::prometheus;
 pub use rustls;
-pub use server::{Server, ServerBuilder};
+pub use server::{Datapath, Server, ServerBuilder};
 #[cfg(feature = "platform-trust")]
 pub use trust::platform_trust;
 

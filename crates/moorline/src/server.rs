@@ -16,6 +16,21 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io, thread};
 
+/// How a server's datagrams reach the network.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum Datapath {
+    /// The kernel's UDP sockets.
+    #[default]
+    Udp,
+    /// AF_XDP sends, but for bulk data and whatever does not leave by an Ethernet device. UDP sockets still receive.
+    /// It needs Linux and `CAP_NET_RAW`.
+    ///
+    /// Small messages take about a third less CPU (journal/af-xdp.md). It is not the default because what it sends
+    /// bypasses the host's firewall, NAT, IPsec and traffic shaping. Choose it where the port needs none of them.
+    Xdp,
+}
+
 /// Sets up a [`Server`].
 #[must_use]
 pub struct ServerBuilder {
@@ -24,6 +39,7 @@ pub struct ServerBuilder {
     keyring: Option<Keyring>,
     gateway_id: Option<u16>,
     siblings: Option<HashMap<u16, SocketAddr>>,
+    datapath: Datapath,
     restart_hints: bool,
     state_dir: Option<PathBuf>,
 }
@@ -36,6 +52,12 @@ impl ServerBuilder {
     }
 
     shared_builder_methods!();
+
+    /// How datagrams reach the network. If AF_XDP cannot start, neither does the server, and the error says why.
+    pub fn datapath(mut self, datapath: Datapath) -> Self {
+        self.datapath = datapath;
+        self
+    }
 
     /// The secrets behind connection IDs, resets, tokens and tickets. Without a keyring they are
     /// random, and after a restart the old connections end only by timeout.
@@ -90,6 +112,12 @@ impl ServerBuilder {
         let socket = sys::bind(address, options).map_err(failed)?;
         let local_addr = sys::local_addr(&socket).map_err(failed)?;
         let (datapaths, steer) = sys::open_server(socket, self.settings.workers, options).map_err(failed)?;
+        let datapaths = match self.datapath {
+            Datapath::Udp => datapaths,
+            #[cfg(target_os = "linux")]
+            Datapath::Xdp if !options.is_portable() => sys::send_by_xdp(datapaths, local_addr).map_err(failed)?,
+            Datapath::Xdp => return Err(ConfigError("AF_XDP needs Linux, and not portable sockets".into()).into()),
+        };
         let datapaths = Vec::from_iter(datapaths.into_iter().map(&*self.settings.decorate));
         let signals = Vec::from_iter(datapaths.iter().map(|io| Signals::new(io.waker())));
         let (hints, replays) = self.open_hints(local_addr).transpose().map_err(failed)?.unzip();
@@ -145,6 +173,7 @@ impl Server {
             keyring: None,
             gateway_id: None,
             siblings: None,
+            datapath: Datapath::Udp,
             restart_hints: true,
             state_dir: None,
         }

@@ -10,6 +10,14 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Datapath {
+    /// By the kernel's UDP sockets
+    Udp,
+    /// By AF_XDP, which takes less CPU, needs CAP_NET_RAW, and bypasses the host's firewall on the way out
+    Xdp,
+}
+
 #[derive(clap::Args)]
 #[command(after_help = "SIGHUP reloads the keyring, the certificate and the gateway list. SIGTERM or Ctrl-C drains.")]
 pub struct Arguments {
@@ -34,6 +42,9 @@ pub struct Arguments {
     /// Never pin the workers
     #[arg(long, conflicts_with = "pin")]
     pub no_pin: bool,
+    /// How datagrams are sent
+    #[arg(long, value_enum, default_value = "udp")]
+    pub datapath: Datapath,
     /// Serve /metrics, /healthz and /readyz on this TCP address
     #[arg(long, value_name = "ADDRESS")]
     pub metrics: Option<SocketAddr>,

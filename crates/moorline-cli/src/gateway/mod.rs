@@ -79,6 +79,9 @@ fn start(arguments: &Arguments, settings: Settings) -> Result<Server> {
     });
     let mut builder = Server::builder(settings.tls).config(config).restart_hints(!arguments.no_restart_hints);
     builder = if arguments.pin || arguments.no_pin { builder.pin(arguments.pin) } else { builder.pin_to_own_cpus() };
+    if arguments.datapath == arguments::Datapath::Xdp {
+        builder = builder.datapath(moorline::Datapath::Xdp);
+    }
     if let Some(workers) = arguments.workers {
         builder = builder.workers(workers.get());
     }

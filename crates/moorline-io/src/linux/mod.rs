@@ -9,7 +9,7 @@ mod options;
 mod steering;
 
 pub(crate) use group::open_group;
-pub(crate) use options::configure;
+pub(crate) use options::{configure, set as set_option};
 
 use crate::ReceiveBatch;
 use crate::socket::SocketOptions;

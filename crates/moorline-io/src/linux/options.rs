@@ -36,7 +36,7 @@ pub(super) fn stats(socket: &Socket) -> Option<SocketStats> {
     })
 }
 
-pub(super) fn set<T>(socket: &Socket, level: c_int, name: c_int, value: &T) -> io::Result<()> {
+pub(crate) fn set<T>(socket: &Socket, level: c_int, name: c_int, value: &T) -> io::Result<()> {
     // SAFETY: the kernel only reads, and no more than the size of `value`.
     let result =
         unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, (&raw const *value).cast(), size_of::<T>() as _) };

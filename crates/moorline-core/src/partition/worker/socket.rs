@@ -137,6 +137,8 @@ impl SocketIo {
             (stats.drops.wrapping_sub(before.drops), stats.truncated.wrapping_sub(before.truncated));
         metrics.add(metric, drops.into());
         metrics.add(Metric::DroppedTruncated, truncated.into());
+        metrics.add(Metric::XdpSent, stats.xdp_sent.wrapping_sub(before.xdp_sent).into());
+        metrics.add(Metric::XdpStalls, stats.xdp_stalls.wrapping_sub(before.xdp_stalls).into());
         if self.id != SocketId::HANDSHAKE {
             metrics.set(Metric::SocketBufferBytes, stats.capacity_bytes.into());
         }

@@ -1,0 +1,242 @@
+//! Sending by AF_XDP: a server writes its own Ethernet frames, and so skips the kernel's UDP, IP and queueing layers.
+//!
+//! It wraps a worker's UDP datapath, which still receives everything, and still sends GSO batches and whatever the
+//! rings cannot address. No BPF program is loaded, so steering and the device's other traffic are untouched, and
+//! nothing outlives the process. The mode is always copy: zero-copy would take over the queue's receive side.
+//!
+//! `monitor` is a thread that follows the kernel's `routes`, and opens a `socket` on each queue. Workers write `frame`s
+//! into those sockets' `ring`s.
+
+#![allow(unsafe_code)]
+
+mod frame;
+mod monitor;
+mod netlink;
+mod ring;
+mod routes;
+mod socket;
+
+use crate::{Io, now};
+use monitor::{Monitor, View};
+use moorline_core::driver::{BATCH, Datapath, Interest, SocketId, SocketStats};
+use moorline_core::{Incoming, Instant, Micros, Transmit};
+use routes::Hop;
+use smallvec::SmallVec;
+use std::collections::HashMap;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+
+/// With more datagrams than this, one GSO send costs less than their frames.
+const SEGMENTS_MAX: usize = 3;
+/// How long a peer stays on the socket after a GSO batch, if others keep the socket from ever being empty.
+const ON_SOCKET_MAX: Micros = 500_000;
+/// How soon a device that was full is offered the waiting frames again. No event says that it has room.
+const FULL_RETRY: Micros = 100;
+
+/// Has the datapaths of a server at `address` send by AF_XDP. The error names the missing privilege or queue.
+pub fn send_by_xdp(datapaths: Vec<Box<dyn Io>>, address: SocketAddr) -> io::Result<Vec<Box<dyn Io>>> {
+    let monitor = Arc::new(Monitor::start(address, datapaths.len())?);
+    let wrap = |(worker, udp)| {
+        Box::new(Xdp {
+            view: monitor.view(),
+            monitor: monitor.clone(),
+            worker,
+            address,
+            on_socket: HashMap::new(),
+            on_socket_pruned: now(),
+            is_waiting: false,
+            sent: 0,
+            stalls: 0,
+            udp,
+        }) as _
+    };
+    Ok(datapaths.into_iter().enumerate().map(wrap).collect())
+}
+
+struct Xdp {
+    view: Arc<View>,
+    monitor: Arc<Monitor>,
+    worker: usize,
+    address: SocketAddr,
+    /// Peers for whom the socket may still hold a GSO batch, which a frame would overtake, and when each got its last.
+    on_socket: HashMap<SocketAddr, Instant>,
+    on_socket_pruned: Instant,
+    /// A device was full, so frames wait in a ring, or transmits wait for frames.
+    is_waiting: bool,
+    sent: u32,
+    stalls: u32,
+    /// Last, since the port is the server's lock, and must outlast the rings.
+    udp: Box<dyn Io>,
+}
+
+impl Xdp {
+    /// Where the kernel would send this, and from which address.
+    #[inline]
+    fn route(&self, transmit: &Transmit<'_>) -> Option<(&Hop, IpAddr)> {
+        let source = transmit.route.local.unwrap_or(self.address.ip());
+        Some((self.view.routes.hop(source, transmit.route.remote)?, source))
+    }
+
+    /// The same, but `None` if the transmit belongs on the socket.
+    #[inline]
+    fn ring_route(&self, transmit: &Transmit<'_>) -> Option<(&Hop, IpAddr)> {
+        if is_bulk(transmit) || (!self.on_socket.is_empty() && self.on_socket.contains_key(&transmit.route.remote)) {
+            return None;
+        }
+        let size = transmit.segment_size.min(transmit.bytes.len());
+        self.route(transmit).filter(|&(hop, source)| {
+            frame::packet_len(source, size) <= hop.mtu
+                && !hop.needs_use()
+                && self.view.queue(hop.device, self.worker).is_some_and(|queue| queue.is_working())
+        })
+    }
+
+    /// Sends the leading transmits that go by this device.
+    fn send_by_ring(&mut self, device: usize, transmits: &[Transmit<'_>]) -> usize {
+        let Some(queue) = self.view.queue(device, self.worker) else { return 0 };
+        let (mut taken, mut frames) = (0, 0);
+        let outcome = queue.send(|ring| {
+            for transmit in transmits {
+                let Some((hop, source)) = self.ring_route(transmit).filter(|(hop, _)| hop.device == device) else {
+                    break;
+                };
+                if ring.free_frames() < SEGMENTS_MAX {
+                    break;
+                }
+                let source = SocketAddr::new(source, self.address.port());
+                for payload in transmit.datagrams() {
+                    ring.push(|to| frame::write(to, &hop.macs, source, transmit.route.remote, transmit.ecn, payload));
+                    frames += 1;
+                }
+                taken += 1;
+            }
+        });
+        self.sent = self.sent.wrapping_add(frames);
+        self.stalls = self.stalls.wrapping_add(outcome.has_stalled.into());
+        self.is_waiting |= outcome.is_waiting;
+        taken
+    }
+
+    /// Sends the leading transmits that belong on the socket.
+    fn send_by_socket(&mut self, transmits: &[Transmit<'_>]) -> io::Result<usize> {
+        let mut count = 0;
+        for transmit in transmits.iter().take(BATCH) {
+            if count > 0 && self.ring_route(transmit).is_some() {
+                break;
+            }
+            if let Some((hop, _)) = self.route(transmit) {
+                hop.note_use();
+                if is_bulk(transmit) {
+                    self.on_socket.insert(transmit.route.remote, now());
+                }
+            }
+            count += 1;
+        }
+        self.udp.send(SocketId::ESTABLISHED, &transmits[..count])
+    }
+
+    /// Offers the devices the frames that still wait. Returns whether none is left.
+    fn flush(&mut self) -> bool {
+        if std::mem::take(&mut self.is_waiting) {
+            (0..self.view.devices()).for_each(|device| _ = self.send_by_ring(device, &[]));
+        }
+        !self.is_waiting
+    }
+
+    /// Lets peers go back to the rings once their GSO batches have left the machine.
+    fn release_peers(&mut self) {
+        if self.on_socket.is_empty() {
+            return;
+        }
+        let now = now();
+        if self.udp.descriptor(SocketId::ESTABLISHED).is_some_and(has_sent_everything) {
+            self.on_socket.clear();
+        } else if now - self.on_socket_pruned >= ON_SOCKET_MAX / 2 {
+            self.on_socket.retain(|_, since| now - *since < ON_SOCKET_MAX / 2);
+            self.on_socket_pruned = now;
+        }
+    }
+}
+
+fn is_bulk(transmit: &Transmit<'_>) -> bool {
+    transmit.bytes.len() > SEGMENTS_MAX * transmit.segment_size
+}
+
+/// SIOCOUTQ of udp(7).
+fn has_sent_everything(socket: BorrowedFd<'_>) -> bool {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: this request writes one `int`.
+    unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) == 0 && bytes == 0 }
+}
+
+impl Datapath for Xdp {
+    fn receive(&mut self, from: SocketId, take: &mut dyn FnMut(&mut [Incoming<'_>])) -> io::Result<bool> {
+        self.flush();
+        self.udp.receive(from, take)
+    }
+
+    fn send(&mut self, by: SocketId, transmits: &[Transmit<'_>]) -> io::Result<usize> {
+        let Some(first) = transmits.first().filter(|_| by == SocketId::ESTABLISHED) else {
+            return self.udp.send(by, transmits);
+        };
+        self.monitor.refresh(&mut self.view);
+        self.release_peers();
+        if let Some(device) = self.ring_route(first).map(|(hop, _)| hop.device) {
+            let taken = self.send_by_ring(device, transmits);
+            if taken > 0 {
+                return Ok(taken);
+            }
+            self.is_waiting |= self.ring_route(first).is_some();
+        } else {
+            self.flush();
+        }
+        // The socket must not overtake a ring. One that stays full is given up, so this does not last.
+        if self.is_waiting { Err(io::ErrorKind::WouldBlock.into()) } else { self.send_by_socket(transmits) }
+    }
+
+    fn can_segment(&self) -> bool {
+        self.udp.can_segment()
+    }
+
+    fn stats(&self, socket: SocketId) -> SocketStats {
+        let stats = self.udp.stats(socket);
+        if socket == SocketId::ESTABLISHED {
+            SocketStats { xdp_sent: self.sent, xdp_stalls: self.stalls, ..stats }
+        } else {
+            stats
+        }
+    }
+}
+
+impl Io for Xdp {
+    /// While a ring is full, the UDP socket's room means nothing.
+    fn wait(&mut self, interests: &[Interest], timeout: Option<Duration>) -> io::Result<()> {
+        let interests = interests.iter().map(|&it| Interest { write: it.write && !self.is_waiting, ..it });
+        self.udp.wait(&interests.collect::<SmallVec<[_; 4]>>(), timeout)
+    }
+
+    fn waker(&self) -> Waker {
+        self.udp.waker()
+    }
+
+    fn prepare_to_sleep(&mut self) -> Instant {
+        if self.is_waiting { now() + FULL_RETRY } else { self.udp.prepare_to_sleep() }
+    }
+
+    fn descriptor(&self, socket: SocketId) -> Option<BorrowedFd<'_>> {
+        self.udp.descriptor(socket)
+    }
+}
+
+impl Drop for Xdp {
+    /// The last closes may still be in a ring. It empties or is given up within milliseconds.
+    fn drop(&mut self) {
+        while !self.flush() {
+            std::thread::sleep(Duration::from_micros(FULL_RETRY));
+        }
+    }
+}

@@ -1,0 +1,222 @@
+//! The thread that follows the kernel's routes, and opens and replaces the rings, so that no worker waits for either.
+
+use super::netlink;
+use super::routes::{Device, Routes};
+use super::socket::{Queue, Refusal, XdpSocket};
+use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
+use std::collections::HashMap;
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
+use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+/// How often everything is read without a notice, since the kernel drops some routes in silence. Stalled rings are
+/// replaced, and devices that refused are tried again, no more often than this.
+const REVIEW: Duration = Duration::from_secs(1);
+/// However often the kernel's tables change, reading them takes only this share of a core: one part in so many.
+const REST_RATIO: u32 = 50;
+/// The kernel frees a queue some tens of milliseconds after its socket has closed.
+const RELEASE_WAIT: Duration = Duration::from_secs(1);
+
+type Queues = Arc<[Queue]>;
+
+/// The routes, and the queues of each of their devices.
+#[derive(Default)]
+pub(super) struct View {
+    pub routes: Routes,
+    queues: Vec<Option<Queues>>,
+}
+
+impl View {
+    pub fn devices(&self) -> usize {
+        self.queues.len()
+    }
+
+    #[inline]
+    pub fn queue(&self, device: usize, worker: usize) -> Option<&Queue> {
+        self.queues[device]
+            .as_ref()
+            .map(|queues| &queues[if worker < queues.len() { worker } else { worker % queues.len() }])
+    }
+}
+
+struct Shared {
+    view: Mutex<Arc<View>>,
+    /// Only compared, so that a worker can see without the lock that its view is current.
+    newest: AtomicPtr<View>,
+    stop: OwnedFd,
+}
+
+impl Shared {
+    fn view(&self) -> MutexGuard<'_, Arc<View>> {
+        self.view.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// Dropping it ends the thread, and closes the rings.
+pub(super) struct Monitor {
+    shared: Arc<Shared>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Monitor {
+    /// Fails unless the device that reaches the most addresses has a ring.
+    pub fn start(address: SocketAddr, workers: usize) -> io::Result<Self> {
+        let (notices, routes) = (netlink::subscribe()?, Routes::read(address)?);
+        let device = routes.devices.first().ok_or_else(|| {
+            io::Error::new(
+                io::ErrorKind::NotFound,
+                "AF_XDP needs an Ethernet device that is up, and has a route from this address",
+            )
+        })?;
+        let queues = HashMap::from([(device.index, open_queues(device, workers, RELEASE_WAIT)?)]);
+        let stop = eventfd(0, EventfdFlags::CLOEXEC)?;
+        let shared = Arc::new(Shared { view: Mutex::default(), newest: AtomicPtr::default(), stop });
+        let mut follower = Follower { shared: shared.clone(), address, workers, queues, complaints: HashMap::new() };
+        follower.publish(routes);
+        let thread = thread::Builder::new().name("xdp-routes".into()).spawn(move || follower.run(&notices))?;
+        Ok(Self { shared, thread: Some(thread) })
+    }
+
+    pub fn view(&self) -> Arc<View> {
+        self.shared.view().clone()
+    }
+
+    #[inline]
+    pub fn refresh(&self, view: &mut Arc<View>) {
+        if !std::ptr::eq(self.shared.newest.load(Relaxed), Arc::as_ptr(view)) {
+            *view = self.view();
+        }
+    }
+}
+
+impl Drop for Monitor {
+    fn drop(&mut self) {
+        rustix::io::write(&self.shared.stop, &1u64.to_ne_bytes()).ok();
+        self.thread.take().map(JoinHandle::join);
+    }
+}
+
+struct Follower {
+    shared: Arc<Shared>,
+    address: SocketAddr,
+    workers: usize,
+    /// By their device's index.
+    queues: HashMap<u32, Queues>,
+    /// What was last logged about each device, and about the routes under 0.
+    complaints: HashMap<u32, String>,
+}
+
+impl Follower {
+    fn run(mut self, notices: &OwnedFd) {
+        let mut next_review = Instant::now();
+        while self.wait(Some(notices), next_review.saturating_duration_since(Instant::now())) {
+            netlink::discard_notices(notices);
+            let began = Instant::now();
+            let routes = Routes::read(self.address).inspect_err(|error| self.complain(0, error));
+            let rest = began.elapsed() * REST_RATIO;
+            self.publish(routes.unwrap_or_default());
+            if began >= next_review {
+                self.review();
+                next_review = Instant::now() + REVIEW;
+            }
+            self.wait(None, rest.min(REVIEW));
+        }
+        self.queues.values().flat_map(|queues| queues.iter()).for_each(|queue| queue.replace(None));
+    }
+
+    /// Returns whether to go on.
+    fn wait(&self, notices: Option<&OwnedFd>, time: Duration) -> bool {
+        let sources = [&self.shared.stop].into_iter().chain(notices);
+        let mut watched = Vec::from_iter(sources.map(|source| PollFd::new(source, PollFlags::IN)));
+        poll(&mut watched, Timespec::try_from(time).ok().as_ref()).ok();
+        watched[0].revents().is_empty()
+    }
+
+    fn publish(&mut self, routes: Routes) {
+        let queues = routes.devices.iter().map(|device| self.queues.get(&device.index).cloned()).collect();
+        let view = Arc::new(View { routes, queues });
+        let mut newest = self.shared.view();
+        self.shared.newest.store(Arc::as_ptr(&view).cast_mut(), Relaxed);
+        *newest = view;
+    }
+
+    /// Closes the rings of devices that are no longer used, replaces stalled ones, and gives new devices theirs.
+    fn review(&mut self) {
+        let view = self.shared.view().clone();
+        let unused = self.queues.extract_if(|&index, _| view.routes.devices.iter().all(|device| device.index != index));
+        unused.for_each(|(_, queues)| queues.iter().for_each(|queue| queue.replace(None)));
+        let before = self.queues.len();
+        for device in &view.routes.devices {
+            let result = match self.queues.get(&device.index) {
+                Some(queues) => queues
+                    .iter()
+                    .filter(|queue| !queue.is_working())
+                    .map(|queue| reopen(device, queue))
+                    .fold(Ok(()), Result::and),
+                None => open_queues(device, self.workers, Duration::ZERO)
+                    .map(|queues| _ = self.queues.insert(device.index, queues)),
+            };
+            match result {
+                Ok(()) => _ = self.complaints.remove(&device.index),
+                Err(error) => self.complain(device.index, &error),
+            }
+        }
+        if self.queues.len() > before {
+            self.publish(Routes::read(self.address).unwrap_or_default());
+        }
+    }
+
+    fn complain(&mut self, subject: u32, error: &io::Error) {
+        if self.complaints.insert(subject, error.to_string()) != Some(error.to_string()) {
+            tracing::warn!(%error, "UDP sockets send in place of AF_XDP");
+        }
+    }
+}
+
+fn open_when_free(device: &Device, queue: u32, deadline: Instant) -> Result<XdpSocket, Refusal> {
+    loop {
+        match XdpSocket::open(device, queue) {
+            Err(Refusal::Busy) if Instant::now() < deadline => thread::sleep(Duration::from_millis(2)),
+            result => return result,
+        }
+    }
+}
+
+fn reopen(device: &Device, queue: &Queue) -> io::Result<()> {
+    queue.replace(None);
+    match open_when_free(device, queue.number, Instant::now() + RELEASE_WAIT / 5) {
+        Ok(socket) => queue.replace(Some(socket)),
+        Err(Refusal::Other(error)) => return Err(error),
+        Err(_) => return Err(io::Error::other(format!("queue {} of {} is gone or in use", queue.number, device.name))),
+    }
+    tracing::info!(device = device.name, queue = queue.number, "a stalled AF_XDP ring has been replaced");
+    Ok(())
+}
+
+/// A queue for each worker, or as many as are free. A predecessor's are waited for, since worker and queue of one
+/// number usually share a core.
+fn open_queues(device: &Device, workers: usize, patience: Duration) -> io::Result<Queues> {
+    let (mut queues, deadline) = (Vec::new(), Instant::now() + patience);
+    for number in 0.. {
+        match open_when_free(device, number, deadline) {
+            Ok(socket) => queues.push(Queue::new(number, socket)),
+            Err(Refusal::Busy) => {}
+            Err(Refusal::NoSuchQueue) => break,
+            Err(Refusal::Other(error)) => return Err(error),
+        }
+        if queues.len() == workers {
+            break;
+        }
+    }
+    if queues.is_empty() {
+        let message = format!("AF_XDP needs a queue of {}, but other AF_XDP sockets have them all", device.name);
+        return Err(io::Error::new(io::ErrorKind::ResourceBusy, message));
+    }
+    let numbers = Vec::from_iter(queues.iter().map(|queue| queue.number));
+    tracing::info!(device = device.name, queues = ?numbers, "sending by AF_XDP, in copy mode");
+    Ok(queues.into())
+}

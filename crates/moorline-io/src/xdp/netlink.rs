@@ -1,0 +1,146 @@
+//! Questions to the kernel about its network, in the format of rtnetlink(7). None needs a privilege.
+//!
+//! Only the few attributes that are asked for are decoded, so a newer kernel's additions cannot make a reply unreadable.
+
+use rustix::net::netlink::SocketAddrNetlink;
+use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType};
+use std::net::IpAddr;
+use std::os::fd::OwnedFd;
+use std::{io, iter};
+
+const HEADER_LEN: usize = 16;
+const ALIGNMENT: usize = 4;
+/// The most that the kernel puts in one datagram of a dump.
+const REPLY_SIZE_MAX: usize = 32 << 10;
+
+fn open(groups: u32) -> io::Result<OwnedFd> {
+    let socket = rustix::net::socket_with(AddressFamily::NETLINK, SocketType::RAW, SocketFlags::CLOEXEC, None)?;
+    rustix::net::bind(&socket, &SocketAddrNetlink::new(0, groups))?;
+    Ok(socket)
+}
+
+/// A socket that becomes readable when a link, address, rule, route or neighbour changes.
+pub(super) fn subscribe() -> io::Result<OwnedFd> {
+    use libc::*;
+    let ipv4 = [RTNLGRP_IPV4_IFADDR, RTNLGRP_IPV4_RULE, RTNLGRP_IPV4_ROUTE];
+    let ipv6 = [RTNLGRP_IPV6_IFADDR, RTNLGRP_IPV6_RULE, RTNLGRP_IPV6_ROUTE];
+    self::open(
+        [RTNLGRP_LINK, RTNLGRP_NEIGH, RTNLGRP_NEXTHOP]
+            .iter()
+            .chain(&ipv4)
+            .chain(&ipv6)
+            .map(|group| 1 << (group - 1))
+            .sum(),
+    )
+}
+
+/// Discards the notices that wait. That some were lost to an overflow is one more notice.
+pub(super) fn discard_notices(socket: &OwnedFd) {
+    while matches!(rustix::net::recv(socket, &mut [0; 1], RecvFlags::DONTWAIT), Ok(_) | Err(rustix::io::Errno::NOBUFS))
+    {
+    }
+}
+
+/// One reply: a fixed part, and attributes.
+#[derive(Clone, Copy)]
+pub(super) struct Message<'a> {
+    pub fixed: &'a [u8],
+    attributes: &'a [u8],
+}
+
+impl<'a> Message<'a> {
+    pub fn word(&self, at: usize) -> u32 {
+        self.fixed[at..].first_chunk().map_or(0, |&bytes| u32::from_ne_bytes(bytes))
+    }
+
+    pub fn half_word(&self, at: usize) -> u16 {
+        u16::from_ne_bytes([self.fixed[at], self.fixed[at + 1]])
+    }
+
+    pub fn attribute(&self, wanted: u16) -> Option<&'a [u8]> {
+        let mut rest = self.attributes;
+        let attributes = iter::from_fn(|| {
+            let &[len_a, len_b, kind_a, kind_b] = rest.first_chunk()?;
+            let len = usize::from(u16::from_ne_bytes([len_a, len_b]));
+            let value = rest.get(4..len)?;
+            rest = rest.get(len.next_multiple_of(ALIGNMENT)..).unwrap_or_default();
+            Some((u16::from_ne_bytes([kind_a, kind_b]) & libc::NLA_TYPE_MASK as u16, value))
+        });
+        { attributes }.find_map(|(kind, value)| (kind == wanted).then_some(value))
+    }
+
+    pub fn number(&self, kind: u16) -> Option<u32> {
+        Some(u32::from_ne_bytes(self.attribute(kind)?.try_into().ok()?))
+    }
+
+    pub fn address(&self, kind: u16) -> Option<IpAddr> {
+        parse_address(self.attribute(kind)?)
+    }
+}
+
+pub(super) fn parse_address(bytes: &[u8]) -> Option<IpAddr> {
+    <[u8; 4]>::try_from(bytes).map(IpAddr::from).or(<[u8; 16]>::try_from(bytes).map(IpAddr::from)).ok()
+}
+
+pub(super) struct Netlink {
+    socket: OwnedFd,
+    buffer: Vec<u8>,
+}
+
+impl Netlink {
+    pub fn open() -> io::Result<Self> {
+        Ok(Self { socket: open(0)?, buffer: vec![0; REPLY_SIZE_MAX] })
+    }
+
+    /// Shows `take` every object of a kind, in all families. Their fixed parts have `fixed_len` bytes.
+    pub fn dump(&mut self, kind: u16, fixed_len: usize, take: impl FnMut(Message<'_>)) -> io::Result<()> {
+        self.request(kind, libc::NLM_F_DUMP, &vec![0; fixed_len], &[], take)
+    }
+
+    /// Shows `take` the answer to one question.
+    pub fn get(
+        &mut self,
+        kind: u16,
+        fixed: &[u8],
+        attributes: &[(u16, &[u8])],
+        take: impl FnMut(Message<'_>),
+    ) -> io::Result<()> {
+        self.request(kind, libc::NLM_F_ACK, fixed, attributes, take)
+    }
+
+    fn request(
+        &mut self,
+        kind: u16,
+        flags: libc::c_int,
+        fixed: &[u8],
+        attributes: &[(u16, &[u8])],
+        mut take: impl FnMut(Message<'_>),
+    ) -> io::Result<()> {
+        let flags = (flags | libc::NLM_F_REQUEST) as u16;
+        let mut request = [&[0; 4][..], &kind.to_ne_bytes(), &flags.to_ne_bytes(), &[0; 8], fixed].concat();
+        for (kind, value) in attributes {
+            request.extend([&(4 + value.len() as u16).to_ne_bytes(), &kind.to_ne_bytes(), *value].concat());
+            request.resize(request.len().next_multiple_of(ALIGNMENT), 0);
+        }
+        let len = request.len() as u32;
+        request[..4].copy_from_slice(&len.to_ne_bytes());
+        rustix::net::send(&self.socket, &request, SendFlags::empty())?;
+        loop {
+            let (received, _) =
+                rustix::io::retry_on_intr(|| rustix::net::recv(&self.socket, &mut self.buffer, RecvFlags::empty()))?;
+            let mut rest = &self.buffer[..received];
+            while let Some(header) = rest.get(..HEADER_LEN).map(|fixed| Message { fixed, attributes: &[] }) {
+                let len = header.word(0) as usize;
+                let body = rest.get(HEADER_LEN..len).ok_or(io::ErrorKind::InvalidData)?;
+                if matches!(header.half_word(4).into(), libc::NLMSG_DONE | libc::NLMSG_ERROR) {
+                    let code = Message { fixed: body, attributes: &[] }.word(0) as i32;
+                    return if code == 0 { Ok(()) } else { Err(io::Error::from_raw_os_error(-code)) };
+                }
+                if let Some((fixed, attributes)) = body.split_at_checked(fixed.len()) {
+                    take(Message { fixed, attributes });
+                }
+                rest = rest.get(len.next_multiple_of(ALIGNMENT)..).unwrap_or_default();
+            }
+        }
+    }
+}
