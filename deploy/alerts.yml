@@ -1,0 +1,45 @@
+# Prometheus alert rules for a fleet of gateways. docs/operations.md has the remedies, by symptom.
+groups:
+  - name: moorline
+    rules:
+      - alert: MoorlineBug
+        expr: increase(moorline_audit_repairs_total[10m]) + increase(moorline_panics_total[10m]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} repaired or ended a connection because of a bug. Keep its log." }
+      - alert: MoorlineLate
+        expr: moorline_queue_delay_microseconds > 10000
+        for: 2m
+        labels: { severity: critical }
+        annotations: { summary: "Players on {{ $labels.instance }} wait over 10 ms for a worker." }
+      - alert: MoorlineNearlyFull
+        expr: moorline_load_permille > 850
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} has no room for the phones of a lost gateway." }
+      - alert: MoorlineRefusing
+        expr: rate(moorline_handshakes_refused_total[2m]) > 0.1 * rate(moorline_handshakes_completed_total[2m])
+        for: 5m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} refuses new connections." }
+      - alert: MoorlineSocketOverflows
+        expr: rate(moorline_datagrams_dropped_total{cause="socket"}[2m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "The kernel of {{ $labels.instance }} drops packets of established phones." }
+      - alert: MoorlineKeyringsDiffer
+        expr: count(count by (fingerprint) (moorline_secret_info{stage="minting"})) > 1
+        for: 30m
+        labels: { severity: warning }
+        annotations: { summary: "Gateways mint with different secrets. Finish the roll." }
+      - alert: MoorlineReloadRefused
+        expr: increase(moorline_reloads_refused_total[10m]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} kept its old settings. Its log has the cause." }
+      - alert: MoorlineCertificateExpires
+        expr: (moorline_certificate_expiry_timestamp_seconds > 0) - time() < 7 * 86400
+        labels: { severity: critical }
+        annotations: { summary: "The certificate of {{ $labels.instance }} expires within a week." }
+      - alert: MoorlineRestartHintsFail
+        expr: increase(moorline_restart_hint_failures_total[10m]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "After a crash of {{ $labels.instance }}, quiet phones would be slow to learn of it." }
