@@ -45,6 +45,8 @@ pub struct TransportConfig {
     /// Whether to mark packets for explicit congestion notification and report the peer's marks.
     /// Off, because the marks make each system call dearer.
     pub ecn: bool,
+    /// Whether to offer the ACK-frequency extension, by which the peer can ask for fewer ACKs. On.
+    pub ack_frequency: bool,
     /// Whether a client moves to the server's preferred address. On.
     pub use_preferred_address: bool,
     /// For tests: a client also plays the NAT in front of it. `rebind_silently`, and a move to another worker's
@@ -71,6 +73,7 @@ impl Default for TransportConfig {
             datagram_size_max: 1472,
             accept_datagrams: true,
             ecn: false,
+            ack_frequency: true,
             use_preferred_address: true,
             imitate_nat: false,
         }

@@ -13,7 +13,7 @@ from .build import STACKS
 
 BUDGET_MS = 10
 # Okabe and Ito's palette, which colour-blind readers can tell apart.
-COLOURS = dict(zip(STACKS, ["#0072b2", "#e69f00", "#009e73", "#cc79a7", "#d55e00"], strict=True))
+COLOURS = dict(zip(STACKS, ["#0072b2", "#56b4e9", "#e69f00", "#009e73", "#cc79a7", "#d55e00", "#000000"], strict=True))
 
 
 def draw(results: dict[str, Any], path: Path) -> None:

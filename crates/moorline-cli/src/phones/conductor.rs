@@ -92,7 +92,8 @@ pub fn conduct(
         .link(move |index| Box::new(Director::new(world, index)))
         .bind(SocketAddr::new(wildcard, 0))
         .context("cannot open the phones' sockets")?;
-    let dialer = world.dialer.get_or_init(|| Dialer::new(client.endpoint().clone(), greetings));
+    let dialer =
+        world.dialer.get_or_init(|| Dialer::new(client.endpoint().clone(), greetings, world.setting.ack_frequency));
     let mut conductor = Conductor { world, dialer, supervisor, interrupted, onlooker, record: Record::default() };
     conductor.await_answers()?;
     // A crash during the run is a result, not a failure to run.

@@ -67,10 +67,12 @@ pub struct Dialer {
 }
 
 impl Dialer {
-    pub fn new(endpoint: Endpoint, greetings: Greetings) -> Self {
+    pub fn new(endpoint: Endpoint, greetings: Greetings, ack_frequency: bool) -> Self {
         let mut abandoning = transport(16 << 10);
         abandoning.handshake_timeout = Duration::from_millis(200);
-        Self { endpoint, greetings, transports: [transport(256 << 10), transport(16 << 10), abandoning].map(Arc::new) }
+        let mut transports = [transport(256 << 10), transport(16 << 10), abandoning];
+        transports.iter_mut().for_each(|transport| transport.ack_frequency = ack_frequency);
+        Self { endpoint, greetings, transports: transports.map(Arc::new) }
     }
 
     pub fn dial(

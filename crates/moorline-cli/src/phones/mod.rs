@@ -65,7 +65,7 @@ pub struct Arguments {
     gateway: Vec<OsString>,
 }
 
-pub fn run(arguments: Arguments) -> Result<ExitCode> {
+pub fn run(mut arguments: Arguments) -> Result<ExitCode> {
     let workload = arguments.script.load()?;
     if arguments.check {
         println!("the workload is valid");
@@ -76,6 +76,9 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let outages: Vec<_> = outages.map(|event| Outage { gateway: 0, event: event.clone() }).collect();
     let mut supervisor;
     let opponents = if arguments.connect.is_empty() {
+        if arguments.placement.wire.is_some() {
+            arguments.tuning.source_range.get_or_insert(supervisor::WIRE_PHONES);
+        }
         supervisor = Supervisor::new(1, &arguments.placement)?;
         supervisor.launch(0, &arguments.gateway, arguments.workers.get())?;
         Opponents::Supervised { supervisor: &mut supervisor, outages, cpus: arguments.placement.gateway_cpus }

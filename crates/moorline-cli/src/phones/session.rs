@@ -29,6 +29,9 @@ pub struct Script {
     /// Seconds to measure, in place of the workload's
     #[arg(long, value_name = "SECONDS")]
     duration: Option<f64>,
+    /// The delay each way, in place of the workload's
+    #[arg(long, value_name = "MS")]
+    delay_ms: Option<f64>,
     /// The seed, in place of the workload's
     #[arg(long)]
     seed: Option<u64>,
@@ -42,6 +45,7 @@ impl Script {
         let mut workload = Workload::load(&self.workload)?;
         workload.scale_to(self.phones.map_or(workload.phones, NonZeroUsize::get));
         workload.duration_s = self.duration.unwrap_or(workload.duration_s);
+        workload.network.delay_ms = self.delay_ms.unwrap_or(workload.network.delay_ms);
         workload.seed = self.seed.unwrap_or(workload.seed);
         workload.events.retain(|event| event.at_s < workload.duration_s);
         workload.validate()?;
@@ -85,6 +89,9 @@ pub struct Tuning {
     /// Seconds that phones wait at the end for what they are owed [default: 10, 35 with loss or events, 45 with --expect-outages]
     #[arg(long, value_name = "SECONDS")]
     pub drain: Option<u32>,
+    /// Play phones whose stack lacks the ACK-frequency extension
+    #[arg(long)]
+    pub no_ack_frequency: bool,
 }
 
 /// The gateways that a run plays against.
@@ -123,8 +130,18 @@ impl Tuning {
         let half_the_cpus = std::thread::available_parallelism()?.get() / 2;
         let threads = self.threads.map_or(half_the_cpus.clamp(2, 8), NonZeroUsize::get).min(phones);
         let ramp_window = self.ramp_window.map_or(128, NonZeroUsize::get);
-        let world =
-            World::create(workload, Setting { gateways, threads, pin, source_range, expect_outages, ramp_window })?;
+        let world = World::create(
+            workload,
+            Setting {
+                gateways,
+                threads,
+                pin,
+                source_range,
+                expect_outages,
+                ramp_window,
+                ack_frequency: !self.no_ack_frequency,
+            },
+        )?;
         let plan = Plan { outages, drain_limit: self.drain.map(|seconds| from_secs(seconds.into())) };
         let record = conductor::conduct(world, greetings, &plan, supervisor, interrupted, onlooker)?;
         Ok(Results::new(world, record))

@@ -31,6 +31,8 @@ pub struct Setting {
     pub expect_outages: bool,
     /// Handshakes that the ramp may have in flight on a perfect network.
     pub ramp_window: usize,
+    /// Whether phones offer the ACK-frequency extension.
+    pub ack_frequency: bool,
 }
 
 pub struct World {

@@ -15,7 +15,11 @@ where
     let mut threads = Vec::new();
     for (index, socket) in steered_sockets(flags.listen, count)?.into_iter().enumerate() {
         let runtime = match flags.layout {
-            Layout::Sharded => Builder::new_current_thread().enable_all().build()?,
+            Layout::Sharded => {
+                let pause = flags.pause;
+                let gather = move || std::thread::sleep(pause);
+                Builder::new_current_thread().on_thread_park(gather).enable_all().build()?
+            }
             Layout::Shared => Builder::new_multi_thread().worker_threads(flags.workers).enable_all().build()?,
         };
         let accept_loop = {

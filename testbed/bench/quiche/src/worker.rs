@@ -75,7 +75,7 @@ impl Worker {
         }
     }
 
-    pub fn run(mut self) {
+    pub fn run(mut self, pause: Duration) {
         let mailboxes = &self.context.hub.mailboxes;
         let mailbox = &mailboxes[self.shard.index];
         let (mut inbound, mut letters, mut turn) = (Inbound::new(), Vec::new(), Vec::new());
@@ -101,6 +101,7 @@ impl Worker {
             }
             self.outbound.flush();
             if count < udp::BATCH && self.queue.is_empty() {
+                std::thread::sleep(pause);
                 mailbox.wait(&self.socket, self.timers.millis_to_next(Instant::now()));
             }
         }

@@ -1,6 +1,7 @@
 //! Lists of CPUs, written as `taskset` takes them.
 
 use anyhow::{Context, Result, ensure};
+use procfs::{Current, CurrentSI, KernelStats, Uptime};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use std::str::FromStr;
 
@@ -29,6 +30,13 @@ impl Cpus {
     /// Confines the calling thread, and those that it starts, to these CPUs.
     pub fn enter(&self) -> std::io::Result<()> {
         Ok(sched_setaffinity(None, &self.0)?)
+    }
+
+    /// The seconds since boot for which they were not idle. Idle time is measured, where busy time is only sampled.
+    pub fn busy_s(&self) -> Option<f64> {
+        let (times, uptime) = (KernelStats::current().ok()?.cpu_time, Uptime::current().ok()?.uptime);
+        let ours = times.iter().enumerate().filter(|&(cpu, _)| self.0.is_set(cpu));
+        Some(ours.map(|(_, time)| uptime - (time.idle_ms() + time.iowait_ms().unwrap_or(0)) as f64 / 1e3).sum())
     }
 
     /// Takes the calling thread, and those that it starts, off these CPUs, unless it has no others.

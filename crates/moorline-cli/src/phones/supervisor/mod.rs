@@ -9,9 +9,13 @@ pub use usage::Usage;
 
 use crate::cert::write_self_signed;
 use anyhow::{Context, Result};
+use ipnet::Ipv4Net;
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
+use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use std::ffi::OsString;
+use std::fs::File;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
@@ -19,6 +23,10 @@ use tempfile::TempDir;
 
 /// Below the range that the kernel hands out, so that no client's socket takes a gateway's port while it is down.
 const QUIET_PORTS: std::ops::Range<u16> = 10_000..32_768;
+
+/// The two ends of the wire that `testbed/bench/comparison/wire.py` lays.
+const WIRE_GATEWAY: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
+pub const WIRE_PHONES: Ipv4Net = Ipv4Net::new_assert(Ipv4Addr::new(100, 64, 0, 0), 10);
 
 /// The name in the certificate that is made for the gateways.
 pub const SERVER_NAME: &str = "localhost";
@@ -32,11 +40,15 @@ pub struct Placement {
     /// The first gateway's port on 127.0.0.1, with the others after it [default: any free ports]
     #[arg(long)]
     pub port: Option<u16>,
+    /// The network namespace at the far end of the testbed's wire. All the busy time of the gateway's CPUs then counts
+    #[arg(long, value_name = "FILE", requires = "gateway_cpus", hide = true)]
+    pub wire: Option<PathBuf>,
 }
 
 pub struct Supervisor {
     pub gateways: Vec<Gateway>,
     cpus: Option<Cpus>,
+    wire: Option<PathBuf>,
     /// Declared last, so that it is removed only once the gateways have ended.
     files: TempDir,
 }
@@ -50,6 +62,8 @@ pub struct Gateway {
     child: Option<Child>,
     /// Up to the last kill.
     earlier: Usage,
+    /// On a wire the kernel's threads do part of a gateway's work, on these CPUs.
+    wire_cpus: Option<Cpus>,
 }
 
 impl Supervisor {
@@ -70,10 +84,24 @@ impl Supervisor {
                     .find_map(|_| bind(rand::random_range(QUIET_PORTS)).ok())
                     .context("no port is free")?
             };
-            let address = socket.local_addr()?;
-            Ok(Gateway { address, reservation: Some(socket), command: None, child: None, earlier: Usage::default() })
+            let wire_cpus = placement.wire.as_ref().and(placement.gateway_cpus);
+            let ip = if wire_cpus.is_some() { WIRE_GATEWAY } else { Ipv4Addr::LOCALHOST };
+            let address = (ip, socket.local_addr()?.port()).into();
+            Ok(Gateway {
+                address,
+                reservation: Some(socket),
+                command: None,
+                child: None,
+                earlier: Usage::default(),
+                wire_cpus,
+            })
         };
-        Ok(Self { gateways: (0..count).map(reserve).collect::<Result<_>>()?, cpus: placement.gateway_cpus, files })
+        Ok(Self {
+            gateways: (0..count).map(reserve).collect::<Result<_>>()?,
+            cpus: placement.gateway_cpus,
+            wire: placement.wire.clone(),
+            files,
+        })
     }
 
     /// A path in the folder that is removed at the end.
@@ -92,11 +120,14 @@ impl Supervisor {
         }
         // In a group of its own it does not get the terminal's Ctrl-C, which would look like a crash.
         command.stdin(Stdio::null()).stdout(std::io::stderr()).process_group(0);
-        let cpus = self.cpus;
-        // SAFETY: the closure makes two system calls, and neither allocates nor takes a lock.
+        let (cpus, namespace) = (self.cpus, self.wire.as_ref().map(File::open).transpose()?);
+        // SAFETY: the closure makes only system calls, and neither allocates nor takes a lock.
         unsafe {
             command.pre_exec(move || {
                 set_parent_process_death_signal(Some(Signal::KILL))?;
+                if let Some(namespace) = &namespace {
+                    move_into_link_name_space(namespace.as_fd(), Some(LinkNameSpaceType::Network))?;
+                }
                 cpus.as_ref().map_or(Ok(()), Cpus::enter)
             });
         }
@@ -142,7 +173,10 @@ impl Gateway {
 
     /// Over all its lives.
     pub fn usage(&self) -> Usage {
-        self.earlier.followed_by(self.child.as_ref().map_or_else(Usage::default, |child| Usage::of(child.id())))
+        let own =
+            self.earlier.followed_by(self.child.as_ref().map_or_else(Usage::default, |child| Usage::of(child.id())));
+        let busy_s = self.wire_cpus.and_then(|cpus| cpus.busy_s());
+        Usage { system_s: busy_s.map_or(own.system_s, |busy_s| busy_s - own.user_s), ..own }
     }
 }
 

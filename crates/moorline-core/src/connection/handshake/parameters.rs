@@ -26,7 +26,7 @@ pub(in crate::connection) fn ours(side: Side, config: &TransportConfig, forwarde
         initial_max_streams_bidi: config.bidirectional_streams.into(),
         initial_max_streams_uni: config.unidirectional_streams.into(),
         max_ack_delay_ms: config.max_ack_delay_ms(),
-        min_ack_delay_us: Some(MIN_ACK_DELAY),
+        min_ack_delay_us: config.ack_frequency.then_some(MIN_ACK_DELAY),
         active_connection_id_limit: PeerIds::limit(side),
         max_datagram_frame_size: if config.accept_datagrams { DATAGRAM_FRAME_SIZE_MAX } else { 0 },
         ..TransportParameters::default()
