@@ -1,50 +1,122 @@
 //! Keep-alives, and how long a silent peer is waited for (RFC 9000 10.1).
 
-use super::{Connection, Context};
-use crate::{ConnectionError, Instant, MILLISECOND, Micros, Side, micros};
+use crate::{Instant, MILLISECOND, Micros, SECOND, Side, TransportConfig, micros};
 
 /// A client's keep-alive may leave this late, and still have the whole idle timeout.
 const LATENESS: Micros = 50 * MILLISECOND;
+/// The share of the idle timeout for which a client bears a silence. A quiet client's first packet may come a third
+/// of the way in.
+const PATIENCE_DIVISOR: u64 = 4;
+const ANSWER_WAIT_MIN: Micros = SECOND;
 
-impl Connection {
-    pub(super) fn idle_timeout(&self) -> Micros {
-        (Micros::from(self.idle_timeout_ms) * MILLISECOND).max(3 * self.recovery.probe_timeout())
+/// What the idle timers depend on.
+#[derive(Clone, Copy)]
+pub(super) struct IdleContext<'a> {
+    pub config: &'a TransportConfig,
+    pub side: Side,
+    pub is_established: bool,
+    /// Without backoff.
+    pub pto: Micros,
+}
+
+#[derive(Debug)]
+pub(super) struct Idle {
+    last_received: Instant,
+    /// When the idle timer last restarted: at the last receipt, or at the first ack-eliciting packet after it.
+    restarted: Instant,
+    /// When a client that has heard nothing next suspects its socket.
+    suspicion_time: Instant,
+    /// As negotiated.
+    timeout_ms: u32,
+    is_unanswered: bool,
+}
+
+impl Idle {
+    pub fn new(now: Instant, config: &TransportConfig) -> Self {
+        Self {
+            last_received: now,
+            restarted: now,
+            suspicion_time: Instant::default(),
+            timeout_ms: (micros(config.idle_timeout) / MILLISECOND) as u32,
+            is_unanswered: false,
+        }
+    }
+
+    /// 0 means that the peer has none.
+    pub fn set_peer_timeout(&mut self, timeout_ms: u64) {
+        if timeout_ms > 0 {
+            self.timeout_ms = u64::from(self.timeout_ms).min(timeout_ms) as u32;
+        }
+    }
+
+    pub fn on_received(&mut self, now: Instant) {
+        (self.last_received, self.restarted, self.is_unanswered) = (now, now, false);
+    }
+
+    /// Only the first ack-eliciting packet restarts the timer, or a dead peer would be kept for ever.
+    #[inline]
+    pub fn on_sent(&mut self, now: Instant) {
+        if !std::mem::replace(&mut self.is_unanswered, true) {
+            self.restarted = now;
+        }
+    }
+
+    /// Whether an ack-eliciting packet has left since the last receipt.
+    pub fn is_unanswered(&self) -> bool {
+        self.is_unanswered
+    }
+
+    pub fn last_received(&self) -> Instant {
+        self.last_received
+    }
+
+    fn timeout(&self, context: IdleContext<'_>) -> Micros {
+        (Micros::from(self.timeout_ms) * MILLISECOND).max(3 * context.pto)
+    }
+
+    /// When one part in `divisor` of the idle timeout has passed.
+    pub fn part_of_timeout(&self, context: IdleContext<'_>, divisor: u64) -> Instant {
+        self.restarted + self.timeout(context) / divisor
     }
 
     /// A client's. It is not bound by the negotiated timeout alone, or a peer could ask for a PING in every tick.
-    fn keep_alive_interval(&self) -> Micros {
-        self.config.keep_alive.map_or(Micros::MAX, micros).min(self.idle_timeout() / 3)
+    fn keep_alive_interval(&self, context: IdleContext<'_>) -> Micros {
+        context.config.keep_alive.map_or(Micros::MAX, micros).min(self.timeout(context) / 3)
     }
 
     /// The first send after a receipt restarts the idle timer, which could double the wait for a lost peer. So it
-    /// counts only as far as a client's keep-alive would. That is at least a probe timeout, within which the
-    /// peer's last packet had its answer.
+    /// counts only as far as a client's keep-alive would. That is at least a PTO, within which the peer's last packet
+    /// had its answer.
     #[inline]
-    pub(super) fn idle_deadline(&self) -> Instant {
-        let mut extension = self.idle_since - self.last_received;
-        if extension > LATENESS && self.established {
-            extension = extension.min(self.keep_alive_interval().max(self.recovery.probe_timeout()) + LATENESS);
+    pub fn deadline(&self, context: IdleContext<'_>) -> Instant {
+        let mut extension = self.restarted - self.last_received;
+        if extension > LATENESS && context.is_established {
+            extension = extension.min(self.keep_alive_interval(context).max(context.pto) + LATENESS);
         }
-        self.last_received + extension + self.idle_timeout()
+        self.last_received + extension + self.timeout(context)
     }
 
-    pub(super) fn on_idle_deadline(&mut self, cx: &mut Context) {
-        if cx.now < self.idle_since + self.idle_timeout() {
-            self.abandon_peer(cx);
-        } else {
-            self.end_silently(cx, ConnectionError::TimedOut);
-        }
+    /// `last_eliciting` is when the last ack-eliciting packet left.
+    pub fn keep_alive_deadline(&self, context: IdleContext<'_>, last_eliciting: Instant) -> Instant {
+        let interval = self.keep_alive_interval(context);
+        // The client's turn comes first, since its packets also hold its NAT open.
+        let interval = if context.side == Side::Server { interval * 3 / 2 } else { interval };
+        self.last_received.max(last_eliciting) + interval
     }
 
-    /// Without keep-alives, a sender that waits for credit must still show that it is there.
-    pub(super) fn keep_alive_deadline(&self) -> Instant {
-        let may_send = self.handshake.is_none() && self.space.sent.probes == 0 && self.may_nudge();
-        if !may_send || (self.config.keep_alive.is_none() && !self.streams.is_blocked_by_peer()) {
+    /// When a client whose packets go unanswered should next do something about it.
+    pub fn silence_deadline(&self, context: IdleContext<'_>) -> Instant {
+        if context.side == Side::Server || !self.is_unanswered {
             return Instant::NEVER;
         }
-        let interval = self.keep_alive_interval();
-        // The client's turn comes first, since its packets also hold its NAT open.
-        let interval = if self.side == Side::Server { interval * 3 / 2 } else { interval };
-        self.last_received.max(self.space.sent.last_eliciting) + interval
+        // A time that is left from an earlier silence is the smaller.
+        self.suspicion_time.max(self.part_of_timeout(context, PATIENCE_DIVISOR))
+    }
+
+    /// Returns whether the client has already asked again in this silence.
+    pub fn on_silence(&mut self, now: Instant, context: IdleContext<'_>) -> bool {
+        let has_asked_again = self.suspicion_time > self.part_of_timeout(context, PATIENCE_DIVISOR);
+        self.suspicion_time = now + ANSWER_WAIT_MIN.max(2 * context.pto);
+        has_asked_again
     }
 }

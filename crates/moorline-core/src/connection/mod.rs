@@ -7,6 +7,7 @@
 mod application;
 mod context;
 mod datagrams;
+mod feedback;
 mod frames;
 mod handshake;
 mod idle;
@@ -43,6 +44,7 @@ use crate::wire::Level;
 use crate::{FormerSocket, Instant, MILLISECOND, Metric, Micros, Side, Tap, TapEvent, TransportConfig};
 use datagrams::Datagrams;
 use handshake::{CryptoStream, EarlyLevel, Epilogue, Handshake};
+use idle::Idle;
 use ids::{LocalIds, PeerIds};
 use lifecycle::Phase;
 use path::Path;
@@ -87,13 +89,8 @@ pub(crate) struct Connection {
     local_ids: LocalIds,
     peer_ids: PeerIds,
     id_in_use: IdInUse,
-    last_received: Instant,
-    idle_since: Instant,
-    /// When a client that has heard nothing next suspects its socket.
-    suspicion_time: Instant,
-    idle_timeout_ms: u32,
+    idle: Idle,
     peer_datagram_frame_max: u16,
-    sent_since_received: bool,
     /// A client's socket was replaced, and nothing has arrived since.
     has_moved_unheard: bool,
     pub former_socket: Option<FormerSocket>,

@@ -178,7 +178,7 @@ impl Connection {
             BlockReason::ConnectionCredit
         } else if !self.path.affords(self.recovery.mtu.size) {
             BlockReason::PathValidation
-        } else if wait.retransmission || self.recovery.backoff > 0 {
+        } else if wait.retransmission || self.recovery.is_backed_off() {
             BlockReason::LossRecovery
         } else if self.recovery.window_is_open() && self.recovery.pacer.release > now {
             BlockReason::Pacing

@@ -1,6 +1,7 @@
 //! How a connection begins, at either end.
 
 use super::handshake::{Epilogue, Handshake, parameters};
+use super::idle::Idle;
 use super::ids::{LocalIds, PeerIds};
 use super::lifecycle::Phase;
 use super::path::Path;
@@ -12,7 +13,7 @@ use crate::keys::LevelKeys;
 use crate::partition::Accounting;
 use crate::tls::{ServerTls, Session};
 use crate::wire::{ConnectionId, PreferredAddress, TransportParameters};
-use crate::{Dial, Instant, MILLISECOND, Route, Side, TransportConfig, TransportError, micros};
+use crate::{Dial, Instant, Route, Side, TransportConfig, TransportError};
 use rand::{Rng, RngCore};
 use std::sync::Arc;
 
@@ -49,12 +50,8 @@ impl Connection {
             local_ids: LocalIds::new(cx.stamp(), cx.rng.next_u32()),
             peer_ids: PeerIds::new(peer),
             id_in_use: IdInUse { config_id: cx.stamp().config_id, counter: 0 },
-            last_received: cx.now,
-            idle_since: cx.now,
-            suspicion_time: Instant::default(),
-            idle_timeout_ms: (micros(config.idle_timeout) / MILLISECOND) as u32,
+            idle: Idle::new(cx.now, &config),
             peer_datagram_frame_max: 0,
-            sent_since_received: false,
             has_moved_unheard: false,
             former_socket: None,
             owes_ping: false,

@@ -233,18 +233,14 @@ impl Connection {
     }
 
     fn on_peer_heard(&mut self, cx: &mut Context, level: Level) {
-        (self.last_received, self.idle_since, self.sent_since_received) = (cx.now, cx.now, false);
+        self.idle.on_received(cx.now);
         self.has_moved_unheard = false;
         if level == Level::Handshake && self.side == Side::Server {
             // RFC 9000 8.1 and RFC 9001 4.9.1.
             self.path.set_validated();
             self.drop_level(Level::Initial);
         }
-        // After an outage the next probe may be many seconds away, though the path is evidently back.
-        let overdue = || self.space.sent.last_eliciting + self.recovery.probe_timeout() <= cx.now;
-        if self.recovery.backoff > 0 && self.handshake.is_none() && !self.space.sent.is_empty() && overdue() {
-            self.nudge(cx.now, 1);
-        }
+        self.probe_returned_path(cx.now);
     }
 
     /// The newest non-probing packet says where the peer is, and which of our IDs it uses.

@@ -1,46 +1,67 @@
-//! When a client whose packets go unanswered should try a new socket.
-//!
-//! Most silences are outages, which end by themselves. A move then only costs: a balancer may send the
-//! client to another server, and some servers stall on what they had in flight to the old address. So
-//! the client waits, asks once more on the old path, and only then suspects its socket. It names the server
-//! each time that it asks, so that its worker can find out whether another socket would get an answer.
+//! What a connection does when [`Idle`]'s timers fire.
 
+use super::idle::{Idle, IdleContext};
 use super::{Connection, Context};
-use crate::{Instant, Micros, SECOND, Side};
-
-/// The share of the idle timeout to wait. A quiet client's first packet may come a third of the way in.
-const PATIENCE_DIVISOR: u64 = 4;
-const ANSWER_WAIT_MIN: Micros = SECOND;
+use crate::{ConnectionError, Instant};
 
 impl Connection {
-    pub(super) fn silence_deadline(&self) -> Instant {
-        if self.side == Side::Server || !self.sent_since_received {
-            return Instant::NEVER;
+    #[inline]
+    fn idle(&self) -> (&Idle, IdleContext<'_>) {
+        let (config, pto) = (&*self.config, self.recovery.probe_timeout());
+        (&self.idle, IdleContext { config, side: self.side, is_established: self.established, pto })
+    }
+
+    #[inline]
+    pub(super) fn idle_deadline(&self) -> Instant {
+        let (idle, context) = self.idle();
+        idle.deadline(context)
+    }
+
+    /// When one part in `divisor` of the idle timeout has passed.
+    pub(super) fn part_of_idle_timeout(&self, divisor: u64) -> Instant {
+        let (idle, context) = self.idle();
+        idle.part_of_timeout(context, divisor)
+    }
+
+    /// An end that gives up before the whole timeout has passed must say so (RFC 9000 10.1).
+    pub(super) fn on_idle_deadline(&mut self, cx: &mut Context) {
+        if cx.now < self.part_of_idle_timeout(1) {
+            self.abandon_peer(cx);
+        } else {
+            self.end_silently(cx, ConnectionError::TimedOut);
         }
-        if self.has_asked_again() { self.suspicion_time } else { self.patience_ends() }
     }
 
-    /// `idle_since` is when the first unanswered packet left.
-    fn patience_ends(&self) -> Instant {
-        self.idle_since + self.idle_timeout() / PATIENCE_DIVISOR
+    /// Without keep-alives, a sender that waits for credit must still show that it is there.
+    pub(super) fn keep_alive_deadline(&self) -> Instant {
+        let (sent, (idle, context)) = (&self.space.sent, self.idle());
+        let may_send = self.handshake.is_none() && sent.probes == 0 && self.recovery.may_probe_within_window();
+        let is_wanted = || self.config.keep_alive.is_some() || self.streams.is_blocked_by_peer();
+        if may_send && is_wanted() { idle.keep_alive_deadline(context, sent.last_eliciting) } else { Instant::NEVER }
     }
 
-    /// A time that is left from an earlier silence counts for nothing.
-    fn has_asked_again(&self) -> bool {
-        self.suspicion_time > self.patience_ends()
+    pub(super) fn silence_deadline(&self) -> Instant {
+        let (idle, context) = self.idle();
+        idle.silence_deadline(context)
     }
 
+    /// Most silences are outages, which end by themselves. A migration then only costs: a balancer may send the
+    /// client to another server, and some servers stall on what they had in flight to the old address. So
+    /// the client waits, asks once more on the old path, and only then suspects its socket. It names the server
+    /// each time that it asks, so that its worker can find out whether another socket would get an answer.
     pub(super) fn on_silence(&mut self, cx: &mut Context) {
+        let (config, pto) = (&*self.config, self.recovery.probe_timeout());
+        let context = IdleContext { config, side: self.side, is_established: self.established, pto };
+        let has_asked_again = self.idle.on_silence(cx.now, context);
         if self.may_change_address() {
-            cx.suspects_network |= self.has_asked_again();
+            cx.suspects_network |= has_asked_again;
             cx.silent_server = Some(self.path.route.remote);
             // What has only just left must not be sent again, or count as lost.
-            if self.space.sent.last_eliciting + self.recovery.probe_timeout() <= cx.now {
-                self.nudge(cx.now, 2);
+            if self.recovery.is_overdue(cx.now, &self.space.sent) {
+                self.probe_within_window(cx.now, 2);
             } else {
                 self.owes_ping = true;
             }
         }
-        self.suspicion_time = cx.now + ANSWER_WAIT_MIN.max(2 * self.recovery.probe_timeout());
     }
 }

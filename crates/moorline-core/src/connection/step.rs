@@ -59,7 +59,7 @@ impl Connection {
                 Timer::Repeat => self.repeat_overdue(cx.now),
                 Timer::KeepAlive => {
                     self.streams.repeat_blocked();
-                    self.nudge(cx.now, 1);
+                    self.probe_within_window(cx.now, 1);
                 }
                 Timer::Silence => self.on_silence(cx),
                 Timer::Application => {

@@ -274,8 +274,7 @@ impl Connection {
     /// Its packets leave flight, and the timers start afresh (RFC 9002 6.4).
     pub(super) fn drop_level(&mut self, level: Level) {
         if let Some(dropped) = self.handshake.as_mut().and_then(|handshake| handshake.levels[level as usize].take()) {
-            self.recovery.in_flight -= dropped.space.sent.iter().map(|packet| u64::from(packet.size)).sum::<u64>();
-            self.recovery.backoff = 0;
+            self.recovery.on_space_discarded(&dropped.space);
         }
     }
 

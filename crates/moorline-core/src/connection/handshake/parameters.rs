@@ -58,9 +58,7 @@ impl Connection {
         if let (Some(epilogue), Side::Client, true) = (&mut self.epilogue, self.side, peer.disable_active_migration) {
             epilogue.no_migration_at = Some(Box::new(self.path.route.remote));
         }
-        if peer.max_idle_timeout_ms > 0 {
-            self.idle_timeout_ms = u64::from(self.idle_timeout_ms).min(peer.max_idle_timeout_ms) as u32;
-        }
+        self.idle.set_peer_timeout(peer.max_idle_timeout_ms);
         self.peer_datagram_frame_max = peer.max_datagram_frame_size.min(DATAGRAM_FRAME_SIZE_MAX) as u16;
         self.streams.set_peer_limits(&peer);
         let our_size_max = self.config.datagram_size_max - if over_ipv6 { IPV6_EXTRA } else { 0 };

@@ -138,7 +138,7 @@ impl Connection {
     /// How long the peer has sent nothing, and nothing but ACKs, if the connection is open and settled on that route.
     pub fn silences_on(&self, now: Instant, route: Route) -> Option<(Micros, Micros)> {
         let is_settled = self.handshake.is_none() && self.is_open() && self.path.is_settled_on(route);
-        is_settled.then(|| (now - self.last_received, self.space.received.time_since_eliciting(now)))
+        is_settled.then(|| (now - self.idle.last_received(), self.space.received.time_since_eliciting(now)))
     }
 
     /// Whether a client may listen to `route` (RFC 9000 9).

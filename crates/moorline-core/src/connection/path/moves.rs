@@ -69,13 +69,13 @@ impl Connection {
     }
 
     fn silence_halfway(&self) -> Instant {
-        self.idle_since + self.idle_timeout() / 2
+        self.part_of_idle_timeout(2)
     }
 
     /// The last ID went to an address that has long given no answer. Only an answer there could bring another.
     fn has_run_out_of_ids(&self, now: Instant) -> bool {
         let has_spent_all = self.peer_ids.unused() == 0 && self.peer_ids.retiring() > 0;
-        has_spent_all && self.may_change_address() && self.sent_since_received && now >= self.silence_halfway()
+        has_spent_all && self.may_change_address() && self.idle.is_unanswered() && now >= self.silence_halfway()
     }
 
     /// A mute client earns budget if its old address still reaches it, but could answer only from the new one.

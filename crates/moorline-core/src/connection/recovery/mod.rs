@@ -6,11 +6,13 @@ mod ecn;
 mod loss;
 mod mtu;
 mod pacer;
+mod pto;
 mod received;
 mod repeat;
 mod rtt;
 mod sent;
 
+pub(crate) use loss::AckContext;
 pub(crate) use received::{AckPolicy, MAX_ACK_DELAY, MIN_ACK_DELAY, ReceivedPackets};
 pub(crate) use sent::{FrameSink, Notice, SentFrame, SentFrames, SentPacket, SentPackets};
 
@@ -24,9 +26,14 @@ pub(crate) use mtu::Mtu;
 use pacer::Pacer;
 pub(crate) use rtt::Rtt;
 
-/// While packets are unanswered, no longer passes without a probe. With a round trip to find a loss and one to repair
-/// it, streams then move within 2 s and three round trips of the path's return.
-const PROBE_INTERVAL_MAX: Micros = 1500 * MILLISECOND;
+/// How far the handshake has come.
+#[derive(Clone, Copy)]
+pub(crate) struct HandshakeStatus {
+    pub is_established: bool,
+    pub is_confirmed: bool,
+    /// Until then a server may be stuck at its amplification limit.
+    pub peer_has_validated_us: bool,
+}
 
 /// One packet number space.
 #[derive(Debug, Default)]
@@ -46,8 +53,8 @@ pub(crate) struct Recovery {
     pub ack_frequency: AckFrequency,
     pub ecn: Option<Box<EcnValidator>>,
     pub packets_lost: u32,
-    /// Probe timeouts since the last acknowledgement.
-    pub backoff: u8,
+    /// PTOs since the last acknowledgement.
+    pto_count: u8,
     pub peer_ack_delay_exponent: u8,
     /// The window grows only while it is used (RFC 9002 7.8).
     window_is_used: bool,
@@ -64,7 +71,7 @@ impl Recovery {
             ack_frequency: AckFrequency::new(config.max_ack_delay_ms() * MILLISECOND),
             ecn: config.ecn.then(Box::default),
             packets_lost: 0,
-            backoff: 0,
+            pto_count: 0,
             peer_ack_delay_exponent: 3,
             window_is_used: false,
         }
@@ -83,14 +90,9 @@ impl Recovery {
         self.in_flight < self.usable_window()
     }
 
-    /// The probe timeout of 1-RTT packets, without backoff.
+    /// The PTO of 1-RTT packets, without backoff.
     pub fn probe_timeout(&self) -> Micros {
         self.rtt.probe_timeout() + self.ack_frequency.peer_delay()
-    }
-
-    /// Only a peer that claims to hold its ACKs for over a second lengthens it.
-    fn probe_interval_max(&self) -> Micros {
-        PROBE_INTERVAL_MAX.max(self.ack_frequency.peer_delay() * 3 / 2)
     }
 
     /// Old keys are kept for three of these. A short ACK delay must not make that less than reordering takes (P3).

@@ -142,10 +142,7 @@ impl Connection {
             let packet = SentPacket { number, time, acknowledged_below, size, repeat_after_ms, ecn_marked, frames };
             self.recovery.on_sent(time, &packet, unsent);
             self.sending_space(level).sent.push(packet);
-            // Only the first send restarts the idle timer, or a dead peer would be kept for ever (RFC 9000 10.1).
-            if !std::mem::replace(&mut self.sent_since_received, true) {
-                self.idle_since = time;
-            }
+            self.idle.on_sent(time);
         }
         end
     }
