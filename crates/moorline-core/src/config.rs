@@ -30,7 +30,10 @@ pub struct TransportConfig {
     pub stream_window: u32,
     /// What a stream's window may grow to while its reader keeps up. 8 MiB.
     pub stream_window_max: u32,
-    /// Posted bytes that may wait unsent on one stream before it is reset. 256 KiB.
+    /// What the peer may have on its way on all streams together. It holds no memory, since this credit is returned
+    /// on receipt, so only a test needs to lower it. 32 MiB.
+    pub connection_window: u32,
+    /// Posted bytes that may wait unsent on one stream, beside the largest message, before it is reset. 256 KiB.
     pub backlog_max: u32,
     /// The code with which a stream is reset or stopped when it holds too much. 1.
     pub overflow_code: u64,
@@ -66,6 +69,7 @@ impl Default for TransportConfig {
             unidirectional_streams: 128,
             stream_window: 32 << 10,
             stream_window_max: 8 << 20,
+            connection_window: 32 << 20,
             backlog_max: 256 << 10,
             overflow_code: 1,
             dropped_code: 0,
@@ -100,6 +104,7 @@ impl TransportConfig {
         require((3..=1000).contains(&self.max_ack_delay.as_millis()), "max_ack_delay must be from 3 ms to 1 s")?;
         let streams = self.bidirectional_streams.max(self.unidirectional_streams);
         require(streams <= Self::STREAMS_MAX, "at most 100,000 streams may be open at once")?;
+        require(self.connection_window > 0, "connection_window must not be 0")?;
         require(self.stream_window > 0, "stream_window must not be 0")?;
         require(self.stream_window.max(self.stream_window_max) <= 1 << 30, "stream windows must be at most 1 GiB")?;
         require(self.overflow_code.max(self.dropped_code) < 1 << 62, "stream error codes must be below 2^62")?;
@@ -120,10 +125,11 @@ pub struct EndpointConfig {
     /// their address with a Retry, and handshakes older than 3 s make way for them. Past all of it they
     /// are refused. 16,384.
     pub handshakes_max: u32,
-    /// Memory that all connections' stream buffers may take. Past a half, windows stop growing. Past five
-    /// eighths, the largest streams of peers that barely read or leave gaps for a second are reset. Past
-    /// three quarters, newcomers are refused, and streams are stopped whose unread bytes have waited 5 s for more
-    /// that the peer could send. Past all of it, the largest holders are reset. 1 GiB.
+    /// Memory that all stream buffers, queues and groups may take. Past a half, windows stop growing and bulk senders
+    /// are held to even shares. Past five eighths, the largest streams of peers that have stopped reading or leave gaps
+    /// are reset. Past three quarters, incoming connections are refused, and streams are stopped whose half messages
+    /// have waited 5 s. Past all of it, the largest backlogs and unread streams are reset. A connection that holds up
+    /// to 16 KiB is spared all this. 1 GiB.
     pub memory_budget: u64,
     /// How long a reset-key epoch lasts. 1 hour.
     pub rotate_reset_key_every: Duration,

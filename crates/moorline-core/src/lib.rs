@@ -28,7 +28,7 @@ pub mod wire;
 pub use config::*;
 pub use connection::{BlockReason, Blocked, Stats};
 pub use endpoint::{
-    Admission, Charge, ConnectionRef, Dial, Endpoint, EndpointSetup, Handler, Service, StreamWriter, Turn,
+    Admission, Charge, ConnectionRef, Dial, Endpoint, EndpointSetup, Handler, Poster, Service, StreamWriter, Turn,
 };
 pub use error::*;
 pub use hooks::*;

@@ -33,6 +33,8 @@ pub(crate) struct Context {
     /// This partition's unconfirmed server connections, by their client's address and the ID that it made up.
     pub handshakes: HashMap<(SocketAddr, ConnectionId), Key>,
     pub windows_may_grow: bool,
+    /// Each sender's share of the memory budget, while that is under pressure.
+    pub send_max_kib: Option<std::num::NonZeroU16>,
     pub has_time_to_spare: bool,
     pub suspects_network: bool,
     pub silent_server: Option<SocketAddr>,

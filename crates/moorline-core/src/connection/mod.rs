@@ -34,7 +34,7 @@ pub(crate) use next::Next;
 pub(crate) use open::IncomingConnection;
 pub(crate) use prefetch::Use;
 pub use status::{BlockReason, Blocked, Stats};
-pub(crate) use streams::{Link, Pace, Source};
+pub(crate) use streams::{Held, Link, Post, Retry, Source};
 
 use crate::endpoint::Key;
 use crate::keys::{IdContents, OneRttKeys};
@@ -116,11 +116,14 @@ impl Connection {
     /// The guard calls this before it lends the connection out.
     pub fn enter(&mut self, cx: &Context) {
         self.streams.keeps_buffers = self.is_busy();
-        self.streams.growth = Growth {
-            window_max: if cx.windows_may_grow { self.config.stream_window_max } else { 0 },
-            within_ms: (2 * self.recovery.rtt.smoothed() / MILLISECOND) as u32 + 2,
-            now_ms: (cx.now.0 / MILLISECOND) as u32,
-        };
+        self.streams.enter(
+            Growth {
+                window_max: if cx.windows_may_grow { self.config.stream_window_max } else { 0 },
+                within_ms: (2 * self.recovery.rtt.smoothed() / MILLISECOND) as u32 + 2,
+                now_ms: (cx.now.0 / MILLISECOND) as u32,
+            },
+            cx.send_max_kib,
+        );
     }
 
     /// The guard calls this when it takes the connection back.
@@ -215,14 +218,9 @@ impl Connection {
         self.streams.held()
     }
 
-    pub fn pace(&self) -> Pace {
-        self.streams.pace()
-    }
-
-    /// Whether the peer has stopped reading a stream on which bytes wait, or has left a gap in one.
-    pub fn is_held_up_by_peer(&self, now: Instant) -> bool {
-        const PATIENCE_MS: u32 = 1_000;
-        self.streams.is_held_up_for((now.0 / MILLISECOND) as u32, PATIENCE_MS)
+    /// How long the peer may go without progress before memory that waits for it counts against it.
+    pub fn patience(&self) -> Micros {
+        4 * self.recovery.probe_timeout()
     }
 
     /// The secret under which the ID that the peer uses was minted.
@@ -250,10 +248,10 @@ impl Connection {
     }
 
     /// Frees memory by ending the largest stream, or else the connection, with an error at both ends.
-    pub fn evict(&mut self, cx: &mut Context) {
+    pub fn evict(&mut self, cx: &mut Context, why: Held) {
         cx.metrics.count(Metric::StreamOverflows);
-        tracing::debug!(remote = %self.path.route.remote, held = self.held(), "over the memory budget");
-        if !self.streams.evict_largest(self.config.overflow_code) {
+        tracing::debug!(remote = %self.path.route.remote, held = self.held(), ?why, "over the memory budget");
+        if !self.streams.evict_largest(why, self.config.overflow_code) {
             self.fail(cx, streams::over_budget());
         }
     }

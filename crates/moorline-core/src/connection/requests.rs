@@ -1,6 +1,6 @@
 //! What an application asks of a connection, in a turn or through the connection's queue.
 
-use super::streams::Source;
+use super::streams::{Post, Retry, Source};
 use super::{Connection, Context};
 use crate::keys::{Exporter, OneRttKeys};
 use crate::wire::VARINT_MAX;
@@ -17,12 +17,20 @@ impl Connection {
     #[inline]
     pub fn send(&mut self, stream: StreamId, source: &Source<'_>) -> Result<usize, SendError> {
         self.check_open()?;
-        self.streams.send(stream, source, self.room())
+        let (taken, len) = (self.streams.send(stream, source, self.room())?, source.as_slice().len());
+        if taken < len {
+            self.claim_room(stream, len, Retry::WhenWoken);
+        }
+        Ok(taken)
     }
 
-    pub fn post(&mut self, cx: &Context, stream: StreamId, source: &Source<'_>) -> Result<(), SendError> {
+    pub fn claim_room(&mut self, stream: StreamId, len: usize, retry: Retry) {
+        self.streams.claim(stream, len as u64, self.recovery.window(), retry);
+    }
+
+    pub fn post(&mut self, cx: &Context, stream: StreamId, post: &Post<'_>) -> Result<(), SendError> {
         self.check_takes_data()?;
-        if self.streams.post(stream, source, self.room(), self.config.backlog_max.into())? {
+        if self.streams.post(stream, post, self.room(), self.config.backlog_max.into())? {
             return Ok(());
         }
         self.overflow(cx, stream);

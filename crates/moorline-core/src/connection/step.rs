@@ -91,9 +91,9 @@ impl Connection {
     /// A handler may take one message from each offer, so this goes on for as long as bytes are read.
     fn dispatch_remaining(&mut self, cx: &mut Context) {
         loop {
-            let moved = self.streams.pace().moved;
+            let moved = self.streams.moved();
             self.dispatch(cx, EVENTS_PER_TURN + 8 * self.streams.len());
-            if !self.streams.has_events() || self.streams.pace().moved == moved {
+            if !self.streams.has_events() || self.streams.moved() == moved {
                 return;
             }
         }

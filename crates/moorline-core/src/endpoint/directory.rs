@@ -4,19 +4,14 @@
 //! the same lock. So a wake-up always goes to the partition that owns the connection or is about to
 //! receive it, and one that a move leaves behind can be ignored: arrival always brings a turn.
 
+use super::queue::{Cost, Operations, Queue, QueueMemory, Queued};
 use crate::sync::{AtomicU64, Mutex, MutexGuard, lock};
-use smallvec::SmallVec;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::task::Waker;
 
 const SLOTS_PER_CHUNK: usize = if cfg!(loom) { 2 } else { 1024 };
-/// Posted bytes that may wait for an owner that has fallen behind.
-const POSTED_MAX: u32 = 16 << 20;
-/// The same for datagrams to send, and for packets that reached another partition.
-const DROPPABLE_MAX: u32 = 256 << 10;
-
 /// Names one connection for good: a slot is reused, but with another random tag.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Key {
@@ -53,52 +48,10 @@ impl State {
     }
 }
 
-/// What an operation counts against while it is queued.
-#[derive(Clone, Copy)]
-pub(crate) enum Cost {
-    /// Bounded by its sender, and never refused.
-    Free,
-    Posted(usize),
-    Droppable(usize),
-    /// Droppable too, and taken even by a connection that has ended.
-    Packet(usize),
-}
-
-pub(crate) trait Queued {
-    fn cost(&self) -> Cost;
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Refusal {
     Gone,
     Full,
-}
-
-pub(crate) type Operations<O> = SmallVec<[O; 2]>;
-
-struct Queue<O> {
-    operations: Operations<O>,
-    posted: u32,
-    droppable: u32,
-}
-
-impl<O> Default for Queue<O> {
-    fn default() -> Self {
-        Self { operations: Operations::new(), posted: 0, droppable: 0 }
-    }
-}
-
-impl<O> Queue<O> {
-    fn charge(&mut self, cost: Cost) -> bool {
-        let (used, limit, size) = match cost {
-            Cost::Free => return true,
-            Cost::Posted(size) => (&mut self.posted, POSTED_MAX, size),
-            Cost::Droppable(size) | Cost::Packet(size) => (&mut self.droppable, DROPPABLE_MAX, size),
-        };
-        let fits = *used < limit;
-        *used = used.saturating_add(size.try_into().unwrap_or(u32::MAX));
-        fits
-    }
 }
 
 #[repr(align(128))]
@@ -165,16 +118,18 @@ pub(crate) struct Directory<O, M> {
     chunks: Box<[OnceLock<Chunk<O>>]>,
     free: Mutex<FreeSlots>,
     capacity: u32,
+    memory: QueueMemory,
     inboxes: Box<[Inbox<M>]>,
 }
 
 impl<O: Queued, M> Directory<O, M> {
-    pub fn new(capacity: u32, wakers: Vec<Waker>) -> Self {
+    pub fn new(capacity: u32, memory_budget: u64, wakers: Vec<Waker>) -> Self {
         let tray = || Mutex::new(Tray { delivery: Delivery::default(), sleeping: false, shut: false });
         Self {
             chunks: (0..(capacity as usize).div_ceil(SLOTS_PER_CHUNK)).map(|_| OnceLock::new()).collect(),
             free: Mutex::new(FreeSlots::default()),
             capacity,
+            memory: QueueMemory::new(memory_budget),
             inboxes: wakers.into_iter().map(|waker| Inbox { tray: tray(), waker }).collect(),
         }
     }
@@ -230,6 +185,11 @@ impl<O: Queued, M> Directory<O, M> {
         Some(key)
     }
 
+    /// The memory that all the connections' queues take.
+    pub fn queued(&self) -> u64 {
+        self.memory.total()
+    }
+
     pub fn is_full(&self) -> bool {
         let free = lock(&self.free);
         free.returned.is_empty() && free.never_used >= self.capacity
@@ -257,7 +217,7 @@ impl<O: Queued, M> Directory<O, M> {
 
     /// Looks in the queue itself, for the auditor.
     pub fn has_operations(&self, key: Key) -> bool {
-        self.lock(key).is_some_and(|(_, _, queue)| !queue.operations.is_empty())
+        self.lock(key).is_some_and(|(_, _, queue)| !queue.operations().is_empty())
     }
 
     /// Queues an operation, and makes sure that the owner will take it.
@@ -268,14 +228,18 @@ impl<O: Queued, M> Directory<O, M> {
         if state.has(State::CLOSED) && !matches!(cost, Cost::Packet(_)) {
             return Err(Refusal::Gone);
         }
-        if !queue.charge(cost) {
+        if queue.has_already(&operation) {
+            return Ok(());
+        }
+        if !queue.make_room(cost, &self.memory) {
             return Err(Refusal::Full);
         }
         // A post may be left to wait, and must not hold up what follows it.
         let is_post = |cost| matches!(cost, Cost::Posted(_));
-        let follows_post = !is_post(cost) && queue.operations.last().is_some_and(|last| is_post(last.cost()));
-        queue.operations.push(operation);
-        if !state.has(State::SCHEDULED) || follows_post {
+        let follows_post = !is_post(cost) && queue.operations().last().is_some_and(|last| is_post(last.cost()));
+        queue.push(operation, &self.memory);
+        let state = if let Cost::Last = cost { State(state.0 | State::CLOSED) } else { state };
+        if !state.has(State::SCHEDULED) || follows_post || matches!(cost, Cost::Last) {
             slot.set(State(state.0 | State::SCHEDULED), &queue);
             let mut tray = lock(&self.inboxes[state.owner()].tray);
             let Delivery { wakes, posts, .. } = &mut tray.delivery;
@@ -307,7 +271,7 @@ impl<O: Queued, M> Directory<O, M> {
     fn drain(&self, key: Key, change: impl FnOnce(State) -> State) -> Operations<O> {
         let Some((slot, state, mut queue)) = self.lock(key) else { return Operations::new() };
         slot.set(change(state), &queue);
-        std::mem::take(&mut *queue).operations
+        queue.take(&self.memory)
     }
 
     /// Changes the owner and sends it `mail`, as one step. Returns the mail if that partition is gone.

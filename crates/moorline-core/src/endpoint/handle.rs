@@ -1,7 +1,7 @@
 //! How any thread reaches a connection.
 
 use super::Operation;
-use super::directory::{Key, Refusal};
+use super::directory::Key;
 use crate::{Endpoint, Gone, StreamId, Turn};
 use bytes::Bytes;
 use std::any::Any;
@@ -11,7 +11,7 @@ use std::hash::{Hash, Hasher};
 /// A connection, from any thread. Calls join its queue, never wait, and take effect in order.
 ///
 /// `Ok` means queued. What then becomes of a stream is reported to the connection's handler.
-/// Dropping a `ConnectionRef` does nothing.
+/// Half a million calls that wait for a stalled worker end the connection. Dropping a `ConnectionRef` does nothing.
 #[derive(Clone)]
 pub struct ConnectionRef {
     pub(super) endpoint: Endpoint,
@@ -19,25 +19,21 @@ pub struct ConnectionRef {
 }
 
 impl ConnectionRef {
-    /// Only an unreliable datagram can find the queue full here, and that may be dropped.
     pub(crate) fn push(&self, operation: Operation) -> Result<(), Gone> {
-        match self.endpoint.directory().push(self.key, operation) {
-            Err(Refusal::Gone) => Err(Gone),
-            Ok(()) | Err(Refusal::Full) => Ok(()),
-        }
+        self.endpoint.push(self.key, operation)
     }
 
-    /// [`Turn::post`]. On a worker that is behind, it may wait 40 ms to share a packet. If 16 MiB already wait in
-    /// the queue, the stream is reset as for a full backlog. An empty message is not queued.
+    /// [`Turn::post`]. On a worker that is behind, it may wait to share a packet. If 16 MiB already wait in the queue,
+    /// or 256 KiB while queues hold half of the memory budget, the stream is reset as for a full backlog.
     pub fn post(&self, stream: StreamId, data: Bytes) -> Result<(), Gone> {
+        self.post_counted(stream, data, false)
+    }
+
+    pub(super) fn post_counted(&self, stream: StreamId, data: Bytes, is_counted: bool) -> Result<(), Gone> {
         if data.is_empty() {
             return if self.is_open() { Ok(()) } else { Err(Gone) };
         }
-        match self.endpoint.directory().push(self.key, Operation::Post { stream, data }) {
-            Ok(()) => Ok(()),
-            Err(Refusal::Full) => self.push(Operation::Overflow(stream)),
-            Err(Refusal::Gone) => Err(Gone),
-        }
+        self.push(Operation::Post { stream, data, is_counted })
     }
 
     /// [`Turn::finish`].

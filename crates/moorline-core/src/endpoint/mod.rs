@@ -8,6 +8,7 @@ mod directory;
 mod handle;
 mod handler;
 mod operation;
+mod queue;
 mod reset_tokens;
 mod retirement;
 mod tls_queue;
@@ -17,14 +18,15 @@ mod writer;
 
 pub use charge::Charge;
 pub use dial::Dial;
-pub(crate) use directory::{Cost, Delivery, Key, Queued, Refusal};
+pub(crate) use directory::{Delivery, Key, Refusal};
 pub use handle::ConnectionRef;
 pub use handler::{Admission, Handler, Service};
 pub(crate) use operation::Operation;
+use queue::{Cost, Queued};
 pub(crate) use retirement::Retirement;
 pub use turn::Turn;
 pub(crate) use usage::Usage;
-pub use writer::StreamWriter;
+pub use writer::{Poster, StreamWriter};
 
 use crate::config::require;
 use crate::connection::Connection;
@@ -155,7 +157,7 @@ impl Endpoint {
         let mut rng = StdRng::from_seed(setup.seed);
         let (tls, service) = setup.server.unzip();
         let endpoint = Self(Arc::new(Shared {
-            directory: Directory::new(setup.config.connections_max, setup.wakers),
+            directory: Directory::new(setup.config.connections_max, setup.config.memory_budget, setup.wakers),
             transport: Arc::new(setup.config.transport.clone()),
             config: setup.config,
             steering: Steering::new(rng.next_u64(), setup.partitions),
@@ -266,11 +268,14 @@ impl Endpoint {
         &self.0.metrics[partition]
     }
 
-    /// A metric summed over the partitions. [`Metric::HeldBytes`] includes every [`Charge`].
+    /// A metric summed over the partitions. [`Metric::HeldBytes`] is what counts against the memory budget: it includes
+    /// every [`Charge`] and the queues, and past half of the budget counts shared bytes once.
     pub fn total(&self, metric: Metric) -> u64 {
-        let charged = if metric == Metric::HeldBytes { self.charged() } else { 0 };
+        if metric == Metric::HeldBytes {
+            return self.held();
+        }
         // One partition may give back what another took, so only the sum is meaningful.
-        self.0.metrics.iter().map(|metrics| metrics.get(metric)).fold(charged, u64::wrapping_add)
+        self.0.metrics.iter().map(|metrics| metrics.get(metric)).fold(0, u64::wrapping_add)
     }
 
     /// How many connections the partitions hold, handshakes and closing ones included.
@@ -280,6 +285,11 @@ impl Endpoint {
 
     /// The bytes that count against the memory budget.
     pub(crate) fn held(&self) -> u64 {
+        self.0.usage.iter().map(Usage::distinct).fold(self.charged(), u64::saturating_add)
+    }
+
+    /// The same, with shared bytes counted for each holder.
+    pub(crate) fn held_by_each(&self) -> u64 {
         self.0.usage.iter().map(|usage| usage.held.get()).fold(self.charged(), u64::saturating_add)
     }
 
@@ -291,8 +301,9 @@ impl Endpoint {
         Charge::new(&self.0.charged, bytes as u64)
     }
 
+    /// What counts against the budget, and is in no partition's connections.
     pub(crate) fn charged(&self) -> u64 {
-        self.0.charged.load(Relaxed)
+        self.0.charged.load(Relaxed) + self.directory().queued()
     }
 
     /// The settings.

@@ -1,10 +1,10 @@
 //! What other threads can ask of a connection, through its queue (Rule 1).
 
-use super::{Cost, Endpoint, Key, Queued};
-use crate::connection::{Connection, Context, Event, Parcel, Source, TlsStep};
+use super::{Cost, Endpoint, Key, Queued, Refusal};
+use crate::connection::{Connection, Context, Event, Parcel, Post, Retry, Source, TlsStep};
 use crate::keys::IdContents;
 use crate::wire::ResetToken;
-use crate::{Incoming, Route, StreamId, TransportError, Turn};
+use crate::{Code, Gone, Incoming, Route, StreamId, TransportError, Turn};
 use bytes::Bytes;
 use std::any::Any;
 
@@ -19,11 +19,16 @@ pub(crate) enum Operation {
     Post {
         stream: StreamId,
         data: Bytes,
+        /// See [`Post::is_counted`].
+        is_counted: bool,
     },
     /// Stands in for a post that the queue had no room for.
     Overflow(StreamId),
     Finish(StreamId),
-    AwaitRoom(StreamId),
+    /// A writer could send none of this many bytes, and waits to be woken.
+    AwaitRoom(StreamId, usize),
+    /// A writer's send of this many bytes was cut short.
+    Claim(StreamId, usize, Retry),
     ReturnCredit(StreamId, usize),
     ResetStream(StreamId, u64),
     StopStream(StreamId, u64),
@@ -39,6 +44,8 @@ pub(crate) enum Operation {
     Packet(Box<(Parcel, Option<IdContents>)>),
     /// The tail of a datagram that may be a stateless reset.
     Reset(Box<(ResetToken, Route)>),
+    /// Stands in for all that the queue had no room for, and ends the connection.
+    Flooded,
     Tls(Box<Result<TlsStep, TransportError>>),
 }
 
@@ -50,6 +57,21 @@ impl Operation {
 }
 
 impl Endpoint {
+    /// Queues an operation. One that finds no room is never lost in silence, unless it is an unreliable datagram.
+    pub(crate) fn push(&self, key: Key, operation: Operation) -> Result<(), Gone> {
+        let (stand_in, outcome) = match &operation {
+            Operation::Datagram(_) => (None, Ok(())),
+            Operation::Post { stream, .. } => (Some(*stream), Ok(())),
+            _ => (None, Err(Gone)),
+        };
+        match (self.directory().push(key, operation), stand_in) {
+            (Ok(()), _) => Ok(()),
+            (Err(Refusal::Gone), _) => Err(Gone),
+            (Err(Refusal::Full), Some(stream)) => self.push(key, Operation::Overflow(stream)),
+            (Err(Refusal::Full), None) => outcome.inspect_err(|_| _ = self.directory().push(key, Operation::Flooded)),
+        }
+    }
+
     /// Closes an ended connection's queue. Returns whether stream data was still in it, and what it held, whose drop
     /// may run the application's code.
     pub(crate) fn close_queue(&self, key: Key) -> (bool, impl Sized + use<>) {
@@ -65,8 +87,14 @@ impl Queued for Operation {
             Self::Datagram(data) => Cost::Droppable(data.len() + size_of::<Self>()),
             Self::Packet(packet) => Cost::Packet(packet.0.bytes.len() + size_of::<(Parcel, Self)>()),
             Self::Reset(_) => Cost::Packet(2 * size_of::<Self>()),
-            _ => Cost::Free,
+            Self::Send { data, .. } => Cost::Reserved(data.len() + size_of::<Self>()),
+            Self::Flooded => Cost::Last,
+            _ => Cost::Control(size_of::<Self>()),
         }
+    }
+
+    fn repeats(&self, earlier: &Self) -> bool {
+        matches!((self, earlier), (Self::Overflow(stream), Self::Overflow(other)) if stream == other)
     }
 }
 
@@ -86,15 +114,20 @@ impl Connection {
             }
             Operation::Send { stream, data } => self.streams.send_reserved(stream, &Source::Shared(&data)),
             // A stream that refuses a post has failed, which its handler or writer is told.
-            Operation::Post { stream, data } => {
-                self.streams.has_discarded |= self.post(cx, stream, &Source::Shared(&data)).is_err()
+            Operation::Post { stream, data, is_counted } => {
+                let post = Post { source: Source::Shared(&data), is_counted };
+                self.streams.has_discarded |= self.post(cx, stream, &post).is_err()
             }
             Operation::Overflow(stream) => {
                 self.streams.has_discarded = true;
                 self.overflow(cx, stream);
             }
             Operation::Finish(stream) => _ = self.finish(stream),
-            Operation::AwaitRoom(stream) => self.streams.await_room(stream),
+            Operation::AwaitRoom(stream, len) => self.streams.await_room(stream, len as u64),
+            Operation::Claim(stream, len, retry) => self.claim_room(stream, len, retry),
+            Operation::Flooded => {
+                self.fail(cx, Code::INTERNAL_ERROR.because("the application's calls overflowed its queue"))
+            }
             Operation::ReturnCredit(stream, len) => self.streams.return_credit(stream, len),
             Operation::ResetStream(stream, code) => self.reset(stream, code),
             Operation::StopStream(stream, code) => self.stop_stream(stream, code),

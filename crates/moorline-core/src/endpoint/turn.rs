@@ -1,6 +1,6 @@
 //! What an application can do with a connection, on the thread that owns it.
 
-use crate::connection::{Connection, Context, Source};
+use crate::connection::{Connection, Context, Post, Source};
 use crate::keys::Exporter;
 use crate::tls::PeerInfo;
 use crate::{
@@ -13,8 +13,8 @@ use std::net::IpAddr;
 /// A connection during its turn. What is done here takes effect at once, and leaves with the turn's
 /// other packets.
 ///
-/// Write to one stream in one way only: a call here does not wait for operations that are still in
-/// the connection's queue. Error codes are capped at 2^62 - 1.
+/// A call here does not wait for operations that are still in the connection's queue, so a message that is posted
+/// here can overtake one from another thread. Error codes are capped at 2^62 - 1.
 pub struct Turn<'a> {
     connection: &'a mut Connection,
     cx: &'a mut Context,
@@ -45,14 +45,15 @@ impl<'a> Turn<'a> {
     }
 
     /// Takes a whole message without waiting, for fan-out. What cannot leave yet goes into the
-    /// stream's backlog and moves on by itself. Past [`TransportConfig::backlog_max`] the stream is reset.
+    /// stream's backlog and moves on by itself. If more than [`TransportConfig::backlog_max`] would wait beside the
+    /// largest message, the stream is reset.
     pub fn post(&mut self, stream: StreamId, data: &[u8]) -> Result<(), SendError> {
-        self.connection.post(self.cx, stream, &Source::Borrowed(data))
+        self.connection.post(self.cx, stream, &Post { source: Source::Borrowed(data), is_counted: false })
     }
 
     /// Like [`Self::post`], without a copy.
     pub fn post_bytes(&mut self, stream: StreamId, data: Bytes) -> Result<(), SendError> {
-        self.connection.post(self.cx, stream, &Source::Shared(&data))
+        self.connection.post(self.cx, stream, &Post { source: Source::Shared(&data), is_counted: false })
     }
 
     /// Ends the stream after what it has taken. [`on_send_ended`](crate::Handler::on_send_ended) says
@@ -72,7 +73,8 @@ impl<'a> Turn<'a> {
         self.connection.stop_stream(stream, code);
     }
 
-    /// When streams wait for room, higher priorities get seven turns in eight. The default is 0.
+    /// When streams wait for room, higher priorities get seven turns in eight, and lower ones leave room for a
+    /// send that was cut short. Retransmissions go by priority too. The default is 0.
     pub fn set_priority(&mut self, stream: StreamId, priority: i8) {
         self.connection.streams.set_priority(stream, priority);
     }
@@ -107,7 +109,8 @@ impl<'a> Turn<'a> {
         self.connection.streams.return_credit(stream, bytes);
     }
 
-    /// Hands the stream's sending half to another thread. There is one writer for each stream.
+    /// Hands the stream's sending half to another thread. There is one writer for each stream, and [`Self::send`]
+    /// then gives [`SendError::NotOpen`].
     pub fn writer(&mut self, stream: StreamId) -> Result<StreamWriter, SendError> {
         self.connection.check_open()?;
         let link = self.connection.streams.attach_writer(stream)?;

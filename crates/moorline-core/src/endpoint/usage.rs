@@ -22,8 +22,24 @@ impl Gauge {
 #[repr(align(128))]
 pub(crate) struct Usage {
     pub connections: Gauge,
-    /// The bytes of its connections that count against the budget.
+    /// The sum of its connections' buffers, with shared bytes counted for each holder.
     pub held: Gauge,
+    /// The part of `held` that is counted more than once, as a fraction of 2^32.
+    overlap: Gauge,
     /// How busy it is, in thousandths of its time. Work that waits takes this past 1,000.
     pub load_permille: Gauge,
+}
+
+impl Usage {
+    /// The bytes of its connections that count against the budget.
+    pub fn distinct(&self) -> u64 {
+        let held = self.held.get();
+        held - ((u128::from(held) * u128::from(self.overlap.get())) >> 32) as u64
+    }
+
+    /// It is kept as a fraction, so that it shrinks with `held` until it is measured again.
+    pub fn set_overlap(&self, bytes: u64) {
+        let held = u128::from(self.held.get().max(1));
+        self.overlap.set(((u128::from(bytes).min(held) << 32) / held) as u64);
+    }
 }

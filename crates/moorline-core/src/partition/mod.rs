@@ -86,6 +86,7 @@ impl Partition {
                 handshakes: HashMap::new(),
                 last_peers: Default::default(),
                 windows_may_grow: true,
+                send_max_kib: None,
                 has_time_to_spare: true,
                 suspects_network: false,
                 silent_server: None,

@@ -2,7 +2,6 @@
 
 use crate::connection::ids::PeerIds;
 use crate::connection::recovery::{MIN_ACK_DELAY, Mtu};
-use crate::connection::streams::Streams;
 use crate::connection::{Connection, Context};
 use crate::keys::ENVELOPE_OVERHEAD_V6;
 use crate::wire::{DATAGRAM_SIZE_MIN, TransportParameters};
@@ -19,7 +18,7 @@ pub(in crate::connection) fn ours(side: Side, config: &TransportConfig, forwarde
     TransportParameters {
         max_idle_timeout_ms: micros(config.idle_timeout) / MILLISECOND,
         max_udp_payload_size: (usize::from(config.datagram_size_max) - envelope).max(DATAGRAM_SIZE_MIN) as u64,
-        initial_max_data: Streams::CONNECTION_WINDOW,
+        initial_max_data: config.connection_window.into(),
         initial_max_stream_data_bidi_local: config.stream_window.into(),
         initial_max_stream_data_bidi_remote: config.stream_window.into(),
         initial_max_stream_data_uni: config.stream_window.into(),

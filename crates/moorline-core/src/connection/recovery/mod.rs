@@ -110,7 +110,8 @@ impl Recovery {
         Room {
             free: window.saturating_sub(self.in_flight),
             beyond: INITIAL_WINDOW.min(window / 2),
-            idle: self.in_flight == 0,
+            bulk: u64::MAX,
+            in_flight: self.in_flight,
         }
     }
 

@@ -1,17 +1,17 @@
-//! Rule 3: which bytes are accepted, and who goes first when not all can be.
+//! Rule 3: which bytes are accepted, and what becomes of those that are not.
 
 use super::allowance::Ceiling;
+use super::feed::Feed;
+use super::priority::{Priorities, Retry};
+use super::send::{SendHalf, Size};
 use super::table::Interest;
-use super::{Link, SMALL_WRITE_MAX, Source, Streams};
+use super::{Source, Streams};
 use crate::{SendError, StreamId};
-use std::sync::Arc;
 
 /// Connection credit that bulk streams leave to messages while anything is on its way.
-const CREDIT_KEPT_BACK: u64 = 4096;
+const CREDIT_KEPT_BACK_MAX: u64 = 4096;
 /// Headers and tags are less than one byte in this many of a full packet.
 const HEADER_SHARE: u64 = 16;
-/// One turn in this many ignores priority, so that no stream starves.
-const FAIR_TURN_EVERY: u8 = 8;
 
 /// What the path can carry soon.
 #[derive(Clone, Copy)]
@@ -20,18 +20,16 @@ pub(crate) struct Room {
     pub free: u64,
     /// What may wait beyond that, and still leave when the next acknowledgements come.
     pub beyond: u64,
-    /// Nothing is in flight, so no acknowledgement is coming.
-    pub idle: bool,
+    /// The most that may wait unsent when bulk data is accepted. Messages ignore it.
+    pub bulk: u64,
+    pub in_flight: u64,
 }
 
-/// Whose turn it is among the waiting streams.
-#[derive(Default)]
-pub(super) struct Rotation {
-    next_by_priority: u32,
-    next_in_fairness: u32,
-    turns: u8,
-    /// No stream has a higher priority, so a search can stop at one that has this.
-    priority_max: i8,
+/// A whole message for a stream's backlog.
+pub(crate) struct Post<'a> {
+    pub source: Source<'a>,
+    /// Its sender has counted it in the [`super::Link`] of the stream's writer.
+    pub is_counted: bool,
 }
 
 /// What became of a waiting stream's turn.
@@ -42,69 +40,108 @@ pub(crate) enum Admitted {
     Served,
 }
 
+/// A peer may wait for half of its window to be used before it gives more, so only a quarter is kept back.
+pub(super) fn credit_kept_back(window: u64) -> u16 {
+    CREDIT_KEPT_BACK_MAX.min(window / 4) as u16
+}
+
 impl Streams {
+    #[inline]
     fn ceiling(&self, room: Room) -> Ceiling {
-        let kept_back = if room.idle && self.totals.unsent == 0 { 0 } else { CREDIT_KEPT_BACK };
+        let (unsent, lost) = (self.totals.unsent, self.totals.lost);
+        // No acknowledgement is coming then, so nothing may wait for one.
+        let is_idle = room.in_flight == 0 && unsent == 0;
         // Headers take a part of the window too. Uncounted, they would use up what is kept for messages.
         let free = room.free - room.free / HEADER_SHARE;
-        let reach = |beyond: u64| self.sent + (free + beyond).saturating_sub(self.totals.lost);
+        // Messages may pass retransmissions, and so need no room behind them.
+        let passing = if lost > 0 { unsent + self.send_queue.passing_left() } else { 0 };
+        let for_messages = (free + room.beyond).saturating_sub(lost).max(passing);
+        let in_budget =
+            self.send_max_kib.map_or(u64::MAX, |kib| (u64::from(kib.get()) << 10).saturating_sub(room.in_flight));
+        let for_bulk = room.bulk.min(free + room.beyond / 2).min(in_budget).saturating_sub(lost);
+        let kept_back = if is_idle { 0 } else { self.credit_kept_back.into() };
+        let bulk = self.send_limit.saturating_sub(kept_back).min(self.sent + for_bulk);
+        let (mut claimed, claim_priority) = self.priorities.claimed();
+        if is_idle && claimed > 0 {
+            claimed = claimed.min(Priorities::claimable(bulk.saturating_sub(self.sent)));
+        }
+        let message = self.send_limit.min(self.sent + for_messages);
         Ceiling {
-            small: self.send_limit.min(reach(room.beyond)),
-            bulk: self.send_limit.saturating_sub(kept_back).min(reach(room.beyond / 2)),
+            message,
+            // A claimant shares the messages' room, which is all there is just after the window has shrunk.
+            bulk: bulk + claimed.min((message - bulk).min(room.beyond) / 2),
+            outranked: bulk.saturating_sub(claimed),
+            claim_priority,
+            lowest_priority: self.priorities.lowest(),
         }
     }
 
     pub(super) fn is_short_of_credit(&self) -> bool {
-        self.allowance.taken() + CREDIT_KEPT_BACK >= self.send_limit
+        self.allowance.taken() + u64::from(self.credit_kept_back) >= self.send_limit
     }
 
     /// Takes allowance for as much of `len` more bytes as the stream at `position` may accept now.
+    #[inline]
     fn reserve(&mut self, position: usize, len: u64, room: Room) -> u64 {
         let send = &self.table.streams()[position].send;
         if send.backlog() > 0 || len == 0 {
             return 0;
         }
-        let ceiling = self.ceiling(room);
-        let small = len + send.accepted() - send.sent() <= SMALL_WRITE_MAX;
-        self.allowance.take(len.min(send.credit()), if small { ceiling.small } else { ceiling.bulk })
+        let size = self.size_of(send, len);
+        self.allowance.take(len.min(send.credit()), self.ceiling(room).for_write(size, send.priority))
     }
 
-    fn open_position(&mut self, id: StreamId) -> Result<usize, SendError> {
-        let position = self.fetch(id).ok_or(SendError::NotOpen)?;
-        self.table.streams()[position].send.check_open().map(|()| position)
+    /// During loss recovery, a write that outranks others and can pass their retransmissions is a message too.
+    #[inline]
+    fn size_of(&self, send: &SendHalf, len: u64) -> Size {
+        let len = len + send.unsent();
+        if self.totals.lost > 0 && send.priority > self.priorities.lowest() && len <= self.send_queue.passing_left() {
+            return Size::Message;
+        }
+        Size::of(len)
     }
 
-    /// Takes what can leave soon, and returns how much that was.
+    /// The handler's send. Takes what can leave soon, and returns how much that was.
+    #[inline]
     pub fn send(&mut self, id: StreamId, source: &Source<'_>, room: Room) -> Result<usize, SendError> {
-        let (position, len) = (self.open_position(id)?, source.as_slice().len() as u64);
+        let position = self.position_fed(id, |feed| feed == Feed::Handler)?;
+        Ok(self.send_at(position, source, room))
+    }
+
+    pub(super) fn send_at(&mut self, position: usize, source: &Source<'_>, room: Room) -> usize {
+        let len = source.as_slice().len() as u64;
         let taken = self.reserve(position, len, room);
         self.update_at(position, |stream| {
             stream.send.write(source, taken as usize);
             stream.send.accept(taken);
-            stream.send.writer_waits |= taken < len;
+            if taken < len {
+                stream.send.feed_waits = Some(Size::of(len));
+            }
         });
-        Ok(taken as usize)
+        taken as usize
     }
 
     /// Takes all of a message. Returns false, having taken nothing, if too much would then wait.
-    pub fn post(&mut self, id: StreamId, source: &Source<'_>, room: Room, backlog_max: u64) -> Result<bool, SendError> {
-        let (position, len) = (self.open_position(id)?, source.as_slice().len());
+    pub fn post(&mut self, id: StreamId, post: &Post<'_>, room: Room, backlog_max: u64) -> Result<bool, SendError> {
+        let (position, len) = (self.position_fed(id, |_| true)?, post.source.as_slice().len() as u64);
         let send = &self.table.streams()[position].send;
-        if send.backlog() + len as u64 > backlog_max {
+        if send.backlog_beside_largest(len) > backlog_max {
             return Ok(false);
         }
-        let taken = self.reserve(position, len as u64, room);
-        self.append(position, source, taken);
+        if let Some(writer) = send.writer().filter(|_| !post.is_counted) {
+            writer.count_post(len);
+        }
+        let taken = self.reserve(position, len, room);
+        self.append(position, &post.source, taken);
         Ok(true)
     }
 
-    /// Takes bytes for which another thread has reserved allowance. If the stream has failed, that
-    /// thread's writer has been told.
+    /// Takes bytes for which the writer has reserved allowance. If the stream has failed, the writer has been told.
     pub fn send_reserved(&mut self, id: StreamId, source: &Source<'_>) {
         let len = source.as_slice().len() as u64;
         let mut accepted = 0;
-        if let Ok(position) = self.open_position(id) {
-            // Bytes that came another way may have used the credit that the writer counted on.
+        if let Ok(position) = self.position_fed(id, |feed| feed == Feed::Writer) {
+            // A post from another thread may have overtaken these bytes, and used the credit that they counted on.
             let send = &self.table.streams()[position].send;
             accepted = if send.backlog() == 0 { len.min(send.credit()) } else { 0 };
             self.append(position, source, accepted);
@@ -115,34 +152,29 @@ impl Streams {
     }
 
     fn append(&mut self, position: usize, source: &Source<'_>, accepted: u64) {
-        self.update_at(position, |stream| {
-            stream.send.write(source, source.as_slice().len());
-            stream.send.accept(accepted);
-        });
+        self.update_at(position, |stream| stream.send.append(source, accepted));
     }
 
-    pub fn await_room(&mut self, id: StreamId) {
-        self.update(id, |stream| stream.send.writer_waits = stream.send.check_open().is_ok());
+    /// The writer could send none of `len` bytes, and waits to be woken.
+    pub fn await_room(&mut self, id: StreamId, len: u64) {
+        self.update(id, |stream| stream.send.feed_waits = stream.send.check_open().is_ok().then_some(Size::of(len)));
+    }
+
+    /// A send of `len` bytes was cut short. If credit was not the cause, lower streams leave room for the next try.
+    pub fn claim(&mut self, id: StreamId, len: u64, window: u64, retry: Retry) {
+        let Some(send) = self.get(id).map(|stream| &stream.send).filter(|send| send.check_open().is_ok()) else {
+            return;
+        };
+        send.writer().into_iter().for_each(|writer| writer.on_claim_heard());
+        if Size::of(len) == Size::Bulk && send.credit() > 0 {
+            self.priorities.claim(id, send.priority, len.min(send.credit()), window, retry, self.growth.now_ms);
+        }
     }
 
     pub fn set_priority(&mut self, id: StreamId, priority: i8) {
-        self.rotation.priority_max = self.rotation.priority_max.max(priority);
-        self.update(id, |stream| stream.send.priority = priority);
-    }
-
-    pub fn attach_writer(&mut self, id: StreamId) -> Result<Arc<Link>, SendError> {
-        let position = self.open_position(id)?;
-        let send = &self.table.streams()[position].send;
-        if send.writer().is_some() {
-            return Err(SendError::NotOpen);
-        }
-        let (link, hold) = Link::new(self.allowance.share(), send.accepted(), send.written(), send.limit());
-        self.update_at(position, |stream| stream.send.attach_writer(hold));
-        Ok(link)
-    }
-
-    pub fn has_writers(&self) -> bool {
-        self.allowance.is_shared()
+        self.priorities.include(priority);
+        self.priorities.release_claim_of(id);
+        self.update(id, |stream| stream.send.set_priority(priority));
     }
 
     /// Offers other threads what they may send now: nothing, if there is no `room`.
@@ -154,7 +186,17 @@ impl Streams {
     }
 
     pub fn can_admit(&self, room: impl FnOnce() -> Room) -> bool {
-        self.table.any(Interest::Admission) && self.allowance.taken() < self.ceiling(room()).bulk
+        self.table.any(Interest::Admission) && self.has_admissible(self.ceiling(room()), self.allowance.taken())
+    }
+
+    fn has_admissible(&self, ceiling: Ceiling, taken: u64) -> bool {
+        let has_claimant = || {
+            let mut waiting = self.table.filed_under(Interest::Admission, 0);
+            waiting.any(|position| self.table.streams()[position].send.priority >= ceiling.claim_priority)
+        };
+        taken < ceiling.outranked
+            || (taken < ceiling.message && self.totals.messages_waiting > 0)
+            || (taken < ceiling.bulk && has_claimant())
     }
 
     /// Gives the next waiting stream its turn. Once the connection is `closing`, only backlogs move.
@@ -162,44 +204,24 @@ impl Streams {
         if !self.can_admit(|| room) {
             return None;
         }
-        let position = self.next_to_admit()?;
+        let (ceiling, taken) = (self.ceiling(room), self.allowance.taken());
+        let ceiling_of = |send: &SendHalf| ceiling.for_write(send.waiting_size().unwrap_or(Size::Bulk), send.priority);
+        let position = self.priorities.next_to_admit(&self.table, |send| taken < ceiling_of(send))?;
         let send = &self.table.streams()[position].send;
         if send.backlog() > 0 {
-            let taken = self.allowance.take(send.backlog().min(send.credit()), self.ceiling(room).bulk);
+            let taken = self.allowance.take(send.backlog().min(send.credit()), ceiling_of(send));
             self.update_at(position, |stream| stream.send.accept(taken));
             return Some(Admitted::Served);
         }
         self.publish(Some(room).filter(|_| !closing));
         Some(self.update_at(position, |stream| {
-            stream.send.writer_waits = false;
-            match stream.send.writer() {
+            stream.send.feed_waits = None;
+            match stream.send.feed {
                 _ if closing => {}
-                Some(writer) => writer.wake(),
-                None => return Admitted::Writable(stream.id),
+                Feed::Handler => return Admitted::Writable(stream.id),
+                Feed::Writer => stream.send.writer().into_iter().for_each(|writer| writer.wake()),
             }
             Admitted::Served
         }))
-    }
-
-    fn next_to_admit(&mut self) -> Option<usize> {
-        let rotation = &mut self.rotation;
-        rotation.turns = (rotation.turns + 1) % FAIR_TURN_EVERY;
-        if rotation.turns == 0 {
-            let position = self.table.filed_under(Interest::Admission, rotation.next_in_fairness as usize).next()?;
-            rotation.next_in_fairness = position as u32 + 1;
-            return Some(position);
-        }
-        let mut best: Option<(usize, i8)> = None;
-        for position in self.table.filed_under(Interest::Admission, rotation.next_by_priority as usize) {
-            let priority = self.table.streams()[position].send.priority;
-            if best.is_none_or(|(_, best)| priority > best) {
-                best = Some((position, priority));
-            }
-            if priority >= rotation.priority_max {
-                break;
-            }
-        }
-        rotation.next_by_priority = best?.0 as u32 + 1;
-        Some(best?.0)
     }
 }

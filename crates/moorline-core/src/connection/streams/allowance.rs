@@ -1,38 +1,70 @@
 //! Rule 3: how many more bytes a connection may accept, shared with writers on other threads.
 
+use super::send::Size;
 use crate::sync::AtomicU64;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 /// How many bytes may have been accepted in all, over the connection's life.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Ceiling {
-    pub small: u64,
+pub(super) struct Ceiling {
+    pub message: u64,
     /// Lower, so that a bulk transfer always leaves room for a message.
     pub bulk: u64,
+    /// Lower still, for the bulk data of streams below `claim_priority`.
+    pub outranked: u64,
+    pub claim_priority: i8,
+    /// A stream of this priority outranks no other.
+    pub lowest_priority: i8,
+}
+
+impl Ceiling {
+    pub fn for_write(self, size: Size, priority: i8) -> u64 {
+        match size {
+            Size::Message => self.message,
+            Size::Bulk if priority < self.claim_priority => self.outranked,
+            Size::Bulk => self.bulk,
+        }
+    }
 }
 
 /// Bytes on offer to other threads. The numbers carry no other data, so they need no ordering.
 #[derive(Debug)]
-pub(crate) struct Offer {
+pub(super) struct Offer {
     available: AtomicU64,
-    /// The part that only small writes may take.
-    kept_back: AtomicU64,
+    /// The part that only messages may take.
+    kept_from_bulk: AtomicU64,
+    /// From the lowest byte: the lowest priority, the claim's priority, and the further bytes that are claimed.
+    claim: AtomicU64,
 }
 
 impl Offer {
     /// Reserves up to `wanted` bytes.
-    pub fn take(&self, wanted: u64, small: bool) -> u64 {
-        let kept_back = if small { 0 } else { self.kept_back.load(Relaxed) };
+    pub fn take(&self, wanted: u64, size: Size, priority: i8) -> u64 {
+        let claimed = |claim: u64| if priority < (claim >> 8) as i8 { claim >> 16 } else { 0 };
+        let kept_back = match size {
+            Size::Message => 0,
+            Size::Bulk => self.kept_from_bulk.load(Relaxed) + claimed(self.claim.load(Relaxed)),
+        };
         let share = |available: u64| wanted.min(available.saturating_sub(kept_back));
         let reserve = |available| Some(share(available)).filter(|&share| share > 0).map(|share| available - share);
         self.available.fetch_update(Relaxed, Relaxed, reserve).map_or(0, share)
+    }
+
+    pub fn lowest_priority(&self) -> i8 {
+        self.claim.load(Relaxed) as i8
+    }
+
+    fn set_shares(&self, ceiling: Ceiling) {
+        let priorities = u16::from_le_bytes([ceiling.lowest_priority as u8, ceiling.claim_priority as u8]);
+        self.kept_from_bulk.store(ceiling.message - ceiling.bulk, Relaxed);
+        self.claim.store((ceiling.bulk - ceiling.outranked) << 16 | u64::from(priorities), Relaxed);
     }
 }
 
 /// The owner's side.
 #[derive(Debug, Default)]
-pub(crate) struct Allowance {
+pub(super) struct Allowance {
     /// Bytes accepted, reserved by other threads, or on offer to them.
     granted: u64,
     offer: Option<Arc<Offer>>,
@@ -40,7 +72,8 @@ pub(crate) struct Allowance {
 
 impl Allowance {
     pub fn share(&mut self) -> Arc<Offer> {
-        let new = || Arc::new(Offer { available: AtomicU64::new(0), kept_back: AtomicU64::new(0) });
+        let zero = || AtomicU64::new(0);
+        let new = || Arc::new(Offer { available: zero(), kept_from_bulk: zero(), claim: zero() });
         self.offer.get_or_insert_with(new).clone()
     }
 
@@ -75,14 +108,14 @@ impl Allowance {
 
     /// Puts everything up to the ceiling on offer.
     pub fn publish(&mut self, ceiling: Ceiling) {
-        if ceiling.small < self.granted {
+        if ceiling.message < self.granted {
             self.reclaim();
         }
         let Some(offer) = &self.offer else { return };
-        offer.kept_back.store(ceiling.small - ceiling.bulk, Relaxed);
-        if ceiling.small > self.granted {
-            offer.available.fetch_add(ceiling.small - self.granted, Relaxed);
-            self.granted = ceiling.small;
+        offer.set_shares(ceiling);
+        if ceiling.message > self.granted {
+            offer.available.fetch_add(ceiling.message - self.granted, Relaxed);
+            self.granted = ceiling.message;
         }
     }
 }

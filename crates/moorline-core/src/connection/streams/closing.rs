@@ -38,7 +38,7 @@ impl Streams {
                 Requests::None
             }
         };
-        let compacted = self.shelf.owes_answer().then_some(Requests::UnderWay);
+        let compacted = self.compacted.owes_answer().then_some(Requests::UnderWay);
         self.table.streams().iter().map(of).chain(compacted).max().unwrap_or(Requests::None)
     }
 }

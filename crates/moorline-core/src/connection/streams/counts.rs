@@ -71,11 +71,13 @@ impl Ours {
 }
 
 /// Streams that the peer opens.
+#[repr(Rust, packed(4))]
 pub(super) struct Theirs {
     pub opened: u64,
-    pub limit: u64,
-    /// Streams freed since the limit last rose.
-    freed: u32,
+    /// How many more the limit allows.
+    available: u32,
+    /// Streams freed since the limit last rose, which are never more than a step.
+    freed: u16,
     /// The limit rises by this many at a time, unless the peer is about to run out.
     step: u16,
     pub owes_limit: bool,
@@ -83,11 +85,15 @@ pub(super) struct Theirs {
 
 impl Theirs {
     pub fn new(at_once: u32) -> Self {
-        Self { opened: 0, limit: at_once.into(), freed: 0, step: (at_once / 8).max(1) as u16, owes_limit: false }
+        Self { opened: 0, available: at_once, freed: 0, step: (at_once / 8).max(1) as u16, owes_limit: false }
+    }
+
+    pub fn limit(&self) -> u64 {
+        Tagged::INDEX_MAX.min(self.opened + u64::from(self.available))
     }
 
     pub fn on_opened(&mut self) {
-        self.opened += 1;
+        (self.opened, self.available) = (self.opened + 1, self.available - 1);
         self.return_slots();
     }
 
@@ -97,8 +103,8 @@ impl Theirs {
     }
 
     fn return_slots(&mut self) {
-        if self.freed >= self.step.into() || (self.freed > 0 && self.limit - self.opened <= self.step.into()) {
-            self.limit = Tagged::INDEX_MAX.min(self.limit + u64::from(std::mem::take(&mut self.freed)));
+        if self.freed >= self.step || (self.freed > 0 && self.available <= self.step.into()) {
+            self.available += u32::from(std::mem::take(&mut self.freed));
             self.owes_limit = true;
         }
     }
@@ -111,7 +117,7 @@ impl Theirs {
 
     pub fn write_control(&mut self, direction: Direction, sink: &mut FrameSink<'_>) {
         if self.owes_limit {
-            let frame = Frame::MaxStreams { direction, limit: self.limit };
+            let frame = Frame::MaxStreams { direction, limit: self.limit() };
             self.owes_limit = !sink.put(frame, SentFrame::MaxStreams(direction));
         }
     }

@@ -1,10 +1,12 @@
 //! The frames about streams: those received, those to send, and the fate of those sent.
 
+use super::admission::credit_kept_back;
 use super::table::Interest;
-use super::{DIRECTIONS, Stream, Streams};
+use super::{DIRECTIONS, SMALL_WRITE_MAX, Stream, Streams};
 use crate::connection::recovery::{FrameSink, Notice, SentFrame};
 use crate::wire::Frame;
 use crate::{Code, Direction, SendError, Side, StreamId, TransportError};
+use std::cmp::Ordering;
 use std::ops::Range;
 
 /// The accepted bytes that are next to leave.
@@ -32,7 +34,7 @@ impl Streams {
         if id.index() < theirs.opened {
             return Ok(None);
         }
-        if id.index() >= theirs.limit {
+        if id.index() >= theirs.limit() {
             return Err(Code::STREAM_LIMIT_ERROR.because("too many streams"));
         }
         let next = StreamId::new(id.initiator(), direction, theirs.opened);
@@ -63,8 +65,9 @@ impl Streams {
         if self.received > self.receive_limit {
             return Err(Code::FLOW_CONTROL_ERROR.because("data beyond the connection's limit"));
         }
-        if self.receive_limit - self.received <= Self::CONNECTION_WINDOW / 2 {
-            (self.receive_limit, self.owes_limit) = (self.received + Self::CONNECTION_WINDOW, true);
+        let window = u64::from(self.connection_window);
+        if self.receive_limit - self.received <= window / 2 {
+            (self.receive_limit, self.owes_limit) = (self.received + window, true);
         }
         Ok(())
     }
@@ -77,6 +80,7 @@ impl Streams {
     pub fn on_max_data(&mut self, limit: u64) {
         if limit > self.send_limit {
             (self.send_limit, self.blocked_notice) = (limit, Notice::Unsent);
+            self.credit_kept_back = credit_kept_back(limit - self.sent);
         }
     }
 
@@ -122,7 +126,7 @@ impl Streams {
     }
 
     pub fn has_frames(&self) -> bool {
-        !self.departures.is_empty() || self.has_frames_ahead_of_fresh()
+        !self.send_queue.is_empty() || self.has_frames_ahead_of_fresh()
     }
 
     pub fn has_frames_ahead_of_fresh(&self) -> bool {
@@ -133,32 +137,66 @@ impl Streams {
         self.table.any(Interest::Control) || self.has_connection_control()
     }
 
-    /// Fills the packet: control frames, then retransmissions, then accepted bytes in order.
+    /// Fills the packet: control frames, then retransmissions by priority, then accepted bytes in order.
     pub fn write_frames(&mut self, sink: &mut FrameSink<'_>) {
         if self.has_control() && !self.write_control(sink) {
             return;
         }
-        while let Some(position) = { self.table.filed_under(Interest::Retransmission, 0).next() } {
-            let unfinished = self.update_at(position, |Stream { id, send, .. }| {
-                send.write_lost(*id, sink);
-                send.has_lost_data()
-            });
-            if unfinished {
+        while self.totals.lost > 0 {
+            let lost = self.table.filed_under(Interest::Retransmission, 0);
+            let position = self.priorities.first_by_priority(&self.table, lost).expect("some stream has lost bytes");
+            let fitted =
+                if self.passes_repairs_at(position) { self.write_run(sink) } else { self.write_lost(position, sink) };
+            if !fitted {
                 return;
             }
         }
-        while let Some((id, len)) = self.departures.front() {
-            let written = self.update(id, |stream| stream.send.write_fresh(id, len as u64, sink));
-            let written = written.expect("a stream with unsent bytes is open") as usize;
-            self.departures.advance(written);
-            if written < len {
+        while !self.send_queue.is_empty() {
+            if !self.write_run(sink) {
                 return;
             }
         }
+        self.send_queue.on_drained();
         // Those bytes may have used the last of the credit. Saying so here saves a packet, and its ACK.
         if self.has_control() {
             self.write_control(sink);
         }
+    }
+
+    /// Whether the next accepted bytes go ahead of that stream's retransmissions, as a message passes a bulk transfer.
+    fn passes_repairs_at(&mut self, position: usize) -> bool {
+        let Some((front, len)) = self.send_queue.front().and_then(|(id, len)| Some((self.get(id)?, len as u64))) else {
+            return false;
+        };
+        let repairing = &self.table.streams()[position];
+        let is_message_behind_bulk = len <= SMALL_WRITE_MAX && repairing.send.lost() > SMALL_WRITE_MAX;
+        let may_pass = match front.send.priority.cmp(&repairing.send.priority) {
+            Ordering::Greater => true,
+            Ordering::Equal => is_message_behind_bulk && front.id != repairing.id,
+            Ordering::Less => false,
+        };
+        may_pass && self.send_queue.let_front_pass()
+    }
+
+    /// Returns whether all of the stream's lost bytes fitted.
+    fn write_lost(&mut self, position: usize, sink: &mut FrameSink<'_>) -> bool {
+        let lost = self.totals.lost;
+        let fitted = self.update_at(position, |Stream { id, send, .. }| {
+            send.write_lost(*id, sink);
+            !send.has_lost_data()
+        });
+        self.send_queue.earn_passing((lost - self.totals.lost) as usize);
+        fitted
+    }
+
+    /// Returns whether all of the first run of accepted bytes fitted.
+    #[inline]
+    fn write_run(&mut self, sink: &mut FrameSink<'_>) -> bool {
+        let Some((id, len)) = self.send_queue.front() else { return true };
+        let written = self.update(id, |stream| stream.send.write_fresh(id, len as u64, sink));
+        let written = written.expect("a stream with unsent bytes is open") as usize;
+        self.send_queue.advance(written);
+        written == len
     }
 
     /// Returns whether the streams' frames all fitted.
@@ -180,7 +218,7 @@ impl Streams {
     }
 
     pub fn front_run(&self) -> Option<Run> {
-        let (stream, len) = self.departures.front()?;
+        let (stream, len) = self.send_queue.front()?;
         let position = self.position(stream)?;
         Some(Run { stream, offset: self.table.streams()[position].send.sent(), len, position })
     }
@@ -193,7 +231,7 @@ impl Streams {
     /// The first `len` bytes of the run have left.
     pub fn on_run_sent(&mut self, run: &Run, len: usize) {
         self.update_at(run.position, |stream| stream.send.on_fresh_sent(len as u64));
-        self.departures.advance(len);
+        self.send_queue.advance(len);
     }
 
     fn write_connection_control(&mut self, sink: &mut FrameSink<'_>) {

@@ -2,16 +2,49 @@
 
 use super::{Stream, Streams};
 use crate::SendError;
+use std::ops::Range;
 
-/// How a peer is getting on with the memory that waits for it.
-#[derive(Clone, Copy)]
-pub(crate) struct Pace {
-    /// Memory that only the peer can free, by reading, acknowledging or filling a gap.
-    pub waiting: u64,
-    /// Unread bytes that may be waiting for the rest of their messages.
-    pub unfinished: u64,
-    /// The bytes sent and read so far.
-    pub moved: u64,
+/// Why memory is held, which selects the bytes that count against a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Held {
+    /// Only the peer can free it, by reading and acknowledging.
+    ForReader,
+    /// It cannot be read until the peer fills a gap.
+    BehindGaps,
+    /// The application has left it unread, and may be waiting for the rest of a message.
+    InHalfMessages,
+    /// The peer has acknowledged all that was sent on a stream, and given no more credit for this long.
+    WithoutCredit { for_ms: u32 },
+    /// One gap has been open for this long.
+    BehindOldGap { for_ms: u32 },
+    /// Slower admission does not shrink it: backlogs, and all that was received.
+    BeyondAdmission,
+}
+
+impl Stream {
+    /// The bytes of its sending half and of its receiving half.
+    fn held(&self, why: Held, now_ms: u32) -> (u64, u64) {
+        let Self { send, receive, .. } = self;
+        let is_older = |since: u32, for_ms| now_ms.wrapping_sub(since) >= for_ms;
+        match why {
+            // An application that cannot send its answer leaves the next request unread.
+            Held::ForReader => (send.footprint(), if self.is_waiting() { receive.footprint() } else { 0 }),
+            Held::BehindGaps => (0, receive.held_behind_gap()),
+            Held::InHalfMessages => (0, receive.unfinished()),
+            Held::WithoutCredit { for_ms } => {
+                let has_stopped = send.is_out_of_credit() && send.held() == send.backlog();
+                if has_stopped && is_older(self.waiting_since, for_ms) {
+                    self.held(Held::ForReader, now_ms)
+                } else {
+                    (0, 0)
+                }
+            }
+            Held::BehindOldGap { for_ms } => {
+                (0, receive.stuck_since().filter(|&since| is_older(since, for_ms)).map_or(0, |_| receive.footprint()))
+            }
+            Held::BeyondAdmission => (send.backlog(), receive.footprint()),
+        }
+    }
 }
 
 impl Streams {
@@ -20,42 +53,39 @@ impl Streams {
         self.table.streams().iter().map(|stream| stream.send.held() + stream.receive.held()).sum()
     }
 
-    pub fn pace(&self) -> Pace {
-        let mut pace = Pace { waiting: 0, unfinished: 0, moved: self.sent + self.read_elsewhere };
-        for stream @ Stream { send, receive, .. } in self.table.streams() {
-            // An application that cannot send its answer leaves the next request unread.
-            let unread = if stream.is_waiting() { receive.footprint() } else { receive.held_behind_gap() };
-            pace.waiting += send.footprint() + unread;
-            pace.unfinished += receive.unfinished();
-            pace.moved += receive.consumed();
-        }
-        pace
+    pub fn held_for(&self, why: Held, now_ms: u32) -> u64 {
+        self.table.streams().iter().map(|stream| stream.held(why, now_ms)).map(|(send, receive)| send + receive).sum()
     }
 
-    /// Whether bytes have waited this long for the peer: to read a stream, or to fill a gap in one.
-    pub fn is_held_up_for(&self, now_ms: u32, span_ms: u32) -> bool {
-        self.table.streams().iter().any(|stream| {
-            let unread = (stream.is_waiting() && stream.send.credit() == 0).then_some(stream.waiting_since);
-            unread.into_iter().chain(stream.receive.stuck_since()).any(|since| now_ms.wrapping_sub(since) >= span_ms)
-        })
+    /// The bytes sent and read so far.
+    pub fn moved(&self) -> u64 {
+        self.sent
+            + self.read_elsewhere
+            + self.table.streams().iter().map(|stream| stream.receive.consumed()).sum::<u64>()
     }
 
-    /// Ends the half that holds the most. Returns false if that cannot be done with an error at both
+    /// The addresses of the send buffers' chunks, which other connections may hold too.
+    pub fn chunk_addresses(&self) -> impl Iterator<Item = Range<usize>> {
+        self.table.streams().iter().flat_map(|stream| stream.send.chunk_addresses())
+    }
+
+    /// Ends the half that holds the most for that reason. Returns false if that cannot be done with an error at both
     /// ends, because the sender may already count its data as delivered.
-    pub fn evict_largest(&mut self, code: u64) -> bool {
-        let size = |stream: &&Stream| stream.send.footprint().max(stream.receive.footprint());
-        let Some(&Stream { id, ref send, ref receive, .. }) = self.table.streams().iter().max_by_key(size) else {
-            return false;
-        };
-        if send.footprint() >= receive.footprint() {
+    pub fn evict_largest(&mut self, why: Held, code: u64) -> bool {
+        let halves = self.table.streams().iter().flat_map(|stream| {
+            let (send, receive) = stream.held(why, self.growth.now_ms);
+            [(receive, false, stream.id), (send, true, stream.id)]
+        });
+        let Some((1.., is_sending, id)) = halves.max() else { return true };
+        if is_sending {
             return self.reset(id, code, SendError::Overflow);
         }
         let evict = |Stream { receive, .. }: &mut Stream| {
-            if receive.size_is_final() {
-                return false;
+            let can_stop = !receive.size_is_final();
+            if can_stop {
+                receive.overflow(code);
             }
-            receive.overflow(code);
-            true
+            can_stop
         };
         self.update(id, evict).unwrap_or(false)
     }

@@ -1,7 +1,7 @@
-//! What a stream shares with its writer on another thread.
+//! What a stream shares with its writer on another thread: the one account of its offset and credit, and its outcome.
 
-use super::SMALL_WRITE_MAX;
 use super::allowance::Offer;
+use super::send::{SendHalf, Size};
 use crate::sync::{AtomicBool, AtomicU64, Mutex, lock};
 use crate::{Code, ConnectionError, SendError};
 use std::sync::Arc;
@@ -14,10 +14,14 @@ pub(crate) struct Link {
     limit: AtomicU64,
     /// Where the stream's backlog begins.
     accepted: AtomicU64,
-    /// The offset after the last byte that was written, those in the connection's queue included.
+    /// The offset after the last byte that anybody has written, those in the connection's queue included.
     written: AtomicU64,
     /// Where the last posted message ends. Until that has left the backlog, a send could not leave soon.
     posted: AtomicU64,
+    /// The stream's, as its bits.
+    priority: AtomicU64,
+    /// A claim for room is in the connection's queue.
+    is_claiming: AtomicBool,
     /// Whether `waiting` holds an outcome, so that a send need not lock to find out.
     ended: AtomicBool,
     offer: Arc<Offer>,
@@ -33,12 +37,14 @@ struct Waiting {
 }
 
 impl Link {
-    pub(super) fn new(offer: Arc<Offer>, accepted: u64, written: u64, limit: u64) -> (Arc<Self>, WriterHold) {
+    pub(super) fn new(offer: Arc<Offer>, send: &SendHalf) -> (Arc<Self>, WriterHold) {
         let link = Arc::new(Self {
-            limit: AtomicU64::new(limit),
-            accepted: AtomicU64::new(accepted),
-            written: AtomicU64::new(written),
-            posted: AtomicU64::new(written),
+            limit: AtomicU64::new(send.limit()),
+            accepted: AtomicU64::new(send.accepted()),
+            written: AtomicU64::new(send.written()),
+            posted: AtomicU64::new(send.written()),
+            priority: AtomicU64::new(send.priority as u64),
+            is_claiming: AtomicBool::new(false),
             ended: AtomicBool::new(false),
             offer,
             waiting: Mutex::new(Waiting::default()),
@@ -52,9 +58,20 @@ impl Link {
             return 0;
         }
         let credit = self.limit.load(Acquire).saturating_sub(self.written.load(Relaxed));
-        let taken = self.offer.take(credit.min(len), len <= SMALL_WRITE_MAX);
+        let taken = self.offer.take(credit.min(len), Size::of(len), self.priority());
         self.written.fetch_add(taken, Relaxed);
         taken
+    }
+
+    fn priority(&self) -> i8 {
+        self.priority.load(Relaxed) as i8
+    }
+
+    /// After a send of `len` bytes was cut short: whether to ask the owner to keep room for the next.
+    pub fn should_claim(&self, len: u64) -> bool {
+        Size::of(len) == Size::Bulk
+            && self.priority() > self.offer.lowest_priority()
+            && !self.is_claiming.swap(true, Relaxed)
     }
 
     pub fn count_post(&self, len: u64) {
@@ -100,6 +117,18 @@ impl WriterHold {
 
     pub fn publish_accepted(&self, accepted: u64) {
         self.0.accepted.store(accepted, Release);
+    }
+
+    pub fn publish_priority(&self, priority: i8) {
+        self.0.priority.store(priority as u64, Relaxed);
+    }
+
+    pub fn count_post(&self, len: u64) {
+        self.0.count_post(len);
+    }
+
+    pub fn on_claim_heard(&self) {
+        self.0.is_claiming.store(false, Relaxed);
     }
 
     pub fn wake(&self) {

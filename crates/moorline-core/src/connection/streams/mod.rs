@@ -7,26 +7,29 @@ mod admission;
 mod allowance;
 mod assembler;
 mod closing;
+mod compacted;
 mod counts;
-mod departures;
 mod events;
+mod feed;
 mod fragments;
 mod frames;
 mod holdings;
 mod link;
+mod priority;
 mod receive;
 mod send;
 mod send_buffer;
-mod shelf;
+mod send_queue;
 mod stream;
 mod table;
 
-pub(crate) use admission::{Admitted, Room};
+pub(crate) use admission::{Admitted, Post, Room};
 pub(crate) use assembler::Assembler;
 pub(crate) use closing::Requests;
 pub(crate) use events::StreamEvent;
-pub(crate) use holdings::Pace;
+pub(crate) use holdings::Held;
 pub(crate) use link::Link;
+pub(crate) use priority::Retry;
 pub(crate) use receive::{Growth, over_budget};
 pub(crate) use send_buffer::{SendBuffer, Source};
 
@@ -35,11 +38,13 @@ use crate::prefetch::Reach;
 use crate::wire::TransportParameters;
 use crate::{ConnectionError, Direction, SendError, Side, StreamId, TransportConfig};
 use allowance::Allowance;
+use compacted::Compacted;
 use counts::{Ours, Theirs};
-use departures::Departures;
+use priority::Priorities;
 use receive::ReceiveHalf;
 use send::SendHalf;
-use shelf::Shelf;
+use send_queue::SendQueue;
+use std::num::NonZeroU16;
 use stream::{Stream, Totals};
 use table::Table;
 
@@ -50,7 +55,7 @@ const DIRECTIONS: [Direction; 2] = [Direction::Bidirectional, Direction::Unidire
 pub(crate) struct Streams {
     table: Table,
     totals: Totals,
-    departures: Departures,
+    send_queue: SendQueue,
     allowance: Allowance,
     /// Bytes sent for the first time, and the peer's limit on them.
     sent: u64,
@@ -58,6 +63,11 @@ pub(crate) struct Streams {
     /// The sum of the highest offsets received, and our limit on it.
     received: u64,
     receive_limit: u64,
+    /// Connection credit is returned on receipt, so that a stream which nobody reads never stops its siblings.
+    connection_window: u32,
+    credit_kept_back: u16,
+    /// While memory is short: the KiB that may be in flight or unsent when bulk data is accepted.
+    send_max_kib: Option<NonZeroU16>,
     /// The time, and what follows from it. The connection sets it before each use.
     pub growth: Growth,
     pub keeps_buffers: bool,
@@ -68,16 +78,35 @@ pub(crate) struct Streams {
     side: Side,
     /// The positions of the last two streams that changed, which are the likeliest to change next.
     recent: [u32; 2],
-    rotation: admission::Rotation,
+    priorities: Priorities,
     ours: [Ours; 2],
     theirs: [Theirs; 2],
-    /// The initial window that we give, and those that the peer gives for our bidirectional streams,
-    /// our unidirectional ones, and its own.
+    /// The initial window that we give.
     window: u32,
-    peer_windows: [u64; 3],
-    /// The bytes that were read on streams that are freed or shelved.
+    peer_windows: PeerWindows,
+    /// The bytes that were read on streams that are freed or compacted.
     read_elsewhere: u64,
-    shelf: Shelf,
+    compacted: Compacted,
+}
+
+/// The initial windows that the peer gives for our bidirectional streams, our unidirectional ones, and its own.
+enum PeerWindows {
+    Usual([u32; 3]),
+    Huge(Box<[u64; 3]>),
+}
+
+impl PeerWindows {
+    fn new(windows: [u64; 3]) -> Self {
+        let fit = windows.iter().all(|&window| u32::try_from(window).is_ok());
+        if fit { Self::Usual(windows.map(|window| window as u32)) } else { Self::Huge(Box::new(windows)) }
+    }
+
+    fn get(&self, index: usize) -> u64 {
+        match self {
+            Self::Usual(windows) => windows[index].into(),
+            Self::Huge(windows) => windows[index],
+        }
+    }
 }
 
 /// What one stream waits for.
@@ -90,20 +119,19 @@ pub(crate) struct Wait {
 }
 
 impl Streams {
-    /// Connection credit is returned on receipt, so that a stream which nobody reads never stops its
-    /// siblings. Stream windows and the endpoint's budget bound the memory.
-    pub const CONNECTION_WINDOW: u64 = 32 << 20;
-
     pub fn new(side: Side, config: &TransportConfig) -> Self {
         Self {
             table: Table::default(),
             totals: Totals::default(),
-            departures: Departures::default(),
+            send_queue: SendQueue::default(),
             allowance: Allowance::default(),
             sent: 0,
             send_limit: 0,
             received: 0,
-            receive_limit: Self::CONNECTION_WINDOW,
+            receive_limit: config.connection_window.into(),
+            connection_window: config.connection_window,
+            credit_kept_back: 0,
+            send_max_kib: None,
             growth: Growth::default(),
             keeps_buffers: false,
             has_discarded: false,
@@ -111,25 +139,32 @@ impl Streams {
             blocked_notice: Notice::Unsent,
             side,
             recent: [0; 2],
-            rotation: admission::Rotation::default(),
+            priorities: Priorities::default(),
             ours: Default::default(),
             theirs: [Theirs::new(config.bidirectional_streams), Theirs::new(config.unidirectional_streams)],
             window: config.stream_window,
-            peer_windows: [0; 3],
+            peer_windows: PeerWindows::Usual([0; 3]),
             read_elsewhere: 0,
-            shelf: Shelf::default(),
+            compacted: Compacted::default(),
         }
     }
 
+    /// Begins a use of the connection.
+    #[inline]
+    pub fn enter(&mut self, growth: Growth, send_max_kib: Option<NonZeroU16>) {
+        (self.growth, self.send_max_kib) = (growth, send_max_kib);
+        self.priorities.expire_claim(growth.now_ms);
+    }
+
     pub fn set_peer_limits(&mut self, peer: &TransportParameters) {
-        self.send_limit = peer.initial_max_data;
+        self.on_max_data(peer.initial_max_data);
         self.ours[0].raise_limit(peer.initial_max_streams_bidi);
         self.ours[1].raise_limit(peer.initial_max_streams_uni);
-        self.peer_windows = [
+        self.peer_windows = PeerWindows::new([
             peer.initial_max_stream_data_bidi_remote,
             peer.initial_max_stream_data_uni,
             peer.initial_max_stream_data_bidi_local,
-        ];
+        ]);
     }
 
     #[inline]
@@ -138,10 +173,10 @@ impl Streams {
         Some(self.recent[0] as usize).filter(is_there).or_else(|| self.table.position(id))
     }
 
-    /// The same for a stream that is about to be used, and may have to come off the shelf.
+    /// The same for a stream that is about to be used, and may have to be restored.
     #[inline]
     fn fetch(&mut self, id: StreamId) -> Option<usize> {
-        self.position(id).or_else(|| self.unshelve(id))
+        self.position(id).or_else(|| self.restore(id))
     }
 
     /// The only way to change a stream. Returns `None` if it is not open.
@@ -167,9 +202,11 @@ impl Streams {
         }
         if stream.send.accepted() > accepted {
             let len = stream.send.accepted() - accepted;
-            self.departures.push(stream.id, len as usize, before.unsent == 0 && len <= SMALL_WRITE_MAX);
+            let outranks_repairs = self.totals.lost > 0 && stream.send.priority > self.priorities.lowest();
+            self.send_queue.push(stream.id, len as usize, outranks_repairs || before.unsent + len <= SMALL_WRITE_MAX);
+            self.priorities.on_accepted(stream.id, stream.send.priority, len, self.growth.now_ms);
         } else if stream.send.accepted() < accepted {
-            self.departures.withdraw(stream.id);
+            self.send_queue.withdraw(stream.id);
             self.allowance.refund(accepted - stream.send.accepted());
         }
         self.sent += stream.send.sent() - sent;
@@ -198,7 +235,7 @@ impl Streams {
         }
     }
 
-    /// Not the shelved ones, which have no writer and wait for nothing.
+    /// Not the compacted ones, which have no writer and wait for nothing.
     fn update_all(&mut self, mut change: impl FnMut(&mut Stream)) {
         (0..self.table.streams().len()).for_each(|position| self.update_at(position, &mut change));
     }
@@ -209,13 +246,13 @@ impl Streams {
 
     fn insert(&mut self, id: StreamId) {
         let (ours, both_ways) = (id.initiator() == self.side, id.direction() == Direction::Bidirectional);
-        let peer_window = self.peer_windows[if ours { id.direction() as usize } else { 2 }];
+        let peer_window = self.peer_windows.get(if ours { id.direction() as usize } else { 2 });
         self.table.insert(Stream {
             id,
             send: SendHalf::new((ours || both_ways).then_some(peer_window)),
             receive: ReceiveHalf::new((!ours || both_ways).then_some(self.window), self.growth.now_ms),
             waiting_since: self.growth.now_ms,
-            was_shelved: false,
+            was_compacted: false,
         });
     }
 
@@ -226,7 +263,7 @@ impl Streams {
     }
 
     pub fn len(&self) -> usize {
-        self.table.streams().len() + self.shelf.len()
+        self.table.streams().len() + self.compacted.len()
     }
 
     /// The memory that counts against the budget.
@@ -244,6 +281,7 @@ impl Streams {
     }
 
     pub fn finish(&mut self, id: StreamId) -> Result<(), SendError> {
+        self.priorities.release_claim_of(id);
         self.update(id, |stream| stream.send.finish()).unwrap_or(Err(SendError::NotOpen))
     }
 
@@ -258,9 +296,20 @@ impl Streams {
             };
             (send.reset(code, cause), discards)
         };
+        self.priorities.release_claim_of(id);
         let (was_live, discards) = self.update(id, reset).unwrap_or_default();
         self.has_discarded |= was_live && discards;
         was_live
+    }
+
+    #[allow(dead_code)]
+    pub fn set_early_repeat(&mut self, id: StreamId, choice: u8) {
+        self.update(id, |stream| stream.send.early_repeat = choice);
+    }
+
+    #[allow(dead_code)]
+    pub fn early_repeat(&self, id: StreamId) -> u8 {
+        self.get(id).map_or(0, |stream| stream.send.early_repeat)
     }
 
     pub fn stop(&mut self, id: StreamId, code: u64) {
@@ -303,7 +352,7 @@ impl Streams {
 
     /// Frees everything, after the connection has ended.
     pub fn clear(&mut self) {
-        (self.table, self.shelf, self.totals, self.departures) = Default::default();
+        (self.table, self.compacted, self.totals, self.send_queue) = Default::default();
     }
 
     /// Recomputes what `update` maintains. Returns whether it was right, and repairs it if not.
@@ -317,11 +366,11 @@ impl Streams {
             self.table.file(position, stream.interests());
         }
         right &= std::mem::replace(&mut self.totals, totals) == totals;
-        if self.departures.total() != totals.unsent {
+        if self.send_queue.total() != totals.unsent {
             right = false;
-            self.departures = Departures::default();
+            self.send_queue = SendQueue::default();
             for stream in self.table.streams() {
-                self.departures.push(stream.id, stream.totals().unsent as usize, false);
+                self.send_queue.push(stream.id, stream.totals().unsent as usize, false);
             }
         }
         right
@@ -329,7 +378,7 @@ impl Streams {
 
     /// Gives back the memory that is not in use, and most of that of streams untouched for `idle_ms`.
     pub fn shrink(&mut self, idle_ms: u32) {
-        self.shelve(idle_ms);
+        self.compact(idle_ms);
         for position in 0..self.table.streams().len() {
             if self.table.streams()[position].send.has_spare_buffer() {
                 self.update_at(position, |stream| stream.send.free_if_empty());

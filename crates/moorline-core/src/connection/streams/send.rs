@@ -3,6 +3,8 @@
 //! Four offsets divide its bytes: acknowledged, sent, accepted (sure to leave soon, Rule 3), and
 //! written. Bytes written but not accepted are the backlog of posted messages.
 
+use super::SMALL_WRITE_MAX;
+use super::feed::Feed;
 use super::link::WriterHold;
 use super::send_buffer::{SendBuffer, Source};
 use crate::connection::recovery::{FrameSink, Notice, SentFrame};
@@ -21,11 +23,32 @@ enum State {
     Done,
 }
 
+/// A bulk transfer always leaves room for a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Size {
+    Message,
+    Bulk,
+}
+
+impl Size {
+    pub fn of(len: u64) -> Self {
+        if len <= SMALL_WRITE_MAX { Self::Message } else { Self::Bulk }
+    }
+}
+
 /// What few streams need.
 #[derive(Default)]
 struct Rare {
     reset: Option<(u64, SendError)>,
     writer: Option<WriterHold>,
+    /// Where the largest message in the backlog is.
+    largest_post: Range<u64>,
+}
+
+impl Rare {
+    fn is_unused(&self) -> bool {
+        self.reset.is_none() && self.writer.is_none()
+    }
 }
 
 pub(super) struct SendHalf {
@@ -38,24 +61,38 @@ pub(super) struct SendHalf {
     state: State,
     blocked_notice: Notice,
     outcome_told: bool,
-    /// A send took less than it was given.
-    pub writer_waits: bool,
+    pub feed: Feed,
+    /// A send of this size took less than it was given.
+    pub feed_waits: Option<Size>,
     pub priority: i8,
+    /// The stream's own choice of early repeats, or 0 for the connection's.
+    pub early_repeat: u8,
 }
 
 /// All there is to a half that holds nothing and owes nothing.
-pub(super) struct RestingSend {
+pub(super) struct CompactSend {
     sent: u32,
     limit: u32,
     priority: i8,
+    early_repeat: u8,
+    feed: Feed,
     pub is_open: bool,
 }
 
-impl From<RestingSend> for SendHalf {
-    fn from(RestingSend { sent, limit, priority, is_open }: RestingSend) -> Self {
+impl From<CompactSend> for SendHalf {
+    fn from(CompactSend { sent, limit, priority, early_repeat, feed, is_open }: CompactSend) -> Self {
         let (sent, limit) = (sent.into(), limit.into());
         let buffer = SendBuffer::starting_at(sent);
-        Self { buffer, sent, accepted: sent, limit, priority, ..Self::new(is_open.then_some(limit)) }
+        Self {
+            buffer,
+            sent,
+            accepted: sent,
+            limit,
+            priority,
+            early_repeat,
+            feed,
+            ..Self::new(is_open.then_some(limit))
+        }
     }
 }
 
@@ -71,16 +108,20 @@ impl SendHalf {
             state: if limit.is_some() { State::Open } else { State::Done },
             blocked_notice: Notice::Unsent,
             outcome_told: limit.is_none(),
-            writer_waits: false,
+            feed: Feed::Handler,
+            feed_waits: None,
             priority: 0,
+            early_repeat: 0,
         }
     }
 
-    pub fn resting(&self) -> Option<RestingSend> {
+    pub fn compact(&self) -> Option<CompactSend> {
         let is_open = self.state == State::Open;
-        let rests = (is_open || self.is_over()) && self.held() == 0 && !self.writer_waits && self.rare.is_none();
+        let is_idle =
+            (is_open || self.is_over()) && self.held() == 0 && self.feed_waits.is_none() && self.rare.is_none();
         let (sent, limit) = (self.sent.try_into().ok()?, self.limit.try_into().ok()?);
-        rests.then_some(RestingSend { sent, limit, priority: self.priority, is_open })
+        let Self { priority, early_repeat, feed, .. } = *self;
+        is_idle.then_some(CompactSend { sent, limit, priority, early_repeat, feed, is_open })
     }
 
     pub fn prefetch(&self, reach: Reach) {
@@ -108,7 +149,11 @@ impl SendHalf {
     }
 
     pub fn footprint(&self) -> u64 {
-        self.buffer.footprint()
+        self.buffer.footprint() + if self.backlog() > 0 { size_of::<Rare>() as u64 } else { 0 }
+    }
+
+    pub fn chunk_addresses(&self) -> impl Iterator<Item = Range<usize>> {
+        self.buffer.chunk_addresses()
     }
 
     pub fn credit(&self) -> u64 {
@@ -123,9 +168,33 @@ impl SendHalf {
         if self.is_live() { self.buffer.end() - self.accepted } else { 0 }
     }
 
-    /// Whether there are bytes, here or at the writer, that have not been accepted.
+    /// What would wait after a post of `len` bytes, but for the largest message. One message of any size can thus wait.
+    pub fn backlog_beside_largest(&self, len: u64) -> u64 {
+        self.backlog() + len - len.max(self.rest_of_largest_post())
+    }
+
+    fn rest_of_largest_post(&self) -> u64 {
+        let rest = |post: &Range<u64>| post.end.saturating_sub(post.start.max(self.accepted));
+        self.rare.as_ref().map_or(0, |rare| rest(&rare.largest_post))
+    }
+
+    pub fn unsent(&self) -> u64 {
+        self.accepted - self.sent
+    }
+
+    /// What waits for room in the connection, if the stream has the credit for any of it.
+    #[inline]
+    pub fn waiting_size(&self) -> Option<Size> {
+        match self.backlog() {
+            _ if self.credit() == 0 => None,
+            0 => self.feed_waits.map(|size| if self.unsent() > 0 { Size::Bulk } else { size }),
+            backlog => Some(Size::of(backlog + self.unsent())),
+        }
+    }
+
+    /// Whether there are bytes, here or at the feed, that have not been accepted.
     pub fn wants_admission(&self) -> bool {
-        self.writer_waits || self.backlog() > 0
+        self.feed_waits.is_some() || self.backlog() > 0
     }
 
     pub fn lost(&self) -> u64 {
@@ -186,7 +255,14 @@ impl SendHalf {
     }
 
     pub fn attach_writer(&mut self, writer: WriterHold) {
-        self.rare.get_or_insert_default().writer = Some(writer);
+        (self.feed, self.rare.get_or_insert_default().writer) = (Feed::Writer, Some(writer));
+    }
+
+    pub fn set_priority(&mut self, priority: i8) {
+        self.priority = priority;
+        if let Some(writer) = self.writer() {
+            writer.publish_priority(priority);
+        }
     }
 
     pub fn end_writer(&mut self, outcome: Result<(), SendError>) {
@@ -199,17 +275,29 @@ impl SendHalf {
         self.buffer.push(source, len);
     }
 
+    /// Writes all of `source`, and accepts its first `accepted` bytes. The rest joins the backlog.
+    pub fn append(&mut self, source: &Source<'_>, accepted: u64) {
+        let (start, len) = (self.written(), source.as_slice().len() as u64);
+        self.write(source, len as usize);
+        self.accept(accepted);
+        if len - accepted > self.rest_of_largest_post() {
+            self.rare.get_or_insert_default().largest_post = start..start + len;
+        }
+    }
+
     /// Moves `len` bytes of the backlog, which all limits cover, to the accepted ones.
     pub fn accept(&mut self, len: u64) {
         self.accepted += len;
         if let Some(writer) = self.writer() {
             writer.publish_accepted(self.accepted);
         }
+        debug_assert!(self.accepted <= self.limit.min(self.written()), "bytes were accepted without credit");
+        self.rare.take_if(|rare| rare.is_unused() && rare.largest_post.end <= self.accepted);
     }
 
     pub fn finish(&mut self) -> Result<(), SendError> {
         self.check_open()?;
-        (self.state, self.writer_waits) = (State::Finished(Notice::Unsent), false);
+        (self.state, self.feed_waits) = (State::Finished(Notice::Unsent), None);
         Ok(())
     }
 
@@ -218,7 +306,7 @@ impl SendHalf {
         let live = self.is_live();
         if live {
             self.buffer.discard();
-            (self.state, self.accepted, self.writer_waits) = (State::Reset(Notice::Unsent), self.sent, false);
+            (self.state, self.accepted, self.feed_waits) = (State::Reset(Notice::Unsent), self.sent, None);
             self.rare.get_or_insert_default().reset = Some((code, cause));
         }
         live

@@ -106,6 +106,11 @@ impl SendBuffer {
         tail + self.bulk.as_ref().map_or(0, |bulk| bulk.footprint())
     }
 
+    pub fn chunk_addresses(&self) -> impl Iterator<Item = Range<usize>> {
+        let chunks = self.bulk.iter().flat_map(|bulk| &bulk.chunks);
+        chunks.map(|(_, chunk)| chunk.as_ptr().addr()..chunk.as_ptr().addr() + chunk.len())
+    }
+
     /// Appends the first `len` bytes of `source`.
     pub fn push(&mut self, source: &Source<'_>, len: usize) {
         if !self.tail.is_empty() && self.tail.len() + len >= CHUNK_MIN {

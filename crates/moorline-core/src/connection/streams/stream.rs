@@ -1,7 +1,7 @@
 //! One stream: its two halves, and what they add to the connection's sets and totals.
 
 use super::receive::ReceiveHalf;
-use super::send::SendHalf;
+use super::send::{SendHalf, Size};
 use super::table::Interests;
 use crate::StreamId;
 
@@ -12,7 +12,7 @@ pub(super) struct Stream {
     /// When it last sent, or began to have something to send, in milliseconds. With nothing to send, when it
     /// last changed.
     pub waiting_since: u32,
-    pub was_shelved: bool,
+    pub was_compacted: bool,
 }
 
 impl Stream {
@@ -40,9 +40,10 @@ impl Stream {
     pub fn totals(&self) -> Totals {
         Totals {
             held: self.send.footprint() + self.receive.footprint(),
-            unsent: self.send.accepted() - self.send.sent(),
+            unsent: self.send.unsent(),
             lost: self.send.lost(),
             out_of_credit: self.send.is_out_of_credit().into(),
+            messages_waiting: (self.send.waiting_size() == Some(Size::Message)).into(),
             undelivered: self.send.is_undelivered().into(),
         }
     }
@@ -50,6 +51,7 @@ impl Stream {
 
 /// Sums over the open streams.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[repr(Rust, packed(4))]
 pub(super) struct Totals {
     /// Memory, which counts against the budget.
     pub held: u64,
@@ -58,6 +60,8 @@ pub(super) struct Totals {
     /// Bytes that must be sent again, and go ahead of those.
     pub lost: u64,
     pub out_of_credit: u32,
+    /// Streams that wait for admission with no more than a message.
+    pub messages_waiting: u32,
     pub undelivered: u32,
 }
 
@@ -67,6 +71,7 @@ impl Totals {
         self.unsent = self.unsent + after.unsent - before.unsent;
         self.lost = self.lost + after.lost - before.lost;
         self.out_of_credit = self.out_of_credit + after.out_of_credit - before.out_of_credit;
+        self.messages_waiting = self.messages_waiting + after.messages_waiting - before.messages_waiting;
         self.undelivered = self.undelivered + after.undelivered - before.undelivered;
     }
 }

@@ -1,38 +1,65 @@
 //! Keeping to the endpoint's memory budget (Rule 3).
 //!
-//! First windows stop growing, then newcomers are refused, then the largest holders go. Peers that hold
-//! memory up go before newcomers are refused, or they could keep everybody out for good.
+//! First windows stop growing and senders are held to even shares. Then peers that have stopped lose their largest
+//! streams, then incoming connections are refused, and last the largest holders go. Peers that have stopped go before
+//! the refusals, or they could keep everybody out for good.
 
-use super::slow_peers::Offence::{Dawdling, Hoarding};
-use super::slow_peers::SlowPeers;
-use crate::Partition;
-use crate::connection::Connection;
-use crate::{Instant, MILLISECOND, Micros};
-use std::collections::BinaryHeap;
+use super::sharing;
+use super::slow_peers::{SlowPeers, patience};
+use crate::connection::{Connection, Held};
+use crate::{Instant, MILLISECOND, Metric, Micros, Partition};
+use std::collections::{BTreeSet, BinaryHeap};
+use std::num::NonZeroU16;
 
+/// A connection that holds no more than this is never slowed or reset for memory. It is about an initial congestion
+/// window, which is all that an ordinary phone on a lossy path has waiting.
+pub(super) const FLOOR: u64 = 16 << 10;
 const CHECK_EVERY: Micros = 10 * MILLISECOND;
-/// A search for peers that pin memory reads every connection, and may find none.
-pub(super) const SEARCH_EVERY: Micros = 200 * MILLISECOND;
+/// A review reads the streams of every connection above the floor.
+pub(super) const REVIEW_EVERY: Micros = 200 * MILLISECOND;
+/// The watch outlasts a dip, or a peer could wipe its record by freeing its memory for a moment.
+const WATCH_AFTER_PRESSURE: Micros = 5 * REVIEW_EVERY;
+/// The search for those connections is spread over a review's checks, unless it is this short.
+const SEARCHED_PER_CHECK_MIN: usize = 4096;
 
-/// What happens once more than this many eighths of the budget are held.
+/// What happens once more than this many sixteenths of the budget are held.
 #[derive(Clone, Copy)]
 enum Mark {
-    StopGrowth = 4,
-    EvictHoarders = 5,
-    RefuseNewcomers = 6,
-    EvictAnyone = 8,
+    Pressure = 8,
+    /// What the senders share. It is above the last, so that a lasting pressure does not switch on and off.
+    Senders = 9,
+    EvictStopped = 10,
+    Refuse = 12,
+    EvictAnyone = 16,
 }
 
 #[derive(Default)]
 pub(super) struct Budget {
     next_check: Instant,
-    next_search: Instant,
+    watch_until: Instant,
+    /// `None` unless the connections' charges have lately added up to half of the budget.
+    watch: Option<Box<Watch>>,
+}
+
+#[derive(Default)]
+struct Watch {
+    /// The slots of the connections above the floor, as the last whole search found them.
+    holders: Vec<u32>,
+    /// The search that is under way.
+    found: Vec<u32>,
+    cursor: u32,
+    next_review: Instant,
+    /// The sum of the connections' charges when their overlap was last measured.
+    measured_at: u64,
+    /// The datagrams that this partition has dropped, and when a review last saw that number change.
+    drops: u64,
+    dropped_at: Instant,
     slow_peers: SlowPeers,
 }
 
 impl Partition {
     fn level(&self, mark: Mark) -> u64 {
-        self.cx.endpoint.config().memory_budget / 8 * mark as u64
+        self.cx.endpoint.config().memory_budget / 16 * mark as u64
     }
 
     fn excess_over(&self, mark: Mark) -> u64 {
@@ -45,71 +72,128 @@ impl Partition {
     }
 
     fn held_here(&self) -> u64 {
-        self.cx.usage().held.get()
+        self.cx.usage().distinct()
     }
 
     /// It is read afresh, since memory may have been freed elsewhere while this partition slept.
     pub(in crate::partition) fn memory_is_short(&self) -> bool {
-        self.excess_over(Mark::RefuseNewcomers) > 0
+        self.excess_over(Mark::Refuse) > 0
     }
 
     pub(in crate::partition) fn keep_to_budget(&mut self) {
-        let now = self.cx.now;
-        if now < self.upkeep.budget.next_check {
+        if self.cx.now < self.upkeep.budget.next_check {
             return;
         }
-        self.upkeep.budget.next_check = now + CHECK_EVERY;
-        self.cx.windows_may_grow = self.excess_over(Mark::StopGrowth) == 0;
-        if self.cx.windows_may_grow && self.upkeep.budget.slow_peers.is_empty() {
+        self.upkeep.budget.next_check = self.cx.now + CHECK_EVERY;
+        let last = self.upkeep.budget.watch.take();
+        if self.cx.endpoint.held_by_each() > self.level(Mark::Pressure) {
+            self.upkeep.budget.watch_until = self.cx.now + WATCH_AFTER_PRESSURE;
+        } else if self.cx.now >= self.upkeep.budget.watch_until {
+            self.cx.usage().set_overlap(0);
+            (self.cx.windows_may_grow, self.cx.send_max_kib) = (true, None);
             return;
         }
-        // Whoever holds under half of an even share is not what fills the budget, and may be in a tunnel.
-        let even_share = self.share(Mark::EvictHoarders) / self.connections.len().max(1) as u64;
-        let floor = if self.cx.windows_may_grow { u64::MAX } else { even_share / 2 };
-        let (mut slow_peers, all) =
-            (std::mem::take(&mut self.upkeep.budget.slow_peers), self.connections.slots().into_iter());
-        if now >= self.upkeep.budget.next_search {
-            self.upkeep.budget.next_search = now + SEARCH_EVERY;
-            slow_peers = slow_peers.review(self.connections.iter(), floor);
-            let is_hoarder = |it: &Connection| slow_peers.includes(it, Hoarding, floor) || it.is_held_up_by_peer(now);
-            self.evict_above(Mark::EvictHoarders, all.clone(), is_hoarder);
-        } else {
-            self.evict_above(Mark::EvictHoarders, slow_peers.slots(Hoarding), |it| {
-                slow_peers.includes(it, Hoarding, floor)
-            });
+        let mut watch = last.unwrap_or_default();
+        let (charged, is_review) = (self.cx.usage().held.get(), self.cx.now >= watch.next_review);
+        // A broadcast can multiply the charges within one check, and nobody may be reset for that.
+        let has_jumped = charged > watch.measured_at + watch.measured_at / 8;
+        self.search(&mut watch, has_jumped);
+        if is_review || has_jumped {
+            let holders: Vec<_> = watch.holders.iter().filter_map(|&slot| self.connections.get(slot)).collect();
+            self.cx.usage().set_overlap(sharing::overlap(&holders));
+            watch.measured_at = charged;
         }
-        self.evict_above(Mark::RefuseNewcomers, slow_peers.slots(Dawdling), |it| {
-            slow_peers.includes(it, Dawdling, floor)
-        });
-        self.upkeep.budget.slow_peers = slow_peers;
-        self.evict_above(Mark::EvictAnyone, all, |_| true);
+        self.cx.windows_may_grow = self.excess_over(Mark::Pressure) == 0;
+        self.cx.send_max_kib = (!self.cx.windows_may_grow).then(|| self.senders_share(watch.holders.len()));
+        if is_review {
+            watch.next_review = self.cx.now + REVIEW_EVERY;
+            self.review(&mut watch);
+        }
+        self.evict_above(Mark::EvictAnyone, &watch.holders, |_| [Some(Held::BeyondAdmission)]);
+        self.upkeep.budget.watch = Some(watch);
     }
 
-    /// A partition that holds more than its share stays awake, or its hoarders could have newcomers
-    /// refused on the others.
+    /// A partition that holds more than its share stays awake, or it could have connections refused on the others.
     pub(super) fn budget_deadline(&self) -> Instant {
-        if self.held_here() > self.share(Mark::EvictHoarders) { self.upkeep.budget.next_check } else { Instant::NEVER }
+        let is_over = self.cx.usage().held.get() > self.share(Mark::EvictStopped).max(FLOOR);
+        if is_over { self.upkeep.budget.next_check } else { Instant::NEVER }
     }
 
-    /// Ends the largest streams of the `eligible` connections in `slots`, if the endpoint is past `mark`.
-    fn evict_above(&mut self, mark: Mark, slots: impl Iterator<Item = u32>, eligible: impl Fn(&Connection) -> bool) {
+    /// Looks at the next connections for holders, or at all of them.
+    fn search(&self, watch: &mut Watch, is_whole: bool) {
+        let mut count = SEARCHED_PER_CHECK_MIN.max(self.connections.len() / (REVIEW_EVERY / CHECK_EVERY) as usize);
+        if is_whole {
+            (watch.cursor, watch.found, count) = (0, Vec::new(), usize::MAX);
+        }
+        for _ in 0..count {
+            let Some(slot) = self.connections.advance(&mut watch.cursor) else {
+                return watch.holders = std::mem::take(&mut watch.found);
+            };
+            watch.found.extend(self.connections.get(slot).filter(|it| it.held() > FLOOR).map(|_| slot));
+        }
+    }
+
+    /// Bytes that are shared cost each of their holders less, so each may have more of them.
+    fn senders_share(&self, holders: usize) -> NonZeroU16 {
+        let elsewhere = self.cx.endpoint.held().saturating_sub(self.held_here());
+        let share = self.share(Mark::Senders).max(self.level(Mark::Senders).saturating_sub(elsewhere));
+        let each = share / holders.max(1) as u64 * (self.cx.usage().held.get() / self.held_here().max(1)).max(1);
+        NonZeroU16::new((each.max(FLOOR) >> 10).try_into().unwrap_or(u16::MAX)).unwrap_or(NonZeroU16::MIN)
+    }
+
+    fn review(&mut self, watch: &mut Watch) {
+        let drops =
+            self.cx.metrics.get(Metric::DroppedBySocket).wrapping_add(self.cx.metrics.get(Metric::DroppedOverload));
+        let is_dropping = std::mem::replace(&mut watch.drops, drops) != drops;
+        let slots: BTreeSet<_> = watch.slow_peers.slots().chain(watch.holders.iter().copied()).collect();
+        watch.slow_peers.review(slots.iter().filter_map(|&slot| self.connections.get(slot)), is_dropping);
+        if is_dropping {
+            watch.dropped_at = self.cx.now;
+        }
+        let calm = self.cx.now - watch.dropped_at;
+        let stopped = |connection: &Connection, why| watch.slow_peers.has_stopped(connection, why).then_some(why);
+        self.evict_above(Mark::EvictStopped, &watch.holders, |connection| {
+            let for_ms = (patience(connection) / MILLISECOND) as u32;
+            [
+                Some(Held::WithoutCredit { for_ms }),
+                (calm >= patience(connection)).then_some(Held::BehindOldGap { for_ms }),
+                stopped(connection, Held::ForReader),
+                stopped(connection, Held::BehindGaps),
+            ]
+        });
+        self.evict_above(Mark::Refuse, &watch.holders, |connection| [stopped(connection, Held::InHalfMessages)]);
+    }
+
+    /// If the endpoint is past `mark`, ends the largest streams of those `holders` that are above the floor for one of
+    /// their `reasons`.
+    fn evict_above<const N: usize>(
+        &mut self,
+        mark: Mark,
+        holders: &[u32],
+        reasons: impl Fn(&Connection) -> [Option<Held>; N],
+    ) {
         let (excess, share) = (self.excess_over(mark), self.share(mark));
         // Only a partition that holds more than its share gives any up, and enough to last a while.
         if excess == 0 || self.held_here() <= share {
             return;
         }
         let target = self.held_here().saturating_sub(excess).max(share) / 16 * 15;
+        let now_ms = (self.cx.now.0 / MILLISECOND) as u32;
         let holding = |partition: &Self, slot| {
-            let connection = partition.connections.get(slot).filter(|it| it.held() > 0 && eligible(it))?;
-            Some((connection.held(), slot))
+            let connection = partition.connections.get(slot)?;
+            let held = reasons(connection)
+                .into_iter()
+                .flatten()
+                .map(|why| (connection.streams.held_for(why, now_ms), slot, why));
+            held.max().filter(|&(bytes, ..)| bytes > FLOOR)
         };
-        let mut largest: BinaryHeap<_> = slots.filter_map(|slot| holding(self, slot)).collect();
-        while let Some((before, slot)) = largest.pop().filter(|_| self.held_here() > target) {
+        let mut largest: BinaryHeap<_> = holders.iter().filter_map(|&slot| holding(self, slot)).collect();
+        while let Some((before, slot, why)) = largest.pop().filter(|_| self.held_here() > target) {
             self.connections.with(&mut self.cx, slot, |connection, cx| {
-                connection.evict(cx);
+                connection.evict(cx, why);
                 connection.tell_end(cx);
             });
-            largest.extend(holding(self, slot).filter(|&(left, _)| left < before));
+            largest.extend(holding(self, slot).filter(|&(left, ..)| left < before));
         }
     }
 }

@@ -7,6 +7,7 @@ mod drain;
 mod housekeeping;
 mod retirement;
 mod rotation;
+mod sharing;
 mod slow_peers;
 mod sweep;
 

@@ -1,96 +1,78 @@
-//! Peers that keep much memory waiting and move little.
+//! Peers that keep much memory waiting and have stopped.
 //!
-//! A peer can make each of its streams look busy, by renewing it or by reading a byte now and then. So
-//! this judges whole connections, by how long their bytes would take to clear. It runs only under pressure.
+//! A peer can make each of its streams look busy, by renewing it or by reading a byte now and then. So this judges
+//! whole connections, by the bytes that they move. It runs only under pressure.
 
-use super::budget::SEARCH_EVERY;
-use crate::connection::{Connection, Pace};
+use super::budget::{FLOOR, REVIEW_EVERY};
+use crate::connection::{Connection, Held};
 use crate::endpoint::Key;
-use crate::{MILLISECOND, Micros};
+use crate::{Micros, SECOND};
 use std::collections::BTreeMap;
 
-/// A transfer holds about two round trips of data, so one that keeps up clears it well within this.
-const CLEARS_WITHIN: Micros = 2_000 * MILLISECOND;
+/// One packet. A reader that takes this much in its patience is reading, however long its queue.
+const READER_PROGRESS_MIN: u64 = 1200;
+/// The bounds on [`Connection::patience`], which a peer can stretch by holding back acknowledgements.
+const PATIENCE_MIN: Micros = SECOND;
+const PATIENCE_MAX: Micros = 10 * SECOND;
+/// The application may only have paused, so a half message is given longer.
+const HALF_MESSAGE_PATIENCE: Micros = 5 * SECOND;
 
-/// Why a peer is watched.
-#[derive(Clone, Copy)]
-pub(super) enum Offence {
-    /// It holds up memory that only it can free.
-    Hoarding,
-    /// It leaves messages unfinished. The application may only have paused, so this is judged more slowly.
-    Dawdling,
+const JUDGED: [Held; 3] = [Held::ForReader, Held::BehindGaps, Held::InHalfMessages];
+
+pub(super) fn patience(connection: &Connection) -> Micros {
+    connection.patience().clamp(PATIENCE_MIN, PATIENCE_MAX)
 }
 
-impl Offence {
-    const ALL: [Self; 2] = [Self::Hoarding, Self::Dawdling];
-
-    fn bytes(self, pace: Pace) -> u64 {
-        match self {
-            Self::Hoarding => pace.waiting,
-            Self::Dawdling => pace.unfinished,
-        }
-    }
-
-    /// One second's reviews, or five seconds'. Each that finds the peer slow adds one, and each other takes one off.
-    fn strikes_max(self) -> u8 {
-        match self {
-            Self::Hoarding => 5,
-            Self::Dawdling => 25,
-        }
-    }
+fn strikes_max(connection: &Connection, why: Held) -> u8 {
+    let least = if why == Held::InHalfMessages { HALF_MESSAGE_PATIENCE } else { 0 };
+    patience(connection).max(least).div_ceil(REVIEW_EVERY) as u8
 }
 
 #[derive(Clone, Copy)]
-struct Record {
-    key: Key,
+struct Watch {
+    /// What the connection had moved when it last made enough progress.
     moved: u64,
-    strikes: [u8; Offence::ALL.len()],
-}
-
-impl Record {
-    fn shows(&self, offence: Offence) -> bool {
-        self.strikes[offence as usize] == offence.strikes_max()
-    }
+    /// Reviews since then that found it above the floor, less those that did not.
+    strikes: u8,
 }
 
 /// By slot.
 #[derive(Default)]
-pub(super) struct SlowPeers(BTreeMap<u32, Record>);
+pub(super) struct SlowPeers(BTreeMap<u32, (Key, [Watch; JUDGED.len()])>);
 
 impl SlowPeers {
-    /// The next state. A peer with no more than `floor` waiting is never slow.
-    pub fn review<'a>(&self, connections: impl Iterator<Item = &'a Connection>, floor: u64) -> Self {
+    /// Takes the connections above the floor, and those that are watched. While we drop packets, senders are excused.
+    pub fn review<'a>(&mut self, connections: impl Iterator<Item = &'a Connection>, is_dropping: bool) {
         let review = |connection: &Connection| {
-            let (key, last) = (connection.key, self.record_of(connection));
-            let pace = (last.is_some() || connection.held() > floor).then(|| connection.pace())?;
-            let strikes = Offence::ALL.map(|offence| {
-                let Some(last) = last else { return 0 };
-                let cleared = pace.moved.saturating_sub(last.moved) * (CLEARS_WITHIN / SEARCH_EVERY);
-                match last.strikes[offence as usize] {
-                    strikes if offence.bytes(pace) > floor.max(cleared) => offence.strikes_max().min(strikes + 1),
-                    strikes => strikes.saturating_sub(1),
+            let (moved, last) = (connection.streams.moved(), self.watches_of(connection));
+            let watches = std::array::from_fn(|index| {
+                let (why, fresh) = (JUDGED[index], Watch { moved, strikes: 0 });
+                let Some(last) = last.map(|watches| watches[index]) else { return fresh };
+                let held = connection.streams.held_for(why, 0);
+                // A sender must move as much as it leaves here, or it could keep any amount with a trickle.
+                let enough = if why == Held::ForReader { READER_PROGRESS_MIN } else { held.max(FLOOR) };
+                match held > FLOOR {
+                    _ if moved.saturating_sub(last.moved) >= enough || (is_dropping && why != Held::ForReader) => fresh,
+                    true => Watch { strikes: strikes_max(connection, why).min(last.strikes + 1), ..last },
+                    false => Watch { strikes: last.strikes.saturating_sub(1), ..last },
                 }
             });
-            let is_watched = Offence::ALL.iter().any(|&it| strikes[it as usize] > 0 || it.bytes(pace) > floor);
-            is_watched.then_some((key.slot, Record { key, moved: pace.moved, strikes }))
+            let is_watched = connection.held() > FLOOR || watches.iter().any(|watch| watch.strikes > 0);
+            is_watched.then_some((connection.key.slot, (connection.key, watches)))
         };
-        Self(connections.filter_map(review).collect())
+        self.0 = connections.filter_map(review).collect();
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    pub fn slots(&self) -> impl Iterator<Item = u32> {
+        self.0.keys().copied()
     }
 
-    /// Where those are that [`Self::includes`] may name.
-    pub fn slots(&self, offence: Offence) -> impl Iterator<Item = u32> {
-        self.0.iter().filter(move |(_, record)| record.shows(offence)).map(|(&slot, _)| slot)
+    pub fn has_stopped(&self, connection: &Connection, why: Held) -> bool {
+        let mut watches = self.watches_of(connection).into_iter().flatten().zip(JUDGED);
+        watches.any(|(watch, judged)| judged == why && watch.strikes >= strikes_max(connection, why))
     }
 
-    pub fn includes(&self, connection: &Connection, offence: Offence, floor: u64) -> bool {
-        self.record_of(connection).is_some_and(|it| it.shows(offence)) && offence.bytes(connection.pace()) > floor
-    }
-
-    fn record_of(&self, connection: &Connection) -> Option<Record> {
-        self.0.get(&connection.key.slot).copied().filter(|record| record.key == connection.key)
+    fn watches_of(&self, connection: &Connection) -> Option<[Watch; JUDGED.len()]> {
+        self.0.get(&connection.key.slot).filter(|(key, _)| *key == connection.key).map(|&(_, watches)| watches)
     }
 }

@@ -1,7 +1,7 @@
 //! The order in which accepted bytes leave.
 //!
 //! First come, first served, because that is what bounds every accepted byte's wait (P1). A small
-//! message may pass a bulk transfer, but such passing takes at most a ninth of the path.
+//! message may pass a bulk transfer and its retransmissions, but such passing takes at most a ninth of the path.
 
 use super::table::Tagged;
 use crate::StreamId;
@@ -11,20 +11,20 @@ use smallvec::SmallVec;
 const PASSING_MAX: u16 = 4096;
 
 /// Runs of bytes, each of one stream.
-pub(super) struct Departures {
+pub(super) struct SendQueue {
     runs: SmallVec<[Tagged; 2]>,
     /// How many runs at the front have passed others.
     passers: u16,
     passing_left: u16,
 }
 
-impl Default for Departures {
+impl Default for SendQueue {
     fn default() -> Self {
         Self { runs: SmallVec::new(), passers: 0, passing_left: PASSING_MAX }
     }
 }
 
-impl Departures {
+impl SendQueue {
     pub fn is_empty(&self) -> bool {
         self.runs.is_empty()
     }
@@ -55,10 +55,34 @@ impl Departures {
         self.runs.first().map(|run| (run.id(), run.value()))
     }
 
+    pub fn passing_left(&self) -> u64 {
+        self.passing_left.into()
+    }
+
+    /// Whether the front run may go ahead of retransmissions. If so, it counts as passing.
+    pub fn let_front_pass(&mut self) -> bool {
+        if let (0, Some(front)) = (self.passers, self.runs.first())
+            && front.value() <= self.passing_left.into()
+        {
+            (self.passers, self.passing_left) = (1, self.passing_left - front.value() as u16);
+        }
+        self.passers > 0
+    }
+
+    /// `len` bytes have left in their turn.
+    pub fn earn_passing(&mut self, len: usize) {
+        self.passing_left = usize::from(PASSING_MAX).min(usize::from(self.passing_left) + len / 8) as u16;
+    }
+
+    /// Nothing waits, not even a retransmission.
+    pub fn on_drained(&mut self) {
+        *self = Self::default();
+    }
+
     /// `len` bytes of the front run have left.
     pub fn advance(&mut self, len: usize) {
         if self.passers == 0 {
-            self.passing_left = usize::from(PASSING_MAX).min(usize::from(self.passing_left) + len / 8) as u16;
+            self.earn_passing(len);
         }
         let front = self.runs[0];
         if len < front.value() {
@@ -67,9 +91,6 @@ impl Departures {
         }
         self.runs.remove(0);
         self.passers = self.passers.saturating_sub(1);
-        if self.runs.is_empty() {
-            *self = Self::default();
-        }
     }
 
     pub fn withdraw(&mut self, stream: StreamId) {

@@ -1,11 +1,11 @@
-//! Streams that nobody has used for a while, in a fifth of the memory.
+//! Compacted streams: those that nobody has used for a while, in a fifth of the memory.
 //!
-//! A phone keeps most of its streams open and says nothing on them. The auditor takes those out of the
-//! table, and the first use of one puts it back. A shelved stream holds no bytes and waits for nothing,
+//! A phone keeps most of its streams open and says nothing on them. Housekeeping takes those out of the
+//! table, and the first use of one puts it back. A compacted stream holds no bytes and waits for nothing,
 //! so it is in no set and no total.
 
 use super::receive::{CompactReceive, ReceiveHalf};
-use super::send::{RestingSend, SendHalf};
+use super::send::{CompactSend, SendHalf};
 use super::{Stream, Streams};
 use crate::{Direction, StreamId};
 
@@ -13,77 +13,78 @@ use crate::{Direction, StreamId};
 const PATIENCE_AFTER_RETURN: u32 = 16;
 
 /// Its numbers have 32 bits. The rare stream that has outgrown them stays in the table.
-struct Shelved {
+struct CompactStream {
     id: u32,
-    /// `None` once it has gone back. Closing the hole would cost a copy of the shelf for each stream.
-    halves: Option<(RestingSend, CompactReceive)>,
+    /// `None` once it has gone back. Closing the hole would cost a copy of the list for each stream.
+    halves: Option<(CompactSend, CompactReceive)>,
 }
 
-impl Shelved {
+impl CompactStream {
     fn of(stream: &Stream) -> Option<Self> {
-        let halves = Some((stream.send.resting()?, stream.receive.compact()?));
+        let halves = Some((stream.send.compact()?, stream.receive.compact()?));
         (!stream.is_over()).then_some(Self { id: stream.id.0.try_into().ok()?, halves })
     }
 }
 
 /// Sorted by ID.
 #[derive(Default)]
-pub(super) struct Shelf(Box<[Shelved]>);
+pub(super) struct Compacted(Box<[CompactStream]>);
 
-impl Shelf {
+impl Compacted {
     pub fn len(&self) -> usize {
-        self.0.iter().filter(|shelved| shelved.halves.is_some()).count()
+        self.0.iter().filter(|compacted| compacted.halves.is_some()).count()
     }
 
     /// Whether the peer has finished a stream on which this end has yet to.
     pub fn owes_answer(&self) -> bool {
-        self.0.iter().any(|Shelved { id, halves }| {
+        self.0.iter().any(|CompactStream { id, halves }| {
             StreamId((*id).into()).direction() == Direction::Bidirectional
                 && halves.as_ref().is_some_and(|(send, receive)| send.is_open && !receive.is_open)
         })
     }
 
-    fn take(&mut self, id: StreamId) -> Option<(RestingSend, CompactReceive)> {
-        let at = self.0.binary_search_by_key(&id.0, |shelved| shelved.id.into()).ok()?;
+    fn take(&mut self, id: StreamId) -> Option<(CompactSend, CompactReceive)> {
+        let at = self.0.binary_search_by_key(&id.0, |compacted| compacted.id.into()).ok()?;
         self.0[at].halves.take()
     }
 
-    fn add(&mut self, mut newcomers: Vec<Shelved>) {
-        newcomers.extend(std::mem::take(&mut self.0).into_iter().filter(|shelved| shelved.halves.is_some()));
-        newcomers.sort_unstable_by_key(|shelved| shelved.id);
+    fn add(&mut self, mut added: Vec<CompactStream>) {
+        added.extend(std::mem::take(&mut self.0).into_iter().filter(|compacted| compacted.halves.is_some()));
+        added.sort_unstable_by_key(|compacted| compacted.id);
         // A copy, since an allocator need not move a block that shrinks.
-        self.0 = newcomers.drain(..).collect();
+        self.0 = added.drain(..).collect();
     }
 }
 
 impl Streams {
-    /// Shelves the streams that are at rest, and have not been touched for `idle_ms`.
-    pub(super) fn shelve(&mut self, idle_ms: u32) {
-        let mut newcomers = Vec::new();
+    /// Compacts the streams that hold nothing, and have not been touched for `idle_ms`.
+    pub(super) fn compact(&mut self, idle_ms: u32) {
+        let mut added = Vec::new();
         self.table.retain(|stream| {
-            let patience_ms = if stream.was_shelved { idle_ms.saturating_mul(PATIENCE_AFTER_RETURN) } else { idle_ms };
+            let patience_ms =
+                if stream.was_compacted { idle_ms.saturating_mul(PATIENCE_AFTER_RETURN) } else { idle_ms };
             let is_idle = self.growth.now_ms.wrapping_sub(stream.waiting_since) >= patience_ms;
-            let Some(shelved) = is_idle.then(|| Shelved::of(stream)).flatten() else { return true };
+            let Some(compacted) = is_idle.then(|| CompactStream::of(stream)).flatten() else { return true };
             self.read_elsewhere += stream.receive.consumed();
-            newcomers.push(shelved);
+            added.push(compacted);
             false
         });
-        if !newcomers.is_empty() {
-            self.shelf.add(newcomers);
+        if !added.is_empty() {
+            self.compacted.add(added);
         }
     }
 
-    /// Puts a stream back in the table if it is on the shelf, and returns its position.
+    /// Puts a stream back in the table if it is compacted, and returns its position.
     #[cold]
-    pub(super) fn unshelve(&mut self, id: StreamId) -> Option<usize> {
-        let (send, receive) = self.shelf.take(id)?;
+    pub(super) fn restore(&mut self, id: StreamId) -> Option<usize> {
+        let (send, receive) = self.compacted.take(id)?;
         let (send, receive) = (SendHalf::from(send), ReceiveHalf::from_compact(receive, self.growth.now_ms));
         self.read_elsewhere -= receive.consumed();
-        Some(self.table.insert(Stream { id, send, receive, waiting_since: self.growth.now_ms, was_shelved: true }))
+        Some(self.table.insert(Stream { id, send, receive, waiting_since: self.growth.now_ms, was_compacted: true }))
     }
 }
 
-const _: () = assert!(size_of::<Shelved>() == 32);
+const _: () = assert!(size_of::<CompactStream>() == 32);
 
 #[cfg(test)]
 mod tests {
@@ -93,7 +94,7 @@ mod tests {
     use crate::wire::TransportParameters;
     use crate::{Code, Side, TransportConfig};
 
-    const ROOM: Room = Room { free: 10_000, beyond: 0, idle: true };
+    const ROOM: Room = Room { free: 10_000, beyond: 0, bulk: u64::MAX, in_flight: 0 };
     const IDLE_MS: u32 = 100;
     const IDS: [StreamId; 3] = [StreamId(0), StreamId(4), StreamId(8)];
 
@@ -137,18 +138,18 @@ mod tests {
     }
 
     #[test]
-    fn a_shelved_stream_goes_on_from_its_offsets_within_its_limits() {
+    fn a_compacted_stream_goes_on_from_its_offsets_within_its_limits() {
         let mut streams = streams();
         receive(&mut streams, IDS[1], 0, b"abc");
         send(&mut streams, IDS[1], b"1234");
         streams.on_data_settled(IDS[1], 0..4, false, true);
-        let moved = streams.pace().moved;
+        let moved = streams.moved();
         shrink_after(&mut streams, IDLE_MS);
         assert_eq!(shrink_after(&mut streams, IDLE_MS), []);
-        assert_eq!((streams.len(), streams.pace().moved), (3, moved));
+        assert_eq!((streams.len(), streams.moved()), (3, moved));
 
         assert_eq!(receive(&mut streams, IDS[1], 1, b"bcd"), b"d");
-        assert_eq!((streams.len(), streams.pace().moved), (3, moved + 1));
+        assert_eq!((streams.len(), streams.moved()), (3, moved + 1));
         assert_eq!(send(&mut streams, IDS[1], b"0123456789"), (4, 6));
         assert_eq!(streams.on_data(IDS[0], 10, b"x", false).unwrap_err().code, Code::FLOW_CONTROL_ERROR);
     }

@@ -1,0 +1,8 @@
+//! How streams are fed: by handlers, writers and groups, under priorities and the memory budget.
+
+#[path = "../harness/mod.rs"]
+mod harness;
+
+mod memory;
+mod posts;
+mod priority;

@@ -1,0 +1,68 @@
+//! Who is slowed and who is reset when the endpoint's memory is short.
+
+use crate::harness::*;
+
+#[test]
+fn a_connection_that_holds_little_is_never_reset_for_memory() {
+    let (mut world, raw, server) = World::with_raw_client(|config| config.memory_budget = 200_000, |_| {});
+    let _charge = world.turn(&server, |turn| turn.charge(250_000));
+    let piece = |offset, data, fin| [Frame::Stream { stream: client_stream(0), offset, data, fin }];
+    (1..8).for_each(|index| world[raw].send(&piece(1000 * index, &[0; 1000], index == 7)));
+    world.run_for(10 * SECOND);
+    assert_eq!((world[SERVER].count(Metric::StreamOverflows), server.error()), (0, None));
+
+    world[raw].send(&piece(0, &[0; 1000], false));
+    world.expect(RTT, |_| server.read_len(client_stream(0)) == 8000);
+}
+
+/// Each of the server's connections has 1 Mbit/s, behind a queue that never drops.
+fn slow_links(world: &mut World) {
+    let (server, mut free_at) = (world[SERVER].address, std::collections::HashMap::new());
+    world.set_link(move |datagram| {
+        if datagram.from != server {
+            return Fate::Pass;
+        }
+        let free_at: &mut u64 = free_at.entry(datagram.to).or_default();
+        *free_at = datagram.sent.0.max(*free_at) + 8 * datagram.bytes.len() as u64;
+        Fate::Delay(*free_at - datagram.sent.0)
+    });
+}
+
+#[test]
+fn readers_on_slow_links_with_deep_queues_are_slowed_and_never_reset() {
+    const BUDGET: u64 = 1 << 20;
+    const LEN: usize = 800_000;
+    let mut world = World::pair(|config| config.memory_budget = BUDGET);
+    world.recording = false;
+    let (address, tls) = (world[SERVER].address, world.client_tls());
+    let ends = [(); 8].map(|()| {
+        let host = world.add_client(|setup| setup.config.transport.stream_window = 1 << 20);
+        let client = world.dial_with(host, address, tls.clone());
+        world.quieten();
+        (client, world[SERVER].accepted().pop().unwrap())
+    });
+    slow_links(&mut world);
+    let streams = ends.each_ref().map(|(_, server)| world.upload(server, LEN));
+    for _ in 0..100 {
+        world.run_for(100 * MS);
+        assert!(world[SERVER].count(Metric::HeldBytes) <= BUDGET);
+    }
+    for ((client, _), stream) in ends.iter().zip(streams) {
+        world.expect_whole(SECOND, client, stream, LEN);
+    }
+}
+
+#[test]
+fn a_reader_that_takes_long_over_its_backlog_is_not_reset() {
+    let mut world = World::pair(|config| config.memory_budget = 1_000_000);
+    let (client, server) = world.connect();
+    slow_links(&mut world);
+    for _ in 0..4 {
+        let stream = world.open(&server);
+        world
+            .turn(&server, move |turn| turn.post(stream, &pattern(230_000)).and_then(|()| turn.finish(stream)))
+            .unwrap();
+    }
+    world.run_for(10 * SECOND);
+    assert_eq!(client.log().read.values().map(|reading| reading.data.len()).sum::<usize>(), 4 * 230_000);
+}
