@@ -12,10 +12,12 @@ mod phones;
 mod top;
 
 use clap::{Parser, Subcommand};
+use mimalloc::MiMalloc;
+use moorline_heap::FaultAhead;
 use std::process::ExitCode;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: FaultAhead<MiMalloc> = FaultAhead::new(MiMalloc);
 
 /// A QUIC gateway for mobile games, and the tools to run and test it.
 #[derive(Parser)]

@@ -33,6 +33,7 @@ struct Recipient {
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    crate::ALLOCATOR.start().context("cannot start the thread that faults memory in")?;
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).thread_name("control").enable_all().build()?;
     let _context = runtime.enter();
