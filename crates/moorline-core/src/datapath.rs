@@ -2,6 +2,7 @@
 
 use crate::{Incoming, Instant, Transmit};
 use std::io;
+use std::net::SocketAddr;
 
 /// The most datagrams in a received batch.
 pub const BATCH: usize = 64;
@@ -92,5 +93,17 @@ pub trait Datapath {
     /// A socket that a client is to go over to now, as after a change of network. The loop closes the old one.
     fn take_replacement(&mut self) -> Option<SocketId> {
         None
+    }
+}
+
+/// The form in which the protocol knows an address: IPv4 is never IPv6-mapped.
+#[inline]
+pub fn canonical(address: SocketAddr) -> SocketAddr {
+    match address {
+        SocketAddr::V6(mut v6) if v6.ip().to_ipv4_mapped().is_none() => {
+            v6.set_flowinfo(0);
+            v6.into()
+        }
+        _ => SocketAddr::new(address.ip().to_canonical(), address.port()),
     }
 }

@@ -113,6 +113,12 @@ pub enum ConnectionError {
     /// The handshake did not finish by its deadline.
     #[error("the handshake timed out")]
     HandshakeTimedOut,
+    /// The system refused to send a dial's first packet, as it does without a route to the server.
+    #[error("cannot send to the server: {reason}")]
+    Unreachable {
+        /// What the system said.
+        reason: String,
+    },
     /// The server does not speak QUIC version 1.
     #[error("the server does not speak QUIC version 1")]
     VersionMismatch,

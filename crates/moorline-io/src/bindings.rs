@@ -41,6 +41,13 @@ impl State {
         };
         Ok(Self { local_addr: local_addr(&sockets[0])?, is_supplied, fresh: sockets.into_iter().map(Some).collect() })
     }
+
+    fn can_reach(&self, server: SocketAddr) -> bool {
+        let ip = self.local_addr.ip();
+        let carries_ipv4 = |socket: &Socket| ip.is_unspecified() && socket.only_v6().is_ok_and(|only| !only);
+        ip.to_canonical().is_ipv4() == server.is_ipv4()
+            || (ip.is_ipv6() && self.fresh.iter().flatten().all(carries_ipv4))
+    }
 }
 
 /// Where a client's workers are bound. Each has a port of its own.
@@ -70,9 +77,14 @@ impl Bindings {
         self.state().local_addr
     }
 
-    /// Gives all the workers new sockets. On failure the old ones stay in use.
-    pub fn rebind(&self, local: Local) -> io::Result<()> {
+    /// Gives all the workers new sockets. On failure, or if they could not reach one of `servers`, the old ones stay.
+    pub fn rebind(&self, local: Local, servers: &[SocketAddr]) -> io::Result<()> {
         let state = State::new(local, self.has_fresh.len(), self.options)?;
+        if let Some(server) = servers.iter().find(|&&server| !state.can_reach(server)) {
+            let message =
+                format!("a socket at {} cannot reach {server}, which has an open connection", state.local_addr);
+            return Err(io::Error::new(io::ErrorKind::NetworkUnreachable, message));
+        }
         *self.state() = state;
         self.has_fresh.iter().for_each(|flag| flag.store(true, Release));
         self.wakers.get().into_iter().flatten().for_each(Waker::wake_by_ref);
@@ -80,7 +92,7 @@ impl Bindings {
     }
 
     pub(crate) fn rebind_to_any_port(&self) -> io::Result<()> {
-        self.rebind(Local::Address(self.another_port()?))?;
+        self.rebind(Local::Address(self.another_port()?), &[])?;
         tracing::info!(address = %self.local_addr(), "moved to a new socket");
         Ok(())
     }

@@ -26,7 +26,7 @@ pub use bindings::{Bindings, Local};
 pub use clock::{SystemClock, now};
 pub use host::*;
 pub use receive_batch::ReceiveBatch;
-pub use socket::{SocketOptions, bind, canonical, local_addr, send_error};
+pub use socket::{SocketOptions, bind, local_addr, send_error};
 pub use udp::{Steer, open_client, open_server};
 #[cfg(target_os = "linux")]
 pub use xdp::send_by_xdp;

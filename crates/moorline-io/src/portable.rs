@@ -1,11 +1,11 @@
 //! The back end for every platform: one datagram a call.
 
 use crate::ReceiveBatch;
-use crate::socket::{SocketOptions, canonical, for_socket};
+use crate::socket::{SocketOptions, for_socket};
 use crate::udp::{Backend, Entry};
 use mio::net::UdpSocket;
 use mio::{Events, Interest, Poll, Token};
-use moorline_core::driver::{BATCH, SocketStats};
+use moorline_core::driver::{BATCH, SocketStats, canonical};
 use moorline_core::{Ecn, Transmit};
 use socket2::Socket;
 use std::io;

@@ -68,17 +68,6 @@ pub(crate) fn any_port(mut address: SocketAddr) -> SocketAddr {
     address
 }
 
-/// The form in which the protocol knows an address: IPv4 is never IPv6-mapped.
-pub fn canonical(address: SocketAddr) -> SocketAddr {
-    match address {
-        SocketAddr::V6(mut v6) if v6.ip().to_ipv4_mapped().is_none() => {
-            v6.set_flowinfo(0);
-            v6.into()
-        }
-        _ => SocketAddr::new(address.ip().to_canonical(), address.port()),
-    }
-}
-
 /// The form in which a socket of that family takes an address.
 pub(crate) fn for_socket(address: SocketAddr, socket_is_v6: bool) -> SocketAddr {
     match address {
@@ -87,11 +76,14 @@ pub(crate) fn for_socket(address: SocketAddr, socket_is_v6: bool) -> SocketAddr 
     }
 }
 
-/// A send's error as the loop knows it. A device that cannot do GSO answers EIO, which has no kind of its own.
+/// A send's error as the loop knows it. Two have no kind of their own: EIO from a device that cannot do GSO, and
+/// EAFNOSUPPORT for an IPv6 peer of an IPv4 socket.
 pub fn send_error(error: io::Error) -> io::Error {
     #[cfg(unix)]
-    if rustix::io::Errno::from_io_error(&error) == Some(rustix::io::Errno::IO) {
-        return io::Error::new(io::ErrorKind::Unsupported, error);
+    match rustix::io::Errno::from_io_error(&error) {
+        Some(rustix::io::Errno::IO) => return io::Error::new(io::ErrorKind::Unsupported, error),
+        Some(rustix::io::Errno::AFNOSUPPORT) => return io::Error::new(io::ErrorKind::NetworkUnreachable, error),
+        _ => {}
     }
     error
 }

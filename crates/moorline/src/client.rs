@@ -146,7 +146,7 @@ impl Client {
         server_name: &str,
         handler: impl Handler,
     ) -> Result<ConnectionRef, DialError> {
-        self.endpoint().dial(Dial::new(self.tls.clone(), as_it_will_answer(remote), server_name), Box::new(handler))
+        self.endpoint().dial(Dial::new(self.tls.clone(), remote, server_name), Box::new(handler))
     }
 
     /// Its metrics, and [`Endpoint::dial`] for a connection with settings of its own.
@@ -155,16 +155,17 @@ impl Client {
     }
 
     /// Goes over to new sockets, as after a change of network, and migrates every connection to
-    /// them. If they cannot be bound, the old ones stay in use. An old socket also stays open for a connection
+    /// them. If they cannot be bound, or cannot reach an open connection's server because that has the other IP
+    /// version, the old ones stay in use. An old socket also stays open for a connection
     /// that may not move yet: one in its handshake, one with no unused ID, or one whose server forbids migration.
     /// One that lacks only an ID moves all the same once the old socket has been silent for 3 s.
     pub fn rebind(&self, address: SocketAddr) -> io::Result<()> {
-        self.bindings.rebind(Local::Address(address))
+        self.bindings.rebind(Local::Address(address), &self.endpoint().servers())
     }
 
     /// Like [`Self::rebind`], with a socket that the host has bound. See [`ClientBuilder::adopt`].
     pub fn rebind_to(&self, socket: UdpSocket) -> io::Result<()> {
-        self.bindings.rebind(Local::Supplied(socket))
+        self.bindings.rebind(Local::Supplied(socket), &self.endpoint().servers())
     }
 
     /// The address that the first worker is bound to now.
@@ -179,15 +180,6 @@ impl Client {
 
     /// Ends every connection now, without waiting for delivery. It returns once the servers have been told.
     pub fn shut_down(self) {}
-}
-
-/// The system takes a wildcard destination to mean this host, which then answers from loopback.
-fn as_it_will_answer(remote: SocketAddr) -> SocketAddr {
-    match sys::canonical(remote) {
-        SocketAddr::V4(v4) if v4.ip().is_unspecified() => (Ipv4Addr::LOCALHOST, v4.port()).into(),
-        SocketAddr::V6(v6) if v6.ip().is_unspecified() => (Ipv6Addr::LOCALHOST, v6.port()).into(),
-        remote => remote,
-    }
 }
 
 impl fmt::Debug for Client {

@@ -1,12 +1,14 @@
 //! Starting a client's connections, and the address tokens that it keeps for them.
 
-use super::{Endpoint, Mail, lock};
+use super::{Endpoint, Key, Mail, lock};
+use crate::driver::canonical;
 use crate::tls::ClientTls;
 use crate::{Code, ConnectionRef, DialError, Handler, Route, TransportConfig};
 use rand::RngCore;
 use rand::rngs::StdRng;
 use rustls::pki_types::ServerName;
 use std::collections::HashMap;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Acquire;
 
@@ -40,18 +42,20 @@ impl Dial {
 pub(super) struct Dialling {
     rng: StdRng,
     next_partition: usize,
+    /// The last connection that was dialled in each slot, and its server.
+    servers: HashMap<u32, (Key, SocketAddr)>,
     address_tokens: HashMap<Box<str>, Vec<u8>>,
 }
 
 impl Dialling {
     pub fn new(rng: StdRng) -> Self {
-        Self { rng, next_partition: 0, address_tokens: HashMap::new() }
+        Self { rng, next_partition: 0, servers: HashMap::new(), address_tokens: HashMap::new() }
     }
 }
 
 impl Endpoint {
     /// Starts a connection. The handler hears `on_established`, or else `on_closed` with the cause.
-    pub fn dial(&self, dial: Dial, handler: Box<dyn Handler>) -> Result<ConnectionRef, DialError> {
+    pub fn dial(&self, mut dial: Dial, handler: Box<dyn Handler>) -> Result<ConnectionRef, DialError> {
         dial.transport.as_deref().map_or(Ok(()), TransportConfig::validate)?;
         if ServerName::try_from(dial.server_name.as_str()).is_err() {
             let reason = format!("{:?} is neither a host name nor an IP address", dial.server_name);
@@ -60,17 +64,26 @@ impl Endpoint {
         if self.0.stopped.load(Acquire) {
             return Err(DialError::EndpointStopped);
         }
+        dial.route =
+            Route { remote: as_it_will_answer(dial.route.remote), local: dial.route.local.map(|ip| ip.to_canonical()) };
         let mut dialling = lock(&self.0.dialling);
         dialling.next_partition = dialling.next_partition.wrapping_add(1);
         let partition = dial.partition.unwrap_or(dialling.next_partition) % self.partitions();
         let tag = dialling.rng.next_u64();
         drop(dialling);
         let key = self.directory().register(tag, partition).ok_or(DialError::TooManyConnections)?;
+        lock(&self.0.dialling).servers.insert(key.slot, (key, dial.route.remote));
         if self.directory().send(partition, Mail::Dial(Box::new((key, dial, handler)))).is_err() {
             self.directory().release(key);
             return Err(DialError::EndpointStopped);
         }
         Ok(self.connection(key))
+    }
+
+    /// The addresses that a client's open connections were dialled at.
+    pub fn servers(&self) -> Vec<SocketAddr> {
+        let dialling = lock(&self.0.dialling);
+        dialling.servers.values().filter(|(key, _)| self.directory().is_open(*key)).map(|&(_, server)| server).collect()
     }
 
     /// Each token is used once, so that it cannot link two connections (RFC 9000 8.1.3).
@@ -84,5 +97,14 @@ impl Endpoint {
             tokens.clear();
         }
         tokens.insert(server_name.into(), token.to_vec());
+    }
+}
+
+/// The system takes a wildcard destination to mean this host, which then answers from loopback.
+fn as_it_will_answer(remote: SocketAddr) -> SocketAddr {
+    match canonical(remote) {
+        SocketAddr::V4(v4) if v4.ip().is_unspecified() => (Ipv4Addr::LOCALHOST, v4.port()).into(),
+        SocketAddr::V6(v6) if v6.ip().is_unspecified() => (Ipv6Addr::LOCALHOST, v6.port()).into(),
+        remote => remote,
     }
 }

@@ -3,6 +3,9 @@
 use super::Partition;
 use crate::Outbox;
 use crate::connection::Connection;
+use crate::endpoint::Key;
+use crate::wire::ConnectionId;
+use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroU16;
 
@@ -20,6 +23,15 @@ impl Partition {
     /// A server that has long been silent, and that a client connection has asked again since the last call.
     pub fn take_silent_server(&mut self) -> Option<SocketAddr> {
         self.cx.silent_server.take()
+    }
+
+    /// The system refused an Initial from the connection that has this ID.
+    pub(super) fn on_initial_refused(&mut self, source: &ConnectionId, error: &io::Error) {
+        let key = self.cx.keys.decode(source).map(|id| Key { slot: id.slot, tag: id.tag });
+        if let Some(key) = key.filter(|&key| self.connections.holds(key)) {
+            self.connections
+                .with(&mut self.cx, key.slot, |connection, cx| connection.on_initial_refused(cx, error.to_string()));
+        }
     }
 
     /// Whether every connection has an ID to spare for a socket that is only a guess.

@@ -2,9 +2,9 @@
 
 use super::control::Control;
 use crate::ReceiveBatch;
-use crate::socket::{canonical, for_socket};
+use crate::socket::for_socket;
 use libc::{iovec, mmsghdr, sockaddr_in, sockaddr_in6};
-use moorline_core::driver::BATCH;
+use moorline_core::driver::{BATCH, canonical};
 use moorline_core::{Route, Transmit};
 use socket2::Socket;
 use std::net::{SocketAddr, SocketAddrV6};

@@ -111,3 +111,35 @@ fn what_is_sent_after_a_rebind_never_leaves_from_the_old_socket() {
         assert_eq!(sources.map(|from| from == old).max(), Some(false));
     }
 }
+
+#[test]
+fn a_rebind_that_would_strand_a_connection_of_the_other_ip_version_is_refused() {
+    let server = server().serve("[::]:0".parse().unwrap(), echo).unwrap();
+    for (host, other_version) in [("::1", "0.0.0.0:0"), ("127.0.0.1", "[::1]:0")] {
+        let client = client().bind("[::]:0".parse().unwrap()).unwrap();
+        let remote = SocketAddr::new(host.parse().unwrap(), server.local_addr().port());
+        let phone = Phone::connect(&client, remote);
+        let error = client.rebind(other_version.parse().unwrap()).unwrap_err();
+        assert!(error.to_string().contains(&format!("cannot reach {remote}")), "{error}");
+        client.rebind("[::]:0".parse().unwrap()).unwrap();
+        phone.expect_echo(100);
+        phone.connection.abort(0, "").unwrap();
+        eventually(|| client.rebind(other_version.parse().unwrap()).is_ok());
+    }
+}
+
+#[test]
+fn dials_that_cannot_be_sent_fail_with_the_cause_and_move_no_other_connection() {
+    for portable in [false, true] {
+        let server = server().serve(ANY_PORT, echo).unwrap();
+        let client = client().portable_sockets(portable).bind(ANY_PORT).unwrap();
+        let (phone, address) = (Phone::connect(&client, server.local_addr()), client.local_addr());
+        for _ in 0..10 {
+            let ending =
+                Phone::dial(&client, SocketAddr::new("::1".parse().unwrap(), server.local_addr().port())).ending();
+            assert!(ending.to_string().starts_with("cannot send to the server: "), "{ending}");
+        }
+        phone.expect_echo(100);
+        assert_eq!((client.local_addr(), client.socket_error()), (address, None));
+    }
+}

@@ -51,8 +51,9 @@ fn a_mapped_or_wildcard_address_can_be_dialled() {
     let client = Client::new(client_tls()).unwrap();
     for host in ["::ffff:127.0.0.1", "0.0.0.0"] {
         client.dial(SocketAddr::new(host.parse().unwrap(), server.local_addr().port()), "localhost", Echo).unwrap();
+        Phone::connect(&client, SocketAddr::new(host.parse().unwrap(), server.local_addr().port()));
     }
-    eventually(|| server.endpoint().total(Metric::HandshakesCompleted) == 2);
+    eventually(|| server.endpoint().total(Metric::HandshakesCompleted) == 4);
 }
 
 /// Fault: scaling without breaking migration (RFC 9000 5.2).

@@ -279,6 +279,13 @@ impl Connection {
         self.tell_end(cx);
     }
 
+    /// The system refused one of its Initials. That ends a dial which nothing has answered, as it would TCP's.
+    pub fn on_initial_refused(&mut self, cx: &mut Context, reason: String) {
+        if self.is_unanswered() {
+            self.end_silently(cx, ConnectionError::Unreachable { reason });
+        }
+    }
+
     pub(super) fn end_silently(&mut self, cx: &mut Context, error: ConnectionError) {
         self.end(cx, error, None);
     }
@@ -345,12 +352,12 @@ impl Connection {
 fn metric_of(error: &ConnectionError, established: bool) -> Metric {
     use ConnectionError::*;
     match (error, established) {
-        (Closed { .. } | EndpointStopped, true) => Metric::EndedByApplication,
+        (Closed { .. } | EndpointStopped | Unreachable { .. }, true) => Metric::EndedByApplication,
         (PeerClosed { .. } | PeerFailed(_) | VersionMismatch, true) => Metric::EndedByPeer,
         (Failed(_), true) => Metric::EndedByError,
         (Reset, true) => Metric::EndedByReset,
         (TimedOut | HandshakeTimedOut, true) => Metric::EndedByTimeout,
-        (Closed { .. } | EndpointStopped, false) => Metric::HandshakeFailedLocal,
+        (Closed { .. } | EndpointStopped | Unreachable { .. }, false) => Metric::HandshakeFailedLocal,
         (PeerClosed { .. } | PeerFailed(_) | VersionMismatch | Reset, false) => Metric::HandshakeFailedPeerClosed,
         (TimedOut | HandshakeTimedOut, false) => Metric::HandshakeFailedTimeout,
         (Failed(error), false) => match error.code {

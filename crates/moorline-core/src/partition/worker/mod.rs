@@ -300,7 +300,7 @@ impl Worker {
         }
         self.flush(edge);
         let has_new_work = self.rebinder.as_mut().is_some_and(|rebinder| {
-            rebinder.serve(self.now, edge.io, &self.socket, &mut self.partition, &mut self.outbox)
+            rebinder.serve(self.now, edge.io, &mut self.socket, &mut self.partition, &mut self.outbox)
         });
         self.round.caught_up &= self.round.handshakes_drained && handshakes_done && !has_new_work;
     }

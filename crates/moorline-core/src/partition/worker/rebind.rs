@@ -82,12 +82,12 @@ impl Rebinder {
         &mut self,
         now: Instant,
         io: &mut dyn Datapath,
-        socket: &SocketIo,
+        socket: &mut SocketIo,
         partition: &mut Partition,
         out: &mut Outbox,
     ) -> bool {
         self.check(now, io, socket, partition);
-        let mut has_work = false;
+        let mut has_work = socket.end_refused_dials(partition);
         for (name, former) in &mut self.formers {
             former.resume(io, partition.metrics());
             if let Some(mut waiting) = partition.take_former_outbox(*name) {

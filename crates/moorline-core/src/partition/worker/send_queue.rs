@@ -1,6 +1,7 @@
 //! Getting transmits out through a socket that may block, fail or refuse an option.
 
 use crate::driver::{BATCH, Datapath, SocketId};
+use crate::wire::{ConnectionId, Header, LongType};
 use crate::{Ecn, Metric, Metrics, Outbox, Transmit};
 use smallvec::SmallVec;
 use std::io::{self, ErrorKind};
@@ -40,11 +41,19 @@ pub(super) struct SendQueue {
     offloads: Offloads,
     held: Outbox,
     held_bytes: usize,
+    /// The source IDs of Initials whose destination the system refused. Only a client takes them.
+    pub refused_initials: Vec<(ConnectionId, io::Error)>,
 }
 
 impl SendQueue {
     pub fn new(socket: SocketId) -> Self {
-        Self { socket, offloads: Offloads { segments: true, ecn: true }, held: Outbox::default(), held_bytes: 0 }
+        Self {
+            socket,
+            offloads: Offloads { segments: true, ecn: true },
+            held: Outbox::default(),
+            held_bytes: 0,
+            refused_initials: Vec::new(),
+        }
     }
 
     /// Whether datagrams wait for the socket to become writable.
@@ -67,7 +76,7 @@ impl SendQueue {
             match io.send(self.socket, &queue[next..]).or_else(|error| self.recover(io, queue[next], error, metrics)) {
                 Ok(sent) => next += sent,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
-                Err(error) => (next, loss) = (next + 1, Some(error)),
+                Err(error) => (loss, next) = (self.blame(queue[next], error).or(loss), next + 1),
             }
             if self.offloads != offloads {
                 // The trial sent the first piece of the transmit that had failed.
@@ -84,6 +93,25 @@ impl SendQueue {
         let held = mem::take(&mut self.held);
         self.held_bytes = 0;
         self.send(io, &held, metrics)
+    }
+
+    /// Returns the error unless it is about a dial's destination, which says nothing against the socket.
+    fn blame(&mut self, transmit: Transmit<'_>, error: io::Error) -> Option<io::Error> {
+        use ErrorKind::{AddrNotAvailable, HostUnreachable, InvalidInput, NetworkUnreachable, PermissionDenied};
+        let is_about_destination = matches!(
+            error.kind(),
+            AddrNotAvailable | HostUnreachable | InvalidInput | NetworkUnreachable | PermissionDenied
+        );
+        match Header::parse(transmit.bytes) {
+            Some(Header::Long { kind: LongType::Initial, source, .. }) if is_about_destination => {
+                // Any more are refused again at their probe timeout.
+                if self.refused_initials.len() < 4 * BATCH {
+                    self.refused_initials.push((source, error));
+                }
+                None
+            }
+            _ => Some(error),
+        }
     }
 
     fn hold(&mut self, transmit: Transmit<'_>, metrics: &Metrics) {

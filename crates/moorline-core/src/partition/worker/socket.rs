@@ -102,6 +102,13 @@ impl SocketIo {
         }
     }
 
+    /// Ends the dials that cannot be sent. Returns whether there were any.
+    pub fn end_refused_dials(&mut self, partition: &mut Partition) -> bool {
+        let refused = mem::take(&mut self.send_queue.refused_initials);
+        refused.iter().for_each(|(source, error)| partition.on_initial_refused(source, error));
+        !refused.is_empty()
+    }
+
     fn after_send(&mut self, loss: Option<io::Error>) {
         self.failed_sends = if loss.is_some() { self.failed_sends.saturating_add(1) } else { 0 };
         if let Some(error) = loss {
