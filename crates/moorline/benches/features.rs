@@ -1,7 +1,6 @@
 //! Times datagrams, resumption and ECN over loopback, through the async handles.
 
-#[allow(dead_code, reason = "it needs only part of it")]
-#[path = "../tests/handles/support.rs"]
+#[path = "../tests/support/mod.rs"]
 mod support;
 
 use moorline::{Bytes, Client, Connection, EndpointConfig, Server};

@@ -10,6 +10,9 @@
 #![forbid(unsafe_code)]
 #![warn(missing_docs)]
 
+#[cfg(test)]
+extern crate self as moorline;
+
 mod bind;
 mod client;
 mod diagnostics;

@@ -1,7 +1,5 @@
 //! What the handles hold on to. It counts the whole process's heap, so it is alone in its program.
 
-#[allow(dead_code, reason = "this test needs only part of it")]
-#[path = "handles/support.rs"]
 mod support;
 
 use moorline::Connection;

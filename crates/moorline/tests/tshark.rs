@@ -2,8 +2,6 @@
 //!
 //!     cargo test -p moorline --test tshark
 
-#[allow(dead_code, reason = "this test needs only part of it")]
-#[path = "handles/support.rs"]
 mod support;
 
 use moorline::rustls::KeyLogFile;

@@ -9,5 +9,9 @@ mod rebinding;
 mod restarts;
 mod slow_hooks;
 mod socket_faults;
-pub(crate) mod support;
 mod traffic;
+
+#[path = "../../tests/support/mod.rs"]
+pub(crate) mod loopback;
+
+pub(crate) use loopback::handlers as support;

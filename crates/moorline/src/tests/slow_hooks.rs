@@ -22,8 +22,8 @@ impl ResolvesServerCert for Gated {
 
 #[test]
 fn a_certificate_hook_that_blocks_holds_up_no_established_connection() {
-    let chain = moorline_core::tls::certificates_from_pem(IDENTITY.0.as_bytes()).unwrap();
-    let key = moorline_core::tls::private_key_from_pem(IDENTITY.1.as_bytes()).unwrap();
+    let chain = IDENTITY.chain();
+    let key = IDENTITY.key();
     let key = CertifiedKey::from_der(chain, key, &rustls::crypto::aws_lc_rs::default_provider()).unwrap();
     let hook = Arc::new(Gated { key: Arc::new(key), gate: RwLock::new(()), calls: AtomicUsize::new(0) });
     let tls = server_tls().resolver(hook.clone()).build().unwrap();

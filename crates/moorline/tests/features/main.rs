@@ -4,7 +4,6 @@ mod ecn;
 mod handlers;
 mod logs;
 mod resumption;
-#[allow(dead_code, reason = "these tests need only part of it")]
-#[path = "../handles/support.rs"]
+#[path = "../support/mod.rs"]
 mod support;
 mod ways;

@@ -7,4 +7,5 @@ mod opening;
 mod qlog;
 mod quinn_peer;
 mod streams;
+#[path = "../support/mod.rs"]
 mod support;

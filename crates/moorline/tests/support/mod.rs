@@ -1,4 +1,8 @@
-//! Certificates, a connected pair, and a network that a test can spoil.
+//! The loopback harness: certificates, a pair connected by handles, and a network that a test can spoil.
+
+#![allow(dead_code, reason = "each test program needs only part of it")]
+
+pub mod handlers;
 
 use moorline::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use moorline::{
@@ -14,9 +18,12 @@ use std::time::Duration;
 
 pub const ANY_PORT: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
 
-/// Fails a test that hangs. It is far longer than any of them needs.
+/// It is far longer than any test needs.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Fails a test that hangs.
 pub async fn patiently<T>(work: impl Future<Output = T>) -> T {
-    tokio::time::timeout(Duration::from_secs(60), work).await.expect("it hung")
+    tokio::time::timeout(PATIENCE, work).await.expect("it hung")
 }
 
 pub async fn until(mut condition: impl AsyncFnMut() -> bool) {

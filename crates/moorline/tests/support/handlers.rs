@@ -1,22 +1,21 @@
-//! An echo server, and phones that a test can drive from its own thread.
+//! An echo server on handlers, and phones that a test can drive from its own thread.
 
-use crate::*;
-use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+#[allow(unused_imports, reason = "it is for the tests that use only this module")]
+pub use super::ANY_PORT;
+
+use super::{Identity, pattern};
+use moorline::*;
 use std::sync::LazyLock;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
-pub const ANY_PORT: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0));
+/// Shorter than an idle timeout, which would end a wait for a connection's end by itself.
 const PATIENCE: Duration = Duration::from_secs(20);
 
-/// The certificate and its key, as PEM.
-pub static IDENTITY: LazyLock<(String, String)> = LazyLock::new(|| {
-    let identity = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
-    (identity.cert.pem(), identity.signing_key.serialize_pem())
-});
+pub static IDENTITY: LazyLock<Identity> = LazyLock::new(|| Identity::named("localhost"));
 
 pub fn server_tls() -> ServerTlsBuilder {
-    ServerTls::from_pem(IDENTITY.0.as_bytes(), IDENTITY.1.as_bytes()).unwrap()
+    IDENTITY.server()
 }
 
 pub fn server() -> ServerBuilder {
@@ -24,7 +23,7 @@ pub fn server() -> ServerBuilder {
 }
 
 pub fn client_tls() -> ClientTls {
-    ClientTls::trusting_pem(IDENTITY.0.as_bytes()).unwrap().build().unwrap()
+    IDENTITY.client().build().unwrap()
 }
 
 pub fn client() -> ClientBuilder {
@@ -142,10 +141,6 @@ impl Phone {
     fn next_event(&self) -> Event {
         self.events.recv_timeout(PATIENCE).expect("the connection hung")
     }
-}
-
-fn pattern(len: usize) -> Vec<u8> {
-    (0..len).map(|index| (index % 251) as u8).collect()
 }
 
 #[track_caller]
