@@ -8,7 +8,7 @@ use rustls::client::Resumption;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls13_signature};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::sign::SingleCertAndKey;
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{
     CertificateError, CipherSuite, ClientConfig, DigitallySignedStruct, Error, KeyLog, PeerIncompatible,
     SignatureScheme,
@@ -76,7 +76,8 @@ enum Trust {
 #[must_use]
 pub struct ClientTlsBuilder {
     trust: Trust,
-    credentials: Option<Credentials>,
+    /// Loaded where it is given, so that a client without a certificate links no code to sign.
+    certificate: Option<Result<Arc<CertifiedKey>, ConfigError>>,
     protocols: Protocols,
     resumption: bool,
     post_quantum: bool,
@@ -88,7 +89,7 @@ impl ClientTlsBuilder {
     fn new(trust: Trust) -> Self {
         Self {
             trust,
-            credentials: None,
+            certificate: None,
             protocols: Protocols::default(),
             resumption: true,
             post_quantum: true,
@@ -104,7 +105,7 @@ impl ClientTlsBuilder {
 
     /// The chain, leaf first, and the key to present to a server that asks for them.
     pub fn client_certificate(self, chain: Vec<CertificateDer<'static>>, key: PrivateKeyDer<'static>) -> Self {
-        Self { credentials: Some(Credentials { chain, key }), ..self }
+        Self { certificate: Some(Credentials { chain, key }.load()), ..self }
     }
 
     /// Whether to keep servers' tickets in memory and resume with them. On by default.
@@ -148,8 +149,8 @@ impl ClientTlsBuilder {
             }
             Trust::Custom(verifier) => builder.dangerous().with_custom_certificate_verifier(verifier),
         };
-        let mut config = match self.credentials {
-            Some(own) => builder.with_client_cert_resolver(Arc::new(SingleCertAndKey::from(own.load(&provider)?))),
+        let mut config = match self.certificate {
+            Some(own) => builder.with_client_cert_resolver(Arc::new(SingleCertAndKey::from(own?))),
             None => builder.with_no_client_auth(),
         };
         config.alpn_protocols = self.protocols.for_rustls()?;

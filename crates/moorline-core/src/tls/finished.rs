@@ -9,9 +9,9 @@ use crate::keys::kdf::{HASH_LEN_MAX, Kdf};
 use crate::keys::{OneRttKeys, Suite, TrafficSecret};
 use crate::wire::Level;
 use crate::{Code, TransportError};
-use aws_lc_rs::constant_time::verify_slices_are_equal;
 use rustls::{AlertDescription, HandshakeType};
 use smallvec::SmallVec;
+use subtle::ConstantTimeEq;
 use zeroize::Zeroizing;
 
 /// A type and a length.
@@ -63,7 +63,7 @@ impl AwaitingFinished {
             Some(0) => alert(AlertDescription::UnexpectedMessage, "a TLS message other than Finished"),
             Some(_) => alert(AlertDescription::DecodeError, "a Finished of the wrong length"),
             None if self.received.len() < self.expected.len() => Ok(false),
-            None if verify_slices_are_equal(&self.received, &self.expected).is_err() => {
+            None if self.received.ct_ne(&self.expected).into() => {
                 alert(AlertDescription::DecryptError, "the client's Finished is wrong")
             }
             None if !beyond.is_empty() => Err(wrong_level()),

@@ -2,7 +2,6 @@
 
 use super::unusable;
 use crate::ConfigError;
-use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::sign::CertifiedKey;
@@ -16,8 +15,8 @@ pub(super) struct Credentials {
 }
 
 impl Credentials {
-    pub(super) fn load(self, provider: &CryptoProvider) -> Result<Arc<CertifiedKey>, ConfigError> {
-        let cause = match CertifiedKey::from_der(self.chain, self.key, provider) {
+    pub(super) fn load(self) -> Result<Arc<CertifiedKey>, ConfigError> {
+        let cause = match CertifiedKey::from_der(self.chain, self.key, &super::crypto_provider()) {
             Ok(loaded) => return Ok(Arc::new(loaded)),
             Err(Error::InconsistentKeys(InconsistentKeys::KeyMismatch)) => {
                 "the private key does not match the certificate (the first one, if there is a chain)"

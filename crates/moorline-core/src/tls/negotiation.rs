@@ -9,7 +9,7 @@ use crate::keys::{OneRttKeys, Suite};
 use crate::wire::Level;
 use crate::{Code, Side, TransportError};
 use rustls::pki_types::{ServerName, UnixTime};
-use rustls::quic::{ClientConnection, Connection, KeyChange, ServerConnection, Space, Version};
+use rustls::quic::{ClientConnection, Connection, KeyChange, Space, Version};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::{AlertDescription, ClientConfig, Error, HandshakeKind, PeerMisbehaved, ServerConfig};
 use std::sync::Arc;
@@ -51,8 +51,7 @@ impl Negotiation {
     pub fn server(tls: &ServerTls, parameters: Vec<u8>) -> Result<Box<Self>, TransportError> {
         let mut config = ServerConfig::clone(&tls.config);
         let secrets = Collector::install(&mut config.key_log);
-        let connection = ServerConnection::new(config.into(), Version::V1, parameters);
-        let session = Self::new(connection.map_err(internal)?.into(), &tls.protocols, secrets);
+        let session = Self::new((tls.accept)(config, parameters).map_err(internal)?, &tls.protocols, secrets);
         let slow_hooks = [tls.has_slow_hooks(), tls.has_slow_verifier];
         let transcript =
             (tls.client_verifier.is_none() && !tls.has_slow_verifier).then(|| Vec::with_capacity(TRANSCRIPT_LEN_USUAL));

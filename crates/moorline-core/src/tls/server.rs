@@ -12,7 +12,7 @@ use rustls::pki_types::{CertificateDer, DnsName, PrivateKeyDer, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ClientHello, NoServerSessionStorage, ResolvesServerCert, WebPkiClientVerifier};
 use rustls::sign::CertifiedKey;
-use rustls::{CipherSuite, KeyLog, ServerConfig};
+use rustls::{CipherSuite, KeyLog, ServerConfig, quic};
 use std::collections::HashMap;
 use std::fmt;
 use std::sync::Arc;
@@ -22,6 +22,8 @@ use std::sync::Arc;
 pub struct ServerTls {
     pub(super) config: Arc<ServerConfig>,
     pub(super) protocols: Protocols,
+    /// Only the builder names this function, so a program that is only a client links none of rustls's server.
+    pub(super) accept: fn(ServerConfig, Vec<u8>) -> Result<quic::Connection, rustls::Error>,
     /// What tickets are bound to. None if there is no resumption.
     ticket_policy: Option<Arc<[u8]>>,
     /// None if clients are not asked for certificates.
@@ -199,7 +201,7 @@ impl ServerTlsBuilder {
         let (has_resolver, has_slow_verifier) =
             (self.resolver.is_some(), matches!(self.clients, ClientCheck::Custom(_)));
         let now = (self.checks_dates && !has_resolver).then(UnixTime::now);
-        let certificates = Certificates::load(self.default, self.named, &provider, now)?;
+        let certificates = Certificates::load(self.default, self.named, now)?;
         let expiry = (!has_resolver).then_some(certificates.expiry);
         let (verifier, policy) = self.clients.load(&provider)?;
         let client_verifier = verifier.offer_client_auth().then(|| verifier.clone());
@@ -217,6 +219,9 @@ impl ServerTlsBuilder {
         let tls = ServerTls {
             config: Arc::new(config),
             protocols: self.protocols,
+            accept: |config, parameters| {
+                Ok(quic::ServerConnection::new(config.into(), quic::Version::V1, parameters)?.into())
+            },
             ticket_policy,
             client_verifier,
             has_slow_verifier,
@@ -245,15 +250,14 @@ impl Certificates {
     fn load(
         default: Credentials,
         named: Vec<(String, Credentials)>,
-        provider: &CryptoProvider,
         now: Option<UnixTime>,
     ) -> Result<Self, ConfigError> {
-        let default = default.load(provider)?;
+        let default = default.load()?;
         let mut expiry = chain::check(&default.cert, now)?;
         let load_named = |(name, credentials): (String, Credentials)| {
             let what = format!("the certificate for {name:?}");
             DnsName::try_from(name.strip_prefix("*.").unwrap_or(&name)).map_err(|cause| unusable(&what, cause))?;
-            let loaded = credentials.load(provider).map_err(|cause| unusable(&what, cause))?;
+            let loaded = credentials.load().map_err(|cause| unusable(&what, cause))?;
             expiry = expiry.min(chain::check(&loaded.cert, now).map_err(|cause| unusable(&what, cause))?);
             Ok((name.trim_start_matches('*').trim_end_matches('.').to_ascii_lowercase(), loaded))
         };

@@ -1,9 +1,9 @@
 //! Connection IDs and their stateless reset tokens.
 
-use aws_lc_rs::constant_time::verify_slices_are_equal;
 use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::ops::Deref;
+use subtle::ConstantTimeEq;
 
 /// A connection ID of up to 20 bytes, held inline. The default is the empty one.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -57,7 +57,7 @@ impl ResetToken {
 
 impl PartialEq for ResetToken {
     fn eq(&self, other: &Self) -> bool {
-        verify_slices_are_equal(&self.0, &other.0).is_ok()
+        u128::from_ne_bytes(self.0).ct_eq(&u128::from_ne_bytes(other.0)).into()
     }
 }
 

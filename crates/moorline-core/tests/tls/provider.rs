@@ -35,7 +35,9 @@ fn every_kind_of_key_signs_what_both_providers_verify() {
         [&PKCS_ECDSA_P256_SHA256, &PKCS_ECDSA_P384_SHA384, &PKCS_ECDSA_P521_SHA512, &PKCS_ED25519, &PKCS_RSA_SHA256]
     {
         let identity = Identity::with_algorithm(NAME, kind);
-        let key = CertifiedKey::from_der(identity.chain(), identity.key(), &crypto_provider()).unwrap().key;
+        let loaded = CertifiedKey::from_der(identity.chain(), identity.key(), &crypto_provider());
+        assert_eq!(loaded.is_ok(), cfg!(feature = "aws-lc") || kind != &PKCS_ECDSA_P521_SHA512);
+        let Ok(CertifiedKey { key, .. }) = loaded else { continue };
         let mut schemes = 0;
         for provider in [crypto_provider(), default_provider()] {
             for (scheme, algorithms) in provider.signature_verification_algorithms.mapping {

@@ -1,8 +1,8 @@
 //! The keyring file.
 
 use super::{FileError, Line};
-use aws_lc_rs::hmac;
 use moorline_core::keys::{Keyring, Secret, Stage};
+use ring::hmac;
 use std::io::{self, Write};
 #[cfg(unix)]
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};

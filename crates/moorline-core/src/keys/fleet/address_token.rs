@@ -3,10 +3,11 @@
 //! A token is its kind, its config ID and a random nonce, then, sealed, the time of issue and (for a
 //! Retry) the client's first ID. The address is authenticated but not carried.
 
-use super::{FleetKeys, Stage};
+use super::{FleetKeys, Stage, erase};
 use crate::wire::{ConnectionId, Reader, TAG_LEN};
-use aws_lc_rs::aead::{AES_128_GCM, AES_128_GCM_SIV, Aad, Algorithm, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use aes_gcm_siv::{AeadInOut, Aes128GcmSiv, KeyInit};
 use rand::RngCore;
+use ring::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::LazyLock;
 
@@ -43,11 +44,17 @@ pub enum AddressToken {
 
 /// A fleet seals 2^32 tokens in days, which is plain GCM's limit for random nonces. Under GCM-SIV a
 /// repeated nonce gives nothing away.
-pub(super) struct TokenKey(LessSafeKey);
+pub(super) struct TokenKey(Aes128GcmSiv);
+
+impl Drop for TokenKey {
+    fn drop(&mut self) {
+        erase(&mut self.0);
+    }
+}
 
 impl TokenKey {
     pub(super) fn new(key: [u8; 16]) -> Self {
-        Self(aead_key(&AES_128_GCM_SIV, key))
+        Self(Aes128GcmSiv::new(&key.into()))
     }
 
     fn seal(&self, rng: &mut impl RngCore, prefix: [u8; 2], binding: &[u8], unix_s: u64, id: &[u8]) -> Vec<u8> {
@@ -55,25 +62,20 @@ impl TokenKey {
         rng.fill_bytes(&mut nonce);
         let mut sealed = Vec::with_capacity(SEALED_LEN_MAX);
         sealed.extend(unix_s.to_be_bytes().iter().chain(id));
-        self.0
-            .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::from(binding), &mut sealed)
-            .expect("a token is short enough to seal");
-        [&prefix[..], &nonce, &sealed].concat()
+        let tag = self.0.encrypt_inout_detached(&nonce.into(), binding, sealed.as_mut_slice().into());
+        [&prefix[..], &nonce, &sealed, &tag.expect("a token is short enough to seal")].concat()
     }
 
     /// The time of issue and the ID.
     fn open(&self, nonce: [u8; NONCE_LEN], sealed: &[u8], binding: &[u8]) -> Option<(u64, ConnectionId)> {
+        let (sealed, tag) = sealed.split_last_chunk::<TAG_LEN>()?;
         let mut buffer = [0; SEALED_LEN_MAX];
-        let buffer = buffer.get_mut(..sealed.len())?;
-        buffer.copy_from_slice(sealed);
-        let plain = self.0.open_in_place(Nonce::assume_unique_for_key(nonce), Aad::from(binding), buffer).ok()?;
+        let plain = buffer.get_mut(..sealed.len())?;
+        plain.copy_from_slice(sealed);
+        self.0.decrypt_inout_detached(&nonce.into(), binding, plain.into(), tag.into()).ok()?;
         let mut reader = Reader::new(plain);
         Some((reader.u64()?, ConnectionId::new(reader.rest())?))
     }
-}
-
-fn aead_key(algorithm: &'static Algorithm, key: [u8; 16]) -> LessSafeKey {
-    LessSafeKey::new(UnboundKey::new(algorithm, &key).expect("the algorithm takes a 128-bit key"))
 }
 
 fn address_binding(client: IpAddr) -> [u8; 16] {
@@ -138,8 +140,10 @@ impl FleetKeys {
 
 /// The last 16 bytes of a Retry that answers an Initial sent to `original_id` (RFC 9001 5.8).
 pub fn retry_tag(original_id: &[u8], retry_without_tag: &[u8]) -> [u8; TAG_LEN] {
-    static KEY: LazyLock<LessSafeKey> =
-        LazyLock::new(|| aead_key(&AES_128_GCM, 0xbe0c_690b_9f66_575a_1d76_6b54_e368_c84e_u128.to_be_bytes()));
+    static KEY: LazyLock<LessSafeKey> = LazyLock::new(|| {
+        let key = UnboundKey::new(&AES_128_GCM, &0xbe0c_690b_9f66_575a_1d76_6b54_e368_c84e_u128.to_be_bytes());
+        LessSafeKey::new(key.expect("the key has 128 bits"))
+    });
     const NONCE: [u8; NONCE_LEN] = [0x46, 0x15, 0x99, 0xd3, 0x5d, 0x63, 0x2b, 0xf2, 0x23, 0x98, 0x25, 0xbb];
 
     let pseudo_packet = [&[original_id.len() as u8], original_id, retry_without_tag].concat();

@@ -10,8 +10,8 @@
 use super::{FleetKeys, SecretKeys, as_ipv6};
 use crate::wire::{Reader, Writer};
 use crate::{Ecn, Incoming, Route};
-use aws_lc_rs::constant_time::verify_slices_are_equal;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use subtle::ConstantTimeEq;
 
 /// A forger can only guess online. 64 bits let a 1,452-byte IPv4 datagram cross a 1,500-byte link.
 const MAC_LEN: usize = 8;
@@ -68,7 +68,9 @@ impl FleetKeys {
     pub fn open_envelope<'a>(&self, envelope: &'a mut [u8]) -> Option<Incoming<'a>> {
         let marker = *envelope.first()?;
         let (covered, claimed_mac) = envelope.split_last_chunk::<MAC_LEN>()?;
-        verify_slices_are_equal(&mac(self.keys(marker >> 3)?, self.gateway(), covered), claimed_mac).ok()?;
+        if mac(self.keys(marker >> 3)?, self.gateway(), covered).ct_ne(claimed_mac).into() {
+            return None;
+        }
 
         let is_v6 = marker & 1 == 1;
         let length = envelope.len().checked_sub(if is_v6 { ENVELOPE_OVERHEAD_V6 } else { ENVELOPE_OVERHEAD_V4 })?;

@@ -3,7 +3,7 @@
 //! An ID has QUIC-LB's single-pass form, the only one that we use: a byte with the config ID and the
 //! length, then one AES block. To a balancer, the block is a 2-byte server ID and a 14-byte nonce.
 
-use super::{FleetKeys, Keyring, Steering};
+use super::{FleetKeys, Keyring, Steering, erase};
 use crate::wire::{ConnectionId, LOCAL_ID_LEN, ResetToken};
 use aes::cipher::{BlockCipherDecrypt, BlockCipherEncrypt, KeyInit};
 use aes::{Aes128, Aes128Enc};
@@ -99,12 +99,6 @@ impl ResetKey {
         let epoch_key = encrypt(&self.0, u128::from(contents.epoch).to_be_bytes());
         ResetToken(encrypt(&Aes128Enc::new(&epoch_key.into()), contents.pack()))
     }
-}
-
-/// The `aes` crate's own zeroing is a feature of the whole crate, and would slow every packet's header protection.
-fn erase(cipher: &mut impl KeyInit) {
-    *cipher = KeyInit::new(&Default::default());
-    zeroize::optimization_barrier(cipher);
 }
 
 impl Drop for IdCipher {

@@ -1,6 +1,8 @@
 //! The fleet's secrets, and how they are replaced with no restart.
 
 use crate::ConfigError;
+use rand::TryRngCore;
+use rand::rngs::OsRng;
 use std::fmt;
 use zeroize::Zeroize;
 
@@ -81,7 +83,7 @@ impl Keyring {
     /// One fresh secret. A later process cannot reset the connections that were made under it.
     pub fn random() -> Self {
         let mut bytes = [0; 32];
-        aws_lc_rs::rand::fill(&mut bytes).expect("the system has a random number generator");
+        OsRng.try_fill_bytes(&mut bytes).expect("the system has a random number generator");
         Self::single(bytes)
     }
 

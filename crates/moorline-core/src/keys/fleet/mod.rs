@@ -17,6 +17,7 @@ pub use steering::Steering;
 use super::kdf::{Hash, Kdf};
 use crate::ConfigError;
 use address_token::TokenKey;
+use aes::cipher::KeyInit;
 use id::{IdCipher, ResetKey};
 use std::fmt;
 use std::net::{IpAddr, Ipv6Addr};
@@ -88,6 +89,12 @@ fn derive_key(secret: &Secret, label: &str, scope: Scope, identity: &Identity) -
         ([b"moorline v1 ", label.as_bytes(), &[0, secret.config_id, tag], name], Zeroizing::new([0; 16]));
     Kdf::new(Hash::Sha256, &secret.bytes).sign(parts, &mut *key);
     key
+}
+
+/// The `aes` crate's own zeroing is a feature of the whole crate, and would slow every packet's header protection.
+fn erase(cipher: &mut impl KeyInit) {
+    *cipher = KeyInit::new(&Default::default());
+    zeroize::optimization_barrier(cipher);
 }
 
 fn as_ipv6(address: IpAddr) -> Ipv6Addr {

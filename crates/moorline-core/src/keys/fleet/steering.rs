@@ -1,5 +1,7 @@
 //! Which partition the kernel hands a packet to.
 
+use crate::keys::kdf::Hash;
+
 /// A keyed hash from a connection ID to a partition, simple enough for classic BPF.
 ///
 /// With `[a, b, c, d]` from [`Self::constants`], `w0` and `w1` the ID's first two big-endian words,
@@ -24,8 +26,8 @@ impl Steering {
     /// Unless `partitions` is from 1 to [`Self::PARTITIONS_MAX`].
     pub fn new(key: u64, partitions: usize) -> Self {
         assert!((1..=Self::PARTITIONS_MAX).contains(&partitions), "from 1 to 65,536 partitions");
-        let digest = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, &key.to_be_bytes());
-        let (words, _) = digest.as_ref().as_chunks();
+        let digest = Hash::Sha256.digest(&key.to_be_bytes());
+        let (words, _) = digest.as_chunks();
         let word = |index: usize| u32::from_be_bytes(words[index]);
         // An odd multiplier permutes the words, so uniform IDs give a uniform hash.
         Self { constants: [word(0), word(1) | 1, word(2), word(3) | 1], partitions: partitions as u32 }

@@ -1,9 +1,9 @@
 //! X25519, P-256, and the hybrid X25519MLKEM768, in which ML-KEM's part of every value comes first.
 
-use aws_lc_rs::agreement::{self, EphemeralPrivateKey, UnparsedPublicKey};
-use aws_lc_rs::error::Unspecified;
-use aws_lc_rs::kem::{DecapsulationKey, EncapsulationKey, ML_KEM_768};
-use aws_lc_rs::rand::SystemRandom;
+use super::library::agreement::{self, EphemeralPrivateKey};
+use super::library::error::Unspecified;
+use super::library::rand::SystemRandom;
+use super::library::{Kem, agree};
 use rustls::crypto::{ActiveKeyExchange, CompletedKeyExchange, SharedSecret, SupportedKxGroup};
 use rustls::ffdhe_groups::FfdheGroup;
 use rustls::{Error, NamedGroup, PeerMisbehaved};
@@ -60,7 +60,7 @@ struct EcdhKey {
 impl EcdhKey {
     /// The agreed secret, after `prefix`.
     fn agree(self, prefix: &[u8], peer_share: &[u8]) -> Result<SharedSecret, Error> {
-        // The library would also take other encodings.
+        // aws-lc would also take other encodings.
         let is_plain = match self.curve {
             Ecdh::X25519 => peer_share.len() == X25519_SHARE_LEN,
             Ecdh::P256 => peer_share.first() == Some(&UNCOMPRESSED),
@@ -68,8 +68,7 @@ impl EcdhKey {
         if !is_plain {
             return Err(INVALID_SHARE);
         }
-        let peer = UnparsedPublicKey::new(self.private.algorithm(), peer_share);
-        agreement::agree_ephemeral(self.private, peer, INVALID_SHARE, |secret| Ok([prefix, secret].concat().into()))
+        agree(self.private, peer_share, |secret| [prefix, secret].concat().into()).ok_or(INVALID_SHARE)
     }
 }
 
@@ -102,19 +101,18 @@ fn split_hybrid(share: &[u8]) -> Result<(&[u8], &[u8; X25519_SHARE_LEN]), Error>
 impl SupportedKxGroup for Hybrid {
     /// The client's side.
     fn start(&self) -> Result<Box<dyn ActiveKeyExchange>, Error> {
-        let (kem, ecdh) = (DecapsulationKey::generate(&ML_KEM_768).map_err(no_randomness)?, Ecdh::X25519.generate()?);
-        let kem_share = kem.encapsulation_key().and_then(|key| key.key_bytes()).map_err(no_randomness)?;
-        Ok(Box::new(HybridKey { share: [kem_share.as_ref(), ecdh.pub_key()].concat(), kem, ecdh }))
+        let ((kem, kem_share), ecdh) =
+            (Kem::generate().ok_or(Error::FailedToGetRandomBytes)?, Ecdh::X25519.generate()?);
+        Ok(Box::new(HybridKey { share: [&kem_share, ecdh.pub_key()].concat(), kem, ecdh }))
     }
 
     /// The server's side.
     fn start_and_complete(&self, client_share: &[u8]) -> Result<CompletedKeyExchange, Error> {
         let (kem_share, ecdh_share) = split_hybrid(client_share)?;
-        let kem = EncapsulationKey::new(&ML_KEM_768, kem_share).map_err(|_| INVALID_SHARE)?;
-        let (ciphertext, kem_secret) = kem.encapsulate().map_err(|_| INVALID_SHARE)?;
+        let (ciphertext, kem_secret) = Kem::encapsulate(kem_share).ok_or(INVALID_SHARE)?;
         let ecdh = Ecdh::X25519.generate()?;
-        let pub_key = [ciphertext.as_ref(), ecdh.pub_key()].concat();
-        Ok(CompletedKeyExchange { group: self.name(), pub_key, secret: ecdh.agree(kem_secret.as_ref(), ecdh_share)? })
+        let pub_key = [&ciphertext, ecdh.pub_key()].concat();
+        Ok(CompletedKeyExchange { group: self.name(), pub_key, secret: ecdh.agree(&kem_secret, ecdh_share)? })
     }
 
     fn ffdhe_group(&self) -> Option<FfdheGroup<'static>> {
@@ -127,7 +125,7 @@ impl SupportedKxGroup for Hybrid {
 }
 
 struct HybridKey {
-    kem: DecapsulationKey,
+    kem: Kem,
     ecdh: EcdhKey,
     share: Vec<u8>,
 }
@@ -135,8 +133,8 @@ struct HybridKey {
 impl ActiveKeyExchange for HybridKey {
     fn complete(self: Box<Self>, server_share: &[u8]) -> Result<SharedSecret, Error> {
         let (ciphertext, ecdh_share) = split_hybrid(server_share)?;
-        let kem_secret = self.kem.decapsulate(ciphertext.into()).map_err(|_| INVALID_SHARE)?;
-        self.ecdh.agree(kem_secret.as_ref(), ecdh_share)
+        let kem_secret = self.kem.decapsulate(ciphertext).ok_or(INVALID_SHARE)?;
+        self.ecdh.agree(&kem_secret, ecdh_share)
     }
 
     /// The X25519 key is offered by itself too, so that a server without the hybrid needs no second ClientHello.

@@ -4,11 +4,13 @@
 //! rustls panics in a program that chose one provider by its feature once a library turns on the other.
 
 mod key_exchange;
+#[cfg_attr(feature = "aws-lc", path = "aws_lc.rs")]
+#[cfg_attr(not(feature = "aws-lc"), path = "ring.rs")]
+mod library;
 mod no_keys;
 mod schedule;
 mod signing;
 mod transcript;
-mod verifying;
 
 use crate::ConfigError;
 use crate::keys::Suite;
@@ -51,7 +53,7 @@ struct Random;
 
 impl SecureRandom for Random {
     fn fill(&self, bytes: &mut [u8]) -> Result<(), GetRandomFailed> {
-        aws_lc_rs::rand::fill(bytes).map_err(|_| GetRandomFailed)
+        library::rand::SecureRandom::fill(&library::rand::SystemRandom::new(), bytes).map_err(|_| GetRandomFailed)
     }
 }
 
@@ -59,12 +61,17 @@ impl SecureRandom for Random {
 ///
 /// Its cipher suites protect no TLS records, so it cannot serve TLS over TCP. Do not install it as the default.
 pub fn crypto_provider() -> CryptoProvider {
+    CryptoProvider { key_provider: &signing::Loader, ..without_key_loader() }
+}
+
+/// A session is given its keys loaded.
+fn without_key_loader() -> CryptoProvider {
     CryptoProvider {
         cipher_suites: TLS_SUITES.iter().map(SupportedCipherSuite::Tls13).collect(),
         kx_groups: GROUPS.to_vec(),
-        signature_verification_algorithms: verifying::ALGORITHMS,
+        signature_verification_algorithms: library::ALGORITHMS,
         secure_random: &Random,
-        key_provider: &signing::Loader,
+        key_provider: &NoKeys,
     }
 }
 
@@ -81,7 +88,7 @@ pub(super) fn provider(suites: &[CipherSuite], post_quantum: bool) -> Result<Cry
         let found = position(*wanted).map(|index| SupportedCipherSuite::Tls13(&TLS_SUITES[index]));
         found.ok_or_else(|| ConfigError(format!("{wanted:?} is not one of QUIC's three cipher suites").into()))
     };
-    let mut provider = crypto_provider();
+    let mut provider = without_key_loader();
     provider.cipher_suites = suites.iter().map(find).collect::<Result<_, _>>()?;
     provider.kx_groups.retain(|group| post_quantum || group.name() != Hybrid.name());
     // The first draw gathers entropy for tens of milliseconds. Better here than on a worker.

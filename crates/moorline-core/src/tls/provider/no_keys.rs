@@ -1,14 +1,25 @@
 //! Spares rustls from setting up ciphers that nobody would use: QUIC has no TLS records, and packets are
 //! protected by [`crate::keys`].
 
+use rustls::crypto::KeyProvider;
 use rustls::crypto::cipher::{
     AeadKey, InboundOpaqueMessage, InboundPlainMessage, Iv, MessageDecrypter, MessageEncrypter, OutboundOpaqueMessage,
     OutboundPlainMessage, Tls13AeadAlgorithm, UnsupportedOperationError,
 };
+use rustls::pki_types::PrivateKeyDer;
+use rustls::sign::SigningKey;
 use rustls::{ConnectionTrafficSecrets, Error, quic};
+use std::sync::Arc;
 
-/// A cipher with empty keys, which refuses every record and packet.
+/// A cipher with empty keys, which refuses every record and packet, and a loader that refuses every private key.
+#[derive(Debug)]
 pub(super) struct NoKeys;
+
+impl KeyProvider for NoKeys {
+    fn load_private_key(&self, _: PrivateKeyDer<'static>) -> Result<Arc<dyn SigningKey>, Error> {
+        Err(Error::General("load keys with moorline::tls::crypto_provider()".into()))
+    }
+}
 
 impl quic::Algorithm for NoKeys {
     fn packet_key(&self, _: AeadKey, _: Iv) -> Box<dyn quic::PacketKey> {

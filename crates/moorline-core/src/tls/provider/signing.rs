@@ -1,8 +1,9 @@
 //! Loads a private key, and signs handshakes with it.
 
-use aws_lc_rs::error::Unspecified;
-use aws_lc_rs::rand::SystemRandom;
-use aws_lc_rs::signature::{self, EcdsaKeyPair, Ed25519KeyPair, KeyPair, RsaKeyPair};
+use super::library::error::Unspecified;
+use super::library::rand::SystemRandom;
+use super::library::signature::{self, EcdsaKeyPair, Ed25519KeyPair, KeyPair, RsaKeyPair};
+use super::library::{CURVES, ecdsa_pair, rsa_signature_len};
 use rustls::SignatureScheme::{self, *};
 use rustls::crypto::KeyProvider;
 use rustls::pki_types::{AlgorithmIdentifier, PrivateKeyDer, SubjectPublicKeyInfoDer, alg_id};
@@ -25,7 +26,7 @@ struct SchemeSigner(SignatureScheme, Pair);
 enum Pair {
     Ecdsa(Arc<EcdsaKeyPair>),
     Ed25519(Arc<Ed25519KeyPair>),
-    Rsa(Arc<RsaKeyPair>, &'static signature::RsaSignatureEncoding),
+    Rsa(Arc<RsaKeyPair>, &'static dyn signature::RsaEncoding),
 }
 
 #[derive(Debug)]
@@ -35,7 +36,7 @@ impl KeyProvider for Loader {
     fn load_private_key(&self, key: PrivateKeyDer<'static>) -> Result<Arc<dyn SigningKey>, Error> {
         let key = zeroize::Zeroizing::new(key);
         let der = key.secret_der();
-        let loaded = load_ecdsa(der).or_else(|| load_ed25519(der)).or_else(|| load_rsa(der));
+        let loaded = load_ecdsa(&key).or_else(|| load_ed25519(der)).or_else(|| load_rsa(der));
         Ok(Arc::new(loaded.ok_or(Error::General("the private key is not RSA, ECDSA or Ed25519".into()))?))
     }
 }
@@ -46,14 +47,9 @@ impl PrivateKey {
     }
 }
 
-fn load_ecdsa(der: &[u8]) -> Option<PrivateKey> {
-    let curves = [
-        (ECDSA_NISTP256_SHA256, alg_id::ECDSA_P256, &signature::ECDSA_P256_SHA256_ASN1_SIGNING),
-        (ECDSA_NISTP384_SHA384, alg_id::ECDSA_P384, &signature::ECDSA_P384_SHA384_ASN1_SIGNING),
-        (ECDSA_NISTP521_SHA512, alg_id::ECDSA_P521, &signature::ECDSA_P521_SHA512_ASN1_SIGNING),
-    ];
-    curves.into_iter().find_map(|(scheme, id, algorithm)| {
-        let pair = EcdsaKeyPair::from_private_key_der(algorithm, der).ok()?;
+fn load_ecdsa(key: &PrivateKeyDer<'_>) -> Option<PrivateKey> {
+    CURVES.into_iter().find_map(|(scheme, id, curve)| {
+        let pair = ecdsa_pair(curve, id.as_ref(), key)?;
         let key = PrivateKey::new(SignatureAlgorithm::ECDSA, id, &pair);
         Some(PrivateKey { signers: vec![SchemeSigner(scheme, Pair::Ecdsa(pair.into()))], ..key })
     })
@@ -68,7 +64,7 @@ fn load_ed25519(der: &[u8]) -> Option<PrivateKey> {
 /// TLS 1.3 signs only with PSS (RFC 8446 4.4.3).
 fn load_rsa(der: &[u8]) -> Option<PrivateKey> {
     let pair = Arc::new(RsaKeyPair::from_pkcs8(der).or_else(|_| RsaKeyPair::from_der(der)).ok()?);
-    let schemes = [
+    let schemes: [(_, &dyn signature::RsaEncoding); _] = [
         (RSA_PSS_SHA512, &signature::RSA_PSS_SHA512),
         (RSA_PSS_SHA384, &signature::RSA_PSS_SHA384),
         (RSA_PSS_SHA256, &signature::RSA_PSS_SHA256),
@@ -97,7 +93,7 @@ impl Pair {
             Self::Ecdsa(pair) => Ok(pair.sign(&SystemRandom::new(), message)?.as_ref().into()),
             Self::Ed25519(pair) => Ok(pair.sign(message).as_ref().into()),
             Self::Rsa(pair, padding) => {
-                let mut signature = vec![0; pair.public_modulus_len()];
+                let mut signature = vec![0; rsa_signature_len(pair)];
                 pair.sign(*padding, &SystemRandom::new(), message, &mut signature).map(|()| signature)
             }
         }
