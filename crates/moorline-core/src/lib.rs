@@ -26,7 +26,7 @@ pub mod tls;
 pub mod wire;
 
 pub use config::*;
-pub use connection::{BlockReason, Blocked, Stats};
+pub use connection::{BlockReason, Blocked, FormerSocket, Stats};
 pub use endpoint::{
     Admission, Charge, ConnectionRef, Dial, Endpoint, EndpointSetup, Handler, Poster, Service, StreamWriter, Turn,
 };
@@ -34,7 +34,7 @@ pub use error::*;
 pub use hooks::*;
 pub use io::*;
 pub use metrics::*;
-pub use partition::{FormerSocket, Load, Partition};
+pub use partition::{Load, Partition};
 pub use stream_id::*;
 pub use time::*;
 

@@ -1,6 +1,5 @@
 //! How a connection calls its application, and survives that code's panics (Rule 5).
 
-use super::lifecycle::Phase;
 use super::{Connection, Context};
 use crate::{Code, ConnectionError, Direction, Metric, ReadError, Route, SendError, StreamId};
 use std::any::Any;
@@ -57,10 +56,6 @@ impl Connection {
 
     /// Queued stream data came after the connection's end, so its close can no longer claim that all was delivered.
     pub fn on_data_forgone(&mut self) {
-        if let Phase::Ended(ending) = &mut self.phase
-            && let ConnectionError::Closed { delivered } = &mut ending.error
-        {
-            *delivered = false;
-        }
+        self.lifecycle.on_data_forgone();
     }
 }

@@ -1,12 +1,13 @@
 //! What a connection borrows from its partition for the length of a turn.
 
-use super::ids::Stamp;
+use super::FormerSocket;
+use super::ids::{Key, Minter, Stamp};
 use super::recovery::SentPacket;
-use crate::endpoint::{Key, Usage};
+use crate::endpoint::Usage;
 use crate::keys::FleetKeys;
 use crate::tls::PeerInfo;
 use crate::wire::ConnectionId;
-use crate::{Endpoint, FormerSocket, Instant, Metrics, Micros, Outbox, Route, Service};
+use crate::{Endpoint, Instant, Metrics, Micros, Outbox, Route, Service};
 use rand::rngs::StdRng;
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -46,8 +47,12 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    pub fn stamp(&self) -> Stamp {
+    pub(super) fn stamp(&self) -> Stamp {
         Stamp { config_id: self.keys.minting_config(), epoch: self.epoch, partition: self.partition as u16 }
+    }
+
+    pub(super) fn minter(&self, key: Key) -> Minter<'_> {
+        Minter { key, keys: &self.keys, stamp: self.stamp(), steering: self.endpoint.steering() }
     }
 
     pub fn usage(&self) -> &Usage {

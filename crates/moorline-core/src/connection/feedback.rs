@@ -142,8 +142,8 @@ impl Connection {
                 }
             }
             SentFrame::Reset(stream) => streams.on_reset_settled(stream, acked),
-            SentFrame::NewId(sequence) => self.local_ids.on_settled(sequence, acked),
-            SentFrame::RetireId(sequence) => self.peer_ids.on_retirement_settled(sequence, acked),
+            SentFrame::NewId(sequence) => self.ids.local.on_settled(sequence, acked),
+            SentFrame::RetireId(sequence) => self.ids.peer.on_retirement_settled(sequence, acked),
             SentFrame::HandshakeDone => {
                 if let Some(epilogue) = &mut self.epilogue {
                     epilogue.on_done_settled(acked);

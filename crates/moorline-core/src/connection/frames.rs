@@ -1,6 +1,7 @@
 //! What each received frame does (RFC 9000 19).
 
 use super::handshake::Epilogue;
+use super::path::PathManager;
 use super::{Connection, Context, Event, TOKEN_LEN_MAX};
 use crate::wire::{Frame, Level, Reader};
 use crate::{Code, Route, Side, StreamId, TransportError};
@@ -73,7 +74,7 @@ impl Connection {
                 self.open_implied(cx, stream, peer)?;
                 if !self.is_open() && !self.streams.is_repeat(stream, offset + data.len() as u64, fin) {
                     content.unfinished = true;
-                    self.refuse_data(cx.now, stream);
+                    self.lifecycle.on_data_refused(cx.now, stream);
                 } else if let Some((data, fin)) = self.streams.on_data(stream, offset, data, fin)? {
                     let taken = self.offer(cx, stream, data, fin);
                     self.streams.after_direct_read(stream, data, taken, fin);
@@ -109,14 +110,16 @@ impl Connection {
             Frame::HandshakeDone => self.confirm(cx),
             Frame::NewConnectionId { sequence, retire_prior_to, id, token } => {
                 self.change_peer_id(cx, |ids| ids.on_new_id(us, sequence, retire_prior_to, id, token))?;
-                self.on_new_peer_id(cx);
+                if self.path.is_changing() {
+                    self.with_path(cx, PathManager::on_new_peer_id);
+                }
             }
-            Frame::RetireConnectionId(sequence) => self.local_ids.on_retired(sequence)?,
-            Frame::PathChallenge(token) => self.on_path_challenge(cx, origin, token),
+            Frame::RetireConnectionId(sequence) => self.ids.local.on_retired(sequence)?,
+            Frame::PathChallenge(token) => self.with_path(cx, |path, cx| path.on_challenge(cx, origin, token)),
             Frame::PathResponse(token) => responses.push(token),
             Frame::TransportClose { code, reason, .. } => self.on_close_frame(cx, false, code, reason),
             Frame::ApplicationClose { code, reason } => self.on_close_frame(cx, true, code, reason),
-            Frame::Datagram(_) if !self.config.accept_datagrams => {
+            Frame::Datagram(_) if !self.accepts_datagrams => {
                 return Err(Code::PROTOCOL_VIOLATION.because("datagrams were not offered"));
             }
             Frame::Datagram(data) => _ = self.notify(cx, Event::Datagram(data)),

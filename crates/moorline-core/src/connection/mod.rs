@@ -5,6 +5,7 @@
 //! Each other concern has a small type of its own.
 
 mod application;
+mod close;
 mod context;
 mod datagrams;
 mod feedback;
@@ -13,6 +14,7 @@ mod handshake;
 mod idle;
 mod ids;
 mod lifecycle;
+mod migration;
 mod next;
 mod open;
 mod path;
@@ -30,24 +32,25 @@ pub(crate) use application::{Application, Event};
 pub(crate) use context::Context;
 pub(crate) use handshake::TlsStep;
 pub(crate) use handshake::{Parcel, TlsJob};
+pub(crate) use ids::Key;
 pub(crate) use next::Next;
 pub(crate) use open::IncomingConnection;
+pub use path::FormerSocket;
 pub(crate) use prefetch::Use;
 pub use status::{BlockReason, Blocked, Stats};
 pub(crate) use streams::{Held, Link, Post, Retry, Source};
 
-use crate::endpoint::Key;
-use crate::keys::{IdContents, OneRttKeys};
+use crate::keys::OneRttKeys;
 use crate::partition::Accounting;
 use crate::tls::PeerInfo;
-use crate::wire::Level;
-use crate::{FormerSocket, Instant, MILLISECOND, Metric, Micros, Side, Tap, TapEvent, TransportConfig};
+use crate::wire::{Level, ResetToken};
+use crate::{Instant, MILLISECOND, Metric, Micros, Side, Tap, TapEvent, TransportConfig};
 use datagrams::Datagrams;
 use handshake::{CryptoStream, EarlyLevel, Epilogue, Handshake};
 use idle::Idle;
-use ids::{LocalIds, PeerIds};
-use lifecycle::Phase;
-use path::Path;
+use ids::{ConnectionIds, PeerIds};
+use lifecycle::Lifecycle;
+use path::PathManager;
 use recovery::{Recovery, Space};
 use std::sync::Arc;
 use std::time::Duration;
@@ -59,19 +62,6 @@ const TOKEN_LEN_MAX: usize = 800;
 /// Datagrams since housekeeping's last visit.
 const BUSY_DATAGRAMS: u32 = 24;
 
-/// Which of our IDs the peer sends to.
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct IdInUse {
-    config_id: u8,
-    counter: u32,
-}
-
-impl From<IdContents> for IdInUse {
-    fn from(id: IdContents) -> Self {
-        Self { config_id: id.config_id, counter: id.counter }
-    }
-}
-
 pub(crate) struct Connection {
     pub key: Key,
     pub accounting: Accounting,
@@ -79,21 +69,18 @@ pub(crate) struct Connection {
     pub config: Arc<TransportConfig>,
     /// TLS has finished, and the application has the connection.
     established: bool,
-    phase: Phase,
+    lifecycle: Lifecycle,
     /// The 1-RTT level.
     keys: Option<OneRttKeys>,
     space: Space,
     recovery: Recovery,
     pub streams: Streams,
-    path: Path,
-    local_ids: LocalIds,
-    peer_ids: PeerIds,
-    id_in_use: IdInUse,
+    path: PathManager,
+    ids: ConnectionIds,
     idle: Idle,
+    /// As promised to the peer. A process that takes the connection over may have other settings.
+    accepts_datagrams: bool,
     peer_datagram_frame_max: u16,
-    /// A client's socket was replaced, and nothing has arrived since.
-    has_moved_unheard: bool,
-    pub former_socket: Option<FormerSocket>,
     pub owes_ping: bool,
     pub application_timer: Instant,
     /// The partition that it should move to.
@@ -179,12 +166,16 @@ impl Connection {
         }
     }
 
-    /// The only way to change the peer's IDs in use, so that the endpoint's table of tokens follows them.
+    /// The only way, besides the path manager's, to change the peer's IDs in use, so that the endpoint's table of tokens follows them.
     fn change_peer_id<R>(&mut self, cx: &Context, change: impl FnOnce(&mut PeerIds) -> R) -> R {
-        let before = self.peer_ids.tokens();
-        let result = change(&mut self.peer_ids);
-        cx.endpoint.reset_tokens().replace(self.key, self.path.route.remote, &before, &self.peer_ids.tokens());
+        let before = self.ids.peer.tokens();
+        let result = change(&mut self.ids.peer);
+        self.replace_reset_tokens(cx, &before);
         result
+    }
+
+    fn replace_reset_tokens(&self, cx: &Context, before: &[ResetToken]) {
+        cx.endpoint.reset_tokens().replace(self.key, self.path.route.remote, before, &self.ids.peer.tokens());
     }
 
     #[inline]
@@ -225,12 +216,12 @@ impl Connection {
 
     /// The secret under which the ID that the peer uses was minted.
     pub fn config_in_use(&self) -> u8 {
-        self.id_in_use.config_id
+        self.ids.in_use.config_id
     }
 
     /// Asks the peer to replace all our IDs.
     pub fn reissue_ids(&mut self) {
-        self.local_ids.replace_all();
+        self.ids.local.replace_all();
     }
 
     pub fn move_to(&mut self, cx: &Context, partition: usize) {
@@ -240,10 +231,10 @@ impl Connection {
 
     /// New IDs will steer the peer's packets here.
     pub fn on_arrival(&mut self, cx: &mut Context) {
-        self.former_socket = None;
-        self.local_ids.compare(cx.stamp());
-        if self.destination.take().is_some() {
-            self.on_partition_changed(cx);
+        self.path.former_socket = None;
+        self.ids.local.compare(cx.stamp());
+        if self.destination.take().is_some() && self.migrates_on_move() {
+            self.migrate(cx, self.path.intended_local());
         }
     }
 
@@ -264,7 +255,7 @@ impl Connection {
     /// Housekeeping's visit, once in each `period`. It starts on new IDs if the keys have rotated, and gives back
     /// memory that is not in use.
     pub fn tidy(&mut self, cx: &Context, period: Micros) {
-        self.local_ids.compare(cx.stamp());
+        self.ids.local.compare(cx.stamp());
         if let Some(keys) = &mut self.keys {
             keys.rest();
         }
@@ -276,7 +267,7 @@ impl Connection {
     /// Takes the connection out of the endpoint's tables.
     pub fn release(&mut self, cx: &mut Context) {
         let remote = self.path.route.remote;
-        cx.endpoint.reset_tokens().replace(self.key, remote, &self.peer_ids.tokens(), &[]);
+        cx.endpoint.reset_tokens().replace(self.key, remote, &self.ids.peer.tokens(), &[]);
         match (&self.handshake, self.side, cx.endpoint.hints()) {
             (Some(handshake), Side::Server, _) => _ = cx.handshakes.remove(&(remote, *handshake.initial_id())),
             (None, Side::Server, Some(hints)) => hints.forget(self.key.slot),

@@ -2,7 +2,6 @@
 //!
 //! Nothing here changes anything, and no other code says when a connection should run.
 
-use super::lifecycle::Phase;
 use super::path::PathPacket;
 use super::{Connection, LEVELS};
 use crate::wire::Level;
@@ -47,7 +46,7 @@ pub(super) enum Timer {
     Handshake,
     Close,
     Validation,
-    Move,
+    Migration,
     Recovery(Level),
     Repeat,
     KeepAlive,
@@ -58,11 +57,11 @@ pub(super) enum Timer {
 impl Connection {
     pub fn next(&self, now: Instant) -> Next {
         let Plan::Nothing { until } = self.plan(now) else { return Next::Run };
-        if let Phase::Ended(ending) = &self.phase {
-            return match ending.until {
-                _ if !ending.application_told => Next::Run,
-                until if until <= now => Next::Remove,
-                until => Next::WakeAt(until),
+        if self.has_ended() {
+            return match self.lifecycle.expiry() {
+                None => Next::Run,
+                Some(expiry) if expiry <= now => Next::Remove,
+                Some(expiry) => Next::WakeAt(expiry),
             };
         }
         let wake = until.min(self.next_timer().0);
@@ -72,26 +71,35 @@ impl Connection {
     /// A confirmed connection moves between turns, whatever else it has to do.
     pub fn next_with_move(&self, now: Instant) -> Next {
         match self.destination {
-            Some(partition) if self.handshake.is_none() && !self.has_ended() && self.may_change_partition() => {
+            Some(partition) if self.handshake.is_none() && !self.has_ended() && self.may_move() => {
                 Next::MoveTo(partition.into())
             }
             _ => self.next(now),
         }
     }
 
+    fn may_move(&self) -> bool {
+        !self.migrates_on_move() || (self.may_migrate() && self.path_view().has_id_to_spend())
+    }
+
     fn has_work(&self) -> bool {
-        self.streams.has_events() || self.streams.can_admit(|| self.room()) || self.may_mint_ids() || self.is_flushed()
+        self.streams.has_events()
+            || self.streams.can_admit(|| self.room())
+            || self.path.may_mint_ids(&self.ids, self.side)
+            || self.is_flushed()
     }
 
     /// The earliest timer. Of those that are equally due, the one that ends the connection comes first.
     pub(super) fn next_timer(&self) -> (Instant, Timer) {
         let (recovery, level) = self.recovery_timer();
         let handshake = self.handshake.as_ref().filter(|_| !self.established);
+        let migration =
+            if self.path.is_changing() { self.path.migration_deadline(self.path_view()) } else { Instant::NEVER };
         let timers = [
             (handshake.map_or(Instant::NEVER, |handshake| handshake.deadline), Timer::Handshake),
-            (self.close_deadline(), Timer::Close),
-            (self.validation_deadline(), Timer::Validation),
-            (self.move_deadline(), Timer::Move),
+            (self.lifecycle.deadline(), Timer::Close),
+            (self.path.validation_deadline(), Timer::Validation),
+            (migration, Timer::Migration),
             (recovery, Timer::Recovery(level)),
             (self.space.sent.repeat_time, Timer::Repeat),
             (self.keep_alive_deadline(), Timer::KeepAlive),
@@ -103,14 +111,16 @@ impl Connection {
     }
 
     pub(super) fn plan(&self, now: Instant) -> Plan {
-        if let Phase::Ended(ending) = &self.phase {
+        if self.has_ended() {
             let is_coalesced = self.handshake.is_some() && !self.closes_ahead();
             let size = if is_coalesced { CLOSE_PACKET_SIZE } else { BARE_CLOSE_PACKET_SIZE };
-            let sends = ending.owes_close && self.path.budget() >= size;
+            let sends = self.lifecycle.owes_close() && self.path.budget() >= size;
             return if sends { Plan::Close } else { Plan::Nothing { until: Instant::NEVER } };
         }
         let mut until = Instant::NEVER;
-        if let Some((due, packet)) = self.path_packet() {
+        if self.path.is_changing()
+            && let Some((due, packet)) = self.path.next_packet(self.path_view())
+        {
             if due <= now {
                 return Plan::Path(packet);
             }
@@ -163,9 +173,8 @@ impl Connection {
     pub(super) fn has_own_frames(&self) -> bool {
         self.owes_ping
             || self.datagrams.is_some()
-            || self.owes_stops()
-            || self.local_ids.has_frames()
-            || self.peer_ids.has_frames()
+            || self.lifecycle.owes_stops()
+            || self.ids.has_frames()
             || self.epilogue.as_ref().is_some_and(|epilogue| epilogue.has_frames())
     }
 

@@ -2,13 +2,12 @@
 
 use super::handshake::{Epilogue, Handshake, parameters};
 use super::idle::Idle;
-use super::ids::{LocalIds, PeerIds};
-use super::lifecycle::Phase;
-use super::path::Path;
+use super::ids::ConnectionIds;
+use super::lifecycle::Lifecycle;
+use super::path::PathManager;
 use super::recovery::{Recovery, Space};
 use super::streams::Streams;
-use super::{Application, Connection, Context, IdInUse};
-use crate::endpoint::Key;
+use super::{Application, Connection, Context, Key};
 use crate::keys::LevelKeys;
 use crate::partition::Accounting;
 use crate::tls::{ServerTls, Session};
@@ -34,26 +33,23 @@ impl Connection {
         key: Key,
         side: Side,
         config: Arc<TransportConfig>,
-        path: Path,
+        path: PathManager,
         peer: ConnectionId,
     ) -> Box<Self> {
         Box::new(Self {
             key,
             side,
             established: false,
-            phase: Phase::Open,
+            lifecycle: Lifecycle::default(),
             keys: None,
             space: Space::default(),
             recovery: Recovery::new(&config),
             streams: Streams::new(side, &config),
             path,
-            local_ids: LocalIds::new(cx.stamp(), cx.rng.next_u32()),
-            peer_ids: PeerIds::new(peer),
-            id_in_use: IdInUse { config_id: cx.stamp().config_id, counter: 0 },
+            ids: ConnectionIds::new(cx.stamp(), cx.rng.next_u32(), peer),
             idle: Idle::new(cx.now, &config),
+            accepts_datagrams: config.accept_datagrams,
             peer_datagram_frame_max: 0,
-            has_moved_unheard: false,
-            former_socket: None,
             owes_ping: false,
             application_timer: Instant::NEVER,
             destination: None,
@@ -71,11 +67,11 @@ impl Connection {
     pub fn accept(cx: &mut Context, key: Key, tls: &ServerTls, incoming: IncomingConnection) -> Box<Self> {
         let IncomingConnection { route, destination, source, before_retry, validated, keys } = incoming;
         let config = cx.endpoint.transport();
-        let mut connection = Self::new(cx, key, Side::Server, config, Path::new(route, validated), source);
-        let first = connection.local_ids.mint(cx, key);
+        let mut connection = Self::new(cx, key, Side::Server, config, PathManager::new(route, validated), source);
+        let first = connection.ids.local.mint(cx.minter(key));
         let (v4, v6) = (cx.endpoint.config().preferred_address_v4, cx.endpoint.config().preferred_address_v6);
         let preferred_address = (v4.is_some() || v6.is_some()).then(|| {
-            let issued = connection.local_ids.mint(cx, key);
+            let issued = connection.ids.local.mint(cx.minter(key));
             PreferredAddress { v4, v6, id: issued.id, token: issued.token }
         });
         let original_id = before_retry.unwrap_or(destination);
@@ -98,8 +94,8 @@ impl Connection {
     pub fn dial(cx: &mut Context, key: Key, dial: Dial, handler: Box<dyn Application>) -> Box<Self> {
         let original_id = ConnectionId::new(&cx.rng.random::<[u8; 16]>()).unwrap_or_default();
         let config = dial.transport.unwrap_or_else(|| cx.endpoint.transport());
-        let mut connection = Self::new(cx, key, Side::Client, config, Path::new(dial.route, true), original_id);
-        let local_id = connection.local_ids.mint(cx, key).id;
+        let mut connection = Self::new(cx, key, Side::Client, config, PathManager::new(dial.route, true), original_id);
+        let local_id = connection.ids.local.mint(cx.minter(key)).id;
         let parameters = TransportParameters {
             initial_source_connection_id: Some(local_id),
             ..parameters::ours(Side::Client, &connection.config, false)

@@ -1,9 +1,10 @@
 //! A datagram's way in: its packets are opened, checked and recorded.
 
 use super::frames::Origin;
-use super::lifecycle::Phase;
+use super::ids::IdInUse;
+use super::path::PathManager;
 use super::recovery::AckPolicy;
-use super::{Connection, Context, IdInUse};
+use super::{Connection, Context};
 use crate::keys::{IdContents, Opened};
 use crate::wire::{DATAGRAM_SIZE_MIN, Header, LOCAL_ID_LEN, Level, LongType, ResetToken};
 use crate::{Code, ConnectionError, Ecn, Incoming, Metric, Route, Side, TapEvent, TapPacket, TransportError};
@@ -36,9 +37,7 @@ impl Connection {
         // A packet that lay in the socket through a suspend says nothing about the peer today.
         self.check_idle(cx);
         self.path.on_received(arrival.route, arrival.size);
-        if let Phase::Ended(ending) = &mut self.phase {
-            ending.on_datagram();
-        }
+        self.lifecycle.on_datagram();
         // Opening a packet overwrites it, even if it fails.
         let tail = ResetToken::tail_of(datagram.bytes);
         match self.receive_packets(cx, datagram.bytes, arrival) {
@@ -53,7 +52,7 @@ impl Connection {
 
     /// RFC 9000 10.3.1.
     pub fn check_for_reset(&mut self, cx: &mut Context, tail: Option<ResetToken>, route: Route) {
-        let matches = |tail| self.peer_ids.tokens().iter().fold(false, |found, token| found | (*token == tail));
+        let matches = |tail| self.ids.peer.tokens().iter().fold(false, |found, token| found | (*token == tail));
         if tail.is_some_and(matches) && self.path.sends_to(route.remote) {
             self.end_silently(cx, ConnectionError::Reset);
         }
@@ -108,7 +107,9 @@ impl Connection {
                 }
                 Header::VersionNegotiation { source, versions, .. } => {
                     self.on_version_negotiation(cx, source, versions);
-                    self.on_scout_answered(cx, source);
+                    if !self.has_ended() {
+                        self.with_path(cx, |path, cx| path.on_probe_answered(cx, source));
+                    }
                     break;
                 }
                 Header::Short { .. } | Header::UnknownVersion { .. } => break,
@@ -133,7 +134,7 @@ impl Connection {
             let opened = self.receive_packet(cx, level, packet, number_offset, arrival);
             match (&opened, known, &mut self.handshake) {
                 (Ok(false), None, Some(handshake)) => handshake.peer_id = None,
-                (_, None, _) => self.peer_ids.set_handshake_id(source),
+                (_, None, _) => self.ids.peer.set_handshake_id(source),
                 _ => {}
             }
             authentic |= opened?;
@@ -156,7 +157,7 @@ impl Connection {
             }
             (_, _, Some(handshake)) => match handshake.levels.get(level as usize) {
                 Some(Some(early)) => early.keys.open(packet, number_offset, early.space.received.expected()),
-                _ if level == Level::Initial || matches!(self.phase, Phase::Ended(_)) => return Ok(None),
+                _ if level == Level::Initial || self.lifecycle.has_ended() => return Ok(None),
                 _ => {
                     handshake.keep_for_later(packet, arrival.route, arrival.ecn);
                     // Only a client that got our flight knows this ID (RFC 9000 8.1). If its Finished is lost,
@@ -201,13 +202,14 @@ impl Connection {
         cx.metrics.add(Metric::KeyUpdates, opened.keys_updated.into());
         let (route, size) = (arrival.route, packet.len());
         self.tap(cx.now, |_| TapEvent::Received(TapPacket { level, number, size, route, frames }));
-        let id = arrival.id.map_or(self.id_in_use, IdInUse::from);
-        let origin = Origin { level, route, datagram_size: arrival.size, kept_id: id == self.id_in_use };
+        let id = arrival.id.map_or(self.ids.in_use, IdInUse::from);
+        let origin = Origin { level, route, datagram_size: arrival.size, kept_id: id == self.ids.in_use };
         if self.has_ended() {
             self.look_for_close(cx, frames);
-            let moved = self.side == Side::Server && is_newest && !self.path.is_on(route);
-            if moved && self.redirect_close(cx, route, arrival.size, origin.kept_id) {
-                self.id_in_use = id;
+            let has_migrated = self.side == Side::Server && is_newest && !self.path.is_on(route);
+            if has_migrated && self.with_path(cx, |path, cx| path.redirect_close(cx, origin)) {
+                self.lifecycle.repeat_close();
+                self.ids.in_use = id;
             }
             return Ok(true);
         }
@@ -234,7 +236,7 @@ impl Connection {
 
     fn on_peer_heard(&mut self, cx: &mut Context, level: Level) {
         self.idle.on_received(cx.now);
-        self.has_moved_unheard = false;
+        self.path.on_peer_heard();
         if level == Level::Handshake && self.side == Side::Server {
             // RFC 9000 8.1 and RFC 9001 4.9.1.
             self.path.set_validated();
@@ -246,16 +248,16 @@ impl Connection {
     /// The newest non-probing packet says where the peer is, and which of our IDs it uses.
     fn on_newest_packet(&mut self, cx: &mut Context, packet: &[u8], origin: Origin, id: IdInUse) {
         if self.side == Side::Server {
-            let moved = !self.path.is_on(origin.route);
-            if !moved {
-                self.on_peer_stayed(cx);
-            } else if !self.follow_peer(cx, origin.route, origin.datagram_size, origin.kept_id) {
+            let has_migrated = !self.path.is_on(origin.route);
+            if !has_migrated && self.path.is_changing() {
+                self.with_path(cx, PathManager::on_peer_stayed);
+            } else if has_migrated && !self.with_path(cx, |path, cx| path.follow_peer(cx, origin)) {
                 return;
             }
-            if moved || !origin.kept_id {
+            if has_migrated || !origin.kept_id {
                 cx.hint(self.key, origin.route, &packet[1..SHORT_NUMBER_OFFSET]);
             }
         }
-        self.id_in_use = id;
+        self.ids.in_use = id;
     }
 }

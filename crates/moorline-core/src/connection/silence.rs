@@ -53,7 +53,7 @@ impl Connection {
         let (config, pto) = (&*self.config, self.recovery.probe_timeout());
         let context = IdleContext { config, side: self.side, is_established: self.established, pto };
         let has_asked_again = self.idle.on_silence(cx.now, context);
-        if self.may_change_address() {
+        if self.may_migrate() {
             cx.suspects_network |= has_asked_again;
             cx.silent_server = Some(self.path.route.remote);
             // What has only just left must not be sent again, or count as lost.

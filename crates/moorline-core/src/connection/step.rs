@@ -1,10 +1,9 @@
 //! A connection's bounded turn: timers, then the handler's events, then datagrams.
 
-use super::lifecycle::Phase;
 use super::next::{Plan, Timer};
 use super::streams::{Admitted, Assembler, StreamEvent};
 use super::{Connection, Context, Event};
-use crate::{ConnectionError, Instant, Outbox, StreamId};
+use crate::{ConnectionError, Instant, Metric, Outbox, StreamId};
 
 /// One segmented send's worth.
 const DATAGRAMS_PER_TURN: usize = 44;
@@ -18,8 +17,9 @@ impl Connection {
         if self.is_flushed() {
             self.advance_close(cx);
         }
-        if self.may_mint_ids() {
-            self.local_ids.replenish(cx, self.key);
+        if self.path.may_mint_ids(&self.ids, self.side) {
+            let has_reissued = self.ids.local.replenish(cx.minter(self.key));
+            cx.metrics.add(Metric::IdReissues, has_reissued.into());
         }
         let mut datagrams_left = DATAGRAMS_PER_TURN;
         while datagrams_left > 0 {
@@ -54,7 +54,7 @@ impl Connection {
                 Timer::Handshake => self.end_silently(cx, ConnectionError::HandshakeTimedOut),
                 Timer::Close => self.advance_close(cx),
                 Timer::Validation => self.on_validation_deadline(cx),
-                Timer::Move => self.on_move_deadline(cx, out),
+                Timer::Migration => self.on_migration_deadline(cx, out),
                 Timer::Recovery(level) => self.on_recovery_timer(cx, level),
                 Timer::Repeat => self.repeat_overdue(cx.now),
                 Timer::KeepAlive => {
@@ -127,18 +127,14 @@ impl Connection {
 
     /// Everything that arrived is offered first. Then every waiter gets the connection's error.
     pub fn tell_end(&mut self, cx: &mut Context) {
-        let Phase::Ended(ending) = &mut self.phase else { return };
-        if std::mem::replace(&mut ending.application_told, true) {
-            return;
-        }
-        let error = ending.error.clone();
+        let Some(error) = self.lifecycle.take_untold_error() else { return };
         self.dispatch_remaining(cx);
         self.streams.fail_writers(&error);
         let (held_data, abandoned) = cx.endpoint.close_queue(self.key);
         if held_data {
             self.on_data_forgone();
         }
-        let error = if let Phase::Ended(ending) = &self.phase { ending.error.clone() } else { error };
+        let error = self.lifecycle.error().cloned().unwrap_or(error);
         self.notify(cx, Event::Closed(&error));
         if let Some(service) = cx.service.clone().filter(|_| self.is_being_accepted()) {
             self.guarded(cx, |connection, _| service.on_handshake_failed(connection.path.route.remote, &error));

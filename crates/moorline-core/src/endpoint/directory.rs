@@ -5,6 +5,7 @@
 //! receive it, and one that a move leaves behind can be ignored: arrival always brings a turn.
 
 use super::queue::{Cost, Operations, Queue, QueueMemory, Queued};
+use crate::connection::Key;
 use crate::sync::{AtomicU64, Mutex, MutexGuard, lock};
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicU32;
@@ -12,14 +13,6 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use std::task::Waker;
 
 const SLOTS_PER_CHUNK: usize = if cfg!(loom) { 2 } else { 1024 };
-/// Names one connection for good: a slot is reused, but with another random tag.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Key {
-    pub slot: u32,
-    /// 40 bits, never 0.
-    pub tag: u64,
-}
-
 /// Tag, owner, "closed" and "scheduled" in one word. 0 is a free slot.
 #[derive(Clone, Copy)]
 struct State(u64);

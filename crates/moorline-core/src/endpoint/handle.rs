@@ -1,7 +1,7 @@
 //! How any thread reaches a connection.
 
+use super::Key;
 use super::Operation;
-use super::directory::Key;
 use crate::{Endpoint, Gone, StreamId, Turn};
 use bytes::Bytes;
 use std::any::Any;

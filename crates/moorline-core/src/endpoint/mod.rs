@@ -16,9 +16,10 @@ mod turn;
 mod usage;
 mod writer;
 
+pub(crate) use crate::connection::Key;
 pub use charge::Charge;
 pub use dial::Dial;
-pub(crate) use directory::{Delivery, Key, Refusal};
+pub(crate) use directory::{Delivery, Refusal};
 pub use handle::ConnectionRef;
 pub use handler::{Admission, Handler, Service};
 pub(crate) use operation::Operation;

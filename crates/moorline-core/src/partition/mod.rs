@@ -10,7 +10,6 @@ mod upkeep;
 pub(crate) mod worker;
 
 pub(crate) use schedule::Accounting;
-pub use sockets::FormerSocket;
 
 use crate::connection::{Connection, Context, Use};
 use crate::endpoint::{Delivery, Mail};

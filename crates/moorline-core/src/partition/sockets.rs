@@ -2,16 +2,12 @@
 
 use super::Partition;
 use crate::Outbox;
-use crate::connection::Connection;
+use crate::connection::{Connection, FormerSocket};
 use crate::endpoint::Key;
 use crate::wire::ConnectionId;
 use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroU16;
-
-/// Names a socket that has been replaced, and that some connection may not leave yet (RFC 9000 9 and 9.5).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct FormerSocket(NonZeroU16);
 
 impl Partition {
     /// Whether, since the last call, a client connection's probes have gone unanswered for long enough
@@ -52,7 +48,7 @@ impl Partition {
 
     /// Whether a connection is still on that socket. It looks at all of them. Once false, the name may be used again.
     pub fn is_using(&self, socket: FormerSocket) -> bool {
-        self.connections.iter().any(|connection| connection.former_socket == Some(socket))
+        self.connections.iter().any(|connection| connection.former_socket() == Some(socket))
     }
 
     /// What waits to leave from that socket.

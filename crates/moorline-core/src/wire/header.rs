@@ -151,7 +151,7 @@ pub fn write_version_negotiation(writer: &mut Writer, destination: &[u8], source
 
 /// A datagram of a reserved version, which belongs to no connection and draws Version Negotiation (RFC 9000 6.1
 /// and 15). The IDs may have up to 255 bytes each.
-pub fn scout(destination: &[u8], source: &[u8]) -> [u8; super::DATAGRAM_SIZE_MIN] {
+pub fn reachability_probe(destination: &[u8], source: &[u8]) -> [u8; super::DATAGRAM_SIZE_MIN] {
     let mut datagram = [0; super::DATAGRAM_SIZE_MIN];
     write_long_start(&mut Writer::new(&mut datagram), 0, 0x1a2a_3a4a, destination, source);
     datagram

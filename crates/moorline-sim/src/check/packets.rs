@@ -6,7 +6,7 @@ use super::resends::{Cargo, Resends};
 use super::{Checker, End, Fate, SLACK, Verdict, demand};
 use crate::run::dial_of;
 use crate::world::{HostId, MS, SECOND};
-use moorline_core::wire::{Ack, Frame, Level, Reader, scout};
+use moorline_core::wire::{Ack, Frame, Level, Reader, reachability_probe};
 use moorline_core::{ConnectionError, Instant, Micros, Route, Side, TapEvent, TapPacket};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -322,7 +322,7 @@ impl Checker {
 
     /// A scout begins the validation of a path, as a challenge does.
     pub(super) fn note_scout(&mut self, sender: End, datagram: &[u8]) {
-        if let Some(tap) = self.party(sender).tap.filter(|_| datagram.starts_with(&scout(&[], &[])[..5])) {
+        if let Some(tap) = self.party(sender).tap.filter(|_| datagram.starts_with(&reachability_probe(&[], &[])[..5])) {
             self.wires[tap].is_scouting = true;
             self.disturb(sender, Fate::Jostled);
             self.reach("scouted before spending an ID");

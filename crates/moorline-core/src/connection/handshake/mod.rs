@@ -224,7 +224,7 @@ impl Connection {
         cx.metrics.add(Metric::HandshakesResumed, peer.resumed.into());
         tracing::debug!(remote = %self.path.route.remote, resumed = peer.resumed, "connection established");
         (self.established, self.peer, handshake.has_new_keys) = (true, Some(cx.share(peer)), true);
-        self.local_ids.set_peer_limit(self.side, handshake.peer_id_limit);
+        self.ids.local.set_peer_limit(self.side, handshake.peer_id_limit);
         epilogue.session = handshake.session.take().filter(|_| handshake.resumes);
         if self.side == Side::Server {
             let (issue, client) = (cx.endpoint.config().issue_address_tokens, self.path.route.remote.ip());
@@ -246,7 +246,7 @@ impl Connection {
         match self.side {
             Side::Server => {
                 cx.handshakes.remove(&(self.path.route.remote, *handshake.initial_id()));
-                self.id_in_use = cx.keys.decode(&handshake.local_id).map_or(self.id_in_use, Into::into);
+                self.ids.in_use = cx.keys.decode(&handshake.local_id).map_or(self.ids.in_use, Into::into);
                 cx.hint(self.key, self.path.route, &handshake.local_id);
             }
             Side::Client => {
@@ -308,7 +308,7 @@ impl Connection {
         if let Some(initial) = self.early_level_mut(Level::Initial) {
             initial.keys = LevelKeys::initial(Side::Client, &id);
         }
-        self.peer_ids.set_handshake_id(id);
+        self.ids.peer.set_handshake_id(id);
         self.abandon_in_flight(now, Level::Initial);
     }
 

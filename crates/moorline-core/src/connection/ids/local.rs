@@ -1,20 +1,18 @@
 //! The IDs that we have issued.
 
-use super::PeerIds;
 use super::pending::Pending;
-use crate::connection::Context;
+use super::{Key, PeerIds};
 use crate::connection::recovery::{FrameSink, SentFrame};
-use crate::endpoint::Key;
-use crate::keys::IssuedId;
+use crate::keys::{FleetKeys, IssuedId, Steering};
 use crate::wire::Frame;
-use crate::{Code, Metric, Side, TransportError};
+use crate::{Code, Side, TransportError};
 use smallvec::SmallVec;
 
-/// The one in use and two spares, so that a phone can move twice before a replacement arrives.
+/// The one in use and two spares, so that a phone can migrate twice before a replacement arrives.
 const SERVER_ISSUES: u64 = 3;
-/// A server needs an ID to follow each of those moves, and one more if a NAT rebinds a phone just as it changes ID.
+/// A server needs an ID to follow each of those migrations, and one more if a NAT rebinds a phone just as it changes ID.
 const CLIENT_ISSUES: u64 = 4;
-/// A client that offers as much room as ours gets two more. Others may move with each ID that they have before
+/// A client that offers as much room as ours gets two more. Others may migrate with each ID that they have before
 /// any answer, and so outrun the server's own spares.
 const SERVER_ISSUES_MAX: u64 = 5;
 
@@ -24,6 +22,15 @@ pub(crate) struct Stamp {
     pub config_id: u8,
     pub epoch: u16,
     pub partition: u16,
+}
+
+/// All that it takes to mint one connection's IDs.
+#[derive(Clone, Copy)]
+pub(crate) struct Minter<'a> {
+    pub key: Key,
+    pub keys: &'a FleetKeys,
+    pub stamp: Stamp,
+    pub steering: Steering,
 }
 
 /// A NEW_CONNECTION_ID frame, kept as it was minted until it is acknowledged (Rule 4).
@@ -42,7 +49,7 @@ pub(crate) struct LocalIds {
     next_sequence: u64,
     retire_prior_to: u64,
     counter: u32,
-    /// Of the oldest IDs that we have not asked the peer to retire.
+    /// The stamp of the oldest IDs that we have not asked the peer to retire.
     stamp: Stamp,
     stale: bool,
     wanted: u8,
@@ -55,15 +62,15 @@ impl LocalIds {
     }
 
     /// Mints the next ID. The handshake carries the first ones itself.
-    pub fn mint(&mut self, cx: &Context, key: Key) -> IssuedId {
+    pub fn mint(&mut self, minter: Minter<'_>) -> IssuedId {
         self.active.push(self.next_sequence as u32);
         self.next_sequence += 1;
-        self.unlisted(cx, key)
+        self.unlisted(minter)
     }
 
     /// An ID that reaches the connection, and that the peer is not told to use.
-    pub fn unlisted(&mut self, cx: &Context, key: Key) -> IssuedId {
-        cx.keys.mint(cx.epoch, key.slot, key.tag, &mut self.counter, &cx.endpoint.steering(), cx.partition)
+    pub fn unlisted(&mut self, Minter { key, keys, stamp, steering }: Minter<'_>) -> IssuedId {
+        keys.mint(stamp.epoch, key.slot, key.tag, &mut self.counter, &steering, stamp.partition.into())
     }
 
     /// Allows spares, once the handshake is done.
@@ -103,20 +110,23 @@ impl LocalIds {
         self.may_reissue() || self.is_short()
     }
 
-    pub fn replenish(&mut self, cx: &Context, key: Key) {
+    /// Returns whether that has begun to replace all the IDs.
+    pub fn replenish(&mut self, minter: Minter<'_>) -> bool {
         // A connection has 32 bits' worth of IDs in all (RFC 9000 5.1.1).
         if self.next_sequence + SERVER_ISSUES_MAX > u32::MAX.into() {
             self.wanted = 0;
         }
-        if self.may_reissue() {
-            (self.retire_prior_to, self.stamp, self.stale) = (self.next_sequence, cx.stamp(), false);
-            cx.metrics.count(Metric::IdReissues);
+        let reissues = self.may_reissue();
+        if reissues {
+            (self.retire_prior_to, self.stamp, self.stale) = (self.next_sequence, minter.stamp, false);
         }
         while self.is_short() {
             let (sequence, retire_prior_to) = (self.next_sequence, self.retire_prior_to);
-            let issued = self.mint(cx, key);
+            let issued = self.mint(minter);
             self.unacknowledged.push(Announcement { sequence, retire_prior_to, issued, unsent: true });
         }
+        debug_assert!(self.active.is_sorted() && self.retire_prior_to <= self.next_sequence && !self.wants_minting());
+        reissues
     }
 
     pub fn on_retired(&mut self, sequence: u64) -> Result<(), TransportError> {

@@ -1,8 +1,52 @@
-//! Connection IDs: those that we issue, and those that the peer does (RFC 9000 5.1).
+//! Connection IDs: those that we issue, and those that the peer does, which are our packets' DCIDs (RFC 9000 5.1).
 
 mod local;
 mod peer;
 mod pending;
 
-pub(crate) use local::{LocalIds, Stamp};
-pub(crate) use peer::PeerIds;
+pub(super) use local::{LocalIds, Minter, Stamp};
+pub(super) use peer::PeerIds;
+
+use crate::keys::IdContents;
+use crate::wire::ConnectionId;
+
+/// Names one connection for good: a slot is reused, but with another random tag. Each of our IDs holds it, encrypted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Key {
+    pub slot: u32,
+    /// 40 bits, never 0.
+    pub tag: u64,
+}
+
+/// Which of our IDs the peer sends to. With the connection's [`Key`] and the gateway's number, that is the whole ID.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct IdInUse {
+    pub config_id: u8,
+    pub epoch: u16,
+    pub counter: u32,
+}
+
+impl From<IdContents> for IdInUse {
+    fn from(IdContents { config_id, epoch, counter, .. }: IdContents) -> Self {
+        Self { config_id, epoch, counter }
+    }
+}
+
+/// All of it is protocol state.
+pub(super) struct ConnectionIds {
+    pub local: LocalIds,
+    pub peer: PeerIds,
+    pub in_use: IdInUse,
+}
+
+impl ConnectionIds {
+    /// Our IDs are counted from `counter`, which is random. `peer` is the destination of the first packets.
+    pub fn new(stamp: Stamp, counter: u32, peer: ConnectionId) -> Self {
+        let in_use = IdInUse { config_id: stamp.config_id, epoch: stamp.epoch, counter: 0 };
+        Self { local: LocalIds::new(stamp, counter), peer: PeerIds::new(peer), in_use }
+    }
+
+    pub fn has_frames(&self) -> bool {
+        self.local.has_frames() || self.peer.has_frames()
+    }
+}

@@ -68,6 +68,10 @@ impl PeerIds {
         &self.current.id
     }
 
+    pub fn current_sequence(&self) -> u64 {
+        self.current.sequence
+    }
+
     fn held(&self) -> impl Iterator<Item = &PeerId> {
         self.others.spare.iter().chain([&self.current])
     }
@@ -163,6 +167,7 @@ impl PeerIds {
     /// Makes a spare current, and returns the sequence number of the old ID, which is then set aside in its turn.
     pub fn switch_to(&mut self, sequence: u64) -> u64 {
         let at = self.others.spare.iter().position(|spare| spare.sequence == sequence).expect("it was set aside");
+        debug_assert!(self.others.spare[at].is_taken);
         let old = self.current.sequence;
         std::mem::swap(&mut self.current, &mut self.others.spare[at]);
         self.others.spare.sort_unstable_by_key(|spare| spare.sequence);

@@ -4,11 +4,11 @@ use crate::connection::streams::Requests;
 use crate::{Instant, MILLISECOND, Micros, SECOND};
 
 /// How long a message on a lasting stream has for its answer, and how long an upload may pause.
-pub(super) const ANSWER_TIME: Micros = SECOND;
+pub(in crate::connection) const ANSWER_TIME: Micros = SECOND;
 /// Looking at every stream after every packet would cost more than waiting for this.
 const CHECK_INTERVAL: Micros = 100 * MILLISECOND;
 
-pub(in crate::connection) struct WindDown {
+pub(super) struct WindDown {
     began: Instant,
     deadline: Instant,
     pub next_check: Instant,

@@ -1,38 +1,89 @@
-//! The network path and its amplification limit (RFC 9000 8 and 9).
+//! The network path, its amplification limit, and migration to another (RFC 9000 8 and 9).
 //!
-//! `migration` and `moves` decide which route is in use, `validation` proves it, and `loans` gives each route
-//! its own ID.
+//! `server` and `client` decide which route is in use at each end, `validation` proves a route, and `ids` gives each
+//! route a connection ID of its own.
 
-mod loans;
-mod migration;
-mod moves;
+mod client;
+mod ids;
 mod scope;
+mod server;
 mod validation;
 
-pub(super) use validation::PathPacket;
+pub use client::FormerSocket;
+pub(super) use validation::{PathPacket, Validated};
 
-use crate::{Instant, Route};
-use loans::Loan;
-use moves::Move;
+use super::ids::ConnectionIds;
+use super::recovery::{Recovery, Space};
+use crate::{Instant, Metric, Metrics, Route, Side};
+use client::PendingMigration;
+use ids::PathId;
+use rand::rngs::StdRng;
 use std::net::{IpAddr, SocketAddr};
-use validation::{Errand, Validation};
+use validation::{PathFrame, Validation};
 
 const AMPLIFICATION: u32 = 3;
 /// Budget that other packets leave for repeating a challenge.
 const KEPT_FOR_CHALLENGES: u64 = 200;
 
-pub(super) struct Path {
+/// All of it but `former_socket` is protocol state.
+pub(super) struct PathManager {
+    /// The route in use.
     pub route: Route,
-    budget: Budget,
-    trial: Option<Box<Trial>>,
+    budget: AmplificationBudget,
+    change: Option<Box<PathChange>>,
+    /// The replaced socket that a client still sends from, because it may not migrate yet.
+    pub former_socket: Option<FormerSocket>,
+    /// A client's socket was replaced, and nothing has arrived since.
+    has_migrated_unheard: bool,
 }
 
-/// What may still be sent to an address. There is no limit once it is validated.
+/// What the rest of the connection says about a change of path.
 #[derive(Clone, Copy)]
-struct Budget(Option<u32>);
+pub(super) struct PathTerms {
+    pub side: Side,
+    /// It is a confirmed client whose server allows another local address.
+    pub may_migrate: bool,
+    /// Whether the last ack-eliciting packet has had no answer.
+    pub is_unanswered: bool,
+    /// When half of the idle timeout has passed, and all of it.
+    pub idle_halfway: Instant,
+    pub idle_deadline: Instant,
+}
 
-impl Budget {
+/// What the path manager reads.
+#[derive(Clone, Copy)]
+pub(super) struct PathView<'a> {
+    pub terms: PathTerms,
+    pub ids: &'a ConnectionIds,
+    pub recovery: &'a Recovery,
+    /// The 1-RTT one.
+    pub space: &'a Space,
+}
+
+/// What it may change: the IDs, and of `recovery` only the MTU.
+pub(super) struct PathContext<'a> {
+    pub now: Instant,
+    pub terms: PathTerms,
+    pub ids: &'a mut ConnectionIds,
+    pub recovery: &'a mut Recovery,
+    pub space: &'a Space,
+    pub rng: &'a mut StdRng,
+    pub metrics: &'a Metrics,
+}
+
+impl PathContext<'_> {
+    fn view(&self) -> PathView<'_> {
+        PathView { terms: self.terms, ids: self.ids, recovery: self.recovery, space: self.space }
+    }
+}
+
+/// What may still be sent to an address. There is no limit once it is validated (RFC 9000 8).
+#[derive(Clone, Copy)]
+struct AmplificationBudget(Option<u32>);
+
+impl AmplificationBudget {
     const UNLIMITED: Self = Self(None);
+    const EMPTY: Self = Self(Some(0));
 
     /// For a route that one datagram has just come by.
     fn after(size: usize, route: Route, validated: Route) -> Self {
@@ -48,38 +99,48 @@ impl Budget {
     }
 
     fn spend(&mut self, size: usize) {
+        debug_assert!(size as u64 <= self.left(), "a datagram is cut to the budget before it is built");
         self.0 = self.0.map(|budget| budget - size as u32);
     }
 }
 
 /// What only a change of path needs.
 #[derive(Default)]
-struct Trial {
+struct PathChange {
     validation: Option<Validation>,
-    errands: Vec<Errand>,
-    loans: Vec<Loan>,
-    /// When the loans end, unless a validation needs them.
-    loans_end: Instant,
-    migration: Option<Move>,
+    frames: Vec<PathFrame>,
+    /// The IDs of routes other than the one in use.
+    ids: Vec<PathId>,
+    /// When those are released, unless a validation needs them.
+    ids_expire: Instant,
+    migration: Option<PendingMigration>,
 }
 
-impl Path {
+impl PathManager {
     pub fn new(route: Route, validated: bool) -> Self {
-        Self { route, budget: Budget((!validated).then_some(0)), trial: None }
+        let budget = if validated { AmplificationBudget::UNLIMITED } else { AmplificationBudget::EMPTY };
+        Self { route, budget, change: None, former_socket: None, has_migrated_unheard: false }
     }
 
+    /// The bytes that the amplification limit leaves, or `u64::MAX`.
     pub fn budget(&self) -> u64 {
         self.budget.left()
     }
 
+    /// While this is false there are no path frames, validation or migration, and so no timers for them.
+    #[inline]
+    pub fn is_changing(&self) -> bool {
+        self.change.is_some()
+    }
+
     /// An ACK must leave budget for challenges too: a quiet peer that has its ACK sends nothing more,
-    /// so nothing would earn the bytes to repeat a lost one.
+    /// so nothing would earn the bytes to repeat a lost challenge.
     pub fn affords(&self, size: u16) -> bool {
-        self.budget() >= u64::from(size) + if self.trial.is_some() { KEPT_FOR_CHALLENGES } else { 0 }
+        self.budget() >= u64::from(size) + if self.is_changing() { KEPT_FOR_CHALLENGES } else { 0 }
     }
 
     pub fn set_validated(&mut self) {
-        self.budget = Budget::UNLIMITED;
+        self.budget = AmplificationBudget::UNLIMITED;
     }
 
     #[inline]
@@ -89,6 +150,12 @@ impl Path {
         } else if let Some(validation) = self.validation_of(route) {
             validation.budget.earn(size);
         }
+    }
+
+    /// A packet has decrypted.
+    #[inline]
+    pub fn on_peer_heard(&mut self) {
+        self.has_migrated_unheard = false;
     }
 
     #[inline]
@@ -108,7 +175,7 @@ impl Path {
     /// The same, and the path does not wait for its first answer.
     #[inline]
     pub fn is_settled_on(&self, route: Route) -> bool {
-        self.is_on(route) && (self.trial.is_none() || self.last_validated() == self.route)
+        self.is_on(route) && (!self.is_changing() || self.last_validated() == self.route)
     }
 
     /// Whether an ACK by `route` can time the path. Our own address may differ, as while a preferred one is validated.
@@ -118,51 +185,78 @@ impl Path {
     }
 
     pub fn sends_to(&self, remote: SocketAddr) -> bool {
-        let lent = self.trial.iter().flat_map(|trial| &trial.loans).map(|loan| loan.route);
-        lent.chain(self.validation().map(|it| it.route)).chain([self.route]).any(|route| route.remote == remote)
+        let others = self.change.iter().flat_map(|change| &change.ids).map(|id| id.route);
+        others.chain(self.validation().map(|it| it.route)).chain([self.route]).any(|route| route.remote == remote)
     }
 
     /// Changes our address under everything that is in progress, as a NAT does.
     pub fn rebind(&mut self, local: Option<IpAddr>) {
         self.route.local = local;
-        if let Some(Trial { validation, errands, loans, migration, .. }) = self.trial.as_deref_mut() {
-            migration.iter_mut().for_each(|waiting| waiting.local = local);
+        if let Some(PathChange { validation, frames, ids, migration, .. }) = self.change.as_deref_mut() {
+            migration.iter_mut().for_each(|pending| pending.local = local);
             validation.iter_mut().for_each(|validation| validation.route.local = local);
-            errands.iter_mut().for_each(|errand| errand.route.local = local);
-            loans.iter_mut().for_each(|loan| loan.route.local = local);
+            frames.iter_mut().for_each(|frame| frame.route.local = local);
+            ids.iter_mut().for_each(|id| id.route.local = local);
         }
     }
 
+    /// Gives a new ID of the peer's to whatever waits for one.
+    pub fn on_new_peer_id(&mut self, cx: &mut PathContext<'_>) {
+        if self.pending_migration().is_some() {
+            self.try_migration(cx);
+        } else if let Some(validation) = self.validation().filter(|it| it.route != self.route) {
+            self.assign_id(cx, validation.route, validation.shares_id);
+        }
+    }
+
+    /// The route must have the current ID already.
+    pub fn switch_to(&mut self, cx: &mut PathContext<'_>, route: Route) {
+        if !same_hosts(std::mem::replace(&mut self.route, route), route) {
+            cx.recovery.mtu.restart();
+        }
+        cx.metrics.count(Metric::PathChanges);
+    }
+
     #[inline]
-    fn waiting_move(&self) -> Option<&Move> {
-        self.trial.as_ref()?.migration.as_ref()
+    fn pending_migration(&self) -> Option<&PendingMigration> {
+        self.change.as_ref()?.migration.as_ref()
     }
 
     fn validation(&self) -> Option<&Validation> {
-        self.trial.as_ref()?.validation.as_ref()
+        self.change.as_ref()?.validation.as_ref()
     }
 
     fn validation_mut(&mut self) -> Option<&mut Validation> {
-        self.trial.as_mut()?.validation.as_mut()
+        self.change.as_mut()?.validation.as_mut()
     }
 
     fn validation_of(&mut self, route: Route) -> Option<&mut Validation> {
         self.validation_mut().filter(|validation| validation.route == route)
     }
 
-    /// The route in use, or the one before it while that has not answered.
+    /// The route in use, or the one before it while the route in use has not answered.
     fn last_validated(&self) -> Route {
         self.validation().and_then(|validation| validation.previous).unwrap_or(self.route)
     }
 
-    fn trial(&mut self) -> &mut Trial {
-        self.trial.get_or_insert_default()
+    fn change(&mut self) -> &mut PathChange {
+        self.change.get_or_insert_default()
     }
 
-    fn tidy(&mut self) {
-        self.trial.take_if(|it| {
-            it.validation.is_none() && it.errands.is_empty() && it.loans.is_empty() && it.migration.is_none()
+    fn free_finished_change(&mut self) {
+        self.change.take_if(|it| {
+            it.validation.is_none() && it.frames.is_empty() && it.ids.is_empty() && it.migration.is_none()
         });
+    }
+
+    /// What must hold between calls.
+    pub fn check_invariants(&self, view: PathView<'_>) {
+        let Some(change) = &self.change else { return };
+        debug_assert!(change.migration.is_none() || view.terms.side == Side::Client, "only a client migrates");
+        for (at, id) in change.ids.iter().enumerate() {
+            debug_assert!(change.ids[..at].iter().all(|other| other.sequence != id.sequence), "an ID has one route");
+            debug_assert_ne!(id.sequence, view.ids.peer.current_sequence(), "the current ID is the route in use's");
+        }
     }
 }
 

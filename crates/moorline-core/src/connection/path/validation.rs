@@ -1,32 +1,31 @@
-//! Challenges and responses (RFC 9000 8.2).
+//! Path validation: PATH_CHALLENGE and PATH_RESPONSE (RFC 9000 8.2).
 
-use super::{AMPLIFICATION, Budget, Path, changes_local, same_hosts};
+use super::{AMPLIFICATION, AmplificationBudget, PathContext, PathManager, PathView, changes_local, same_hosts};
 use crate::connection::frames::Origin;
 use crate::connection::next::ACK_PACKET_SIZE;
 use crate::connection::recovery::{FrameSink, INITIAL_WINDOW, MAX_ACK_DELAY, Rtt, SentFrame};
-use crate::connection::{Connection, Context, Event};
-use crate::wire::{self, ConnectionId, DATAGRAM_SIZE_MIN, Frame, Level, TAG_LEN};
+use crate::wire::{self, ConnectionId, DATAGRAM_SIZE_MIN, Frame, TAG_LEN};
 use crate::{Instant, Micros, Route, SECOND, Side};
 use rand::RngCore;
 
 const PADDED: u64 = DATAGRAM_SIZE_MIN as u64;
 const PATH_FRAME_LEN: usize = 9;
 /// Older responses and challenges are forgotten (RFC 9000 21.9).
-const ERRANDS_MAX: usize = 4;
+const FRAMES_MAX: usize = 4;
 const CHALLENGES_MAX: usize = 8;
 
 pub(super) struct Validation {
-    /// Differs from the path's while a preferred address is tried, and after a server has gone back.
+    /// Differs from the route in use while a preferred address is tried, and after a server has reverted.
     pub route: Route,
-    /// That route's, while it differs.
-    pub budget: Budget,
-    /// The last validated route, until this one has answered.
+    /// The budget of `route`, while it differs.
+    pub budget: AmplificationBudget,
+    /// The last validated route, until `route` has answered.
     pub previous: Option<Route>,
-    /// Both have the same ID, because the client kept its own.
+    /// Both routes have the same ID, because the client kept its own.
     pub shares_id: bool,
     challenges: Vec<Challenge>,
-    /// Those of the routes that this one has displaced. The client may be back at one before its answers arrive.
-    set_aside: Vec<Challenge>,
+    /// The challenges of routes that the client has left. It may be back at one before the responses arrive.
+    displaced: Vec<Challenge>,
     next_challenge: Instant,
     attempts: u8,
     pub deadline: Instant,
@@ -35,11 +34,11 @@ pub(super) struct Validation {
 }
 
 impl Validation {
-    /// Takes over from a validation that the client has moved on from, and goes on with any challenges of this route.
-    pub fn take_over(&mut self, earlier: Self) {
-        let all = earlier.set_aside.into_iter().chain(earlier.challenges);
-        (self.challenges, self.set_aside) = all.partition(|challenge| challenge.route == self.route);
-        self.set_aside.drain(..self.set_aside.len().saturating_sub(CHALLENGES_MAX));
+    /// Takes the place of a validation that the client has migrated on from, and keeps any challenges of this route.
+    pub fn succeed(&mut self, earlier: Self) {
+        let all = earlier.displaced.into_iter().chain(earlier.challenges);
+        (self.challenges, self.displaced) = all.partition(|challenge| challenge.route == self.route);
+        self.displaced.drain(..self.displaced.len().saturating_sub(CHALLENGES_MAX));
     }
 }
 
@@ -51,8 +50,8 @@ struct Challenge {
     padded: bool,
 }
 
-/// A frame to send once on some path.
-pub(super) struct Errand {
+/// A PATH_RESPONSE, or a PATH_CHALLENGE of the old path, to be sent once.
+pub(super) struct PathFrame {
     pub route: Route,
     pub id: ConnectionId,
     frame: Frame<'static>,
@@ -67,19 +66,19 @@ pub(in crate::connection) struct PathPacket {
     pub size_max: usize,
 }
 
-impl Path {
-    fn run_errand(&mut self, errand: Errand) {
-        let errands = &mut self.trial().errands;
-        if errands.len() == ERRANDS_MAX {
-            errands.remove(0);
-        }
-        errands.push(errand);
-    }
+/// A route's first answer.
+pub(in crate::connection) struct Validated {
+    pub route: Route,
+    pub previous: Route,
+    /// The first packet number that went by the route, or `None` if the route is yet to be switched to.
+    pub in_use_from: Option<u64>,
+    /// The challenge's round trip, if the route is between other hosts than the previous one (RFC 9000 9.4).
+    pub new_rtt: Option<Micros>,
 }
 
-impl Connection {
+impl PathView<'_> {
     /// RFC 9000 8.2.4.
-    pub(super) fn validation_patience(&self) -> Micros {
+    pub(super) fn validation_timeout(&self) -> Micros {
         3 * self.recovery.probe_timeout().max(Rtt::default().probe_timeout())
     }
 
@@ -88,33 +87,42 @@ impl Connection {
     pub(super) fn challenge_timeout(&self) -> Micros {
         self.recovery.rtt.probe_timeout().min(Rtt::default().probe_timeout()) + MAX_ACK_DELAY
     }
+}
 
-    pub(super) fn validate(&mut self, now: Instant, route: Route, previous: Route) -> &mut Validation {
-        let validation = Validation {
+impl PathManager {
+    fn queue_frame(&mut self, frame: PathFrame) {
+        let frames = &mut self.change().frames;
+        if frames.len() == FRAMES_MAX {
+            frames.remove(0);
+        }
+        frames.push(frame);
+    }
+
+    pub(super) fn validate(&mut self, cx: &PathContext<'_>, route: Route, previous: Route) -> &mut Validation {
+        self.change().validation.insert(Validation {
             route,
-            budget: Budget::UNLIMITED,
+            budget: AmplificationBudget::UNLIMITED,
             previous: Some(previous),
             shares_id: false,
             challenges: Vec::new(),
-            set_aside: Vec::new(),
-            next_challenge: now,
+            displaced: Vec::new(),
+            next_challenge: cx.now,
             attempts: 0,
-            deadline: now + self.validation_patience(),
-            in_flight_max: self.recovery.in_flight.max(self.recovery.window()) + INITIAL_WINDOW,
-        };
-        self.path.trial().validation.insert(validation)
+            deadline: cx.now + cx.view().validation_timeout(),
+            in_flight_max: cx.recovery.in_flight.max(cx.recovery.window()) + INITIAL_WINDOW,
+        })
     }
 
-    pub(super) fn end_validation(&mut self, cx: &Context) {
-        self.path.trial().validation = None;
-        self.end_loans(cx);
+    pub(super) fn end_validation(&mut self, cx: &mut PathContext<'_>) {
+        self.change().validation = None;
+        self.release_ids(&mut cx.ids.peer);
     }
 
     /// The peer is heard on a route that has not answered, so its response may have been lost. The next challenge
     /// comes sooner, to share a packet with the ACK that would otherwise let the peer fall silent.
-    pub(super) fn hurry_validation(&mut self, now: Instant) {
-        let (timeout, acked) = (self.challenge_timeout(), self.space.sent.largest_acked());
-        let Some(Validation { challenges, next_challenge, attempts, .. }) = self.path.validation_mut() else { return };
+    pub(super) fn hurry_validation(&mut self, cx: &PathContext<'_>) {
+        let (timeout, acked) = (cx.view().challenge_timeout(), cx.space.sent.largest_acked());
+        let Some(Validation { challenges, next_challenge, attempts, .. }) = self.validation_mut() else { return };
         let (Some(first), Some(last)) = (challenges.first(), challenges.last()) else { return };
         let wait = if Some(last.packet_number) <= acked {
             // As with any probe, an acknowledgement ends the backoff (RFC 9002 6.2.1).
@@ -122,153 +130,137 @@ impl Connection {
             timeout
         } else {
             // The path may just be long, and a challenge must not be forgotten before its answer can come.
-            timeout.max(((now - first.sent) / 4).min(SECOND))
+            timeout.max(((cx.now - first.sent) / 4).min(SECOND))
         };
         *next_challenge = (*next_challenge).min(last.sent + wait);
     }
 
     /// If the packet that showed a new address was a copy, this draws a newer one from the real peer (RFC 9000 9.3.3).
-    pub(super) fn challenge_old_path(&mut self, cx: &mut Context, route: Route, id: ConnectionId) {
-        if self.path.validation().is_some_and(|validation| validation.route.remote != route.remote) {
-            self.path.run_errand(Errand { route, id, frame: Frame::PathChallenge(cx.rng.next_u64()), budget: PADDED });
+    pub(super) fn challenge_old_path(&mut self, cx: &mut PathContext<'_>, route: Route, id: ConnectionId) {
+        if self.validation().is_some_and(|validation| validation.route.remote != route.remote) {
+            self.queue_frame(PathFrame { route, id, frame: Frame::PathChallenge(cx.rng.next_u64()), budget: PADDED });
         }
     }
 
     /// A route for which no ID is left cannot be answered (RFC 9000 9.5).
-    pub(in crate::connection) fn on_path_challenge(&mut self, cx: &Context, origin: Origin, token: u64) {
-        let (route, id) = if self.path.is_on(origin.route) {
-            (self.path.route, Some(*self.peer_ids.current()))
+    pub fn on_challenge(&mut self, cx: &mut PathContext<'_>, origin: Origin, token: u64) {
+        let (route, id) = if self.is_on(origin.route) {
+            (self.route, Some(*cx.ids.peer.current()))
         } else {
-            let is_rebinding = origin.kept_id && !changes_local(self.path.route, origin.route);
-            let may_share = self.side == Side::Server && is_rebinding;
-            let shared = self.id_left_with_peer(origin.route).filter(|_| may_share).map(|(_, id)| id);
-            (origin.route, shared.or_else(|| self.borrow_id(cx, origin.route, may_share)))
+            let is_rebinding = origin.kept_id && !changes_local(self.route, origin.route);
+            let may_share = cx.terms.side == Side::Server && is_rebinding;
+            let shared = self.id_of_abandoned_route(&cx.ids.peer, origin.route).filter(|_| may_share);
+            (origin.route, shared.map(|(_, id)| id).or_else(|| self.assign_id(cx, origin.route, may_share)))
         };
         let Some(id) = id else { return };
-        // All of a route's errands fit the smallest budget and leave in one packet, so budgets never add up.
+        // All of a route's frames fit the smallest budget and leave in one packet, so budgets never add up.
         let budget = PADDED.min(u64::from(AMPLIFICATION) * origin.datagram_size as u64);
-        self.path.run_errand(Errand { route, id, frame: Frame::PathResponse(token), budget });
-        // Only a server is ever drawn to a route that was probed.
-        if self.side == Side::Client {
-            self.end_loans(cx);
+        self.queue_frame(PathFrame { route, id, frame: Frame::PathResponse(token), budget });
+        // Only a server ever migrates to a route because its peer probed it.
+        if cx.terms.side == Side::Client {
+            self.release_ids(&mut cx.ids.peer);
         }
     }
 
-    pub(in crate::connection) fn on_path_response(&mut self, cx: &mut Context, token: u64) {
-        let Some(validation) = self.path.validation() else { return };
-        let Some(answered) = validation.challenges.iter().find(|challenge| challenge.token == token) else { return };
+    pub fn on_response(&mut self, cx: &mut PathContext<'_>, token: u64) -> Option<Validated> {
+        let validation = self.validation()?;
+        let answered = validation.challenges.iter().find(|challenge| challenge.token == token)?;
         let (rtt, padded) = (cx.now - answered.sent, answered.padded);
         let (route, previous, shares_id) = (validation.route, validation.previous, validation.shares_id);
-        let (moves, deadline) = (route != self.path.route, cx.now + self.validation_patience());
-        // What followed the first challenge went to the new address already, unless that is only now taken up.
-        let on_route_from = if moves { u64::MAX } else { validation.challenges[0].packet_number };
-        if moves && !self.adopt_id(cx, route, shares_id, None) {
-            return;
+        let in_use_from = (route == self.route).then(|| validation.challenges[0].packet_number);
+        if in_use_from.is_none() && !self.adopt_id(cx, route, shares_id, None) {
+            return None;
         }
         if padded {
             self.end_validation(cx);
-        } else if let Some(validation) = self.path.validation_mut().filter(|_| previous.is_some()) {
+        } else if let Some(validation) = self.validation_mut().filter(|_| previous.is_some()) {
             // The address is real, but the path has yet to carry a full datagram (RFC 9000 8.2.1).
             (validation.next_challenge, validation.attempts) = (cx.now, 0);
-            (validation.previous, validation.deadline) = (None, deadline);
-            self.end_loans(cx);
+            (validation.previous, validation.deadline) = (None, cx.now + cx.view().validation_timeout());
+            self.release_ids(&mut cx.ids.peer);
         }
-        let Some(previous) = previous else { return };
-        // Only now is it certain that nobody listens at the old address. If a mere copy from another
-        // address had the window sent again, a run of them would outrun congestion control.
-        if previous.remote != route.remote {
-            self.abandon_before(cx.now, Level::OneRtt, on_route_from);
-        }
-        self.path.set_validated();
-        if moves {
-            self.switch_to(cx, route);
-            self.owes_ping = true;
-        }
-        if !same_hosts(previous, route) {
-            self.recovery.on_new_path(Rtt::guess(rtt));
-            self.publish();
-            self.adapt_ack_frequency(cx, 0, false);
-        }
-        tracing::debug!(remote = %route.remote, previous = %previous.remote, "path changed");
-        self.notify(cx, Event::PathChanged(route));
+        let previous = previous?;
+        self.set_validated();
+        Some(Validated { route, previous, in_use_from, new_rtt: (!same_hosts(previous, route)).then_some(rtt) })
     }
 
     #[inline]
-    pub(in crate::connection) fn validation_deadline(&self) -> Instant {
-        let Some(trial) = &self.path.trial else { return Instant::NEVER };
-        let loans_end = if trial.loans.is_empty() { Instant::NEVER } else { trial.loans_end };
-        trial.validation.as_ref().map_or(loans_end, |validation| validation.deadline)
+    pub fn validation_deadline(&self) -> Instant {
+        let Some(change) = &self.change else { return Instant::NEVER };
+        let ids_expire = if change.ids.is_empty() { Instant::NEVER } else { change.ids_expire };
+        change.validation.as_ref().map_or(ids_expire, |validation| validation.deadline)
     }
 
-    pub(in crate::connection) fn on_validation_deadline(&mut self, cx: &mut Context) {
-        if self.side == Side::Server && self.path.last_validated() != self.path.route {
-            if self.revert(cx) {
-                self.abandon_in_flight(cx.now, Level::OneRtt);
-            } else {
-                let deadline = cx.now + self.validation_patience();
-                self.path.validation_mut().into_iter().for_each(|validation| validation.deadline = deadline);
+    /// Returns whether a server has reverted to the last validated route.
+    pub fn on_validation_deadline(&mut self, cx: &mut PathContext<'_>) -> bool {
+        let is_unanswered = self.last_validated() != self.route;
+        if is_unanswered && cx.terms.side == Side::Server {
+            let has_reverted = self.revert(cx);
+            if let Some(validation) = self.validation_mut().filter(|_| !has_reverted) {
+                validation.deadline = cx.now + cx.view().validation_timeout();
             }
-            return;
+            return has_reverted;
         }
         // A client has nowhere to go back to. The server may be silent because it has no ID for the new path.
-        if self.side == Side::Client && self.path.last_validated() != self.path.route {
-            self.local_ids.replace_all();
+        if is_unanswered {
+            cx.ids.local.replace_all();
         }
         self.end_validation(cx);
+        false
     }
 
-    /// Path frames on the route in use count as in flight, and wait for the window (RFC 9002 7).
-    fn has_window_for_path_frames(&self) -> bool {
-        let new = self.path.validation().filter(|it| it.previous.is_some() && it.route == self.path.route);
-        self.recovery.window_is_open()
-            || self.space.sent.probes > 0
-            || new.is_some_and(|new| self.recovery.in_flight + PADDED <= new.in_flight_max)
+    /// Path frames on the route in use count as in flight, and wait for the congestion window (RFC 9002 7).
+    fn has_window(&self, view: PathView<'_>) -> bool {
+        let new = self.validation().filter(|it| it.previous.is_some() && it.route == self.route);
+        view.recovery.window_is_open()
+            || view.space.sent.probes > 0
+            || new.is_some_and(|new| view.recovery.in_flight + PADDED <= new.in_flight_max)
     }
 
     /// The next packet of path frames that the amplification limit and the window allow, and when it is due.
-    #[inline]
-    pub(in crate::connection) fn path_packet(&self) -> Option<(Instant, PathPacket)> {
-        let trial = self.path.trial.as_deref()?;
-        let errand = trial.errands.iter().find_map(|it| self.packet_for(it.route, Some(it.id), it.budget));
-        errand.map(|packet| (Instant::default(), packet)).or_else(|| {
-            let validation = trial.validation.as_ref()?;
-            let packet = self.packet_for(validation.route, self.id_of(validation.route, validation.shares_id), 0)?;
-            Some((validation.next_challenge, packet))
+    pub fn next_packet(&self, view: PathView<'_>) -> Option<(Instant, PathPacket)> {
+        let change = self.change.as_deref()?;
+        let queued = change.frames.iter().find_map(|it| self.packet_for(view, it.route, Some(it.id), it.budget));
+        queued.map(|packet| (Instant::default(), packet)).or_else(|| {
+            let validation = change.validation.as_ref()?;
+            let id = self.id_of(&view.ids.peer, validation.route, validation.shares_id);
+            Some((validation.next_challenge, self.packet_for(view, validation.route, id, 0)?))
         })
     }
 
     /// `id` and `size_max` apply to a route that has none of its own.
-    fn packet_for(&self, route: Route, id: Option<ConnectionId>, size_max: u64) -> Option<PathPacket> {
-        let within = |budget: Budget| budget.left().min(PADDED);
-        let (id, size_max) = match self.path.validation() {
-            _ if route == self.path.route => {
-                self.has_window_for_path_frames().then(|| (*self.peer_ids.current(), within(self.path.budget)))?
+    fn packet_for(
+        &self,
+        view: PathView<'_>,
+        route: Route,
+        id: Option<ConnectionId>,
+        size_max: u64,
+    ) -> Option<PathPacket> {
+        let within = |budget: AmplificationBudget| budget.left().min(PADDED);
+        let (id, size_max) = match self.validation() {
+            _ if route == self.route => {
+                self.has_window(view).then(|| (*view.ids.peer.current(), within(self.budget)))?
             }
             Some(validation) if route == validation.route => (id?, within(validation.budget)),
             _ => (id?, size_max),
         };
-        let number_len = wire::packet_number_len(self.space.sent.next_number(), self.space.sent.largest_acked());
+        let number_len = wire::packet_number_len(view.space.sent.next_number(), view.space.sent.largest_acked());
         let size_min = 1 + id.len() + number_len + PATH_FRAME_LEN + TAG_LEN;
         Some(PathPacket { route, id, size_max: size_max as usize }).filter(|packet| packet.size_max >= size_min)
     }
 
+    /// Whether this is the first packet on a route that is already in use, and has not answered.
+    pub fn opens_route(&self, packet: PathPacket) -> bool {
+        let is_first = |it: &Validation| it.route == packet.route && it.challenges.is_empty() && it.previous.is_some();
+        packet.route == self.route && self.validation().is_some_and(is_first)
+    }
+
     /// Returns whether an ACK may share the packet.
-    pub(in crate::connection) fn write_path_frames(
-        &mut self,
-        cx: &mut Context,
-        packet: PathPacket,
-        sink: &mut FrameSink<'_>,
-    ) -> bool {
-        // A client has left its old path. It waits until now to say so, for ACKs that had already arrived.
-        let is_first = |it: &mut Validation| it.challenges.is_empty() && it.previous.is_some();
-        let is_client_on_path = self.side == Side::Client && packet.route == self.path.route;
-        if is_client_on_path && self.path.validation_of(packet.route).is_some_and(is_first) {
-            self.abandon_in_flight(cx.now, Level::OneRtt);
-        }
-        let (timeout, packet_number) = (self.challenge_timeout(), self.space.sent.next_number());
-        self.path.trial().errands.retain(|errand| errand.route != packet.route || !sink.put_once(errand.frame));
+    pub fn write_frames(&mut self, cx: &mut PathContext<'_>, packet: PathPacket, sink: &mut FrameSink<'_>) -> bool {
+        let (timeout, packet_number) = (cx.view().challenge_timeout(), cx.space.sent.next_number());
+        self.change().frames.retain(|it| it.route != packet.route || !sink.put_once(it.frame));
         let (token, mut challenges) = (cx.rng.next_u64(), false);
-        if let Some(validation) = self.path.validation_of(packet.route).filter(|it| it.next_challenge <= cx.now)
+        if let Some(validation) = self.validation_of(packet.route).filter(|it| it.next_challenge <= cx.now)
             && sink.put_once(Frame::PathChallenge(token))
         {
             if validation.challenges.len() == CHALLENGES_MAX {
@@ -279,19 +271,19 @@ impl Connection {
             validation.next_challenge = cx.now + (timeout << validation.attempts.min(8));
             (validation.attempts, challenges) = (validation.attempts.saturating_add(1), true);
         }
-        self.path.tidy();
-        if packet.route != self.path.route {
-            // It is not in flight on this path, and must not touch its window or round trip (RFC 9000 9.4).
+        self.free_finished_change();
+        if packet.route != self.route {
+            // The packet is not in flight on this path, and must not touch its window or round trip (RFC 9000 9.4).
             sink.ack_eliciting = false;
             return false;
         }
         sink.record(SentFrame::PathProbe);
         // Only a non-probing packet makes the server follow, or come back (RFC 9000 9.3).
-        if self.side == Side::Client {
+        if cx.terms.side == Side::Client {
             sink.put_once(Frame::Ping);
         }
         // However small the budget: the ACK ends the peer's backoff, and the challenge keeps it from falling silent.
-        challenges || self.path.affords(ACK_PACKET_SIZE)
+        challenges || self.affords(ACK_PACKET_SIZE)
     }
 }
 
@@ -303,11 +295,11 @@ mod tests {
         let (route, now) = (Route::from(std::net::SocketAddr::from(([10, 0, 0, 1], port))), Instant(0));
         Validation {
             route,
-            budget: Budget::UNLIMITED,
+            budget: AmplificationBudget::UNLIMITED,
             previous: None,
             shares_id: false,
             challenges: vec![Challenge { route, token: port.into(), sent: now, packet_number: 0, padded: true }],
-            set_aside: Vec::new(),
+            displaced: Vec::new(),
             next_challenge: now,
             attempts: 0,
             deadline: now,
@@ -319,10 +311,10 @@ mod tests {
     fn only_the_newest_challenges_are_set_aside_however_many_routes_a_client_passes() {
         let last = (1..=100).fold(challenged(0), |earlier, port| {
             let mut next = challenged(port);
-            next.take_over(earlier);
+            next.succeed(earlier);
             next.challenges = challenged(port).challenges;
             next
         });
-        assert!(last.set_aside.iter().map(|challenge| challenge.token).eq(92..100));
+        assert!(last.displaced.iter().map(|challenge| challenge.token).eq(92..100));
     }
 }

@@ -26,7 +26,7 @@ impl Connection {
         self.handshake.is_none()
             && !self.has_ended()
             && self.path.budget() == u64::MAX
-            && self.former_socket.is_none()
+            && self.path.former_socket.is_none()
             && self.space.sent.probes == 0
             && !self.space.received.has_news()
             && !self.has_own_frames()
@@ -35,7 +35,7 @@ impl Connection {
 
     fn burst(&mut self, cx: &mut Context, datagrams_max: usize, out: &mut Outbox) -> usize {
         let Some(run) = self.streams.front_run() else { return 0 };
-        let (route, id, size) = (self.path.route, *self.peer_ids.current(), usize::from(self.recovery.mtu.size));
+        let (route, id, size) = (self.path.route, *self.ids.peer.current(), usize::from(self.recovery.mtu.size));
         let (mut datagrams, mut written) = (0, 0);
         while datagrams < datagrams_max && run.len - written > size && self.may_continue_burst(cx) {
             let (datagram, offset) = (out.space(size), run.offset + written as u64);

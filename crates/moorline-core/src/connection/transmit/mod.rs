@@ -9,9 +9,9 @@ mod packet;
 mod payload;
 
 use super::next::Plan;
-use super::{Connection, Context};
+use super::{Connection, Context, FormerSocket};
 use crate::wire::{ConnectionId, DATAGRAM_SIZE_MIN, LOCAL_ID_LEN, Level};
-use crate::{Ecn, FormerSocket, Metric, Outbox, Route};
+use crate::{Ecn, Metric, Outbox, Route};
 use rand::RngCore;
 
 /// Smaller than this, a packet could not draw a stateless reset that we would recognise (RFC 9000 10.3).
@@ -20,13 +20,13 @@ const RESETTABLE_SIZE: usize = LOCAL_ID_LEN + 22;
 impl Connection {
     /// Sends the datagram that `plan` calls for.
     pub(super) fn transmit(&mut self, cx: &mut Context, plan: Plan, out: &mut Outbox) {
-        if let Some(socket) = self.former_socket {
+        if let Some(socket) = self.path.former_socket {
             return self.transmit_from(cx, plan, socket);
         }
         if !self.maintain_keys(cx) {
             return;
         }
-        let on_path = |size: u64| (self.path.route, *self.peer_ids.current(), size.min(self.path.budget()) as usize);
+        let on_path = |size: u64| (self.path.route, *self.ids.peer.current(), size.min(self.path.budget()) as usize);
         let (route, id, size_max) = match plan {
             Plan::Path(packet) => (packet.route, packet.id, packet.size_max),
             Plan::MtuProbe(size) => on_path(size.into()),
@@ -48,11 +48,11 @@ impl Connection {
             _ => out.commit(route, ecn, size),
         }
         self.path.on_sent(route, size);
-        if self.peer_ids.is_current_unused() || matches!(plan, Plan::Path(_)) {
+        if self.ids.peer.is_current_unused() || matches!(plan, Plan::Path(_)) {
             self.change_peer_id(cx, |ids| ids.mark_used(&id));
         }
         if let Plan::Close = plan {
-            self.on_close_sent(cx.now);
+            self.lifecycle.on_close_sent(cx.now, self.closes_ahead(), self.closing_period());
         }
         self.count_sent(cx, 1, size);
     }
@@ -68,9 +68,9 @@ impl Connection {
     fn transmit_from(&mut self, cx: &mut Context, plan: Plan, socket: FormerSocket) {
         let at = cx.former_outboxes.iter().position(|(other, _)| *other == socket);
         let mut out = at.map(|at| cx.former_outboxes.swap_remove(at).1).unwrap_or_default();
-        self.former_socket = None;
+        self.path.former_socket = None;
         self.transmit(cx, plan, &mut out);
-        self.former_socket = Some(socket);
+        self.path.former_socket = Some(socket);
         out.end_train();
         cx.former_outboxes.push((socket, out));
     }

@@ -1,6 +1,5 @@
 //! Which frames go into a packet, and in what order.
 
-use crate::connection::lifecycle::Phase;
 use crate::connection::next::{CLOSE_PACKET_SIZE, Plan};
 use crate::connection::recovery::{FrameSink, SentFrame};
 use crate::connection::{Connection, Context};
@@ -64,9 +63,7 @@ impl Connection {
         let with_ack = level == Level::OneRtt && self.path.budget() >= CLOSE_PACKET_SIZE;
         let space = self.space_mut(level).filter(|_| with_ack);
         let acknowledged_below = space.map_or(0, |space| space.received.write(now, &mut sink.writer));
-        if let Phase::Ended(ending) = &self.phase {
-            ending.farewell.iter().for_each(|farewell| farewell.write(level, sink));
-        }
+        self.lifecycle.write_close(level, sink);
         acknowledged_below
     }
 
@@ -80,9 +77,9 @@ impl Connection {
         if let Some(epilogue) = &mut self.epilogue {
             epilogue.write_frames(sink);
         }
-        self.write_stops(sink);
-        self.local_ids.write_frames(sink);
-        if self.peer_ids.has_frames() {
+        self.lifecycle.write_stops(self.config.dropped_code, sink);
+        self.ids.local.write_frames(sink);
+        if self.ids.peer.has_frames() {
             self.change_peer_id(cx, |ids| ids.write_frames(sink));
         }
         self.recovery.ack_frequency.write(sink);

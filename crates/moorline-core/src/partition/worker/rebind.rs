@@ -31,7 +31,7 @@ struct ReachabilityProbe {
 impl ReachabilityProbe {
     /// The ID is random, since anything that this host counts would link one probe to the next.
     fn send(now: Instant, io: &mut dyn Datapath, server: SocketAddr, id: u64) -> io::Result<Self> {
-        let (socket, bytes) = (io.open()?, &wire::scout(&id.to_le_bytes(), &[0; 8]));
+        let (socket, bytes) = (io.open()?, &wire::reachability_probe(&id.to_le_bytes(), &[0; 8]));
         let transmit = Transmit { bytes, segment_size: bytes.len(), route: server.into(), ecn: Ecn::NotEct };
         io.send(socket, &[transmit]).inspect_err(|_| io.close(socket))?;
         Ok(Self { socket, server, sent_at: now, is_answered: false })

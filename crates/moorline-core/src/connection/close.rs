@@ -1,0 +1,215 @@
+//! The ways in which a connection ends: gracefully, at once, or in silence. [`super::Lifecycle`] has the states.
+
+use super::lifecycle::{ANSWER_TIME, CloseFrame, Manner, Verdict};
+use super::path::PathManager;
+use super::{Connection, Context};
+use crate::wire::Level;
+use crate::{
+    Code, ConnectionError, Instant, MILLISECOND, Metric, Micros, SendError, Side, TapEvent, TransportError, micros,
+};
+
+const NO_APPLICATION_PROTOCOL: Code = Code::from_tls_alert(120);
+
+impl Connection {
+    pub fn has_ended(&self) -> bool {
+        self.lifecycle.has_ended()
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.lifecycle.is_open()
+    }
+
+    pub fn check_open(&self) -> Result<(), SendError> {
+        self.lifecycle.check_open()
+    }
+
+    /// Whether a drain has yet to take it in hand. A handshake may finish first: its client may be established
+    /// already, and has then sent data.
+    pub fn awaits_drain(&self) -> bool {
+        self.is_open() && !self.lifecycle.is_winding_down() && !self.is_being_accepted()
+    }
+
+    /// Whether this is a server whose handshake has not finished, although its client's may have.
+    pub fn is_being_accepted(&self) -> bool {
+        self.side == Side::Server && !self.established
+    }
+
+    /// Such a server's client would heed a close at the handshake's levels, which hides the application's code. So the
+    /// client is first sent a close in 1-RTT (RFC 9000 10.2.3).
+    pub(super) fn closes_ahead(&self) -> bool {
+        self.lifecycle.may_close_ahead() && self.is_being_accepted() && self.keys.is_some()
+    }
+
+    /// Closes once the peer has acknowledged everything, or at the deadline.
+    pub fn close(&mut self, cx: &mut Context, code: u64, reason: &str) {
+        if !self.established {
+            self.abort(cx, code, reason);
+        } else if self.is_open() {
+            let frame = CloseFrame::application(code, reason);
+            self.flush(cx.now, frame, Manner::Graceful, micros(self.config.close_timeout));
+        }
+    }
+
+    pub fn abort(&mut self, cx: &mut Context, code: u64, reason: &str) {
+        if self.lifecycle.flushing().is_none_or(|(_, manner)| manner == Manner::Graceful) {
+            self.close_hastily(cx, CloseFrame::application(code, reason), Manner::Abort);
+        }
+    }
+
+    /// The endpoint is going away, so nothing lingers. A close that has begun keeps its code.
+    pub fn stop(&mut self, cx: &mut Context) {
+        let begun = self.lifecycle.flushing().map(|(frame, _)| frame.clone());
+        let frame = begun.unwrap_or_else(|| CloseFrame::transport(Code::NO_ERROR, "the endpoint was shut down"));
+        self.close_hastily(cx, frame, Manner::Stop);
+    }
+
+    /// Closes once no request is under way, or after `patience`.
+    pub fn wind_down(&mut self, cx: &mut Context, code: u64, reason: &str, patience: Micros) {
+        // An operation that was queued may have closed it since the drain chose it.
+        if self.awaits_drain() {
+            self.lifecycle.wind_down(cx.now, CloseFrame::application(code, reason), patience);
+        }
+    }
+
+    fn flush(&mut self, now: Instant, frame: CloseFrame, manner: Manner, limit: Micros) {
+        self.lifecycle.flush(now, frame, manner, limit, self.closing_period());
+        self.streams.publish(None);
+    }
+
+    /// A server that lacks its client's Finished cannot read the application's code, and counts a failed handshake.
+    fn owes_finished(&self) -> bool {
+        self.side == Side::Client && self.established && self.has_frames(Level::Handshake)
+    }
+
+    fn close_hastily(&mut self, cx: &mut Context, frame: CloseFrame, manner: Manner) {
+        if self.owes_finished() && !self.has_ended() {
+            self.flush(cx.now, frame, manner, self.recovery.probe_timeout());
+        } else {
+            self.end_by_request(cx, frame, manner);
+        }
+    }
+
+    /// A client that closed before confirmation could not tell whether the server had accepted it.
+    #[inline]
+    pub(super) fn is_flushed(&self) -> bool {
+        match self.lifecycle.flushing() {
+            None => false,
+            Some((_, Manner::Graceful)) => self.streams.is_delivered() && self.handshake.is_none(),
+            Some((_, Manner::Abort | Manner::Stop)) => !self.owes_finished(),
+        }
+    }
+
+    /// Called at the lifecycle's deadline, and once all is flushed.
+    pub(super) fn advance_close(&mut self, cx: &mut Context) {
+        if let Some((frame, manner)) = self.lifecycle.flushing() {
+            return self.end_by_request(cx, frame.clone(), manner);
+        }
+        match self.lifecycle.check_requests(cx.now, || self.streams.requests((ANSWER_TIME / MILLISECOND) as u32)) {
+            Some((Verdict::Close, frame)) => {
+                self.flush(cx.now, frame, Manner::Graceful, micros(self.config.close_timeout))
+            }
+            // The peer is not served meanwhile, so a stream that is stuck must not hold the close up.
+            Some((Verdict::CutShort, frame)) => self.flush(cx.now, frame, Manner::Graceful, self.closing_period()),
+            Some((Verdict::Serve, _)) | None => {}
+        }
+    }
+
+    fn end_by_request(&mut self, cx: &mut Context, frame: CloseFrame, manner: Manner) {
+        self.streams.publish(None);
+        let delivered = self.streams.is_delivered() && !self.streams.has_discarded;
+        if self.is_being_accepted() && !self.has_ended() && frame.is_applications {
+            self.keys = self.handshake.as_mut().and_then(|handshake| handshake.take_keys_ahead());
+        }
+        let error = if frame.is_applications {
+            ConnectionError::Closed { delivered }
+        } else {
+            ConnectionError::EndpointStopped
+        };
+        self.end(cx, error, Some(frame));
+        if manner == Manner::Stop {
+            self.lifecycle.skip_closing_period(cx.now);
+        }
+    }
+
+    pub fn fail(&mut self, cx: &mut Context, error: TransportError) {
+        let frame = CloseFrame::transport(error.code, &error.reason);
+        self.end(cx, ConnectionError::Failed(error), Some(frame));
+    }
+
+    /// A timeout that comes sooner than the peer was promised must be announced (RFC 9000 10.1).
+    pub(super) fn abandon_peer(&mut self, cx: &mut Context) {
+        let frame = CloseFrame::transport(Code::NO_ERROR, "nothing arrived for the idle timeout");
+        self.end(cx, ConnectionError::TimedOut, Some(frame));
+    }
+
+    /// Ends an unfinished handshake now, as its deadline would have.
+    pub fn expire_handshake(&mut self, cx: &mut Context) {
+        self.end_silently(cx, ConnectionError::HandshakeTimedOut);
+        self.tell_end(cx);
+    }
+
+    /// The system refused one of its Initials. That ends a dial which nothing has answered, as it would TCP's.
+    pub fn on_initial_refused(&mut self, cx: &mut Context, reason: String) {
+        if self.is_unanswered() {
+            self.end_silently(cx, ConnectionError::Unreachable { reason });
+        }
+    }
+
+    pub(super) fn end_silently(&mut self, cx: &mut Context, error: ConnectionError) {
+        self.lifecycle.enter_draining();
+        self.end(cx, error, None);
+    }
+
+    pub(super) fn on_close_frame(&mut self, cx: &mut Context, is_applications: bool, code: u64, reason: &[u8]) {
+        let reason = String::from_utf8_lossy(reason).into_owned();
+        let error = match is_applications {
+            true => ConnectionError::PeerClosed { code, reason },
+            false => ConnectionError::PeerFailed(Code(code).because(reason)),
+        };
+        self.end_silently(cx, error);
+    }
+
+    /// The first cause stands. The application hears of it in the connection's next turn.
+    fn end(&mut self, cx: &mut Context, error: ConnectionError, frame: Option<CloseFrame>) {
+        if self.has_ended() {
+            return;
+        }
+        if frame.is_some() && self.path.is_changing() {
+            self.with_path(cx, PathManager::migrate_for_close);
+        }
+        cx.metrics.count(metric_of(&error, self.established));
+        tracing::debug!(remote = %self.path.route.remote, established = self.established, %error, "connection ended");
+        self.tap(cx.now, |_| TapEvent::Closed(&error));
+        self.streams.publish(None);
+        if let Some(handshake) = &mut self.handshake {
+            handshake.shed();
+        }
+        self.lifecycle.end(cx.now, error, frame, self.closing_period());
+    }
+
+    /// RFC 9000 10.2.
+    pub(super) fn closing_period(&self) -> Micros {
+        3 * self.recovery.probe_timeout()
+    }
+}
+
+fn metric_of(error: &ConnectionError, established: bool) -> Metric {
+    use ConnectionError::*;
+    match (error, established) {
+        (Closed { .. } | EndpointStopped | Unreachable { .. }, true) => Metric::EndedByApplication,
+        (PeerClosed { .. } | PeerFailed(_) | VersionMismatch, true) => Metric::EndedByPeer,
+        (Failed(_), true) => Metric::EndedByError,
+        (Reset, true) => Metric::EndedByReset,
+        (TimedOut | HandshakeTimedOut, true) => Metric::EndedByTimeout,
+        (Closed { .. } | EndpointStopped | Unreachable { .. }, false) => Metric::HandshakeFailedLocal,
+        (PeerClosed { .. } | PeerFailed(_) | VersionMismatch | Reset, false) => Metric::HandshakeFailedPeerClosed,
+        (TimedOut | HandshakeTimedOut, false) => Metric::HandshakeFailedTimeout,
+        (Failed(error), false) => match error.code {
+            NO_APPLICATION_PROTOCOL => Metric::HandshakeFailedAlpn,
+            Code::INTERNAL_ERROR => Metric::HandshakeFailedLocal,
+            Code::CONNECTION_REFUSED => Metric::HandshakesRefused,
+            code if code.tls_alert().is_some() => Metric::HandshakeFailedTls,
+            _ => Metric::HandshakeFailedProtocol,
+        },
+    }
+}

@@ -1,0 +1,153 @@
+//! Where the [`PathManager`] meets the handshake, loss recovery, the close and the application.
+
+use super::path::{FormerSocket, PathContext, PathManager, PathPacket, PathTerms, PathView, Validated};
+use super::recovery::{FrameSink, Rtt};
+use super::{Connection, Context, Event};
+use crate::wire::{self, DATAGRAM_SIZE_MIN, Level};
+use crate::{Code, ConnectionError, Ecn, Outbox, Route, Side};
+use std::net::{IpAddr, SocketAddr};
+
+impl Connection {
+    pub(super) fn path_view(&self) -> PathView<'_> {
+        let terms = PathTerms {
+            side: self.side,
+            may_migrate: self.may_migrate(),
+            is_unanswered: self.idle.is_unanswered(),
+            idle_halfway: self.part_of_idle_timeout(2),
+            idle_deadline: self.idle_deadline(),
+        };
+        PathView { terms, ids: &self.ids, recovery: &self.recovery, space: &self.space }
+    }
+
+    /// The only way to give the path manager its context, since it may change the peer's IDs in use.
+    pub(super) fn with_path<R>(
+        &mut self,
+        cx: &mut Context,
+        work: impl FnOnce(&mut PathManager, &mut PathContext<'_>) -> R,
+    ) -> R {
+        let (terms, tokens) = (self.path_view().terms, self.ids.peer.tokens());
+        let Self { path, ids, recovery, space, .. } = self;
+        let context =
+            &mut PathContext { now: cx.now, terms, ids, recovery, space, rng: &mut cx.rng, metrics: &cx.metrics };
+        let result = work(path, context);
+        self.replace_reset_tokens(cx, &tokens);
+        if cfg!(debug_assertions) {
+            self.path.check_invariants(self.path_view());
+        }
+        result
+    }
+
+    /// RFC 9000 9 and 18.2. A server's ban does not cover its preferred address.
+    pub(super) fn may_migrate(&self) -> bool {
+        let banned = self.epilogue.as_ref().and_then(|epilogue| epilogue.no_migration_at.as_deref());
+        self.side == Side::Client && self.handshake.is_none() && banned != Some(&self.path.route.remote)
+    }
+
+    /// Migrates as soon as the connection may, and has an ID for it.
+    pub fn migrate(&mut self, cx: &mut Context, local: Option<IpAddr>) {
+        if self.side == Side::Server || self.has_ended() {
+            return;
+        }
+        if let Some(handshake) = &mut self.handshake {
+            handshake.migration = Some(local);
+        } else if self.path_view().has_run_out_of_ids(cx.now) {
+            let error = Code::NO_VIABLE_PATH.because("the network changed again, and no connection ID is left");
+            self.end_silently(cx, ConnectionError::Failed(error));
+        } else {
+            self.with_path(cx, |path, cx| path.migrate(cx, local));
+        }
+    }
+
+    /// If the change has brought a new socket, the connection keeps to the `former` one until it may migrate, which is
+    /// never if its server forbids that.
+    pub fn on_network_changed(&mut self, cx: &mut Context, former: Option<FormerSocket>) {
+        if former.is_some() && self.is_unanswered() && !self.has_ended() {
+            (self.path.route.local, self.path.former_socket) = (None, None);
+            return self.dial_again(cx);
+        }
+        self.path.former_socket = self.path.former_socket.or(former);
+        let asks = self.handshake.is_some() || self.may_migrate();
+        if asks {
+            self.migrate(cx, None);
+        }
+        self.with_path(cx, |path, cx| path.on_network_changed(cx, asks));
+    }
+
+    pub fn former_socket(&self) -> Option<FormerSocket> {
+        self.path.former_socket
+    }
+
+    pub fn can_try_new_socket(&self) -> bool {
+        self.has_ended() || self.path.can_try_new_socket(self.path_view())
+    }
+
+    /// Each of a client's partitions has a port of its own, so a move to another partition is a migration too.
+    pub(super) fn migrates_on_move(&self) -> bool {
+        self.side == Side::Client && !self.config.imitate_nat
+    }
+
+    /// How long the peer has sent nothing, and nothing but ACKs, if the connection is open and settled on that route.
+    pub fn silences_on(&self, now: crate::Instant, route: Route) -> Option<(crate::Micros, crate::Micros)> {
+        let is_settled = self.handshake.is_none() && self.is_open() && self.path.is_settled_on(route);
+        is_settled.then(|| (now - self.idle.last_received(), self.space.received.time_since_eliciting(now)))
+    }
+
+    /// Whether a client may listen to `route` (RFC 9000 9).
+    pub(super) fn knows_server(&self, route: Route) -> bool {
+        let addresses = || self.epilogue.as_ref()?.server_addresses.as_deref();
+        route.remote == self.path.route.remote || addresses().is_some_and(|both| both.contains(&route.remote))
+    }
+
+    pub(super) fn try_preferred_address(&mut self, cx: &mut Context, remote: SocketAddr) {
+        if self.with_path(cx, |path, cx| path.try_preferred_address(cx, remote))
+            && let Some(epilogue) = &mut self.epilogue
+        {
+            epilogue.server_addresses = Some(Box::new([self.path.route.remote, remote]));
+        }
+    }
+
+    /// `out` is the new socket's, if there is one.
+    pub(super) fn on_migration_deadline(&mut self, cx: &mut Context, out: &mut Outbox) {
+        if let Some((route, destination)) = self.with_path(cx, PathManager::on_migration_deadline) {
+            let source = self.ids.local.unlisted(cx.minter(self.key)).id;
+            out.space(DATAGRAM_SIZE_MIN).copy_from_slice(&wire::reachability_probe(&destination, &source));
+            out.commit(route, Ecn::NotEct, DATAGRAM_SIZE_MIN);
+        }
+    }
+
+    pub(super) fn on_validation_deadline(&mut self, cx: &mut Context) {
+        if self.with_path(cx, PathManager::on_validation_deadline) {
+            self.abandon_in_flight(cx.now, Level::OneRtt);
+        }
+    }
+
+    pub(super) fn on_path_response(&mut self, cx: &mut Context, token: u64) {
+        let validated = self.with_path(cx, |path, cx| path.on_response(cx, token));
+        let Some(Validated { route, previous, in_use_from, new_rtt }) = validated else { return };
+        // Only now is it certain that nobody listens at the old address. If a mere copy from another
+        // address had the window sent again, a run of copies would outrun congestion control.
+        if previous.remote != route.remote {
+            self.abandon_before(cx.now, Level::OneRtt, in_use_from.unwrap_or(u64::MAX));
+        }
+        if in_use_from.is_none() {
+            self.with_path(cx, |path, cx| path.switch_to(cx, route));
+            self.owes_ping = true;
+        }
+        if let Some(rtt) = new_rtt {
+            self.recovery.on_new_path(Rtt::guess(rtt));
+            self.publish();
+            self.adapt_ack_frequency(cx, 0, false);
+        }
+        tracing::debug!(remote = %route.remote, previous = %previous.remote, "path changed");
+        self.notify(cx, Event::PathChanged(route));
+    }
+
+    /// Returns whether an ACK may share the packet.
+    pub(super) fn write_path_frames(&mut self, cx: &mut Context, packet: PathPacket, sink: &mut FrameSink<'_>) -> bool {
+        // A client has left its old path. It gives up what was in flight only now, for ACKs that had already arrived.
+        if self.side == Side::Client && self.path.opens_route(packet) {
+            self.abandon_in_flight(cx.now, Level::OneRtt);
+        }
+        self.with_path(cx, |path, cx| path.write_frames(cx, packet, sink))
+    }
+}
