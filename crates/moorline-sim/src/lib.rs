@@ -1,6 +1,7 @@
 //! Moorline's deterministic simulator.
 //!
-//! - [`world`] runs real endpoints on a virtual clock and network. Scripted tests use it directly.
+//! - [`world`] runs real endpoints and their event loops on a virtual clock, CPU and network.
+//! - [`script`] sets a scene in a world, for tests that read as a story.
 //! - [`run_seed`] fills a world with random applications (`app`) and faults (`run`), and has a checker (`check`)
 //!   judge what they saw against the five promises.
 
@@ -10,6 +11,7 @@
 mod app;
 mod check;
 mod run;
+pub mod script;
 pub mod world;
 
 pub use check::Violation;

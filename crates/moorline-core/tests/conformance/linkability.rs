@@ -74,9 +74,7 @@ fn a_connection_that_may_not_move_stays_on_the_former_socket() {
             World::with_raw_server(|_| {}, |setup| setup.parameters.disable_active_migration = forbidden);
         world.issue_ids(raw, if has_spare { &[(1, 0)] } else { &[] });
         world.wire.clear();
-        let (old, new) = (world[CLIENT].address, world.new_address());
-        (world[CLIENT].other_address, world[CLIENT].address) = (Some(old), new);
-        world[CLIENT].former_socket = world[CLIENT].partition(0).replace_socket();
+        let (old, new) = (world[CLIENT].address, world.rebind_client());
         let source = |world: &mut World| {
             world.turn(&client, |turn| turn.ping());
             world.wire.last().unwrap().from
@@ -85,7 +83,9 @@ fn a_connection_that_may_not_move_stays_on_the_former_socket() {
 
         world.issue_ids(raw, &[(2, 0)]);
         assert_eq!(source(&mut world), if forbidden { old } else { new });
-        let is_kept = world[CLIENT].former_socket.is_some_and(|former| world[CLIENT].partition(0).is_using(former));
+        world.run_for(SECOND);
+        source(&mut world);
+        let is_kept = world[CLIENT].sockets() > 1;
         assert_eq!((is_kept, world.sent_by(CLIENT).next().is_none()), (forbidden, forbidden));
     }
 }
@@ -98,8 +98,8 @@ fn an_unanswered_client_dials_again_from_a_new_socket_under_another_id() {
     world.run_for(RTT);
     let first = world.wire.drain(..).next().unwrap();
     world.heal();
-    world[CLIENT].address = world.new_address();
-    assert_eq!(world[CLIENT].partition(0).replace_socket(), None);
+    world.rebind_client();
+    assert_eq!(world[CLIENT].sockets(), 1);
     world.expect(3 * RTT, |_| client.log().confirmed);
     assert_ne!(first.bytes[6..14], world.wire[0].bytes[6..14]);
 }

@@ -10,10 +10,14 @@ fn a_client_keeps_its_address_if_the_server_forbids_migration() {
         world.issue_ids(raw, &[(1, 0)]);
         world.turn(&client, |turn| turn.migrate(Some([10, 9, 9, 9].into())));
         world[raw].deaf = true;
+        world.let_client_rebind();
         world.turn(&client, |turn| turn.ping());
         world.run_for(10 * SECOND);
-        let moved = world.wire.iter().any(|it| it.to == world[raw].address && it.from != world[CLIENT].address);
-        assert_eq!((moved, world[CLIENT].partition(0).take_network_suspicion()), (!forbidden, !forbidden));
+        let own = world[CLIENT].address;
+        let sources = || world.wire.iter().filter(|it| it.to == world[raw].address).map(|it| it.from);
+        let (moved, tried_another_socket) =
+            (sources().any(|it| it.ip() != own.ip()), sources().any(|it| it.port() != own.port()));
+        assert_eq!((moved, tried_another_socket), (!forbidden, !forbidden));
     }
 }
 
@@ -51,18 +55,20 @@ fn two_challenges_from_a_new_address_are_both_answered_within_the_amplification_
     assert!([1, 2].iter().all(|&token| answers.iter().any(|it| it.has(|frame| frame == Frame::PathResponse(token)))));
 }
 
-/// Whether a client that sends a small message every 20 ms asks for a new socket during or after an outage.
+/// Whether a client that sends a small message every 20 ms takes a new socket during or after an outage of its own.
 fn suspects_its_socket_after(outage: Micros) -> bool {
     let (mut world, client, server) = World::connected(|_| {});
     let stream = world.open(&client);
-    world.set_link(|_| Fate::Lose);
+    let socket = world[CLIENT].address;
+    world.let_client_rebind();
+    world.lose(move |datagram| datagram.from == socket || datagram.to == socket);
     for _ in 0..outage / RTT {
         client.connection.post(stream, vec![0].into()).unwrap();
         world.run_for(RTT);
     }
     world.heal();
     world.expect(10 * SECOND, |_| server.read_len(stream) as u64 == outage / RTT);
-    world[CLIENT].partition(0).take_network_suspicion()
+    world[CLIENT].rebinds > 0
 }
 
 #[test]

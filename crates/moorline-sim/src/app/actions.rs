@@ -1,7 +1,7 @@
 //! The calls that an application chooses among.
 
 use super::{CLOSE_CODE, STOP_CODE, Stage, State};
-use crate::check::{Call, Fate, Observation, datagram_bytes};
+use crate::check::{Call, Observation, datagram_bytes};
 use crate::run::pick;
 use crate::world::{HostId, MS};
 use moorline_core::{Direction, Side, StreamId, Turn};
@@ -169,6 +169,7 @@ impl State {
             (Action::ResumeReading, _, Some(stream)) => self.catch_up(turn, stream),
             (Action::DeferCredit, _, Some(stream)) => {
                 self.readings.entry(stream).or_default().owed.get_or_insert(0);
+                self.note(Call::CreditDeferred(stream));
                 turn.defer_credit(stream);
             }
             (Action::Prioritise, Some(stream), _) => turn.set_priority(stream, self.rng.random_range(-1..=1)),
@@ -190,7 +191,7 @@ impl State {
                 turn.rebind_silently(address);
                 // A handshake needs its addresses to hold still (RFC 9000 9).
                 if !self.is_confirmed {
-                    self.recorder.note(Observation::Disturbed { dial: self.end.dial, fate: Fate::Harmed });
+                    self.recorder.note(Observation::Rebound { dial: self.end.dial });
                 }
             }
             (Action::Panic, ..) => {

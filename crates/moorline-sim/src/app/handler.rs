@@ -65,6 +65,10 @@ impl Handler for AppHandler {
         state.note(Call::Read { stream, data: Payload(&data[..taken]), fin: has_ended });
         if has_ended {
             state.end_reading(turn, stream);
+        } else if (1..data.len()).contains(&taken) && taken.is_multiple_of(2) {
+            // A handler that takes one message in each call.
+            turn.resume_reading(stream);
+            state.note(Call::Resumed(stream));
         }
         if is_random && state.replies_left > 0 && state.rng.random_bool(state.habits.reply_share) {
             state.replies_left -= 1;
@@ -110,7 +114,7 @@ impl Handler for AppHandler {
 
     fn on_timer(&mut self, turn: &mut Turn<'_>) {
         let mut state = self.0.state();
-        state.note(Call::TimerFired);
+        state.note(Call::TimerFired(state.threads.worked_until()));
         if state.stage == Stage::Random {
             let action = state.draw_action();
             state.perform(action, Some(turn));

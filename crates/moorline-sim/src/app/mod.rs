@@ -12,7 +12,7 @@ pub(crate) use handler::{AppHandler, inject_panic};
 use crate::check::{Call, End, Recorder};
 use crate::run::Weighted;
 use crate::world::Threads;
-use moorline_core::{ConnectionRef, Direction, StreamId, Turn};
+use moorline_core::{ConnectionRef, Direction, StreamId, TransportConfig, Turn};
 use rand::Rng;
 use rand::rngs::StdRng;
 use sending::Sending;
@@ -23,6 +23,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 const RESET_CODE: u64 = 11;
 const STOP_CODE: u64 = 12;
 const CLOSE_CODE: u64 = 13;
+
+/// What a call costs, where a worker makes or gets it.
+const CALL_NS: u64 = 500;
 
 /// How the applications of one run behave.
 #[derive(Clone, Debug)]
@@ -62,6 +65,7 @@ struct State {
     threads: Threads,
     rng: StdRng,
     habits: Arc<Habits>,
+    transports: Arc<[TransportConfig; 2]>,
     partitions: usize,
     stage: Stage,
     /// From the connection's establishment on, and kept after its end, as a careless application would.
@@ -85,11 +89,13 @@ pub(crate) struct Surroundings {
     pub recorder: Recorder,
     pub threads: Threads,
     pub habits: Arc<Habits>,
+    /// By side.
+    pub transports: Arc<[TransportConfig; 2]>,
 }
 
 impl App {
     pub fn new(surroundings: Surroundings, end: End, rng: StdRng, partitions: usize) -> Self {
-        let Surroundings { recorder, threads, habits } = surroundings;
+        let Surroundings { recorder, threads, habits, transports } = surroundings;
         Self(Arc::new_cyclic(|this| {
             Mutex::new(State {
                 this: this.clone(),
@@ -98,6 +104,7 @@ impl App {
                 threads,
                 rng,
                 habits,
+                transports,
                 partitions,
                 stage: Stage::Random,
                 handle: None,
@@ -163,7 +170,7 @@ impl App {
             Some(format!("{end}'s writer of stream {stream} was never woken"))
         } else if state.is_closed || state.handle.is_none() {
             None
-        } else if is_finishing && state.opens_wanted != [0; 2] {
+        } else if is_finishing && state.waits_to_open() {
             Some(format!("{end} still waits to open a stream"))
         } else {
             (state.stage == Stage::Closing).then(|| format!("{end} was never told of the connection's end"))
@@ -173,7 +180,18 @@ impl App {
 
 impl State {
     fn note(&self, call: Call<'_>) {
+        self.threads.spend(CALL_NS);
         self.recorder.note_call(self.end, call);
+    }
+
+    /// A peer may allow no streams at all.
+    fn waits_to_open(&self) -> bool {
+        let peer = &self.transports[self.end.side.peer() as usize];
+        let limits = [
+            (Direction::Bidirectional, peer.bidirectional_streams),
+            (Direction::Unidirectional, peer.unidirectional_streams),
+        ];
+        limits.into_iter().any(|(direction, limit)| limit > 0 && self.opens_wanted[direction as usize] > 0)
     }
 
     fn open_wanted(&mut self, turn: &mut Turn<'_>, direction: Direction) {
@@ -212,6 +230,7 @@ impl State {
         }
         if reading.has_unread {
             turn.resume_reading(stream);
+            self.note(Call::Resumed(stream));
         }
     }
 

@@ -78,7 +78,8 @@ impl State {
     }
 
     pub(super) fn reset(&mut self, turn: Option<&mut Turn<'_>>, stream: StreamId) {
-        self.note(Call::Reset { stream, code: RESET_CODE });
+        let is_ahead_of_close = turn.as_ref().is_some_and(|turn| !turn.is_closing());
+        self.note(Call::Reset { stream, code: RESET_CODE, is_ahead_of_close });
         let Some(sending) = self.sendings.get_mut(&stream) else { return };
         sending.is_done = true;
         match (&mut sending.way, turn, &self.handle) {
@@ -95,7 +96,8 @@ impl State {
         {
             self.recorder.remark(format_args!("{}: drops the writer of stream {stream}", self.end));
             if !sending.is_done {
-                self.note(Call::Reset { stream, code: 0 });
+                let code = self.transports[self.end.side as usize].dropped_code;
+                self.note(Call::Reset { stream, code, is_ahead_of_close: false });
             }
         }
     }
@@ -172,6 +174,9 @@ impl State {
                     sending.is_blocked = length == 0 || length < data.len() && sending.needs_turn();
                     if length > 0 {
                         self.recorder.note_call(self.end, Call::Accepted { stream, length, taken });
+                    }
+                    if sending.is_blocked {
+                        self.recorder.note_call(self.end, Call::Blocked(stream));
                     }
                 }
                 Err(error) => {

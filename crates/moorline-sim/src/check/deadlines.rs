@@ -15,9 +15,16 @@ pub(super) enum Deadline {
     },
     /// Some stream frame has left, if this stream had one to send on a working path and still has.
     Advances(Option<StreamId>),
+    /// The peer has more of this stream, if it is owed any.
+    Moves(StreamId),
     Acknowledges(u64),
     /// The peer has decrypted this packet.
     Decrypted(u64),
+    /// The reader has been offered this stream more than `offers` times.
+    Offered {
+        stream: StreamId,
+        offers: u64,
+    },
     Mail(u64),
     Timer(Instant),
     /// The restarted host of this end has sent a reset for this ID.
@@ -31,7 +38,7 @@ impl Checker {
         self.expect_since(end, self.now, within, deadline);
     }
 
-    fn expect_since(&mut self, end: End, since: Instant, within: Micros, deadline: Deadline) {
+    pub(super) fn expect_since(&mut self, end: End, since: Instant, within: Micros, deadline: Deadline) {
         self.deadlines_set += 1;
         self.deadlines.insert((since + within, self.deadlines_set), (end, since, deadline));
     }
@@ -49,12 +56,19 @@ impl Checker {
 
     fn judge(&mut self, end: End, since: Instant, deadline: Deadline) -> Verdict {
         let party = self.party(end);
-        let is_excused = |from: Instant| !party.is_open() || self.down_until(end) >= from;
+        let is_excused = |from: Instant| !party.is_open() || self.dropped_until(end) >= from;
         match deadline {
             Deadline::Leaves { stream, until, fin } => self.judge_departure(end, since, stream, until, fin)?,
             Deadline::Advances(witness) => self.judge_progress(end, since, witness)?,
+            Deadline::Moves(stream) => self.judge_movement(end, stream)?,
             Deadline::Acknowledges(number) => self.judge_acknowledgement(end, since, number)?,
             Deadline::Decrypted(number) => self.judge_decryption(end, since, number)?,
+            Deadline::Offered { stream, offers } => {
+                let flow = &self.party(end.peer()).flows[&stream];
+                let is_done = flow.offers > offers || flow.read_end.is_some() || !flow.stop_codes.is_empty();
+                demand!(is_done || is_excused(since), "P1 wake-up", "{end} was not offered stream {stream} again");
+                self.reach("judged: a reader that asked for more");
+            }
             Deadline::Mail(number) => {
                 let has_come = party.mail_received >= number;
                 demand!(has_come || is_excused(since), "P1 wake-up", "{end} has not run operation {number}");
@@ -71,6 +85,7 @@ impl Checker {
     pub(super) fn on_accepted(&mut self, sender: End, stream: StreamId, length: u64, taken: Taken) {
         let flow = self.flow(sender, stream);
         flow.accepted += length;
+        flow.is_writer_waiting &= length == 0;
         let until = flow.accepted;
         if length == 0 {
             return self.reach("empty send");
@@ -113,7 +128,7 @@ impl Checker {
     /// One round trip and 50 ms.
     fn allowance(&self, sender: End, since: Instant) -> Micros {
         let measured = self.wire(sender).map_or(0, |wire| wire.round_trip());
-        measured.max(self.pair(sender).transits.iter().map(|transits| transits.longest_since(since)).sum()) + SLACK
+        measured.max(self.pair(sender).round_trip_since(since)) + SLACK
     }
 
     fn judge_departure(&mut self, sender: End, since: Instant, stream: StreamId, until: u64, fin: bool) -> Verdict {
@@ -155,6 +170,12 @@ impl Checker {
             let party = self.party(sender);
             let flow = &party.flows[&stream];
             let has_moved = party.last_stream_frame_at >= since || !has_frame_to_send(party, flow);
+            // A queue on the path may have lengthened the round trip meanwhile.
+            let within = 2 * self.allowance(sender, since);
+            if !has_moved && since + within > self.now {
+                self.expect_since(sender, since, within, Deadline::Advances(witness));
+                return Ok(());
+            }
             demand!(has_moved, "P5 stall", "{sender} has sent nothing since {since:?} of stream {stream}: {flow:?}");
             self.reach("judged: progress of waiting data");
         }

@@ -3,7 +3,7 @@
 use super::content::is_stream_content;
 use super::ledger::{Life, ReadEnd};
 use super::{Checker, End, Verdict, datagram_bytes, demand};
-use moorline_core::{ReadError, SendError, StreamId};
+use moorline_core::{Instant, ReadError, SendError, StreamId};
 
 impl Checker {
     pub(super) fn on_read(&mut self, reader: End, stream: StreamId, data: &[u8], fin: bool) -> Verdict {
@@ -17,7 +17,7 @@ impl Checker {
         demand!(after <= flow.accepted, "P1 once", "{reader} read more from stream {stream} than was sent: {flow:?}");
         let is_intact = is_stream_content(reader.peer(), stream, offset, data);
         demand!(is_intact, "P1 order", "{reader} read wrong bytes from stream {stream} at {offset}");
-        flow.read = after;
+        (flow.read, flow.offers) = (after, flow.offers + 1);
         if fin {
             let is_whole = flow.is_finished && after == flow.accepted;
             demand!(is_whole, "P1 false end", "{reader} saw stream {stream} end early: {flow:?}");
@@ -27,11 +27,11 @@ impl Checker {
     }
 
     pub(super) fn on_read_failed(&mut self, reader: End, stream: StreamId, error: &ReadError) -> Verdict {
-        let (overflow_code, is_memory_tight) = (self.terms.transport.overflow_code, self.terms.is_memory_tight);
+        let (overflow_code, is_memory_tight) = (self.terms.of(reader.peer()).overflow_code, self.terms.is_memory_tight);
         let may_overflow = self.may_overflow(reader.peer(), stream);
         let flow = self.flow(reader.peer(), stream);
         let has_cause = match error {
-            ReadError::Reset(code) if *code == overflow_code => may_overflow,
+            ReadError::Reset(code) if *code == overflow_code && may_overflow => true,
             ReadError::Reset(code) => flow.reset_codes.contains(code) || flow.stop_codes.contains(code),
             ReadError::Overflow => is_memory_tight,
             _ => false,
@@ -53,7 +53,7 @@ impl Checker {
     }
 
     pub(super) fn judge_outcome(&mut self, sender: End, stream: StreamId, outcome: &Result<(), SendError>) -> Verdict {
-        let (overflow_code, is_memory_tight) = (self.terms.transport.overflow_code, self.terms.is_memory_tight);
+        let (overflow_code, is_memory_tight) = (self.terms.of(sender.peer()).overflow_code, self.terms.is_memory_tight);
         let may_overflow = self.may_overflow(sender, stream);
         let flow = self.flow(sender, stream);
         let has_cause = match outcome {
@@ -77,7 +77,7 @@ impl Checker {
     }
 
     fn may_overflow(&mut self, sender: End, stream: StreamId) -> bool {
-        let backlog_max = self.terms.transport.backlog_max.into();
+        let backlog_max = self.terms.of(sender).backlog_max.into();
         self.terms.is_memory_tight || self.flow(sender, stream).posted_until > backlog_max
     }
 
@@ -100,9 +100,9 @@ impl Checker {
         Ok(())
     }
 
-    pub(super) fn on_timer(&mut self, end: End) -> Verdict {
+    pub(super) fn on_timer(&mut self, end: End, now: Instant) -> Verdict {
         let timer = self.party_mut(end).timer.take();
-        demand!(timer.is_some_and(|at| at <= self.now), "P5 timer", "{end}'s timer fired when set to {timer:?}");
+        demand!(timer.is_some_and(|at| at <= now), "P5 timer", "{end}'s timer fired when set to {timer:?}");
         Ok(())
     }
 

@@ -2,15 +2,18 @@
 
 use super::ledger::{Flow, Life};
 use super::{Checker, DRAIN_CODE, End, Intent, SLACK, Verdict, demand};
-use moorline_core::{Code, ConnectionError, Instant, Side};
+use moorline_core::{Code, ConnectionError, Instant, Micros, Side};
+
+/// The first two probe timeouts, with no round trip measured (RFC 9002 6.2.2), and a third at the other end.
+const RETRY_TIME: Micros = 4 * crate::world::SECOND;
 
 impl Checker {
     pub(super) fn on_established(&mut self, end: End) -> Verdict {
         let (intent, life) = (self.pair(end).intent, self.party(end).life);
         demand!(!intent.must_fail(), "P4 bad handshake", "{end} was established, although it {intent:?}");
         demand!(life == Life::Unborn, "P4 bad handshake", "{end} was established when {life:?}");
-        let party = self.party_mut(end);
-        (party.life, party.was_established) = (Life::Established, true);
+        let (now, party) = (self.now, self.party_mut(end));
+        (party.life, party.was_established, party.established_at) = (Life::Established, true, now);
         let machine = self.host_of(end).and_then(|host| self.machines.get(&host));
         if machine.is_some_and(|machine| machine.drained_until == Instant::NEVER) {
             self.on_closing(end, DRAIN_CODE);
@@ -21,7 +24,9 @@ impl Checker {
     pub(super) fn on_closing(&mut self, end: End, code: u64) {
         let party = self.party_mut(end);
         if party.close_codes.is_empty() {
-            party.flows.values_mut().for_each(|flow| flow.owed_at_close = (flow.accepted, flow.is_finished));
+            for flow in party.flows.values_mut() {
+                flow.owed_at_close = (flow.accepted, flow.is_finished);
+            }
         }
         party.close_codes.push(code);
     }
@@ -37,7 +42,7 @@ impl Checker {
             ConnectionError::Closed { delivered } => {
                 demand!(!party.close_codes.is_empty(), "P5 needless end", "{end} closed without being asked");
                 if *delivered {
-                    let flows = self.party_mut(end).flows.values_mut().filter(|flow| !flow.is_cancelled());
+                    let flows = self.party_mut(end).flows.values_mut().filter(|flow| !flow.was_reset_before_close);
                     flows.for_each(|flow| flow.confirmed = flow.confirmed.max(flow.owed_at_close));
                 } else {
                     self.reach("closed with data unconfirmed");
@@ -74,18 +79,23 @@ impl Checker {
 
     fn judge_timeout(&mut self, end: End) -> Verdict {
         let wire = self.wire(end).expect("an established connection has sent packets");
-        let silence = self.now - wire.last_received_at;
-        let idle_timeout = self.terms.transport.idle_timeout.as_micros() as u64;
+        let silence = wire.ended_at - wire.last_received_at;
+        let idle_timeout =
+            self.terms.of(end).idle_timeout.min(self.terms.of(end.peer()).idle_timeout).as_micros() as u64;
         demand!(silence >= idle_timeout, "P5 needless end", "{end} timed out after only {silence} us");
         // Long round trips stretch the timeout (RFC 9000 10.1), and a host that is down tells nobody.
-        let is_judged = 40 * wire.longest_rtt < idle_timeout && self.down_until(end) < wire.last_received_at;
+        let stretched = 40 * wire.longest_rtt + 4 * wire.longest_ack_delay;
+        let is_judged = stretched < idle_timeout && self.dropped_until(end) < wire.last_received_at;
         let bound = idle_timeout + idle_timeout / 3 + 2 * SLACK;
         demand!(silence <= bound || !is_judged, "P2 late timeout", "{end} timed out only after {silence} us");
         // Probes back off, so the last ones fall in the later part of the silence.
         let were_probes_lost = self.harmed_until(end) >= wire.last_received_at + silence / 8;
         let is_truly_idle =
-            self.terms.transport.keep_alive.is_none() && self.party(end).flows.values().all(Flow::is_settled);
-        let has_cause = self.party(end.peer()).is_over() || were_probes_lost || is_truly_idle;
+            self.terms.of(end).keep_alive.is_none() && self.party(end).flows.values().all(Flow::needs_no_packet);
+        // So short a timeout lasts just three probe timeouts, which one late packet or a queue can use up.
+        let is_hasty =
+            idle_timeout < 3 * (self.pair(end).round_trip_since(wire.last_received_at) + wire.longest_ack_delay);
+        let has_cause = is_hasty || self.party(end.peer()).is_over() || were_probes_lost || is_truly_idle;
         demand!(has_cause, "P5 needless end", "{end} timed out on a path that works");
         self.reach("ended by timeout");
         Ok(())
@@ -108,7 +118,10 @@ impl Checker {
             ConnectionError::Failed(error) | ConnectionError::PeerFailed(error)
                 if error.reason.contains("retired secret") =>
             {
-                self.was_harmed(end) || peer.is_over()
+                // A new ID must get there, and a packet under it back.
+                let exchange = 3 * (self.pair(end).round_trip_since(self.pair(end).dialed_at) + SLACK);
+                let ack_delay = self.terms.of(End::client(end.dial)).max_ack_delay.as_micros() as Micros;
+                self.was_harmed(end) || peer.is_over() || self.terms.retired_secret_grace < exchange + ack_delay
             }
             // A peer that times out early says so (RFC 9000 10.1), and its own timeout has been judged.
             ConnectionError::PeerFailed(error) if error.code == Code::NO_ERROR => {
@@ -125,6 +138,16 @@ impl Checker {
     fn explains_failed_handshake(&self, end: End, error: &ConnectionError) -> bool {
         let pair = self.pair(end);
         match pair.intent {
+            _ if self.is_too_slow_to_connect(end) => return true,
+            // A secret whose grace ends takes its IDs and Retry tokens with it.
+            Intent::Good
+                if self
+                    .retired_at
+                    .values()
+                    .any(|&at| (pair.dialed_at..=self.now).contains(&(at + self.terms.retired_secret_grace))) =>
+            {
+                return true;
+            }
             Intent::Good => {}
             Intent::Probe => return false,
             _ => return true,
@@ -135,7 +158,16 @@ impl Checker {
         let was_harmed = self.was_harmed(end);
         match error {
             ConnectionError::HandshakeTimedOut | ConnectionError::TimedOut => {
-                was_harmed || is_strained || end.side == Side::Server && self.party(end.peer()).is_over()
+                // Probes back off, so losses in the first quarter of the time leave room for one that gets through.
+                let were_probes_lost = self.works_since(end) >= pair.dialed_at + (self.now - pair.dialed_at) / 4;
+                let is_hasty = was_harmed && self.handshake_time(end) < self.handshake_length(end) + RETRY_TIME;
+                // A handshake needs its addresses and its gateway to last (RFC 9000 9).
+                let is_doomed = pair.rebound_at.max(self.latest(end, |machine| machine.killed_at)) >= pair.dialed_at;
+                is_doomed
+                    || were_probes_lost
+                    || is_hasty
+                    || is_strained
+                    || end.side == Side::Server && self.party(end.peer()).is_over()
             }
             ConnectionError::PeerFailed(error) if error.code == Code::CONNECTION_REFUSED => {
                 // A pause leaves newcomers waiting, as overload does.
@@ -149,6 +181,22 @@ impl Checker {
             }
             _ => self.explains_failure(end, error),
         }
+    }
+
+    /// The time that the settings give a handshake.
+    fn handshake_time(&self, end: End) -> Micros {
+        let of = |end| self.terms.of(end).handshake_timeout.min(self.terms.of(end).idle_timeout);
+        of(end).min(of(end.peer())).as_micros() as Micros
+    }
+
+    /// A Retry, a long chain under the amplification limit, the Finished and its answer, and a slow hook.
+    fn handshake_length(&self, end: End) -> Micros {
+        let pair = self.pair(end);
+        5 * pair.round_trip_since(pair.dialed_at).max(2 * pair.transits[0].longest_since(pair.dialed_at)) + 8 * SLACK
+    }
+
+    fn is_too_slow_to_connect(&self, end: End) -> bool {
+        self.handshake_time(end) < self.handshake_length(end)
     }
 
     fn was_harmed(&self, end: End) -> bool {

@@ -1,5 +1,6 @@
 //! The checker's record of each connection, stream and host.
 
+use super::progress::Arrivals;
 use super::{End, Intent};
 use crate::world::HostId;
 use moorline_core::keys::Secret;
@@ -18,8 +19,19 @@ pub(super) struct Pair {
     pub troubled_at: Instant,
     /// The last time that it lost one, other than for its size.
     pub harmed_at: Instant,
+    /// The last time that the phone's address changed with no migration.
+    pub rebound_at: Instant,
+    /// The end of its last outage, which may come long after the last datagram that it lost.
+    pub cut_until: Instant,
     /// By the sender's side.
     pub transits: [Transits; 2],
+}
+
+impl Pair {
+    /// The path's own, queues included.
+    pub fn round_trip_since(&self, since: Instant) -> Micros {
+        self.transits.iter().map(|transits| transits.longest_since(since)).sum()
+    }
 }
 
 /// The arrival and transit time of each datagram that was slower than all later ones.
@@ -54,6 +66,7 @@ pub(super) enum Life {
 pub(super) struct Party {
     pub life: Life,
     pub was_established: bool,
+    pub established_at: Instant,
     pub has_panicked: bool,
     /// The code with which its own transport ended it, for a cause that has been judged.
     pub failure: Option<Code>,
@@ -63,6 +76,8 @@ pub(super) struct Party {
     /// The stream halves on which it sends.
     pub flows: BTreeMap<StreamId, Flow>,
     pub last_stream_frame_at: Instant,
+    /// What its peer has received in order, on all of them.
+    pub arrived_bytes: u64,
     pub is_progress_watched: bool,
     pub datagrams_unreceived: BTreeSet<u64>,
     pub mail_received: u64,
@@ -107,9 +122,11 @@ pub(super) struct Flow {
     pub accepted: u64,
     /// Where the last posted message ends, whether it was taken or overflowed.
     pub posted_until: u64,
+    pub is_writer_waiting: bool,
     pub is_finished: bool,
     /// `accepted` and `is_finished` when the sender asked to close.
     pub owed_at_close: (u64, bool),
+    pub was_reset_before_close: bool,
     pub reset_codes: Vec<u64>,
     pub has_outcome: bool,
     pub has_failed: bool,
@@ -122,6 +139,12 @@ pub(super) struct Flow {
     /// RESET_STREAM has left, or STOP_SENDING has come.
     pub is_cancelled_on_wire: bool,
 
+    /// The limit that the receiver has sent, whether or not that has reached `credit`.
+    pub granted: u64,
+    pub arrivals: Arrivals,
+    pub is_credit_deferred: bool,
+    /// The calls of `on_data`.
+    pub offers: u64,
     pub read: u64,
     pub read_end: Option<ReadEnd>,
     pub stop_codes: Vec<u64>,
@@ -145,6 +168,12 @@ impl Flow {
         }
     }
 
+    /// Whether its sender has no reason to speak, although a reader may be behind.
+    pub fn needs_no_packet(&self) -> bool {
+        let has_all_arrived = self.arrivals.until == self.accepted && !self.is_writer_waiting;
+        self.is_settled() || if self.is_finished || self.is_cancelled() { self.has_outcome } else { has_all_arrived }
+    }
+
     fn is_abandoned_by_reader(&self) -> bool {
         !self.stop_codes.is_empty() || self.has_reader_overflowed
     }
@@ -155,8 +184,10 @@ pub(super) struct Machine {
     /// When it last came up. `NEVER` while it is down.
     pub down_until: Instant,
     pub strained_until: Instant,
-    pub shed_until: Instant,
+    pub overloaded_until: Instant,
+    /// A worker reads the wall clock only now and then.
     pub wall_clock_stepped_at: Instant,
+    pub killed_at: Instant,
     pub shut_down_at: Instant,
     /// `NEVER` while it drains.
     pub drained_until: Instant,

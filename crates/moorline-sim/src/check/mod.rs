@@ -7,6 +7,7 @@ mod endings;
 mod ledger;
 mod observation;
 mod packets;
+mod progress;
 mod recorder;
 mod resends;
 mod resets;
@@ -19,6 +20,7 @@ pub(crate) use recorder::Recorder;
 use crate::world::{HostId, MS};
 use deadlines::Deadline;
 use ledger::{Flow, Issued, Life, Machine, Pair, Party};
+use moorline_core::keys::Stage;
 use moorline_core::wire::ConnectionId;
 use moorline_core::{Instant, Micros, StreamId, TransportConfig};
 use packets::Wire;
@@ -61,11 +63,19 @@ pub(crate) use demand;
 /// The settings of a run that bear on what is promised.
 #[derive(Clone, Debug)]
 pub(crate) struct Terms {
-    pub transport: TransportConfig,
+    /// By side.
+    pub transports: [TransportConfig; 2],
     /// Gateways have so little memory that they may reset streams and refuse newcomers.
     pub is_memory_tight: bool,
     /// Gateways have so few places for connections or handshakes that they may refuse newcomers.
     pub is_admission_tight: bool,
+    pub retired_secret_grace: Micros,
+}
+
+impl Terms {
+    fn of(&self, end: End) -> &TransportConfig {
+        &self.transports[end.side as usize]
+    }
 }
 
 pub(crate) struct Checker {
@@ -76,6 +86,8 @@ pub(crate) struct Checker {
     wires: Vec<Wire>,
     issued: HashMap<ConnectionId, Issued>,
     tokens: HashMap<[u8; 16], ConnectionId>,
+    /// When any gateway first retired the secret with each config ID.
+    retired_at: BTreeMap<u8, Instant>,
     deadlines: BTreeMap<(Instant, u64), (End, Instant, Deadline)>,
     deadlines_set: u64,
     /// When any application last read stream bytes.
@@ -94,6 +106,7 @@ impl Checker {
             wires: Vec::new(),
             issued: HashMap::new(),
             tokens: HashMap::new(),
+            retired_at: BTreeMap::new(),
             deadlines: BTreeMap::new(),
             deadlines_set: 0,
             last_read_at: Instant::default(),
@@ -112,6 +125,8 @@ impl Checker {
                     ends: Default::default(),
                     troubled_at: Instant::default(),
                     harmed_at: Instant::default(),
+                    rebound_at: Instant::default(),
+                    cut_until: Instant::default(),
                     transits: Default::default(),
                 });
             }
@@ -127,7 +142,7 @@ impl Checker {
                         self.note_scout(sender, &datagram.bytes);
                     }
                     if fate >= Fate::TooBig {
-                        self.excuse_packets(sender, now);
+                        self.excuse_packets(sender, self.wire(sender).map_or(now, |wire| wire.last_sealed_at));
                     }
                 }
             }
@@ -139,6 +154,15 @@ impl Checker {
                     self.excuse_packets(End::server(dial), Instant::default());
                 }
             }
+            Observation::Rebound { dial } => {
+                self.pair_mut(End::client(dial)).rebound_at = self.now;
+                self.observe(Observation::Disturbed { dial, fate: Fate::Harmed })?;
+            }
+            Observation::Cut { dial, until } => {
+                let now = self.now;
+                let pair = self.pair_mut(End::client(dial));
+                pair.cut_until = if until > now { pair.cut_until.max(until) } else { pair.cut_until.min(now) };
+            }
             Observation::Host(host, event) => self.on_host(host, event),
         }
         Ok(())
@@ -148,6 +172,7 @@ impl Checker {
         if self.party(end).life == Life::Lost {
             return Ok(());
         }
+        let subject = call.flow_at(end);
         match call {
             Call::Established => self.on_established(end)?,
             Call::Accepted { stream, length, taken } => self.on_accepted(end, stream, length as u64, taken),
@@ -155,8 +180,20 @@ impl Checker {
                 let flow = self.flow(end, stream);
                 (flow.posted_until, flow.has_failed) = (flow.accepted + length as u64, true);
             }
+            Call::Blocked(stream) => self.flow(end, stream).is_writer_waiting = true,
+            Call::Resumed(stream) => {
+                let offers = self.flow(end.peer(), stream).offers;
+                self.expect(end, SLACK, Deadline::Offered { stream, offers });
+            }
+            Call::CreditDeferred(stream) => self.flow(end.peer(), stream).is_credit_deferred = true,
             Call::Finished(stream) => self.on_finished(end, stream),
-            Call::Reset { stream, code } => self.flow(end, stream).reset_codes.push(code),
+            Call::Reset { stream, code, is_ahead_of_close } => {
+                // A drain closes a connection at a time of its own choosing.
+                let is_open = self.party(end).close_codes.first().is_none_or(|&code| code == DRAIN_CODE);
+                let flow = self.flow(end, stream);
+                flow.reset_codes.push(code);
+                flow.was_reset_before_close |= is_open || is_ahead_of_close;
+            }
             Call::SendEnded { stream, outcome } => self.on_send_ended(end, stream, outcome)?,
             Call::WriterEnded { stream, outcome } => self.judge_outcome(end, stream, outcome)?,
             Call::Read { stream, data, fin } => self.on_read(end, stream, data.0, fin)?,
@@ -170,13 +207,16 @@ impl Checker {
                 self.party_mut(end).timer = Some(at);
                 self.expect(end, at - self.now + SLACK, Deadline::Timer(at));
             }
-            Call::TimerFired => self.on_timer(end)?,
+            Call::TimerFired(now) => self.on_timer(end, now)?,
             Call::Closing { code } => self.on_closing(end, code),
             Call::Panicking => {
                 let party = self.party_mut(end);
                 (party.life, party.has_panicked) = (Life::Lost, true);
             }
             Call::Closed(error) => self.on_closed(end, error)?,
+        }
+        if let Some((sender, stream)) = subject {
+            self.watch_stream(sender, stream);
         }
         Ok(())
     }
@@ -185,21 +225,25 @@ impl Checker {
         let residents: Vec<_> = self.ends().filter(|&end| self.host_of(end) == Some(host)).collect();
         let (now, machine) = (self.now, self.machines.entry(host).or_default());
         match event {
-            HostEvent::Keyed(keyring) => machine.secrets = keyring.secrets().to_vec(),
+            HostEvent::Keyed(keyring) => {
+                machine.secrets = keyring.secrets().to_vec();
+                let retired = machine.secrets.iter().filter(|secret| secret.stage == Stage::Retired);
+                retired.for_each(|secret| _ = self.retired_at.entry(secret.config_id).or_insert(now));
+            }
             HostEvent::Down => machine.down_until = Instant::NEVER,
             HostEvent::Up => machine.down_until = machine.down_until.min(now),
-            HostEvent::Backlogged => machine.down_until = machine.down_until.max(now),
             HostEvent::Strained(true) => machine.strained_until = Instant::NEVER,
             HostEvent::Strained(false) => machine.strained_until = machine.strained_until.min(now),
-            HostEvent::Shedding(true) => machine.shed_until = Instant::NEVER,
-            HostEvent::Shedding(false) => machine.shed_until = machine.shed_until.min(now),
-            HostEvent::WallClockStepped => machine.wall_clock_stepped_at = now,
+            HostEvent::Overloaded(true) => machine.overloaded_until = Instant::NEVER,
+            HostEvent::Overloaded(false) => machine.overloaded_until = machine.overloaded_until.min(now),
+            HostEvent::WallClockStepped => machine.wall_clock_stepped_at = now + 2 * SLACK,
             HostEvent::ShuttingDown => (machine.shut_down_at, machine.down_until) = (Instant::NEVER, Instant::NEVER),
             HostEvent::Draining => {
                 machine.drained_until = Instant::NEVER;
                 residents.into_iter().for_each(|end| self.on_closing(end, DRAIN_CODE));
             }
             HostEvent::Killed => {
+                machine.killed_at = now;
                 machine.drained_until = machine.drained_until.min(now);
                 machine.shut_down_at = machine.shut_down_at.min(now);
                 let secrets = machine.secrets.clone();
@@ -228,7 +272,7 @@ impl Checker {
     }
 
     fn ends(&self) -> impl Iterator<Item = End> + use<> {
-        (1..=self.pairs.len() as u8).flat_map(|dial| [End::client(dial), End::server(dial)])
+        (1..=self.pairs.len() as u16).flat_map(|dial| [End::client(dial), End::server(dial)])
     }
 
     fn pair(&self, end: End) -> &Pair {
@@ -248,8 +292,12 @@ impl Checker {
     }
 
     fn flow(&mut self, sender: End, stream: StreamId) -> &mut Flow {
-        let credit = self.terms.transport.stream_window.into();
-        self.party_mut(sender).flows.entry(stream).or_insert_with(|| Flow { credit, ..Flow::default() })
+        let credit = self.terms.of(sender.peer()).stream_window.into();
+        self.party_mut(sender).flows.entry(stream).or_insert_with(|| Flow {
+            credit,
+            granted: credit,
+            ..Flow::default()
+        })
     }
 
     fn wire(&self, end: End) -> Option<&Wire> {
@@ -269,9 +317,9 @@ impl Checker {
         self.latest(end, |machine| machine.down_until)
     }
 
-    /// Shedding excuses a dropped packet and a delay, but no timeout.
+    /// Overload excuses a dropped packet and a delay, but no timeout.
     fn dropped_until(&self, end: End) -> Instant {
-        self.latest(end, |machine| machine.down_until.max(machine.shed_until))
+        self.latest(end, |machine| machine.down_until.max(machine.overloaded_until))
     }
 
     fn troubled_until(&self, end: End) -> Instant {

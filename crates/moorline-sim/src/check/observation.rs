@@ -5,19 +5,19 @@ use moorline_core::keys::Keyring;
 use moorline_core::{ConnectionError, Instant, Micros, ReadError, SendError, Side, StreamId, TapEvent};
 use std::fmt;
 
-/// One end of one dialled connection. Dials count from 1, and the third byte of a phone's address is its dial.
+/// One end of one dialled connection. Dials count from 1, and each has its own subnet of its phone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct End {
-    pub dial: u8,
+    pub dial: u16,
     pub side: Side,
 }
 
 impl End {
-    pub fn client(dial: u8) -> Self {
+    pub fn client(dial: u16) -> Self {
         Self { dial, side: Side::Client }
     }
 
-    pub fn server(dial: u8) -> Self {
+    pub fn server(dial: u16) -> Self {
         Self { dial, side: Side::Server }
     }
 
@@ -76,24 +76,76 @@ pub(crate) enum Taken {
 #[derive(Debug)]
 pub(crate) enum Call<'a> {
     Established,
-    Accepted { stream: StreamId, length: usize, taken: Taken },
-    Overflowed { stream: StreamId, length: usize },
+    Accepted {
+        stream: StreamId,
+        length: usize,
+        taken: Taken,
+    },
+    Overflowed {
+        stream: StreamId,
+        length: usize,
+    },
+    /// A send took less than it was given, and the application waits to be woken.
+    Blocked(StreamId),
     Finished(StreamId),
-    Reset { stream: StreamId, code: u64 },
-    SendEnded { stream: StreamId, outcome: &'a Result<(), SendError> },
-    WriterEnded { stream: StreamId, outcome: &'a Result<(), SendError> },
-    Read { stream: StreamId, data: Payload<'a>, fin: bool },
-    ReadFailed { stream: StreamId, error: &'a ReadError },
-    Stopped { stream: StreamId, code: u64 },
+    Reset {
+        stream: StreamId,
+        code: u64,
+        /// It has overtaken any close that waits in the queue.
+        is_ahead_of_close: bool,
+    },
+    SendEnded {
+        stream: StreamId,
+        outcome: &'a Result<(), SendError>,
+    },
+    WriterEnded {
+        stream: StreamId,
+        outcome: &'a Result<(), SendError>,
+    },
+    Read {
+        stream: StreamId,
+        data: Payload<'a>,
+        fin: bool,
+    },
+    ReadFailed {
+        stream: StreamId,
+        error: &'a ReadError,
+    },
+    Stopped {
+        stream: StreamId,
+        code: u64,
+    },
+    /// It has asked for its unread bytes again.
+    Resumed(StreamId),
+    CreditDeferred(StreamId),
     DatagramSent(u64),
     DatagramReceived(Payload<'a>),
     MailSent(u64),
     MailReceived(u64),
     TimerSet(Instant),
-    TimerFired,
-    Closing { code: u64 },
+    /// By its worker's clock.
+    TimerFired(Instant),
+    Closing {
+        code: u64,
+    },
     Panicking,
     Closed(&'a ConnectionError),
+}
+
+impl Call<'_> {
+    /// The sender and stream whose debt this may change, when `end` makes or gets the call.
+    pub(super) fn flow_at(&self, end: End) -> Option<(End, StreamId)> {
+        match *self {
+            Self::Accepted { stream, .. } | Self::Reset { stream, .. } | Self::SendEnded { stream, .. } => {
+                Some((end, stream))
+            }
+            Self::Blocked(stream) | Self::Finished(stream) => Some((end, stream)),
+            Self::Read { stream, .. } | Self::Stopped { stream, .. } | Self::CreditDeferred(stream) => {
+                Some((end.peer(), stream))
+            }
+            _ => None,
+        }
+    }
 }
 
 /// Bytes, which a trace shows by their number.
@@ -112,14 +164,12 @@ pub(crate) enum HostEvent<'a> {
     /// It is paused, dead, or unable to forward for its siblings.
     Down,
     Up,
-    /// Its workers are behind with their sockets, which delays its paths as a pause does.
-    Backlogged,
     /// Every connection on it is lost.
     Killed,
     /// Whether it has reason to turn newcomers away.
     Strained(bool),
-    /// Whether it may drop packets of talkative connections unopened.
-    Shedding(bool),
+    /// Whether its CPU is too slow for its work, or it is still catching up from that.
+    Overloaded(bool),
     Draining,
     ShuttingDown,
     WallClockStepped,
@@ -127,7 +177,7 @@ pub(crate) enum HostEvent<'a> {
 
 pub(crate) enum Observation<'a> {
     Dialed {
-        dial: u8,
+        dial: u16,
         hosts: Vec<HostId>,
         intent: Intent,
     },
@@ -151,8 +201,17 @@ pub(crate) enum Observation<'a> {
     },
     /// Something befell a path, or datagrams that were already on it.
     Disturbed {
-        dial: u8,
+        dial: u16,
         fate: Fate,
+    },
+    /// The phone's address has changed under it.
+    Rebound {
+        dial: u16,
+    },
+    /// A path carries nothing, in one direction or both, until then. A time that has come ends every cut.
+    Cut {
+        dial: u16,
+        until: Instant,
     },
     Host(HostId, HostEvent<'a>),
 }

@@ -3,15 +3,15 @@
 use super::deadlines::Deadline;
 use super::ledger::Life;
 use super::resends::{Cargo, Resends};
-use super::{Checker, End, Fate, SLACK, Verdict, demand};
+use super::{Checker, End, Fate, SLACK, Terms, Verdict, demand};
 use crate::run::dial_of;
 use crate::world::{HostId, MS, SECOND};
 use moorline_core::wire::{Ack, Frame, Level, Reader, reachability_probe};
 use moorline_core::{ConnectionError, Instant, Micros, Route, Side, TapEvent, TapPacket};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Longer than any datagram takes that the network does not count as harmed.
-const TRANSIT_MAX: Micros = SECOND;
+/// Longer than anything but its path holds up a datagram that the network does not count as harmed.
+const HOLD_UP_MAX: Micros = SECOND;
 /// A packet may be dropped once this many have passed it (RFC 9000 13.2.3).
 const REORDERING_MAX: u64 = 60;
 /// The full-size packets that surely fit in a connection's queue, which takes 256 KiB from other partitions.
@@ -29,6 +29,10 @@ pub(super) struct Wire {
     has_ended: bool,
     pub has_timed_out: bool,
     pub last_received_at: Instant,
+    /// A worker may send in a later step than it seals in.
+    pub last_sealed_at: Instant,
+    /// By its worker's clock.
+    pub ended_at: Instant,
     pub route: Option<Route>,
     received_route: Option<Route>,
     /// Ack-eliciting packets that are neither acknowledged nor given up.
@@ -40,8 +44,7 @@ pub(super) struct Wire {
     received: BTreeSet<u64>,
     acknowledged_until: u64,
     awaited_acknowledgement: u64,
-    /// Both ends have the same.
-    advertised_ack_delay: Micros,
+    peer_ack_delay: Micros,
     max_ack_delay: Micros,
     challenges: Vec<(Route, u64, Instant)>,
     /// A client is trying a new address with scouts, and has yet to challenge it.
@@ -49,11 +52,14 @@ pub(super) struct Wire {
     smoothed_rtt: Option<Micros>,
     latest_rtt: Micros,
     pub longest_rtt: Micros,
+    /// The most that its peer has been allowed to hold an ACK.
+    pub longest_ack_delay: Micros,
     pub resends: Resends,
 }
 
 impl Wire {
-    pub fn new(host: HostId, side: Side, max_ack_delay: Micros) -> Self {
+    pub fn new(host: HostId, side: Side, terms: &Terms) -> Self {
+        let ack_delay_of = |side: Side| terms.transports[side as usize].max_ack_delay.as_micros() as Micros;
         Self {
             host,
             side,
@@ -62,6 +68,8 @@ impl Wire {
             has_ended: false,
             has_timed_out: false,
             last_received_at: Instant::default(),
+            last_sealed_at: Instant::default(),
+            ended_at: Instant::default(),
             route: None,
             received_route: None,
             outstanding: BTreeMap::new(),
@@ -70,13 +78,14 @@ impl Wire {
             received: BTreeSet::new(),
             acknowledged_until: 0,
             awaited_acknowledgement: 0,
-            advertised_ack_delay: max_ack_delay,
-            max_ack_delay,
+            peer_ack_delay: ack_delay_of(side.peer()),
+            max_ack_delay: ack_delay_of(side),
             challenges: Vec::new(),
             is_scouting: false,
             smoothed_rtt: None,
             latest_rtt: 0,
             longest_rtt: 0,
+            longest_ack_delay: ack_delay_of(side.peer()),
             resends: Resends::default(),
         }
     }
@@ -110,7 +119,7 @@ impl Wire {
             !is_acked && (sent_level != level || number + 3 > ack.largest)
         });
         if let Some(sent_at) = newest {
-            let delay = if self.smoothed_rtt.is_some() { (ack.delay << 3).min(self.advertised_ack_delay) } else { 0 };
+            let delay = if self.smoothed_rtt.is_some() { (ack.delay << 3).min(self.peer_ack_delay) } else { 0 };
             self.latest_rtt = (now - sent_at).saturating_sub(delay);
             self.longest_rtt = self.longest_rtt.max(now - sent_at);
             self.smoothed_rtt = Some(self.smoothed_rtt.map_or(self.latest_rtt, |old| (7 * old + self.latest_rtt) / 8));
@@ -135,7 +144,7 @@ impl Checker {
                 }
             }
             TapEvent::Closed(error) => {
-                self.wires[tap].has_ended = true;
+                (self.wires[tap].has_ended, self.wires[tap].ended_at) = (true, reading);
                 self.wires[tap].has_timed_out = **error == ConnectionError::TimedOut;
                 self.note_failed_handshake(tap);
             }
@@ -161,10 +170,13 @@ impl Checker {
     }
 
     fn on_packet_sent(&mut self, tap: usize, reading: Instant, packet: &TapPacket<'_>) -> Verdict {
-        if let (Side::Client, Some(local)) = (self.wires[tap].side, packet.route.local) {
-            self.bind(tap, End::client(dial_of(local)));
+        if let Wire { side: Side::Client, end: None, host, .. } = self.wires[tap] {
+            // A phone that leaves its address to its socket has only one dial.
+            let only = || self.ends().find(|&end| self.pair(end).hosts[0] == host).map_or(0, |end| end.dial);
+            self.bind(tap, End::client(packet.route.local.map_or_else(only, dial_of)));
         }
         let (now, wire) = (self.now, &mut self.wires[tap]);
+        wire.last_sealed_at = now;
         if frames(packet).any(|frame| frame.is_ack_eliciting()) {
             wire.outstanding.insert((packet.level, packet.number), now);
         }
@@ -174,7 +186,7 @@ impl Checker {
             if wire.outstanding.len() > QUEUED_PACKETS_MAX {
                 wire.excused_below = packet.number + 1;
             }
-            self.expect(end, TRANSIT_MAX, Deadline::Decrypted(packet.number));
+            self.expect(end, HOLD_UP_MAX, Deadline::Decrypted(packet.number));
         }
         if frames(packet).any(|frame| !frame.is_probing()) && is_change(&mut self.wires[tap].route, packet.route) {
             self.wires[tap].resends.on_route_changed(now);
@@ -210,7 +222,15 @@ impl Checker {
             Frame::StopSending { stream, code } if !self.party(end).close_codes.is_empty() => {
                 self.flow(end.peer(), stream).closing_stop_codes.push(code);
             }
+            Frame::MaxStreamData { stream, limit } => {
+                let flow = self.flow(end.peer(), stream);
+                flow.granted = flow.granted.max(limit);
+                self.watch_stream(end.peer(), stream);
+            }
             Frame::Ack(ack) => self.wires[tap].acknowledged_until = ack.largest + 1,
+            Frame::AckFrequency { max_ack_delay_us, .. } => {
+                self.wires[tap].longest_ack_delay = self.wires[tap].longest_ack_delay.max(max_ack_delay_us);
+            }
             Frame::HandshakeDone => self.wires[tap].confirm(),
             Frame::PathChallenge(data) => {
                 // A client leaves its path when it likes. A server must wait for the answer.
@@ -310,6 +330,10 @@ impl Checker {
                 flow.credit = flow.credit.max(limit);
                 self.watch_progress(end);
             }
+            Frame::Stream { stream, offset, data, fin } => {
+                self.on_data_arrived(end.peer(), stream, offset, data.len() as u64, fin)
+            }
+            Frame::ResetStream { stream, .. } => self.on_reset_arrived(end.peer(), stream),
             Frame::StopSending { stream, .. } => self.flow(end, stream).is_cancelled_on_wire = true,
             Frame::NewConnectionId { sequence, id, token, .. } => self.on_id_issued(end.peer(), sequence, id, token)?,
             Frame::Crypto { offset: 0, data } if level == Level::Handshake && end.side == Side::Client => {
@@ -339,6 +363,11 @@ impl Checker {
     }
 
     pub(super) fn judge_decryption(&mut self, sender: End, since: Instant, number: u64) -> Verdict {
+        let within = self.pair(sender).transits[sender.side as usize].longest_since(since) + HOLD_UP_MAX / 2;
+        if since + within > self.now {
+            self.expect_since(sender, since, within, Deadline::Decrypted(number));
+            return Ok(());
+        }
         let is_missing = self.party(sender).tap.and_then(|tap| self.wires[tap].undecrypted.remove(&number)).is_some();
         let is_excused = !self.party(sender.peer()).is_open()
             || self.dropped_until(sender) >= since

@@ -97,8 +97,7 @@ struct Taps(Recorder, HostId);
 impl TapFactory for Taps {
     fn open(&self, side: Side, _original_id: &[u8]) -> Option<Box<dyn Tap>> {
         let tap = self.0.with_checker(|checker| {
-            let max_ack_delay = checker.terms.transport.max_ack_delay.as_micros() as u64;
-            checker.wires.push(Wire::new(self.1, side, max_ack_delay));
+            checker.wires.push(Wire::new(self.1, side, &checker.terms));
             checker.wires.len() - 1
         });
         self.0.remark(format_args!("  tap {tap} is a {side:?} on {:?}", self.1));
@@ -112,7 +111,7 @@ impl Tap for WireTap {
     fn on_event(&mut self, reading: Instant, event: TapEvent<'_>) {
         let reading = match event {
             // The code under test names this time, and could excuse its own probes by backdating a packet.
-            TapEvent::Sent(_) => reading.clamp(self.0.threads.reading(), self.0.threads.now()),
+            TapEvent::Sent(_) => reading.clamp(self.0.threads.now(), self.0.threads.worked_until()),
             _ => reading,
         };
         self.0.note(Observation::Tapped { tap: self.1, reading, event: &event });

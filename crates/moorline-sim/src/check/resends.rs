@@ -18,7 +18,7 @@ const PROBE_BYTES_MAX: u64 = 3 * 1500;
 /// One sender's account of 1-RTT stream bytes.
 #[derive(Default)]
 pub(super) struct Resends {
-    /// The stream bytes in each ack-eliciting packet that is neither acknowledged nor given up.
+    /// The stream bytes in each packet that has any, and is neither acknowledged nor given up.
     in_flight: BTreeMap<u64, u64>,
     acknowledged_until: u64,
     /// The first packet since the path last changed.
@@ -35,8 +35,13 @@ impl Resends {
         self.in_flight.values().sum()
     }
 
-    fn packets_with_data_on_path(&self) -> usize {
-        self.in_flight.range(self.path_began..).filter(|(_, bytes)| **bytes > 0).count()
+    fn bytes_to_probe_with(&self) -> u64 {
+        let add = |sum: u64, bytes| Some(sum + bytes).filter(|&sum| sum < PROBE_BYTES_MAX);
+        self.in_flight.values().try_fold(0, add).unwrap_or(PROBE_BYTES_MAX)
+    }
+
+    fn is_thin(&self) -> bool {
+        self.in_flight.range(self.path_began..).nth(THIN_PACKETS_MAX).is_none()
     }
 
     pub fn on_ack(&mut self, ack: &Ack<'_>) {
@@ -81,18 +86,20 @@ impl Checker {
         let wire = &mut self.wires[tap];
         let account = &mut wire.resends;
         // After the handshake a probe timeout includes the peer's ACK delay (RFC 9002 6.2.1).
-        let ack_delay = self.terms.transport.max_ack_delay.as_micros() as Micros;
+        let ack_delay = self.terms.of(end.peer()).max_ack_delay.as_micros() as Micros;
         let timeout = if wire.is_confirmed { ack_delay * 4 / 5 } else { MS };
+        let timeout =
+            self.terms.of(end).keep_alive.map_or(timeout, |interval| timeout.min(interval.as_micros() as Micros));
         let is_unanswered = now - wire.last_received_at.max(account.probed_at) >= timeout;
         if is_unanswered || now - account.eliciting_at >= timeout {
-            account.warranted += account.bytes_in_flight().min(PROBE_BYTES_MAX);
+            account.warranted += account.bytes_to_probe_with();
             account.probed_at = now;
         }
         account.eliciting_at = now;
-        if cargo.fresh > 0 && account.packets_with_data_on_path() <= THIN_PACKETS_MAX {
+        if cargo.fresh > 0 && account.is_thin() {
             account.warranted += cargo.fresh + cargo.resent;
         }
-        account.in_flight.insert(number, cargo.fresh + cargo.resent);
+        account.in_flight.extend(Some((number, cargo.fresh + cargo.resent)).filter(|&(_, bytes)| bytes > 0));
         account.resent += cargo.resent;
         let Resends { resent, warranted, .. } = *account;
         demand!(resent <= warranted, "P5 waste", "{end} has sent {resent} bytes again, with reason for {warranted}");

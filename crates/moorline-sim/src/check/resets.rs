@@ -2,7 +2,7 @@
 
 use super::deadlines::Deadline;
 use super::ledger::{Issued, Life};
-use super::{Checker, End, SLACK, Verdict, demand};
+use super::{Checker, End, Fate, SLACK, Verdict, demand};
 use crate::world::Datagram;
 use moorline_core::keys::Secret;
 use moorline_core::wire::{ConnectionId, LOCAL_ID_LEN, Reader, ResetToken, TransportParameters};
@@ -43,6 +43,10 @@ impl Checker {
         secret_among(&machine.secrets, id)
     }
 
+    fn is_past_grace(&self, id: &ConnectionId) -> bool {
+        self.retired_at.get(&(id[0] >> 5)).is_some_and(|&at| at + self.terms.retired_secret_grace <= self.now + SLACK)
+    }
+
     fn reset_in(&self, datagram: &Datagram) -> Option<Issued> {
         Some(self.issued[self.tokens.get(&ResetToken::tail_of(&datagram.bytes)?.0)?])
     }
@@ -78,6 +82,12 @@ impl Checker {
     }
 
     pub(super) fn on_arrived(&mut self, receiver: End, datagram: &Datagram) {
+        if receiver.side == Side::Server
+            && self.addressee_of(datagram).is_some_and(|issued| self.is_past_grace(&issued.id))
+        {
+            self.disturb(receiver, Fate::Harmed);
+            self.excuse_packets(receiver.peer(), Instant::default());
+        }
         if let Some(issued) = self.reset_in(datagram).filter(|issued| issued.issuer == receiver.peer()) {
             let is_from_peer =
                 self.wire(receiver).and_then(|wire| wire.route).is_some_and(|r| r.remote == datagram.from);
@@ -95,6 +105,8 @@ impl Checker {
             let party = self.party(receiver);
             let is_orphan = party.life == Life::Lost && !party.has_panicked && !party.was_asked_for_reset;
             let has_secret = issued.secret.is_some() && issued.secret == self.secret_for(receiver, &issued.id);
+            // A retired secret has no power once its grace is over.
+            let has_secret = has_secret && !self.is_past_grace(&issued.id);
             let is_up = self.down_until(receiver) < self.now;
             if is_orphan && has_secret && is_up && datagram.bytes.len() >= TRIGGER_SIZE_MIN {
                 self.party_mut(receiver).was_asked_for_reset = true;
@@ -104,7 +116,7 @@ impl Checker {
     }
 
     pub(super) fn judge_reset_sent(&mut self, lost: End, since: Instant, id: ConnectionId) -> Verdict {
-        if self.down_until(lost) < since {
+        if self.dropped_until(lost) < since {
             let Issued { sequence, last_reset_at, .. } = self.issued[&id];
             demand!(last_reset_at >= since, "P2 owed reset", "ID {sequence} of {lost} drew no reset with its token");
             self.reach("judged: a reset owed after a restart");
@@ -114,7 +126,7 @@ impl Checker {
 
     pub(super) fn judge_reset_heeded(&mut self, end: End, since: Instant, id: ConnectionId) -> Verdict {
         let party = self.party(end);
-        let is_excused = self.down_until(end) >= since || !party.sends_to(self.issued[&id]);
+        let is_excused = self.dropped_until(end) >= since || !party.sends_to(self.issued[&id]);
         demand!(!party.is_open() || is_excused, "P2 ignored reset", "{end} ignored a true reset");
         Ok(())
     }

@@ -19,6 +19,8 @@ pub(super) fn describe(checker: &Checker, observation: &Observation<'_>) -> Opti
         }
         Observation::Arrived { .. } => return None,
         Observation::Disturbed { dial, fate } => format!("    network: path of dial {dial}: {fate:?}"),
+        Observation::Rebound { dial } => format!("    network: dial {dial} has another address"),
+        Observation::Cut { dial, until } => format!("    network: path of dial {dial} is cut until {until:?}"),
         Observation::Host(host, HostEvent::Keyed(_)) => format!("{host:?}: has a new keyring"),
         Observation::Host(host, event) => format!("{host:?}: {event:?}"),
     })

@@ -1,15 +1,18 @@
 //! Everything that goes wrong in a run, and its undoing.
 
 use super::fleet::Disk;
-use super::mix::pick;
+use super::mix::{STOCK_SOCKET_BYTES, pick};
 use super::weather::Storm;
 use super::{Run, Step};
-use crate::check::{DRAIN_CODE, End, Fate, HostEvent, Intent, Observation};
-use crate::world::{Datagram, HostId, MS, SECOND};
-use moorline_core::{Load, Micros, Side};
+use crate::check::{DRAIN_CODE, End, HostEvent, Intent, Observation};
+use crate::world::{Datagram, Host, HostId, MS, SECOND};
+use moorline_core::{Micros, Side};
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngCore};
 use std::time::Duration;
+
+/// How long after an overload all must be as it was before.
+pub(super) const RECOVERY: Micros = 2 * SECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Fault {
@@ -21,11 +24,14 @@ pub(super) enum Fault {
     MtuChange,
     NatRebinding,
     NetworkChange,
+    /// A long outage, in which the phone tries one network after another.
+    Tunnel,
     Replay,
     ForgedReset,
     StaleHints,
     BadHandshake,
     Flood,
+    /// A gateway's CPU becomes far too slow.
     Overload,
     Pause,
     WallClockStep,
@@ -64,11 +70,13 @@ impl Run {
     pub(super) fn inflict(&mut self, fault: Fault) {
         self.recorder.remark(format_args!("fault: {fault:?}"));
         let span = pick(&mut self.rng, &[20 * MS, 300 * MS, 300 * MS, 2 * SECOND, 12 * SECOND]);
-        let (gateway, phone) = (self.random_host(true), self.random_host(false));
+        self.faults_end = self.faults_end.max(self.world.now() + span + SECOND);
+        let (Some(gateway), Some(phone)) = (self.random_host(true), self.random_host(false)) else { return };
         let either = pick(&mut self.rng, &[gateway, phone]);
         match fault {
             Fault::Storm => self.weather.borrow_mut().storm = Storm::draw(&mut self.rng, self.world.now() + span),
             Fault::NetworkChange => self.change_network(phone),
+            Fault::Tunnel => self.enter_tunnel(phone),
             Fault::Replay => self.replay(),
             Fault::StaleHints if !self.process(gateway).is_paused => self.reset_from_hints(gateway),
             Fault::BadHandshake => {
@@ -79,23 +87,24 @@ impl Run {
             }
             Fault::Flood => self.flood(),
             Fault::Overload => {
-                let load = Load { busy_permille: 1000, queue_delay: 20 * MS, overloaded: self.rng.random() };
-                let busy = self.rng.random_range(0..=self.mix.partitions);
-                self.strain(gateway, span);
-                // Connections move for load only after several reports.
-                for delay in (0..span).step_by(150 * MS as usize) {
-                    self.schedule(delay, Step::ReportLoad(gateway, busy, load));
+                self.world[gateway].slowdown = pick(&mut self.rng, &[30, 100, 300]);
+                self.note_host(gateway, HostEvent::Overloaded(true));
+                if self.world[gateway].slowdown == 300 {
+                    self.swamp(gateway, span.min(SECOND));
                 }
+                self.schedule(span, Step::RestoreCpu(gateway));
+                self.strain(gateway, span + RECOVERY);
             }
             Fault::Pause => {
                 self.process(either).is_paused = true;
                 self.note_host(either, HostEvent::Down);
-                self.world.pause(either);
+                self.world[either].paused = true;
                 self.schedule(span, Step::Resume(either));
             }
             Fault::WallClockStep => {
                 self.note_host(gateway, HostEvent::WallClockStepped);
-                self.world.set_wall_clock_error(gateway, pick(&mut self.rng, &[-86_400, -3600, 0, 60, 86_400]));
+                let error_s = pick(&mut self.rng, &[-86_400, -3600, 0, 60, 86_400]);
+                self.world[gateway].unix_origin_s = Host::UNIX_ORIGIN_S.saturating_add_signed(error_s);
             }
             Fault::KeyringRoll => self.roll_keyring(),
             Fault::GatewayRestart => {
@@ -120,7 +129,7 @@ impl Run {
             }
             Fault::StaleHints | Fault::Drain | Fault::ShutDown => {}
             Fault::SingleLoss | Fault::Outage | Fault::MtuChange | Fault::NatRebinding | Fault::ForgedReset => {
-                let dials = self.weather.borrow().links.len() as u8;
+                let dials = self.weather.borrow().links.len() as u16;
                 if dials > 0 {
                     let (dial, side) =
                         (self.rng.random_range(1..=dials), pick(&mut self.rng, &[Side::Client, Side::Server]));
@@ -135,13 +144,13 @@ impl Run {
         let (link, until) = (weather.link(end.dial), self.world.now() + span);
         match fault {
             Fault::SingleLoss => link.doomed[end.side as usize] += self.rng.random_range(1..=2),
-            Fault::Outage if self.rng.random() => link.cut_until = [until; 2],
-            Fault::Outage => link.cut_until[end.side as usize] = until,
+            Fault::Outage if self.rng.random() => weather.cut(end.dial, &[Side::Client, Side::Server], until),
+            Fault::Outage => weather.cut(end.dial, &[end.side], until),
             Fault::MtuChange => link.datagram_size_max = pick(&mut self.rng, &[1200, 1250, 1400, 1472]),
             Fault::NatRebinding => {
                 link.nat_port_changes += 1;
                 link.nat_address_changes += u8::from(self.rng.random::<bool>());
-                self.recorder.note(Observation::Disturbed { dial: end.dial, fate: Fate::Harmed });
+                self.recorder.note(Observation::Rebound { dial: end.dial });
             }
             _ => {
                 let Some((Datagram { from, to, .. }, _)) = link.latest else { return };
@@ -158,11 +167,44 @@ impl Run {
         }
     }
 
-    /// A phone's socket is replaced. Its connections then share one address, which can name only one dial.
-    fn change_network(&mut self, phone: HostId) {
+    /// The system gives a phone another address, and its application calls `rebind` or `network_changed`. Its
+    /// connections then share one address, which can name only one dial.
+    pub(super) fn change_network(&mut self, phone: HostId) {
         if let [dial] = self.process(phone).dials[..] {
-            self.world.set_default_ip(phone, phone.ip(dial, self.rng.random()));
-            self.world.endpoint(phone).network_changed();
+            self.recorder.remark(format_args!("{phone:?}: changes network"));
+            self.recorder.note(Observation::Rebound { dial });
+            let (now, host) = (self.world.now(), &mut self.world[phone]);
+            host.address.set_ip(phone.ip(dial, self.rng.random()));
+            if self.mix.has_real_phones && self.extra.random_bool(0.7) {
+                host.rebind(now)
+            } else {
+                host.endpoint.network_changed()
+            }
+        }
+    }
+
+    fn enter_tunnel(&mut self, phone: HostId) {
+        let [dial] = self.process(phone).dials[..] else { return };
+        let (now, length) = (self.world.now(), self.extra.random_range(3 * SECOND..25 * SECOND));
+        self.weather.borrow_mut().cut(dial, &[Side::Client, Side::Server], now + length);
+        self.faults_end = self.faults_end.max(now + length);
+        let first = self.extra.random_range(0..length);
+        for _ in 0..self.extra.random_range(0..8) {
+            let delay = self.extra.random_range(first..length);
+            self.schedule(delay, Step::ChangeNetwork(phone));
+        }
+    }
+
+    /// Sends each of a gateway's workers more noise than it can read, so that stock sockets overflow.
+    fn swamp(&mut self, gateway: HostId, span: Micros) {
+        let host = &mut self.world[gateway];
+        host.socket_capacity = host.socket_capacity.min(STOCK_SOCKET_BYTES);
+        let gap = host.costs.receive_ns * host.slowdown / 1000 / 2 / self.mix.partitions as u64;
+        for delay in (0..span).step_by(gap as usize) {
+            let mut bytes = vec![0; 40];
+            self.extra.fill_bytes(&mut bytes);
+            bytes[0] = 0x40;
+            self.world.inject(delay, Datagram::new(([100, 255, 0, 1], 1).into(), gateway.address(), bytes));
         }
     }
 
@@ -180,29 +222,10 @@ impl Run {
         self.schedule(span, Step::Relieve(gateway));
     }
 
-    /// Loads partition `busy`, or all of them if there is no such partition.
-    pub(super) fn report_load(&mut self, gateway: HostId, busy: usize, load: Load) {
-        let shed_permille = if load.overloaded { self.mix.shed_permille } else { 0 };
-        if shed_permille > 0 {
-            self.note_host(gateway, HostEvent::Shedding(true));
-        }
-        self.world.visit_partitions(gateway, |partition, _, _| {
-            if busy == partition.index() || busy == partition.endpoint().partitions() {
-                partition.set_load(load);
-                partition.set_shedding(shed_permille);
-            }
-        });
-    }
-
     pub(super) fn relieve(&mut self, gateway: HostId) {
         let is_last = !self.timeline.values().any(|step| matches!(step, Step::Relieve(other) if *other == gateway));
         if is_last {
-            let load = Load { busy_permille: self.mix.busy_permille, queue_delay: 0, overloaded: false };
-            self.world.visit_partitions(gateway, |partition, _, _| {
-                partition.set_load(load);
-                partition.set_shedding(0);
-            });
-            self.note_host(gateway, HostEvent::Shedding(false));
+            self.note_host(gateway, HostEvent::Overloaded(false));
             if !self.process(gateway).is_draining {
                 self.note_host(gateway, HostEvent::Strained(false));
             }
@@ -211,7 +234,7 @@ impl Run {
 
     pub(super) fn resume(&mut self, host: HostId) {
         if std::mem::take(&mut self.process(host).is_paused) {
-            self.world.resume(host);
+            self.world[host].paused = false;
             self.announce_if_up(host);
         }
     }

@@ -1,7 +1,8 @@
 //! The end of every run: the faults stop, and then everything must finish and be given back.
 
-use super::Run;
+use super::faults::RECOVERY;
 use super::fleet::Disk;
+use super::{Run, Step};
 use crate::app::Stage;
 use crate::check::{Intent, Verdict, demand};
 use crate::world::{HostId, MS, SECOND};
@@ -9,7 +10,7 @@ use moorline_core::{Metric, Micros};
 
 impl Run {
     pub(super) fn finale(&mut self) -> Verdict {
-        self.heal();
+        self.heal()?;
         self.reach_stage(Stage::Settling)?;
         self.reach_stage(Stage::Finishing)?;
         self.await_zero(Metric::HeldBytes)?;
@@ -31,9 +32,9 @@ impl Run {
         self.recorder.verdict()
     }
 
-    fn heal(&mut self) {
+    fn heal(&mut self) -> Verdict {
         self.recorder.remark(format_args!("every fault ends"));
-        self.timeline.clear();
+        let is_strained = std::mem::take(&mut self.timeline).values().any(|step| matches!(step, Step::Relieve(_)));
         self.weather.borrow_mut().heal();
         for host in self.hosts() {
             let process = self.process(host);
@@ -41,8 +42,11 @@ impl Run {
                 self.restart(host, Disk::Current);
             }
             self.resume(host);
-            self.relieve(host);
+            self.world[host].slowdown = 1;
         }
+        self.pass(if is_strained { RECOVERY } else { 0 })?;
+        self.hosts().for_each(|host| self.relieve(host));
+        Ok(())
     }
 
     fn reach_stage(&mut self, stage: Stage) -> Verdict {
@@ -71,7 +75,7 @@ impl Run {
     /// Runs until `obstacle` has found nothing for longer than any deadline. Returns what it found if time runs out.
     fn wait<T>(&mut self, obstacle: impl Fn(&Self) -> Option<T>) -> Result<Option<T>, crate::Violation> {
         // A timeout restarts once, at the first probe, and then the other end has its own.
-        let patience = 3 * self.mix.config.transport.idle_timeout.as_micros() as Micros + 200 * SECOND;
+        let patience = 3 * self.mix.longest_timeout().as_micros() as Micros + 200 * SECOND;
         let (start, mut pause, mut was_clear) = (self.world.now(), 50 * MS, false);
         loop {
             let found = obstacle(self);

@@ -6,6 +6,7 @@ use super::newcomers::{GatewayService, PANICKING_NAME};
 use crate::app::inject_panic;
 use crate::check::{HostEvent, Observation};
 use crate::world::{Credentials, HostId};
+use moorline_core::driver::Replay;
 use moorline_core::keys::{Identity, Keyring, Secret, Stage};
 use moorline_core::tls::ServerTls;
 use moorline_core::tls::crypto_provider;
@@ -16,10 +17,10 @@ use rustls::sign::CertifiedKey;
 use std::net::SocketAddr;
 use std::sync::{Arc, LazyLock, Mutex};
 
-/// Made once, since no run depends on the key.
-pub(super) fn credentials(is_long: bool) -> &'static Credentials {
-    static BOTH: LazyLock<[Credentials; 2]> = LazyLock::new(|| [0, 150].map(Credentials::generate));
-    &BOTH[usize::from(is_long)]
+/// Of about 0.4, 5 and 12 KB. Made once, since no run depends on the key.
+pub(super) fn credentials(index: usize) -> &'static Credentials {
+    static ALL: LazyLock<[Credentials; 3]> = LazyLock::new(|| [0, 150, 400].map(Credentials::generate));
+    &ALL[index % ALL.len()]
 }
 
 /// What a restarted gateway finds on its disk.
@@ -40,7 +41,7 @@ pub(super) struct Process {
     /// Its keyring is not the fleet's.
     pub is_estranged: bool,
     /// What a phone has dialled.
-    pub dials: Vec<u8>,
+    pub dials: Vec<u16>,
     /// Every hint that its host has ever recorded. None is forgotten, so most are stale and some are live.
     pub hints: Arc<Hints>,
 }
@@ -66,10 +67,10 @@ impl ResolvesServerCert for Resolver {
 }
 
 pub(super) fn server_tls(mix: &Mix) -> ServerTls {
-    let credentials = credentials(mix.has_long_certificate);
+    let credentials = credentials(mix.certificate);
     let mut builder = credentials.server().resumption(mix.resumes);
     if mix.tls_pool_delay.is_some() {
-        let (chain, key) = (vec![credentials.certificate.clone()], credentials.key.clone_key());
+        let (chain, key) = (credentials.chain.clone(), credentials.key.clone_key());
         let key = CertifiedKey::from_der(chain, key, &crypto_provider()).expect("the key matches");
         builder = builder.resolver(Arc::new(Resolver(key.into())));
     }
@@ -94,7 +95,7 @@ impl Run {
     }
 
     pub(super) fn hosts(&self) -> impl Iterator<Item = HostId> + use<> {
-        (0..(self.mix.gateways + self.mix.phones) as u8).map(HostId)
+        (0..self.processes.len() as u8).map(HostId)
     }
 
     pub(super) fn is_gateway(&self, host: HostId) -> bool {
@@ -110,16 +111,16 @@ impl Run {
     }
 
     pub(super) fn start_hosts(&mut self) {
-        for host in self.hosts() {
-            self.processes.push(Process::default());
-            let setup = self.setup(host, Disk::Current);
-            assert_eq!(self.world.add_host(setup), host);
-            self.introduce_siblings(host);
-            let load = moorline_core::Load { busy_permille: self.mix.busy_permille, ..Default::default() };
-            if load.busy_permille > 0 {
-                self.world.visit_partitions(host, |partition, _, _| partition.set_load(load));
-            }
-        }
+        (0..self.mix.gateways + self.mix.phones).for_each(|_| _ = self.start_host());
+    }
+
+    pub(super) fn start_host(&mut self) -> HostId {
+        let host = self.world.next_host();
+        self.processes.push(Process::default());
+        let setup = self.setup(host, Disk::Current);
+        self.world.add_host(setup);
+        self.equip(host);
+        host
     }
 
     fn setup(&mut self, host: HostId, disk: Disk) -> EndpointSetup {
@@ -144,13 +145,20 @@ impl Run {
                 setup.config.preferred_address_v4 = Some(own);
             }
         } else {
+            setup.config.transport = self.mix.phone_transport.clone();
             (setup.config.connections_max, setup.config.handshakes_max) = (AMPLE, AMPLE);
             (setup.config.shuffle_per_s, setup.config.memory_budget) = (0, 1 << 30);
         }
         setup
     }
 
-    fn introduce_siblings(&self, host: HostId) {
+    /// Gives a process that has just started its machine and its siblings.
+    fn equip(&mut self, host: HostId) {
+        let (now, is_real_phone) = (self.world.now(), self.mix.has_real_phones && !self.is_gateway(host));
+        let machine = &mut self.world[host];
+        (machine.costs, machine.socket_capacity) = (self.mix.costs, self.mix.socket_capacity);
+        machine.sees_local_address = !is_real_phone;
+        machine.configure_workers(now, |worker| worker.with_auto_rebind(is_real_phone));
         if self.mix.is_balanced && self.is_gateway(host) {
             self.world.endpoint(host).set_siblings(self.gateways().map(|id| (id.0.into(), id.address())).collect());
         }
@@ -169,7 +177,7 @@ impl Run {
         self.kill(host);
         let setup = self.setup(host, disk);
         self.world.restart(host, setup);
-        self.introduce_siblings(host);
+        self.equip(host);
         let is_estranged = disk == Disk::Empty || disk == Disk::Old && self.roll_steps > 0;
         *self.process(host) = Process { is_estranged, hints: self.process(host).hints.clone(), ..Process::default() };
         self.relieve(host);
@@ -190,10 +198,10 @@ impl Run {
 
     pub(super) fn reset_from_hints(&mut self, host: HostId) {
         let hints = self.process(host).hints.0.lock().unwrap().clone();
-        let mut hints = hints.iter().rev().take(16);
-        self.world.visit_partitions(host, |partition, _, out| {
-            hints.by_ref().for_each(|(route, id)| _ = partition.reset_from_hint(*route, id, out));
-        });
+        let recent = hints.iter().rev().take(16).filter_map(|(route, id)| Some((*route, id[..].try_into().ok()?)));
+        let (now, mut replay) =
+            (self.world.now(), Some(Replay::new(recent.collect(), || {})).filter(|it| it.hints() > 0));
+        self.world[host].configure_workers(now, |worker| worker.with_replay(replay.take()));
     }
 
     /// Takes the whole fleet one stage on.

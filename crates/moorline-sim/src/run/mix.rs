@@ -2,10 +2,12 @@
 //!
 //! Leaving most things out of each run lets the rest reach depths that an even mix never would.
 
+use super::extremes;
 use super::faults::Fault;
+use super::link::Terrain;
 use crate::app::{Action, Habits};
 use crate::check::Terms;
-use crate::world::{MS, SECOND, Scheduling};
+use crate::world::{Costs, MS, SECOND, Scheduling};
 use moorline_core::{EndpointConfig, Micros, TransportConfig};
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -21,30 +23,36 @@ pub(super) struct Mix {
     pub dials: usize,
     /// How long the calls and faults go on.
     pub span: Micros,
+    /// Whether faults that would outlast the span are left to run their length.
+    pub lets_faults_last: bool,
     pub call_count: usize,
     pub fault_count: usize,
     pub faults: Weighted<Fault>,
     pub habits: Habits,
     pub scheduling: Scheduling,
+    pub costs: Costs,
+    pub socket_capacity: usize,
+    /// Each dial comes from a phone of its own, which leaves its address to its socket and may replace that socket.
+    /// Otherwise a phone has an address for each dial, as a load generator does.
+    pub has_real_phones: bool,
+    /// The gateways'.
     pub config: EndpointConfig,
+    pub phone_transport: TransportConfig,
     /// Phones dial one address, and a balancer picks the gateway by their own.
     pub is_balanced: bool,
     pub offers_preferred_address: bool,
     /// How long the TLS pool takes over a job. With none, TLS runs on the workers.
     pub tls_pool_delay: Option<Micros>,
-    pub has_long_certificate: bool,
+    /// Which of the certificates, from the shortest.
+    pub certificate: usize,
     pub cipher_suite: CipherSuite,
     pub is_post_quantum: bool,
     pub resumes: bool,
     pub retries: bool,
     pub keeps_restart_hints: bool,
-    pub has_narrow_links: bool,
+    pub terrain: Terrain,
     /// Whether the auditor is asked at random moments too.
     pub is_audited_often: bool,
-    /// What an overloaded partition sheds.
-    pub shed_permille: u16,
-    /// Every host's load between overloads. A busy one soon has its peers hold their ACKs.
-    pub busy_permille: u32,
 }
 
 pub(crate) fn pick<T: Clone>(rng: &mut StdRng, choices: &[T]) -> T {
@@ -82,12 +90,14 @@ impl Mix {
             actions.0.retain(|(action, _)| !matches!(action, Action::Close | Action::Abort | Action::Panic));
         }
         actions.0.extend([(Action::Open, 2), (Action::Send, 4)]);
-        Self {
+        let mut mix = Self {
             gateways,
             partitions: pick(rng, &[1, 2, 2, 3, 4]),
             phones: rng.random_range(1..=3),
             dials: if is_silent { rng.random_range(1..=2) } else { rng.random_range(1..=5) },
             span: if is_silent { pick(rng, &[5, 20]) * SECOND } else { pick(rng, &[300, 2_000, 6_000]) * MS },
+            lets_faults_last: false,
+            phone_transport: TransportConfig::default(),
             call_count: if is_silent { rng.random_range(5..60) } else { rng.random_range(30..400) },
             fault_count: rng.random_range(1..if is_silent { 10 } else { 30 }),
             faults: Weighted::subset(rng, fault_share, Fault::WEIGHTED),
@@ -100,14 +110,16 @@ impl Mix {
             scheduling: Scheduling {
                 step_max: pick(rng, &[2, 30, 400]),
                 batch_max: pick(rng, &[1, 4, 32]),
-                handshake_cost: pick(rng, &[100, 1_000]),
                 misrouted: pick(rng, &[0.0, 0.0, 0.05, 1.0]),
             },
+            costs: Costs { handshake_ns: pick(rng, &[100_000, 1_000_000]), ..Costs::GATEWAY },
+            socket_capacity: 8 << 20,
+            has_real_phones: false,
             config: draw_config(rng, extra, is_silent),
             is_balanced,
             offers_preferred_address: is_balanced && rng.random_bool(0.3),
             tls_pool_delay: pick(rng, &[None, None, None, None, Some(50), Some(80 * MS)]),
-            has_long_certificate: rng.random_bool(0.2),
+            certificate: rng.random_bool(0.2).into(),
             cipher_suite: pick(
                 rng,
                 &[
@@ -120,21 +132,66 @@ impl Mix {
             resumes: rng.random_bool(0.5),
             retries: rng.random_bool(0.2),
             keeps_restart_hints: rng.random_bool(0.4),
-            has_narrow_links: rng.random_bool(0.15),
+            terrain: Terrain {
+                has_narrow_links: rng.random_bool(0.15),
+                has_long_links: false,
+                loses_first_flights: false,
+                has_cell: false,
+            },
             is_audited_often: rng.random_bool(0.3),
-            shed_permille: pick(extra, &[0, 300, 1000]),
-            busy_permille: pick(extra, &[0, 0, 700]),
+        };
+        mix.phone_transport = mix.config.transport.clone();
+        mix.harden(extra);
+        mix
+    }
+
+    /// Adds what is rare in life, and hard.
+    fn harden(&mut self, rng: &mut StdRng) {
+        self.lets_faults_last = rng.random_bool(0.3);
+        if rng.random_bool(0.15) {
+            self.terrain.loses_first_flights = true;
+            (self.certificate, self.is_post_quantum) = (rng.random_range(0..3), rng.random_bool(0.7));
         }
+        if rng.random_bool(0.3) {
+            (self.has_real_phones, self.phones) = (true, 0);
+            self.faults.0.extend([(Fault::NetworkChange, 3), (Fault::Tunnel, 2)].into_iter().filter(|_| rng.random()));
+        }
+        self.terrain.has_long_links = rng.random_bool(0.05);
+        self.terrain.has_cell = rng.random_bool(0.08);
+        if rng.random_bool(0.15) {
+            self.socket_capacity = pick(rng, &[4_000, 20_000, STOCK_SOCKET_BYTES]);
+            self.faults.0.push((Fault::Pause, 6));
+        }
+        if rng.random_bool(0.05) {
+            self.config.retired_secret_grace = Duration::from_secs(pick(rng, &[2, 5]));
+            self.config.audit_period = Duration::from_secs(pick(rng, &[3, 10, 600]));
+            self.faults.0.push((Fault::KeyringRoll, 20));
+        }
+        for _ in 0..pick(rng, &[0, 0, 0, 0, 0, 1, 1, 3]) {
+            extremes::apply_one(rng, self);
+        }
+        extremes::bound_the_work(self);
+    }
+
+    /// The longest that the settings let a connection wait for a peer that has gone.
+    pub fn longest_timeout(&self) -> Duration {
+        let (gateway, phone) = (&self.config.transport, &self.phone_transport);
+        let handshakes = gateway.handshake_timeout.max(phone.handshake_timeout);
+        gateway.idle_timeout.max(phone.idle_timeout).max(handshakes)
     }
 
     pub fn terms(&self) -> Terms {
         Terms {
-            transport: self.config.transport.clone(),
+            transports: [self.phone_transport.clone(), self.config.transport.clone()],
+            retired_secret_grace: self.config.retired_secret_grace.as_micros() as Micros,
             is_memory_tight: self.config.memory_budget < 1 << 30,
             is_admission_tight: self.config.connections_max.min(self.config.handshakes_max) < AMPLE,
         }
     }
 }
+
+/// What Linux gives a socket unless it is told otherwise.
+pub(super) const STOCK_SOCKET_BYTES: usize = 212_992;
 
 /// More connections than any run makes, floods included.
 pub(super) const AMPLE: u32 = 1024;
@@ -154,7 +211,7 @@ fn draw_config(rng: &mut StdRng, extra: &mut StdRng, is_silent: bool) -> Endpoin
     if !is_silent {
         config.rotate_reset_key_every = Duration::from_millis(pick(rng, &[150, 1_000, 3_600_000]));
         config.audit_period = Duration::from_millis(pick(rng, &[500, 10_000]));
-        config.retired_secret_grace = 2 * config.audit_period + Duration::from_secs(2);
+        config.retired_secret_grace = Duration::from_secs(3);
         config.shuffle_per_s = pick(rng, &[0, 0, 0, 20]);
     }
     config

@@ -1,14 +1,17 @@
 //! One seed's run: a timeline of dials, calls and faults, and then the demand that all finishes.
 
+mod extremes;
 mod faults;
 mod finale;
 mod fleet;
+mod link;
 mod mix;
 mod newcomers;
+mod panics;
 mod weather;
 
+pub(crate) use link::dial_of;
 pub(crate) use mix::{Weighted, pick};
-pub(crate) use weather::dial_of;
 
 use crate::app::{App, Surroundings};
 use crate::check::{Intent, Recorder, Verdict, Violation, demand};
@@ -16,13 +19,12 @@ use crate::world::{HostId, MS, World};
 use fleet::{Disk, Process};
 use mix::Mix;
 use moorline_core::tls::{ClientTls, ServerTls};
-use moorline_core::{Instant, Load, Micros};
+use moorline_core::{Instant, Micros};
 use newcomers::Dials;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 use std::sync::Arc;
 use weather::Weather;
@@ -44,10 +46,8 @@ pub struct Report {
 /// Runs one seed. The same seed always gives the same report.
 pub fn run_seed(seed: u64, is_traced: bool) -> Report {
     let mut run = Run::new(seed, is_traced);
-    let verdict = catch_unwind(AssertUnwindSafe(|| run.play())).unwrap_or_else(|panic| {
-        let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
-        Err(Violation { rule: "panic", detail: text.unwrap_or_default().into() })
-    });
+    let (verdict, panic) = panics::watch(|| run.play());
+    let verdict = panic.map(|detail| Err(Violation { rule: "panic", detail })).or(verdict).unwrap_or(Ok(()));
     run.recorder.report(verdict);
     Report {
         violation: run.recorder.verdict().err(),
@@ -63,13 +63,16 @@ enum Step {
     Fault,
     Audit,
     Resume(HostId),
-    ReportLoad(HostId, usize, Load),
+    ChangeNetwork(HostId),
+    RestoreCpu(HostId),
     Relieve(HostId),
     Restart(HostId, Disk),
 }
 
 struct Run {
     rng: StdRng,
+    /// For choices that were added later, so that a seed keeps its calls and faults.
+    extra: StdRng,
     mix: Mix,
     world: World,
     recorder: Recorder,
@@ -83,6 +86,8 @@ struct Run {
     roll_steps: u8,
     timeline: BTreeMap<(Instant, u32), Step>,
     steps_scheduled: u32,
+    /// When the last of the faults so far has run its length.
+    faults_end: Instant,
 }
 
 fn fork(rng: &mut StdRng) -> StdRng {
@@ -92,21 +97,29 @@ fn fork(rng: &mut StdRng) -> StdRng {
 impl Run {
     fn new(seed: u64, is_traced: bool) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
-        let mix = Mix::draw(&mut rng, &mut StdRng::seed_from_u64(!seed));
+        let mut extra = StdRng::seed_from_u64(!seed);
+        let mix = Mix::draw(&mut rng, &mut extra);
         let mut world = World::new(rng.random());
         let threads = world.threads().clone();
         let recorder = Recorder::new(threads.clone(), mix.terms(), is_traced);
         recorder.remark(format_args!("seed {seed}: {mix:?}"));
         let gateways = (0..mix.gateways as u8).map(HostId).collect();
         let weather = Rc::new(RefCell::new(Weather::new(fork(&mut rng), recorder.clone(), gateways)));
+        weather.borrow_mut().cell = mix.terrain.has_cell.then(|| link::draw_cell(&mut extra));
         world.set_network(weather.clone());
         world.scheduling = mix.scheduling.clone();
-        let client = fleet::credentials(mix.has_long_certificate).client().cipher_suites(&[mix.cipher_suite]);
+        let client = fleet::credentials(mix.certificate).client().cipher_suites(&[mix.cipher_suite]);
         Self {
-            surroundings: Surroundings { recorder: recorder.clone(), threads, habits: Arc::new(mix.habits.clone()) },
+            surroundings: Surroundings {
+                recorder: recorder.clone(),
+                threads,
+                habits: Arc::new(mix.habits.clone()),
+                transports: Arc::new(mix.terms().transports),
+            },
             server_tls: fleet::server_tls(&mix),
             client_tls: client.post_quantum(mix.is_post_quantum).build().expect("the settings are valid"),
             rng,
+            extra,
             mix,
             world,
             recorder,
@@ -116,16 +129,21 @@ impl Run {
             roll_steps: 0,
             timeline: BTreeMap::new(),
             steps_scheduled: 0,
+            faults_end: Instant::default(),
         }
     }
 
     fn play(&mut self) -> Verdict {
         self.start_hosts();
         self.plan();
-        let end = self.world.now() + self.mix.span;
-        while let Some(((at, _), step)) = self.timeline.pop_first().filter(|((at, _), _)| *at <= end) {
+        let calls_end = self.world.now() + self.mix.span;
+        let end = |run: &Self| if run.mix.lets_faults_last { calls_end.max(run.faults_end) } else { calls_end };
+        while let Some(((at, _), step)) = self.timeline.pop_first().filter(|((at, _), _)| *at <= end(self)) {
             self.pass(at - self.world.now())?;
             self.take(step);
+        }
+        if self.mix.lets_faults_last {
+            self.pass(end(self) - self.world.now())?;
         }
         self.finale()
     }
@@ -159,7 +177,7 @@ impl Run {
     fn take(&mut self, step: Step) {
         match step {
             Step::Dial(intent) => {
-                let gateway = self.random_host(true);
+                let gateway = self.random_gateway();
                 self.dial(intent, gateway);
             }
             Step::Call => self.call(),
@@ -170,7 +188,8 @@ impl Run {
             }
             Step::Audit => self.audit(),
             Step::Resume(host) => self.resume(host),
-            Step::ReportLoad(host, busy, load) => self.report_load(host, busy, load),
+            Step::ChangeNetwork(phone) => self.change_network(phone),
+            Step::RestoreCpu(host) => self.world[host].slowdown = 1,
             Step::Relieve(host) => self.relieve(host),
             Step::Restart(host, disk) => self.restart(host, disk),
         }
@@ -195,7 +214,11 @@ impl Run {
     fn audit(&mut self) {
         for host in self.hosts() {
             if !self.process(host).is_paused {
-                self.world.visit_partitions(host, |partition, now, _| _ = partition.audit_all(now));
+                let now = self.world.now();
+                self.world[host].configure_workers(now, |mut worker| {
+                    worker.partition_mut().audit_all(now);
+                    worker
+                });
                 self.recorder.report(self.judge_audits(host));
             }
         }

@@ -1,8 +1,9 @@
 //! Everyone who knocks at a gateway: good phones, bad ones, and strangers with junk.
 
 use super::fleet::credentials;
+use super::link::{Link, dial_of};
 use super::mix::pick;
-use super::weather::{FLEET_ADDRESS, Link, dial_of};
+use super::weather::FLEET_ADDRESS;
 use super::{Run, fork};
 use crate::app::{App, AppHandler, Stage, inject_panic};
 use crate::check::{Call, End, Fate, Intent, Observation, Recorder};
@@ -11,6 +12,7 @@ use moorline_core::keys::LevelKeys;
 use moorline_core::wire::{self, Frame, LongType, Writer};
 use moorline_core::{Admission, Dial, Handler, Route, Service, Side, Turn};
 use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
 use rand::{Rng, RngCore};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::{Arc, Mutex};
@@ -52,21 +54,25 @@ impl Service for GatewayService {
 }
 
 impl Run {
-    pub(super) fn random_host(&mut self, is_gateway: bool) -> HostId {
+    pub(super) fn random_host(&mut self, is_gateway: bool) -> Option<HostId> {
         let hosts: Vec<_> = self.hosts().filter(|&host| self.is_gateway(host) == is_gateway).collect();
-        pick(&mut self.rng, &hosts)
+        hosts.choose(&mut self.rng).copied()
+    }
+
+    pub(super) fn random_gateway(&mut self) -> HostId {
+        self.random_host(true).expect("every run has a gateway")
     }
 
     pub(super) fn dial_badly(&mut self) {
         use Intent::*;
         let hook = if self.mix.tls_pool_delay.is_some() { PanicsInHook } else { WrongProtocol };
         let intents = [WrongProtocol, DistrustsCertificate, hook, FallsSilent, AbortsMidway, PanicsInAccept];
-        let (intent, gateway) = (pick(&mut self.rng, &intents), self.random_host(true));
+        let (intent, gateway) = (pick(&mut self.rng, &intents), self.random_gateway());
         self.dial(intent, gateway);
     }
 
     pub(super) fn dial(&mut self, intent: Intent, gateway: HostId) {
-        let phone = self.random_host(false);
+        let phone = self.random_host(false).filter(|_| !self.mix.has_real_phones).unwrap_or_else(|| self.start_host());
         if self.process(phone).is_dead {
             return;
         }
@@ -75,11 +81,15 @@ impl Run {
             true => (FLEET_ADDRESS, self.gateways().collect()),
             false => (gateway.address(), vec![gateway]),
         };
-        let link = Link::draw(&mut self.rng, self.mix.has_narrow_links);
+        let mut link = Link::draw(&mut self.rng, &mut self.extra, &self.mix.terrain);
+        if intent == Intent::Probe {
+            link.heal();
+        }
+        link.phone = phone.0;
         let midway = self.rng.random_range(1..4 * link.one_way);
         let silent_from = (intent == Intent::FallsSilent).then(|| self.world.now() + midway);
         self.weather.borrow_mut().links.push(link);
-        let dial = self.weather.borrow().links.len() as u8;
+        let dial = self.weather.borrow().links.len() as u16;
         self.weather.borrow_mut().link(dial).silent_from = silent_from;
         self.process(phone).dials.push(dial);
         self.recorder.note(Observation::Dialed { dial, hosts: [vec![phone], gateways].concat(), intent });
@@ -95,14 +105,17 @@ impl Run {
         let handler = Box::new(AppHandler(apps[0].clone()));
         self.dials.lock().unwrap().push(Dialed { intent, apps, recorder: self.recorder.clone() });
 
-        let own = credentials(self.mix.has_long_certificate);
+        let own = credentials(self.mix.certificate);
         let tls = match intent {
             Intent::WrongProtocol => own.client().alpn(["other"]).build(),
-            Intent::DistrustsCertificate => credentials(!self.mix.has_long_certificate).client().build(),
+            Intent::DistrustsCertificate => credentials(self.mix.certificate + 1).client().build(),
             _ => Ok(self.client_tls.clone()),
         };
         let name = if intent == Intent::PanicsInHook { PANICKING_NAME } else { Credentials::NAME };
-        let route = Route { remote, local: Some(phone.ip(dial, 1)) };
+        let mut route = Route { remote, local: Some(phone.ip(dial, 1)) };
+        if let Some(ip) = route.local.take_if(|_| self.mix.has_real_phones) {
+            self.world[phone].address.set_ip(ip);
+        }
         let dialing = Dial::new(tls.expect("the settings are valid"), route, name);
         let handle = self.world.endpoint(phone).dial(dialing, handler).expect("a phone has room");
         if intent == Intent::AbortsMidway {
@@ -116,7 +129,7 @@ impl Run {
 
     /// Sends a gateway many datagrams that only look like handshakes.
     pub(super) fn flood(&mut self) {
-        let gateway = self.random_host(true);
+        let gateway = self.random_gateway();
         let count = pick(&mut self.rng, &[1, 5, 60]);
         if count > 5 {
             self.strain(gateway, 100 * MS);

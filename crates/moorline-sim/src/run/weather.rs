@@ -1,8 +1,9 @@
 //! The network of a seeded run: a link and a NAT for each dial, a balancer, and whatever storm is on.
 
+use super::link::{Link, dial_of, is_public, may_be_padded};
 use super::mix::pick;
-use crate::check::{End, Fate, HostEvent, Observation, Recorder};
-use crate::world::{Datagram, HostId, MS, Network, SECOND};
+use crate::check::{End, Fate, Observation, Recorder};
+use crate::world::{Bottleneck, Datagram, HostId, MS, Network, SECOND};
 use moorline_core::wire::LOCAL_ID_LEN;
 use moorline_core::{Ecn, Instant, Micros, Side};
 use rand::Rng;
@@ -13,31 +14,8 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 /// The address behind which the balancer spreads phones over the gateways.
 pub(super) const FLEET_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), HostId::PORT);
 
-/// NATs use first bytes from this up, one for each address that they move to.
-const PUBLIC_PREFIX: u8 = 100;
-/// The ports that a NAT maps at a time: one for each of a phone's sockets.
-const PORT_BLOCK: u16 = 8;
 /// Less than old keys are ever kept for (RFC 9001 6.5).
 const JOSTLE_MAX: Micros = 30 * MS;
-/// A host whose datagrams wait longer than this in its sockets has more than its workers can carry.
-const BACKLOG_MIN: Micros = 10 * MS;
-const QUEUE_MAX: Micros = 200 * MS;
-
-fn octets(ip: IpAddr) -> [u8; 4] {
-    match ip {
-        IpAddr::V4(ip) => ip.octets(),
-        IpAddr::V6(_) => unreachable!("seeded runs use IPv4"),
-    }
-}
-
-/// The dial that a phone's private or public address belongs to. 0 for a stranger's.
-pub(crate) fn dial_of(ip: IpAddr) -> u8 {
-    octets(ip)[2]
-}
-
-fn is_public(address: SocketAddr) -> bool {
-    address != FLEET_ADDRESS && octets(address.ip())[0] >= PUBLIC_PREFIX
-}
 
 /// How likely each mishap is, for every datagram.
 #[derive(Clone, Debug, Default)]
@@ -73,67 +51,14 @@ impl Storm {
     }
 }
 
-/// The path of one dial. Arrays are by the sender's side.
-#[derive(Debug, Default)]
-pub(super) struct Link {
-    pub one_way: Micros,
-    pub bytes_per_s: Option<u64>,
-    pub datagram_size_max: usize,
-    pub cut_until: [Instant; 2],
-    /// The next datagrams that will be lost.
-    pub doomed: [u32; 2],
-    /// When the phone goes silent for good.
-    pub silent_from: Option<Instant>,
-    pub nat_address_changes: u8,
-    pub nat_port_changes: u16,
-    /// Whether the phone's old address stops working once it uses a new one.
-    pub loses_old_address: bool,
-    /// The phone's latest datagram as the gateway saw it, and its own address.
-    pub latest: Option<(Datagram, SocketAddr)>,
-    busy_until: [Instant; 2],
-}
-
-impl Link {
-    pub fn draw(rng: &mut StdRng, may_be_narrow: bool) -> Self {
-        Self {
-            one_way: pick(rng, &[100, 2 * MS, 10 * MS, 10 * MS, 40 * MS, 120 * MS]),
-            bytes_per_s: (may_be_narrow && rng.random()).then(|| pick(rng, &[60_000, 500_000, 5_000_000])),
-            datagram_size_max: if may_be_narrow { pick(rng, &[1200, 1350, 1472]) } else { 1472 },
-            loses_old_address: rng.random(),
-            ..Self::default()
-        }
-    }
-
-    fn to_public(&self, private: SocketAddr) -> SocketAddr {
-        let [_, host, dial, number] = octets(private.ip());
-        let port = private.port() + self.nat_port_changes * PORT_BLOCK;
-        (Ipv4Addr::new(PUBLIC_PREFIX + self.nat_address_changes, host, dial, number), port).into()
-    }
-
-    fn to_private(&self, public: SocketAddr) -> Option<SocketAddr> {
-        let [_, host, dial, number] = octets(public.ip());
-        let private = SocketAddr::new(HostId(host).ip(dial, number), HostId::PORT + public.port() % PORT_BLOCK);
-        let is_gone = self.loses_old_address && self.latest.as_ref().is_some_and(|(_, own)| own.ip() != private.ip());
-        (self.to_public(private) == public && !is_gone).then_some(private)
-    }
-
-    /// How long a datagram takes, or `None` if the queue has no room for it.
-    fn transit(&mut self, now: Instant, side: usize, size: usize) -> Option<Micros> {
-        let sending = self.bytes_per_s.map_or(0, |rate| size as u64 * SECOND / rate);
-        let wait = self.busy_until[side] - now + sending;
-        (wait <= QUEUE_MAX).then(|| {
-            self.busy_until[side] = now + wait;
-            wait + self.one_way
-        })
-    }
-}
-
 pub(super) struct Weather {
     rng: StdRng,
     recorder: Recorder,
     gateways: Vec<HostId>,
     /// By dial, from 1.
     pub links: Vec<Link>,
+    /// What every dial goes through, in place of its own bottlenecks.
+    pub cell: Option<[Bottleneck; 2]>,
     pub storm: Storm,
     /// Some datagrams that have been sent, for replaying.
     pub captured: Vec<Datagram>,
@@ -141,20 +66,26 @@ pub(super) struct Weather {
 
 impl Weather {
     pub fn new(rng: StdRng, recorder: Recorder, gateways: Vec<HostId>) -> Self {
-        Self { rng, recorder, gateways, links: Vec::new(), storm: Storm::default(), captured: Vec::new() }
+        Self { rng, recorder, gateways, links: Vec::new(), cell: None, storm: Storm::default(), captured: Vec::new() }
     }
 
-    pub fn link(&mut self, dial: u8) -> &mut Link {
+    pub fn link(&mut self, dial: u16) -> &mut Link {
         &mut self.links[usize::from(dial) - 1]
     }
 
-    /// Ends every fault. Narrow paths stay narrow, since a sender must get over that by itself.
+    /// Ends every fault.
     pub fn heal(&mut self) {
         self.storm = Storm::default();
-        for link in &mut self.links {
-            (link.cut_until, link.doomed) = Default::default();
-            link.bytes_per_s = link.bytes_per_s.map(|rate| rate.max(500_000));
+        for (dial, link) in (1..).zip(&mut self.links) {
+            link.heal();
+            self.recorder.note(Observation::Cut { dial, until: Instant::default() });
         }
+    }
+
+    /// Has a path carry nothing from these sides until then.
+    pub fn cut(&mut self, dial: u16, sides: &[Side], until: Instant) {
+        sides.iter().for_each(|&side| self.link(dial).cut_until[side as usize] = until);
+        self.recorder.note(Observation::Cut { dial, until });
     }
 
     fn sender_of(&self, datagram: &Datagram) -> Option<End> {
@@ -170,20 +101,18 @@ impl Weather {
         now < self.storm.until && self.rng.random_bool(rate(&self.storm))
     }
 
-    fn transit(&mut self, now: Instant, sender: End, size: usize) -> Result<Micros, Fate> {
-        let side = sender.side as usize;
+    fn transit(&mut self, now: Instant, sender: End, datagram: &Datagram) -> Result<Micros, Fate> {
+        let (side, size) = (sender.side as usize, datagram.bytes.len());
         if self.chance(now, |storm| storm.loss) {
             self.link(sender.dial).doomed[side] += self.rng.random_range(1..=self.storm.burst_max);
         }
-        let link = self.link(sender.dial);
-        let is_doomed = link.doomed[side] > 0;
-        link.doomed[side] -= u32::from(is_doomed);
-        if is_doomed || now < link.cut_until[side] || link.silent_from.is_some_and(|from| now >= from) {
+        let link = &mut self.links[usize::from(sender.dial) - 1];
+        if link.loses(now, side, datagram) {
             Err(Fate::Harmed)
         } else if size > link.datagram_size_max {
             Err(Fate::TooBig)
         } else {
-            link.transit(now, side, size).ok_or(Fate::Harmed)
+            link.transit(now, side, size, self.cell.as_mut()).ok_or(Fate::Harmed)
         }
     }
 
@@ -235,7 +164,7 @@ impl Network for Weather {
         if self.captured.len() < 4 || self.rng.random_bool(0.02) || datagram.bytes.len() <= 43 {
             self.captured.push(datagram.clone());
         }
-        let (transit, fate) = match self.transit(now, sender, datagram.bytes.len()) {
+        let (transit, fate) = match self.transit(now, sender, &datagram) {
             Err(fate) => (self.link(sender.dial).one_way, fate),
             Ok(transit) => {
                 if self.chance(now, |storm| storm.duplication) {
@@ -247,6 +176,12 @@ impl Network for Weather {
                     self.recorder.note(Observation::Disturbed { dial: sender.dial, fate: Fate::Harmed });
                 }
                 let (extra, fate) = self.buffet(now, &mut datagram);
+                if sender.side == Side::Client
+                    && self.link(sender.dial).is_padded_with_zeros
+                    && may_be_padded(&sent.bytes)
+                {
+                    datagram.bytes.extend([0; 20]);
+                }
                 deliver(transit + extra, datagram);
                 (transit, fate)
             }
@@ -254,9 +189,24 @@ impl Network for Weather {
         self.recorder.note(Observation::Emitted { sender: Some(sender), datagram: &sent, fate, transit });
     }
 
-    fn on_read(&mut self, host: HostId, waited: Micros) {
-        if waited > BACKLOG_MIN {
-            self.recorder.note(Observation::Host(host, HostEvent::Backlogged));
+    fn on_dropped(&mut self, datagram: &Datagram) {
+        let dials = match (dial_of(datagram.to.ip()), is_public(datagram.from)) {
+            (_, true) => dial_of(datagram.from.ip())..=dial_of(datagram.from.ip()),
+            // An envelope hides whose datagram it holds.
+            (0, false) if datagram.receiver().is_some() => 1..=self.links.len() as u16,
+            (dial, _) => dial..=dial,
+        };
+        for dial in dials.filter(|&dial| dial != 0) {
+            self.recorder.note(Observation::Disturbed { dial, fate: Fate::Harmed });
+            self.recorder.reach("a datagram found its socket full or closed");
+        }
+    }
+
+    fn on_rebound(&mut self, host: HostId) {
+        for (dial, _) in (1..).zip(&self.links).filter(|(_, link)| link.phone == host.0) {
+            // What was sealed for the old socket never leaves.
+            self.recorder.note(Observation::Disturbed { dial, fate: Fate::Harmed });
+            self.recorder.reach("a phone changed its socket");
         }
     }
 

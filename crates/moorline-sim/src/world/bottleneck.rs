@@ -32,8 +32,18 @@ impl Bottleneck {
     /// # Panics
     /// If the link would never send anything.
     pub fn varying(rates: Vec<(Micros, u64)>, buffer_bytes: usize) -> Self {
+        let mut link = Self { rates: Vec::new(), buffer_bytes, queue: VecDeque::new(), queued_bytes: 0 };
+        link.set_rates(rates);
+        link
+    }
+
+    /// Replaces the rates of [`Self::varying`]. What is already queued leaves when it was told that it would.
+    ///
+    /// # Panics
+    /// If the link would never send anything.
+    pub fn set_rates(&mut self, rates: Vec<(Micros, u64)>) {
         assert!(rates.iter().any(|&(span, rate)| span > 0 && rate > 0), "the link never sends");
-        Self { rates, buffer_bytes, queue: VecDeque::new(), queued_bytes: 0 }
+        self.rates = rates;
     }
 
     /// Queues a datagram. Returns how long it takes until its last byte has left, or `None` if it is dropped.

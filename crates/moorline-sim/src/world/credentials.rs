@@ -9,8 +9,8 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 /// ECDSA signatures vary in length, which would move packet boundaries from one run of a seed to the next.
 #[derive(Debug)]
 pub struct Credentials {
-    /// The certificate.
-    pub certificate: CertificateDer<'static>,
+    /// The certificate, alone.
+    pub chain: Vec<CertificateDer<'static>>,
     /// Its key.
     pub key: PrivateKeyDer<'static>,
 }
@@ -26,17 +26,17 @@ impl Credentials {
         let mut parameters = CertificateParams::new(names).expect("the names are valid");
         parameters.serial_number = Some(SerialNumber::from(1));
         let key = KeyPair::generate_for(&PKCS_ED25519).expect("Ed25519 is supported");
-        let certificate = parameters.self_signed(&key).expect("the parameters are valid").der().clone();
-        Self { certificate, key: PrivateKeyDer::Pkcs8(key.serialize_der().into()) }
+        let chain = vec![parameters.self_signed(&key).expect("the parameters are valid").der().clone()];
+        Self { chain, key: PrivateKeyDer::Pkcs8(key.serialize_der().into()) }
     }
 
     /// Settings for a server that presents it.
     pub fn server(&self) -> ServerTlsBuilder {
-        ServerTls::builder(vec![self.certificate.clone()], self.key.clone_key())
+        ServerTls::builder(self.chain.clone(), self.key.clone_key())
     }
 
     /// Settings for a client that trusts it alone.
     pub fn client(&self) -> ClientTlsBuilder {
-        ClientTls::pinned(self.certificate.clone())
+        ClientTls::pinned(self.chain[0].clone())
     }
 }

@@ -1,89 +1,82 @@
-//! Real endpoints and partitions on a virtual clock and network.
+//! Real endpoints and their event loops on a virtual clock, CPU and network.
 //!
-//! Everything happens on the caller's thread, in an order that the seed fixes. A partition runs only when its
-//! waker, a datagram or its own deadline says so, so a lost wake-up is a stall here, as it would be in production.
+//! Everything happens on the caller's thread, in an order that the seed fixes. A worker runs only when its waker, a
+//! datagram or its own deadline says so, so a lost wake-up is a stall here, as it would be in production.
 
 mod bottleneck;
+mod cpu;
 mod credentials;
+mod datagram;
 mod host;
 mod network;
+mod raw;
+mod sockets;
 mod threads;
 mod worker;
 
 pub use bottleneck::Bottleneck;
+pub use cpu::Costs;
 pub use credentials::Credentials;
-pub use host::HostId;
-pub use network::{Datagram, Network};
+pub use datagram::{Datagram, Packet};
+pub use host::{Host, HostId};
+pub use network::Network;
+pub use raw::{RawId, RawPeer, RawSetup};
 pub use threads::Threads;
 
-use host::Host;
-use moorline_core::{Endpoint, EndpointSetup, Instant, Micros, Outbox, Partition};
+use moorline_core::{Endpoint, EndpointSetup, Instant, Micros};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use sockets::Effects;
+use std::borrow::BorrowMut;
 use std::collections::BTreeMap;
-use std::net::{IpAddr, SocketAddr};
+use std::ops::{Index, IndexMut};
 use std::task::Context;
 use threads::{Request, Task, Thread};
-use worker::{Next, Worker};
 
 /// A millisecond of virtual time.
 pub const MS: Micros = 1_000;
 /// A second of virtual time.
 pub const SECOND: Micros = 1_000_000;
 
-const UNIX_START_S: u64 = 1_800_000_000;
-/// Far more rounds than any backlog of mail or timers takes.
-const FRUITLESS_ROUNDS_MAX: u32 = 2_000;
-
 /// How threads and the kernel behave.
 #[derive(Clone, Debug)]
 pub struct Scheduling {
     /// Each step of a thread comes a random time of up to this after its last one, or after its wake-up.
+    /// With 0, threads run at once, and a datagram ends even a pause.
     pub step_max: Micros,
     /// The most datagrams in one `receive`.
     pub batch_max: usize,
-    /// How long a worker is busy with one newcomer's TLS.
-    pub handshake_cost: Micros,
     /// The share of a server's short-header datagrams that go to a random partition.
     pub misrouted: f64,
 }
 
 impl Default for Scheduling {
     fn default() -> Self {
-        Self { step_max: 10, batch_max: 32, handshake_cost: 100, misrouted: 0.0 }
+        Self { step_max: 10, batch_max: 32, misrouted: 0.0 }
     }
 }
 
 enum Event {
     Arrive(Datagram),
-    Step { host: HostId, worker: usize, ticket: u64 },
     Poll(usize),
 }
 
-/// Hosts, the network between them, and the clock.
-pub struct World {
+/// Hosts, raw peers, the network between them, and the clock. `H` is a [`Host`], with whatever its user keeps beside it.
+pub struct World<H = Host> {
     /// How threads and the kernel behave. It may be changed at any time.
     pub scheduling: Scheduling,
+    /// By [`HostId`].
+    pub hosts: Vec<H>,
+    /// By [`RawId`].
+    pub peers: Vec<RawPeer>,
     rng: StdRng,
     threads: Threads,
-    agenda: Agenda,
-    hosts: Vec<Host>,
+    agenda: BTreeMap<(Instant, u64), Event>,
+    events: u64,
     tasks: Vec<Option<Task>>,
-    network: Box<dyn Network>,
-    out: Outbox,
-}
-
-#[derive(Default)]
-struct Agenda {
-    events: BTreeMap<(Instant, u64), Event>,
-    added: u64,
-}
-
-impl Agenda {
-    fn add(&mut self, at: Instant, event: Event) {
-        self.added += 1;
-        self.events.insert((at, self.added), event);
-    }
+    /// `None` while it is in use.
+    network: Option<Box<dyn Network>>,
+    effects: Effects,
 }
 
 impl World {
@@ -92,17 +85,44 @@ impl World {
 
     /// An empty world.
     pub fn new(seed: u64) -> Self {
+        Self::empty(seed)
+    }
+
+    /// Starts a process on a new host. The world supplies the setup's `wakers` and `seed`.
+    ///
+    /// # Panics
+    /// If the setup is invalid, or past 256 hosts.
+    pub fn add_host(&mut self, mut setup: EndpointSetup) -> HostId {
+        let id = self.next_host();
+        setup.seed = self.rng.random();
+        self.hosts.push(Host::new(&self.threads, id, setup));
+        id
+    }
+
+    /// Kills a host's process if it is alive, and starts another. The host's fields are as for a new one.
+    pub fn restart(&mut self, host: HostId, mut setup: EndpointSetup) {
+        self.kill(host);
+        setup.seed = self.rng.random();
+        self[host] = Host::new(&self.threads, host, setup);
+    }
+}
+
+impl<H: BorrowMut<Host>> World<H> {
+    /// An empty world for hosts of any type.
+    pub fn empty(seed: u64) -> Self {
         let threads = Threads::default();
         threads.set_now(Instant(SECOND));
         Self {
             scheduling: Scheduling::default(),
+            hosts: Vec::new(),
+            peers: Vec::new(),
             rng: StdRng::seed_from_u64(seed),
             threads,
-            agenda: Agenda::default(),
-            hosts: Vec::new(),
+            agenda: BTreeMap::new(),
+            events: 0,
             tasks: Vec::new(),
-            network: Box::new(|_: Instant, _: &mut Datagram| Some(Self::ONE_WAY)),
-            out: Outbox::default(),
+            network: Some(Box::new(|_: Instant, _: &mut Datagram| Some(World::ONE_WAY))),
+            effects: Effects::default(),
         }
     }
 
@@ -116,31 +136,27 @@ impl World {
         &self.threads
     }
 
-    /// How many events have been scheduled so far: a measure of work.
+    /// How many events there have been so far: a measure of work.
     pub fn events(&self) -> u64 {
-        self.agenda.added
+        self.events
+    }
+
+    /// The number that the next host will have.
+    ///
+    /// # Panics
+    /// Past 256 hosts.
+    pub fn next_host(&self) -> HostId {
+        HostId(self.hosts.len().try_into().expect("at most 256 hosts"))
     }
 
     /// Replaces the network. Datagrams in flight still arrive.
     pub fn set_network(&mut self, network: impl Network + 'static) {
-        self.network = Box::new(network);
+        self.network = Some(Box::new(network));
     }
 
     /// Delivers a datagram that no host sent, after `delay`.
     pub fn inject(&mut self, delay: Micros, datagram: Datagram) {
-        self.agenda.add(self.now() + delay, Event::Arrive(datagram));
-    }
-
-    /// Starts a process on a new host. The world supplies the setup's `wakers` and `seed`.
-    ///
-    /// # Panics
-    /// If the setup is invalid, or past 256 hosts.
-    pub fn add_host(&mut self, setup: EndpointSetup) -> HostId {
-        let id = HostId(self.hosts.len().try_into().expect("at most 256 hosts"));
-        let host = self.boot(id, setup);
-        self.hosts.push(host);
-        self.resume(id);
-        id
+        self.schedule(self.now() + delay, Event::Arrive(datagram));
     }
 
     /// Ends a host's process without a packet. Its handlers see `EndpointStopped`.
@@ -148,57 +164,15 @@ impl World {
         self.host(host).workers.clear();
     }
 
-    /// Kills a host's process if it is alive, and starts another.
-    pub fn restart(&mut self, host: HostId, setup: EndpointSetup) {
-        self.kill(host);
-        *self.host(host) = self.boot(host, setup);
-        self.resume(host);
-    }
-
-    /// Freezes a host's workers. Datagrams wait in their sockets.
-    pub fn pause(&mut self, host: HostId) {
-        self.host(host).is_paused = true;
-    }
-
-    /// Lets a host's workers run again.
-    pub fn resume(&mut self, host: HostId) {
-        self.host(host).is_paused = false;
-        for worker in 0..self.host(host).workers.len() {
-            self.schedule_step(host, worker, self.now());
-        }
-    }
-
-    /// Changes the address that a host sends from when a route names none, until its next restart.
-    pub fn set_default_ip(&mut self, host: HostId, ip: IpAddr) {
-        self.host(host).default_ip = ip;
-    }
-
-    /// Puts a host's wall clock this far from the true time.
-    pub fn set_wall_clock_error(&mut self, host: HostId, seconds: i64) {
-        self.host(host).wall_clock_error_s = seconds;
-    }
-
     /// The endpoint of a host's latest process.
     pub fn endpoint(&self, host: HostId) -> &Endpoint {
-        &self.hosts[usize::from(host.0)].endpoint
-    }
-
-    /// Calls `visit` on the thread of each of a host's partitions, and sends what it puts in the outbox.
-    /// This wakes them.
-    pub fn visit_partitions(&mut self, host: HostId, mut visit: impl FnMut(&mut Partition, Instant, &mut Outbox)) {
-        for worker in 0..self.host(host).workers.len() {
-            let partition = &mut self.hosts[usize::from(host.0)].workers[worker].partition;
-            self.threads.set_reading(self.threads.now());
-            visit(partition, self.threads.now(), &mut self.out);
-            self.flush(host, worker);
-            self.wake_worker(host, worker);
-        }
+        &self[host].borrow().endpoint
     }
 
     /// Lets `span` pass.
     ///
     /// # Panics
-    /// If a worker spins: it goes round its loop again and again without sleeping, receiving or sending.
+    /// If a worker spins: it goes round its loop again and again without resting, receiving or sending.
     pub fn run_for(&mut self, span: Micros) {
         self.run_until(span, |_| false);
     }
@@ -208,59 +182,68 @@ impl World {
     /// # Panics
     /// As [`Self::run_for`].
     pub fn run_until(&mut self, limit: Micros, mut is_done: impl FnMut(&Self) -> bool) -> bool {
-        let end = self.now() + limit;
-        while !is_done(self) {
-            self.serve_requests();
-            let Some(next) = self.agenda.events.first_entry().filter(|next| next.key().0 <= end) else {
-                self.threads.set_now(end);
-                return false;
-            };
-            self.threads.set_now(next.key().0);
-            match next.remove() {
-                Event::Arrive(datagram) => self.arrive(datagram),
-                Event::Step { host, worker, ticket } => self.step(host, worker, ticket),
-                Event::Poll(task) => self.poll(task),
-            }
+        let (end, mut network) = (self.now() + limit, self.network.take().expect("no run has panicked"));
+        self.poll_peers(&mut *network);
+        let mut has_time = true;
+        while has_time && !is_done(self) {
+            has_time = self.play_next(end, &mut *network);
+        }
+        self.network = Some(network);
+        has_time
+    }
+
+    /// Sends what raw peers have been given to send, and has paused workers look at their mail.
+    pub(crate) fn poll_peers(&mut self, network: &mut dyn Network) {
+        (0..self.peers.len()).for_each(|peer| self.flush_peer(peer, network));
+        if self.scheduling.step_max == 0 {
+            let workers = self.hosts.iter_mut().flat_map(|host| &mut host.borrow_mut().workers);
+            workers.for_each(|worker| worker.end_pause(self.threads.now()));
+        }
+    }
+
+    /// Plays the next event. If there is none by `end`, it goes on to that time and returns false.
+    pub(crate) fn play_next(&mut self, end: Instant, network: &mut dyn Network) -> bool {
+        self.serve_requests();
+        let steps = self.hosts.iter().zip(0..=u8::MAX).filter_map(|(host, id)| Some((host.borrow().next_step()?, id)));
+        let ((step_at, worker), host) = steps.min_by_key(|&((at, _), _)| at).unwrap_or(((Instant::NEVER, 0), 0));
+        let event_at = self.agenda.first_key_value().map_or(Instant::NEVER, |(&(at, _), _)| at);
+        let at = step_at.min(event_at).max(self.now());
+        self.threads.set_now(at.min(end));
+        if at > end {
+            return false;
+        }
+        match self.agenda.first_entry().filter(|_| event_at <= at).map(|entry| entry.remove()) {
+            Some(Event::Arrive(datagram)) => self.arrive(datagram, network),
+            Some(Event::Poll(task)) => self.poll(task),
+            None => self.step(HostId(host), worker, network),
         }
         true
     }
 
     fn host(&mut self, host: HostId) -> &mut Host {
-        &mut self.hosts[usize::from(host.0)]
+        self[host].borrow_mut()
     }
 
-    fn boot(&mut self, id: HostId, mut setup: EndpointSetup) -> Host {
-        setup.seed = self.rng.random();
-        setup.wakers = (0..setup.partitions).map(|worker| self.threads.waker(Thread::Worker(id, worker))).collect();
-        let is_server = setup.server.is_some();
-        let (endpoint, partitions) = Endpoint::new(setup).expect("the setup is valid");
-        let workers = partitions.into_iter().map(Worker::new).collect();
-        Host { endpoint, workers, default_ip: id.address().ip(), is_server, is_paused: false, wall_clock_error_s: 0 }
+    fn schedule(&mut self, at: Instant, event: Event) {
+        self.events += 1;
+        self.agenda.insert((at, self.events), event);
     }
 
-    fn soon_after(&mut self, moment: Instant) -> Instant {
-        moment.max(self.now()) + self.rng.random_range(1..=self.scheduling.step_max.max(1))
-    }
-
-    fn schedule_step(&mut self, host: HostId, worker: usize, after: Instant) {
-        let (at, ticket) = (self.soon_after(after), self.agenda.added + 1);
-        self.host(host).workers[worker].ticket = ticket;
-        if after != Instant::NEVER {
-            self.agenda.add(at, Event::Step { host, worker, ticket });
-        }
-    }
-
-    fn wake_worker(&mut self, host: HostId, worker: usize) {
-        if self.host(host).workers.get_mut(worker).is_some_and(Worker::wake) {
-            self.schedule_step(host, worker, self.now());
+    /// Most steps come promptly, or a worker would seem busy with nothing to do.
+    fn latency(&mut self) -> Micros {
+        match self.scheduling.step_max {
+            0 => 0,
+            most if self.rng.random_ratio(1, 6) => self.rng.random_range(1..=most),
+            most => self.rng.random_range(1..=most.min(4)),
         }
     }
 
     fn serve_requests(&mut self) {
+        let now = self.now();
         for request in self.threads.take_requests() {
             let (delay, task) = match request {
                 Request::Wake(Thread::Worker(host, worker)) => {
-                    self.wake_worker(host, worker);
+                    self.host(host).workers.get_mut(worker).into_iter().for_each(|worker| worker.notify(now));
                     continue;
                 }
                 Request::Wake(Thread::Task(task)) => (0, task),
@@ -269,8 +252,8 @@ impl World {
                     (delay, self.tasks.len() - 1)
                 }
             };
-            let at = self.soon_after(self.now() + delay);
-            self.agenda.add(at, Event::Poll(task));
+            let at = now + delay + self.latency();
+            self.schedule(at, Event::Poll(task));
         }
     }
 
@@ -279,49 +262,74 @@ impl World {
         self.tasks[index].take_if(|task| task.as_mut().poll(&mut Context::from_waker(&waker)).is_ready());
     }
 
-    fn arrive(&mut self, mut datagram: Datagram) {
-        if !self.network.admit(self.threads.now(), &mut datagram) {
-            return;
-        }
-        let Some(id) = datagram.receiver() else { return };
-        let Some(host) = self.hosts.get_mut(usize::from(id.0)).filter(|host| !host.workers.is_empty()) else { return };
-        let is_misrouted = host.is_server && !datagram.is_long() && self.rng.random_bool(self.scheduling.misrouted);
-        let worker = if is_misrouted { self.rng.random_range(0..host.workers.len()) } else { host.steer(&datagram) };
-        host.workers[worker].enqueue(self.threads.now(), datagram);
-        self.wake_worker(id, worker);
-    }
-
-    fn step(&mut self, id: HostId, index: usize, ticket: u64) {
+    fn arrive(&mut self, mut datagram: Datagram, network: &mut dyn Network) {
         let now = self.now();
-        let host = &mut self.hosts[usize::from(id.0)];
-        let Some(worker) = host.workers.get_mut(index).filter(|worker| worker.ticket == ticket) else { return };
-        if host.is_paused {
+        if !network.admit(now, &mut datagram) {
             return;
         }
-        if let Some(arrival) = worker.about_to_read() {
-            self.network.on_read(id, now - arrival);
-        }
-        let unix_s = (UNIX_START_S + now.0 / SECOND).saturating_add_signed(host.wall_clock_error_s);
-        self.threads.set_reading(worker.reading_at(now));
-        let next = match worker.step(now, unix_s, &self.scheduling, &mut self.out) {
-            Next::Step(work) => now + work,
-            Next::SleepUntil(deadline) => deadline,
+        let mut hosts = self.hosts.iter_mut().map(H::borrow_mut).zip((0..=u8::MAX).map(HostId));
+        let Some(((mut index, socket), host)) =
+            hosts.find_map(|(host, id)| Some((host.socket_for(id, &datagram)?, host)))
+        else {
+            let Some(peer) = self.peers.iter().position(|peer| peer.listens_at(datagram.to)) else {
+                return network.on_dropped(&datagram);
+            };
+            self.peers[peer].receive(now, datagram);
+            return self.flush_peer(peer, network);
         };
-        assert!(worker.fruitless_rounds < FRUITLESS_ROUNDS_MAX, "partition {index} of {id:?} spins");
-        self.flush(id, index);
-        self.schedule_step(id, index, next);
+        if host.is_server() && !datagram.is_long() && self.rng.random_bool(self.scheduling.misrouted) {
+            index = self.rng.random_range(0..host.workers.len());
+        }
+        let worker = &mut host.workers[index];
+        if let Some(refused) =
+            worker.sockets.get(socket).and_then(|socket| socket.enqueue(datagram, host.socket_capacity))
+        {
+            network.on_dropped(&refused);
+        }
+        worker.poll_sockets(now);
+        if self.scheduling.step_max == 0 {
+            worker.end_pause(now);
+        }
     }
 
-    fn flush(&mut self, host: HostId, worker: usize) {
-        let (now, default_ip, port) = (self.now(), self.host(host).default_ip, self.host(host).port_of(worker));
-        for transmit in self.out.transmits() {
-            let from = SocketAddr::new(transmit.route.local.unwrap_or(default_ip), port);
-            for bytes in transmit.datagrams() {
-                let datagram =
-                    Datagram { ecn: transmit.ecn, ..Datagram::new(from, transmit.route.remote, bytes.into()) };
-                self.network.carry(now, datagram, &mut |delay, copy| self.agenda.add(now + delay, Event::Arrive(copy)));
-            }
+    fn step(&mut self, id: HostId, index: usize, network: &mut dyn Network) {
+        let (mut effects, latency) = (std::mem::take(&mut self.effects), self.latency());
+        let host: &mut Host = self.hosts[usize::from(id.0)].borrow_mut();
+        let is_sound = host.step(index, &self.threads, &self.scheduling, &mut effects);
+        assert!(is_sound, "partition {index} of {id:?} spins");
+        host.workers[index].latency = latency;
+        self.threads.begin_work(0);
+        self.events += 1;
+        if std::mem::take(&mut effects.has_changed_socket) {
+            network.on_rebound(id);
         }
-        self.out.clear();
+        effects.dropped.drain(..).for_each(|datagram| network.on_dropped(&datagram));
+        effects.sent.drain(..).for_each(|datagram| self.carry(datagram, network));
+        self.effects = Effects { has_received: false, ..effects };
+    }
+
+    fn flush_peer(&mut self, peer: usize, network: &mut dyn Network) {
+        for datagram in std::mem::take(&mut self.peers[peer].outbox) {
+            self.carry(Datagram { sent: self.now(), ..datagram }, network);
+        }
+    }
+
+    fn carry(&mut self, datagram: Datagram, network: &mut dyn Network) {
+        let sent = datagram.sent;
+        network.carry(sent, datagram, &mut |delay, copy| self.schedule(sent + delay, Event::Arrive(copy)));
+    }
+}
+
+impl<H> Index<HostId> for World<H> {
+    type Output = H;
+
+    fn index(&self, id: HostId) -> &H {
+        &self.hosts[usize::from(id.0)]
+    }
+}
+
+impl<H> IndexMut<HostId> for World<H> {
+    fn index_mut(&mut self, id: HostId) -> &mut H {
+        &mut self.hosts[usize::from(id.0)]
     }
 }

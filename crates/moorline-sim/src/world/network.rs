@@ -1,48 +1,15 @@
 //! What lies between the hosts.
 
-use super::HostId;
-use moorline_core::{Ecn, Instant, Micros};
+use super::{Datagram, HostId};
+use moorline_core::{Instant, Micros};
 use std::cell::RefCell;
-use std::net::SocketAddr;
 use std::rc::Rc;
-
-/// A UDP datagram in flight.
-#[derive(Clone, Debug)]
-pub struct Datagram {
-    /// Its source address.
-    pub from: SocketAddr,
-    /// Its destination address.
-    pub to: SocketAddr,
-    /// The host that gets it whatever `to` says, as behind a balancer.
-    pub via: Option<HostId>,
-    /// Its ECN mark.
-    pub ecn: Ecn,
-    /// Its payload.
-    pub bytes: Vec<u8>,
-}
-
-impl Datagram {
-    /// An unmarked datagram for the host that owns `to`.
-    pub fn new(from: SocketAddr, to: SocketAddr, bytes: Vec<u8>) -> Self {
-        Self { from, to, via: None, ecn: Ecn::NotEct, bytes }
-    }
-
-    /// Whether its first packet has a long header.
-    pub fn is_long(&self) -> bool {
-        self.bytes.first().is_some_and(|first| first & 0x80 != 0)
-    }
-
-    /// The host that it is bound for.
-    pub fn receiver(&self) -> Option<HostId> {
-        self.via.or_else(|| HostId::owning(self.to.ip()))
-    }
-}
 
 /// Decides the fate of each datagram.
 ///
 /// A closure is a network too. It may change the datagram, and returns its delay, or `None` to drop it.
 pub trait Network {
-    /// Calls `deliver` with a delay for each copy that is to arrive.
+    /// Calls `deliver` with a delay for each copy that is to arrive. `now` is when the datagram leaves its host.
     fn carry(&mut self, now: Instant, datagram: Datagram, deliver: &mut dyn FnMut(Micros, Datagram));
 
     /// Sees a datagram at the end of its flight, injected ones too. False drops it.
@@ -50,8 +17,11 @@ pub trait Network {
         true
     }
 
-    /// Hears how long the oldest datagram of a batch lay in a host's socket before a worker read it.
-    fn on_read(&mut self, _host: HostId, _waited: Micros) {}
+    /// Hears of an admitted datagram that no worker will read, because its socket is full or closed.
+    fn on_dropped(&mut self, _datagram: &Datagram) {}
+
+    /// Hears that a client's worker has gone over to a new socket.
+    fn on_rebound(&mut self, _host: HostId) {}
 }
 
 impl<F: FnMut(Instant, &mut Datagram) -> Option<Micros>> Network for F {
@@ -72,7 +42,11 @@ impl<N: Network> Network for Rc<RefCell<N>> {
         self.borrow_mut().admit(now, datagram)
     }
 
-    fn on_read(&mut self, host: HostId, waited: Micros) {
-        self.borrow_mut().on_read(host, waited);
+    fn on_dropped(&mut self, datagram: &Datagram) {
+        self.borrow_mut().on_dropped(datagram);
+    }
+
+    fn on_rebound(&mut self, host: HostId) {
+        self.borrow_mut().on_rebound(host);
     }
 }

@@ -23,7 +23,9 @@ pub(super) enum Request {
 #[derive(Default)]
 struct Shared {
     now: AtomicU64,
-    reading: AtomicU64,
+    /// What the running worker's step has cost so far.
+    worked_ns: AtomicU64,
+    slowdown: AtomicU64,
     requests: Mutex<Vec<Request>>,
 }
 
@@ -37,9 +39,14 @@ impl Threads {
         Instant(self.0.now.load(Relaxed))
     }
 
-    /// When the worker that is running last read the clock.
-    pub(crate) fn reading(&self) -> Instant {
-        Instant(self.0.reading.load(Relaxed))
+    /// The time by the running worker's clock, which is ahead by the work of its step so far.
+    pub fn worked_until(&self) -> Instant {
+        self.now() + self.0.worked_ns.load(Relaxed).div_ceil(1_000)
+    }
+
+    /// Charges the running worker for work, such as a handler's.
+    pub fn spend(&self, nanoseconds: u64) {
+        self.0.worked_ns.fetch_add(nanoseconds * self.0.slowdown.load(Relaxed), Relaxed);
     }
 
     /// Runs `task` as an application thread, from `delay` on. It is polled again only when it is woken.
@@ -56,8 +63,10 @@ impl Threads {
         self.0.now.store(now.0, Relaxed);
     }
 
-    pub(super) fn set_reading(&self, reading: Instant) {
-        self.0.reading.store(reading.0, Relaxed);
+    /// Work takes `slowdown` times its price from here on. With 0 it is free, as for threads other than workers.
+    pub(super) fn begin_work(&self, slowdown: u64) {
+        self.0.worked_ns.store(0, Relaxed);
+        self.0.slowdown.store(slowdown, Relaxed);
     }
 
     pub(super) fn waker(&self, thread: Thread) -> Waker {

@@ -1,138 +1,99 @@
-//! A partition's thread, cut into steps between which any other thread may run.
+//! A worker's thread. It runs the core's loop step by step, and does only its waiting.
 
-use super::{Datagram, Scheduling};
-use moorline_core::{Incoming, Instant, Micros, Outbox, Partition, Route};
-use std::collections::VecDeque;
+use super::sockets::Sockets;
+use moorline_core::driver::{self, Next};
+use moorline_core::{Instant, Micros};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Phase {
-    Receive,
-    Run,
-    Handshake,
-    Rest,
-    Asleep,
-}
-
-pub(super) enum Next {
-    /// Another step, after this much work.
-    Step(Micros),
-    SleepUntil(Instant),
-}
+/// Far more steps than any backlog of mail or timers takes.
+const FRUITLESS_STEPS_MAX: u32 = 8_000;
+/// Far more than any backlog of datagrams takes, where work is free.
+const STEPS_PER_INSTANT_MAX: u32 = 400_000;
 
 pub(super) struct Worker {
-    pub partition: Partition,
-    /// Names the one scheduled step that counts. Earlier ones have been superseded.
-    pub ticket: u64,
-    /// Rounds of the loop since it last slept, received, sent or started a handshake.
-    pub fruitless_rounds: u32,
-    inbox: VecDeque<(Instant, Datagram)>,
-    phase: Phase,
-    /// The clock is read once a round, so it is a little stale by the round's end, as on a real thread.
-    reading: Instant,
-    has_more: bool,
-    /// A wake-up that comes between `prepare_to_sleep` and the sleep is kept, as by an eventfd.
+    /// `None` only while it is being rebuilt.
+    pub event_loop: Option<driver::Worker>,
+    pub sockets: Sockets,
+    /// What its last step asked for.
+    pub next: Next,
+    /// When its last step's work was done.
+    pub busy_until: Instant,
+    /// How long after its time the system lets it run.
+    pub latency: Micros,
+    /// A wake-up that comes before the sleep is kept, as by an eventfd.
     is_notified: bool,
+    /// Steps since it last slept, received or sent.
+    fruitless_steps: u32,
+    steps_this_instant: u32,
 }
 
 impl Worker {
-    /// The datagrams that a socket buffer holds.
-    const INBOX_MAX: usize = 4096;
-
-    pub fn new(partition: Partition) -> Self {
+    pub fn new(event_loop: driver::Worker, sockets: Sockets, now: Instant) -> Self {
         Self {
-            partition,
-            ticket: 0,
-            fruitless_rounds: 0,
-            inbox: VecDeque::new(),
-            phase: Phase::Asleep,
-            reading: Instant::default(),
-            has_more: false,
+            event_loop: Some(event_loop),
+            sockets,
+            next: Next::Again,
+            busy_until: now,
+            latency: 0,
             is_notified: false,
+            fruitless_steps: 0,
+            steps_this_instant: 0,
         }
     }
 
-    pub fn enqueue(&mut self, now: Instant, datagram: Datagram) {
-        if self.inbox.len() < Self::INBOX_MAX {
-            self.inbox.push_back((now, datagram));
+    pub fn event_loop(&mut self) -> &mut driver::Worker {
+        self.event_loop.as_mut().expect("it is put back at once")
+    }
+
+    /// When its next step is, by the world's clock, which is `lag` ahead of its own.
+    pub fn due(&self, lag: Micros) -> Instant {
+        match self.next {
+            Next::Again => self.busy_until + self.latency,
+            Next::Pause(until) | Next::Sleep(until) => self.busy_until.max(until + lag) + self.latency,
+            Next::Stopped => Instant::NEVER,
         }
     }
 
-    /// When the first datagram that its next step will read arrived.
-    pub fn about_to_read(&self) -> Option<Instant> {
-        self.inbox.front().filter(|_| matches!(self.phase, Phase::Receive | Phase::Asleep)).map(|(arrival, _)| *arrival)
+    /// Its waker was called.
+    pub fn notify(&mut self, now: Instant) {
+        self.is_notified = !self.end_sleep(now);
     }
 
-    /// The time that a step at `now` will give its partition.
-    pub fn reading_at(&self, now: Instant) -> Instant {
-        if matches!(self.phase, Phase::Receive | Phase::Asleep) { now } else { self.reading }
-    }
-
-    /// True if it was asleep, and so needs a step.
-    pub fn wake(&mut self) -> bool {
-        let was_asleep = self.phase == Phase::Asleep;
+    /// Returns whether it was asleep.
+    pub fn end_sleep(&mut self, now: Instant) -> bool {
+        let was_asleep = matches!(self.next, Next::Sleep(_));
         if was_asleep {
-            self.phase = Phase::Receive;
+            (self.next, self.busy_until) = (Next::Again, self.busy_until.max(now));
         }
-        self.is_notified = self.phase == Phase::Rest;
         was_asleep
     }
 
-    pub fn step(&mut self, now: Instant, unix_s: u64, scheduling: &Scheduling, out: &mut Outbox) -> Next {
-        let mut work = 0;
-        self.phase = match self.phase {
-            Phase::Receive | Phase::Asleep => {
-                self.reading = now;
-                self.fruitless_rounds += 1;
-                self.partition.set_unix_time(unix_s);
-                self.receive(scheduling.batch_max, out);
-                Phase::Run
-            }
-            Phase::Run => {
-                let run = if self.inbox.is_empty() { Partition::run } else { Partition::run_pressing };
-                self.has_more = run(&mut self.partition, self.reading, out);
-                if self.partition.handshakes_waiting() > 0 { Phase::Handshake } else { Phase::Rest }
-            }
-            Phase::Handshake => {
-                if self.partition.start_handshake(self.reading, out) {
-                    work = scheduling.handshake_cost;
-                    self.fruitless_rounds = 0;
-                }
-                Phase::Receive
-            }
-            Phase::Rest => {
-                let is_busy = std::mem::take(&mut self.is_notified) || self.has_more || !self.inbox.is_empty();
-                if is_busy || !self.partition.prepare_to_sleep() { Phase::Receive } else { return self.sleep(now) }
-            }
-        };
-        if !out.is_empty() {
-            self.fruitless_rounds = 0;
+    pub fn end_pause(&mut self, now: Instant) {
+        if let Next::Pause(_) = self.next {
+            (self.next, self.busy_until) = (Next::Again, self.busy_until.max(now));
         }
-        Next::Step(work)
     }
 
-    fn sleep(&mut self, now: Instant) -> Next {
-        let deadline = self.partition.next_deadline();
-        if deadline > now {
-            self.fruitless_rounds = 0;
+    /// Ends a sleep if one of the sockets that the loop watches has a datagram.
+    pub fn poll_sockets(&mut self, now: Instant) {
+        let Self { event_loop: Some(event_loop), sockets, next: Next::Sleep(_), .. } = self else { return };
+        let has_datagram = |id| sockets.open.iter().any(|socket| socket.id == id && socket.is_readable());
+        if event_loop.interests().any(|interest| interest.read && has_datagram(interest.socket)) {
+            self.end_sleep(now);
         }
-        self.phase = Phase::Asleep;
-        Next::SleepUntil(deadline)
     }
 
-    fn receive(&mut self, batch_max: usize, out: &mut Outbox) {
-        if self.inbox.is_empty() {
-            return;
+    /// Notes a step whose work was done at `end`. Returns false if the worker spins.
+    pub fn finish_step(&mut self, next: Next, end: Instant, lag: Micros, was_fruitful: bool) -> bool {
+        self.steps_this_instant = if end > self.busy_until { 0 } else { self.steps_this_instant + 1 };
+        (self.next, self.busy_until) = (next, end);
+        if matches!(next, Next::Sleep(_))
+            && (std::mem::take(&mut self.is_notified) || self.sockets.replacement.is_some())
+        {
+            self.next = Next::Again;
         }
-        self.fruitless_rounds = 0;
-        let mut datagrams: Vec<_> = self.inbox.drain(..batch_max.min(self.inbox.len())).collect();
-        let mut batch: Vec<_> = datagrams
-            .iter_mut()
-            .map(|(_, Datagram { from, to, ecn, bytes, .. })| Incoming {
-                bytes,
-                route: Route { remote: *from, local: Some(to.ip()) },
-                ecn: *ecn,
-            })
-            .collect();
-        self.partition.receive(self.reading, &mut batch, out);
+        self.poll_sockets(end);
+        let rests = matches!(self.next, Next::Pause(until) | Next::Sleep(until) if until + lag > end);
+        self.fruitless_steps = if was_fruitful || rests { 0 } else { self.fruitless_steps + 1 };
+        self.fruitless_steps < FRUITLESS_STEPS_MAX && self.steps_this_instant < STEPS_PER_INSTANT_MAX
     }
 }

@@ -6,6 +6,7 @@
 
 mod coalescing;
 mod handshake_budget;
+mod imposed;
 mod load;
 mod rebind;
 mod replay;
@@ -13,6 +14,7 @@ mod send_queue;
 mod socket;
 mod stealing;
 
+pub use imposed::Imposed;
 pub use replay::Replay;
 pub use stealing::SendStealing;
 
@@ -93,6 +95,8 @@ struct Edge<'a> {
 
 /// A partition and the loop that serves it.
 pub struct Worker {
+    #[doc(hidden)]
+    pub imposed: Imposed,
     partition: Partition,
     /// A server's established socket, or the socket that a client is on.
     socket: SocketIo,
@@ -126,6 +130,7 @@ impl Worker {
         Self {
             rebinder: partition.tls.is_none().then(|| Rebinder::new(now)),
             partition,
+            imposed: Imposed::default(),
             socket: SocketIo::new(SocketId::ESTABLISHED),
             handshake_socket: SocketIo::new(SocketId::HANDSHAKE),
             outbox: Outbox::default(),
@@ -310,13 +315,16 @@ impl Worker {
         self.handshake_budget.grant(time_to_spare, worked, self.replay.is_some());
         let post_wait = self.partition.oldest_post().map_or(0, |since| self.now - since);
         let waiting = self.partition.handshakes_waiting();
-        if !self.handshake_budget.is_due(self.now, waiting)
+        if self.now < self.imposed.next_handshake
+            || !self.handshake_budget.is_due(self.now, waiting)
             || handshake_budget::gives_way(waiting, self.partition.expected_wait(), post_wait)
         {
             return true;
         }
         let start = self.now;
-        while self.handshake_budget.is_left() && self.partition.start_handshake(self.now, &mut self.outbox) {
+        while self.handshake_budget.is_left()
+            && self.imposed.start_handshake(self.now, &mut self.partition, &mut self.outbox)
+        {
             let began = std::mem::replace(&mut self.now, edge.clock.now());
             self.handshake_budget.spend(self.now - began);
         }
@@ -360,6 +368,9 @@ impl Worker {
             Rest::Pause(_) | Rest::Skip if self.steal(edge) => {}
             Rest::Pause(pause) => return Next::Pause(self.deadline().min(self.now + pause)),
             Rest::Sleep if self.partition.prepare_to_sleep() => return Next::Sleep(self.deadline()),
+            Rest::Sleep if self.now < self.imposed.next_handshake && self.partition.handshakes_waiting() > 0 => {
+                return Next::Pause(self.deadline().min(self.imposed.next_handshake));
+            }
             Rest::Sleep => self.handshake_budget.stop_gathering(),
             Rest::Skip => {}
         }
@@ -419,9 +430,11 @@ impl Worker {
         self.handshake_socket.count_drops(edge.io, metrics, Metric::DroppedByHandshakeSocket);
         let stats = self.socket.count_drops(edge.io, metrics, Metric::DroppedBySocket);
         let load = self.meter.report(self.now, self.traffic(), stats);
-        self.partition.set_load(load);
-        self.handshake_budget.busy_permille = load.busy_permille;
-        self.partition.set_shedding(self.meter.shed_permille);
+        if !self.imposed.load {
+            self.partition.set_load(load);
+            self.handshake_budget.busy_permille = load.busy_permille;
+            self.partition.set_shedding(self.meter.shed_permille);
+        }
         self.partition.set_unix_time(edge.clock.unix_s());
     }
 

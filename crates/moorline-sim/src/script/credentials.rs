@@ -1,10 +1,10 @@
-//! Certificates whose handshakes are always the same size, as ECDSA's would not be.
+//! The world's certificate, with a client whose first flight is simple to follow.
 
+use crate::world;
 use moorline_core::tls::{ClientTls, ClientTlsBuilder, ServerTls, ServerTlsBuilder};
-use rcgen::{CertificateParams, KeyPair, PKCS_ED25519, SerialNumber};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
-pub const NAME: &str = "gateway.test";
+pub const NAME: &str = world::Credentials::NAME;
 
 pub struct Credentials {
     pub chain: Vec<CertificateDer<'static>>,
@@ -14,12 +14,8 @@ pub struct Credentials {
 impl Credentials {
     /// Each of the `extra_names` makes the certificate about 30 bytes longer.
     pub fn new(extra_names: usize) -> Self {
-        let extra = (0..extra_names).map(|index| format!("padding-{index:06}.{NAME}"));
-        let mut parameters = CertificateParams::new(extra.chain([NAME.into()]).collect::<Vec<_>>()).unwrap();
-        parameters.serial_number = Some(SerialNumber::from(1));
-        let key = KeyPair::generate_for(&PKCS_ED25519).unwrap();
-        let chain = vec![parameters.self_signed(&key).unwrap().der().clone()];
-        Self { chain, key: PrivateKeyDer::Pkcs8(key.serialize_der().into()) }
+        let world::Credentials { chain, key } = world::Credentials::generate(extra_names);
+        Self { chain, key }
     }
 
     pub fn server(&self) -> ServerTlsBuilder {

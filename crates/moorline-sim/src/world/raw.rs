@@ -1,7 +1,9 @@
 //! A peer made of the wire, keys and TLS modules alone. It completes a handshake, and then sends
 //! whatever a test likes. It never retransmits, and checks nothing that it receives.
 
-use super::{Datagram, NAME, Packet, SECOND};
+#![allow(missing_docs)]
+
+use super::{Credentials, Datagram, Packet, SECOND};
 use moorline_core::keys::{LevelKeys, OneRttKeys};
 use moorline_core::tls::{ClientTls, Output, ServerTls, Session};
 use moorline_core::wire::*;
@@ -122,16 +124,18 @@ impl RawPeer {
         }
     }
 
-    pub(super) fn client(address: SocketAddr, server: SocketAddr, setup: RawSetup, tls: &ClientTls) -> Self {
+    /// Its first Initial leaves when the world next runs.
+    pub fn client(address: SocketAddr, server: SocketAddr, setup: RawSetup, tls: &ClientTls) -> Self {
         let mut peer = Self::new(Side::Client, address, server, setup);
         let original_id = format!("{:0>1$}", address.ip().to_string(), peer.setup.original_id_len);
         peer.aim_initials_at(ConnectionId::new(original_id.as_bytes()).unwrap());
-        peer.session = Some(Session::client(tls, NAME, peer.parameters()).unwrap());
+        peer.session = Some(Session::client(tls, Credentials::NAME, peer.parameters()).unwrap());
         peer.advance_tls(Level::Initial, &[]);
         peer
     }
 
-    pub(super) fn server(address: SocketAddr, setup: RawSetup, tls: ServerTls) -> Self {
+    /// It serves the first client that dials its address.
+    pub fn server(address: SocketAddr, setup: RawSetup, tls: ServerTls) -> Self {
         Self { server_tls: Some(tls), ..Self::new(Side::Server, address, address, setup) }
     }
 

@@ -106,7 +106,7 @@ impl World {
         SocketAddr::new(Ipv4Addr::from_bits(0x0a00_0000 + self.started).into(), 4433)
     }
 
-    fn boot(&mut self, side: Side, configure: impl FnOnce(&mut EndpointSetup)) -> Host {
+    fn boot(&mut self, id: HostId, side: Side, configure: impl FnOnce(&mut EndpointSetup)) -> Host {
         let (address, service) = (self.new_address(), Arc::new(Acceptor::default()));
         let mut setup = EndpointSetup::new(if side == Side::Server { 2 } else { 1 });
         setup.seed = [0; 32];
@@ -117,26 +117,45 @@ impl World {
             setup.server = Some((self.credentials.server().build().unwrap(), service.clone()));
         }
         configure(&mut setup);
-        Host::new(address, setup, service)
+        let mut host = Host::new(self.threads(), id, setup, service, self.sealed.clone());
+        host.address = address;
+        host
+    }
+
+    fn add_host(&mut self, side: Side, configure: impl FnOnce(&mut EndpointSetup)) -> HostId {
+        let id = self.world.next_host();
+        let host = self.boot(id, side, configure);
+        self.world.hosts.push(host);
+        id
     }
 
     /// Every server has the same secret and number, unless `configure` says otherwise.
     pub fn add_server(&mut self, configure: impl FnOnce(&mut EndpointSetup)) -> HostId {
-        let host = self.boot(Side::Server, configure);
-        self.hosts.push(host);
-        HostId(self.hosts.len() - 1)
+        self.add_host(Side::Server, configure)
     }
 
     pub fn add_client(&mut self, configure: impl FnOnce(&mut EndpointSetup)) -> HostId {
-        let host = self.boot(Side::Client, configure);
-        self.hosts.push(host);
-        HostId(self.hosts.len() - 1)
+        self.add_host(Side::Client, configure)
+    }
+
+    /// Lets [`CLIENT`] replace a socket that seems dead, as the library's client does.
+    pub fn let_client_rebind(&mut self) {
+        let now = self.now;
+        self[CLIENT].configure_workers(now, |worker| worker.with_auto_rebind(true));
+    }
+
+    /// Gives [`CLIENT`] a socket at a new address, as `Client::rebind` does, and returns that address.
+    pub fn rebind_client(&mut self) -> SocketAddr {
+        let (now, address) = (self.now, self.new_address());
+        self[CLIENT].rebind_to(now, address);
+        self.run_for(0);
+        address
     }
 
     /// Kills [`SERVER`] without a packet, and starts another at its address.
     pub fn restart_server(&mut self, configure: impl FnOnce(&mut EndpointSetup)) {
         self[SERVER].check_health();
-        let mut host = self.boot(Side::Server, configure);
+        let mut host = self.boot(SERVER, Side::Server, configure);
         (host.address, host.unix_origin_s) = (self[SERVER].address, self[SERVER].unix_origin_s);
         self[SERVER] = host;
     }
@@ -145,16 +164,17 @@ impl World {
     pub fn add_raw_client(&mut self, server: SocketAddr, script: impl FnOnce(&mut RawSetup)) -> RawId {
         let (address, mut setup) = (self.new_address(), RawSetup::default());
         script(&mut setup);
-        self.peers.push(RawPeer::client(address, server, setup, &self.client_tls()));
-        RawId(self.peers.len() - 1)
+        let peer = RawPeer::client(address, server, setup, &self.client_tls());
+        self.world.peers.push(peer);
+        RawId(self.world.peers.len() - 1)
     }
 
     /// It serves the first client that dials its address.
     pub fn add_raw_server(&mut self, script: impl FnOnce(&mut RawSetup)) -> RawId {
         let (address, mut setup) = (self.new_address(), RawSetup::default());
         script(&mut setup);
-        self.peers.push(RawPeer::server(address, setup, self.credentials.server().build().unwrap()));
-        RawId(self.peers.len() - 1)
+        self.world.peers.push(RawPeer::server(address, setup, self.credentials.server().build().unwrap()));
+        RawId(self.world.peers.len() - 1)
     }
 
     /// Runs `job` in the connection's turn, with no time passing.
@@ -163,7 +183,7 @@ impl World {
         let (sender, result) = mpsc::channel();
         let queued = app.connection.run(move |turn| sender.send(job(turn)).unwrap());
         assert!(queued.is_ok(), "the connection has ended: {:?}", app.error());
-        self.run_until(self.hosts.iter().map(|host| host.handshake_interval).max().unwrap_or(0), |_| false);
+        self.run_for(0);
         result.try_recv().expect("the job ran")
     }
 

@@ -1,15 +1,14 @@
-//! The clock and the link.
+//! The world as a test drives it.
 
-use super::{Credentials, Datagram, Fate, Frame, Host, HostId, RTT, RawId, RawPeer, SECOND};
+use super::link::{Link, Sealed};
+use super::{Credentials, Datagram, Fate, Frame, Host, HostId, RTT, RawId, RawPeer};
+use crate::world::{self, Network, Scheduling, Threads};
+use moorline_core::driver::BATCH;
 use moorline_core::{Instant, Micros};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::{Index, IndexMut};
-
-/// Far more rounds than any backlog takes. Past it, a worker spins.
-const ROUNDS_PER_INSTANT_MAX: u32 = 100_000;
 
 pub struct World {
     pub now: Instant,
@@ -21,31 +20,40 @@ pub struct World {
     pub recording: bool,
     /// What the link was told to hold.
     pub held: Vec<Datagram>,
-    pub(super) hosts: Vec<Host>,
-    pub(super) peers: Vec<RawPeer>,
+    pub(super) world: world::World<Host>,
+    pub(super) sealed: Sealed,
     /// How many hosts and peers have been started, which makes their seeds and addresses differ.
     pub(super) started: u32,
     link: Box<dyn FnMut(&mut Datagram) -> Fate>,
-    flying: BTreeMap<(Instant, u64), Datagram>,
-    launched: u64,
+}
+
+impl Default for World {
+    fn default() -> Self {
+        Self::new()
+    }
 }
 
 impl World {
     pub fn new() -> Self {
+        let mut world = world::World::empty(0);
+        world.scheduling = Scheduling { step_max: 0, batch_max: BATCH, misrouted: 0.0 };
         Self {
-            now: Instant(SECOND),
+            now: world.now(),
             one_way: RTT / 2,
             credentials: Credentials::new(0),
             wire: Vec::new(),
             recording: true,
             held: Vec::new(),
-            hosts: Vec::new(),
-            peers: Vec::new(),
+            world,
+            sealed: Sealed::default(),
             started: 0,
             link: Box::new(|_| Fate::Pass),
-            flying: BTreeMap::new(),
-            launched: 0,
         }
+    }
+
+    /// For application threads, and for handlers that cost CPU.
+    pub fn threads(&self) -> &Threads {
+        self.world.threads()
     }
 
     /// From now on `link` decides about each datagram as it leaves. It may also change it.
@@ -79,7 +87,7 @@ impl World {
 
     /// Hands a datagram to its addressee at once, past the link, and lets that act on it.
     pub fn deliver(&mut self, datagram: Datagram) {
-        self.launch(0, datagram);
+        self.world.inject(0, datagram);
         self.run_for(0);
     }
 
@@ -90,14 +98,14 @@ impl World {
     /// Runs until `is_done`, but for `limit` at most. Returns false if time ran out.
     pub fn run_until(&mut self, limit: Micros, mut is_done: impl FnMut(&Self) -> bool) -> bool {
         let end = self.now + limit;
+        self.with_link(|world, link| world.poll_peers(link));
         loop {
-            self.settle();
+            // Everything that is due at this instant happens before the test looks.
+            self.with_link(|world, link| while world.play_next(world.now(), link) {});
             if is_done(self) {
                 return true;
             }
-            let next = self.next_event();
-            self.now = next.min(end);
-            if next > end {
+            if !self.with_link(|world, link| world.play_next(end, link)) {
                 return false;
             }
         }
@@ -123,58 +131,19 @@ impl World {
         self.wire.iter().flat_map(Datagram::frames)
     }
 
-    fn next_event(&self) -> Instant {
-        let arrival = self.flying.first_key_value().map_or(Instant::NEVER, |(&(at, _), _)| at);
-        self.hosts.iter().map(Host::next_due).fold(arrival, Instant::min)
-    }
-
-    /// Does everything that is due at this instant.
-    fn settle(&mut self) {
-        for _ in 0..ROUNDS_PER_INSTANT_MAX {
-            while let Some(arrival) = self.flying.first_entry().filter(|arrival| arrival.key().0 <= self.now) {
-                let datagram = arrival.remove();
-                let listens = |host: &&mut Host| host.address == datagram.to || host.other_address == Some(datagram.to);
-                if let Some(host) = self.hosts.iter_mut().find(listens) {
-                    host.enqueue(datagram);
-                } else if let Some(peer) = self.peers.iter_mut().find(|peer| peer.listens_at(datagram.to)) {
-                    peer.receive(self.now, datagram);
-                }
-            }
-            let mut sent = Vec::new();
-            self.peers.iter_mut().for_each(|peer| sent.append(&mut peer.outbox));
-            self.hosts.iter_mut().for_each(|host| host.work(self.now, &mut sent));
-            sent.into_iter().for_each(|datagram| self.carry(datagram));
-            if self.next_event() > self.now {
-                return;
-            }
-        }
-        panic!("a worker spins");
-    }
-
-    fn carry(&mut self, mut datagram: Datagram) {
-        datagram.sent = self.now;
-        if self.recording {
-            self.wire.push(datagram.clone());
-        }
-        match (self.link)(&mut datagram) {
-            Fate::Pass => self.launch(self.one_way, datagram),
-            Fate::Delay(delay) => self.launch(self.one_way + delay, datagram),
-            Fate::Duplicate => [datagram.clone(), datagram].into_iter().for_each(|it| self.launch(self.one_way, it)),
-            Fate::Hold => self.held.push(datagram),
-            Fate::Lose => {}
-        }
-    }
-
-    fn launch(&mut self, delay: Micros, datagram: Datagram) {
-        self.launched += 1;
-        self.flying.insert((self.now + delay, self.launched), datagram);
+    fn with_link<R>(&mut self, play: impl FnOnce(&mut world::World<Host>, &mut dyn Network) -> R) -> R {
+        let Self { one_way, sealed, held, .. } = self;
+        let wire = self.recording.then_some(&mut self.wire);
+        let result = play(&mut self.world, &mut Link { decide: &mut self.link, one_way: *one_way, sealed, wire, held });
+        self.now = self.world.now();
+        result
     }
 }
 
 impl Drop for World {
     fn drop(&mut self) {
         if !std::thread::panicking() {
-            return self.hosts.iter_mut().for_each(Host::check_health);
+            return self.world.hosts.iter_mut().for_each(Host::check_health);
         }
         eprintln!("now {} µs; the last datagrams:", self.now.0);
         for Datagram { sent, from, to, bytes, packets, .. } in &self.wire[self.wire.len().saturating_sub(30)..] {
@@ -194,13 +163,13 @@ macro_rules! index {
             type Output = $output;
 
             fn index(&self, id: $id) -> &$output {
-                &self.$field[id.0]
+                &self.world.$field[usize::from(id.0)]
             }
         }
 
         impl IndexMut<$id> for World {
             fn index_mut(&mut self, id: $id) -> &mut $output {
-                &mut self.$field[id.0]
+                &mut self.world.$field[usize::from(id.0)]
             }
         }
     };
