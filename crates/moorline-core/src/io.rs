@@ -147,6 +147,8 @@ impl Outbox {
     /// Forgets the transmits whose bytes fail the test.
     pub(crate) fn retain(&mut self, keep: impl Fn(&[u8]) -> bool) {
         self.trains.retain(|train| keep(&self.buffer[train.range.clone()]));
+        // Nobody clears an empty outbox, so bytes that were left here would fill it for good.
+        self.used = self.trains.last().map_or(0, |train| train.range.end);
         self.end_train();
     }
 
@@ -185,5 +187,20 @@ impl Train {
             && length.is_multiple_of(self.segment_size)
             && length < Outbox::TRAIN_SEGMENTS_MAX * self.segment_size
             && length + size <= Outbox::TRAIN_BYTES_MAX
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn transmits_that_are_taken_out_leave_no_bytes_to_fill_the_outbox() {
+        let (mut outbox, route) = (Outbox::default(), Route::from(SocketAddr::from(([10, 0, 0, 1], 1))));
+        for _ in 0..1000 {
+            outbox.push(route, Ecn::NotEct, &[0; 1200]);
+            outbox.retain(|_| false);
+        }
+        assert!(outbox.is_empty() && !outbox.is_full());
     }
 }
