@@ -13,9 +13,6 @@ use msquic::{Addr, Status};
 use std::ffi::{CString, c_void};
 use std::ptr::null_mut;
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// Calls an entry of MsQuic's function table.
 macro_rules! call {
     ($function:ident($($argument:expr),* $(,)?)) => {
@@ -40,6 +37,7 @@ unsafe fn set_param<T: ?Sized>(handle: HQUIC, param: u32, value: &T) -> Result<(
 
 fn main() -> Result<(), Error> {
     let flags = Flags::from_args();
+    harbor_common::heap::ALLOCATOR.start()?;
     let cpus = harbor_common::cpus::allowed_cpus()?;
     stream::start_gateway();
     configure_workers(&cpus, flags.workers)?;

@@ -12,13 +12,11 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const ID_LEN: usize = 8;
 
 fn main() -> Result<(), Error> {
     let flags = Flags::from_args();
+    harbor_common::heap::ALLOCATOR.start()?;
     let server = server_config(&flags)?;
     let gateway = Gateway::start();
     runtime::run(&flags, |shard, socket| {
