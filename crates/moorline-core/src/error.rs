@@ -214,6 +214,9 @@ pub enum DatagramError {
         /// The most that fits now.
         limit: usize,
     },
+    /// Too many wait for the path already.
+    #[error("too many datagrams wait to be sent")]
+    Full,
     /// The connection has ended or is closing.
     #[error("the connection has ended")]
     Closed,

@@ -26,7 +26,7 @@ pub mod tls;
 pub mod wire;
 
 pub use config::*;
-pub use connection::{BlockReason, Blocked, FormerSocket, Stats};
+pub use connection::{BlockReason, Blocked, DatagramOptions, DatagramOutcome, FormerSocket, Stats};
 pub use endpoint::{
     Admission, Charge, ConnectionRef, Dial, Endpoint, EndpointSetup, Handler, Poster, Service, StreamWriter, Turn,
 };

@@ -50,6 +50,13 @@ metrics! {
     DroppedTruncated "datagrams_dropped_total{cause=\"truncated\"}" "Datagrams larger than the receive buffer.",
     DroppedBySocket "datagrams_dropped_total{cause=\"socket\"}" "Datagrams that the kernel dropped from the socket of established connections.",
     DroppedByHandshakeSocket "datagrams_dropped_total{cause=\"handshake_socket\"}" "Datagrams that the kernel dropped from the handshake socket.",
+    UnreliableExpired "unreliable_datagrams_dropped_total{cause=\"expired\"}" "Unreliable datagrams whose lifetime passed before they could leave.",
+    UnreliableReplaced "unreliable_datagrams_dropped_total{cause=\"replaced\"}" "Unreliable datagrams whose place a later one took.",
+    UnreliableTooLarge "unreliable_datagrams_dropped_total{cause=\"too_large\"}" "Unreliable datagrams that the path or the peer would not take by their turn.",
+    UnreliableQueueFull "unreliable_datagrams_dropped_total{cause=\"queue_full\"}" "Unreliable datagrams from other threads that found too many waiting for the path.",
+    UnreliableBacklog "unreliable_datagrams_dropped_total{cause=\"backlog\"}" "Unreliable datagrams from other threads that found too many waiting for the worker.",
+    UnreliableClosed "unreliable_datagrams_dropped_total{cause=\"closed\"}" "Unreliable datagrams that had not left when their connection ended.",
+    UnreliableUnread "unreliable_datagrams_dropped_total{cause=\"unread\"}" "Unreliable datagrams that arrived, and made way for newer ones before they were read.",
     SocketErrors "socket_errors_total" "Failed socket calls.",
     OffloadFallbacks "offload_fallbacks_total" "Socket options given up because the kernel refused them.",
     XdpSent "xdp_datagrams_sent_total" "Datagrams sent by AF_XDP.",
@@ -117,6 +124,11 @@ impl Metrics {
     /// Adds to a counter. With one writer this needs no locked instruction.
     pub fn add(&self, metric: Metric, amount: u64) {
         self.set(metric, self.get(metric).wrapping_add(amount));
+    }
+
+    /// Counts on a counter that other threads write too, and that nobody passes to `add`.
+    pub(crate) fn count_shared(&self, metric: Metric) {
+        self.0[metric as usize].fetch_add(1, Relaxed);
     }
 
     pub(crate) fn count(&self, metric: Metric) {

@@ -1,7 +1,7 @@
 //! How a connection calls its application, and survives that code's panics (Rule 5).
 
 use super::{Connection, Context};
-use crate::{Code, ConnectionError, Direction, Metric, ReadError, Route, SendError, StreamId};
+use crate::{Code, ConnectionError, DatagramOutcome, Direction, Metric, ReadError, Route, SendError, StreamId};
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -16,9 +16,11 @@ pub(crate) enum Event<'a> {
     SendEnded(StreamId, Result<(), SendError>),
     StreamsAvailable(Direction),
     Datagram(&'a [u8]),
+    DatagramOutcome(u64, DatagramOutcome),
     PathChanged(Route),
     Timer,
     Message(Box<dyn Any + Send>),
+    TurnEnd,
     Closed(&'a ConnectionError),
 }
 

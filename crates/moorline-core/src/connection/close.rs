@@ -94,7 +94,9 @@ impl Connection {
     pub(super) fn is_flushed(&self) -> bool {
         match self.lifecycle.flushing() {
             None => false,
-            Some((_, Manner::Graceful)) => self.streams.is_delivered() && self.handshake.is_none(),
+            Some((_, Manner::Graceful)) => {
+                self.streams.is_delivered() && !self.datagrams.has_frames() && self.handshake.is_none()
+            }
             Some((_, Manner::Abort | Manner::Stop)) => !self.owes_finished(),
         }
     }

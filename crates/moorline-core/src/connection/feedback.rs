@@ -4,7 +4,7 @@
 use super::recovery::{AckContext, FrameSink, HandshakeStatus, Recovery, SentFrame, SentPacket, Space};
 use super::{Connection, Context, LEVELS};
 use crate::wire::{Ack, Level};
-use crate::{Instant, MILLISECOND, Metric, Micros, Side, TapEvent, TransportError};
+use crate::{DatagramOutcome, Instant, MILLISECOND, Metric, Micros, Side, TapEvent, TransportError};
 
 const EARLY_REPEATS_MAX: u8 = 4;
 /// Initials that come sooner than this after the flight were sent before it could arrive.
@@ -120,7 +120,12 @@ impl Connection {
 
     /// These packets have left flight unacknowledged.
     fn give_up_on(&mut self, level: Level, packets: &[SentPacket]) {
-        packets.iter().flat_map(|packet| &packet.frames).for_each(|&frame| self.on_frame_outcome(level, frame, false));
+        for &frame in packets.iter().flat_map(|packet| &packet.frames) {
+            match frame {
+                SentFrame::Datagram(id) => self.datagrams.report(id, DatagramOutcome::Lost),
+                _ => self.on_frame_outcome(level, frame, false),
+            }
+        }
     }
 
     /// These frames are still in flight, and are sent again all the same.
@@ -156,6 +161,7 @@ impl Connection {
             }
             SentFrame::AckFrequency(sequence) => self.recovery.ack_frequency.on_settled(sequence, acked),
             SentFrame::Stop(stream) => streams.on_stop_settled(stream, acked),
+            SentFrame::Datagram(id) if acked => self.datagrams.report(id, DatagramOutcome::Acknowledged),
             SentFrame::MaxData if !acked => streams.on_max_data_lost(),
             SentFrame::MaxStreamData(stream) if !acked => streams.on_max_stream_data_lost(stream),
             SentFrame::MaxStreams(direction) if !acked => streams.on_max_streams_lost(direction),
@@ -168,6 +174,7 @@ impl Connection {
             | SentFrame::DataBlocked
             | SentFrame::StreamDataBlocked(_)
             | SentFrame::StreamsBlocked(_)
+            | SentFrame::Datagram(_)
             | SentFrame::MtuProbe
             | SentFrame::PathProbe => {}
         }

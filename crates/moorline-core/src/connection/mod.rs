@@ -30,6 +30,7 @@ mod transmit;
 
 pub(crate) use application::{Application, Event};
 pub(crate) use context::Context;
+pub use datagrams::{DatagramOptions, DatagramOutcome};
 pub(crate) use handshake::TlsStep;
 pub(crate) use handshake::{Parcel, TlsJob};
 pub(crate) use ids::Key;
@@ -90,8 +91,7 @@ pub(crate) struct Connection {
     /// `None` once the handshake is confirmed.
     handshake: Option<Box<Handshake>>,
     epilogue: Option<Box<Epilogue>>,
-    /// `None` while none waits.
-    datagrams: Option<Box<Datagrams>>,
+    datagrams: Datagrams,
     /// Boxed twice, to take one word.
     tap: Option<Box<Box<dyn Tap>>>,
     pub peer: Option<Arc<PeerInfo>>,
@@ -114,8 +114,9 @@ impl Connection {
     }
 
     /// The guard calls this when it takes the connection back.
-    pub fn leave(&mut self) {
+    pub fn leave(&mut self, cx: &mut Context) {
         self.publish();
+        self.notify(cx, Event::TurnEnd);
         let is_serving = self.side == Side::Server && self.established;
         if is_serving && self.epilogue.take_if(|epilogue| epilogue.is_acknowledged()).is_some() {
             // A client has opened its first streams by now. After a restart, thousands do within one audit period.

@@ -64,7 +64,7 @@ impl Connection {
                 Some(expiry) => Next::WakeAt(expiry),
             };
         }
-        let wake = until.min(self.next_timer().0);
+        let wake = until.min(self.next_timer().0).min(self.datagrams.expiry());
         if wake <= now || self.has_work() { Next::Run } else { Next::WakeAt(wake) }
     }
 
@@ -84,6 +84,7 @@ impl Connection {
 
     fn has_work(&self) -> bool {
         self.streams.has_events()
+            || self.datagrams.has_outcome()
             || self.streams.can_admit(|| self.room())
             || self.path.may_mint_ids(&self.ids, self.side)
             || self.is_flushed()
@@ -172,7 +173,7 @@ impl Connection {
     /// Whether there are 1-RTT frames that are not about streams.
     pub(super) fn has_own_frames(&self) -> bool {
         self.owes_ping
-            || self.datagrams.is_some()
+            || self.datagrams.has_frames()
             || self.lifecycle.owes_stops()
             || self.ids.has_frames()
             || self.epilogue.as_ref().is_some_and(|epilogue| epilogue.has_frames())

@@ -56,7 +56,7 @@ impl Connection {
             handler: None,
             handshake: None,
             epilogue: None,
-            datagrams: None,
+            datagrams: Default::default(),
             tap: None,
             peer: None,
             accounting: Accounting::new(cx.now),

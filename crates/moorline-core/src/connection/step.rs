@@ -13,6 +13,7 @@ const TIMERS_PER_TURN: usize = 8;
 impl Connection {
     pub fn step(&mut self, cx: &mut Context, out: &mut Outbox) {
         self.fire_timers(cx, out);
+        self.datagrams.expire(cx.now, &cx.metrics);
         self.dispatch(cx, EVENTS_PER_TURN);
         if self.is_flushed() {
             self.advance_close(cx);
@@ -77,6 +78,10 @@ impl Connection {
                 self.tell(cx, event);
                 continue;
             }
+            if let Some((id, outcome)) = self.datagrams.take_outcome() {
+                self.notify(cx, Event::DatagramOutcome(id, outcome));
+                continue;
+            }
             match self.streams.admit(self.room(), !self.is_open()) {
                 Some(Admitted::Writable(stream)) => {
                     self.notify(cx, Event::Writable(stream));
@@ -92,7 +97,7 @@ impl Connection {
     fn dispatch_remaining(&mut self, cx: &mut Context) {
         loop {
             let moved = self.streams.moved();
-            self.dispatch(cx, EVENTS_PER_TURN + 8 * self.streams.len());
+            self.dispatch(cx, EVENTS_PER_TURN + 8 * self.streams.len() + self.datagrams.outcomes());
             if !self.streams.has_events() || self.streams.moved() == moved {
                 return;
             }
@@ -130,7 +135,7 @@ impl Connection {
         let Some(error) = self.lifecycle.take_untold_error() else { return };
         self.dispatch_remaining(cx);
         self.streams.fail_writers(&error);
-        let (held_data, abandoned) = cx.endpoint.close_queue(self.key);
+        let (held_data, abandoned) = cx.endpoint.close_queue(self.key, &cx.metrics);
         if held_data {
             self.on_data_forgone();
         }
@@ -141,6 +146,7 @@ impl Connection {
         }
         self.guarded(cx, |connection, _| drop((connection.handler.take(), abandoned)));
         self.streams.clear();
-        (self.datagrams, self.epilogue) = (None, None);
+        self.datagrams.clear(&cx.metrics);
+        self.epilogue = None;
     }
 }

@@ -104,6 +104,14 @@ struct Inbox<M> {
 struct FreeSlots {
     returned: Vec<u32>,
     never_used: u32,
+    /// Who waits for every slot to be free.
+    idle_waiters: Vec<Waker>,
+}
+
+impl FreeSlots {
+    fn are_all(&self) -> bool {
+        self.returned.len() == self.never_used as usize
+    }
 }
 
 /// `O` is an operation on a connection, and `M` is mail for a partition.
@@ -183,6 +191,15 @@ impl<O: Queued, M> Directory<O, M> {
         self.memory.total()
     }
 
+    /// Whether no connection exists. If some do, `waker` is called once the last has gone.
+    pub fn is_idle(&self, waker: &Waker) -> bool {
+        let mut free = lock(&self.free);
+        if !free.are_all() && !free.idle_waiters.iter().any(|known| known.will_wake(waker)) {
+            free.idle_waiters.push(waker.clone());
+        }
+        free.are_all()
+    }
+
     pub fn is_full(&self) -> bool {
         let free = lock(&self.free);
         free.returned.is_empty() && free.never_used >= self.capacity
@@ -257,7 +274,11 @@ impl<O: Queued, M> Directory<O, M> {
     /// The connection's state is gone, so from now on its IDs may be answered with resets.
     pub fn release(&self, key: Key) -> Operations<O> {
         let abandoned = self.drain(key, |_| State(0));
-        lock(&self.free).returned.push(key.slot);
+        let mut free = lock(&self.free);
+        free.returned.push(key.slot);
+        let idle_waiters = if free.are_all() { std::mem::take(&mut free.idle_waiters) } else { Vec::new() };
+        drop(free);
+        idle_waiters.into_iter().for_each(Waker::wake);
         abandoned
     }
 

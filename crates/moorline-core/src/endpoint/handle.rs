@@ -2,7 +2,8 @@
 
 use super::Key;
 use super::Operation;
-use crate::{Endpoint, Gone, StreamId, Turn};
+use super::Refusal;
+use crate::{DatagramError, DatagramOptions, Endpoint, Gone, Metric, StreamId, Turn};
 use bytes::Bytes;
 use std::any::Any;
 use std::fmt;
@@ -61,9 +62,20 @@ impl ConnectionRef {
         self.push(Operation::ReturnCredit(stream, bytes))
     }
 
-    /// [`Turn::send_datagram`]. One that the peer would not take is dropped.
+    /// [`Turn::send_datagram`]. One that does not fit, or finds too many waiting, is dropped and counted.
     pub fn send_datagram(&self, data: Bytes) -> Result<(), Gone> {
-        self.push(Operation::Datagram(data))
+        match self.send_datagram_with(data, DatagramOptions::default()) {
+            Err(DatagramError::Closed) => return Err(Gone),
+            Err(_) => self.endpoint.metrics(0).count_shared(Metric::UnreliableBacklog),
+            Ok(()) => {}
+        }
+        Ok(())
+    }
+
+    /// [`Turn::offer_datagram`]. It gives [`DatagramError::Full`] if 256 KiB wait for the worker already.
+    pub fn send_datagram_with(&self, data: Bytes, options: DatagramOptions) -> Result<(), DatagramError> {
+        let queued = self.endpoint.directory().push(self.key, Operation::Datagram(Box::new((data, options))));
+        queued.map_err(|refusal| if refusal == Refusal::Full { DatagramError::Full } else { DatagramError::Closed })
     }
 
     /// [`Turn::close`].

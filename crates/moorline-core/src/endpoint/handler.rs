@@ -1,7 +1,7 @@
 //! What an application implements. Handlers run on their partition's thread, so they must not block.
 
 use crate::connection::{Application, Connection, Context, Event};
-use crate::{ConnectionError, Direction, ReadError, Route, SendError, StreamId, Turn};
+use crate::{ConnectionError, DatagramOutcome, Direction, ReadError, Route, SendError, StreamId, Turn};
 use std::any::Any;
 use std::net::SocketAddr;
 
@@ -85,6 +85,9 @@ pub trait Handler: Application + Send + 'static {
     /// An unreliable datagram has arrived.
     fn on_datagram(&mut self, connection: &mut Turn<'_>, data: &[u8]) {}
 
+    /// What became of the datagram that was sent with [`DatagramOptions::report_as`](crate::DatagramOptions::report_as).
+    fn on_datagram_outcome(&mut self, connection: &mut Turn<'_>, id: u64, outcome: DatagramOutcome) {}
+
     /// The connection has moved to another network path, and validated it.
     fn on_path_changed(&mut self, connection: &mut Turn<'_>, route: Route) {}
 
@@ -93,6 +96,9 @@ pub trait Handler: Application + Send + 'static {
 
     /// A value from [`ConnectionRef::message`](crate::ConnectionRef::message) has arrived.
     fn on_message(&mut self, connection: &mut Turn<'_>, message: Box<dyn Any + Send>) {}
+
+    /// The worker is done with the connection for now. This is the time to publish its state to other threads.
+    fn on_turn_end(&mut self, connection: &Turn<'_>) {}
 
     /// The connection has ended, and with it every stream that had not. This is the last call.
     /// [`Turn::unread`] still gives the bytes that were left.
@@ -119,9 +125,11 @@ impl<H: Handler> Application for H {
             Event::SendEnded(stream, outcome) => self.on_send_ended(turn, stream, outcome),
             Event::StreamsAvailable(direction) => self.on_streams_available(turn, direction),
             Event::Datagram(data) => self.on_datagram(turn, data),
+            Event::DatagramOutcome(id, outcome) => self.on_datagram_outcome(turn, id, outcome),
             Event::PathChanged(route) => self.on_path_changed(turn, route),
             Event::Timer => self.on_timer(turn),
             Event::Message(message) => self.on_message(turn, message),
+            Event::TurnEnd => self.on_turn_end(turn),
             Event::Closed(error) => self.on_closed(turn, error),
         }
         0

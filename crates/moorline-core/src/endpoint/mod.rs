@@ -46,7 +46,7 @@ use std::net::SocketAddr;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
-use std::task::Waker;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 use tls_queue::TlsQueue;
 
@@ -211,6 +211,11 @@ impl Endpoint {
     pub fn drain(&self, per_second: u32, deadline: Duration, code: u64) {
         self.stop_accepting();
         self.tell_all(|| Mail::Drain { per_second, deadline, code });
+    }
+
+    /// Waits until no connection is left, not even one that is in its handshake or still repeats its close.
+    pub fn poll_idle(&self, context: &mut Context<'_>) -> Poll<()> {
+        if self.directory().is_idle(context.waker()) { Poll::Ready(()) } else { Poll::Pending }
     }
 
     /// Ends every connection now, telling its peer.

@@ -4,7 +4,7 @@ use super::{Cost, Endpoint, Key, Queued, Refusal};
 use crate::connection::{Connection, Context, Event, Parcel, Post, Retry, Source, TlsStep};
 use crate::keys::IdContents;
 use crate::wire::ResetToken;
-use crate::{Code, Gone, Incoming, Route, StreamId, TransportError, Turn};
+use crate::{Code, DatagramOptions, Gone, Incoming, Metric, Metrics, Route, StreamId, TransportError, Turn};
 use bytes::Bytes;
 use std::any::Any;
 
@@ -36,7 +36,7 @@ pub(crate) enum Operation {
     Close(u64, Box<str>),
     Abort(u64, Box<str>),
     MoveTo(usize),
-    Datagram(Bytes),
+    Datagram(Box<(Bytes, DatagramOptions)>),
     /// The application's own closure. The transport's operations are all plain data.
     Run(Job),
     Message(Box<dyn Any + Send>),
@@ -57,25 +57,25 @@ impl Operation {
 }
 
 impl Endpoint {
-    /// Queues an operation. One that finds no room is never lost in silence, unless it is an unreliable datagram.
+    /// Queues an operation. One that finds no room is never lost in silence.
     pub(crate) fn push(&self, key: Key, operation: Operation) -> Result<(), Gone> {
-        let (stand_in, outcome) = match &operation {
-            Operation::Datagram(_) => (None, Ok(())),
-            Operation::Post { stream, .. } => (Some(*stream), Ok(())),
-            _ => (None, Err(Gone)),
-        };
-        match (self.directory().push(key, operation), stand_in) {
+        let posted_to = if let Operation::Post { stream, .. } = operation { Some(stream) } else { None };
+        match (self.directory().push(key, operation), posted_to) {
             (Ok(()), _) => Ok(()),
             (Err(Refusal::Gone), _) => Err(Gone),
             (Err(Refusal::Full), Some(stream)) => self.push(key, Operation::Overflow(stream)),
-            (Err(Refusal::Full), None) => outcome.inspect_err(|_| _ = self.directory().push(key, Operation::Flooded)),
+            (Err(Refusal::Full), None) => Err(Gone).inspect_err(|_| _ = self.directory().push(key, Operation::Flooded)),
         }
     }
 
     /// Closes an ended connection's queue. Returns whether stream data was still in it, and what it held, whose drop
     /// may run the application's code.
-    pub(crate) fn close_queue(&self, key: Key) -> (bool, impl Sized + use<>) {
+    pub(crate) fn close_queue(&self, key: Key, metrics: &Metrics) -> (bool, impl Sized + use<>) {
         let abandoned = self.directory().close(key);
+        metrics.add(
+            Metric::UnreliableClosed,
+            abandoned.iter().filter(|it| matches!(it, Operation::Datagram(_))).count() as u64,
+        );
         (abandoned.iter().any(Operation::holds_stream_data), abandoned)
     }
 }
@@ -84,7 +84,7 @@ impl Queued for Operation {
     fn cost(&self) -> Cost {
         match self {
             Self::Post { data, .. } => Cost::Posted(data.len() + size_of::<Self>()),
-            Self::Datagram(data) => Cost::Droppable(data.len() + size_of::<Self>()),
+            Self::Datagram(datagram) => Cost::Droppable(datagram.0.len() + DatagramOptions::OVERHEAD),
             Self::Packet(packet) => Cost::Packet(packet.0.bytes.len() + size_of::<(Parcel, Self)>()),
             Self::Reset(_) => Cost::Packet(2 * size_of::<Self>()),
             Self::Send { data, .. } => Cost::Reserved(data.len() + size_of::<Self>()),
@@ -106,6 +106,7 @@ impl Connection {
                 self.receive(cx, &mut Incoming { bytes: &mut bytes, route, ecn }, id);
             }
             Operation::Reset(reset) => self.check_for_reset(cx, Some(reset.0), reset.1),
+            Operation::Datagram(datagram) => self.offer_datagram(cx, datagram.0, datagram.1),
             // Whoever queued the rest hears of the connection's end instead.
             _ if self.has_ended() => {
                 if operation.holds_stream_data() {
@@ -135,7 +136,6 @@ impl Connection {
             Operation::Close(code, reason) => self.close(cx, code, &reason),
             Operation::Abort(code, reason) => self.abort(cx, code, &reason),
             Operation::MoveTo(partition) => self.place_on(cx, partition),
-            Operation::Datagram(data) => _ = self.queue_datagram(data),
             Operation::Run(job) => _ = self.guarded(cx, |connection, cx| job(&mut Turn::new(connection, cx))),
             Operation::Message(message) => _ = self.notify(cx, Event::Message(message)),
             Operation::Tls(result) => self.on_pool_result(cx, *result),

@@ -4,8 +4,8 @@ use crate::connection::{Connection, Context, Post, Source};
 use crate::keys::Exporter;
 use crate::tls::PeerInfo;
 use crate::{
-    Blocked, ConnectionRef, DatagramError, Direction, Instant, Route, SendError, Side, Stats, StreamId, StreamWriter,
-    TransportConfig,
+    Blocked, ConnectionRef, DatagramError, DatagramOptions, Direction, Instant, Route, SendError, Side, Stats,
+    StreamId, StreamWriter, TransportConfig,
 };
 use bytes::{Buf, Bytes};
 use std::net::IpAddr;
@@ -123,9 +123,34 @@ impl<'a> Turn<'a> {
         self.connection.blocked(self.cx.now, stream)
     }
 
-    /// Sends a datagram that may be lost, and is never repeated. If more than 64 KiB wait, the oldest go.
+    /// Queues a datagram that may be lost. It is sent once, unless it goes stale while it waits for the path.
     pub fn send_datagram(&mut self, data: &[u8]) -> Result<(), DatagramError> {
-        self.connection.queue_datagram(Bytes::copy_from_slice(data))
+        self.send_datagram_with(Bytes::copy_from_slice(data), DatagramOptions::default())
+    }
+
+    /// [`Self::send_datagram`] for one that expires sooner or later, replaces another, or has its outcome reported.
+    pub fn send_datagram_with(&mut self, data: Bytes, options: DatagramOptions) -> Result<(), DatagramError> {
+        self.connection.queue_datagram(self.cx, data, options)
+    }
+
+    /// The same on behalf of a sender that cannot be given an error: a refusal is counted, and reported if asked for.
+    pub fn offer_datagram(&mut self, data: Bytes, options: DatagramOptions) {
+        self.connection.offer_datagram(self.cx, data, options);
+    }
+
+    /// The bytes of datagrams that can be queued before that gives [`DatagramError::Full`].
+    pub fn datagram_room(&self) -> usize {
+        self.connection.datagram_room(self.cx)
+    }
+
+    /// For handlers that pass datagrams on to a slower reader: counts one that was dropped unread.
+    pub fn count_unread_datagram(&self) {
+        self.cx.metrics.count(crate::Metric::UnreliableUnread);
+    }
+
+    /// Whether the endpoint has used so much of its memory budget that queues should not grow.
+    pub fn is_short_of_memory(&self) -> bool {
+        !self.cx.windows_may_grow
     }
 
     /// The largest datagram that fits now, or `None` if the peer takes none.

@@ -1,11 +1,14 @@
 //! Unreliable datagrams and streams that each want the whole path.
 
 use crate::harness::*;
+use moorline_core::DatagramError::Full;
 
 /// Offers far more datagrams than the path carries.
 fn flood(world: &mut World, sender: &App, span: Micros) {
     for _ in 0..span / MS {
-        world.turn(sender, |turn| (0..10).for_each(|_| turn.send_datagram(&[0; 1000]).unwrap()));
+        world.turn(sender, |turn| {
+            (0..10).for_each(|_| assert!(matches!(turn.send_datagram(&[0; 1000]), Ok(()) | Err(Full))))
+        });
         world.run_for(MS);
     }
 }

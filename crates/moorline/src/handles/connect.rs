@@ -2,8 +2,10 @@
 
 use super::Connection;
 use super::bridge::Bridge;
-use super::shared::Shared;
+use super::shared::{Shared, State};
+use super::watched::Topic;
 use crate::{Client, ConnectionError, ConnectionRef, Dial, DialError};
+use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use thiserror::Error;
@@ -33,16 +35,19 @@ impl Client {
     pub async fn connect_with(&self, dial: Dial) -> Result<Connection, ConnectError> {
         establish(|bridge| self.endpoint().dial(dial, Box::new(bridge))).await
     }
+
+    /// Waits until no connection is left, not even one that still repeats its close. A program that has closed its
+    /// connections can then exit, and their peers have had every chance to hear of that.
+    pub async fn wait_idle(&self) {
+        poll_fn(|context| self.endpoint().poll_idle(context)).await;
+    }
 }
 
 async fn establish(dial: impl FnOnce(Bridge) -> Result<ConnectionRef, DialError>) -> Result<Connection, ConnectError> {
     let shared = Arc::new(Shared::default());
     let connection = Connection::new(dial(Bridge::new(shared.clone()))?, shared.clone());
-    let outcome = |shared: &Shared| {
-        // Read first, so that a connection that was established and then ended is still handed out.
-        let error = shared.error.get().cloned();
-        shared.established.get().map(|_| Ok(())).or(error.map(Err))
-    };
-    shared.wait_for(outcome).await?;
+    // A connection that was established and then ended is still handed out.
+    let outcome = |state: &mut State| state.item_or_error(shared.established.get().map(drop));
+    shared.state.wait(Topic::Established, outcome).await?;
     Ok(connection)
 }

@@ -1,17 +1,17 @@
 //! An established connection.
 
 use super::bridge::Request;
-use super::queue::{Ended, Queue};
-use super::shared::{Halves, Hold, Shared};
+use super::shared::{Halves, Hold, Shared, State, pop};
+use super::watched::{Guard, Ticket, Topic, Watched};
 use super::{RecvStream, SendStream};
-use crate::sync::lock;
-use crate::{ConnectionError, ConnectionRef, DatagramError, Direction, PeerInfo, Route, Stats};
-use bytes::Bytes;
+use crate::{ConnectionError, ConnectionRef, Direction, PeerInfo, Route, Stats};
+use futures_channel::oneshot;
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use tokio::sync::oneshot;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll};
 
 /// An established connection. Clones are cheap and share it.
 ///
@@ -20,12 +20,25 @@ use tokio::sync::oneshot;
 ///
 /// Every `async` method is cancel-safe. Streams and datagrams that arrived before the connection
 /// ended can still be accepted and read afterwards; the error comes after them.
-#[derive(Clone)]
-pub struct Connection(pub(super) Arc<Hold>);
+///
+/// The `poll_` methods wake the task that last polled this clone, so give each task a clone of its own.
+pub struct Connection {
+    pub(super) hold: Arc<Hold>,
+    /// Names this clone among those who wait, once it has been polled.
+    ticket: Ticket,
+}
 
 impl Connection {
     pub(super) fn new(connection: ConnectionRef, shared: Arc<Shared>) -> Self {
-        Self(Arc::new(Hold { connection, shared }))
+        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+        let hold = Arc::new(Hold { id: NEXT_ID.fetch_add(1, Relaxed), connection, shared });
+        Self { hold, ticket: Ticket::default() }
+    }
+
+    /// A number that its clones share, and that no other connection in this process ever has. Equality and hashing
+    /// go by it.
+    pub fn id(&self) -> u64 {
+        self.hold.id
     }
 
     /// Opens a stream on which both ends send, waiting in line while the peer's limit is reached.
@@ -39,69 +52,55 @@ impl Connection {
     /// Opens a stream on which only this end sends. Otherwise like [`Self::open_bi`].
     pub async fn open_uni(&self) -> Result<SendStream, ConnectionError> {
         let Halves { id, writer, .. } = self.open(Direction::Unidirectional).await?;
-        Ok(SendStream::new(id, writer, self.0.clone()))
+        Ok(SendStream::new(id, writer, self.hold.clone()))
     }
 
     /// The next stream that the peer opened for both ends to send on.
     pub async fn accept_bi(&self) -> Result<(SendStream, RecvStream), ConnectionError> {
-        Ok(self.both_halves(self.pop(self.accepted(Direction::Bidirectional)).await?))
+        Ok(self.both_halves(self.watched().wait(Topic::AcceptBi, next_accepted(Direction::Bidirectional)).await?))
     }
 
     /// The next stream that the peer opened for only itself to send on.
     pub async fn accept_uni(&self) -> Result<RecvStream, ConnectionError> {
-        Ok(self.receiving_half(&mut self.pop(self.accepted(Direction::Unidirectional)).await?))
+        let mut halves = self.watched().wait(Topic::AcceptUni, next_accepted(Direction::Unidirectional)).await?;
+        Ok(self.receiving_half(&mut halves))
+    }
+
+    /// [`Self::accept_bi`] for hand-written futures.
+    pub fn poll_accept_bi(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<(SendStream, RecvStream), ConnectionError>> {
+        let accepted = self.poll(Topic::AcceptBi, context, next_accepted(Direction::Bidirectional));
+        accepted.map_ok(|halves| self.both_halves(halves))
+    }
+
+    /// [`Self::accept_uni`] for hand-written futures.
+    pub fn poll_accept_uni(&mut self, context: &mut Context<'_>) -> Poll<Result<RecvStream, ConnectionError>> {
+        let accepted = self.poll(Topic::AcceptUni, context, next_accepted(Direction::Unidirectional));
+        accepted.map_ok(|mut halves| self.receiving_half(&mut halves))
     }
 
     /// [`Self::accept_bi`] without waiting.
     pub fn try_accept_bi(&self) -> Result<Option<(SendStream, RecvStream)>, ConnectionError> {
-        Ok(self.try_pop(self.accepted(Direction::Bidirectional))?.map(|halves| self.both_halves(halves)))
+        let accepted = next_accepted(Direction::Bidirectional)(&mut self.state()).transpose()?;
+        Ok(accepted.map(|halves| self.both_halves(halves)))
     }
 
     /// [`Self::accept_uni`] without waiting.
     pub fn try_accept_uni(&self) -> Result<Option<RecvStream>, ConnectionError> {
-        Ok(self.try_pop(self.accepted(Direction::Unidirectional))?.map(|mut halves| self.receiving_half(&mut halves)))
-    }
-
-    /// Queues an unreliable datagram (RFC 9221). Success does not promise that it leaves or arrives.
-    ///
-    /// The size limit is the path's first one, about 1,150 bytes, until [`Self::datagram_size_max`]
-    /// has reported a larger one.
-    pub fn send_datagram(&self, data: Bytes) -> Result<(), DatagramError> {
-        match self.0.shared.datagram_size_max.load(Relaxed) {
-            0 => Err(DatagramError::Unsupported),
-            limit if data.len() > limit => Err(DatagramError::TooLarge { limit }),
-            _ => self.0.connection.send_datagram(data).map_err(|_| DatagramError::Closed),
-        }
-    }
-
-    /// The largest datagram that fits the path now, or `None` if the peer accepts none.
-    pub async fn datagram_size_max(&self) -> Result<Option<usize>, ConnectionError> {
-        let shared = self.0.shared.clone();
-        let asked = self.0.ask(move |turn| {
-            shared.publish_path(turn);
-            turn.datagram_size_max()
-        });
-        asked.await
-    }
-
-    /// The next datagram. Only the newest 128 wait to be read.
-    pub async fn recv_datagram(&self) -> Result<Bytes, ConnectionError> {
-        self.pop(&self.0.shared.datagrams).await
-    }
-
-    /// [`Self::recv_datagram`] without waiting.
-    pub fn try_recv_datagram(&self) -> Result<Option<Bytes>, ConnectionError> {
-        self.try_pop(&self.0.shared.datagrams)
+        let accepted = next_accepted(Direction::Unidirectional)(&mut self.state()).transpose()?;
+        Ok(accepted.map(|mut halves| self.receiving_half(&mut halves)))
     }
 
     /// What the handshake settled: protocol, server name, certificates and resumption.
     pub fn peer(&self) -> &PeerInfo {
-        &self.0.established().peer
+        &self.hold.established().peer
     }
 
     /// The path that was last validated.
     pub fn route(&self) -> Route {
-        lock(&self.0.shared.route).expect("the route is published with the handshake")
+        self.state().route.expect("the route is published with the handshake")
     }
 
     /// The peer's address on that path.
@@ -111,33 +110,43 @@ impl Connection {
 
     /// The next change of path, once the new one is validated. Only the newest four wait to be read.
     pub async fn path_changed(&self) -> Result<Route, ConnectionError> {
-        self.pop(&self.0.shared.path_changes).await
+        let next = |state: &mut State| {
+            let route = pop(&mut state.path_changes);
+            state.item_or_error(route)
+        };
+        self.watched().wait(Topic::PathChange, next).await
     }
 
-    /// Round-trip time, loss, window and more, as of now.
+    /// Round-trip time, loss, window and more, as of the connection's last turn. They outlive the connection.
+    pub fn current_stats(&self) -> Stats {
+        self.state().stats
+    }
+
+    /// [`Self::current_stats`], or why the connection ended. It never waits.
     pub async fn stats(&self) -> Result<Stats, ConnectionError> {
-        self.0.ask(|turn| turn.stats()).await
+        let state = self.state();
+        state.error().map_or(Ok(state.stats), Err)
     }
 
     /// Moves a client's connection to a new connection ID and, if given, a new source address.
     /// To change the socket of all its connections, use [`Client::rebind`](crate::Client::rebind).
     pub fn migrate(&self, local: Option<IpAddr>) {
-        _ = self.0.connection.run(move |turn| turn.migrate(local));
+        _ = self.hold.connection.run(move |turn| turn.migrate(local));
     }
 
     /// Replaces the packet keys as soon as the protocol allows. They also roll by themselves.
     pub fn update_keys(&self) {
-        _ = self.0.connection.run(|turn| turn.update_keys());
+        _ = self.hold.connection.run(|turn| turn.update_keys());
     }
 
     /// Asks for the connection to be moved to another worker.
     pub fn move_to(&self, partition: usize) {
-        _ = self.0.connection.move_to(partition);
+        _ = self.hold.connection.move_to(partition);
     }
 
     /// The worker that owns it now, unless it has ended.
     pub fn partition(&self) -> Option<usize> {
-        self.0.connection.partition()
+        self.hold.connection.partition()
     }
 
     /// Closes it gracefully: what the streams have accepted is delivered first, for up to
@@ -147,8 +156,9 @@ impl Connection {
     /// acknowledged every accepted byte and FIN. If the peer closes first, the result is
     /// [`ConnectionError::PeerClosed`], and [`SendStream::delivered`] has each stream's fate.
     pub fn close(&self, code: u64, reason: &str) -> impl Future<Output = Result<(), ConnectionError>> + use<> {
-        _ = self.0.connection.close(code, reason);
-        let shared = self.0.shared.clone();
+        self.state().is_closing = true;
+        _ = self.hold.connection.close(code, reason);
+        let shared = self.hold.shared.clone();
         async move {
             match shared.ended().await {
                 ConnectionError::Closed { delivered: true } => Ok(()),
@@ -159,24 +169,32 @@ impl Connection {
 
     /// Closes it now. Data that is not yet delivered fails at both ends.
     pub fn abort(&self, code: u64, reason: &str) {
-        _ = self.0.connection.abort(code, reason);
+        self.state().is_closing = true;
+        _ = self.hold.connection.abort(code, reason);
     }
 
     /// Waits for the connection to end, and says who ended it and why.
     pub async fn closed(&self) -> ConnectionError {
-        self.0.shared.ended().await
+        self.hold.shared.ended().await
     }
 
-    /// Why the connection ended, if it has.
+    /// [`Self::closed`] for hand-written futures.
+    pub fn poll_closed(&mut self, context: &mut Context<'_>) -> Poll<ConnectionError> {
+        self.poll(Topic::Ended, context, |state| state.error())
+    }
+
+    /// Why the connection ended, if it has. From this end's own `close` or `abort` until then, it is
+    /// `Closed { delivered: false }`.
     pub fn close_reason(&self) -> Option<ConnectionError> {
-        self.0.shared.error.get().cloned()
+        let state = self.state();
+        state.error().or(state.is_closing.then_some(ConnectionError::Closed { delivered: false }))
     }
 
     async fn open(&self, direction: Direction) -> Result<Halves, ConnectionError> {
         let mut place = Place::take(self, direction);
         // A connection that has ended by now will not look at the line again.
         if self.close_reason().is_none()
-            && self.0.connection.message(Box::new(Request::Open(direction))).is_ok()
+            && self.hold.connection.message(Box::new(Request::Open(direction))).is_ok()
             && let Ok(halves) = (&mut place.opened).await
         {
             return Ok(halves);
@@ -184,29 +202,65 @@ impl Connection {
         Err(self.closed().await)
     }
 
-    fn accepted(&self, direction: Direction) -> &Queue<Halves> {
-        &self.0.shared.accepted[direction as usize]
+    pub(super) fn watched(&self) -> &Watched<State> {
+        &self.hold.shared.state
     }
 
-    async fn pop<T>(&self, queue: &Queue<T>) -> Result<T, ConnectionError> {
-        queue.pop().await.map_err(|ended| self.explain(ended))
+    pub(super) fn state(&self) -> Guard<'_, State> {
+        self.watched().lock()
     }
 
-    fn try_pop<T>(&self, queue: &Queue<T>) -> Result<Option<T>, ConnectionError> {
-        queue.try_pop().map_err(|ended| self.explain(ended))
-    }
-
-    fn explain(&self, _: Ended) -> ConnectionError {
-        self.close_reason().expect("the error is recorded before the queues end")
+    pub(super) fn poll<R>(
+        &mut self,
+        topic: Topic,
+        context: &Context<'_>,
+        check: impl FnOnce(&mut State) -> Option<R>,
+    ) -> Poll<R> {
+        self.hold.shared.state.lock().poll(topic, &mut self.ticket, context, check)
     }
 
     fn both_halves(&self, mut halves: Halves) -> (SendStream, RecvStream) {
         let recv = self.receiving_half(&mut halves);
-        (SendStream::new(halves.id, halves.writer, self.0.clone()), recv)
+        (SendStream::new(halves.id, halves.writer, self.hold.clone()), recv)
     }
 
     fn receiving_half(&self, halves: &mut Halves) -> RecvStream {
-        RecvStream::new(halves.id, halves.inbox.take().expect("the peer sends on this stream"), self.0.clone())
+        RecvStream::new(halves.id, halves.inbox.take().expect("the peer sends on this stream"), self.hold.clone())
+    }
+}
+
+fn next_accepted(direction: Direction) -> impl Fn(&mut State) -> Option<Result<Halves, ConnectionError>> {
+    move |state| {
+        let halves = pop(&mut state.accepted[direction as usize]);
+        state.item_or_error(halves)
+    }
+}
+
+impl Clone for Connection {
+    fn clone(&self) -> Self {
+        Self { hold: self.hold.clone(), ticket: Ticket::default() }
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        if self.ticket.is_issued() {
+            self.state().forget(self.ticket);
+        }
+    }
+}
+
+impl PartialEq for Connection {
+    fn eq(&self, other: &Self) -> bool {
+        self.id() == other.id()
+    }
+}
+
+impl Eq for Connection {}
+
+impl Hash for Connection {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.id().hash(state);
     }
 }
 
@@ -227,7 +281,7 @@ struct Place<'a> {
 impl<'a> Place<'a> {
     fn take(connection: &'a Connection, direction: Direction) -> Self {
         let (sender, opened) = oneshot::channel();
-        let mut openers = lock(&connection.0.shared.openers);
+        let openers = &mut connection.state().openers;
         let ticket = openers.next_ticket;
         openers.next_ticket += 1;
         openers.waiting[direction as usize].insert(ticket, sender);
@@ -237,9 +291,9 @@ impl<'a> Place<'a> {
 
 impl Drop for Place<'_> {
     fn drop(&mut self) {
-        lock(&self.connection.0.shared.openers).waiting[self.direction as usize].remove(&self.ticket);
+        self.connection.state().openers.waiting[self.direction as usize].remove(&self.ticket);
         self.opened.close();
-        if let Ok(mut unwanted) = self.opened.try_recv()
+        if let Ok(Some(mut unwanted)) = self.opened.try_recv()
             && unwanted.inbox.is_some()
         {
             drop(self.connection.receiving_half(&mut unwanted));

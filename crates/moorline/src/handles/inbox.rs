@@ -13,9 +13,9 @@ use std::task::{Poll, Waker};
 /// Arrivals are joined up to this size, so that tiny messages cost no more than their bytes.
 const CHUNK_SIZE: usize = 32 << 10;
 
-/// Bytes that were read still count against the memory budget until their credit is returned, which
-/// the next arrival does for free. A stream that falls quiet may be left owing less than this.
-const QUIET_DEBT_MAX: usize = 1 << 10;
+/// A message up to this size that finds its reader waiting counts as read at once. The reader then owes the worker
+/// no operation, which would cost a wake-up for each message.
+const HANDED_OVER_MAX: usize = 1500;
 
 pub(super) struct Inbox(Mutex<State>);
 
@@ -25,6 +25,8 @@ struct State {
     later: VecDeque<BytesMut>,
     /// Bytes read whose credit has not been returned.
     owed: usize,
+    /// Unread bytes whose credit has been returned.
+    prepaid: usize,
     /// The debt at which the reader returns credit itself, because the peer may be waiting for it.
     debt_max: usize,
     end: Option<Result<(), Box<ReadError>>>,
@@ -43,12 +45,16 @@ impl Inbox {
     pub fn new(stream_window: u32) -> Self {
         let debt_max = (stream_window as usize / 4).max(1);
         let (first, later) = Default::default();
-        Self(Mutex::new(State { first, later, owed: 0, debt_max, end: None, reader: None, charge: None }))
+        Self(Mutex::new(State { first, later, owed: 0, prepaid: 0, debt_max, end: None, reader: None, charge: None }))
     }
 
     /// Adds bytes. Returns the credit that the worker must now return.
     pub fn fill(&self, data: &[u8], fin: bool) -> usize {
         self.update(|state| {
+            let is_awaited = state.reader.is_some() && state.first.is_empty();
+            if is_awaited && data.len() <= HANDED_OVER_MAX.min(state.debt_max) {
+                (state.prepaid, state.owed) = (data.len(), state.owed + data.len());
+            }
             state.append(data);
             if fin {
                 state.end.get_or_insert(Ok(()));
@@ -63,7 +69,7 @@ impl Inbox {
             state.end = Some(Err(error.into()));
             let unread = state.unread();
             (state.first, state.later) = Default::default();
-            take(&mut state.owed) + unread
+            take(&mut state.owed) + unread - take(&mut state.prepaid)
         })
     }
 
@@ -97,15 +103,16 @@ impl Inbox {
         let before = state.first.len();
         let value = read(&mut state.first);
         let len = before - state.first.len();
-        state.owed += len;
+        let prepaid = len.min(state.prepaid);
+        (state.prepaid, state.owed) = (state.prepaid - prepaid, state.owed + len - prepaid);
         if let Some(charge) = &mut state.charge {
             charge.reduce(len);
         }
         if state.first.is_empty() {
             state.first = state.later.pop_front().unwrap_or_default();
         }
-        let debt_max = if state.first.is_empty() { state.debt_max.min(QUIET_DEBT_MAX) } else { state.debt_max };
-        let credit = if state.owed >= debt_max { take(&mut state.owed) } else { 0 };
+        // Bytes count against the memory budget until their credit is returned, so an empty inbox leaves no debt.
+        let credit = if state.first.is_empty() || state.owed >= state.debt_max { take(&mut state.owed) } else { 0 };
         Poll::Ready(Ok(Some(Taken { value, credit })))
     }
 
@@ -171,9 +178,15 @@ mod tests {
     fn each_byte_earns_credit_once_whoever_returns_it() {
         let inbox = Inbox::new(32 << 10);
         assert_eq!(inbox.fill(&[0; 100], false), 0);
-        assert_eq!(read_chunk(&inbox).credit, 0, "a small debt waits for the next arrival");
-        assert_eq!(inbox.fill(&[0; 5000], false), 100);
+        assert_eq!(read_chunk(&inbox).credit, 100);
+
+        assert!(inbox.poll_read(Some(Waker::noop()), take).is_pending());
+        assert_eq!(inbox.fill(&[0; 200], false), 200, "its reader was waiting");
+        assert_eq!(inbox.fill(&[0; 5000], false), 0);
         assert_eq!(read_chunk(&inbox).credit, 5000);
+
+        assert!(inbox.poll_read(Some(Waker::noop()), take).is_pending());
+        assert_eq!(inbox.fill(&[0; 30], false), 30);
         assert_eq!(inbox.fill(&[0; 70], false), 0);
         assert_eq!(inbox.discard(ReadError::Reset(3)), 70);
     }

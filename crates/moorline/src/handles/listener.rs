@@ -2,15 +2,17 @@
 
 use super::Connection;
 use super::bridge::Bridge;
-use super::queue::{Ended, Queue};
-use super::shared::Shared;
+use super::shared::{Shared, pop, push_evicting};
+use super::watched::{Ticket, Topic, Watched};
 use crate::{Admission, BindError, ConnectionError, Endpoint, Handler, Server, ServerBuilder, Service, Turn};
+use std::collections::VecDeque;
 use std::fmt;
+use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 use thiserror::Error;
-use tokio::sync::oneshot;
 
 const FAILURES_MAX: usize = 256;
 
@@ -63,9 +65,9 @@ impl ServerBuilder {
 
     /// Like [`Self::listen`], with a backlog or an admission hook of one's own.
     pub fn listen_with(self, address: SocketAddr, options: ListenerOptions) -> Result<Listener, BindError> {
-        let arrivals = Arc::new(Arrivals::default());
+        let arrivals = Arc::new(Watched::default());
         let server = self.serve(address, Door { options, arrivals: arrivals.clone() })?;
-        Ok(Listener { server: Arc::new(server), arrivals })
+        Ok(Listener { server, arrivals, ticket: Ticket::default() })
     }
 }
 
@@ -73,24 +75,30 @@ impl ServerBuilder {
 ///
 /// Every `async` method is cancel-safe, and any number of tasks may call them.
 pub struct Listener {
-    server: Arc<Server>,
-    arrivals: Arc<Arrivals>,
+    server: Server,
+    arrivals: Arc<Watched<Arrivals>>,
+    ticket: Ticket,
 }
 
 impl Listener {
     /// The next established connection. A failed handshake never shows here.
     pub async fn accept(&self) -> Result<Connection, Stopped> {
-        self.arrivals.connections.pop().await.map_err(|Ended| Stopped)
+        self.arrivals.wait(Topic::Connection, Arrivals::next_connection).await
+    }
+
+    /// [`Self::accept`] for hand-written futures. It wakes the task that polled last.
+    pub fn poll_accept(&mut self, context: &mut Context<'_>) -> Poll<Result<Connection, Stopped>> {
+        self.arrivals.lock().poll(Topic::Connection, &mut self.ticket, context, Arrivals::next_connection)
     }
 
     /// [`Self::accept`] without waiting.
     pub fn try_accept(&self) -> Result<Option<Connection>, Stopped> {
-        self.arrivals.connections.try_pop().map_err(|Ended| Stopped)
+        self.arrivals.lock().next_connection().transpose()
     }
 
     /// The next handshake that failed. Only the newest 256 wait to be read; the metrics count all.
     pub async fn handshake_failure(&self) -> Result<HandshakeFailure, Stopped> {
-        self.arrivals.failures.pop().await.map_err(|Ended| Stopped)
+        self.arrivals.wait(Topic::HandshakeFailure, Arrivals::next_failure).await
     }
 
     /// The address that it listens on.
@@ -112,13 +120,18 @@ impl Listener {
     /// Stops, then closes the connections gracefully with code 0, `per_second` at a time or as much
     /// faster as `deadline` needs. Returns when all have ended. Cancelling does not halt it.
     pub async fn drain(&self, per_second: u32, deadline: Duration) {
-        let (server, (done, drained)) = (self.server.clone(), oneshot::channel());
-        std::thread::spawn(move || {
-            server.drain(per_second, deadline);
-            drop(server);
-            _ = done.send(());
-        });
-        _ = drained.await;
+        self.drain_with_code(per_second, deadline, 0).await;
+    }
+
+    /// [`Self::drain`] with the code that the peers are given.
+    pub async fn drain_with_code(&self, per_second: u32, deadline: Duration, code: u64) {
+        self.endpoint().drain(per_second, deadline, code);
+        self.wait_idle().await;
+    }
+
+    /// Waits until no connection is left, not even one that is in its handshake or still repeats its close.
+    pub async fn wait_idle(&self) {
+        poll_fn(|context| self.endpoint().poll_idle(context)).await;
     }
 }
 
@@ -130,14 +143,25 @@ impl fmt::Debug for Listener {
 
 #[derive(Default)]
 struct Arrivals {
-    connections: Queue<Connection>,
-    failures: Queue<HandshakeFailure>,
+    connections: VecDeque<Connection>,
+    failures: VecDeque<HandshakeFailure>,
+    is_stopped: bool,
+}
+
+impl Arrivals {
+    fn next_connection(&mut self) -> Option<Result<Connection, Stopped>> {
+        pop(&mut self.connections).map(Ok).or(self.is_stopped.then_some(Err(Stopped)))
+    }
+
+    fn next_failure(&mut self) -> Option<Result<HandshakeFailure, Stopped>> {
+        pop(&mut self.failures).map(Ok).or(self.is_stopped.then_some(Err(Stopped)))
+    }
 }
 
 /// The service behind a listener.
 struct Door {
     options: ListenerOptions,
-    arrivals: Arc<Arrivals>,
+    arrivals: Arc<Watched<Arrivals>>,
 }
 
 impl Service for Door {
@@ -145,26 +169,35 @@ impl Service for Door {
         let shared = Arc::new(Shared::default());
         let bridge = Bridge::new(shared.clone());
         bridge.establish(turn);
-        if !self.arrivals.connections.push(Connection::new(turn.handle(), shared)) {
+        let mut arrivals = self.arrivals.lock();
+        if arrivals.is_stopped {
             // Nobody can accept it any more, so none of its data may be acknowledged as delivered (P1).
             turn.abort(0, "the listener was stopped");
+        } else {
+            arrivals.connections.push_back(Connection::new(turn.handle(), shared));
+            arrivals.wake(Topic::Connection);
         }
         Box::new(bridge)
     }
 
     fn admit(&self, remote: SocketAddr, address_validated: bool) -> Admission {
-        if self.arrivals.connections.len() >= self.options.backlog {
+        if self.arrivals.lock().connections.len() >= self.options.backlog {
             return Admission::Refuse;
         }
         (self.options.admit)(remote, address_validated)
     }
 
     fn on_handshake_failed(&self, remote: SocketAddr, error: &ConnectionError) {
-        self.arrivals.failures.push_evicting(HandshakeFailure { remote, error: error.clone() }, FAILURES_MAX);
+        let mut arrivals = self.arrivals.lock();
+        if !arrivals.is_stopped {
+            push_evicting(&mut arrivals.failures, HandshakeFailure { remote, error: error.clone() }, FAILURES_MAX);
+            arrivals.wake(Topic::HandshakeFailure);
+        }
     }
 
     fn on_stopped(&self) {
-        self.arrivals.connections.end();
-        self.arrivals.failures.end();
+        let mut arrivals = self.arrivals.lock();
+        arrivals.is_stopped = true;
+        arrivals.wake_all();
     }
 }

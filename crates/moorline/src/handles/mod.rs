@@ -7,15 +7,18 @@
 mod bridge;
 mod connect;
 mod connection;
+mod datagrams;
 mod inbox;
 mod listener;
-mod queue;
 mod recv_stream;
 mod send_stream;
 mod shared;
+#[cfg(feature = "tokio")]
+mod tokio_io;
+mod watched;
 
 pub use connect::ConnectError;
 pub use connection::Connection;
 pub use listener::{HandshakeFailure, Listener, ListenerOptions, Stopped};
 pub use recv_stream::{RecvStream, RecvToEndError};
-pub use send_stream::{Poster, SendStream};
+pub use send_stream::SendStream;

@@ -3,16 +3,14 @@
 use super::bridge::Request;
 use super::inbox::{Inbox, Taken};
 use super::shared::Hold;
+use super::watched::Streak;
 use crate::{ReadError, StreamId};
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Bytes, BytesMut};
+use std::fmt;
 use std::future::poll_fn;
-use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
-use std::{fmt, io};
 use thiserror::Error;
-use tokio::io::{AsyncRead, ReadBuf};
-use tokio::task::coop;
 
 /// Why a whole stream was not read.
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
@@ -30,17 +28,18 @@ pub enum RecvToEndError {
 /// [`dropped_code`](crate::TransportConfig::dropped_code).
 ///
 /// Only the peer's FIN reads as the end. Bytes that arrived before the connection ended stay
-/// readable, while a reset discards them. Through [`AsyncRead`], the [`io::Error`] holds a [`ReadError`].
+/// readable, while a reset discards them. Through tokio's `AsyncRead`, the `io::Error` holds a [`ReadError`].
 pub struct RecvStream {
     id: StreamId,
     inbox: Arc<Inbox>,
     released: bool,
+    streak: Streak,
     hold: Arc<Hold>,
 }
 
 impl RecvStream {
     pub(super) fn new(id: StreamId, inbox: Arc<Inbox>, hold: Arc<Hold>) -> Self {
-        Self { id, inbox, released: false, hold }
+        Self { id, inbox, released: false, streak: Streak::default(), hold }
     }
 
     /// The stream's number.
@@ -83,15 +82,15 @@ impl RecvStream {
     }
 
     /// The worker may refill the inbox as fast as it is read, and the task must still yield now and then.
-    fn read_fairly<T>(
+    pub(super) fn read_fairly<T>(
         &mut self,
         context: &mut Context<'_>,
         read: impl FnOnce(&mut BytesMut) -> T,
     ) -> Poll<Result<Option<T>, ReadError>> {
-        let budget = ready!(coop::poll_proceed(context));
-        let outcome = ready!(self.read(Some(context.waker()), read));
-        budget.made_progress();
-        Poll::Ready(outcome)
+        let mut streak = std::mem::take(&mut self.streak);
+        let outcome = streak.poll(context, || self.read(Some(context.waker()), read));
+        self.streak = streak;
+        outcome
     }
 
     fn read<T>(
@@ -123,23 +122,6 @@ impl RecvStream {
 
 fn take_chunk(chunk: &mut BytesMut) -> Bytes {
     std::mem::take(chunk).freeze()
-}
-
-impl AsyncRead for RecvStream {
-    fn poll_read(self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        let copy = |chunk: &mut BytesMut| {
-            let size = chunk.len().min(buffer.remaining());
-            buffer.put_slice(&chunk[..size]);
-            chunk.advance(size);
-        };
-        self.get_mut().read_fairly(context, copy).map_ok(drop).map_err(|error| {
-            let kind = match error {
-                ReadError::Connection(_) => io::ErrorKind::ConnectionAborted,
-                _ => io::ErrorKind::ConnectionReset,
-            };
-            io::Error::new(kind, error)
-        })
-    }
 }
 
 impl Drop for RecvStream {

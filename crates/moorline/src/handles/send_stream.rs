@@ -1,20 +1,18 @@
 //! The sending half of a stream.
 
 use super::shared::Hold;
-use crate::{Blocked, ConnectionError, ConnectionRef, Gone, SendError, StreamId, StreamWriter};
+use crate::{Blocked, ConnectionError, Poster, SendError, StreamId, StreamWriter};
 use bytes::Bytes;
+use std::fmt;
 use std::future::poll_fn;
-use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::{fmt, io};
-use tokio::io::AsyncWrite;
 
 /// The sending half of a stream. Only [`Self::finish`] ends it cleanly: dropping it before that
 /// resets it, with [`dropped_code`](crate::TransportConfig::dropped_code).
 ///
-/// A send takes only what can leave promptly, so there is nothing to flush. Through [`AsyncWrite`],
-/// `shutdown` is `finish`, and the [`io::Error`] holds a [`SendError`].
+/// A send takes only what can leave promptly, so there is nothing to flush. Through tokio's `AsyncWrite`,
+/// `shutdown` is `finish`, and the `io::Error` holds a [`SendError`].
 pub struct SendStream {
     id: StreamId,
     /// Dropped before `hold`, so that an unfinished stream is reset before the connection closes.
@@ -35,8 +33,12 @@ impl SendStream {
 
     /// Waits until some of `data` can leave, and says how much it took. Cancel-safe.
     pub async fn send(&mut self, data: &[u8]) -> Result<usize, SendError> {
-        let writer = self.writer()?;
-        poll_fn(|context| writer.poll_send(context, data)).await
+        poll_fn(|context| self.poll_send(context, data)).await
+    }
+
+    /// [`Self::send`] for hand-written futures.
+    pub fn poll_send(&mut self, context: &mut Context<'_>, data: &[u8]) -> Poll<Result<usize, SendError>> {
+        self.writer()?.poll_send(context, data)
     }
 
     /// Takes as much of `data` as can leave now, which may be none.
@@ -74,7 +76,7 @@ impl SendStream {
 
     /// A handle with which any number of threads can post to this stream.
     pub fn poster(&self) -> Poster {
-        Poster { connection: self.hold.connection.clone(), stream: self.id }
+        self.writer.as_ref().map_or_else(|_| self.hold.connection.poster(self.id), StreamWriter::poster)
     }
 
     /// Ends the stream after what it has taken. Success does not promise delivery: [`Self::delivered`] does.
@@ -119,51 +121,8 @@ impl SendStream {
     }
 }
 
-fn io_error(error: SendError) -> io::Error {
-    let kind = match error {
-        SendError::Connection(_) => io::ErrorKind::ConnectionAborted,
-        _ => io::ErrorKind::BrokenPipe,
-    };
-    io::Error::new(kind, error)
-}
-
-impl AsyncWrite for SendStream {
-    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, data: &[u8]) -> Poll<io::Result<usize>> {
-        self.get_mut().writer().map_err(io_error)?.poll_send(context, data).map_err(io_error)
-    }
-
-    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Poll::Ready(Ok(()))
-    }
-
-    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Poll::Ready(self.get_mut().finish().map_err(io_error))
-    }
-}
-
 impl fmt::Debug for SendStream {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "SendStream({})", self.id)
-    }
-}
-
-/// Posts to one stream from any thread, for fan-out. It keeps neither stream nor connection open.
-#[derive(Clone, PartialEq, Eq, Hash)]
-pub struct Poster {
-    connection: ConnectionRef,
-    stream: StreamId,
-}
-
-impl Poster {
-    /// Like [`SendStream::post`], but it only knows of the connection's end. A message for a stream that
-    /// has ended is dropped, and the stream's owner learns of an overflow from [`SendStream::delivered`].
-    pub fn post(&self, message: Bytes) -> Result<(), Gone> {
-        self.connection.post(self.stream, message)
-    }
-}
-
-impl fmt::Debug for Poster {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Poster({})", self.stream)
     }
 }

@@ -1,14 +1,12 @@
 //! What a connection's handles and its bridge both see.
 
+use super::datagrams::Datagrams;
 use super::inbox::Inbox;
-use super::queue::Queue;
-use crate::sync::lock;
-use crate::{ConnectionError, ConnectionRef, PeerInfo, Route, SendError, StreamId, StreamWriter, Turn};
-use bytes::Bytes;
-use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, OnceLock};
-use tokio::sync::{Notify, oneshot};
+use super::watched::{Topic, Watched};
+use crate::{ConnectionError, ConnectionRef, PeerInfo, Route, SendError, Stats, StreamId, StreamWriter, Turn};
+use futures_channel::oneshot;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, OnceLock};
 
 /// A stream's halves, before they are given to the application.
 pub(super) struct Halves {
@@ -33,57 +31,72 @@ pub(super) struct Established {
 }
 
 #[derive(Default)]
+pub(super) struct State {
+    pub error: Option<Box<ConnectionError>>,
+    /// The application has asked for the end, which may not have come yet.
+    pub is_closing: bool,
+    /// The peer's streams, by direction. Its stream limit bounds them, since each keeps its slot.
+    pub accepted: [VecDeque<Halves>; 2],
+    pub openers: Openers,
+    pub datagrams: Datagrams,
+    pub path_changes: VecDeque<Route>,
+    pub route: Option<Route>,
+    /// As of the end of the connection's last turn.
+    pub stats: Stats,
+}
+
+impl State {
+    pub fn error(&self) -> Option<ConnectionError> {
+        self.error.as_deref().cloned()
+    }
+
+    /// What arrived before the connection ended comes before its error.
+    pub fn item_or_error<T>(&self, item: Option<T>) -> Option<Result<T, ConnectionError>> {
+        item.map(Ok).or_else(|| self.error().map(Err))
+    }
+}
+
+/// Frees an emptied queue, or a connection's first burst would be paid for all its life.
+pub(super) fn pop<T>(queue: &mut VecDeque<T>) -> Option<T> {
+    let item = queue.pop_front();
+    if queue.is_empty() {
+        *queue = VecDeque::new();
+    }
+    item
+}
+
+/// Adds an item, and drops the oldest if there would be more than `capacity`.
+pub(super) fn push_evicting<T>(queue: &mut VecDeque<T>, item: T, capacity: usize) {
+    if queue.len() == capacity {
+        queue.pop_front();
+    }
+    queue.push_back(item);
+}
+
+#[derive(Default)]
 pub(super) struct Shared {
     pub established: OnceLock<Established>,
-    pub error: OnceLock<ConnectionError>,
-    /// Notified when either of those is set.
-    pub changed: Notify,
-    /// The peer's streams, by direction. Its stream limit bounds them, since each keeps its slot.
-    pub accepted: [Queue<Halves>; 2],
-    pub openers: Mutex<Openers>,
-    pub datagrams: Queue<Bytes>,
-    pub path_changes: Queue<Route>,
-    pub route: Mutex<Option<Route>>,
-    /// 0 if the peer accepts no datagrams.
-    pub datagram_size_max: AtomicUsize,
+    pub state: Watched<State>,
 }
 
 impl Shared {
-    /// Copies out what the handles read without asking the worker.
-    pub fn publish_path(&self, turn: &mut Turn<'_>) {
-        *lock(&self.route) = Some(turn.route());
-        self.datagram_size_max.store(turn.datagram_size_max().unwrap_or(0), Relaxed);
-    }
-
     /// Records why the connection ended, and wakes every waiter.
-    pub fn end(&self, error: ConnectionError) {
-        self.error.get_or_init(|| error);
-        self.accepted.iter().for_each(Queue::end);
-        self.datagrams.end();
-        self.path_changes.end();
-        let openers = std::mem::take(&mut lock(&self.openers).waiting);
-        drop(openers);
-        self.changed.notify_waiters();
-    }
-
-    /// Waits until `check`, which looks at `established` or `error`, gives something.
-    pub async fn wait_for<T>(&self, check: impl Fn(&Self) -> Option<T>) -> T {
-        loop {
-            let changed = self.changed.notified();
-            if let Some(found) = check(self) {
-                return found;
-            }
-            changed.await;
-        }
+    pub fn end(&self, error: &ConnectionError) {
+        let mut state = self.state.lock();
+        state.error.get_or_insert_with(|| error.clone().into());
+        let openers = std::mem::take(&mut state.openers.waiting);
+        state.wake_all();
+        drop((state, openers));
     }
 
     pub async fn ended(&self) -> ConnectionError {
-        self.wait_for(|shared| shared.error.get().cloned()).await
+        self.state.wait(Topic::Ended, |state| state.error()).await
     }
 }
 
 /// The application's hold on a connection. Every handle shares one, and the last closes it.
 pub(super) struct Hold {
+    pub id: u64,
     pub connection: ConnectionRef,
     pub shared: Arc<Shared>,
 }

@@ -1,7 +1,9 @@
 //! The async handles, over loopback.
 
 mod connections;
+mod datagrams;
 mod endings;
+mod leftovers;
 mod listening;
 mod opening;
 mod qlog;

@@ -1,6 +1,6 @@
 //! The probe timeout (PTO), and the probes that fill the time between PTOs (RFC 9002 6.2).
 
-use super::{HandshakeStatus, Recovery, SentFrames, SentPacket, SentPackets};
+use super::{HandshakeStatus, Recovery, SentFrame, SentFrames, SentPacket, SentPackets};
 use crate::wire::Level;
 use crate::{Instant, MILLISECOND, Micros};
 
@@ -135,7 +135,8 @@ impl Recovery {
         // The probe takes the place of any early repeat.
         sent.take_repeats(Instant::NEVER);
         let mut size = 0;
-        let oldest = sent.iter().filter(|packet| !packet.frames.is_empty()).take_while(|packet| {
+        let is_repeatable = |frame: &SentFrame| !matches!(frame, SentFrame::Datagram(_));
+        let oldest = sent.iter().filter(|packet| packet.frames.iter().any(is_repeatable)).take_while(|packet| {
             let fits = size < budget;
             size += u64::from(packet.size);
             fits && now - packet.time >= age_min

@@ -44,8 +44,16 @@ impl Notice {
 /// A sent frame whose acknowledgement or loss matters.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum SentFrame {
-    Stream { stream: StreamId, offset: u64, len: u16, fin: bool },
-    Crypto { offset: u64, len: u16 },
+    Stream {
+        stream: StreamId,
+        offset: u64,
+        len: u16,
+        fin: bool,
+    },
+    Crypto {
+        offset: u64,
+        len: u16,
+    },
     Reset(StreamId),
     Stop(StreamId),
     MaxData,
@@ -59,6 +67,8 @@ pub(crate) enum SentFrame {
     HandshakeDone,
     NewToken,
     AckFrequency(u32),
+    /// One whose sender asked to hear of its outcome, under this ID.
+    Datagram(u64),
     MtuProbe,
     PathProbe,
 }

@@ -89,15 +89,15 @@ impl Connection {
             self.recovery.ack_frequency.prompt(sink);
         }
         // Datagrams go first only while the window has room for every accepted byte as well.
-        if self.datagrams.is_some()
+        if self.datagrams.has_frames()
             && self.recovery.room().free >= self.streams.unsent() + 2 * u64::from(self.recovery.mtu.size)
         {
-            self.write_datagrams(sink);
+            self.write_datagrams(&cx.metrics, sink);
         }
         let unsent = self.streams.unsent();
         self.streams.write_frames(sink);
-        self.note_stream_bytes_sent(unsent - self.streams.unsent());
-        self.write_datagrams(sink);
+        self.datagrams.on_stream_bytes_sent(unsent - self.streams.unsent());
+        self.write_datagrams(&cx.metrics, sink);
         if unsent > 0 && self.streams.unsent() == 0 {
             sink.repeat_after_ms = self.plan_repeat(cx, sink);
         }

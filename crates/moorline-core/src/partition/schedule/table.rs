@@ -251,7 +251,7 @@ impl ConnectionTable {
                 }
             }
             work(connection, cx);
-            connection.leave();
+            connection.leave(cx);
             self.work += u64::from(connection.accounting.work.saturating_sub(work_before));
             let held = connection.held();
             self.held = self.held + held - std::mem::replace(&mut connection.accounting.held, held);

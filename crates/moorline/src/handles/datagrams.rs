@@ -1,0 +1,194 @@
+//! Unreliable datagrams, between the worker and the handles.
+
+use super::Connection;
+use super::shared::{State, pop, push_evicting};
+use super::watched::{Guard, Topic};
+use crate::{Charge, ConnectionError, DatagramError, DatagramOptions, DatagramOutcome, Turn};
+use bytes::Bytes;
+use std::collections::VecDeque;
+use std::task::{Context, Poll};
+
+/// The memory of a connection's unread datagrams. They go stale, so past this the oldest make way.
+const UNREAD_SIZE_MAX: usize = 1 << 20;
+/// Unread datagrams are counted against the memory budget in these steps, from the second on. It is also all that a
+/// connection keeps while the endpoint is short of memory.
+const UNREAD_STEP: usize = 16 << 10;
+/// More than can wait to be sent, so that only an application that never reads them loses any.
+const OUTCOMES_MAX: usize = 1 << 16;
+
+#[derive(Default)]
+pub(super) struct Datagrams {
+    /// `None` if the peer takes none.
+    size_max: Option<u16>,
+    /// The connection's room, less what is on its way there.
+    room: u32,
+    /// Most connections use no datagrams.
+    queues: Option<Box<Queues>>,
+}
+
+#[derive(Default)]
+struct Queues {
+    outgoing: Vec<(Bytes, DatagramOptions)>,
+    unread: VecDeque<Bytes>,
+    unread_size: usize,
+    charge: Option<(usize, Charge)>,
+    outcomes: VecDeque<(u64, DatagramOutcome)>,
+}
+
+fn size(data: &Bytes) -> usize {
+    data.len() + DatagramOptions::OVERHEAD
+}
+
+impl Datagrams {
+    /// Returns whether a sender that waits should look again.
+    pub fn publish(&mut self, turn: &Turn<'_>) -> bool {
+        let outgoing = self.queues.iter().flat_map(|queues| &queues.outgoing).map(|(data, _)| size(data)).sum();
+        let (size_max, room) = (turn.datagram_size_max().map(|max| max as u16), turn.datagram_room());
+        let room = room.saturating_sub(outgoing) as u32;
+        let has_changed = room > self.room || size_max != self.size_max;
+        (self.size_max, self.room) = (size_max, room);
+        has_changed
+    }
+
+    pub fn take_outgoing(&mut self) -> Vec<(Bytes, DatagramOptions)> {
+        self.queues.as_mut().map(|queues| std::mem::take(&mut queues.outgoing)).unwrap_or_default()
+    }
+
+    pub fn on_received(&mut self, turn: &Turn<'_>, data: Bytes) {
+        let queues = self.queues.get_or_insert_default();
+        queues.unread_size += size(&data);
+        queues.unread.push_back(data);
+        let limit = if turn.is_short_of_memory() { UNREAD_STEP } else { UNREAD_SIZE_MAX };
+        while queues.unread_size > limit && queues.read().is_some() {
+            turn.count_unread_datagram();
+        }
+        if queues.unread_size > queues.charge.as_ref().map_or(UNREAD_STEP, |charge| charge.0) {
+            let size = queues.unread_size.next_multiple_of(UNREAD_STEP);
+            queues.charge = Some((size, turn.charge(size)));
+        }
+    }
+
+    pub fn on_outcome(&mut self, id: u64, outcome: DatagramOutcome) {
+        push_evicting(&mut self.queues.get_or_insert_default().outcomes, (id, outcome), OUTCOMES_MAX);
+    }
+}
+
+impl Queues {
+    fn read(&mut self) -> Option<Bytes> {
+        let data = pop(&mut self.unread)?;
+        self.unread_size -= size(&data);
+        if let Some((charged, charge)) = &mut self.charge {
+            let spare = *charged - self.unread_size.next_multiple_of(UNREAD_STEP).min(*charged);
+            if spare > 0 {
+                *charged -= spare;
+                charge.reduce(spare);
+            }
+        }
+        self.charge.take_if(|charge| charge.0 == 0);
+        Some(data)
+    }
+}
+
+fn next_datagram(state: &mut State) -> Option<Result<Bytes, ConnectionError>> {
+    let data = state.datagrams.queues.as_mut().and_then(|queues| queues.read());
+    state.item_or_error(data)
+}
+
+fn next_outcome(state: &mut State) -> Option<Result<(u64, DatagramOutcome), ConnectionError>> {
+    let outcome = state.datagrams.queues.as_mut().and_then(|queues| pop(&mut queues.outcomes));
+    state.item_or_error(outcome)
+}
+
+fn check(state: &State, data: &Bytes) -> Result<(), DatagramError> {
+    match state.datagrams.size_max.map(usize::from) {
+        _ if state.is_closing || state.error.is_some() => Err(DatagramError::Closed),
+        None => Err(DatagramError::Unsupported),
+        Some(limit) if data.len() > limit => Err(DatagramError::TooLarge { limit }),
+        _ if size(data) > state.datagrams.room as usize => Err(DatagramError::Full),
+        _ => Ok(()),
+    }
+}
+
+impl Connection {
+    /// Queues an unreliable datagram (RFC 9221). It is sent once, unless it goes stale while it waits for the path.
+    /// Success does not promise that it arrives.
+    pub fn send_datagram(&self, data: Bytes) -> Result<(), DatagramError> {
+        self.send_datagram_with(data, DatagramOptions::default())
+    }
+
+    /// [`Self::send_datagram`] for one that expires sooner or later, replaces another, or has its outcome reported.
+    pub fn send_datagram_with(&self, data: Bytes, options: DatagramOptions) -> Result<(), DatagramError> {
+        let mut state = self.state();
+        check(&state, &data)?;
+        self.queue_datagram(&mut state, data, options)
+    }
+
+    /// Like [`Self::send_datagram_with`], but it waits while the queue is full.
+    pub async fn send_datagram_wait(&self, data: Bytes, options: DatagramOptions) -> Result<(), DatagramError> {
+        loop {
+            match self.send_datagram_with(data.clone(), options) {
+                Err(DatagramError::Full) => {}
+                outcome => return outcome,
+            }
+            let has_room = |state: &mut State| (check(state, &data) != Err(DatagramError::Full)).then_some(());
+            self.watched().wait(Topic::DatagramRoom, has_room).await;
+        }
+    }
+
+    /// One operation takes a whole burst to the worker. It is queued under the lock, so no later close can pass it.
+    fn queue_datagram(
+        &self,
+        state: &mut Guard<'_, State>,
+        data: Bytes,
+        options: DatagramOptions,
+    ) -> Result<(), DatagramError> {
+        let datagrams = &mut state.datagrams;
+        let outgoing = &mut datagrams.queues.get_or_insert_default().outgoing;
+        if outgoing.is_empty() {
+            self.hold.connection.message(Box::new(SendDatagrams)).map_err(|_| DatagramError::Closed)?;
+        }
+        datagrams.room -= size(&data) as u32;
+        outgoing.push((data, options));
+        Ok(())
+    }
+
+    /// The largest datagram that fits the path now, or `None` if the peer accepts none.
+    pub fn current_datagram_size_max(&self) -> Option<usize> {
+        self.state().datagrams.size_max.map(usize::from)
+    }
+
+    /// [`Self::current_datagram_size_max`], or why the connection ended. It never waits.
+    pub async fn datagram_size_max(&self) -> Result<Option<usize>, ConnectionError> {
+        let state = self.state();
+        state.error().map_or(Ok(state.datagrams.size_max.map(usize::from)), Err)
+    }
+
+    /// The next datagram. Only the newest 1 MiB wait to be read.
+    pub async fn recv_datagram(&self) -> Result<Bytes, ConnectionError> {
+        self.watched().wait(Topic::Datagram, next_datagram).await
+    }
+
+    /// [`Self::recv_datagram`] for hand-written futures.
+    pub fn poll_recv_datagram(&mut self, context: &mut Context<'_>) -> Poll<Result<Bytes, ConnectionError>> {
+        self.poll(Topic::Datagram, context, next_datagram)
+    }
+
+    /// [`Self::recv_datagram`] without waiting.
+    pub fn try_recv_datagram(&self) -> Result<Option<Bytes>, ConnectionError> {
+        next_datagram(&mut self.state()).transpose()
+    }
+
+    /// The ID and the outcome of the next datagram that was sent with [`DatagramOptions::report_as`].
+    /// Only the newest 65,536 wait to be read.
+    pub async fn datagram_outcome(&self) -> Result<(u64, DatagramOutcome), ConnectionError> {
+        self.watched().wait(Topic::DatagramOutcome, next_outcome).await
+    }
+
+    /// [`Self::datagram_outcome`] without waiting.
+    pub fn try_datagram_outcome(&self) -> Result<Option<(u64, DatagramOutcome)>, ConnectionError> {
+        next_outcome(&mut self.state()).transpose()
+    }
+}
+
+/// Asks the bridge to pass on the outgoing datagrams.
+pub(super) struct SendDatagrams;

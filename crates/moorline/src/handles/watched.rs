@@ -1,0 +1,248 @@
+//! State behind a lock, and the tasks that wait for it to change. It needs no runtime.
+
+use crate::Direction;
+use crate::sync::lock;
+use smallvec::SmallVec;
+use std::future::poll_fn;
+use std::ops::{Deref, DerefMut, Range};
+use std::sync::{Mutex, MutexGuard};
+use std::task::{Context, Poll, Waker};
+
+/// What a task can wait for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Topic {
+    Established,
+    Ended,
+    AcceptBi,
+    AcceptUni,
+    Datagram,
+    DatagramRoom,
+    DatagramOutcome,
+    PathChange,
+    Connection,
+    HandshakeFailure,
+}
+
+impl Topic {
+    pub fn accept(direction: Direction) -> Self {
+        [Self::AcceptBi, Self::AcceptUni][direction as usize]
+    }
+}
+
+/// Names one waiter. Those who began to wait earlier have lower tickets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Ticket(u64);
+
+impl Ticket {
+    pub fn is_issued(self) -> bool {
+        self.0 != 0
+    }
+}
+
+/// Makes a task whose reads are always ready yield now and then, so that its executor's other tasks run.
+/// tokio's own budget would never be refilled under another executor's `block_on`.
+#[derive(Default)]
+pub(super) struct Streak(u8);
+
+impl Streak {
+    const MAX: u8 = 128;
+
+    pub fn poll<T>(&mut self, context: &Context<'_>, attempt: impl FnOnce() -> Poll<T>) -> Poll<T> {
+        let outcome = if self.0 < Self::MAX {
+            attempt()
+        } else {
+            context.waker().wake_by_ref();
+            Poll::Pending
+        };
+        self.0 = if outcome.is_ready() { self.0 + 1 } else { 0 };
+        outcome
+    }
+}
+
+struct Waiter {
+    topic: Topic,
+    ticket: Ticket,
+    /// `None` once it has been woken.
+    waker: Option<Waker>,
+}
+
+#[derive(Default)]
+struct Inner<T> {
+    state: T,
+    /// In order of topic, then ticket. Most connections have one, which waits to accept.
+    waiters: SmallVec<[Waiter; 1]>,
+    last_ticket: Ticket,
+    streak: Streak,
+}
+
+#[derive(Default)]
+pub(super) struct Watched<T>(Mutex<Inner<T>>);
+
+/// The locked state. Tasks are woken after the unlock, since they are about to want the lock.
+pub(super) struct Guard<'a, T> {
+    inner: MutexGuard<'a, Inner<T>>,
+    woken: Woken,
+}
+
+#[derive(Default)]
+struct Woken(SmallVec<[Waker; 2]>);
+
+impl Drop for Woken {
+    fn drop(&mut self) {
+        self.0.drain(..).for_each(Waker::wake);
+    }
+}
+
+impl<T> Watched<T> {
+    pub fn lock(&self) -> Guard<'_, T> {
+        Guard { inner: lock(&self.0), woken: Woken::default() }
+    }
+
+    /// Waits until `check` gives something. Cancelling leaves nothing behind.
+    pub async fn wait<R>(&self, topic: Topic, mut check: impl FnMut(&mut T) -> Option<R>) -> R {
+        let mut place = Place { watched: self, ticket: Ticket::default() };
+        let found = poll_fn(|context| self.lock().poll(topic, &mut place.ticket, context, &mut check)).await;
+        place.ticket = Ticket::default();
+        found
+    }
+}
+
+struct Place<'a, T> {
+    watched: &'a Watched<T>,
+    ticket: Ticket,
+}
+
+impl<T> Drop for Place<'_, T> {
+    fn drop(&mut self) {
+        if self.ticket.is_issued() {
+            self.watched.lock().forget(self.ticket);
+        }
+    }
+}
+
+impl<T> Guard<'_, T> {
+    /// Gives what `check` finds, or else has the task woken with `topic`.
+    pub fn poll<R>(
+        &mut self,
+        topic: Topic,
+        ticket: &mut Ticket,
+        context: &Context<'_>,
+        check: impl FnOnce(&mut T) -> Option<R>,
+    ) -> Poll<R> {
+        let Inner { state, streak, .. } = &mut *self.inner;
+        let outcome = streak.poll(context, || check(state).map_or(Poll::Pending, Poll::Ready));
+        match outcome {
+            Poll::Ready(_) => self.leave(topic, *ticket),
+            Poll::Pending => self.join(topic, ticket, context.waker()),
+        }
+        outcome
+    }
+
+    /// Makes `ticket` wait for `topic`, in the place that it already has, if any.
+    pub fn join(&mut self, topic: Topic, ticket: &mut Ticket, waker: &Waker) {
+        if !ticket.is_issued() {
+            self.inner.last_ticket.0 += 1;
+            *ticket = self.inner.last_ticket;
+        }
+        match self.position(topic, *ticket) {
+            Ok(position) => match &mut self.inner.waiters[position].waker {
+                Some(known) => known.clone_from(waker),
+                woken => *woken = Some(waker.clone()),
+            },
+            Err(position) => {
+                self.inner.waiters.insert(position, Waiter { topic, ticket: *ticket, waker: Some(waker.clone()) });
+            }
+        }
+    }
+
+    pub fn leave(&mut self, topic: Topic, ticket: Ticket) {
+        if let Ok(position) = self.position(topic, ticket) {
+            self.inner.waiters.remove(position);
+            self.shrink();
+        }
+    }
+
+    /// Takes `ticket` out of every topic.
+    pub fn forget(&mut self, ticket: Ticket) {
+        self.inner.waiters.retain(|waiter| waiter.ticket != ticket);
+        self.shrink();
+    }
+
+    pub fn wake(&mut self, topic: Topic) {
+        self.wake_at(self.waiting_for(topic));
+    }
+
+    pub fn wake_all(&mut self) {
+        self.wake_at(0..self.inner.waiters.len());
+    }
+
+    fn wake_at(&mut self, positions: Range<usize>) {
+        self.woken.0.extend(self.inner.waiters[positions].iter_mut().filter_map(|waiter| waiter.waker.take()));
+    }
+
+    fn waiting_for(&self, topic: Topic) -> Range<usize> {
+        let waiters = &self.inner.waiters;
+        waiters.partition_point(|waiter| waiter.topic < topic)..waiters.partition_point(|waiter| waiter.topic <= topic)
+    }
+
+    fn position(&self, topic: Topic, ticket: Ticket) -> Result<usize, usize> {
+        self.inner.waiters.binary_search_by_key(&(topic, ticket), |waiter| (waiter.topic, waiter.ticket))
+    }
+
+    fn shrink(&mut self) {
+        let waiters = &mut self.inner.waiters;
+        if waiters.capacity() > 8 * (waiters.len() + 1) {
+            waiters.shrink_to_fit();
+        }
+    }
+}
+
+impl<T> Deref for Guard<'_, T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.inner.state
+    }
+}
+
+impl<T> DerefMut for Guard<'_, T> {
+    fn deref_mut(&mut self) -> &mut T {
+        &mut self.inner.state
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+    use std::task::Wake;
+
+    #[derive(Default)]
+    struct Wakes(AtomicU32);
+
+    impl Wake for Wakes {
+        fn wake(self: Arc<Self>) {
+            self.0.fetch_add(1, Relaxed);
+        }
+    }
+
+    #[test]
+    fn a_waiter_that_is_cancelled_after_its_wake_up_leaves_the_item_to_the_next() {
+        let (watched, wakes) = (Watched::<Option<u8>>::default(), Arc::new(Wakes::default()));
+        let waker = Waker::from(wakes.clone());
+        let [mut first, mut second] = [(); 2].map(|()| Box::pin(watched.wait(Topic::Datagram, Option::take)));
+        assert!(first.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+        assert!(second.as_mut().poll(&mut Context::from_waker(&waker)).is_pending());
+        watched.lock().wake(Topic::Ended);
+        assert_eq!(wakes.0.load(Relaxed), 0);
+
+        let mut state = watched.lock();
+        *state = Some(7);
+        state.wake(Topic::Datagram);
+        drop((state, first));
+        assert_eq!(wakes.0.load(Relaxed), 1);
+        assert_eq!(second.as_mut().poll(&mut Context::from_waker(&waker)), Poll::Ready(7));
+        assert!(watched.lock().inner.waiters.is_empty());
+    }
+}
