@@ -28,11 +28,16 @@ pub struct TransportConfig {
     /// Unread bytes that a new stream may hold. A handler that leaves a message unread until it is
     /// whole needs this to be at least the largest message. 32 KiB.
     pub stream_window: u32,
-    /// What a stream's window may grow to while its reader keeps up. 8 MiB.
+    /// What a stream's window may grow to while its reader keeps up. Later streams start from the window that earlier
+    /// ones needed. 8 MiB.
     pub stream_window_max: u32,
     /// What the peer may have on its way on all streams together. It holds no memory, since this credit is returned
     /// on receipt, so only a test needs to lower it. 32 MiB.
     pub connection_window: u32,
+    /// The most unread bytes that all of a connection's streams may hold, in place of `connection_window`. Streams
+    /// that nobody reads can then stop their siblings, and no window grows past half of it. `None`: only the windows and
+    /// the memory budget bound them.
+    pub receive_limit: Option<u32>,
     /// Posted bytes that may wait unsent on one stream, beside the largest message, before it is reset. 256 KiB.
     pub backlog_max: u32,
     /// The code with which a stream is reset or stopped when it holds too much. 1.
@@ -70,6 +75,7 @@ impl Default for TransportConfig {
             stream_window: 32 << 10,
             stream_window_max: 8 << 20,
             connection_window: 32 << 20,
+            receive_limit: None,
             backlog_max: 256 << 10,
             overflow_code: 1,
             dropped_code: 0,
@@ -87,6 +93,16 @@ impl Default for TransportConfig {
 impl TransportConfig {
     /// The most streams of one direction that either end may have open at once.
     pub const STREAMS_MAX: u32 = 100_000;
+
+    pub(crate) fn initial_max_data(&self) -> u32 {
+        self.receive_limit.unwrap_or(self.connection_window)
+    }
+
+    /// The widest that a stream's window may grow. Credit cannot be taken back, so it stays well within the budget.
+    pub(crate) fn window_ceiling(&self, memory_budget: u64) -> u32 {
+        let ceiling = self.stream_window_max.min(self.receive_limit.map_or(u32::MAX, |limit| limit / 2));
+        u64::from(ceiling).min(memory_budget / 16) as u32
+    }
 
     /// In whole milliseconds, as it is advertised.
     pub(crate) fn max_ack_delay_ms(&self) -> u64 {
@@ -107,6 +123,8 @@ impl TransportConfig {
         require(self.connection_window > 0, "connection_window must not be 0")?;
         require(self.stream_window > 0, "stream_window must not be 0")?;
         require(self.stream_window.max(self.stream_window_max) <= 1 << 30, "stream windows must be at most 1 GiB")?;
+        let is_in_range = |limit| (self.stream_window..=1 << 30).contains(&limit);
+        require(self.receive_limit.is_none_or(is_in_range), "receive_limit must be from stream_window to 1 GiB")?;
         require(self.overflow_code.max(self.dropped_code) < 1 << 62, "stream error codes must be below 2^62")?;
         require(self.update_keys_every_packets > 0, "update_keys_every_packets must not be 0")?;
         require((1200..=9000).contains(&self.datagram_size_max), "datagram_size_max must be from 1,200 to 9,000")

@@ -34,3 +34,4 @@ mod resumed_reading;
 mod strangers;
 mod tables;
 mod wakeups;
+mod windows;

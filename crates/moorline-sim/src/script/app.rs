@@ -23,6 +23,8 @@ pub struct Reading {
 pub struct Log {
     /// While this is set, `on_data` takes nothing.
     pub paused: bool,
+    /// If this is set, `on_data` takes only whole messages of this length.
+    pub message_len: usize,
     pub established: bool,
     pub confirmed: bool,
     pub opened: Vec<StreamId>,
@@ -122,6 +124,8 @@ impl Handler for Recorder {
         if log.paused {
             return 0;
         }
+        let whole = data.len() - data.len() % log.message_len.max(1);
+        let (data, fin) = (&data[..whole], fin && whole == data.len());
         let reading = log.read.entry(stream).or_default();
         assert_eq!(reading.end, None, "data after the stream's end");
         reading.data.extend_from_slice(data);

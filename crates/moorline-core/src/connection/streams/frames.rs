@@ -53,23 +53,12 @@ impl Streams {
     ) -> Result<Option<(&'a [u8], bool)>, TransportError> {
         let now_ms = self.growth.now_ms;
         let direct = self.update(id, |stream| stream.receive.on_data(offset, data, fin, now_ms)).transpose()?;
-        self.return_connection_credit().map(|()| direct.flatten())
+        self.credit.check().map(|()| direct.flatten())
     }
 
     pub fn on_reset(&mut self, id: StreamId, code: u64, final_size: u64) -> Result<(), TransportError> {
         self.update(id, |stream| stream.receive.on_reset(code, final_size)).transpose()?;
-        self.return_connection_credit()
-    }
-
-    fn return_connection_credit(&mut self) -> Result<(), TransportError> {
-        if self.received > self.receive_limit {
-            return Err(Code::FLOW_CONTROL_ERROR.because("data beyond the connection's limit"));
-        }
-        let window = u64::from(self.connection_window);
-        if self.receive_limit - self.received <= window / 2 {
-            (self.receive_limit, self.owes_limit) = (self.received + window, true);
-        }
-        Ok(())
+        self.credit.check()
     }
 
     /// RFC 9000 3.5.
@@ -119,7 +108,7 @@ impl Streams {
     }
 
     fn has_connection_control(&self) -> bool {
-        self.owes_limit
+        self.credit.owes_limit
             || self.owes_blocked()
             || self.theirs.iter().any(|theirs| theirs.owes_limit)
             || self.ours.iter().any(|ours| ours.has_control())
@@ -235,9 +224,7 @@ impl Streams {
     }
 
     fn write_connection_control(&mut self, sink: &mut FrameSink<'_>) {
-        if self.owes_limit {
-            self.owes_limit = !sink.put(Frame::MaxData(self.receive_limit), SentFrame::MaxData);
-        }
+        self.credit.write_control(sink);
         if self.owes_blocked() && sink.put(Frame::DataBlocked(self.send_limit), SentFrame::DataBlocked) {
             self.blocked_notice = Notice::Sent;
         }
@@ -270,7 +257,7 @@ impl Streams {
     }
 
     pub fn on_max_data_lost(&mut self) {
-        self.owes_limit = true;
+        self.credit.owes_limit = true;
     }
 
     pub fn on_max_stream_data_lost(&mut self, id: StreamId) {

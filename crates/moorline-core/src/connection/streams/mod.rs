@@ -9,6 +9,7 @@ mod assembler;
 mod closing;
 mod compacted;
 mod counts;
+mod credit;
 mod events;
 mod feed;
 mod fragments;
@@ -39,6 +40,7 @@ use crate::wire::TransportParameters;
 use crate::{ConnectionError, Direction, SendError, Side, StreamId, TransportConfig};
 use allowance::Allowance;
 use compacted::Compacted;
+use credit::Credit;
 use counts::{Ours, Theirs};
 use priority::Priorities;
 use receive::ReceiveHalf;
@@ -60,11 +62,9 @@ pub(crate) struct Streams {
     /// Bytes sent for the first time, and the peer's limit on them.
     sent: u64,
     send_limit: u64,
-    /// The sum of the highest offsets received, and our limit on it.
-    received: u64,
-    receive_limit: u64,
-    /// Connection credit is returned on receipt, so that a stream which nobody reads never stops its siblings.
-    connection_window: u32,
+    credit: Credit,
+    /// The widest that a stream's window has had to be.
+    learned_window: u32,
     credit_kept_back: u16,
     /// While memory is short: the KiB that may be in flight or unsent when bulk data is accepted.
     send_max_kib: Option<NonZeroU16>,
@@ -73,7 +73,6 @@ pub(crate) struct Streams {
     pub keeps_buffers: bool,
     /// Whether bytes that were accepted have been thrown away, other than by their sender's own reset.
     pub has_discarded: bool,
-    owes_limit: bool,
     blocked_notice: Notice,
     side: Side,
     /// The positions of the last two streams that changed, which are the likeliest to change next.
@@ -127,15 +126,13 @@ impl Streams {
             allowance: Allowance::default(),
             sent: 0,
             send_limit: 0,
-            received: 0,
-            receive_limit: config.connection_window.into(),
-            connection_window: config.connection_window,
+            credit: Credit::new(config),
+            learned_window: 0,
             credit_kept_back: 0,
             send_max_kib: None,
             growth: Growth::default(),
             keeps_buffers: false,
             has_discarded: false,
-            owes_limit: false,
             blocked_notice: Notice::Unsent,
             side,
             recent: [0; 2],
@@ -190,18 +187,25 @@ impl Streams {
         if self.recent[0] != position as u32 {
             self.recent = [position as u32, self.recent[0]];
         }
+        let streams = self.table.streams().len();
         let stream = self.table.stream_mut(position);
+        let outstanding = stream.receive.outstanding();
         let (before, was_waiting) = (stream.totals(), stream.is_waiting());
         let (sent, accepted, highest) = (stream.send.sent(), stream.send.accepted(), stream.receive.highest());
 
         let result = change(stream);
 
-        stream.receive.return_credit(self.growth);
+        stream.receive.return_credit(self.growth, &mut self.learned_window);
         if !was_waiting || stream.send.sent() > sent {
             stream.waiting_since = self.growth.now_ms;
         }
         if stream.send.accepted() > accepted {
             let len = stream.send.accepted() - accepted;
+            if accepted == 0 && stream.id.initiator() == self.side {
+                // The credit rides with our request. Credit cannot be taken back, so many streams share one window's worth.
+                let share = self.growth.window_max / streams as u32;
+                stream.receive.start_from(self.learned_window.min(share), self.growth.now_ms);
+            }
             let outranks_repairs = self.totals.lost > 0 && stream.send.priority > self.priorities.lowest();
             self.send_queue.push(stream.id, len as usize, outranks_repairs || before.unsent + len <= SMALL_WRITE_MAX);
             self.priorities.on_accepted(stream.id, stream.send.priority, len, self.growth.now_ms);
@@ -210,7 +214,7 @@ impl Streams {
             self.allowance.refund(accepted - stream.send.accepted());
         }
         self.sent += stream.send.sent() - sent;
-        self.received += stream.receive.highest() - highest;
+        self.credit.update(stream.receive.highest() - highest, outstanding, stream.receive.outstanding());
         self.totals.replace(before, stream.totals());
         let interests = stream.interests();
         self.table.file(position, interests);

@@ -158,6 +158,12 @@ impl ReceiveHalf {
         if is_all || self.consumed + len == self.limit { 0 } else { len }
     }
 
+    /// Bytes up to the highest offset that the application has yet to read, gaps included.
+    #[inline]
+    pub fn outstanding(&self) -> u64 {
+        self.withheld() + if self.is_reading() { self.highest - self.consumed } else { 0 }
+    }
+
     pub fn consumed(&self) -> u64 {
         self.consumed
     }
@@ -300,9 +306,16 @@ impl ReceiveHalf {
     }
 
     pub fn resume(&mut self) {
+        if self.has_left_much() {
+            self.probation = HALVES_AFTER_LAG;
+        }
         if self.reader == Reader::Reading || (self.reader == Reader::Current && self.has_unread()) {
             self.reader = Reader::Behind;
         }
+    }
+
+    fn has_left_much(&self) -> bool {
+        self.reader == Reader::Current && self.unread().0.len() > self.window as usize / 4
     }
 
     pub fn release(&mut self, len: usize) {
@@ -311,9 +324,13 @@ impl ReceiveHalf {
 
     /// The one place where stream credit is returned: when half the window is free, or when the peer
     /// has run into the limit, since the reader may be waiting for the rest of a message.
-    pub fn return_credit(&mut self, growth: Growth) {
-        let unread = self.assembler().map_or(0, |assembler| assembler.readable().len());
-        if self.reader == Reader::Current && unread > self.window as usize / 4 {
+    ///
+    /// A window that limits the peer doubles, or goes straight to the one that the connection has `learned`.
+    #[inline]
+    pub fn return_credit(&mut self, growth: Growth, learned: &mut u32) {
+        let unread = self.assembler().map_or(0, |assembler| assembler.readable().len()) as u64;
+        // A reader that only waits for the rest of a message neither lets the window fill, nor has to be resumed.
+        if self.consumed + unread == self.limit && self.has_left_much() {
             self.probation = HALVES_AFTER_LAG;
         }
         let released = self.consumed - self.withheld();
@@ -322,13 +339,26 @@ impl ReceiveHalf {
         if gain == 0 || !(half_is_free || self.highest == self.limit) || self.size_is_final || !self.is_reading() {
             return;
         }
-        let reader_keeps_up = unread == 0 && self.probation == 0;
+        let reader_keeps_up = unread <= u64::from(self.window / 4) && self.probation == 0;
         self.probation = self.probation.saturating_sub(half_is_free.into());
         if half_is_free && reader_keeps_up && growth.now_ms.wrapping_sub(self.raised_at) <= growth.within_ms {
-            self.window = self.window.max(growth.window_max.min(self.window * 2));
+            self.window = self.window.max(growth.window_max.min((self.window * 2).max(*learned)));
+            *learned = self.window.max(*learned);
         }
-        (self.limit, self.raised_at, self.owes_limit) = (released + u64::from(self.window), growth.now_ms, true);
-        self.progressed_at = growth.now_ms;
+        self.raise_limit(growth.now_ms);
+    }
+
+    /// Widens the window before anything has arrived.
+    pub fn start_from(&mut self, window: u32, now_ms: u32) {
+        if window > self.window && self.is_reading() && !self.size_is_final {
+            self.window = window;
+            self.raise_limit(now_ms);
+        }
+    }
+
+    fn raise_limit(&mut self, now_ms: u32) {
+        self.limit = self.consumed - self.withheld() + u64::from(self.window);
+        (self.raised_at, self.progressed_at, self.owes_limit) = (now_ms, now_ms, true);
     }
 
     pub fn on_reset(&mut self, code: u64, final_size: u64) -> Result<(), TransportError> {
