@@ -24,6 +24,37 @@ pub fn now() -> Instant {
     Instant(microseconds())
 }
 
+/// A descriptor that becomes readable at a time on that clock, for a host that waits with epoll.
+#[cfg(target_os = "linux")]
+#[derive(Debug)]
+pub struct Timer(std::os::fd::OwnedFd);
+
+#[cfg(target_os = "linux")]
+impl Timer {
+    /// One that is not set.
+    pub fn new() -> std::io::Result<Self> {
+        use rustix::time::{TimerfdClockId, TimerfdFlags, timerfd_create};
+        Ok(Self(timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?))
+    }
+
+    /// Replaces the time. It is not readable until then.
+    pub fn set(&self, at: Instant) -> std::io::Result<()> {
+        use rustix::time::{Itimerspec, TimerfdTimerFlags, Timespec, timerfd_settime};
+        // A time of zero clears it.
+        let micros = if at == Instant::NEVER { 0 } else { at.0.max(1) };
+        let it_value = Timespec { tv_sec: (micros / 1_000_000) as _, tv_nsec: (micros % 1_000_000 * 1_000) as _ };
+        timerfd_settime(&self.0, TimerfdTimerFlags::ABSTIME, &Itimerspec { it_interval: Timespec::default(), it_value })?;
+        Ok(())
+    }
+}
+
+#[cfg(target_os = "linux")]
+impl std::os::fd::AsRawFd for Timer {
+    fn as_raw_fd(&self) -> std::os::fd::RawFd {
+        self.0.as_raw_fd()
+    }
+}
+
 #[cfg(unix)]
 fn microseconds() -> u64 {
     use rustix::time::{ClockId, clock_gettime};

@@ -23,6 +23,8 @@ mod udp;
 mod xdp;
 
 pub use bindings::{Bindings, Local};
+#[cfg(target_os = "linux")]
+pub use clock::Timer;
 pub use clock::{SystemClock, now};
 pub use host::*;
 pub use receive_batch::ReceiveBatch;

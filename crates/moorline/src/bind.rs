@@ -56,6 +56,7 @@ pub(crate) enum Pin {
 pub(crate) struct Settings {
     pub workers: usize,
     pub pin: Pin,
+    pub own_threads: bool,
     pub config: EndpointConfig,
     pub portable_sockets: bool,
     pub taps: Option<Arc<dyn TapFactory>>,
@@ -69,6 +70,7 @@ impl Settings {
         Self {
             workers: workers.min(WORKERS_MAX),
             pin: Pin::Never,
+            own_threads: false,
             config: EndpointConfig::default(),
             portable_sockets: false,
             taps: None,
@@ -142,6 +144,15 @@ macro_rules! shared_builder_methods {
         /// thread may use, and no quota limits the process to a share of those.
         pub fn pin_to_own_cpus(mut self) -> Self {
             self.settings.pin = crate::bind::Pin::ToOwnCpus;
+            self
+        }
+
+        /// Whether the workers behind async handles always stay on their own threads. Off: on Linux, a worker that is
+        /// not pinned runs as a task on the tokio runtime that awaits `connect` or `accept`, while its load is light and
+        /// the runtime is prompt. That saves most of a request's time and wake-ups (journal/worker-as-a-task.md). Turn
+        /// this on for a runtime that has no I/O driver, or whose tasks often block.
+        pub fn own_threads(mut self, own_threads: bool) -> Self {
+            self.settings.own_threads = own_threads;
             self
         }
 

@@ -76,9 +76,9 @@ impl ClientBuilder {
     }
 
     fn start(self, local: Local) -> Result<Client, BindError> {
-        let pin = self.settings.pins();
+        let (pin, own_threads) = (self.settings.pins(), self.settings.own_threads);
         let (mut client, drivers) = self.open(local)?;
-        client.pool.spawn(drivers, pin).map_err(BindError::at(client.local_addr()))?;
+        client.pool.spawn(drivers, pin, own_threads).map_err(BindError::at(client.local_addr()))?;
         Ok(client)
     }
 
@@ -121,7 +121,7 @@ impl ClientBuilder {
 /// [`Client::shut_down`] does.
 #[must_use = "dropping a client ends its connections"]
 pub struct Client {
-    pool: WorkerPool,
+    pub(crate) pool: WorkerPool,
     bindings: Arc<Bindings>,
     tls: ClientTls,
 }

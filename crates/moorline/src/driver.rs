@@ -132,6 +132,28 @@ impl Driver {
     }
 }
 
+/// What lending a driver to a task needs.
+#[cfg(all(feature = "tokio", target_os = "linux"))]
+impl Driver {
+    /// Undoes [`Self::set_waker`].
+    pub(crate) fn reset_waker(&mut self) {
+        self.set_waker(&self.io.waker());
+    }
+
+    pub(crate) fn received(&self) -> u64 {
+        self.worker.partition().metrics().get(moorline_core::Metric::DatagramsReceived)
+    }
+
+    /// Datagrams received and sent.
+    pub(crate) fn traffic(&self) -> u64 {
+        self.received() + self.worker.partition().metrics().get(moorline_core::Metric::DatagramsSent)
+    }
+
+    pub(crate) fn is_between_rounds(&self) -> bool {
+        self.worker.is_between_rounds()
+    }
+}
+
 impl fmt::Debug for Driver {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_struct("Driver").field("worker", &self.worker.partition().index()).finish_non_exhaustive()

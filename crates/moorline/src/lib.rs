@@ -25,6 +25,8 @@ mod hints;
 mod link;
 #[cfg(feature = "metrics")]
 mod prometheus;
+#[cfg_attr(not(all(feature = "tokio", target_os = "linux")), path = "no_runtime.rs")]
+mod runtime;
 mod server;
 mod sync;
 #[cfg(test)]

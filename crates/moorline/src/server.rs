@@ -96,9 +96,9 @@ impl ServerBuilder {
 
     /// Binds the address and starts the workers, which give each established connection to `service`.
     pub fn serve(self, address: SocketAddr, service: impl Service) -> Result<Server, BindError> {
-        let pin = self.settings.pins();
+        let (pin, own_threads) = (self.settings.pins(), self.settings.own_threads);
         let (mut server, drivers) = self.serve_hosted(address, service)?;
-        server.pool.spawn(drivers, pin).map_err(BindError::at(address))?;
+        server.pool.spawn(drivers, pin, own_threads).map_err(BindError::at(address))?;
         Ok(server)
     }
 
@@ -159,7 +159,7 @@ fn unnumbered(address: SocketAddr) -> Identity {
 #[must_use = "dropping a server shuts it down"]
 pub struct Server {
     // Dropped in this order: the hints go only once the peers have been told.
-    pool: WorkerPool,
+    pub(crate) pool: WorkerPool,
     local_addr: SocketAddr,
     _hints: Option<Hints>,
 }

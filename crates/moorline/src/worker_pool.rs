@@ -2,6 +2,7 @@
 
 use crate::Health;
 use crate::driver::{Driver, Signals};
+use crate::runtime::{self, Handover};
 use crate::sync::lock;
 use moorline_core::{Endpoint, TapFactory};
 use moorline_io::{Cpus, Io};
@@ -16,26 +17,39 @@ pub(crate) struct WorkerPool {
     endpoint: Endpoint,
     signals: Vec<Arc<Signals>>,
     taps: Option<Arc<dyn TapFactory>>,
+    /// One for each worker that may run as a task.
+    handovers: Vec<Arc<Handover>>,
     threads: Vec<JoinHandle<Box<dyn Io>>>,
 }
 
 impl WorkerPool {
     pub fn new(endpoint: Endpoint, signals: Vec<Arc<Signals>>, taps: Option<Arc<dyn TapFactory>>) -> Self {
-        Self { endpoint, signals, taps, threads: Vec::new() }
+        Self { endpoint, signals, taps, handovers: Vec::new(), threads: Vec::new() }
     }
 
     /// Gives each worker a thread.
-    pub fn spawn(&mut self, drivers: Vec<Driver>, pin: bool) -> io::Result<()> {
+    pub fn spawn(&mut self, drivers: Vec<Driver>, pin: bool, own_threads: bool) -> io::Result<()> {
         let allowed = pin.then(Cpus::allowed);
-        for (index, mut driver) in drivers.into_iter().enumerate() {
+        for (index, driver) in drivers.into_iter().enumerate() {
             let cpu = allowed.as_ref().map(|allowed| allowed.for_worker(index));
+            let handover = Arc::new(Handover::default());
+            self.handovers.extend((!pin && !own_threads).then(|| handover.clone()));
             self.threads.push(thread::Builder::new().name(format!("moorline-{index}")).spawn(move || {
                 cpu.inspect(Cpus::confine_this_thread);
-                driver.run();
-                driver.into_sockets()
+                handover.run(driver).into_sockets()
             })?);
         }
         Ok(())
+    }
+
+    /// Lets the workers run as tasks on the caller's tokio runtime, if there is one.
+    pub fn share_runtime(&self) {
+        self.handovers.iter().for_each(Handover::spawn_task);
+    }
+
+    /// Keeps the workers on their threads from now on.
+    pub fn leave_runtime(&self) {
+        self.handovers.iter().for_each(|handover| handover.close());
     }
 
     pub fn endpoint(&self) -> &Endpoint {
@@ -63,8 +77,9 @@ impl Drop for WorkerPool {
             signals.is_stopping.store(true, Release);
             signals.wake_by_ref();
         }
+        self.leave_runtime();
         // A handler may hold the last reference. Its worker cannot wait for itself, and all end unwatched.
-        if self.threads.iter().all(|worker| worker.thread().id() != thread::current().id()) {
+        if !runtime::is_in_task() && self.threads.iter().all(|worker| worker.thread().id() != thread::current().id()) {
             // The sockets close only together, because closing one renumbers the rest (Rule 5).
             drop(self.threads.drain(..).map(JoinHandle::join).collect::<Vec<_>>());
             self.taps.iter().for_each(|taps| taps.flush());

@@ -28,11 +28,13 @@ impl Client {
     /// In TLS 1.3 the client finishes first, so a server that then rejects the client's certificate
     /// shows as an error on the connection.
     pub async fn connect(&self, remote: SocketAddr, server_name: &str) -> Result<Connection, ConnectError> {
+        self.pool.share_runtime();
         establish(|bridge| self.dial(remote, server_name, bridge)).await
     }
 
     /// Like [`Self::connect`], with this connection's own TLS settings, transport settings or source address.
     pub async fn connect_with(&self, dial: Dial) -> Result<Connection, ConnectError> {
+        self.pool.share_runtime();
         establish(|bridge| self.endpoint().dial(dial, Box::new(bridge))).await
     }
 

@@ -83,11 +83,13 @@ pub struct Listener {
 impl Listener {
     /// The next established connection. A failed handshake never shows here.
     pub async fn accept(&self) -> Result<Connection, Stopped> {
+        self.server.pool.share_runtime();
         self.arrivals.wait(Topic::Connection, Arrivals::next_connection).await
     }
 
     /// [`Self::accept`] for hand-written futures. It wakes the task that polled last.
     pub fn poll_accept(&mut self, context: &mut Context<'_>) -> Poll<Result<Connection, Stopped>> {
+        self.server.pool.share_runtime();
         self.arrivals.lock().poll(Topic::Connection, &mut self.ticket, context, Arrivals::next_connection)
     }
 

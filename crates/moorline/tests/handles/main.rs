@@ -8,6 +8,8 @@ mod listening;
 mod opening;
 mod qlog;
 mod quinn_peer;
+#[cfg(target_os = "linux")]
+mod runtimes;
 mod streams;
 #[path = "../support/mod.rs"]
 mod support;

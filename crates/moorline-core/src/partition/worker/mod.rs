@@ -194,6 +194,11 @@ impl Worker {
         self.now - self.last_empty
     }
 
+    /// Whether the next step begins a round. A host that shares its thread can let others have it here.
+    pub fn is_between_rounds(&self) -> bool {
+        matches!(self.stage, Stage::Receive)
+    }
+
     /// Lets the loop end, once the endpoint has been shut down and the closes have left.
     pub fn stop(&mut self) {
         self.is_stopping = true;

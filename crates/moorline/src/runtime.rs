@@ -1,0 +1,308 @@
+//! Running a worker as a task on the application's tokio runtime, while that serves it well.
+//!
+//! Waking another thread costs more than a request does, and a worker on its own thread needs that twice for each. So
+//! the thread lends its [`Driver`] to a task, and sleeps. It takes the driver back when the runtime is blocked or
+//! saturated, when the worker has a crowd to serve or falls idle, and at the end.
+
+use crate::driver::Driver;
+use crate::sync::lock;
+use moorline_core::driver::{Next, SocketId};
+use moorline_core::{Instant, Micros};
+use moorline_io::{Timer, now};
+use std::future::poll_fn;
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::*};
+use std::sync::{Arc, Condvar, Mutex, PoisonError};
+use std::task::{Context, Poll, Wake, Waker};
+use std::time::Duration;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::runtime::Handle;
+
+/// How often the thread looks whether the task still runs. It starts often, since a program that blocks its runtime
+/// does so early, and slows down as the runtime proves itself, since each look is a wake-up.
+const WATCH_MIN: Duration = Duration::from_millis(10);
+const WATCH_MAX: Duration = Duration::from_millis(250);
+/// A task that waits this long for its turns, on average, is better off on its thread.
+const LATENESS_MAX: Micros = 2_000;
+/// How long a worker stays on its thread after the runtime has failed it, or after it has served a crowd.
+const RETRIAL_DELAY: Micros = 2_000_000;
+
+/// What a worker's thread and its task share.
+#[derive(Default)]
+pub(crate) struct Handover {
+    state: Mutex<State>,
+    returned: Condvar,
+    /// Spares the thread the lock while there is no task.
+    has_task: AtomicBool,
+}
+
+#[derive(Default)]
+struct State {
+    loan: Option<Loan>,
+    task: Option<Waker>,
+    polls: u64,
+    /// The task has run since the thread last woke it.
+    has_answered: bool,
+    /// The task is to end, and no other to begin.
+    is_closed: bool,
+}
+
+/// A driver, and what its task waits on. All of it can be dropped by the thread.
+struct Loan {
+    driver: Driver,
+    wake_up: Arc<WakeUp>,
+    sockets: Vec<(SocketId, AsyncFd<OwnedFd>)>,
+    timer: Option<AsyncFd<Timer>>,
+    timer_deadline: Instant,
+    last_sleep: Instant,
+    lateness: Micros,
+    is_given_back: bool,
+}
+
+/// Wakes the task for other threads' operations, and notes since when it has been wanted.
+struct WakeUp {
+    task: Waker,
+    since: AtomicU64,
+}
+
+impl Wake for WakeUp {
+    fn wake(self: Arc<Self>) {
+        self.since.store(now().0, Relaxed);
+        self.task.wake_by_ref();
+    }
+}
+
+impl Handover {
+    /// Starts the task, if the caller is in a runtime.
+    pub fn spawn_task(self: &Arc<Self>) {
+        if let Ok(runtime) = Handle::try_current()
+            && !self.has_task.swap(true, AcqRel)
+        {
+            let task = Task(self.clone());
+            runtime.spawn(async move { while poll_fn(|context| task.poll(context)).await {
+                tokio::task::yield_now().await;
+            } });
+        }
+    }
+
+    /// Keeps the worker on its thread from now on.
+    pub fn close(&self) {
+        // A handler that ends its own endpoint is inside the task's step, and so holds the lock.
+        if is_in_task() {
+            return;
+        }
+        let mut state = lock(&self.state);
+        state.is_closed = true;
+        let task = state.task.take();
+        drop(state);
+        self.returned.notify_one();
+        task.into_iter().for_each(Waker::wake);
+    }
+
+    /// [`Driver::run`], for the worker's thread.
+    pub fn run(&self, mut driver: Driver) -> Driver {
+        let (mut traffic, mut next_trial, mut watch) = (driver.traffic(), Instant::default(), WATCH_MIN);
+        let mut is_taken_back = false;
+        loop {
+            let next = driver.step();
+            match next {
+                Next::Stopped => return driver,
+                Next::Pause(until) => next_trial = until + RETRIAL_DELAY,
+                Next::Sleep(_) if self.has_task.load(Relaxed) => {
+                    let was_busy = std::mem::replace(&mut traffic, driver.traffic()) != traffic;
+                    if std::mem::take(&mut is_taken_back) && was_busy {
+                        tracing::debug!("the runtime left a worker waiting, so that is back on its thread");
+                        (next_trial, watch) = (now() + RETRIAL_DELAY, WATCH_MIN);
+                    } else if was_busy && now() >= next_trial && let Some(task) = self.responsive_task() {
+                        let loan = self.lend(driver, task, &mut watch);
+                        if loan.is_given_back {
+                            next_trial = now() + RETRIAL_DELAY;
+                        }
+                        (traffic, is_taken_back) = (loan.driver.traffic(), !loan.is_given_back);
+                        driver = loan.driver;
+                        driver.reset_waker();
+                        continue;
+                    }
+                }
+                Next::Again | Next::Sleep(_) => {}
+            }
+            driver.wait(next);
+        }
+    }
+
+    /// The task, if it has answered the last wake-up. If not, it gets another.
+    fn responsive_task(&self) -> Option<Waker> {
+        let mut state = lock(&self.state);
+        let (task, has_answered) = (state.task.clone()?, std::mem::take(&mut state.has_answered));
+        drop(state);
+        if !has_answered {
+            task.wake_by_ref();
+        }
+        has_answered.then_some(task)
+    }
+
+    /// Blocks until the task has given the driver back, or has not run for a while.
+    fn lend(&self, mut driver: Driver, task: Waker, watch: &mut Duration) -> Loan {
+        let wake_up = Arc::new(WakeUp { task, since: AtomicU64::new(0) });
+        driver.set_waker(&wake_up.clone().into());
+        lock(&self.state).loan = Some(Loan::new(driver, wake_up.clone()));
+        wake_up.task.wake_by_ref();
+        let mut state = lock(&self.state);
+        loop {
+            let polls = state.polls;
+            let is_running = |state: &mut State| state.task.is_some() && !state.loan.as_ref().is_some_and(Loan::is_over);
+            let woken = self.returned.wait_timeout_while(state, *watch, is_running);
+            let waited;
+            (state, waited) = woken.unwrap_or_else(PoisonError::into_inner);
+            *watch = WATCH_MAX.min(*watch * 2);
+            if !waited.timed_out() || state.polls == polls {
+                return state.loan.take().expect("only the thread ends a loan");
+            }
+        }
+    }
+}
+
+thread_local! {
+    static IS_IN_TASK: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+}
+
+/// Whether the caller is inside a step that a task is taking, and so must not wait for the worker.
+pub(crate) fn is_in_task() -> bool {
+    IS_IN_TASK.get()
+}
+
+struct Task(Arc<Handover>);
+
+impl Task {
+    /// Ready with `true` to let other tasks run, and with `false` at the end.
+    fn poll(&self, context: &mut Context<'_>) -> Poll<bool> {
+        let mut guard = lock(&self.0.state);
+        let state = &mut *guard;
+        if state.is_closed {
+            return Poll::Ready(false);
+        }
+        state.task.get_or_insert_with(|| context.waker().clone());
+        state.polls += 1;
+        let Some(loan) = state.loan.as_mut().filter(|loan| !loan.is_over()) else {
+            state.has_answered = true;
+            return Poll::Pending;
+        };
+        let outcome = loan.poll(context).unwrap_or_else(|error| {
+            tracing::debug!(%error, "the runtime cannot watch a worker's sockets");
+            loan.give_back()
+        });
+        if loan.is_over() {
+            self.0.returned.notify_one();
+        }
+        outcome.map(|()| true)
+    }
+}
+
+/// The runtime may shut down first. Another can then take its place.
+impl Drop for Task {
+    fn drop(&mut self) {
+        let task = lock(&self.0.state).task.take();
+        self.0.returned.notify_one();
+        self.0.has_task.store(false, Release);
+        drop(task);
+    }
+}
+
+impl Loan {
+    fn new(driver: Driver, wake_up: Arc<WakeUp>) -> Self {
+        let (sockets, timer, last_sleep, lateness, is_given_back) = Default::default();
+        Self { driver, wake_up, sockets, timer, timer_deadline: Instant::NEVER, last_sleep, lateness, is_given_back }
+    }
+
+    fn is_over(&self) -> bool {
+        self.is_given_back
+    }
+
+    fn give_back(&mut self) -> Poll<()> {
+        self.is_given_back = true;
+        Poll::Pending
+    }
+
+    /// Ready if there is more to do once the other tasks have run.
+    fn poll(&mut self, context: &mut Context<'_>) -> io::Result<Poll<()>> {
+        let since = Instant(self.wake_up.since.swap(0, Relaxed));
+        if since != Instant::default() {
+            // It takes three in a row, so that one preemption of the whole process does not count.
+            self.lateness = (7 * self.lateness + (now() - since).min(4 * LATENESS_MAX)) / 8;
+        }
+        if self.lateness > LATENESS_MAX {
+            return Ok(self.give_back());
+        }
+        // Readiness is by edge, so it is cleared before the sockets are read.
+        self.poll_events(context)?;
+        loop {
+            let received = self.driver.received();
+            IS_IN_TASK.set(true);
+            let next = self.driver.step();
+            IS_IN_TASK.set(false);
+            match next {
+                // The tasks that were woken run first, so that their replies carry the ACK.
+                Next::Again if self.driver.received() != received || self.driver.is_between_rounds() => {
+                    self.wake_up.since.store(now().0, Relaxed);
+                    return Ok(Poll::Ready(()));
+                }
+                Next::Again => {}
+                Next::Pause(_) | Next::Stopped => return Ok(self.give_back()),
+                Next::Sleep(until) => {
+                    self.watch(until)?;
+                    return Ok(if self.poll_events(context)? { Poll::Ready(()) } else { Poll::Pending });
+                }
+            }
+        }
+    }
+
+    /// Follows the worker's sockets and its deadline.
+    fn watch(&mut self, until: Instant) -> io::Result<()> {
+        self.sockets.retain(|(id, _)| self.driver.sockets().any(|(interest, _)| interest.socket == *id));
+        for (interest, socket) in self.driver.sockets() {
+            if interest.write {
+                // Every send would wake a task that watched for this, and a blocked socket is a sign of load.
+                return Err(io::ErrorKind::WouldBlock.into());
+            }
+            if self.sockets.iter().all(|(id, _)| *id != interest.socket) {
+                let socket = register(socket.try_clone_to_owned()?)?;
+                self.sockets.push((interest.socket, socket));
+            }
+        }
+        let timer = match &mut self.timer {
+            Some(timer) => timer,
+            none => none.insert(register(Timer::new()?)?),
+        };
+        // Setting it is a system call. A task that runs all the time may as well be woken early.
+        let now = now();
+        let runs_often = now - std::mem::replace(&mut self.last_sleep, now) < 1_000;
+        let may_stay = self.timer_deadline == until || (runs_often && self.timer_deadline < until);
+        if !may_stay || self.timer_deadline <= now {
+            timer.get_ref().set(until)?;
+            self.timer_deadline = until;
+        }
+        Ok(())
+    }
+
+    /// Returns whether anything has happened since the last call. If not, the task is woken when something does.
+    fn poll_events(&mut self, context: &mut Context<'_>) -> io::Result<bool> {
+        let mut any = false;
+        for (_, socket) in &self.sockets {
+            any |= take_edge(socket, context)?;
+        }
+        Ok(any | self.timer.as_ref().map_or(Ok(false), |timer| take_edge(timer, context))?)
+    }
+}
+
+#[allow(deprecated, reason = "it is sound for a source that owns its descriptor, and older tokios have nothing else")]
+fn register<T: AsRawFd>(source: T) -> io::Result<AsyncFd<T>> {
+    AsyncFd::with_interest(source, Interest::READABLE)
+}
+
+fn take_edge<T: AsRawFd>(source: &AsyncFd<T>, context: &mut Context<'_>) -> io::Result<bool> {
+    let Poll::Ready(mut ready) = source.poll_read_ready(context)? else { return Ok(false) };
+    ready.clear_ready();
+    Ok(true)
+}
