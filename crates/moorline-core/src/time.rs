@@ -1,6 +1,6 @@
 //! The protocol's notion of time. The caller supplies every reading.
 
-use std::ops::{Add, Sub};
+use std::ops::{Add, AddAssign, Sub, SubAssign};
 use std::time::Duration;
 
 /// A length of time in microseconds.
@@ -21,6 +21,39 @@ pub struct Instant(pub u64);
 impl Instant {
     /// Later than every real moment.
     pub const NEVER: Self = Self(u64::MAX);
+
+    /// The time from `earlier` to this, or zero if that is later.
+    pub fn duration_since(self, earlier: Self) -> Duration {
+        Duration::from_micros(self - earlier)
+    }
+}
+
+impl Add<Duration> for Instant {
+    type Output = Self;
+
+    fn add(self, span: Duration) -> Self {
+        self + micros(span)
+    }
+}
+
+impl Sub<Duration> for Instant {
+    type Output = Self;
+
+    fn sub(self, span: Duration) -> Self {
+        Self(self.0.saturating_sub(micros(span)))
+    }
+}
+
+impl AddAssign<Duration> for Instant {
+    fn add_assign(&mut self, span: Duration) {
+        *self = *self + span;
+    }
+}
+
+impl SubAssign<Duration> for Instant {
+    fn sub_assign(&mut self, span: Duration) {
+        *self = *self - span;
+    }
 }
 
 impl Add<Micros> for Instant {

@@ -8,12 +8,22 @@ use std::sync::atomic::{AtomicBool, Ordering::*};
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 use std::task::Waker;
 
-/// Where a client's sockets come from.
+/// Where an endpoint's sockets come from.
 pub enum Local {
     /// They are bound here. Only the first worker's can have the port asked for.
     Address(SocketAddr),
     /// The host has bound one, perhaps to a particular network. No other like it can be made.
     Supplied(UdpSocket),
+}
+
+impl Local {
+    /// The address that is asked for, or that the socket has.
+    pub fn address(&self) -> SocketAddr {
+        match self {
+            Self::Address(address) => *address,
+            Self::Supplied(socket) => socket.local_addr().unwrap_or(([0; 4], 0).into()),
+        }
+    }
 }
 
 struct State {

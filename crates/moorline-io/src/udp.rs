@@ -226,12 +226,22 @@ pub fn open_server(socket: Socket, workers: usize, options: SocketOptions) -> io
             };
             Ok((group.into_iter().map(open).collect::<io::Result<_>>()?, steer))
         }
-        // Only the first worker receives, so that one client's Initials all reach one partition.
-        _ => {
-            let open = |worker| {
-                Ok(Box::new(Udp::<Portable> { receives: worker == 0, ..Udp::new(socket.try_clone()?, options)? }) as _)
-            };
-            Ok(((0..workers).map(open).collect::<io::Result<_>>()?, Box::new(|_| {})))
-        }
+        _ => share::<Portable>(&socket, workers, options),
     }
+}
+
+/// The same on a socket that the host has bound, and that so cannot be replaced by a group.
+pub fn open_supplied(socket: Socket, workers: usize, options: SocketOptions) -> io::Result<(Vec<Box<dyn Io>>, Steer)> {
+    crate::socket::prepare(&socket, local_addr(&socket)?, options)?;
+    match options.is_portable() {
+        #[cfg(target_os = "linux")]
+        false => share::<crate::linux::Linux>(&socket, workers, options),
+        _ => share::<Portable>(&socket, workers, options),
+    }
+}
+
+/// Only the first worker receives, so that one client's Initials all reach one partition.
+fn share<B: Backend>(socket: &Socket, workers: usize, options: SocketOptions) -> io::Result<(Vec<Box<dyn Io>>, Steer)> {
+    let open = |worker| Ok(Box::new(Udp::<B> { receives: worker == 0, ..Udp::new(socket.try_clone()?, options)? }) as _);
+    Ok(((0..workers).map(open).collect::<io::Result<_>>()?, Box::new(|_| {})))
 }

@@ -87,10 +87,7 @@ impl ClientBuilder {
         if self.source_addresses && options.is_portable() {
             return Err(ConfigError("portable sockets cannot choose their source address".into()).into());
         }
-        let failed = BindError::at(match &local {
-            Local::Address(address) => *address,
-            Local::Supplied(socket) => socket.local_addr().unwrap_or((Ipv4Addr::UNSPECIFIED, 0).into()),
-        });
+        let failed = BindError::at(local.address());
         let (bindings, sockets) = Bindings::new(local, self.settings.workers, options).map_err(failed)?;
         let bindings = Arc::new(bindings);
         let datapaths = sockets.into_iter().enumerate().map(|(index, socket)| {
@@ -146,7 +143,13 @@ impl Client {
         server_name: &str,
         handler: impl Handler,
     ) -> Result<ConnectionRef, DialError> {
-        self.endpoint().dial(Dial::new(self.tls.clone(), remote, server_name), Box::new(handler))
+        // A handler may count on being outside any runtime.
+        self.pool.leave_runtime();
+        self.endpoint().dial(self.plan_dial(remote, server_name), Box::new(handler))
+    }
+
+    pub(crate) fn plan_dial(&self, remote: SocketAddr, server_name: &str) -> Dial {
+        Dial::new(self.tls.clone(), remote, server_name)
     }
 
     /// Its metrics, and [`Endpoint::dial`] for a connection with settings of its own.
@@ -161,6 +164,12 @@ impl Client {
     /// One that lacks only an ID moves all the same once the old socket has been silent for 3 s.
     pub fn rebind(&self, address: SocketAddr) -> io::Result<()> {
         self.bindings.rebind(Local::Address(address), &self.endpoint().servers())
+    }
+
+    /// [`Self::rebind`] to any free port, on whichever address the system picks for each server. It is the call for a
+    /// change of network.
+    pub fn rebind_any(&self) -> io::Result<()> {
+        self.rebind((Ipv6Addr::UNSPECIFIED, 0).into()).or_else(|_| self.rebind((Ipv4Addr::UNSPECIFIED, 0).into()))
     }
 
     /// Like [`Self::rebind`], with a socket that the host has bound. See [`ClientBuilder::adopt`].

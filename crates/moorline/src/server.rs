@@ -9,8 +9,9 @@ use moorline_core::driver::{Replay, SendStealing, Worker};
 use moorline_core::keys::{Identity, Keyring};
 use moorline_core::tls::ServerTls;
 use moorline_core::{ConfigError, Endpoint, Metric, Service};
+use moorline_io::Local;
 use std::collections::HashMap;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -96,22 +97,40 @@ impl ServerBuilder {
 
     /// Binds the address and starts the workers, which give each established connection to `service`.
     pub fn serve(self, address: SocketAddr, service: impl Service) -> Result<Server, BindError> {
-        let (pin, own_threads) = (self.settings.pins(), self.settings.own_threads);
-        let (mut server, drivers) = self.serve_hosted(address, service)?;
-        server.pool.spawn(drivers, pin, own_threads).map_err(BindError::at(address))?;
-        Ok(server)
+        self.start(Local::Address(address), service)
+    }
+
+    /// Like [`Self::serve`], on a socket that is bound already, as one from a service manager is. The server makes it
+    /// non-blocking. One socket cannot be steered: the first worker receives for all, and handshakes share its buffer.
+    pub fn serve_on(self, socket: UdpSocket, service: impl Service) -> Result<Server, BindError> {
+        self.start(Local::Supplied(socket), service)
     }
 
     /// Like [`Self::serve`], but starts no worker. The host runs each [`Driver`] on a thread of its own choosing.
     pub fn serve_hosted(self, address: SocketAddr, service: impl Service) -> Result<(Server, Vec<Driver>), BindError> {
+        self.open(Local::Address(address), service)
+    }
+
+    pub(crate) fn start(self, local: Local, service: impl Service) -> Result<Server, BindError> {
+        let (pin, own_threads) = (self.settings.pins(), self.settings.own_threads);
+        let (mut server, drivers) = self.open(local, service)?;
+        server.pool.spawn(drivers, pin, own_threads).map_err(BindError::at(server.local_addr))?;
+        Ok(server)
+    }
+
+    fn open(self, local: Local, service: impl Service) -> Result<(Server, Vec<Driver>), BindError> {
+        let address = local.address();
         let options = self.settings.socket_options(address.ip().is_unspecified())?;
         if self.siblings.is_some() && (self.keyring.is_none() || self.gateway_id.is_none()) {
             return Err(ConfigError("forwarding to siblings needs a keyring and a gateway number".into()).into());
         }
         let failed = BindError::at(address);
-        let socket = sys::bind(address, options).map_err(failed)?;
+        let (socket, open): (_, fn(_, _, _) -> _) = match local {
+            Local::Address(address) => (sys::bind(address, options).map_err(failed)?, sys::open_server),
+            Local::Supplied(socket) => (socket.into(), sys::open_supplied),
+        };
         let local_addr = sys::local_addr(&socket).map_err(failed)?;
-        let (datapaths, steer) = sys::open_server(socket, self.settings.workers, options).map_err(failed)?;
+        let (datapaths, steer) = open(socket, self.settings.workers, options).map_err(failed)?;
         let datapaths = match self.datapath {
             Datapath::Udp => datapaths,
             #[cfg(target_os = "linux")]

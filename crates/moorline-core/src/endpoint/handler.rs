@@ -50,7 +50,7 @@ pub trait Handler: Application + Send + 'static {
     /// On a client: the server has confirmed the handshake, a client certificate included.
     fn on_confirmed(&mut self, connection: &mut Turn<'_>) {}
 
-    /// The peer has opened a stream. Streams of one direction are announced in order.
+    /// The peer, or a [`StreamOpener`](crate::StreamOpener), has opened a stream. Streams of one direction are announced in order.
     fn on_stream_opened(&mut self, connection: &mut Turn<'_>, stream: StreamId) {}
 
     /// Offers all of a stream's unread bytes, and returns how many it took. `fin` says that nothing

@@ -1,10 +1,10 @@
 //! What other threads can ask of a connection, through its queue (Rule 1).
 
 use super::{Cost, Endpoint, Key, Queued, Refusal};
-use crate::connection::{Connection, Context, Event, Parcel, Post, Retry, Source, TlsStep};
+use crate::connection::{Connection, Context, Event, Parcel, Post, Retry, Source, TlsStep, WriterHold};
 use crate::keys::IdContents;
 use crate::wire::ResetToken;
-use crate::{Code, DatagramOptions, Gone, Incoming, Metric, Metrics, Route, StreamId, TransportError, Turn};
+use crate::{ConnectionError, Direction, SendError, Code, DatagramOptions, Gone, Incoming, Metric, Metrics, Route, StreamId, TransportError, Turn};
 use bytes::Bytes;
 use std::any::Any;
 
@@ -15,6 +15,8 @@ pub(crate) enum Operation {
     Send {
         stream: StreamId,
         data: Bytes,
+        /// The stream ends with them.
+        fin: bool,
     },
     Post {
         stream: StreamId,
@@ -25,6 +27,11 @@ pub(crate) enum Operation {
     /// Stands in for a post that the queue had no room for.
     Overflow(StreamId),
     Finish(StreamId),
+    /// A [`crate::StreamOpener`] has named a stream.
+    Open(StreamId, WriterHold),
+    /// Whether anybody waits for the peer to allow another stream.
+    AwaitStreams(Direction, bool),
+    AskForStreams(Direction),
     /// A writer could send none of this many bytes, and waits to be woken.
     AwaitRoom(StreamId, usize),
     /// A writer's send of this many bytes was cut short.
@@ -52,7 +59,14 @@ pub(crate) enum Operation {
 impl Operation {
     /// Whether a close that drops it can no longer claim that all was delivered.
     fn holds_stream_data(&self) -> bool {
-        matches!(self, Self::Post { .. } | Self::Overflow(_) | Self::Finish(_))
+        matches!(self, Self::Post { .. } | Self::Overflow(_) | Self::Finish(_) | Self::Send { fin: true, .. })
+    }
+
+    /// The connection ended before its turn.
+    fn fail(&self, error: &ConnectionError) {
+        if let Self::Open(_, hold) = self {
+            hold.end(Err(SendError::Connection(error.clone())));
+        }
     }
 }
 
@@ -70,12 +84,13 @@ impl Endpoint {
 
     /// Closes an ended connection's queue. Returns whether stream data was still in it, and what it held, whose drop
     /// may run the application's code.
-    pub(crate) fn close_queue(&self, key: Key, metrics: &Metrics) -> (bool, impl Sized + use<>) {
+    pub(crate) fn close_queue(&self, key: Key, error: &ConnectionError, metrics: &Metrics) -> (bool, impl Sized + use<>) {
         let abandoned = self.directory().close(key);
         metrics.add(
             Metric::UnreliableClosed,
             abandoned.iter().filter(|it| matches!(it, Operation::Datagram(_))).count() as u64,
         );
+        abandoned.iter().for_each(|operation| operation.fail(error));
         (abandoned.iter().any(Operation::holds_stream_data), abandoned)
     }
 }
@@ -109,11 +124,25 @@ impl Connection {
             Operation::Datagram(datagram) => self.offer_datagram(cx, datagram.0, datagram.1),
             // Whoever queued the rest hears of the connection's end instead.
             _ if self.has_ended() => {
+                if let Err(SendError::Connection(error)) = self.check_open() {
+                    operation.fail(&error);
+                }
                 if operation.holds_stream_data() {
                     self.on_data_forgone();
                 }
             }
-            Operation::Send { stream, data } => self.streams.send_reserved(stream, &Source::Shared(&data)),
+            Operation::Send { stream, data, fin } => {
+                self.streams.send_reserved(stream, &Source::Shared(&data));
+                if fin {
+                    _ = self.finish(stream);
+                }
+            }
+            Operation::Open(stream, hold) => {
+                self.streams.open_named(stream, hold);
+                self.notify(cx, Event::StreamOpened(stream));
+            }
+            Operation::AwaitStreams(direction, waits) => self.streams.await_streams(direction, waits),
+            Operation::AskForStreams(direction) => self.streams.ask_for_streams(direction),
             // A stream that refuses a post has failed, which its handler or writer is told.
             Operation::Post { stream, data, is_counted } => {
                 let post = Post { source: Source::Shared(&data), is_counted };

@@ -33,6 +33,22 @@ impl<'a> Turn<'a> {
         self.connection.streams.open(direction)
     }
 
+    /// Hands the opening of streams to another thread, once the connection is established. There is one opener for each
+    /// connection, and [`Self::open_stream`] then gives `None`.
+    pub fn opener(&mut self) -> Option<crate::StreamOpener> {
+        self.peer()?;
+        let (blueprint, next) = self.connection.streams.attach_opener()?;
+        self.connection.publish();
+        let mut opener = crate::StreamOpener::new(self, blueprint, next);
+        opener.update(self);
+        Some(opener)
+    }
+
+    /// For each direction, the index below which streams can be opened.
+    pub(super) fn stream_limits(&self) -> [u64; 2] {
+        if self.connection.is_open() { self.connection.streams.usable_limits() } else { [0; 2] }
+    }
+
     /// Takes as many bytes as can leave within a round trip, and returns how many. If that is not
     /// all, [`on_writable`](crate::Handler::on_writable) follows.
     pub fn send(&mut self, stream: StreamId, data: &[u8]) -> Result<usize, SendError> {

@@ -3,9 +3,10 @@
 use super::Operation;
 use crate::connection::{Link, Retry};
 use crate::{ConnectionRef, Gone, SendError, StreamId};
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use std::fmt;
 use std::hash::{Hash, Hasher};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
@@ -20,7 +21,13 @@ pub struct StreamWriter {
     link: Arc<Link>,
     dropped_code: u64,
     /// Why it takes no more, if that was the caller's own doing.
-    shut: Option<SendError>,
+    shut: Option<Shut>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Shut {
+    Finished,
+    Reset(u64),
 }
 
 impl StreamWriter {
@@ -41,19 +48,42 @@ impl StreamWriter {
     /// Takes as many bytes as can leave soon, which may be none, and returns how many.
     /// After a short count, streams of lower priority leave room for the next try.
     pub fn try_send(&mut self, data: &[u8]) -> Result<usize, SendError> {
-        self.send_with(data.len(), Retry::ByPolling, |len| Bytes::copy_from_slice(&data[..len]))
+        self.send_with(data.len(), Retry::ByPolling, false, |len| Bytes::copy_from_slice(&data[..len]))
     }
 
     /// Takes at least one byte, unless `data` is empty. `Pending` has taken none.
     pub fn poll_send(&mut self, context: &mut Context<'_>, data: &[u8]) -> Poll<Result<usize, SendError>> {
-        let taken = self.send_with(data.len(), Retry::WhenWoken, |len| Bytes::copy_from_slice(&data[..len]))?;
+        let taken = self.send_with(data.len(), Retry::WhenWoken, false, |len| Bytes::copy_from_slice(&data[..len]))?;
         self.wait_if_none(taken, data.len(), context)
     }
 
     /// Like [`Self::poll_send`], without a copy. It removes what it takes from the front of `data`.
     pub fn poll_send_bytes(&mut self, context: &mut Context<'_>, data: &mut Bytes) -> Poll<Result<usize, SendError>> {
-        let taken = self.send_with(data.len(), Retry::WhenWoken, |len| data.split_to(len))?;
-        self.wait_if_none(taken, data.len(), context)
+        self.poll_send_buf(context, data)
+    }
+
+    /// Like [`Self::poll_send`] for bytes in several pieces, which it joins. It advances `data` by what it takes.
+    pub fn poll_send_buf(&mut self, context: &mut Context<'_>, data: &mut impl Buf) -> Poll<Result<usize, SendError>> {
+        let taken = self.send_with(data.remaining(), Retry::WhenWoken, false, |len| data.copy_to_bytes(len))?;
+        self.wait_if_none(taken, data.remaining(), context)
+    }
+
+    /// Sends all of `data` and finishes the stream. The FIN is queued with the last bytes, and so shares their packet.
+    /// `Pending` leaves what was not taken in `data`.
+    pub fn poll_send_last(&mut self, context: &mut Context<'_>, data: &mut impl Buf) -> Poll<Result<(), SendError>> {
+        if !data.has_remaining() {
+            return Poll::Ready(self.finish());
+        }
+        while data.has_remaining() {
+            let taken = self.send_with(data.remaining(), Retry::WhenWoken, true, |len| data.copy_to_bytes(len))?;
+            std::task::ready!(self.wait_if_none(taken, data.remaining(), context))?;
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    /// Whether the stream was finished, and not reset since.
+    pub fn is_finished(&self) -> bool {
+        matches!(self.shut, Some(Shut::Finished))
     }
 
     /// Puts a whole message in the stream's backlog, as [`Turn::post`](crate::Turn::post) does.
@@ -71,13 +101,13 @@ impl StreamWriter {
     /// Ends the stream after what was sent. [`Self::poll_ended`] says whether all of it arrived.
     pub fn finish(&mut self) -> Result<(), SendError> {
         self.check_open()?;
-        self.shut = Some(SendError::NotOpen);
+        self.shut = Some(Shut::Finished);
         self.push(Operation::Finish(self.stream))
     }
 
     /// Abandons the stream, and tells the peer `code`.
     pub fn reset(&mut self, code: u64) {
-        self.shut = Some(SendError::Reset(code));
+        self.shut = Some(Shut::Reset(code));
         // A connection that has ended has nothing left to reset.
         _ = self.connection.reset(self.stream, code);
     }
@@ -87,9 +117,15 @@ impl StreamWriter {
         self.link.poll_ended(context.waker())
     }
 
+    /// [`Self::poll_ended`] as a future of its own, which can wait while the writer is in use or gone.
+    pub fn delivered(&self) -> Delivered {
+        Delivered(Ok((self.link.clone(), None)))
+    }
+
     fn check_open(&self) -> Result<(), SendError> {
-        match &self.shut {
-            Some(error) => Err(error.clone()),
+        match self.shut {
+            Some(Shut::Finished) => Err(SendError::NotOpen),
+            Some(Shut::Reset(code)) => Err(SendError::Reset(code)),
             None if self.link.has_ended() => Err(self.link.failure()),
             None => Ok(()),
         }
@@ -99,11 +135,13 @@ impl StreamWriter {
         self.connection.push(operation).map_err(|_| self.link.failure())
     }
 
-    fn send_with(&mut self, len: usize, retry: Retry, first: impl FnOnce(usize) -> Bytes) -> Result<usize, SendError> {
+    fn send_with(&mut self, len: usize, retry: Retry, is_last: bool, first: impl FnOnce(usize) -> Bytes) -> Result<usize, SendError> {
         self.check_open()?;
         let taken = self.link.reserve(len as u64);
         if taken > 0 {
-            self.push(Operation::Send { stream: self.stream, data: first(taken as usize) })?;
+            let fin = is_last && taken == len as u64;
+            self.push(Operation::Send { stream: self.stream, data: first(taken as usize), fin })?;
+            self.shut = fin.then_some(Shut::Finished);
         }
         if taken < len as u64 && self.link.should_claim(len as u64) {
             // What was taken must be reported even if the connection has just ended.
@@ -131,6 +169,36 @@ impl Drop for StreamWriter {
     fn drop(&mut self) {
         if self.check_open().is_ok() {
             self.reset(self.dropped_code);
+        }
+    }
+}
+
+/// Waits for a stream's outcome. `Ok` means that the peer's transport acknowledged every byte and the FIN. It keeps
+/// neither stream nor connection open.
+#[derive(Debug)]
+#[must_use = "it does nothing unless it is awaited"]
+pub struct Delivered(Result<(Arc<Link>, Option<usize>), SendError>);
+
+/// For a stream that had failed before it could be given a writer.
+impl From<SendError> for Delivered {
+    fn from(error: SendError) -> Self {
+        Self(Err(error))
+    }
+}
+
+impl Future for Delivered {
+    type Output = Result<(), SendError>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let (link, index) = self.0.as_mut().map_err(|error| error.clone())?;
+        link.watch(index, context.waker())
+    }
+}
+
+impl Drop for Delivered {
+    fn drop(&mut self) {
+        if let Ok((link, Some(index))) = &self.0 {
+            link.unwatch(*index);
         }
     }
 }

@@ -49,6 +49,10 @@ impl ClientTls {
         ClientTlsBuilder::new(Trust::Custom(verifier))
     }
 
+    pub(super) fn adopted(config: ClientConfig, protocols: Protocols) -> Self {
+        Self { config: Arc::new(config), protocols, resumes: true, has_slow_hooks: true }
+    }
+
     /// Whether it takes session tickets, for which a session must be kept a little past its handshake.
     pub fn resumes(&self) -> bool {
         self.resumes

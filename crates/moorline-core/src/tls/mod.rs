@@ -1,5 +1,6 @@
 //! TLS 1.3 for QUIC (RFC 9001 4), by rustls: each side's settings, and one handshake's [`Session`].
 
+mod adopting;
 mod chain;
 mod client;
 mod finished;

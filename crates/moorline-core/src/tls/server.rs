@@ -57,6 +57,13 @@ impl ServerTls {
         Ok(Self::builder(certificates_from_pem(cert_pem)?, private_key_from_pem(key_pem)?))
     }
 
+    /// Its verifier is unknown, and so is treated as one that is slow and may ask for certificates.
+    pub(super) fn adopted(config: ServerConfig, protocols: Protocols) -> Self {
+        let (ticket_policy, client_verifier, expiry) = (None, None, None);
+        let (config, has_slow_verifier, has_resolver) = (Arc::new(config), true, true);
+        Self { config, accept, protocols, ticket_policy, client_verifier, has_slow_verifier, has_resolver, expiry }
+    }
+
     /// Whether handshakes call the application's resolver or verifier, and so run on the TLS pool.
     pub fn has_slow_hooks(&self) -> bool {
         self.has_resolver || self.has_slow_verifier
@@ -83,6 +90,10 @@ impl fmt::Debug for ServerTls {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_struct("ServerTls").finish_non_exhaustive()
     }
+}
+
+fn accept(config: ServerConfig, parameters: Vec<u8>) -> Result<quic::Connection, rustls::Error> {
+    quic::ServerConnection::new(config.into(), quic::Version::V1, parameters).map(Into::into)
 }
 
 /// What tickets are bound to on a server that admits every client.
@@ -219,9 +230,7 @@ impl ServerTlsBuilder {
         let tls = ServerTls {
             config: Arc::new(config),
             protocols: self.protocols,
-            accept: |config, parameters| {
-                Ok(quic::ServerConnection::new(config.into(), quic::Version::V1, parameters)?.into())
-            },
+            accept,
             ticket_policy,
             client_verifier,
             has_slow_verifier,

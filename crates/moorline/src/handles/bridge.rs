@@ -2,9 +2,10 @@
 
 use super::datagrams::SendDatagrams;
 use super::inbox::Inbox;
-use super::shared::{Established, Halves, Shared, push_evicting};
+use super::opening;
+use super::shared::{Established, Halves, Shared, pop, push_evicting};
 use super::watched::Topic;
-use crate::{Code, ConnectionError, DatagramOutcome, Direction, Handler, ReadError, Route, StreamId, Turn};
+use crate::{Code, ConnectionError, DatagramOutcome, Direction, Handler, ReadError, Route, StreamId, TransportConfig, Turn};
 use bytes::Bytes;
 use std::any::Any;
 use std::collections::BTreeMap;
@@ -12,12 +13,10 @@ use std::sync::Arc;
 
 const PATH_CHANGES_MAX: usize = 4;
 
-/// What a handle asks of the bridge.
-pub(super) enum Request {
-    /// A caller has joined the openers.
-    Open(Direction),
-    /// A reader is done. The code goes to the peer if the stream has not ended.
-    Release { stream: StreamId, code: u64 },
+/// Tells the bridge that a reader is done. The code goes to the peer if the stream has not ended.
+pub(super) struct Release {
+    pub stream: StreamId,
+    pub code: u64,
 }
 
 pub(super) struct Bridge {
@@ -35,10 +34,13 @@ impl Bridge {
         if self.shared.established.get().is_some() {
             return;
         }
-        self.shared.state.lock().route = Some(turn.route());
+        let mut state = self.shared.state.lock();
+        (state.route, state.opener) = (Some(turn.route()), turn.opener());
+        drop(state);
         self.publish(turn);
         let peer = turn.peer().expect("an established connection knows its peer").clone();
-        self.shared.established.get_or_init(|| Established { peer, dropped_code: turn.config().dropped_code });
+        let TransportConfig { dropped_code, stream_window, .. } = *turn.config();
+        self.shared.established.get_or_init(|| Established { peer, dropped_code, stream_window });
         self.shared.state.lock().wake(Topic::Established);
     }
 
@@ -49,38 +51,9 @@ impl Bridge {
         if state.datagrams.publish(turn) {
             state.wake(Topic::DatagramRoom);
         }
-    }
-
-    fn attach(&mut self, turn: &mut Turn<'_>, id: StreamId) -> Halves {
-        let (both_ways, ours) = (id.direction() == Direction::Bidirectional, id.initiator() == turn.side());
-        let writer = turn.writer(id).map_err(Box::new);
-        let inbox = (both_ways || !ours).then(|| {
-            turn.defer_credit(id);
-            self.inboxes.entry(id).or_insert_with(|| Arc::new(Inbox::new(turn.config().stream_window))).clone()
-        });
-        Halves { id, writer, inbox }
-    }
-
-    /// Opens a stream for each waiting caller, as far as the peer's limit allows.
-    fn serve_openers(&mut self, turn: &mut Turn<'_>, direction: Direction) {
-        let shared = self.shared.clone();
-        loop {
-            let mut state = shared.state.lock();
-            let Some(opener) = state.openers.waiting[direction as usize].first_entry() else { return };
-            let Some(stream) = turn.open_stream(direction) else { return };
-            let opener = opener.remove();
-            drop(state);
-            if let Err(unwanted) = opener.send(self.attach(turn, stream))
-                && unwanted.inbox.is_some()
-            {
-                self.release(turn, stream, turn.config().dropped_code);
-            }
+        if state.opener.as_mut().is_some_and(|opener| opener.update(turn)) {
+            opening::serve_lines(&mut state);
         }
-    }
-
-    fn release(&mut self, turn: &mut Turn<'_>, stream: StreamId, code: u64) {
-        self.inboxes.remove(&stream);
-        turn.stop(stream, code);
     }
 
     fn end(&mut self, error: &ConnectionError) {
@@ -103,7 +76,15 @@ impl Handler for Bridge {
     }
 
     fn on_stream_opened(&mut self, turn: &mut Turn<'_>, stream: StreamId) {
-        let halves = self.attach(turn, stream);
+        let is_bidirectional = stream.direction() == Direction::Bidirectional;
+        turn.defer_credit(stream);
+        if stream.initiator() == turn.side() {
+            let inbox = is_bidirectional.then(|| pop(&mut self.shared.state.lock().opened)).flatten();
+            return self.inboxes.extend(inbox.map(|inbox| (stream, inbox)));
+        }
+        let inbox = Arc::new(Inbox::new(turn.config().stream_window));
+        self.inboxes.insert(stream, inbox.clone());
+        let halves = Halves { id: stream, writer: turn.writer(stream).map_err(Box::new), inbox: Some(inbox) };
         let mut state = self.shared.state.lock();
         state.accepted[stream.direction() as usize].push_back(halves);
         state.wake(Topic::accept(stream.direction()));
@@ -120,10 +101,6 @@ impl Handler for Bridge {
         if let Some(inbox) = self.inboxes.get(&stream) {
             return_credit(turn, stream, inbox.discard(error));
         }
-    }
-
-    fn on_streams_available(&mut self, turn: &mut Turn<'_>, direction: Direction) {
-        self.serve_openers(turn, direction);
     }
 
     fn on_datagram(&mut self, turn: &mut Turn<'_>, data: &[u8]) {
@@ -148,14 +125,12 @@ impl Handler for Bridge {
     }
 
     fn on_message(&mut self, turn: &mut Turn<'_>, message: Box<dyn Any + Send>) {
-        if message.is::<SendDatagrams>() {
+        if let Some(&Release { stream, code }) = message.downcast_ref() {
+            self.inboxes.remove(&stream);
+            turn.stop(stream, code);
+        } else if message.is::<SendDatagrams>() {
             let outgoing = self.shared.state.lock().datagrams.take_outgoing();
-            return outgoing.into_iter().for_each(|(data, options)| turn.offer_datagram(data, options));
-        }
-        match message.downcast_ref() {
-            Some(&Request::Open(direction)) => self.serve_openers(turn, direction),
-            Some(&Request::Release { stream, code }) => self.release(turn, stream, code),
-            None => {}
+            outgoing.into_iter().for_each(|(data, options)| turn.offer_datagram(data, options));
         }
     }
 

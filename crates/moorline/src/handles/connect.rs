@@ -2,12 +2,15 @@
 
 use super::Connection;
 use super::bridge::Bridge;
-use super::shared::{Shared, State};
+use super::shared::Shared;
 use super::watched::Topic;
 use crate::{Client, ConnectionError, ConnectionRef, Dial, DialError};
+use std::fmt;
 use std::future::poll_fn;
 use std::net::SocketAddr;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use thiserror::Error;
 
 /// Why a connection was not established.
@@ -28,14 +31,23 @@ impl Client {
     /// In TLS 1.3 the client finishes first, so a server that then rejects the client's certificate
     /// shows as an error on the connection.
     pub async fn connect(&self, remote: SocketAddr, server_name: &str) -> Result<Connection, ConnectError> {
-        self.pool.share_runtime();
-        establish(|bridge| self.dial(remote, server_name, bridge)).await
+        self.connect_with(self.plan_dial(remote, server_name)).await
     }
 
     /// Like [`Self::connect`], with this connection's own TLS settings, transport settings or source address.
     pub async fn connect_with(&self, dial: Dial) -> Result<Connection, ConnectError> {
         self.pool.share_runtime();
-        establish(|bridge| self.endpoint().dial(dial, Box::new(bridge))).await
+        Ok(self.try_connect_with(dial)?.await?)
+    }
+
+    /// Starts [`Self::connect`], and returns without waiting.
+    pub fn try_connect(&self, remote: SocketAddr, server_name: &str) -> Result<Connecting, DialError> {
+        self.try_connect_with(self.plan_dial(remote, server_name))
+    }
+
+    /// Starts [`Self::connect_with`], and returns without waiting.
+    pub fn try_connect_with(&self, dial: Dial) -> Result<Connecting, DialError> {
+        Connecting::start(|bridge| self.endpoint().dial(dial, Box::new(bridge)))
     }
 
     /// Waits until no connection is left, not even one that still repeats its close. A program that has closed its
@@ -45,11 +57,36 @@ impl Client {
     }
 }
 
-async fn establish(dial: impl FnOnce(Bridge) -> Result<ConnectionRef, DialError>) -> Result<Connection, ConnectError> {
-    let shared = Arc::new(Shared::default());
-    let connection = Connection::new(dial(Bridge::new(shared.clone()))?, shared.clone());
-    // A connection that was established and then ended is still handed out.
-    let outcome = |state: &mut State| state.item_or_error(shared.established.get().map(drop));
-    shared.state.wait(Topic::Established, outcome).await?;
-    Ok(connection)
+/// A handshake that is under way. Await it, or ask it with [`Self::try_established`]. Dropping it ends the attempt.
+#[must_use = "dropping it ends the attempt"]
+pub struct Connecting(Connection);
+
+impl Connecting {
+    fn start(dial: impl FnOnce(Bridge) -> Result<ConnectionRef, DialError>) -> Result<Self, DialError> {
+        let shared = Arc::new(Shared::default());
+        Ok(Self(Connection::new(dial(Bridge::new(shared.clone()))?, shared)))
+    }
+
+    /// The connection if it is established, or why the handshake failed. `None` means neither yet.
+    pub fn try_established(&self) -> Result<Option<Connection>, ConnectionError> {
+        // A connection that was established and then ended is still handed out.
+        let state = self.0.state();
+        state.item_or_error(self.0.hold.shared.established.get().map(|_| self.0.clone())).transpose()
+    }
+}
+
+impl Future for Connecting {
+    type Output = Result<Connection, ConnectionError>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let shared = self.0.hold.shared.clone();
+        let outcome = self.0.poll(Topic::Established, context, |state| state.item_or_error(shared.established.get()));
+        outcome.map_ok(|_| self.0.clone())
+    }
+}
+
+impl fmt::Debug for Connecting {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Connecting").finish_non_exhaustive()
+    }
 }

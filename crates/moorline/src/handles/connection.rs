@@ -1,11 +1,10 @@
 //! An established connection.
 
-use super::bridge::Request;
+use super::opening;
 use super::shared::{Halves, Hold, Shared, State, pop};
 use super::watched::{Guard, Ticket, Topic, Watched};
 use super::{RecvStream, SendStream};
-use crate::{ConnectionError, ConnectionRef, Direction, PeerInfo, Route, Stats};
-use futures_channel::oneshot;
+use crate::{ConnectionError, ConnectionRef, Direction, Exporter, PeerInfo, Route, Stats};
 use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::net::{IpAddr, SocketAddr};
@@ -25,7 +24,7 @@ use std::task::{Context, Poll};
 pub struct Connection {
     pub(super) hold: Arc<Hold>,
     /// Names this clone among those who wait, once it has been polled.
-    ticket: Ticket,
+    pub(super) ticket: Ticket,
 }
 
 impl Connection {
@@ -39,20 +38,6 @@ impl Connection {
     /// go by it.
     pub fn id(&self) -> u64 {
         self.hold.id
-    }
-
-    /// Opens a stream on which both ends send, waiting in line while the peer's limit is reached.
-    /// The peer learns of it when it is first used.
-    ///
-    /// A call that is cancelled gives up its place. If its stream had just been opened, that is reset.
-    pub async fn open_bi(&self) -> Result<(SendStream, RecvStream), ConnectionError> {
-        Ok(self.both_halves(self.open(Direction::Bidirectional).await?))
-    }
-
-    /// Opens a stream on which only this end sends. Otherwise like [`Self::open_bi`].
-    pub async fn open_uni(&self) -> Result<SendStream, ConnectionError> {
-        let Halves { id, writer, .. } = self.open(Direction::Unidirectional).await?;
-        Ok(SendStream::new(id, writer, self.hold.clone()))
     }
 
     /// The next stream that the peer opened for both ends to send on.
@@ -96,6 +81,14 @@ impl Connection {
     /// What the handshake settled: protocol, server name, certificates and resumption.
     pub fn peer(&self) -> &PeerInfo {
         &self.hold.established().peer
+    }
+
+    /// The source of keying material that both ends share, and nobody else (RFC 5705).
+    pub async fn exporter(&self) -> Result<Exporter, ConnectionError> {
+        match self.hold.ask(|turn| turn.exporter()).await? {
+            Some(exporter) => Ok(exporter),
+            None => Err(self.closed().await),
+        }
     }
 
     /// The path that was last validated.
@@ -186,20 +179,16 @@ impl Connection {
     /// Why the connection ended, if it has. From this end's own `close` or `abort` until then, it is
     /// `Closed { delivered: false }`.
     pub fn close_reason(&self) -> Option<ConnectionError> {
-        let state = self.state();
-        state.error().or(state.is_closing.then_some(ConnectionError::Closed { delivered: false }))
+        self.state().close_reason()
     }
 
-    async fn open(&self, direction: Direction) -> Result<Halves, ConnectionError> {
-        let mut place = Place::take(self, direction);
-        // A connection that has ended by now will not look at the line again.
-        if self.close_reason().is_none()
-            && self.hold.connection.message(Box::new(Request::Open(direction))).is_ok()
-            && let Ok(halves) = (&mut place.opened).await
-        {
-            return Ok(halves);
+    /// Leaves every line that `ticket` stands in.
+    pub(super) fn stop_waiting(&self, ticket: Ticket) {
+        if ticket.is_issued() {
+            let mut state = self.state();
+            state.forget(ticket);
+            opening::serve_lines(&mut state);
         }
-        Err(self.closed().await)
     }
 
     pub(super) fn watched(&self) -> &Watched<State> {
@@ -219,9 +208,13 @@ impl Connection {
         self.hold.shared.state.lock().poll(topic, &mut self.ticket, context, check)
     }
 
-    fn both_halves(&self, mut halves: Halves) -> (SendStream, RecvStream) {
+    pub(super) fn both_halves(&self, mut halves: Halves) -> (SendStream, RecvStream) {
         let recv = self.receiving_half(&mut halves);
-        (SendStream::new(halves.id, halves.writer, self.hold.clone()), recv)
+        (self.sending_half(halves), recv)
+    }
+
+    pub(super) fn sending_half(&self, halves: Halves) -> SendStream {
+        SendStream::new(halves.id, halves.writer, self.hold.clone())
     }
 
     fn receiving_half(&self, halves: &mut Halves) -> RecvStream {
@@ -244,9 +237,7 @@ impl Clone for Connection {
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        if self.ticket.is_issued() {
-            self.state().forget(self.ticket);
-        }
+        self.stop_waiting(self.ticket);
     }
 }
 
@@ -270,33 +261,3 @@ impl fmt::Debug for Connection {
     }
 }
 
-/// A caller's place in the line to open a stream. Dropping it leaves nothing behind.
-struct Place<'a> {
-    connection: &'a Connection,
-    direction: Direction,
-    ticket: u64,
-    opened: oneshot::Receiver<Halves>,
-}
-
-impl<'a> Place<'a> {
-    fn take(connection: &'a Connection, direction: Direction) -> Self {
-        let (sender, opened) = oneshot::channel();
-        let openers = &mut connection.state().openers;
-        let ticket = openers.next_ticket;
-        openers.next_ticket += 1;
-        openers.waiting[direction as usize].insert(ticket, sender);
-        Self { connection, direction, ticket, opened }
-    }
-}
-
-impl Drop for Place<'_> {
-    fn drop(&mut self) {
-        self.connection.state().openers.waiting[self.direction as usize].remove(&self.ticket);
-        self.opened.close();
-        if let Ok(Some(mut unwanted)) = self.opened.try_recv()
-            && unwanted.inbox.is_some()
-        {
-            drop(self.connection.receiving_half(&mut unwanted));
-        }
-    }
-}

@@ -116,6 +116,15 @@ impl Inbox {
         Poll::Ready(Ok(Some(Taken { value, credit })))
     }
 
+    pub fn poll_end(&self, waker: &Waker) -> Poll<Result<(), ReadError>> {
+        let mut state = lock(&self.0);
+        if let Some(end) = &state.end {
+            return Poll::Ready(end.clone().map_err(|error| *error));
+        }
+        state.reader = Some(waker.clone());
+        Poll::Pending
+    }
+
     /// Wakes the reader outside the lock, which it is about to want.
     fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let mut state = lock(&self.0);

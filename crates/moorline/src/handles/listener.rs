@@ -5,10 +5,11 @@ use super::bridge::Bridge;
 use super::shared::{Shared, pop, push_evicting};
 use super::watched::{Ticket, Topic, Watched};
 use crate::{Admission, BindError, ConnectionError, Endpoint, Handler, Server, ServerBuilder, Service, Turn};
+use moorline_io::Local;
 use std::collections::VecDeque;
 use std::fmt;
 use std::future::poll_fn;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -65,8 +66,17 @@ impl ServerBuilder {
 
     /// Like [`Self::listen`], with a backlog or an admission hook of one's own.
     pub fn listen_with(self, address: SocketAddr, options: ListenerOptions) -> Result<Listener, BindError> {
+        self.start_listener(Local::Address(address), options)
+    }
+
+    /// Like [`Self::listen_with`], on a socket that is bound already. See [`Self::serve_on`].
+    pub fn listen_on(self, socket: UdpSocket, options: ListenerOptions) -> Result<Listener, BindError> {
+        self.start_listener(Local::Supplied(socket), options)
+    }
+
+    fn start_listener(self, local: Local, options: ListenerOptions) -> Result<Listener, BindError> {
         let arrivals = Arc::new(Watched::default());
-        let server = self.serve(address, Door { options, arrivals: arrivals.clone() })?;
+        let server = self.start(local, Door { options, arrivals: arrivals.clone() })?;
         Ok(Listener { server, arrivals, ticket: Ticket::default() })
     }
 }

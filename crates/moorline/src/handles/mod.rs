@@ -10,6 +10,7 @@ mod connection;
 mod datagrams;
 mod inbox;
 mod listener;
+mod opening;
 mod recv_stream;
 mod send_stream;
 mod shared;
@@ -17,7 +18,7 @@ mod shared;
 mod tokio_io;
 mod watched;
 
-pub use connect::ConnectError;
+pub use connect::{ConnectError, Connecting};
 pub use connection::Connection;
 pub use listener::{HandshakeFailure, Listener, ListenerOptions, Stopped};
 pub use recv_stream::{RecvStream, RecvToEndError};

@@ -1,6 +1,6 @@
 //! The receiving half of a stream.
 
-use super::bridge::Request;
+use super::bridge::Release;
 use super::inbox::{Inbox, Taken};
 use super::shared::Hold;
 use super::watched::Streak;
@@ -76,6 +76,20 @@ impl RecvStream {
         Ok(all)
     }
 
+    /// Waits for the stream's end without reading: the code if the peer resets it, or `None` once all of it has arrived.
+    /// That may need reading, since the peer can send only a window ahead. Cancel-safe.
+    pub async fn received_reset(&mut self) -> Result<Option<u64>, ReadError> {
+        poll_fn(|context| self.poll_received_reset(context)).await
+    }
+
+    /// [`Self::received_reset`] for hand-written futures.
+    pub fn poll_received_reset(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<u64>, ReadError>> {
+        self.inbox.poll_end(context.waker()).map(|end| match end {
+            Err(ReadError::Reset(code)) => Ok(Some(code)),
+            end => end.map(|()| None),
+        })
+    }
+
     /// Discards the rest, and asks the peer to stop sending.
     pub fn stop(mut self, code: u64) {
         self.release(code);
@@ -115,7 +129,7 @@ impl RecvStream {
     /// Gives up the stream's place within the limit that the peer was given.
     fn release(&mut self, code: u64) {
         if !std::mem::replace(&mut self.released, true) {
-            _ = self.hold.connection.message(Box::new(Request::Release { stream: self.id, code }));
+            _ = self.hold.connection.message(Box::new(Release { stream: self.id, code }));
         }
     }
 }

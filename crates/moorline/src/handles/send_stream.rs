@@ -1,10 +1,11 @@
 //! The sending half of a stream.
 
 use super::shared::Hold;
-use crate::{Blocked, ConnectionError, Poster, SendError, StreamId, StreamWriter};
-use bytes::Bytes;
+use crate::{Blocked, ConnectionError, Delivered, Poster, SendError, StreamId, StreamWriter};
+use bytes::{Buf, Bytes};
 use std::fmt;
 use std::future::poll_fn;
+use std::io::IoSlice;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
@@ -17,13 +18,12 @@ pub struct SendStream {
     id: StreamId,
     /// Dropped before `hold`, so that an unfinished stream is reset before the connection closes.
     writer: Result<StreamWriter, Box<SendError>>,
-    finished: bool,
     hold: Arc<Hold>,
 }
 
 impl SendStream {
     pub(super) fn new(id: StreamId, writer: Result<StreamWriter, Box<SendError>>, hold: Arc<Hold>) -> Self {
-        Self { id, writer, finished: false, hold }
+        Self { id, writer, hold }
     }
 
     /// The stream's number.
@@ -67,6 +67,36 @@ impl SendStream {
         }
     }
 
+    /// [`Self::send`] for bytes in several pieces. It joins what it takes, so a head and its body share a packet.
+    pub async fn send_vectored(&mut self, pieces: &[IoSlice<'_>]) -> Result<usize, SendError> {
+        poll_fn(|context| self.poll_send_vectored(context, pieces)).await
+    }
+
+    /// [`Self::send_vectored`] for hand-written futures.
+    pub fn poll_send_vectored(
+        &mut self,
+        context: &mut Context<'_>,
+        pieces: &[IoSlice<'_>],
+    ) -> Poll<Result<usize, SendError>> {
+        self.poll_send_buf(context, &mut Pieces { first: &[], rest: pieces }.settled())
+    }
+
+    /// [`Self::poll_send`] for any buffer, which it advances by what it takes. [`Bytes`] are not copied.
+    pub fn poll_send_buf(&mut self, context: &mut Context<'_>, data: &mut impl Buf) -> Poll<Result<usize, SendError>> {
+        self.writer()?.poll_send_buf(context, data)
+    }
+
+    /// Sends all of `data` and finishes the stream, with the end in the packet of the last bytes. `head.chain(body)`
+    /// gives it several pieces. Cancel-safe if `data` is a reference: what was not taken is left there.
+    pub async fn send_last(&mut self, mut data: impl Buf) -> Result<(), SendError> {
+        poll_fn(|context| self.poll_send_last(context, &mut data)).await
+    }
+
+    /// [`Self::send_last`] for hand-written futures.
+    pub fn poll_send_last(&mut self, context: &mut Context<'_>, data: &mut impl Buf) -> Poll<Result<(), SendError>> {
+        self.writer()?.poll_send_last(context, data)
+    }
+
     /// Queues a whole message without waiting, for a sender that a slow reader must not hold up.
     /// If more than [`backlog_max`](crate::TransportConfig::backlog_max) bytes come to wait, the stream
     /// is reset and later calls give [`SendError::Overflow`].
@@ -81,19 +111,25 @@ impl SendStream {
 
     /// Ends the stream after what it has taken. Success does not promise delivery: [`Self::delivered`] does.
     pub fn finish(&mut self) -> Result<(), SendError> {
-        if !self.finished {
-            self.writer()?.finish()?;
-            self.finished = true;
-        }
-        Ok(())
+        let writer = self.writer()?;
+        if writer.is_finished() { Ok(()) } else { writer.finish() }
     }
 
     /// Waits for the stream's outcome. `Ok` means that it was finished, and that the peer's transport
     /// acknowledged all of it; the peer's application may not have read it yet. Before `finish`, this
     /// waits for a failure. Cancel-safe.
     pub async fn delivered(&mut self) -> Result<(), SendError> {
-        let writer = self.writer()?;
-        poll_fn(|context| writer.poll_ended(context)).await
+        poll_fn(|context| self.poll_delivered(context)).await
+    }
+
+    /// [`Self::delivered`] for hand-written futures. Another task may send meanwhile.
+    pub fn poll_delivered(&mut self, context: &mut Context<'_>) -> Poll<Result<(), SendError>> {
+        self.writer()?.poll_ended(context)
+    }
+
+    /// [`Self::delivered`] as a future of its own, which can wait beside a send, or after the stream is dropped.
+    pub fn delivery(&self) -> Delivered {
+        self.writer.as_ref().map_or_else(|error| (**error).clone().into(), StreamWriter::delivered)
     }
 
     /// Abandons the stream. The reader gets `code` in place of whatever it has not read.
@@ -118,6 +154,39 @@ impl SendStream {
 
     fn writer(&mut self) -> Result<&mut StreamWriter, SendError> {
         self.writer.as_mut().map_err(|error| (**error).clone())
+    }
+}
+
+/// Slices as one buffer.
+struct Pieces<'a> {
+    /// Empty only if all are.
+    first: &'a [u8],
+    rest: &'a [IoSlice<'a>],
+}
+
+impl Pieces<'_> {
+    fn settled(mut self) -> Self {
+        self.advance(0);
+        self
+    }
+}
+
+impl Buf for Pieces<'_> {
+    fn remaining(&self) -> usize {
+        self.first.len() + self.rest.iter().map(|piece| piece.len()).sum::<usize>()
+    }
+
+    fn chunk(&self) -> &[u8] {
+        self.first
+    }
+
+    fn advance(&mut self, mut len: usize) {
+        while len >= self.first.len()
+            && let Some(next) = self.rest.split_off_first()
+        {
+            len -= std::mem::replace(&mut self.first, next).len();
+        }
+        self.first = &self.first[len..];
     }
 }
 

@@ -3,9 +3,9 @@
 use super::datagrams::Datagrams;
 use super::inbox::Inbox;
 use super::watched::{Topic, Watched};
-use crate::{ConnectionError, ConnectionRef, PeerInfo, Route, SendError, Stats, StreamId, StreamWriter, Turn};
+use crate::{ConnectionError, ConnectionRef, PeerInfo, ReadError, Route, SendError, Stats, StreamId, StreamOpener, StreamWriter, Turn};
 use futures_channel::oneshot;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 
 /// A stream's halves, before they are given to the application.
@@ -16,18 +16,11 @@ pub(super) struct Halves {
     pub inbox: Option<Arc<Inbox>>,
 }
 
-/// Callers who wait to open a stream, in the order in which they came.
-#[derive(Default)]
-pub(super) struct Openers {
-    pub next_ticket: u64,
-    /// By direction, then ticket.
-    pub waiting: [BTreeMap<u64, oneshot::Sender<Halves>>; 2],
-}
-
 /// What is fixed once the handshake has finished.
 pub(super) struct Established {
     pub peer: PeerInfo,
     pub dropped_code: u64,
+    pub stream_window: u32,
 }
 
 #[derive(Default)]
@@ -37,7 +30,9 @@ pub(super) struct State {
     pub is_closing: bool,
     /// The peer's streams, by direction. Its stream limit bounds them, since each keeps its slot.
     pub accepted: [VecDeque<Halves>; 2],
-    pub openers: Openers,
+    pub opener: Option<StreamOpener>,
+    /// The inboxes of streams that were opened here, until the bridge hears of those.
+    pub opened: VecDeque<Arc<Inbox>>,
     pub datagrams: Datagrams,
     pub path_changes: VecDeque<Route>,
     pub route: Option<Route>,
@@ -48,6 +43,10 @@ pub(super) struct State {
 impl State {
     pub fn error(&self) -> Option<ConnectionError> {
         self.error.as_deref().cloned()
+    }
+
+    pub fn close_reason(&self) -> Option<ConnectionError> {
+        self.error().or(self.is_closing.then_some(ConnectionError::Closed { delivered: false }))
     }
 
     /// What arrived before the connection ended comes before its error.
@@ -84,9 +83,10 @@ impl Shared {
     pub fn end(&self, error: &ConnectionError) {
         let mut state = self.state.lock();
         state.error.get_or_insert_with(|| error.clone().into());
-        let openers = std::mem::take(&mut state.openers.waiting);
+        let opened = std::mem::take(&mut state.opened);
         state.wake_all();
-        drop((state, openers));
+        drop(state);
+        opened.iter().for_each(|inbox| inbox.cut_off(ReadError::Connection(error.clone())));
     }
 
     pub async fn ended(&self) -> ConnectionError {

@@ -15,6 +15,12 @@ pub(super) enum Topic {
     Ended,
     AcceptBi,
     AcceptUni,
+    /// In line.
+    OpenBi,
+    OpenUni,
+    /// By a `poll_` call, which may never be made again and so holds no place in line.
+    PollOpenBi,
+    PollOpenUni,
     Datagram,
     DatagramRoom,
     DatagramOutcome,
@@ -26,6 +32,14 @@ pub(super) enum Topic {
 impl Topic {
     pub fn accept(direction: Direction) -> Self {
         [Self::AcceptBi, Self::AcceptUni][direction as usize]
+    }
+
+    pub fn open(direction: Direction) -> Self {
+        [Self::OpenBi, Self::OpenUni][direction as usize]
+    }
+
+    pub fn poll_open(direction: Direction) -> Self {
+        [Self::PollOpenBi, Self::PollOpenUni][direction as usize]
     }
 }
 
@@ -170,6 +184,21 @@ impl<T> Guard<'_, T> {
 
     pub fn wake(&mut self, topic: Topic) {
         self.wake_at(self.waiting_for(topic));
+    }
+
+    pub fn wake_first(&mut self, topic: Topic, count: usize) {
+        let waiting = self.waiting_for(topic);
+        self.wake_at(waiting.start..waiting.start + count.min(waiting.len()));
+    }
+
+    pub fn count(&self, topic: Topic) -> usize {
+        self.waiting_for(topic).len()
+    }
+
+    /// How many began to wait for `topic` before `ticket`, or else before now.
+    pub fn ahead_of(&self, topic: Topic, ticket: Ticket) -> usize {
+        let waiting = self.waiting_for(topic);
+        self.position(topic, ticket).unwrap_or(waiting.end) - waiting.start
     }
 
     pub fn wake_all(&mut self) {

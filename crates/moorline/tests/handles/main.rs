@@ -1,5 +1,7 @@
 //! The async handles, over loopback.
 
+mod adapters;
+mod backends;
 mod connections;
 mod datagrams;
 mod endings;

@@ -1,6 +1,7 @@
 use crate::support::*;
-use moorline::Connection;
-use std::task::Poll;
+use moorline::{Connection, ConnectionError, ReadError, SendError};
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 /// Reads streams to their end, which gives the peer as many more.
 async fn retire(connection: &Connection, streams: usize) {
@@ -69,4 +70,65 @@ async fn an_open_cancelled_at_any_moment_gives_its_slot_back() {
     }
     check_echo(&client, 10).await;
     until(async || client.stats().await.unwrap().open_streams == 0).await;
+}
+
+#[tokio::test]
+async fn opening_is_ready_at_the_first_poll_and_so_is_the_send_that_follows() {
+    let ends = Ends::with(|config| config.bidirectional_streams = 20);
+    let (mut client, server) = ends.connect().await;
+    let open = |index| {
+        let opened = match index % 3 {
+            0 => poll_once(&mut Box::pin(client.open_bi())),
+            1 => client.poll_open_bi(&mut Context::from_waker(Waker::noop())),
+            _ => Poll::Ready(Ok(client.try_open_bi().unwrap().unwrap())),
+        };
+        let Poll::Ready(Ok((mut send, recv))) = opened else { panic!("stream {index} was not ready") };
+        assert_eq!((send.id().index(), send.try_send(&[index as u8])), (index, Ok(1)));
+        send.finish().unwrap();
+        recv
+    };
+    let replies: Vec<_> = (0..20).map(open).collect();
+    assert!(client.try_open_bi().unwrap().is_none());
+    tokio::spawn(echo(server));
+    for (index, mut recv) in (0..).zip(replies) {
+        assert_eq!(patiently(recv.recv_to_end(1)).await.unwrap(), [index]);
+    }
+    assert_eq!(patiently(std::future::poll_fn(|context| client.poll_open_bi(context))).await.unwrap().0.id().index(), 20);
+}
+
+#[tokio::test]
+async fn a_connection_idles_out_once_nobody_waits_to_open_a_stream() {
+    let ends = Ends::with(|config| {
+        (config.unidirectional_streams, config.keep_alive) = (0, None);
+        config.idle_timeout = Duration::from_secs(1);
+    });
+    let (client, _server) = ends.connect().await;
+    let mut poller = client.clone();
+    assert!(poller.poll_open_uni(&mut Context::from_waker(Waker::noop())).is_pending());
+    assert!(client.try_open_uni().unwrap().is_none());
+    assert!(tokio::time::timeout(Duration::from_millis(100), client.open_uni()).await.is_err());
+    drop(poller);
+    assert_eq!(patiently(client.closed()).await, ConnectionError::TimedOut);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_stream_that_is_opened_as_the_connection_ends_gets_that_end() {
+    let ends = Ends::with(|config| config.bidirectional_streams = 100_000);
+    for _ in 0..30 {
+        let (client, server) = ends.connect().await;
+        check_open_while_ending(client, server).await;
+    }
+}
+
+async fn check_open_while_ending(client: Connection, server: Connection) {
+    let mut opened = Vec::new();
+    server.abort(7, "");
+    while let Ok(stream) = patiently(client.open_bi()).await {
+        opened.push(stream);
+    }
+    let end = patiently(client.closed()).await;
+    for (mut send, mut recv) in opened {
+        assert_eq!(patiently(send.delivered()).await, Err(SendError::Connection(end.clone())));
+        assert_eq!(patiently(recv.recv()).await, Err(ReadError::Connection(end.clone())));
+    }
 }

@@ -71,7 +71,7 @@ async fn a_paused_reader_blocks_only_its_own_stream_of_tiny_messages() {
     for message in data[..4000].chunks(10) {
         patiently(send.send_all(message)).await.unwrap();
         // The answer comes after the worker's turn, so each message has a packet of its own.
-        client.stats().await.unwrap();
+        send.blocked().await.unwrap();
     }
     assert!(poll_once(&mut Box::pin(send.send(b"x"))).is_pending(), "a send took bytes that have no credit");
     until(async || {

@@ -12,13 +12,26 @@ pub(super) struct Ours {
     limit: u64,
     live: u32,
     /// The application was refused a stream, and has not been told that it may try again.
-    waits: bool,
+    pub waits: bool,
+    /// The peer is to be told once that the present limit is reached.
+    asks: bool,
+    /// A [`crate::StreamOpener`] names the streams.
+    pub has_opener: bool,
     blocked_notice: Notice,
 }
 
 impl Ours {
     fn has_room(&self) -> bool {
-        self.opened < self.limit && self.live < TransportConfig::STREAMS_MAX
+        self.opened < self.usable_limit()
+    }
+
+    /// The index below which streams can be opened. It never falls.
+    pub fn usable_limit(&self) -> u64 {
+        self.limit.min(self.opened + u64::from(TransportConfig::STREAMS_MAX - self.live))
+    }
+
+    pub fn ask_once(&mut self) {
+        self.asks = self.opened == self.limit;
     }
 
     /// The new stream's index.
@@ -38,7 +51,7 @@ impl Ours {
 
     pub fn raise_limit(&mut self, limit: u64) {
         if limit > self.limit {
-            (self.limit, self.blocked_notice) = (limit.min(Tagged::INDEX_MAX), Notice::Unsent);
+            (self.limit, self.blocked_notice, self.asks) = (limit.min(Tagged::INDEX_MAX), Notice::Unsent, false);
         }
     }
 
@@ -55,7 +68,7 @@ impl Ours {
     }
 
     pub fn has_control(&self) -> bool {
-        self.is_blocked() && self.blocked_notice == Notice::Unsent
+        (self.is_blocked() || self.asks) && self.blocked_notice == Notice::Unsent
     }
 
     pub fn repeat_blocked(&mut self) {

@@ -3,7 +3,7 @@
 use super::allowance::Offer;
 use super::send::{SendHalf, Size};
 use crate::sync::{AtomicBool, AtomicU64, Mutex, lock};
-use crate::{Code, ConnectionError, SendError};
+use crate::{Code, ConnectionError, Direction, SendError};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::task::{Poll, Waker};
@@ -33,7 +33,32 @@ struct Waiting {
     waker: Option<Waker>,
     /// The owner has been asked to call [`WriterHold::wake`], and has not yet.
     asked: bool,
-    outcome: Option<Result<(), SendError>>,
+    outcome: Option<Result<(), Box<SendError>>>,
+    /// Who waits for the outcome through the writer. It need not be the task that sends.
+    awaiting_end: Option<Waker>,
+    /// Who else does, each at the index that it was given. A free index holds `None`.
+    #[allow(clippy::box_collection, reason = "few streams have any, and this is one word")]
+    watchers: Option<Box<Vec<Option<Waker>>>>,
+}
+
+impl Waiting {
+    fn outcome(&self) -> Option<Result<(), SendError>> {
+        self.outcome.clone().map(|outcome| outcome.map_err(|error| *error))
+    }
+}
+
+/// What it takes to make the link of a stream that its connection has yet to hear of.
+#[derive(Debug)]
+pub(crate) struct Blueprint {
+    pub(super) offer: Arc<Offer>,
+    /// The peer's initial windows, by direction.
+    pub(super) windows: [u64; 2],
+}
+
+impl Blueprint {
+    pub fn link(&self, direction: Direction) -> (Arc<Link>, WriterHold) {
+        Link::new(self.offer.clone(), &SendHalf::new(Some(self.windows[direction as usize])))
+    }
 }
 
 impl Link {
@@ -86,17 +111,38 @@ impl Link {
 
     /// Why the stream takes no more.
     pub fn failure(&self) -> SendError {
-        let outcome = lock(&self.waiting).outcome.clone();
+        let outcome = lock(&self.waiting).outcome();
         outcome.map_or_else(abandoned, |outcome| outcome.err().unwrap_or(SendError::NotOpen))
     }
 
     pub fn poll_ended(&self, waker: &Waker) -> Poll<Result<(), SendError>> {
         let mut waiting = lock(&self.waiting);
-        if let Some(outcome) = &waiting.outcome {
-            return Poll::Ready(outcome.clone());
+        if let Some(outcome) = waiting.outcome() {
+            return Poll::Ready(outcome);
         }
-        waiting.waker = Some(waker.clone());
+        waiting.awaiting_end = Some(waker.clone());
         Poll::Pending
+    }
+
+    /// The same for any number of watchers. Each keeps its `index` until [`Self::unwatch`].
+    pub fn watch(&self, index: &mut Option<usize>, waker: &Waker) -> Poll<Result<(), SendError>> {
+        let mut waiting = lock(&self.waiting);
+        if let Some(outcome) = waiting.outcome() {
+            return Poll::Ready(outcome);
+        }
+        let watchers = waiting.watchers.get_or_insert_default();
+        let at = *index.get_or_insert_with(|| watchers.iter().position(Option::is_none).unwrap_or(watchers.len()));
+        if at == watchers.len() {
+            watchers.push(None);
+        }
+        watchers[at] = Some(waker.clone());
+        Poll::Pending
+    }
+
+    pub fn unwatch(&self, index: usize) {
+        // A waker's drop may drop another watcher, so it comes after the unlock.
+        let waker = lock(&self.waiting).watchers.as_mut().and_then(|watchers| watchers[index].take());
+        drop(waker);
     }
 
     /// Returns whether the owner has yet to be asked for the wake-up.
@@ -108,7 +154,7 @@ impl Link {
 }
 
 /// The stream's end of the link. However it goes, the writer gets an outcome.
-pub(super) struct WriterHold(Arc<Link>);
+pub(crate) struct WriterHold(Arc<Link>);
 
 impl WriterHold {
     pub fn publish_limit(&self, limit: u64) {
@@ -132,24 +178,20 @@ impl WriterHold {
     }
 
     pub fn wake(&self) {
-        self.tell(|waiting| waiting.asked = false);
+        let mut waiting = lock(&self.0.waiting);
+        waiting.asked = false;
+        let waker = waiting.waker.take();
+        drop(waiting);
+        waker.into_iter().for_each(Waker::wake);
     }
 
     pub fn end(&self, outcome: Result<(), SendError>) {
-        self.tell(|waiting| {
-            waiting.outcome.get_or_insert(outcome);
-            self.0.ended.store(true, Release);
-        });
-    }
-
-    fn tell(&self, change: impl FnOnce(&mut Waiting)) {
         let mut waiting = lock(&self.0.waiting);
-        change(&mut waiting);
-        let waker = waiting.waker.take();
+        waiting.outcome.get_or_insert(outcome.map_err(Box::new));
+        self.0.ended.store(true, Release);
+        let (wakers, watchers) = ([waiting.waker.take(), waiting.awaiting_end.take()], waiting.watchers.take());
         drop(waiting);
-        if let Some(waker) = waker {
-            waker.wake();
-        }
+        wakers.into_iter().chain(watchers.into_iter().flat_map(|watchers| *watchers)).flatten().for_each(Waker::wake);
     }
 }
 

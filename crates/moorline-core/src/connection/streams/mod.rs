@@ -29,7 +29,7 @@ pub(crate) use assembler::Assembler;
 pub(crate) use closing::Requests;
 pub(crate) use events::StreamEvent;
 pub(crate) use holdings::Held;
-pub(crate) use link::Link;
+pub(crate) use link::{Blueprint, Link, WriterHold};
 pub(crate) use priority::Retry;
 pub(crate) use receive::{Growth, over_budget};
 pub(crate) use send_buffer::{SendBuffer, Source};
@@ -261,7 +261,8 @@ impl Streams {
     }
 
     pub fn open(&mut self, direction: Direction) -> Option<StreamId> {
-        let id = StreamId::new(self.side, direction, self.ours[direction as usize].open()?);
+        let ours = Some(&mut self.ours[direction as usize]).filter(|ours| !ours.has_opener)?;
+        let id = StreamId::new(self.side, direction, ours.open()?);
         self.insert(id);
         Some(id)
     }
