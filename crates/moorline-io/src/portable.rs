@@ -74,7 +74,7 @@ impl Backend for Portable {
         while batch.len() < BATCH {
             let Some(slot) = batch.free_slots().next() else { break };
             let (len, remote) = registered.socket.recv_from(slot)?;
-            batch.commit(len, canonical(remote).into(), Ecn::NotEct);
+            batch.commit(len, len, canonical(remote).into(), Ecn::NotEct);
         }
         Ok(())
     }

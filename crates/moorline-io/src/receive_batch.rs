@@ -4,9 +4,16 @@ use moorline_core::driver::BATCH;
 use moorline_core::{Ecn, Incoming, Route};
 use smallvec::SmallVec;
 
+/// More than any IP packet holds, in an odd number of cache lines.
+const COALESCED_SLOT_SIZE: usize = (64 << 10) + 64;
+/// Half a megabyte, of which only the pages that are written take memory.
+const COALESCED_SLOTS: usize = 8;
+
 #[derive(Debug)]
 struct Arrival {
     len: usize,
+    /// Less than `len` if the kernel has joined several.
+    segment_size: usize,
     route: Route,
     ecn: Ecn,
 }
@@ -16,6 +23,8 @@ struct Arrival {
 pub struct ReceiveBatch {
     buffer: Vec<u8>,
     slot_size: usize,
+    /// How many one call can fill.
+    slots: usize,
     /// One for each slot in use: `None` if its datagram was cut short.
     arrivals: Vec<Option<Arrival>>,
 }
@@ -26,7 +35,18 @@ impl ReceiveBatch {
         // A datagram that fills its slot counts as cut short. An odd number of cache lines spreads
         // the headers over all the cache's sets.
         let slot_size = ((size_max + 1).div_ceil(64) | 1) * 64;
-        Self { buffer: vec![0; BATCH * slot_size], slot_size, arrivals: Vec::with_capacity(BATCH) }
+        Self { buffer: vec![0; BATCH * slot_size], slot_size, slots: BATCH, arrivals: Vec::with_capacity(BATCH) }
+    }
+
+    /// An empty batch for what GRO makes of datagrams.
+    pub(crate) fn for_coalesced() -> Self {
+        let (slot_size, slots) = (COALESCED_SLOT_SIZE, COALESCED_SLOTS);
+        Self { buffer: vec![0; slots * slot_size], slot_size, slots, arrivals: Vec::with_capacity(slots) }
+    }
+
+    /// Whether the socket may hold more.
+    pub(crate) fn is_full(&self) -> bool {
+        self.arrivals.len() >= self.slots
     }
 
     /// The datagrams taken from the socket, whole or not.
@@ -50,13 +70,23 @@ impl ReceiveBatch {
 
     /// Lends the whole datagrams, if there are any.
     pub fn lend(&mut self, take: &mut dyn FnMut(&mut [Incoming<'_>])) {
-        self.datagrams().collect::<SmallVec<[_; BATCH]>>().chunks_mut(BATCH).for_each(take);
-    }
-
-    fn datagrams(&mut self) -> impl Iterator<Item = Incoming<'_>> {
-        self.buffer.chunks_exact_mut(self.slot_size).zip(&self.arrivals).filter_map(|(slot, arrival)| {
-            arrival.as_ref().map(|&Arrival { len, route, ecn }| Incoming { bytes: &mut slot[..len], route, ecn })
-        })
+        let mut lent = SmallVec::<[Incoming<'_>; BATCH]>::new();
+        for (slot, arrival) in self.buffer.chunks_exact_mut(self.slot_size).zip(&self.arrivals) {
+            let Some(Arrival { len, segment_size, route, ecn }) = *arrival else { continue };
+            let mut rest = Some(&mut slot[..len]);
+            while let Some(all) = rest {
+                let (bytes, others) = all.split_at_mut(segment_size.min(all.len()));
+                rest = Some(others).filter(|others| !others.is_empty());
+                lent.push(Incoming { bytes, route, ecn });
+                if lent.len() == BATCH {
+                    take(&mut lent);
+                    lent.clear();
+                }
+            }
+        }
+        if !lent.is_empty() {
+            take(&mut lent);
+        }
     }
 
     /// Adds a copy of a datagram, growing past one batch if it must.
@@ -64,7 +94,7 @@ impl ReceiveBatch {
         let (start, len) = (self.len() * self.slot_size, datagram.len().min(self.slot_size));
         self.buffer.resize(self.buffer.len().max(start + self.slot_size), 0);
         self.buffer[start..start + len].copy_from_slice(&datagram[..len]);
-        self.commit(len, route, ecn);
+        self.commit(len, len, route, ecn);
     }
 
     pub(crate) fn free_slots(&mut self) -> impl Iterator<Item = &mut [u8]> {
@@ -72,7 +102,7 @@ impl ReceiveBatch {
     }
 
     /// Records what was put in the first free slot.
-    pub(crate) fn commit(&mut self, len: usize, route: Route, ecn: Ecn) {
-        self.arrivals.push((len < self.slot_size).then_some(Arrival { len, route, ecn }));
+    pub(crate) fn commit(&mut self, len: usize, segment_size: usize, route: Route, ecn: Ecn) {
+        self.arrivals.push((len < self.slot_size).then_some(Arrival { len, segment_size, route, ecn }));
     }
 }

@@ -17,6 +17,9 @@ pub struct SocketOptions {
     pub local_addresses: bool,
     /// Report ECN marks.
     pub ecn: bool,
+    /// Let the kernel deliver a peer's run of datagrams as one (GRO). It saves a third of a download's CPU, but makes
+    /// the batches of small datagrams shorter, so it suits a socket with few peers (journal/beside-quinn.md).
+    pub coalesces: bool,
     /// The largest datagram that a worker must be able to receive.
     pub receive_size_max: usize,
 }

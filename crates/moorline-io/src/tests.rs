@@ -9,7 +9,7 @@ const PATIENCE: Option<Duration> = Some(Duration::from_secs(10));
 const ESTABLISHED: SocketId = SocketId::ESTABLISHED;
 const READABLE: &[Interest] = &[Interest { socket: ESTABLISHED, read: true, write: false }];
 pub const OPTIONS: SocketOptions =
-    SocketOptions { portable: false, local_addresses: false, ecn: false, receive_size_max: 1472 };
+    SocketOptions { portable: false, local_addresses: false, coalesces: false, ecn: false, receive_size_max: 1472 };
 
 fn prepared_backend(address: &str, options: SocketOptions, prepare: impl FnOnce(&Socket)) -> (Box<dyn Io>, u16) {
     let (bindings, mut sockets) = Bindings::new(Local::Address(address.parse().unwrap()), 1, options).unwrap();

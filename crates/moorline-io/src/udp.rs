@@ -3,7 +3,7 @@
 use crate::portable::Portable;
 use crate::socket::{SOCKET_BUFFER, SocketOptions, any_port, bind, local_addr, send_error};
 use crate::{Bindings, Io, ReceiveBatch};
-use moorline_core::driver::{BATCH, Datapath, Interest, SocketId, SocketStats};
+use moorline_core::driver::{Datapath, Interest, SocketId, SocketStats};
 use moorline_core::keys::Steering;
 use moorline_core::{Incoming, Transmit};
 use socket2::Socket;
@@ -23,7 +23,7 @@ pub(crate) trait Backend: Send + Sized + 'static {
 
     fn new(options: SocketOptions) -> io::Result<Self>;
     fn adopt(socket: Socket) -> Self::Socket;
-    /// Adds up to [`BATCH`] datagrams to the empty batch. Fewer means that no more wait.
+    /// Fills the empty batch, or else no more datagrams wait.
     fn receive(&mut self, socket: &Self::Socket, batch: &mut ReceiveBatch) -> io::Result<()>;
     fn send(&mut self, socket: &Self::Socket, is_v6: bool, transmits: &[Transmit<'_>]) -> io::Result<usize>;
     /// Watches each entry as its `interest` says.
@@ -61,7 +61,10 @@ impl<B: Backend> Udp<B> {
         let mut udp = Self {
             backend: B::new(options)?,
             entries: Vec::new(),
-            batch: ReceiveBatch::new(options.receive_size_max),
+            batch: match options.coalesces && !options.is_portable() {
+                true => ReceiveBatch::for_coalesced(),
+                false => ReceiveBatch::new(options.receive_size_max),
+            },
             options,
             first_address: local_addr(&established)?,
             can_segment: false,
@@ -128,7 +131,7 @@ impl<B: Backend> Datapath for Udp<B> {
         self.batch.lend(take);
         match result {
             Err(error) if error.kind() != WouldBlock => Err(error),
-            _ => Ok(self.batch.len() == BATCH),
+            _ => Ok(self.batch.is_full()),
         }
     }
 

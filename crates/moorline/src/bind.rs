@@ -97,6 +97,7 @@ impl Settings {
         Ok(SocketOptions {
             portable: self.portable_sockets,
             local_addresses,
+            coalesces: false,
             ecn: self.config.transport.ecn,
             receive_size_max: self.receive_size_max(),
         })

@@ -83,7 +83,9 @@ impl ClientBuilder {
     }
 
     fn open(self, local: Local) -> Result<(Client, Vec<Driver>), BindError> {
-        let options = self.settings.socket_options(self.source_addresses)?;
+        let mut options = self.settings.socket_options(self.source_addresses)?;
+        // One that plays many hosts gets many small datagrams.
+        options.coalesces = !self.source_addresses;
         if self.source_addresses && options.is_portable() {
             return Err(ConfigError("portable sockets cannot choose their source address".into()).into());
         }

@@ -84,8 +84,9 @@ impl Batch {
         let result =
             unsafe { libc::recvmmsg(socket.as_raw_fd(), self.0.headers.as_mut_ptr(), count as _, 0, ptr::null_mut()) };
         for (index, header) in self.0.headers[..checked(result)?].iter().enumerate() {
-            let (local, ecn) = self.0.controls[index].read(header.msg_hdr.msg_controllen as _);
-            batch.commit(header.msg_len as usize, Route { remote: self.0.addresses[index].read(), local }, ecn);
+            let (local, ecn, segment_size) = self.0.controls[index].read(header.msg_hdr.msg_controllen as _);
+            let len = header.msg_len as usize;
+            batch.commit(len, segment_size.unwrap_or(len), Route { remote: self.0.addresses[index].read(), local }, ecn);
         }
         Ok(())
     }

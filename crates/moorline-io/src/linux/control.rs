@@ -45,9 +45,9 @@ impl Control {
         len
     }
 
-    /// The local address and the mark in the first `len` bytes.
-    pub fn read(&self, len: usize) -> (Option<IpAddr>, Ecn) {
-        let (mut local, mut traffic_class) = (None, None);
+    /// The local address, the mark and the size of coalesced datagrams in the first `len` bytes.
+    pub fn read(&self, len: usize) -> (Option<IpAddr>, Ecn, Option<usize>) {
+        let (mut local, mut traffic_class, mut segment_size) = (None, None, None);
         let mut rest = &self.0[..len];
         while let Some((level, kind, data)) = take_message(&mut rest) {
             match (level, kind) {
@@ -59,10 +59,14 @@ impl Control {
                 (IPPROTO_IPV6, libc::IPV6_TCLASS) => {
                     traffic_class = data.first_chunk().map(|&int| c_int::from_ne_bytes(int) as u8);
                 }
+                (libc::SOL_UDP, libc::UDP_GRO) => {
+                    segment_size = data.first_chunk().map(|&int| c_int::from_ne_bytes(int) as usize);
+                }
                 _ => {}
             }
         }
-        (local, [Ecn::NotEct, Ecn::Ect1, Ecn::Ect0, Ecn::Ce][usize::from(traffic_class.unwrap_or(0) & 3)])
+        let ecn = [Ecn::NotEct, Ecn::Ect1, Ecn::Ect0, Ecn::Ce][usize::from(traffic_class.unwrap_or(0) & 3)];
+        (local, ecn, segment_size.filter(|&size| size > 0))
     }
 }
 

@@ -50,7 +50,7 @@ impl Backend for Linux {
 
     fn new(options: SocketOptions) -> io::Result<Self> {
         Ok(Self {
-            reads_control: options.local_addresses || options.ecn,
+            reads_control: options.local_addresses || options.ecn || options.coalesces,
             waker: Arc::new(EventWaker(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?)),
             batch: Batch::new(),
         })

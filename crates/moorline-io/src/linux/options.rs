@@ -13,6 +13,8 @@ pub(crate) fn configure(socket: &Socket, address: SocketAddr, options: SocketOpt
     set(socket, SOL_SOCKET, libc::SO_RCVBUFFORCE, &(SOCKET_BUFFER as c_int)).ok();
     set(socket, SOL_SOCKET, libc::SO_SNDBUFFORCE, &(SOCKET_BUFFER as c_int)).ok();
     let switch = |level, name, on: bool| set(socket, level, name, &c_int::from(on));
+    // A kernel without it delivers them one by one.
+    switch(libc::SOL_UDP, libc::UDP_GRO, options.coalesces).ok();
     switch(IPPROTO_IP, libc::IP_RECVTOS, options.ecn)?;
     if address.is_ipv4() {
         return switch(IPPROTO_IP, libc::IP_PKTINFO, options.local_addresses);
