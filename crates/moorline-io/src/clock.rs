@@ -43,7 +43,11 @@ impl Timer {
         // A time of zero clears it.
         let micros = if at == Instant::NEVER { 0 } else { at.0.max(1) };
         let it_value = Timespec { tv_sec: (micros / 1_000_000) as _, tv_nsec: (micros % 1_000_000 * 1_000) as _ };
-        timerfd_settime(&self.0, TimerfdTimerFlags::ABSTIME, &Itimerspec { it_interval: Timespec::default(), it_value })?;
+        timerfd_settime(
+            &self.0,
+            TimerfdTimerFlags::ABSTIME,
+            &Itimerspec { it_interval: Timespec::default(), it_value },
+        )?;
         Ok(())
     }
 }

@@ -245,6 +245,7 @@ pub fn open_supplied(socket: Socket, workers: usize, options: SocketOptions) -> 
 
 /// Only the first worker receives, so that one client's Initials all reach one partition.
 fn share<B: Backend>(socket: &Socket, workers: usize, options: SocketOptions) -> io::Result<(Vec<Box<dyn Io>>, Steer)> {
-    let open = |worker| Ok(Box::new(Udp::<B> { receives: worker == 0, ..Udp::new(socket.try_clone()?, options)? }) as _);
+    let open =
+        |worker| Ok(Box::new(Udp::<B> { receives: worker == 0, ..Udp::new(socket.try_clone()?, options)? }) as _);
     Ok(((0..workers).map(open).collect::<io::Result<_>>()?, Box::new(|_| {})))
 }

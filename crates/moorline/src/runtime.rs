@@ -81,9 +81,11 @@ impl Handover {
             && !self.has_task.swap(true, AcqRel)
         {
             let task = Task(self.clone());
-            runtime.spawn(async move { while poll_fn(|context| task.poll(context)).await {
-                tokio::task::yield_now().await;
-            } });
+            runtime.spawn(async move {
+                while poll_fn(|context| task.poll(context)).await {
+                    tokio::task::yield_now().await;
+                }
+            });
         }
     }
 
@@ -115,7 +117,10 @@ impl Handover {
                     if std::mem::take(&mut is_taken_back) && was_busy {
                         tracing::debug!("the runtime left a worker waiting, so that is back on its thread");
                         (next_trial, watch) = (now() + RETRIAL_DELAY, WATCH_MIN);
-                    } else if was_busy && now() >= next_trial && let Some(task) = self.responsive_task() {
+                    } else if was_busy
+                        && now() >= next_trial
+                        && let Some(task) = self.responsive_task()
+                    {
                         let loan = self.lend(driver, task, &mut watch);
                         if loan.is_given_back {
                             next_trial = now() + RETRIAL_DELAY;
@@ -152,7 +157,8 @@ impl Handover {
         let mut state = lock(&self.state);
         loop {
             let polls = state.polls;
-            let is_running = |state: &mut State| state.task.is_some() && !state.loan.as_ref().is_some_and(Loan::is_over);
+            let is_running =
+                |state: &mut State| state.task.is_some() && !state.loan.as_ref().is_some_and(Loan::is_over);
             let woken = self.returned.wait_timeout_while(state, *watch, is_running);
             let waited;
             (state, waited) = woken.unwrap_or_else(PoisonError::into_inner);

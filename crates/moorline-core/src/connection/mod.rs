@@ -105,7 +105,11 @@ impl Connection {
         self.streams.keeps_buffers = self.is_busy();
         self.streams.enter(
             Growth {
-                window_max: if cx.windows_may_grow { self.config.window_ceiling(cx.endpoint.config().memory_budget) } else { 0 },
+                window_max: if cx.windows_may_grow {
+                    self.config.window_ceiling(cx.endpoint.config().memory_budget)
+                } else {
+                    0
+                },
                 within_ms: (2 * self.recovery.rtt.smoothed() / MILLISECOND) as u32 + 2,
                 now_ms: (cx.now.0 / MILLISECOND) as u32,
             },

@@ -25,7 +25,16 @@ pub struct StreamOpener {
 impl StreamOpener {
     pub(super) fn new(turn: &Turn<'_>, blueprint: Blueprint, next: [u64; 2]) -> Self {
         let (connection, dropped_code, side) = (turn.handle(), turn.config().dropped_code, turn.side());
-        Self { connection, blueprint, dropped_code, next, available: [0; 2], is_waiting: [false; 2], has_asked: [false; 2], side }
+        Self {
+            connection,
+            blueprint,
+            dropped_code,
+            next,
+            available: [0; 2],
+            is_waiting: [false; 2],
+            has_asked: [false; 2],
+            side,
+        }
     }
 
     /// Takes note of the peer's limits, in a turn of its connection. Returns whether more streams can now be opened.
@@ -50,7 +59,8 @@ impl StreamOpener {
     pub fn open(&mut self, direction: Direction) -> Option<StreamWriter> {
         let index = direction as usize;
         let available = self.available[index].checked_sub(1)?;
-        let (stream, (link, hold)) = (StreamId::new(self.side, direction, self.next[index]), self.blueprint.link(direction));
+        let (stream, (link, hold)) =
+            (StreamId::new(self.side, direction, self.next[index]), self.blueprint.link(direction));
         self.connection.push(Operation::Open(stream, hold)).ok()?;
         (self.next[index], self.available[index]) = (self.next[index] + 1, available);
         Some(StreamWriter::new(self.connection.clone(), stream, link, self.dropped_code))

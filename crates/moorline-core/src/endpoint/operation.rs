@@ -4,7 +4,10 @@ use super::{Cost, Endpoint, Key, Queued, Refusal};
 use crate::connection::{Connection, Context, Event, Parcel, Post, Retry, Source, TlsStep, WriterHold};
 use crate::keys::IdContents;
 use crate::wire::ResetToken;
-use crate::{ConnectionError, Direction, SendError, Code, DatagramOptions, Gone, Incoming, Metric, Metrics, Route, StreamId, TransportError, Turn};
+use crate::{
+    Code, ConnectionError, DatagramOptions, Direction, Gone, Incoming, Metric, Metrics, Route, SendError, StreamId,
+    TransportError, Turn,
+};
 use bytes::Bytes;
 use std::any::Any;
 
@@ -84,7 +87,12 @@ impl Endpoint {
 
     /// Closes an ended connection's queue. Returns whether stream data was still in it, and what it held, whose drop
     /// may run the application's code.
-    pub(crate) fn close_queue(&self, key: Key, error: &ConnectionError, metrics: &Metrics) -> (bool, impl Sized + use<>) {
+    pub(crate) fn close_queue(
+        &self,
+        key: Key,
+        error: &ConnectionError,
+        metrics: &Metrics,
+    ) -> (bool, impl Sized + use<>) {
         let abandoned = self.directory().close(key);
         metrics.add(
             Metric::UnreliableClosed,

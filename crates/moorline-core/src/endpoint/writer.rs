@@ -135,7 +135,13 @@ impl StreamWriter {
         self.connection.push(operation).map_err(|_| self.link.failure())
     }
 
-    fn send_with(&mut self, len: usize, retry: Retry, is_last: bool, first: impl FnOnce(usize) -> Bytes) -> Result<usize, SendError> {
+    fn send_with(
+        &mut self,
+        len: usize,
+        retry: Retry,
+        is_last: bool,
+        first: impl FnOnce(usize) -> Bytes,
+    ) -> Result<usize, SendError> {
         self.check_open()?;
         let taken = self.link.reserve(len as u64);
         if taken > 0 {

@@ -86,7 +86,12 @@ impl Batch {
         for (index, header) in self.0.headers[..checked(result)?].iter().enumerate() {
             let (local, ecn, segment_size) = self.0.controls[index].read(header.msg_hdr.msg_controllen as _);
             let len = header.msg_len as usize;
-            batch.commit(len, segment_size.unwrap_or(len), Route { remote: self.0.addresses[index].read(), local }, ecn);
+            batch.commit(
+                len,
+                segment_size.unwrap_or(len),
+                Route { remote: self.0.addresses[index].read(), local },
+                ecn,
+            );
         }
         Ok(())
     }

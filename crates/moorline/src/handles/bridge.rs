@@ -5,7 +5,9 @@ use super::inbox::Inbox;
 use super::opening;
 use super::shared::{Established, Halves, Shared, pop, push_evicting};
 use super::watched::Topic;
-use crate::{Code, ConnectionError, DatagramOutcome, Direction, Handler, ReadError, Route, StreamId, TransportConfig, Turn};
+use crate::{
+    Code, ConnectionError, DatagramOutcome, Direction, Handler, ReadError, Route, StreamId, TransportConfig, Turn,
+};
 use bytes::Bytes;
 use std::any::Any;
 use std::collections::BTreeMap;

@@ -260,4 +260,3 @@ impl fmt::Debug for Connection {
         formatter.debug_struct("Connection").field("remote", &self.remote_addr()).finish_non_exhaustive()
     }
 }
-

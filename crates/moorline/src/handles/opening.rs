@@ -26,7 +26,10 @@ impl Connection {
     }
 
     /// [`Self::open_bi`] for hand-written futures. It gives way to those who wait in line.
-    pub fn poll_open_bi(&mut self, context: &mut Context<'_>) -> Poll<Result<(SendStream, RecvStream), ConnectionError>> {
+    pub fn poll_open_bi(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<(SendStream, RecvStream), ConnectionError>> {
         self.poll_open(Direction::Bidirectional, context).map_ok(|halves| self.both_halves(halves))
     }
 
@@ -86,7 +89,12 @@ impl Connection {
     }
 
     /// Opens a stream if one is left after those for the callers that are `ahead`.
-    fn open_behind(&self, ahead: usize, state: &mut State, direction: Direction) -> Option<Result<Halves, ConnectionError>> {
+    fn open_behind(
+        &self,
+        ahead: usize,
+        state: &mut State,
+        direction: Direction,
+    ) -> Option<Result<Halves, ConnectionError>> {
         if let Some(error) = state.close_reason() {
             return Some(Err(error));
         }

@@ -3,7 +3,10 @@
 use super::datagrams::Datagrams;
 use super::inbox::Inbox;
 use super::watched::{Topic, Watched};
-use crate::{ConnectionError, ConnectionRef, PeerInfo, ReadError, Route, SendError, Stats, StreamId, StreamOpener, StreamWriter, Turn};
+use crate::{
+    ConnectionError, ConnectionRef, PeerInfo, ReadError, Route, SendError, Stats, StreamId, StreamOpener, StreamWriter,
+    Turn,
+};
 use futures_channel::oneshot;
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};

@@ -126,7 +126,8 @@ async fn existing_rustls_settings_keep_their_verifiers() {
     let provider = Arc::new(crypto::aws_lc_rs::default_provider());
     let verifier = WebPkiClientVerifier::builder_with_provider(roots(&member), provider.clone()).build().unwrap();
     let server = ServerConfig::builder_with_provider(provider.clone()).with_safe_default_protocol_versions().unwrap();
-    let mut server = server.with_client_cert_verifier(verifier).with_single_cert(gateway.chain(), gateway.key()).unwrap();
+    let mut server =
+        server.with_client_cert_verifier(verifier).with_single_cert(gateway.chain(), gateway.key()).unwrap();
     assert!(ServerTls::from_rustls(server.clone()).unwrap_err().0.contains("ALPN"));
     (server.alpn_protocols, server.max_early_data_size) = (vec![b"h3".into()], 1000);
     let listener = Server::builder(ServerTls::from_rustls(server).unwrap()).workers(1).listen(ANY_PORT).unwrap();

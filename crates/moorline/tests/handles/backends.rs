@@ -69,5 +69,8 @@ fn instants_take_durations_and_saturate() {
     let mut next = start;
     next += tick;
     assert_eq!((next, next - tick, next.duration_since(start), next - start), (start + 50_000, start, tick, 50_000));
-    assert_eq!((start - tick, start + Duration::MAX, start.duration_since(next)), (Instant(0), Instant::NEVER, Duration::ZERO));
+    assert_eq!(
+        (start - tick, start + Duration::MAX, start.duration_since(next)),
+        (Instant(0), Instant::NEVER, Duration::ZERO)
+    );
 }

@@ -93,7 +93,10 @@ async fn opening_is_ready_at_the_first_poll_and_so_is_the_send_that_follows() {
     for (index, mut recv) in (0..).zip(replies) {
         assert_eq!(patiently(recv.recv_to_end(1)).await.unwrap(), [index]);
     }
-    assert_eq!(patiently(std::future::poll_fn(|context| client.poll_open_bi(context))).await.unwrap().0.id().index(), 20);
+    assert_eq!(
+        patiently(std::future::poll_fn(|context| client.poll_open_bi(context))).await.unwrap().0.id().index(),
+        20
+    );
 }
 
 #[tokio::test]

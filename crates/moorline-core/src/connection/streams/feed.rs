@@ -35,7 +35,8 @@ impl Streams {
     /// Leaves the naming of new streams to one opener. Returns what it needs, and the next index of each direction.
     pub fn attach_opener(&mut self) -> Option<(Blueprint, [u64; 2])> {
         let had_one = self.ours.each_mut().map(|ours| std::mem::replace(&mut ours.has_opener, true))[0];
-        let blueprint = Blueprint { offer: self.allowance.share(), windows: [0, 1].map(|at| self.peer_windows.get(at)) };
+        let blueprint =
+            Blueprint { offer: self.allowance.share(), windows: [0, 1].map(|at| self.peer_windows.get(at)) };
         (!had_one).then(|| (blueprint, self.ours.each_ref().map(|ours| ours.opened)))
     }
 
