@@ -120,7 +120,7 @@ impl Connection {
         self.streams.publish(None);
         let delivered = self.streams.is_delivered() && !self.streams.has_discarded;
         if self.is_being_accepted() && !self.has_ended() && frame.is_applications {
-            self.keys = self.handshake.as_mut().and_then(|handshake| handshake.take_keys_ahead());
+            self.keys = self.handshake.as_mut().and_then(|handshake| handshake.tls.take_keys_ahead());
         }
         let error = if frame.is_applications {
             ConnectionError::Closed { delivered }

@@ -150,13 +150,13 @@ impl Connection {
             SentFrame::NewId(sequence) => self.ids.local.on_settled(sequence, acked),
             SentFrame::RetireId(sequence) => self.ids.peer.on_retirement_settled(sequence, acked),
             SentFrame::HandshakeDone => {
-                if let Some(epilogue) = &mut self.epilogue {
-                    epilogue.on_done_settled(acked);
+                if let Some(frames) = self.server_frames_mut() {
+                    frames.on_done_settled(acked);
                 }
             }
             SentFrame::NewToken => {
-                if let Some(epilogue) = &mut self.epilogue {
-                    epilogue.on_token_settled(acked);
+                if let Some(frames) = self.server_frames_mut() {
+                    frames.on_token_settled(acked);
                 }
             }
             SentFrame::AckFrequency(sequence) => self.recovery.ack_frequency.on_settled(sequence, acked),

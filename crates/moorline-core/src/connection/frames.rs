@@ -1,8 +1,8 @@
 //! What each received frame does (RFC 9000 19).
 
-use super::handshake::Epilogue;
 use super::path::PathManager;
 use super::{Connection, Context, Event, TOKEN_LEN_MAX};
+use crate::tls::unexpected_message;
 use crate::wire::{Frame, Level, Reader};
 use crate::{Code, Route, Side, StreamId, TransportError};
 
@@ -103,8 +103,8 @@ impl Connection {
                 return Err(Code::PROTOCOL_VIOLATION.because("a frame that only servers send"));
             }
             Frame::NewToken(token) => {
-                if let Some(epilogue) = self.epilogue.as_ref().filter(|_| token.len() <= TOKEN_LEN_MAX) {
-                    cx.endpoint.keep_address_token(&epilogue.server_name, token);
+                if let Some(client) = self.client_state().filter(|_| token.len() <= TOKEN_LEN_MAX) {
+                    cx.endpoint.keep_address_token(&client.server_name, token);
                 }
             }
             Frame::HandshakeDone => self.confirm(cx),
@@ -144,10 +144,7 @@ impl Connection {
             self.crypto_mut(level).map_or(Ok(()), |crypto| crypto.on_frame(offset, data))?;
             return self.drive_tls(cx);
         }
-        match (&mut self.epilogue, self.side) {
-            (Some(epilogue), Side::Client) => epilogue.on_crypto(offset, data),
-            _ => Err(Epilogue::unexpected_message()),
-        }
+        self.client_state_mut().ok_or_else(unexpected_message)?.on_crypto(offset, data)
     }
 
     /// A closing connection heeds nothing but the peer's own close.

@@ -39,7 +39,7 @@ impl Connection {
 
     /// RFC 9000 9 and 18.2. A server's ban does not cover its preferred address.
     pub(super) fn may_migrate(&self) -> bool {
-        let banned = self.epilogue.as_ref().and_then(|epilogue| epilogue.no_migration_at.as_deref());
+        let banned = self.client_state().and_then(|client| client.no_migration_at.as_deref());
         self.side == Side::Client && self.handshake.is_none() && banned != Some(&self.path.route.remote)
     }
 
@@ -49,7 +49,7 @@ impl Connection {
             return;
         }
         if let Some(handshake) = &mut self.handshake {
-            handshake.migration = Some(local);
+            handshake.deferred.migration = Some(local);
         } else if self.path_view().has_run_out_of_ids(cx.now) {
             let error = Code::NO_VIABLE_PATH.because("the network changed again, and no connection ID is left");
             self.end_silently(cx, ConnectionError::Failed(error));
@@ -94,15 +94,16 @@ impl Connection {
 
     /// Whether a client may listen to `route` (RFC 9000 9).
     pub(super) fn knows_server(&self, route: Route) -> bool {
-        let addresses = || self.epilogue.as_ref()?.server_addresses.as_deref();
+        let addresses = || self.client_state()?.server_addresses.as_deref();
         route.remote == self.path.route.remote || addresses().is_some_and(|both| both.contains(&route.remote))
     }
 
     pub(super) fn try_preferred_address(&mut self, cx: &mut Context, remote: SocketAddr) {
         if self.with_path(cx, |path, cx| path.try_preferred_address(cx, remote))
-            && let Some(epilogue) = &mut self.epilogue
+            && let dialled = self.path.route.remote
+            && let Some(client) = self.client_state_mut()
         {
-            epilogue.server_addresses = Some(Box::new([self.path.route.remote, remote]));
+            client.server_addresses = Some(Box::new([dialled, remote]));
         }
     }
 

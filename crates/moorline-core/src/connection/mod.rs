@@ -8,6 +8,7 @@ mod application;
 mod close;
 mod context;
 mod datagrams;
+mod establish;
 mod feedback;
 mod frames;
 mod handshake;
@@ -31,8 +32,7 @@ mod transmit;
 pub(crate) use application::{Application, Event};
 pub(crate) use context::Context;
 pub use datagrams::{DatagramOptions, DatagramOutcome};
-pub(crate) use handshake::TlsStep;
-pub(crate) use handshake::{Parcel, TlsJob};
+pub(crate) use handshake::{Parcel, TlsJob, TlsStep};
 pub(crate) use ids::Key;
 pub(crate) use next::Next;
 pub(crate) use open::IncomingConnection;
@@ -47,7 +47,7 @@ use crate::tls::PeerInfo;
 use crate::wire::{Level, ResetToken};
 use crate::{Instant, MILLISECOND, Metric, Micros, Side, Tap, TapEvent, TransportConfig};
 use datagrams::Datagrams;
-use handshake::{CryptoStream, EarlyLevel, Epilogue, Handshake};
+use handshake::{CryptoStream, EarlyLevel, Handshake, PostHandshake};
 use idle::Idle;
 use ids::{ConnectionIds, PeerIds};
 use lifecycle::Lifecycle;
@@ -90,7 +90,7 @@ pub(crate) struct Connection {
     handler: Option<Box<dyn Application>>,
     /// `None` once the handshake is confirmed.
     handshake: Option<Box<Handshake>>,
-    epilogue: Option<Box<Epilogue>>,
+    post_handshake: Option<Box<PostHandshake>>,
     datagrams: Datagrams,
     /// Boxed twice, to take one word.
     tap: Option<Box<Box<dyn Tap>>>,
@@ -121,8 +121,8 @@ impl Connection {
     pub fn leave(&mut self, cx: &mut Context) {
         self.publish();
         self.notify(cx, Event::TurnEnd);
-        let is_serving = self.side == Side::Server && self.established;
-        if is_serving && self.epilogue.take_if(|epilogue| epilogue.is_acknowledged()).is_some() {
+        if self.established && self.server_frames().is_some_and(|frames| frames.is_acknowledged()) {
+            self.post_handshake = None;
             // A client has opened its first streams by now. After a restart, thousands do within one audit period.
             self.streams.shrink(0);
         }
@@ -166,7 +166,7 @@ impl Connection {
 
     fn crypto_mut(&mut self, level: Level) -> Option<&mut CryptoStream> {
         match level {
-            Level::OneRtt => self.epilogue.as_mut().map(|epilogue| &mut epilogue.crypto),
+            Level::OneRtt => self.server_frames_mut().map(|frames| &mut frames.tickets),
             _ => self.early_level_mut(level).map(|early| &mut early.crypto),
         }
     }
@@ -274,7 +274,7 @@ impl Connection {
         let remote = self.path.route.remote;
         cx.endpoint.reset_tokens().replace(self.key, remote, &self.ids.peer.tokens(), &[]);
         match (&self.handshake, self.side, cx.endpoint.hints()) {
-            (Some(handshake), Side::Server, _) => _ = cx.handshakes.remove(&(remote, *handshake.initial_id())),
+            (Some(handshake), Side::Server, _) => _ = cx.handshakes.remove(&(remote, *handshake.ids.initial())),
             (None, Side::Server, Some(hints)) => hints.forget(self.key.slot),
             _ => {}
         }

@@ -176,7 +176,7 @@ impl Connection {
             || self.datagrams.has_frames()
             || self.lifecycle.owes_stops()
             || self.ids.has_frames()
-            || self.epilogue.as_ref().is_some_and(|epilogue| epilogue.has_frames())
+            || self.server_frames().is_some_and(|frames| frames.has_frames())
     }
 
     /// Why a stream's bytes are not leaving, if they are not.

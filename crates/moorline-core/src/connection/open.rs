@@ -1,6 +1,6 @@
 //! How a connection begins, at either end.
 
-use super::handshake::{Epilogue, Handshake, parameters};
+use super::handshake::{Handshake, HandshakeIds, PostHandshake, parameters};
 use super::idle::Idle;
 use super::ids::ConnectionIds;
 use super::lifecycle::Lifecycle;
@@ -55,7 +55,7 @@ impl Connection {
             destination: None,
             handler: None,
             handshake: None,
-            epilogue: None,
+            post_handshake: None,
             datagrams: Default::default(),
             tap: None,
             peer: None,
@@ -83,10 +83,11 @@ impl Connection {
             preferred_address,
             ..parameters::ours(Side::Server, &connection.config, !cx.siblings.is_empty())
         };
-        let mut handshake = Handshake::new(cx.now, &connection.config, first.id, original_id, keys);
-        (handshake.peer_id, handshake.retry_id) = (Some(source), parameters.retry_source_connection_id);
+        let retry = parameters.retry_source_connection_id;
+        let ids = HandshakeIds { local: first.id, peer: Some(source), original: original_id, retry, token: Vec::new() };
+        let handshake = Handshake::new(cx.now, &connection.config, ids, keys);
         cx.handshakes.insert((route.remote, destination), key);
-        connection.epilogue = Some(Epilogue::new(""));
+        connection.post_handshake = Some(PostHandshake::server());
         connection.begin(cx, handshake, || Session::server(tls, parameters.encode()));
         connection
     }
@@ -101,10 +102,11 @@ impl Connection {
             ..parameters::ours(Side::Client, &connection.config, false)
         };
         let keys = LevelKeys::initial(Side::Client, &original_id);
-        let mut handshake = Handshake::new(cx.now, &connection.config, local_id, original_id, keys);
-        handshake.token = cx.endpoint.take_address_token(&dial.server_name).unwrap_or_default();
-        handshake.resumes = dial.tls.resumes();
-        (connection.handler, connection.epilogue) = (Some(handler), Some(Epilogue::new(&dial.server_name)));
+        let token = cx.endpoint.take_address_token(&dial.server_name).unwrap_or_default();
+        let ids = HandshakeIds { local: local_id, peer: None, original: original_id, retry: None, token };
+        let handshake = Handshake::new(cx.now, &connection.config, ids, keys);
+        (connection.handler, connection.post_handshake) =
+            (Some(handler), Some(PostHandshake::client(&dial.server_name, dial.tls.resumes())));
         connection.begin(cx, handshake, || Session::client(&dial.tls, &dial.server_name, parameters.encode()));
         connection
     }
@@ -116,10 +118,10 @@ impl Connection {
         handshake: Box<Handshake>,
         session: impl FnOnce() -> Result<Session, TransportError>,
     ) {
-        let original_id = self.handshake.insert(handshake).original_id;
+        let original_id = self.handshake.insert(handshake).ids.original;
         self.guarded(cx, |connection, cx| {
             connection.tap = cx.endpoint.taps().and_then(|taps| taps.open(connection.side, &original_id)).map(Box::new);
-            if let Err(error) = session().and_then(|session| connection.start_tls(cx, Box::new(session))) {
+            if let Err(error) = session().and_then(|session| connection.start_tls(cx, session)) {
                 connection.fail(cx, error);
             }
         });

@@ -60,15 +60,15 @@ impl Connection {
 
     /// Tries the packets that overtook their keys. A server's handshake is confirmed once it is complete.
     pub(super) fn continue_handshake(&mut self, cx: &mut Context) {
-        while let Some(handshake) = self.handshake.as_mut().filter(|handshake| handshake.has_new_keys) {
-            handshake.has_new_keys = false;
-            let early = std::mem::take(&mut handshake.early);
+        while let Some(early) =
+            self.handshake.as_mut().and_then(|handshake| handshake.early_packets.take_after_new_keys())
+        {
             if self.side == Side::Server && self.established {
                 self.confirm(cx);
             }
-            for mut parcel in early {
-                let arrival = Arrival { route: parcel.route, ecn: parcel.ecn, size: parcel.bytes.len(), id: None };
-                if let Err(error) = self.receive_packets(cx, &mut parcel.bytes, arrival) {
+            for mut packet in early {
+                let arrival = Arrival { route: packet.route, ecn: packet.ecn, size: packet.bytes.len(), id: None };
+                if let Err(error) = self.receive_packets(cx, &mut packet.bytes, arrival) {
                     self.fail(cx, error);
                 }
             }
@@ -126,14 +126,14 @@ impl Connection {
             };
             let Some(handshake) = &mut self.handshake else { continue };
             // The first authentic Initial fixes the peer's ID (RFC 9000 7.2).
-            let known = handshake.peer_id;
+            let known = handshake.ids.peer;
             if known.is_some_and(|known| known != source) {
                 continue;
             }
-            handshake.peer_id = Some(source);
+            handshake.ids.peer = Some(source);
             let opened = self.receive_packet(cx, level, packet, number_offset, arrival);
             match (&opened, known, &mut self.handshake) {
-                (Ok(false), None, Some(handshake)) => handshake.peer_id = None,
+                (Ok(false), None, Some(handshake)) => handshake.ids.peer = None,
                 (_, None, _) => self.ids.peer.set_handshake_id(source),
                 _ => {}
             }
@@ -159,10 +159,10 @@ impl Connection {
                 Some(Some(early)) => early.keys.open(packet, number_offset, early.space.received.expected()),
                 _ if level == Level::Initial || self.lifecycle.has_ended() => return Ok(None),
                 _ => {
-                    handshake.keep_for_later(packet, arrival.route, arrival.ecn);
+                    handshake.early_packets.keep(packet, arrival.route, arrival.ecn);
                     // Only a client that got our flight knows this ID (RFC 9000 8.1). If its Finished is lost,
                     // our probes may have used up the amplification limit.
-                    let has_our_id = level == Level::OneRtt && packet[1..].starts_with(&handshake.local_id);
+                    let has_our_id = level == Level::OneRtt && packet[1..].starts_with(&handshake.ids.local);
                     if self.side == Side::Server && has_our_id {
                         self.path.set_validated();
                     }

@@ -147,6 +147,6 @@ impl Connection {
         self.guarded(cx, |connection, _| drop((connection.handler.take(), abandoned)));
         self.streams.clear();
         self.datagrams.clear(&cx.metrics);
-        self.epilogue = None;
+        self.post_handshake = None;
     }
 }

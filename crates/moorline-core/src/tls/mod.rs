@@ -16,6 +16,7 @@ pub use client::{ClientTls, ClientTlsBuilder};
 pub use identity::{certificates_from_pem, private_key_from_pem};
 pub use provider::crypto_provider;
 pub use server::{ServerTls, ServerTlsBuilder};
+pub(crate) use session::unexpected_message;
 pub use session::{Output, PeerInfo, Session};
 
 use crate::ConfigError;

@@ -5,7 +5,7 @@ use crate::connection::recovery::{MIN_ACK_DELAY, Mtu};
 use crate::connection::{Connection, Context};
 use crate::keys::ENVELOPE_OVERHEAD_V6;
 use crate::wire::{DATAGRAM_SIZE_MIN, TransportParameters};
-use crate::{Code, MILLISECOND, Side, TransportConfig, TransportError, micros};
+use crate::{MILLISECOND, Side, TransportConfig, TransportError, micros};
 use std::net::SocketAddr;
 
 /// How much longer an IPv6 header is than an IPv4 one.
@@ -40,22 +40,16 @@ impl Connection {
     ) -> Result<(), TransportError> {
         let peer = TransportParameters::decode(self.side.peer(), bytes)?;
         let Some(handshake) = &mut self.handshake else { return Ok(()) };
-
-        // RFC 9000 7.3.
-        let server_ids = (peer.original_destination_connection_id, peer.retry_source_connection_id);
-        if peer.initial_source_connection_id != handshake.peer_id
-            || (self.side == Side::Client && server_ids != (Some(handshake.original_id), handshake.retry_id))
-        {
-            return Err(Code::TRANSPORT_PARAMETER_ERROR.because("the handshake's connection IDs were not confirmed"));
-        }
+        handshake.ids.authenticate(self.side, &peer)?;
 
         let over_ipv6 = self.path.route.remote.is_ipv6();
         handshake.peer_id_limit = peer.active_connection_id_limit;
-        handshake.preferred_address = peer.preferred_address.as_ref().and_then(|preferred| {
+        handshake.deferred.preferred_address = peer.preferred_address.as_ref().and_then(|preferred| {
             if over_ipv6 { preferred.v6.map(SocketAddr::V6) } else { preferred.v4.map(SocketAddr::V4) }
         });
-        if let (Some(epilogue), Side::Client, true) = (&mut self.epilogue, self.side, peer.disable_active_migration) {
-            epilogue.no_migration_at = Some(Box::new(self.path.route.remote));
+        let remote = self.path.route.remote;
+        if let Some(client) = self.client_state_mut().filter(|_| peer.disable_active_migration) {
+            client.no_migration_at = Some(Box::new(remote));
         }
         self.idle.set_peer_timeout(peer.max_idle_timeout_ms);
         self.peer_datagram_frame_max = peer.max_datagram_frame_size.min(DATAGRAM_FRAME_SIZE_MAX) as u16;

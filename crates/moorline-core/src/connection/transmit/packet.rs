@@ -85,8 +85,8 @@ impl Connection {
                     &mut header,
                     kind,
                     id,
-                    &handshake.local_id,
-                    &handshake.token,
+                    &handshake.ids.local,
+                    &handshake.ids.token,
                     number,
                     number_len,
                 )

@@ -10,7 +10,7 @@ impl Connection {
     /// The last ACK may have been lost too, and some peers say nothing while their window is full.
     fn repeats_ack(&self, now: Instant, plan: Plan, is_probe: bool) -> bool {
         // An unconfirmed client's back-off may have grown for seconds, on Handshake probes that we cannot read.
-        if self.epilogue.as_ref().is_some_and(|epilogue| epilogue.client_may_lack_done()) {
+        if self.server_frames().is_some_and(|frames| frames.client_may_lack_done()) {
             return true;
         }
         let is_in_doubt = is_probe || self.path.budget() != u64::MAX || matches!(plan, Plan::Path(_));
@@ -74,8 +74,8 @@ impl Connection {
             }
             return;
         }
-        if let Some(epilogue) = &mut self.epilogue {
-            epilogue.write_frames(sink);
+        if let Some(frames) = self.server_frames_mut() {
+            frames.write_frames(sink);
         }
         self.lifecycle.write_stops(self.config.dropped_code, sink);
         self.ids.local.write_frames(sink);

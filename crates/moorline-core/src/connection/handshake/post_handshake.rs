@@ -1,8 +1,8 @@
-//! What trails a handshake in 1-RTT packets: HANDSHAKE_DONE, session tickets and an address token.
+//! What follows a handshake in 1-RTT packets: HANDSHAKE_DONE, session tickets and an address token.
 
 use super::CryptoStream;
 use crate::connection::recovery::{FrameSink, Notice, SentFrame};
-use crate::tls::Session;
+use crate::tls::{Session, unexpected_message};
 use crate::wire::{Frame, Level, Reader};
 use crate::{Code, TransportError};
 use std::net::SocketAddr;
@@ -10,47 +10,50 @@ use std::net::SocketAddr;
 const NEW_SESSION_TICKET: u8 = 4;
 const CERTIFICATE_REQUEST: u8 = 13;
 const EARLY_DATA: u16 = 42;
-const UNEXPECTED_MESSAGE: Code = Code::from_tls_alert(10);
 
-/// A server drops this once all of it is acknowledged. A client keeps it, as tickets can come at any time.
-pub(in crate::connection) struct Epilogue {
-    pub crypto: CryptoStream,
-    done: Notice,
-    token: Vec<u8>,
-    token_notice: Notice,
-    /// Only on a client that resumes sessions.
-    pub session: Option<Box<Session>>,
-    /// The name under which a client files address tokens.
-    pub server_name: Box<str>,
-    /// The address that a client dialled and the server's preferred one, if it has tried that.
-    pub server_addresses: Option<Box<[SocketAddr; 2]>>,
-    /// The address that a client dialled, if the server there forbids migration.
-    pub no_migration_at: Option<Box<SocketAddr>>,
+pub(in crate::connection) enum PostHandshake {
+    /// Dropped once all of it is acknowledged.
+    Server(ServerFrames),
+    /// Kept, as tickets and tokens can come at any time.
+    Client(ClientState),
 }
 
-impl Epilogue {
-    pub fn new(server_name: &str) -> Box<Self> {
-        Box::new(Self {
+impl PostHandshake {
+    pub fn server() -> Box<Self> {
+        let (done, token_state) = (Notice::Acked, Notice::Acked);
+        Box::new(Self::Server(ServerFrames { tickets: CryptoStream::default(), done, token: Vec::new(), token_state }))
+    }
+
+    pub fn client(server_name: &str, resumes: bool) -> Box<Self> {
+        Box::new(Self::Client(ClientState {
             crypto: CryptoStream::default(),
-            done: Notice::Acked,
-            token: Vec::new(),
-            token_notice: Notice::Acked,
+            resumes,
             session: None,
             server_name: server_name.into(),
             server_addresses: None,
             no_migration_at: None,
-        })
+        }))
     }
+}
 
+/// What a server owes its client. Nothing is owed before [`Self::announce`].
+pub(in crate::connection) struct ServerFrames {
+    pub tickets: CryptoStream,
+    done: Notice,
+    token: Vec<u8>,
+    token_state: Notice,
+}
+
+impl ServerFrames {
     pub fn announce(&mut self, token: Option<Vec<u8>>) {
         self.done = Notice::Unsent;
         if let Some(token) = token {
-            (self.token, self.token_notice) = (token, Notice::Unsent);
+            (self.token, self.token_state) = (token, Notice::Unsent);
         }
     }
 
     pub fn is_acknowledged(&self) -> bool {
-        self.done == Notice::Acked && self.token_notice == Notice::Acked && self.crypto.is_acknowledged()
+        self.done == Notice::Acked && self.token_state == Notice::Acked && self.tickets.is_acknowledged()
     }
 
     pub fn client_may_lack_done(&self) -> bool {
@@ -58,17 +61,17 @@ impl Epilogue {
     }
 
     pub fn has_frames(&self) -> bool {
-        self.done == Notice::Unsent || self.token_notice == Notice::Unsent || self.crypto.has_frames()
+        self.done == Notice::Unsent || self.token_state == Notice::Unsent || self.tickets.has_frames()
     }
 
     pub fn write_frames(&mut self, sink: &mut FrameSink<'_>) {
         if self.done == Notice::Unsent && sink.put(Frame::HandshakeDone, SentFrame::HandshakeDone) {
             self.done = Notice::Sent;
         }
-        if self.token_notice == Notice::Unsent && sink.put(Frame::NewToken(&self.token), SentFrame::NewToken) {
-            self.token_notice = Notice::Sent;
+        if self.token_state == Notice::Unsent && sink.put(Frame::NewToken(&self.token), SentFrame::NewToken) {
+            self.token_state = Notice::Sent;
         }
-        self.crypto.write_frames(sink);
+        self.tickets.write_frames(sink);
     }
 
     pub fn on_done_settled(&mut self, acked: bool) {
@@ -76,10 +79,30 @@ impl Epilogue {
     }
 
     pub fn on_token_settled(&mut self, acked: bool) {
-        self.token_notice.settle(acked);
+        self.token_state.settle(acked);
+    }
+}
+
+/// What a client keeps of its handshake.
+pub(in crate::connection) struct ClientState {
+    crypto: CryptoStream,
+    resumes: bool,
+    /// Only if it resumes sessions.
+    session: Option<Session>,
+    /// The name under which it files address tokens.
+    pub server_name: Box<str>,
+    /// The address that it dialled and the server's preferred one, if it has tried that.
+    pub server_addresses: Option<Box<[SocketAddr; 2]>>,
+    /// The address that it dialled, if the server there forbids migration.
+    pub no_migration_at: Option<Box<SocketAddr>>,
+}
+
+impl ClientState {
+    pub fn on_established(&mut self, session: Option<Session>) {
+        self.session = session.filter(|_| self.resumes);
     }
 
-    /// A client takes CRYPTO data. Only tickets may come: QUIC has its own key update (RFC 9001 6).
+    /// Takes CRYPTO data, which may hold only tickets.
     pub fn on_crypto(&mut self, offset: u64, data: &[u8]) -> Result<(), TransportError> {
         self.crypto.on_frame(offset, data)?;
         while let &[kind, high, middle, low, ref body @ ..] = self.crypto.incoming.readable() {
@@ -88,7 +111,7 @@ impl Epilogue {
                 NEW_SESSION_TICKET => {}
                 // RFC 9001 4.4.
                 CERTIFICATE_REQUEST => return Err(Code::PROTOCOL_VIOLATION.because("a late certificate request")),
-                _ => return Err(Self::unexpected_message()),
+                _ => return Err(unexpected_message()),
             }
             if body.len() < len {
                 break;
@@ -103,10 +126,6 @@ impl Epilogue {
             self.crypto.incoming.consume(4 + len);
         }
         Ok(())
-    }
-
-    pub fn unexpected_message() -> TransportError {
-        UNEXPECTED_MESSAGE.because("a TLS message that may not follow the handshake")
     }
 }
 
