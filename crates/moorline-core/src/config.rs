@@ -4,6 +4,34 @@ use crate::ConfigError;
 use std::net::{SocketAddrV4, SocketAddrV6};
 use std::time::Duration;
 
+/// How a sender finds its share of the path. docs/congestion.md has the rules and the figures.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum CongestionControl {
+    /// Keeps its own queue at the bottleneck near 20 ms, and does not take a radio's random loss for congestion.
+    #[default]
+    Keel,
+    /// RFC 9438. It fills the bottleneck's buffer, so messages wait behind bulk. It finishes a download on a clean
+    /// path about 5% sooner, so choose it where only bulk travels. See journal/congestion.md.
+    Cubic,
+}
+
+/// When a thin stream's last packet is sent again before it is known to be lost. That shortens the delay of a lost
+/// message, and costs the peer's mobile data. No path under 8 ms gets repeats.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[non_exhaustive]
+pub enum EarlyRepeat {
+    /// Only loss detection and the probe timeout send it again.
+    Never,
+    /// Once its ACK is overdue.
+    #[default]
+    WhenOverdue,
+    /// Also after a quarter of a round trip, while the path has lately lost packets and the worker has time to spare.
+    /// At 2% loss that cuts a tick's p99 delay from 54 to 14 ms, for half as many bytes again, so it is not the
+    /// default. Choose it for the streams that a player feels. See journal/acks-and-repeats.md.
+    Eager,
+}
+
 /// Settings of one connection. Start from `default()` and change fields.
 #[derive(Clone, Debug)]
 #[non_exhaustive]
@@ -48,6 +76,10 @@ pub struct TransportConfig {
     pub update_keys_every_packets: u64,
     /// The largest UDP payload that MTU discovery tries, 20 bytes less over IPv6. 1,200 turns it off. 1,472.
     pub datagram_size_max: u16,
+    /// The congestion controller for what this end sends. Keel.
+    pub congestion_control: CongestionControl,
+    /// What streams use until [`Turn::set_early_repeat`](crate::Turn::set_early_repeat) says otherwise. When overdue.
+    pub early_repeat: EarlyRepeat,
     /// Whether the peer may send unreliable datagrams (RFC 9221). On.
     pub accept_datagrams: bool,
     /// Whether to mark packets for explicit congestion notification and report the peer's marks.
@@ -81,6 +113,8 @@ impl Default for TransportConfig {
             dropped_code: 0,
             update_keys_every_packets: 4_000_000,
             datagram_size_max: 1472,
+            congestion_control: CongestionControl::default(),
+            early_repeat: EarlyRepeat::default(),
             accept_datagrams: true,
             ecn: false,
             ack_frequency: true,

@@ -11,8 +11,8 @@ pub const BATCH: usize = 64;
 pub trait Clock {
     /// The monotonic time.
     fn now(&mut self) -> Instant;
-    /// The wall clock, which only tokens use.
-    fn unix_s(&mut self) -> u64;
+    /// The wall clock in microseconds, for tokens and for Keel's dips. No timer depends on it.
+    fn unix_us(&mut self) -> u64;
 }
 
 /// Names one of a worker's sockets.

@@ -15,7 +15,7 @@ impl Clock for Time {
         self.0
     }
 
-    fn unix_s(&mut self) -> u64 {
+    fn unix_us(&mut self) -> u64 {
         0
     }
 }

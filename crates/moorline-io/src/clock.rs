@@ -13,8 +13,8 @@ impl Clock for SystemClock {
         now()
     }
 
-    fn unix_s(&mut self) -> u64 {
-        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+    fn unix_us(&mut self) -> u64 {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! - [`world`] runs real endpoints and their event loops on a virtual clock, CPU and network.
 //! - [`script`] sets a scene in a world, for tests that read as a story.
+//! - [`grid`] sends bulk and ticks through a shared bottleneck, to judge congestion control.
 //! - [`run_seed`] fills a world with random applications (`app`) and faults (`run`), and has a checker (`check`)
 //!   judge what they saw against the five promises.
 
@@ -10,6 +11,7 @@
 
 mod app;
 mod check;
+pub mod grid;
 mod run;
 pub mod script;
 pub mod world;

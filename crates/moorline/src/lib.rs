@@ -50,10 +50,11 @@ pub use moorline_core::driver::{Interest, Next, SocketId};
 pub use moorline_core::keys::{ExportError, Exporter, Keyring, Secret, Stage};
 pub use moorline_core::tls::{ClientTls, ClientTlsBuilder, PeerInfo, ServerTls, ServerTlsBuilder};
 pub use moorline_core::{
-    Admission, BlockReason, Blocked, Charge, Code, ConfigError, ConnectionError, ConnectionRef, DatagramError,
-    DatagramOptions, DatagramOutcome, Delivered, Dial, DialError, Direction, Ecn, Endpoint, EndpointConfig, Gone,
-    Handler, Incoming, Instant, Metric, Metrics, Micros, Poster, ReadError, Refused, Route, SendError, Service, Side,
-    Stats, StreamId, StreamOpener, StreamWriter, Transmit, TransportConfig, TransportError, Turn,
+    Admission, BlockReason, Blocked, Charge, Code, ConfigError, CongestionControl, ConnectionError, ConnectionRef,
+    DatagramError, DatagramOptions, DatagramOutcome, Delivered, Dial, DialError, Direction, EarlyRepeat, Ecn, Endpoint,
+    EndpointConfig, Gone, Handler, Incoming, Instant, Metric, Metrics, Micros, Poster, ReadError, Refused, Route,
+    SendError, Service, Side, Stats, StreamId, StreamOpener, StreamWriter, Transmit, TransportConfig, TransportError,
+    Turn,
 };
 pub use moorline_io::now;
 #[cfg(feature = "metrics")]

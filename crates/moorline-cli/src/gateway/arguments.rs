@@ -3,8 +3,9 @@
 use crate::harbor;
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use humantime::parse_duration;
-use moorline::EndpointConfig;
+use moorline::{CongestionControl, EarlyRepeat, EndpointConfig};
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -72,6 +73,15 @@ pub struct Arguments {
     #[arg(long, value_name = "TIME", default_value = "50ms", value_parser = parse_duration, help_heading = "Limits")]
     max_ack_delay: Duration,
 
+    /// The congestion controller. CUBIC fills a cell's buffer, so that a match waits behind a download
+    #[arg(long, value_name = "NAME", default_value = "keel", help_heading = "Paths",
+        value_parser = one_of(&[("keel", CongestionControl::Keel), ("cubic", CongestionControl::Cubic)]))]
+    congestion_control: CongestionControl,
+    /// When to repeat a message that is not yet known to be lost. `eager` is quickest, and costs half as much data again
+    #[arg(long, value_name = "WHEN", default_value = "overdue", help_heading = "Paths", value_parser = one_of(
+        &[("never", EarlyRepeat::Never), ("overdue", EarlyRepeat::WhenOverdue), ("eager", EarlyRepeat::Eager)]))]
+    early_repeat: EarlyRepeat,
+
     /// Abort the connections that a drain has not closed by then
     #[arg(long, value_name = "TIME", default_value = "25s", value_parser = parse_duration, help_heading = "Stopping")]
     pub drain_timeout: Duration,
@@ -96,6 +106,11 @@ pub struct Arguments {
     shuffle_per_s: u32,
 }
 
+fn one_of<T: Copy + Send + Sync>(choices: &'static [(&str, T)]) -> impl TypedValueParser<Value = T> {
+    let value = |name: String| choices.iter().find(|choice| choice.0 == name).expect("clap has checked it").1;
+    PossibleValuesParser::new(choices.iter().map(|choice| choice.0)).map(value)
+}
+
 impl Arguments {
     /// The part of `--memory-budget` that the transport does not get.
     pub fn long_message_budget(&self) -> u64 {
@@ -112,6 +127,8 @@ impl Arguments {
         config.transport.overflow_code = harbor::CODE_TOO_SLOW;
         config.transport.update_keys_every_packets = self.update_keys_every_packets;
         config.transport.max_ack_delay = self.max_ack_delay;
+        config.transport.congestion_control = self.congestion_control;
+        config.transport.early_repeat = self.early_repeat;
         config.connections_max = self.max_connections;
         config.memory_budget = self.memory_budget.as_u64() - self.long_message_budget();
         config.rotate_reset_key_every = self.rotate_reset_key_every;

@@ -18,10 +18,11 @@ pub(crate) struct Context {
     /// When the partition last came back from a stall.
     pub resumed_at: Instant,
     /// The longest that the datagram at hand may have waited for this partition. That delay is not the path's.
-    #[allow(dead_code)]
     pub own_delay: Micros,
     /// The wall clock, for tokens only.
     pub unix_s: u64,
+    /// The wall clock in microseconds, less `now`.
+    pub unix_offset: Micros,
     pub partition: usize,
     pub endpoint: Endpoint,
     pub service: Option<Arc<dyn Service>>,

@@ -4,7 +4,7 @@
 use super::recovery::{AckContext, FrameSink, HandshakeStatus, Recovery, SentFrame, SentPacket, Space};
 use super::{Connection, Context, LEVELS};
 use crate::wire::{Ack, Level};
-use crate::{DatagramOutcome, Instant, MILLISECOND, Metric, Micros, Side, TapEvent, TransportError};
+use crate::{DatagramOutcome, EarlyRepeat, Instant, MILLISECOND, Metric, Micros, Side, TapEvent, TransportError};
 
 const EARLY_REPEATS_MAX: u8 = 4;
 /// Initials that come sooner than this after the flight were sent before it could arrive.
@@ -42,7 +42,8 @@ impl Connection {
         }
         // Our own stall is no part of the path (RFC 9002 5.3).
         let timed_from = if times_path { cx.resumed_at } else { Instant::NEVER };
-        let context = AckContext { now: cx.now, level, handshake: self.handshake_status(), timed_from };
+        let (now, own_delay, unix_offset) = (cx.now, cx.own_delay, cx.unix_offset);
+        let context = AckContext { now, level, handshake: self.handshake_status(), timed_from, own_delay, unix_offset };
         let Some((recovery, space)) = self.recovery_of(level) else { return Ok(()) };
         let mut acked = std::mem::take(&mut cx.acked);
         if let Some(outcome) = recovery.on_ack(space, ack, context, &mut acked)? {
@@ -204,7 +205,7 @@ impl Connection {
 
     pub(super) fn on_recovery_timer(&mut self, cx: &mut Context, level: Level) {
         if let Some((recovery, space)) = self.recovery_of(level).filter(|(_, space)| space.sent.loss_time <= cx.now) {
-            let lost = recovery.on_loss_timer(cx.now, &mut space.sent);
+            let lost = recovery.on_loss_timer(cx.now, &mut space.sent, level);
             self.on_packets_lost(cx, level, &lost);
             return self.publish();
         }
@@ -235,22 +236,30 @@ impl Connection {
     /// Asks the peer for an answer between PTOs, and leaves their backoff alone.
     pub(super) fn probe_within_window(&mut self, now: Instant, count: u8) {
         if self.recovery.may_probe_within_window() {
-            let count = if self.recovery.is_backed_off() { count } else { 1 };
-            // The server reads no 1-RTT packet before it has the client's Finished.
-            let has_finished = self.space(Level::Handshake).is_some();
-            let abandoned = self.recovery.make_room(now, &mut self.space.sent, count + u8::from(has_finished));
-            self.give_up_on(Level::OneRtt, &abandoned);
-            self.probe(now, Level::Handshake, 1);
-            self.probe(now, Level::OneRtt, count);
+            self.probe_in_place_of_overdue(now, if self.recovery.is_backed_off() { count } else { 1 });
         }
     }
 
-    /// The peer has been heard, so a path that was silent is back, and need not wait for the next probe.
+    /// The window must have room, or a PTO must have found its packets overdue.
+    fn probe_in_place_of_overdue(&mut self, now: Instant, count: u8) {
+        // The server reads no 1-RTT packet before it has the client's Finished.
+        let has_finished = self.space(Level::Handshake).is_some();
+        let abandoned = self.recovery.make_room(now, &mut self.space.sent, count + u8::from(has_finished));
+        self.give_up_on(Level::OneRtt, &abandoned);
+        self.probe(now, Level::Handshake, 1);
+        self.probe(now, Level::OneRtt, count);
+    }
+
+    /// Whether a packet from the peer now would show that a silent path is back.
     #[inline]
+    pub(super) fn is_path_silent(&self, now: Instant) -> bool {
+        self.recovery.is_backed_off() && self.handshake.is_none() && self.recovery.is_overdue(now, &self.space.sent)
+    }
+
+    /// What that packet left unacknowledged need not wait for the next probe.
     pub(super) fn probe_returned_path(&mut self, now: Instant) {
-        let (recovery, sent) = (&self.recovery, &self.space.sent);
-        if recovery.is_backed_off() && self.handshake.is_none() && !sent.is_empty() && recovery.is_overdue(now, sent) {
-            self.probe_within_window(now, 1);
+        if !self.space.sent.is_empty() && !self.has_ended() {
+            self.probe_in_place_of_overdue(now, 1);
         }
     }
 
@@ -282,11 +291,26 @@ impl Connection {
     /// Takes a packet that holds the last of the new data. Returns the milliseconds after which to repeat
     /// it, or 0 for never.
     pub(super) fn plan_repeat(&mut self, cx: &Context, sink: &mut FrameSink<'_>) -> u16 {
-        self.recovery.plan_repeat(cx.now, &self.space.sent, cx.has_time_to_spare, sink)
+        if !self.recovery.may_repeat(&self.space.sent) {
+            return 0;
+        }
+        match sink.frames.iter().filter_map(|frame| self.early_repeat_of(frame)).max() {
+            None | Some(EarlyRepeat::Never) => 0,
+            Some(choice) => {
+                let is_eager = choice == EarlyRepeat::Eager && cx.has_time_to_spare;
+                self.recovery.plan_repeat(cx.now, &self.space.sent, is_eager, sink)
+            }
+        }
+    }
+
+    fn early_repeat_of(&self, frame: &SentFrame) -> Option<EarlyRepeat> {
+        let &SentFrame::Stream { stream, .. } = frame else { return None };
+        Some(self.streams.early_repeat(stream).unwrap_or(self.config.early_repeat))
     }
 
     pub(super) fn repeat_overdue(&mut self, now: Instant) {
-        let frames = self.space.sent.take_repeats(now);
+        let mut frames = self.space.sent.take_repeats(now);
+        frames.retain(|frame| self.early_repeat_of(frame) != Some(EarlyRepeat::Never));
         // A repeat would go ahead of accepted bytes that wait for the window, and they have a deadline (P1).
         if self.streams.unsent() == 0 || self.recovery.window_is_open() {
             self.repeat(Level::OneRtt, &frames);

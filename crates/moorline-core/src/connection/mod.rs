@@ -264,7 +264,8 @@ impl Connection {
         if let Some(keys) = &mut self.keys {
             keys.rest();
         }
-        self.space.received.shrink();
+        self.space.received.shrink(cx.now);
+        self.recovery.shrink(cx.now);
         self.space.sent.shrink();
         self.streams.shrink((period / MILLISECOND / 4) as u32);
     }

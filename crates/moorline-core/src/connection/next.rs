@@ -158,7 +158,8 @@ impl Connection {
 
     /// A probe must leave the window open for the data behind it.
     fn may_probe_mtu(&self, size: u16) -> bool {
-        let room = self.recovery.room().free >= u64::from(size) + u64::from(self.recovery.mtu.size);
+        let room =
+            self.recovery.room().free >= u64::from(size) + self.streams.unsent().max(self.recovery.mtu.size.into());
         room && self.handshake.is_none() && self.path.budget() == u64::MAX
     }
 

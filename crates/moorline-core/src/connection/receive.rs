@@ -214,13 +214,17 @@ impl Connection {
             return Ok(true);
         }
         self.on_peer_heard(cx, level);
+        let was_silent = self.is_path_silent(cx.now);
 
         let content = self.receive_frames(cx, frames, origin)?;
 
+        if was_silent {
+            self.probe_returned_path(cx.now);
+        }
         let policy = if level == Level::OneRtt { self.recovery.ack_frequency.ours } else { AckPolicy::AT_ONCE };
         let policy = if content.wants_immediate_ack { AckPolicy::AT_ONCE } else { policy };
         if let Some(space) = self.space_mut(level).filter(|_| !content.unfinished) {
-            space.received.record(cx.now, number, arrival.ecn, content.ack_eliciting, policy);
+            space.received.record(cx.now, number, size, arrival.ecn, content.ack_eliciting, policy);
         }
         if level == Level::Initial && content.ack_eliciting && !self.has_ended() {
             self.repeat_first_flight(cx.now);
@@ -242,7 +246,6 @@ impl Connection {
             self.path.set_validated();
             self.drop_level(Level::Initial);
         }
-        self.probe_returned_path(cx.now);
     }
 
     /// The newest non-probing packet says where the peer is, and which of our IDs it uses.

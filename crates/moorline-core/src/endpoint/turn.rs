@@ -4,8 +4,8 @@ use crate::connection::{Connection, Context, Post, Source};
 use crate::keys::Exporter;
 use crate::tls::PeerInfo;
 use crate::{
-    Blocked, ConnectionRef, DatagramError, DatagramOptions, Direction, Instant, Route, SendError, Side, Stats,
-    StreamId, StreamWriter, TransportConfig,
+    Blocked, ConnectionRef, DatagramError, DatagramOptions, Direction, EarlyRepeat, Instant, Route, SendError, Side,
+    Stats, StreamId, StreamWriter, TransportConfig,
 };
 use bytes::{Buf, Bytes};
 use std::net::IpAddr;
@@ -93,6 +93,11 @@ impl<'a> Turn<'a> {
     /// send that was cut short. Retransmissions go by priority too. The default is 0.
     pub fn set_priority(&mut self, stream: StreamId, priority: i8) {
         self.connection.streams.set_priority(stream, priority);
+    }
+
+    /// Asks for early repeats of a stream's messages, or declines them, whatever [`TransportConfig::early_repeat`] says.
+    pub fn set_early_repeat(&mut self, stream: StreamId, choice: EarlyRepeat) {
+        self.connection.streams.set_early_repeat(stream, choice);
     }
 
     /// Has the stream's unread bytes offered again. Inside that stream's `on_data`, those are the bytes that the call

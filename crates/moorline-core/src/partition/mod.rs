@@ -74,6 +74,7 @@ impl Partition {
                 resumed_at: Instant::default(),
                 own_delay: 0,
                 unix_s: 0,
+                unix_offset: 0,
                 partition: index,
                 endpoint: endpoint.clone(),
                 service,
@@ -204,9 +205,9 @@ impl Partition {
         idle && self.cx.endpoint.directory().prepare_to_sleep(self.cx.partition)
     }
 
-    /// Sets the wall clock, which only tokens use. Once a second is enough.
-    pub fn set_unix_time(&mut self, seconds: u64) {
-        self.cx.unix_s = seconds;
+    /// Says what the wall clock read at `now`. Once a second is enough.
+    pub fn set_unix_time(&mut self, now: Instant, unix_us: u64) {
+        (self.cx.unix_s, self.cx.unix_offset) = (unix_us / crate::SECOND, unix_us.wrapping_sub(now.0));
     }
 
     /// Reports how the thread is coping. About every 50 ms is enough.

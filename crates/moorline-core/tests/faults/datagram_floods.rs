@@ -15,9 +15,10 @@ fn flood(world: &mut World, sender: &App, span: Micros) {
 
 #[test]
 fn neither_a_flood_of_datagrams_nor_an_upload_starves_the_other() {
-    let (mut world, client, server) = World::connected(|_| {});
+    let (mut world, client, server) =
+        World::connected(|config| config.transport.congestion_control = moorline_core::CongestionControl::Cubic);
     world.recording = false;
-    // This keeps the window small.
+    // This keeps CUBIC's window small.
     world.treat_at_random(0.01, Fate::Lose);
     flood(&mut world, &client, SECOND);
     server.log().datagrams.clear();

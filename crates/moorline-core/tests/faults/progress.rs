@@ -73,6 +73,7 @@ fn streams_move_soon_after_a_pause_in_which_the_peers_socket_overflowed() {
             let before = reader.read_len(stream);
             world.expect(BOUND - RTT / 2, |_| reader.read_len(stream) > before);
             world.expect_whole(SECOND, &reader, stream, len);
+            world.run_for(RTT / 2);
             assert!(world.stats(&writer).rtt.as_micros() < 3 * RTT as u128, "the pause is no round trip");
         }
     }

@@ -20,6 +20,8 @@ const PROBE_BYTES_MAX: u64 = 3 * 1500;
 pub(super) struct Resends {
     /// The stream bytes in each packet that has any, and is neither acknowledged nor given up.
     in_flight: BTreeMap<u64, u64>,
+    /// The same for those left far behind, which a sender that has seen reordering may still wait for.
+    passed: BTreeMap<u64, u64>,
     acknowledged_until: u64,
     /// The first packet since the path last changed.
     path_began: u64,
@@ -45,8 +47,10 @@ impl Resends {
     }
 
     pub fn on_ack(&mut self, ack: &Ack<'_>) {
-        // What the last ACK left far behind and was not declared lost had been given up with its path.
-        self.in_flight = self.in_flight.split_off(&self.acknowledged_until.saturating_sub(PASSED_MAX));
+        // What the last ACK left far behind is no reason for a probe, but may still be declared lost.
+        let near = self.in_flight.split_off(&self.acknowledged_until.saturating_sub(PASSED_MAX));
+        self.passed.extend(std::mem::replace(&mut self.in_flight, near));
+        self.passed.retain(|number, _| !ack.ranges().any(|range| range.contains(number)));
         self.acknowledged_until = self.acknowledged_until.max(ack.largest + 1);
         self.in_flight.retain(|number, _| !ack.ranges().any(|range| range.contains(number)));
     }
@@ -54,7 +58,7 @@ impl Resends {
     /// Only a packet that a later one has passed can be lost (RFC 9002 6.1).
     pub fn on_lost(&mut self, number: u64) {
         if number < self.acknowledged_until {
-            self.warranted += self.in_flight.remove(&number).unwrap_or(0);
+            self.warranted += self.in_flight.remove(&number).or(self.passed.remove(&number)).unwrap_or(0);
         }
     }
 

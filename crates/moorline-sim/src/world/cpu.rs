@@ -44,7 +44,7 @@ impl Clock for StepClock<'_> {
         Instant(self.threads.worked_until().0 - self.lag)
     }
 
-    fn unix_s(&mut self) -> u64 {
-        self.unix_origin_s + (self.threads.now().0 - self.lag) / SECOND
+    fn unix_us(&mut self) -> u64 {
+        self.unix_origin_s * SECOND + (self.threads.now().0 - self.lag)
     }
 }

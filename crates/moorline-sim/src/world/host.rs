@@ -231,7 +231,7 @@ impl Host {
         event_loop.imposed.load = self.costs == Costs::FREE;
         if event_loop.imposed.load {
             // The loop would notice a step of the wall clock only with its next measurement.
-            event_loop.partition_mut().set_unix_time(clock.unix_s());
+            event_loop.partition_mut().set_unix_time(clock.now(), clock.unix_us());
         }
         let next = event_loop.step(&mut io, &mut clock);
         let end = clock.now() + self.clock_lag;

@@ -145,6 +145,12 @@ impl SendStream {
         _ = self.hold.connection.run(move |turn| turn.set_priority(stream, priority));
     }
 
+    /// Asks for early repeats of this stream's messages, or declines them.
+    pub fn set_early_repeat(&self, choice: crate::EarlyRepeat) {
+        let stream = self.id;
+        _ = self.hold.connection.run(move |turn| turn.set_early_repeat(stream, choice));
+    }
+
     /// Why the stream's data is not leaving and for how long, or `None` if nothing holds it back.
     /// Cancel-safe.
     pub async fn blocked(&self) -> Result<Option<Blocked>, ConnectionError> {

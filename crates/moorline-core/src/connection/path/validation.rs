@@ -245,7 +245,7 @@ impl PathManager {
             _ => (id?, size_max),
         };
         let number_len = wire::packet_number_len(view.space.sent.next_number(), view.space.sent.largest_acked());
-        let size_min = 1 + id.len() + number_len + PATH_FRAME_LEN + TAG_LEN;
+        let size_min = 1 + id.len() + number_len.max(view.recovery.number_len_min()) + PATH_FRAME_LEN + TAG_LEN;
         Some(PathPacket { route, id, size_max: size_max as usize }).filter(|packet| packet.size_max >= size_min)
     }
 

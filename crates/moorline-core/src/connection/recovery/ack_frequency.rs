@@ -1,7 +1,7 @@
 //! The ACK-frequency extension (draft-ietf-quic-ack-frequency): what we ask of the peer, and what
 //! it has asked of us.
 
-use super::received::{AckPolicy, MAX_ACK_DELAY, MIN_ACK_DELAY};
+use super::received::{AckPolicy, MIN_ACK_DELAY};
 use super::repeat::LONG_PATH;
 use super::sent::{FrameSink, Notice, SentFrame};
 use crate::wire::{Frame, TransportParameters};
@@ -36,6 +36,8 @@ pub(crate) struct AckFrequency {
     sequence: u32,
     /// Sent since the last packet that asked for an immediate ACK.
     unprompted_bytes: u32,
+    /// The packet that is being built asks for one.
+    is_prompting: bool,
     /// Packets that must still arrive without a loss before ACKs are thinned.
     probation: u16,
     has_lost: bool,
@@ -53,6 +55,7 @@ impl AckFrequency {
             requested: (1, 0),
             sequence: 0,
             unprompted_bytes: 0,
+            is_prompting: false,
             probation: CLEAN_PACKETS_AT_FIRST,
             has_lost: false,
             notice: Notice::Acked,
@@ -83,7 +86,11 @@ impl AckFrequency {
         if sequence >= self.next_peer_sequence {
             self.next_peer_sequence = sequence + 1;
             let threshold = threshold.min(u64::from(u8::MAX)) as u16;
-            self.ours = AckPolicy { threshold, delay: delay as u32, reports_reordering: reordering > 0 };
+            // MsQuic adopts the delay that we ask of it and asks the same of us, but goes on probing by our transport
+            // parameter. An earlier ACK is always allowed.
+            let is_echo = self.sequence > 0 && delay >= THINNED_DELAY.into() && threshold != THINNED_THRESHOLD;
+            let delay = if is_echo { self.ours.delay } else { delay as u32 };
+            self.ours = AckPolicy { threshold, delay, reports_reordering: reordering > 0 };
         }
         Ok(())
     }
@@ -150,14 +157,25 @@ impl AckFrequency {
     }
 
     pub fn on_sent(&mut self, size: u16, in_flight: u64) {
+        let size = if std::mem::take(&mut self.is_prompting) { 0 } else { size };
         self.unprompted_bytes = in_flight.min(u64::from(self.unprompted_bytes) + u64::from(size)) as u32;
+    }
+
+    /// Whether ACKs are thinned, and nothing in flight has asked for one.
+    pub fn may_hold(&self, in_flight: u64) -> bool {
+        self.is_thinned() && in_flight <= self.unprompted_bytes.into()
+    }
+
+    /// The ACK delay that the PTO must allow for. A packet that asked for its ACK is not held for the longer one.
+    pub fn delay_for(&self, in_flight: u64) -> Micros {
+        if in_flight <= self.unprompted_bytes.into() { self.peer_delay } else { self.peer_default_delay }.into()
     }
 
     /// The peer counts packets and the window counts bytes, so we ask for an ACK every third of a window.
     /// On a long path we ask sooner, because accepted bytes beyond the window wait for the first of those ACKs (P1).
-    pub fn is_prompt_due(&self, window: u64, datagram_size: u16, rtt: Micros) -> bool {
+    pub fn is_prompt_due(&self, window: u64, datagram_size: u16, rtt: Micros, interval: Micros) -> bool {
         let unprompted = u64::from(self.unprompted_bytes);
-        let is_overdue = self.unprompted_bytes >= BURST_BYTES && unprompted * rtt >= window * MAX_ACK_DELAY;
+        let is_overdue = self.unprompted_bytes >= BURST_BYTES && unprompted * rtt >= window * interval;
         // One packet can fill the smallest window, with nothing in it that asks.
         let may_fill = unprompted + u64::from(datagram_size) >= window;
         self.is_thinned() && (unprompted >= window / 3 || is_overdue || may_fill)
@@ -172,7 +190,7 @@ impl AckFrequency {
     pub fn prompt(&mut self, sink: &mut FrameSink<'_>) -> bool {
         let prompted = self.supported && sink.put_once(Frame::ImmediateAck);
         if prompted {
-            self.unprompted_bytes = 0;
+            (self.unprompted_bytes, self.is_prompting) = (0, true);
         }
         prompted
     }
@@ -188,6 +206,7 @@ impl AckFrequency {
 
 #[cfg(test)]
 mod tests {
+    use super::super::MAX_ACK_DELAY;
     use super::*;
 
     fn thinned() -> AckFrequency {

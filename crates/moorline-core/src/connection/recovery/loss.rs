@@ -1,13 +1,18 @@
 //! What an acknowledgement tells of packets and of the path, and which packets are lost (RFC 9002 5 and 6.1).
 
-use super::congestion::Controller;
-use super::{HandshakeStatus, Recovery, SentPacket, SentPackets, Space};
+use super::congestion::{Acked, Lost};
+use super::{HandshakeStatus, MAX_ACK_DELAY, Recovery, SentPacket, SentPackets, Space};
 use crate::wire::{Ack, Level};
-use crate::{Instant, TransportError};
+use crate::{Instant, MILLISECOND, Micros, TransportError};
 use std::ops::Range;
 
 /// RFC 9002 7.6.1.
 const PERSISTENT_CONGESTION_PTOS: u64 = 3;
+
+/// A packet that was declared lost is looked for in ACKs for this many round trips.
+const SPURIOUS_ROUND_TRIPS: u64 = 4;
+/// Each true loss shortens the wait for reordered packets by one part in this many.
+const LATENESS_DECAY: u32 = 64;
 
 /// The circumstances in which an ACK frame came.
 #[derive(Clone, Copy)]
@@ -17,6 +22,10 @@ pub(crate) struct AckContext {
     pub handshake: HandshakeStatus,
     /// Packets that left before this give no RTT sample.
     pub timed_from: Instant,
+    /// The longest that the ACK may have waited for this end to read it.
+    pub own_delay: Micros,
+    /// The Unix time in microseconds, less `now`.
+    pub unix_offset: Micros,
 }
 
 /// What an ACK frame has changed, besides the packets that it acknowledged.
@@ -41,13 +50,32 @@ impl Recovery {
         let validity = space.sent.take_acked(ack.ranges(), acked);
         acked.iter().for_each(|packet| self.leave_flight(packet));
         validity?;
+        if level == Level::OneRtt {
+            self.learn_reordering(now, ack, acked.last().filter(|packet| Some(packet.number) < largest_before));
+        }
         let has_advanced = Some(ack.largest) > largest_before;
         if !has_advanced && acked.is_empty() {
             return Ok(None);
         }
         let (had_sample, newest) = (self.rtt.has_sample(), acked.first());
-        if let Some(largest) = newest.filter(|packet| packet.number == ack.largest) {
-            self.sample_rtt(ack, largest.time, context);
+        let largest = newest.filter(|packet| packet.number == ack.largest);
+        let rtt = largest.and_then(|largest| self.sample_rtt(ack, largest.time, context));
+        if let Some(newest) = newest {
+            self.congestion.on_acked(acked.len(), || Acked {
+                now,
+                unix_offset: context.unix_offset,
+                sent: newest.time,
+                bytes: acked.iter().map(|packet| u64::from(packet.size)).sum(),
+                packets: acked.len() as u32,
+                rtt,
+                smoothed_rtt: self.rtt.smoothed(),
+                in_flight: self.in_flight,
+                datagram_size: self.mtu.size,
+            });
+        }
+        for packet in acked.iter().rev().filter(|_| level == Level::OneRtt) {
+            self.mtu.on_acked(now, packet);
+            space.received.on_ack_acked(packet.acknowledged_below);
         }
         // A server that is busy with a slow certificate hook answers every probe, and that is no progress.
         let is_progress = level == Level::OneRtt || acked.iter().any(|packet| !packet.frames.is_empty());
@@ -59,32 +87,45 @@ impl Recovery {
         let next_acked = acked.iter().rev().map(|packet| packet.number).find(|&n| Some(n) > largest_before);
         let silence = largest_before.filter(|_| had_sample).map(|last| last..next_acked.unwrap_or(ack.largest));
         let newest_sent = newest.map_or(Instant::default(), |packet| packet.time);
-        let lost = self.detect_losses(now, &mut space.sent, silence.unwrap_or(0..0), newest_sent);
-        for packet in acked.iter().rev() {
-            if self.window_is_used {
-                self.congestion.on_acked(now, packet.time, packet.size.into(), self.rtt.smoothed(), self.mtu.size);
-            }
-            if level == Level::OneRtt {
-                self.mtu.on_acked(now, packet);
-                space.received.on_ack_acked(packet.acknowledged_below);
-            }
-        }
+        let lost = self.detect_losses(now, &mut space.sent, level, silence.unwrap_or(0..0), newest_sent);
         self.pace(now, 0);
         Ok(Some(AckOutcome { is_congested: is_marked || !lost.is_empty(), lost }))
     }
 
-    fn sample_rtt(&mut self, ack: &Ack<'_>, sent: Instant, context: AckContext) {
+    /// Returns the sample, less the time that either end held it up.
+    fn sample_rtt(&mut self, ack: &Ack<'_>, sent: Instant, context: AckContext) -> Option<Micros> {
         // A clock that ran backwards gives no sample. The partition makes it stand still instead.
-        if (context.timed_from..context.now).contains(&sent) {
-            let claimed = ack.delay.saturating_mul(1 << self.peer_ack_delay_exponent);
-            let delay = match context.level {
-                // The peer's limit applies only once the handshake is confirmed (RFC 9002 5.3).
-                Level::OneRtt if !context.handshake.is_confirmed => claimed,
-                Level::OneRtt => claimed.min(self.ack_frequency.peer_delay()),
-                _ => 0,
-            };
-            self.rtt.sample(context.now - sent, delay);
+        if !(context.timed_from..context.now).contains(&sent) {
+            return None;
         }
+        let claimed = ack.delay.saturating_mul(1 << self.peer_ack_delay_exponent);
+        let ack_delay = match context.level {
+            // The peer's limit applies only once the handshake is confirmed (RFC 9002 5.3).
+            Level::OneRtt if !context.handshake.is_confirmed => claimed,
+            Level::OneRtt => claimed.min(self.ack_frequency.peer_delay()),
+            _ => 0,
+        };
+        // Our backlog is no part of the path. Only its upper bound is known, so it can explain a rise but no fall.
+        let elapsed = context.now - sent;
+        let rise = elapsed.saturating_sub(ack_delay).saturating_sub(self.rtt.smoothed());
+        let rtt = elapsed - rise.min(context.own_delay);
+        self.rtt.sample(rtt, ack_delay);
+        Some(rtt.saturating_sub(ack_delay).max(self.rtt.min()))
+    }
+
+    /// `passed` is the oldest packet that this ACK is the first to cover, if an earlier ACK covered a newer one.
+    #[inline]
+    fn learn_reordering(&mut self, now: Instant, ack: &Ack<'_>, passed: Option<&SentPacket>) {
+        let smoothed = self.rtt.smoothed();
+        let horizon = Instant(now.0.saturating_sub(SPURIOUS_ROUND_TRIPS * smoothed));
+        if let Some(sent) = self.congestion.find_spurious_losses(ack, horizon).or(passed.map(|packet| packet.time)) {
+            let lateness = ((now - sent).saturating_sub(smoothed) * 5 / 4).clamp(MILLISECOND, self.lateness_max());
+            self.lateness = self.lateness.max(lateness as u32);
+        }
+    }
+
+    fn lateness_max(&self) -> Micros {
+        self.rtt.smoothed() + MAX_ACK_DELAY
     }
 
     /// Returns whether the ACK reports new congestion.
@@ -92,14 +133,15 @@ impl Recovery {
         let marked = || acked.iter().filter(|packet| packet.ecn_marked).count() as u64;
         let is_congested = self.ecn.as_mut().is_some_and(|ecn| ecn.on_ack(marked(), ack.ecn));
         if let Some(newest) = acked.first().filter(|_| is_congested) {
-            self.congestion.on_congestion(now, newest.time, self.mtu.size);
+            self.congestion
+                .on_marked(&Lost { now, sent: newest.time, runs: 0, datagram_size: self.mtu.size }, &self.rtt);
         }
         is_congested
     }
 
     /// Returns the packets that are lost by the time threshold, oldest first.
-    pub fn on_loss_timer(&mut self, now: Instant, sent: &mut SentPackets) -> Vec<SentPacket> {
-        self.detect_losses(now, sent, 0..0, Instant::default())
+    pub fn on_loss_timer(&mut self, now: Instant, sent: &mut SentPackets, level: Level) -> Vec<SentPacket> {
+        self.detect_losses(now, sent, level, 0..0, Instant::default())
     }
 
     /// No packet numbered within `silence` was acknowledged.
@@ -107,11 +149,14 @@ impl Recovery {
         &mut self,
         now: Instant,
         sent: &mut SentPackets,
+        level: Level,
         silence: Range<u64>,
         newest_sent: Instant,
     ) -> Vec<SentPacket> {
         let mut lost = Vec::new();
-        sent.take_lost(now, &self.rtt, newest_sent, &mut lost);
+        // What was learnt under a long queue must not hold up the window once that has gone (P1).
+        let lateness = Micros::from(self.lateness).min(self.lateness_max());
+        sent.take_lost(now, &self.rtt, lateness, newest_sent, &mut lost);
         if lost.is_empty() {
             return lost;
         }
@@ -119,13 +164,16 @@ impl Recovery {
         self.packets_lost = self.packets_lost.saturating_add(lost.len() as u32);
         let congested = lost.iter().filter(|packet| !packet.tests_the_path());
         if let Some(newest) = congested.clone().next_back() {
-            self.congestion.on_congestion(now, newest.time, self.mtu.size);
+            self.lateness -= self.lateness.div_ceil(LATENESS_DECAY);
+            let runs = congested.clone().zip(congested.clone().skip(1)).filter(|(a, b)| a.number + 1 != b.number);
+            let news = Lost { now, sent: newest.time, runs: 1 + runs.count() as u32, datagram_size: self.mtu.size };
+            self.congestion.on_lost(&news, congested.clone().filter(|_| level == Level::OneRtt));
         }
         let mut unbroken = congested.filter(|packet| silence.contains(&packet.number));
         if let (Some(first), Some(last)) = (unbroken.next(), unbroken.next_back())
             && last.time - first.time > PERSISTENT_CONGESTION_PTOS * self.probe_timeout()
         {
-            self.congestion.on_persistent_congestion(self.mtu.size);
+            self.congestion.on_persistent_congestion(now, &self.rtt, self.mtu.size);
         }
         if let Some(ecn) = self.ecn.as_mut().filter(|_| lost.iter().any(|packet| packet.ecn_marked)) {
             ecn.on_silence();

@@ -3,6 +3,7 @@
 mod ack_frequency;
 mod congestion;
 mod ecn;
+mod gaps;
 mod loss;
 mod mtu;
 mod pacer;
@@ -17,10 +18,11 @@ pub(crate) use received::{AckPolicy, MAX_ACK_DELAY, MIN_ACK_DELAY, ReceivedPacke
 pub(crate) use sent::{FrameSink, Notice, SentFrame, SentFrames, SentPacket, SentPackets};
 
 use super::streams::Room;
+use crate::wire::DATAGRAM_SIZE_MIN;
 use crate::{Instant, MILLISECOND, Micros, TransportConfig};
 use ack_frequency::AckFrequency;
+use congestion::Congestion;
 pub(crate) use congestion::INITIAL_WINDOW;
-use congestion::{Controller, Cubic};
 use ecn::EcnValidator;
 pub(crate) use mtu::Mtu;
 use pacer::Pacer;
@@ -47,7 +49,7 @@ pub(crate) struct Space {
 pub(crate) struct Recovery {
     pub rtt: Rtt,
     pub in_flight: u64,
-    congestion: Cubic,
+    congestion: Congestion,
     pub pacer: Pacer,
     pub mtu: Mtu,
     pub ack_frequency: AckFrequency,
@@ -56,8 +58,8 @@ pub(crate) struct Recovery {
     /// PTOs since the last acknowledgement.
     pto_count: u8,
     pub peer_ack_delay_exponent: u8,
-    /// The window grows only while it is used (RFC 9002 7.8).
-    window_is_used: bool,
+    /// By how many microseconds more than a round trip reordered packets have lately been acknowledged.
+    lateness: u32,
 }
 
 impl Recovery {
@@ -65,7 +67,7 @@ impl Recovery {
         Self {
             rtt: Rtt::default(),
             in_flight: 0,
-            congestion: Cubic::default(),
+            congestion: Congestion::new(config.congestion_control),
             pacer: Pacer::default(),
             mtu: Mtu::new(0),
             ack_frequency: AckFrequency::new(config.max_ack_delay_ms() * MILLISECOND),
@@ -73,12 +75,12 @@ impl Recovery {
             packets_lost: 0,
             pto_count: 0,
             peer_ack_delay_exponent: 3,
-            window_is_used: false,
+            lateness: 0,
         }
     }
 
     pub fn window(&self) -> u64 {
-        self.congestion.window()
+        self.congestion.limits().window
     }
 
     /// A packet may start below this, and then ends within the window whatever its size (RFC 9002 7).
@@ -100,17 +102,26 @@ impl Recovery {
         self.probe_timeout().max(20 * MILLISECOND)
     }
 
+    /// A number of one byte is misread if 128 later packets pass it, as they can once the window is half of that.
+    pub fn number_len_min(&self) -> usize {
+        if self.window() > 64 * DATAGRAM_SIZE_MIN as u64 { 2 } else { 1 }
+    }
+
     /// Whether the next packet should ask for an immediate ACK.
     pub fn is_prompt_due(&self) -> bool {
-        self.ack_frequency.is_prompt_due(self.usable_window(), self.mtu.size, self.rtt.smoothed())
+        let limits = self.congestion.limits();
+        let window = self.usable_window().min(limits.bulk_in_flight);
+        self.ack_frequency.is_prompt_due(window, self.mtu.size, self.rtt.smoothed(), limits.ack_interval)
     }
 
     pub fn room(&self) -> Room {
         let window = self.usable_window();
+        // One more packet asks for the ACK that a dip would otherwise wait 250 ms for.
+        let bulk_min = if self.ack_frequency.may_hold(self.in_flight) { self.mtu.size / 2 } else { 0 };
         Room {
+            bulk: self.congestion.limits().bulk_in_flight.saturating_sub(self.in_flight).max(bulk_min.into()),
             free: window.saturating_sub(self.in_flight),
             beyond: INITIAL_WINDOW.min(window / 2),
-            bulk: u64::MAX,
             in_flight: self.in_flight,
         }
     }
@@ -118,26 +129,25 @@ impl Recovery {
     /// `unsent` is what is accepted and still waits.
     pub fn on_sent(&mut self, now: Instant, packet: &SentPacket, unsent: u64) {
         self.in_flight += u64::from(packet.size);
-        self.window_is_used = 2 * (self.in_flight + unsent) >= self.usable_window();
+        self.congestion.on_sent(now, self.in_flight + unsent, &self.rtt, self.mtu.size);
         self.pace(now, packet.size);
         self.mtu.on_sent(packet);
         self.ack_frequency.on_sent(packet.size, self.in_flight);
     }
 
     fn pace(&mut self, now: Instant, size: u16) {
-        self.pacer.update(
-            now,
-            size,
-            self.in_flight,
-            self.window(),
-            self.rtt.for_pacing(),
-            self.congestion.in_slow_start(),
-        );
+        self.pacer.update(now, size, self.in_flight, self.congestion.limits(), self.rtt.for_pacing(), self.mtu.size);
+    }
+
+    /// Frees the controller of a connection that has become thin.
+    pub fn shrink(&mut self, now: Instant) {
+        self.congestion.shrink(now, self.in_flight);
     }
 
     /// Forgets what was learnt about the old path (RFC 9000 9.4).
     pub fn on_new_path(&mut self, rtt: Rtt) {
-        (self.rtt, self.congestion, self.pacer) = (rtt, Cubic::default(), Pacer::default());
+        (self.rtt, self.pacer, self.lateness) = (rtt, Pacer::default(), 0);
+        self.congestion.on_new_path();
         self.mtu.restart();
         self.ack_frequency.on_new_path();
         if let Some(ecn) = &mut self.ecn {

@@ -5,12 +5,13 @@ use crate::wire::DATAGRAM_SIZE_MIN;
 use crate::{Instant, Micros, SECOND};
 
 const BASE: u16 = DATAGRAM_SIZE_MIN as u16;
-/// A probe costs a packet, so only a connection that has filled this many sends one.
+/// A probe costs a packet, so only a connection that has sent this many that were three quarters full sends one.
+/// Unreliable datagrams seldom fill a packet to the byte.
 const FULL_PACKETS_BEFORE_PROBING: u8 = 8;
 const PROBE_ATTEMPTS: u8 = 3;
 /// The search ends when it could gain less than this.
 const RESOLUTION: u16 = 20;
-/// Rounds in which large packets are lost, and no later one arrives, that make a black hole.
+/// Rounds in which large packets are lost, and none as large arrives, that make a black hole.
 const BLACK_HOLE_ROUNDS: u8 = 2;
 const SEARCH_AGAIN_AFTER: Micros = 600 * SECOND;
 const PAUSE_AFTER_BLACK_HOLE: Micros = 5 * SECOND;
@@ -28,8 +29,10 @@ pub(crate) struct Mtu {
     suspicious_rounds: u8,
     /// `NEVER` while a probe is in flight.
     next_probe: Instant,
-    /// One more than the number of the last packet above the base size that arrived.
-    large_acked_below: u64,
+    /// The smallest packet lost in those rounds. Only one as large shows that the path has not narrowed.
+    suspect_size: u16,
+    /// One more than the number of the last full packet that arrived.
+    full_acked_below: u64,
 }
 
 impl Mtu {
@@ -42,7 +45,8 @@ impl Mtu {
             full_packets: 0,
             suspicious_rounds: 0,
             next_probe: Instant::default(),
-            large_acked_below: 0,
+            suspect_size: u16::MAX,
+            full_acked_below: 0,
         }
     }
 
@@ -64,14 +68,17 @@ impl Mtu {
     pub fn on_sent(&mut self, packet: &SentPacket) {
         if packet.is_mtu_probe() {
             self.next_probe = Instant::NEVER;
-        } else if packet.size == self.size {
+        } else if packet.size >= self.size - self.size / 4 {
             self.full_packets = self.full_packets.saturating_add(1);
         }
     }
 
     pub fn on_acked(&mut self, now: Instant, packet: &SentPacket) {
-        if packet.size > BASE {
-            (self.large_acked_below, self.suspicious_rounds) = (self.large_acked_below.max(packet.number + 1), 0);
+        if packet.size >= self.suspect_size {
+            (self.suspicious_rounds, self.suspect_size) = (0, u16::MAX);
+        }
+        if packet.size >= self.size {
+            self.full_acked_below = self.full_acked_below.max(packet.number + 1);
         }
         if packet.is_mtu_probe() {
             (self.size, self.attempts) = (self.size.max(packet.size), 0);
@@ -88,11 +95,10 @@ impl Mtu {
             }
             self.continue_search(now);
         }
-        let suspicious = |packet: &SentPacket| {
-            packet.size > BASE && !packet.is_mtu_probe() && packet.number >= self.large_acked_below
-        };
-        if self.size > BASE && lost.iter().any(suspicious) {
-            self.suspicious_rounds += 1;
+        let suspects = lost.iter().filter(|packet| !packet.is_mtu_probe() && packet.number >= self.full_acked_below);
+        let smallest = suspects.map(|packet| packet.size).filter(|&size| size > BASE).min();
+        if let Some(size) = smallest.filter(|_| self.size > BASE) {
+            (self.suspicious_rounds, self.suspect_size) = (self.suspicious_rounds + 1, self.suspect_size.min(size));
             if self.suspicious_rounds >= BLACK_HOLE_ROUNDS {
                 let next_probe = now + PAUSE_AFTER_BLACK_HOLE;
                 *self = Self { next_probe, ..Self::new(self.ceiling) };

@@ -1,10 +1,23 @@
 //! Spreads a window of packets over the round trip (RFC 9002 7.7).
 
-use super::congestion::INITIAL_WINDOW;
+use super::congestion::{INITIAL_WINDOW, Limits};
 use crate::{Instant, Micros};
 
 /// Timers are coarser than fast paths' packet spacing, so this much may always leave together.
 const BURST_NS_MIN: f32 = 2e6;
+
+/// How a controller wants its window spread.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Pace {
+    /// Windows in a round trip.
+    pub gain: f32,
+    /// The microseconds of data that may leave at once, from two packets up to an initial window.
+    pub burst_time: u32,
+}
+
+impl Pace {
+    pub const SLOW_START: Self = Self { gain: 2.0, burst_time: u32::MAX };
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Pacer {
@@ -17,15 +30,24 @@ pub(crate) struct Pacer {
 
 impl Pacer {
     /// Charges `size` bytes, which may be none, and takes the rate from the window and round trip as they are now.
-    pub fn update(&mut self, now: Instant, size: u16, in_flight: u64, window: u64, rtt: Micros, slow_start: bool) {
-        let (now_ns, gain) = (now.0.saturating_mul(1000), if slow_start { 2.0 } else { 1.25 });
+    pub(super) fn update(
+        &mut self,
+        now: Instant,
+        size: u16,
+        in_flight: u64,
+        limits: &Limits,
+        rtt: Micros,
+        datagram_size: u16,
+    ) {
+        let (now_ns, Limits { window, pace, .. }) = (now.0.saturating_mul(1000), *limits);
         // The debt is in bytes. Kept as time, a flight paced by the initial guess of 333 ms would hold up a fast path.
         let debt = if self.drained_ns > now_ns { (self.drained_ns - now_ns) as f32 / self.ns_per_byte } else { 0.0 };
-        self.ns_per_byte = rtt as f32 * 1e3 / (window as f32 * gain);
+        self.ns_per_byte = rtt as f32 * 1e3 / (window as f32 * pace.gain);
         // What is no longer in flight has left the path, however long a stale round trip says that it should take.
         let debt = (debt + f32::from(size)).min(in_flight as f32);
         self.drained_ns = now_ns + (debt * self.ns_per_byte) as u64;
-        let burst_ns = (INITIAL_WINDOW as f32 * self.ns_per_byte).max(BURST_NS_MIN) as u64;
+        let burst_ns = (pace.burst_time as f32 * 1e3).max(f32::from(datagram_size) * self.ns_per_byte);
+        let burst_ns = burst_ns.min(INITIAL_WINDOW as f32 * self.ns_per_byte).max(BURST_NS_MIN) as u64;
         self.release = Instant(self.drained_ns.saturating_sub(burst_ns) / 1000);
     }
 }
@@ -38,9 +60,10 @@ mod tests {
     #[test]
     fn only_bytes_that_are_still_in_flight_hold_back_the_next() {
         let (mut pacer, now) = (Pacer::default(), Instant(10 * SECOND));
-        (1..=20).for_each(|sent| pacer.update(now, 1200, sent * 1200, 24_000, SECOND, false));
+        let limits = Limits { window: 24_000, pace: Pace { gain: 1.25, ..Pace::SLOW_START }, ..Limits::INITIAL };
+        (1..=20).for_each(|sent| pacer.update(now, 1200, sent * 1200, &limits, SECOND, 1200));
         assert!(pacer.release > now + SECOND / 3);
-        pacer.update(now, 0, INITIAL_WINDOW - 1200, 24_000, SECOND, false);
+        pacer.update(now, 0, INITIAL_WINDOW - 1200, &limits, SECOND, 1200);
         assert!(pacer.release <= now);
     }
 }

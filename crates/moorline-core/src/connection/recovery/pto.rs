@@ -27,7 +27,8 @@ impl Recovery {
 
     /// With its backoff. The first is capped, so that no estimate can put off every probe.
     fn pto_period(&self, is_confirmed: bool) -> Micros {
-        let period = if is_confirmed { self.probe_timeout() } else { self.rtt.probe_timeout() };
+        let period =
+            self.rtt.probe_timeout() + if is_confirmed { self.ack_frequency.delay_for(self.in_flight) } else { 0 };
         period.min(self.probe_interval_max()) << self.pto_count.min(20)
     }
 
@@ -103,7 +104,6 @@ impl Recovery {
 
     /// Abandons the newest packets until the window has room for `datagrams` more.
     pub fn make_room(&mut self, now: Instant, sent: &mut SentPackets, datagrams: u8) -> Vec<SentPacket> {
-        debug_assert!(self.may_probe_within_window());
         self.abandon_newest(now, sent, self.window().saturating_sub(u64::from(datagrams) * u64::from(self.mtu.size)))
     }
 

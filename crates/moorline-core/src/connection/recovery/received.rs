@@ -1,8 +1,10 @@
 //! Which packets have arrived, and when they must be acknowledged (RFC 9000 13.2).
 
+use super::gaps::{Gap, Gaps};
 use crate::range_set::RangeSet;
 use crate::wire::{self, EcnCounts, Writer};
 use crate::{Ecn, Instant, MILLISECOND, Micros};
+use std::cmp::Ordering;
 
 /// The RFC's defaults.
 pub(crate) const MAX_ACK_DELAY: Micros = 25 * MILLISECOND;
@@ -14,6 +16,9 @@ const TIMER_MARGIN: Micros = 2 * MILLISECOND;
 const RANGES_MAX: usize = 32;
 /// How far behind a packet may arrive and still be taken, once the peer has seen it missing.
 const REORDERING_KEPT: u64 = 64;
+
+/// A packet of this size is taken for bulk.
+const BULK_SIZE_MIN: usize = 1000;
 
 /// When to acknowledge.
 #[derive(Clone, Copy, Debug)]
@@ -38,6 +43,8 @@ pub(crate) struct ReceivedPackets {
     /// When an ACK must leave.
     pub deadline: Instant,
     ecn: Option<Box<EcnCounts>>,
+    /// `None` unless the path has lately reordered bulk.
+    gaps: Option<Box<Gaps>>,
     /// When the last ack-eliciting packet came, in milliseconds.
     eliciting_at: u32,
     eliciting_unacked: u16,
@@ -52,6 +59,7 @@ impl Default for ReceivedPackets {
             largest_time: Instant::default(),
             deadline: Instant::NEVER,
             ecn: None,
+            gaps: None,
             eliciting_at: 0,
             eliciting_unacked: 0,
             has_news: false,
@@ -87,12 +95,27 @@ impl ReceivedPackets {
         Micros::from(((now.0 / MILLISECOND) as u32).wrapping_sub(self.eliciting_at)) * MILLISECOND
     }
 
-    pub fn record(&mut self, now: Instant, number: u64, ecn: Ecn, eliciting: bool, policy: AckPolicy) {
-        let expected = self.expected();
+    pub fn record(&mut self, now: Instant, number: u64, size: usize, ecn: Ecn, eliciting: bool, policy: AckPolicy) {
+        let (expected, is_bulk) = (self.expected(), size >= BULK_SIZE_MIN);
+        let delay_max = if ecn == Ecn::Ce { 0 } else { Micros::from(policy.delay).saturating_sub(TIMER_MARGIN) };
+        self.ranges.insert(number..number + 1);
+        if number < expected && is_bulk && delay_max > 0 {
+            self.gaps.get_or_insert_with(|| Box::new(Gaps::new(now)));
+        }
+        if let Some(gaps) = &mut self.gaps {
+            if is_bulk {
+                gaps.on_bulk(now);
+            }
+            match number.cmp(&expected) {
+                _ if delay_max == 0 => gaps.report_all(),
+                Ordering::Less => gaps.on_late(now, number, &self.ranges),
+                Ordering::Greater if eliciting => gaps.on_gap(now, expected..number, self.largest_time, delay_max),
+                _ => {}
+            }
+        }
         if number >= expected {
             self.largest_time = now;
         }
-        self.ranges.insert(number..number + 1);
         if self.ranges.len() > RANGES_MAX {
             self.forget_lowest();
         }
@@ -102,16 +125,30 @@ impl ReceivedPackets {
             Ecn::Ect1 => self.ecn.get_or_insert_default().ect1 += 1,
             Ecn::Ce => self.ecn.get_or_insert_default().ce += 1,
         }
-        self.has_news = true;
         if eliciting {
             self.eliciting_at = (now.0 / MILLISECOND) as u32;
-            self.eliciting_unacked = self.eliciting_unacked.saturating_add(1);
-            let urgent = self.eliciting_unacked > policy.threshold
-                || (number != expected && policy.reports_reordering)
-                || ecn == Ecn::Ce;
-            let delay = if urgent { 0 } else { Micros::from(policy.delay).saturating_sub(TIMER_MARGIN) };
-            self.deadline = self.deadline.min(now + delay);
         }
+        if let Some(gap) = self.withheld_gap(now).filter(|gap| gap.numbers.start < number) {
+            self.deadline = self.deadline.min(gap.report_time);
+            return;
+        }
+        self.has_news = true;
+        if eliciting {
+            self.eliciting_unacked = self.eliciting_unacked.saturating_add(1);
+            let urgent = self.eliciting_unacked > policy.threshold || (number != expected && policy.reports_reordering);
+            self.deadline = self.deadline.min(now + if urgent { 0 } else { delay_max });
+        }
+    }
+
+    /// The gap short of which an ACK stops now, if any.
+    #[inline]
+    fn withheld_gap(&self, now: Instant) -> Option<&Gap> {
+        self.gaps.as_ref()?.withheld(now).filter(|gap| gap.numbers.start > self.floor)
+    }
+
+    /// The next ACK is the last, and must cover all that has arrived.
+    pub fn report_gaps(&mut self) {
+        self.gaps = None;
     }
 
     fn forget_lowest(&mut self) {
@@ -127,17 +164,21 @@ impl ReceivedPackets {
 
     /// Writes an ACK frame. Returns one more than its largest number, or 0 if it wrote none.
     pub fn write(&mut self, now: Instant, writer: &mut Writer<'_>) -> u64 {
-        let delay = self.age(now) >> ACK_DELAY_EXPONENT;
-        if self.ranges.is_empty()
-            || !wire::write_ack(writer, self.ranges.iter().rev(), delay, self.ecn.as_deref().copied())
-        {
+        let (below, age, deadline) = match self.withheld_gap(now) {
+            Some(gap) => (gap.numbers.start, now - gap.edge_time, gap.report_time),
+            None => (self.expected(), self.age(now), Instant::NEVER),
+        };
+        let withheld = self.ranges.iter().rev().take_while(|range| range.end > below).count();
+        let (ranges, ecn) = (self.ranges.iter().rev().skip(withheld), self.ecn.as_deref().copied());
+        if ranges.len() == 0 || !wire::write_ack(writer, ranges, age >> ACK_DELAY_EXPONENT, ecn) {
             return 0;
         }
-        (self.deadline, self.eliciting_unacked, self.has_news) = (Instant::NEVER, 0, false);
-        self.expected()
+        (self.deadline, self.eliciting_unacked, self.has_news) = (deadline, 0, false);
+        below
     }
 
-    pub fn shrink(&mut self) {
+    pub fn shrink(&mut self, now: Instant) {
+        self.gaps.take_if(|gaps| gaps.is_unused(now));
         self.ranges.shrink();
     }
 }

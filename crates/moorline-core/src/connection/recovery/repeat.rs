@@ -14,20 +14,15 @@ pub(super) const IN_FLIGHT_MAX: usize = 8;
 const MARGIN: Micros = 2 * MILLISECOND;
 
 impl Recovery {
+    pub fn may_repeat(&self, sent: &SentPackets) -> bool {
+        self.rtt.min() >= LONG_PATH && sent.len() < IN_FLIGHT_MAX
+    }
+
     /// Takes a packet that holds the last of the new data. Returns the milliseconds after which to repeat
     /// it, or 0 for never.
-    pub fn plan_repeat(
-        &mut self,
-        now: Instant,
-        sent: &SentPackets,
-        has_time_to_spare: bool,
-        sink: &mut FrameSink<'_>,
-    ) -> u16 {
-        if self.rtt.min() < LONG_PATH || sent.len() >= IN_FLIGHT_MAX {
-            return 0;
-        }
-        // On a path that loses packets, spare time buys a second copy before the first can be missed.
-        if has_time_to_spare && self.ack_frequency.has_lately_lost() {
+    pub fn plan_repeat(&mut self, now: Instant, sent: &SentPackets, is_eager: bool, sink: &mut FrameSink<'_>) -> u16 {
+        // On a path that loses packets, a second copy leaves before the first can be missed.
+        if is_eager && self.ack_frequency.has_lately_lost() {
             return (self.rtt.min() / 4).div_ceil(MILLISECOND) as u16;
         }
         // A packet that travels alone would draw an ACK of its own anyway, so asking for it costs nothing.

@@ -65,6 +65,10 @@ impl Rtt {
         self.smoothed.into()
     }
 
+    pub fn variance(&self) -> Micros {
+        self.variance.into()
+    }
+
     /// The average takes many samples to forget a queue that has drained, and pacing by it would waste the window.
     pub fn for_pacing(&self) -> Micros {
         self.smoothed.min(self.latest).into()
@@ -77,6 +81,12 @@ impl Rtt {
     /// The probe timeout without the peer's ACK delay or backoff (RFC 9002 6.2.1).
     pub fn probe_timeout(&self) -> Micros {
         self.smoothed() + GRANULARITY.max(4 * Micros::from(self.variance))
+    }
+
+    /// The loss delay of a packet that many have passed. The latest sample may include a held ACK's 250 ms, which only
+    /// the packet threshold has made harmless.
+    pub fn passed_loss_delay(&self) -> Micros {
+        self.loss_delay().min(self.probe_timeout() + self.smoothed() / 8)
     }
 
     /// RFC 9002 6.1.2.

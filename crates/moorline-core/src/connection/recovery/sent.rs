@@ -296,14 +296,22 @@ impl SentPackets {
     }
 
     /// Moves the packets that are lost (RFC 9002 6.1) to `lost`, oldest first, and sets the loss timer.
-    /// `newest_sent` is when the newest packet that has just been acknowledged left.
-    pub fn take_lost(&mut self, now: Instant, rtt: &Rtt, newest_sent: Instant, lost: &mut Vec<SentPacket>) {
+    /// `newest_sent` is when the newest packet that has just been acknowledged left. On a path that has reordered
+    /// packets, only time makes a loss, and `lateness` more of it.
+    pub fn take_lost(
+        &mut self,
+        now: Instant,
+        rtt: &Rtt,
+        lateness: Micros,
+        newest_sent: Instant,
+        lost: &mut Vec<SentPacket>,
+    ) {
         self.loss_time = Instant::NEVER;
         while let Some(packet) = self.in_flight.front().filter(|packet| packet.number + 1 < self.acked_below) {
             let skips = u64::from((packet.number..self.acked_below).contains(&self.skipped));
-            let deadline = packet.time + rtt.loss_delay();
             let is_passed = packet.number + PACKET_THRESHOLD + skips < self.acked_below;
-            if deadline > now && !is_passed && newest_sent - packet.time < REORDERING_MAX {
+            let deadline = packet.time + lateness + if is_passed { rtt.passed_loss_delay() } else { rtt.loss_delay() };
+            if deadline > now && (lateness > 0 || !is_passed) && newest_sent - packet.time < REORDERING_MAX {
                 self.loss_time = deadline;
                 break;
             }

@@ -37,7 +37,7 @@ pub(crate) use send_buffer::{SendBuffer, Source};
 use super::recovery::Notice;
 use crate::prefetch::Reach;
 use crate::wire::TransportParameters;
-use crate::{ConnectionError, Direction, SendError, Side, StreamId, TransportConfig};
+use crate::{ConnectionError, Direction, EarlyRepeat, SendError, Side, StreamId, TransportConfig};
 use allowance::Allowance;
 use compacted::Compacted;
 use counts::{Ours, Theirs};
@@ -307,14 +307,14 @@ impl Streams {
         was_live
     }
 
-    #[allow(dead_code)]
-    pub fn set_early_repeat(&mut self, id: StreamId, choice: u8) {
-        self.update(id, |stream| stream.send.early_repeat = choice);
+    pub fn set_early_repeat(&mut self, id: StreamId, choice: EarlyRepeat) {
+        self.update(id, |stream| stream.send.early_repeat = choice as u8 + 1);
     }
 
-    #[allow(dead_code)]
-    pub fn early_repeat(&self, id: StreamId) -> u8 {
-        self.get(id).map_or(0, |stream| stream.send.early_repeat)
+    /// `None` if the stream has made no choice.
+    pub fn early_repeat(&self, id: StreamId) -> Option<EarlyRepeat> {
+        let code = self.get(id)?.send.early_repeat;
+        [EarlyRepeat::Never, EarlyRepeat::WhenOverdue, EarlyRepeat::Eager].into_iter().find(|&it| it as u8 + 1 == code)
     }
 
     pub fn stop(&mut self, id: StreamId, code: u64) {

@@ -77,12 +77,14 @@ impl Priorities {
     pub fn on_accepted(&mut self, stream: StreamId, priority: i8, len: u64, now_ms: u32) {
         let Some(claim) = &mut self.claim else { return };
         let len = len.try_into().unwrap_or(u32::MAX);
+        // The claim shrinks below, and grows back when it is renewed. What was waived must not shrink with it.
+        let waived_max = claim.len.max(claim.waived);
         if stream == claim.stream {
             (claim.len, claim.renewed_ms) = (claim.len - claim.len.saturating_sub(len) / 8, now_ms);
         }
         claim.waived = match priority < claim.priority {
             true => claim.waived.saturating_sub(len),
-            false => claim.len.min(claim.waived.saturating_add(len.div_ceil((FAIR_SHARE - 1).into()))),
+            false => waived_max.min(claim.waived.saturating_add(len.div_ceil((FAIR_SHARE - 1).into()))),
         };
     }
 

@@ -74,7 +74,7 @@ impl Connection {
     ) -> Option<Draft> {
         let sent = &self.sending_space(level).sent;
         let number = sent.next_number();
-        let number_len = wire::packet_number_len(number, sent.largest_acked());
+        let number_len = wire::packet_number_len(number, sent.largest_acked()).max(self.recovery.number_len_min());
         let end = datagram.len() - TAG_LEN;
         let mut header = Writer::new(&mut datagram[start..end]);
         let number_offset = match (level, &self.handshake) {

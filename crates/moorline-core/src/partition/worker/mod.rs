@@ -440,7 +440,7 @@ impl Worker {
             self.handshake_budget.busy_permille = load.busy_permille;
             self.partition.set_shedding(self.meter.shed_permille);
         }
-        self.partition.set_unix_time(edge.clock.unix_s());
+        self.partition.set_unix_time(self.now, edge.clock.unix_us());
     }
 
     fn sockets(&self) -> impl Iterator<Item = &SocketIo> {

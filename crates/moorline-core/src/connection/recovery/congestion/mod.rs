@@ -1,0 +1,216 @@
+//! Congestion control: what loss detection tells a controller, and the limits that it answers with.
+//!
+//! A connection that has never half filled its initial window has no controller, and so none of its state.
+
+mod cubic;
+mod keel;
+mod spurious;
+
+use super::pacer::Pace;
+use super::{Rtt, SentPacket};
+use crate::wire::Ack;
+use crate::{CongestionControl, Instant, MILLISECOND, Micros, SECOND};
+use cubic::Cubic;
+use keel::Keel;
+use spurious::DeclaredLosses;
+
+/// Ten of the smallest datagrams (RFC 9002 7.2).
+pub(crate) const INITIAL_WINDOW: u64 = 12_000;
+/// Enough for 1 Gbit/s at 250 ms, and a bound on what one connection keeps in flight.
+const WINDOW_MAX: f32 = (32 << 20) as f32;
+/// A controller goes after this long without bulk, and the window starts afresh (RFC 9002 7.8).
+const CONTROLLER_KEPT: Micros = 10 * SECOND;
+/// The packets over which a thin connection remembers its losses.
+const THIN_HISTORY: u16 = 1000;
+
+/// One ACK frame's news.
+pub(super) struct Acked {
+    pub now: Instant,
+    /// The Unix time in microseconds, less `now`.
+    pub unix_offset: Micros,
+    /// When the newest of its packets left.
+    pub sent: Instant,
+    pub bytes: u64,
+    pub packets: u32,
+    /// The RTT sample, less the time that either end held it up.
+    pub rtt: Option<Micros>,
+    pub smoothed_rtt: Micros,
+    /// Without these packets.
+    pub in_flight: u64,
+    pub datagram_size: u16,
+}
+
+/// One round of loss detection's news, or an ECN mark.
+pub(super) struct Lost {
+    pub now: Instant,
+    /// When the newest of the packets left.
+    pub sent: Instant,
+    /// Runs of adjacent packets, or 0 for a mark.
+    pub runs: u32,
+    pub datagram_size: u16,
+}
+
+/// What a connection knows of its path before it has a controller.
+struct History<'a> {
+    now: Instant,
+    rtt: &'a Rtt,
+    packets: u16,
+    losses: u16,
+}
+
+/// A controller's answers, which are read far more often than they change.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Limits {
+    /// The congestion window (cwnd): the bytes that may be in flight.
+    pub window: u64,
+    /// No bulk is accepted that would put more in flight. Messages and accepted bytes ignore it (P1).
+    pub bulk_in_flight: u64,
+    /// How often a peer with thinned ACKs is asked for one.
+    pub ack_interval: Micros,
+    pub pace: Pace,
+}
+
+impl Limits {
+    pub const INITIAL: Self = Self {
+        window: INITIAL_WINDOW,
+        bulk_in_flight: u64::MAX,
+        ack_interval: 25 * MILLISECOND,
+        pace: Pace::SLOW_START,
+    };
+}
+
+trait Controller: std::fmt::Debug + Send {
+    fn limits(&self) -> Limits;
+    /// `demand` is what is in flight, with what is accepted and still waits.
+    fn on_sent(&mut self, demand: u64, datagram_size: u16);
+    /// It comes before any loss that the same ACK reveals.
+    fn on_acked(&mut self, ack: &Acked);
+    /// Returns whether this began a cut of the window.
+    fn on_lost(&mut self, lost: &Lost) -> bool;
+    /// A packet that was declared lost has arrived. If `undoes`, so have all those of the last cut.
+    fn on_spurious_loss(&mut self, undoes: bool);
+    /// RFC 9002 7.6.
+    fn on_persistent_congestion(&mut self, datagram_size: u16);
+}
+
+/// What only a sender of bulk needs.
+#[derive(Debug)]
+struct Bulk {
+    limits: Limits,
+    controller: Box<dyn Controller>,
+    declared: DeclaredLosses,
+    used_at: Instant,
+}
+
+impl Bulk {
+    fn tell<R>(&mut self, news: impl FnOnce(&mut dyn Controller) -> R) -> R {
+        let result = news(&mut *self.controller);
+        self.limits = self.controller.limits();
+        debug_assert!(self.limits.window >= 2 * crate::wire::DATAGRAM_SIZE_MIN as u64, "RFC 9002 7.2");
+        result
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Congestion {
+    bulk: Option<Box<Bulk>>,
+    /// Packets acknowledged, and runs of them lost, lately and with no controller.
+    packets: u16,
+    losses: u16,
+    algorithm: CongestionControl,
+}
+
+impl Congestion {
+    pub fn new(algorithm: CongestionControl) -> Self {
+        Self { bulk: None, packets: 0, losses: 0, algorithm }
+    }
+
+    pub fn on_new_path(&mut self) {
+        *self = Self::new(self.algorithm);
+    }
+
+    #[inline]
+    pub fn limits(&self) -> &Limits {
+        self.bulk.as_ref().map_or(&Limits::INITIAL, |bulk| &bulk.limits)
+    }
+
+    fn bulk(&mut self, now: Instant, rtt: &Rtt) -> &mut Bulk {
+        self.bulk.get_or_insert_with(|| {
+            let controller: Box<dyn Controller> = match self.algorithm {
+                CongestionControl::Keel => {
+                    Box::new(Keel::new(&History { now, rtt, packets: self.packets, losses: self.losses }))
+                }
+                CongestionControl::Cubic => Box::<Cubic>::default(),
+            };
+            Box::new(Bulk {
+                limits: controller.limits(),
+                controller,
+                declared: DeclaredLosses::default(),
+                used_at: now,
+            })
+        })
+    }
+
+    /// `demand` is what is in flight, with what is accepted and still waits.
+    #[inline]
+    pub fn on_sent(&mut self, now: Instant, demand: u64, rtt: &Rtt, datagram_size: u16) {
+        let is_bulk = 2 * demand + u64::from(datagram_size) > self.limits().window.min(INITIAL_WINDOW);
+        if is_bulk || self.bulk.is_some() {
+            let bulk = self.bulk(now, rtt);
+            bulk.controller.on_sent(demand, datagram_size);
+            bulk.used_at = if is_bulk { now } else { bulk.used_at };
+        }
+    }
+
+    #[inline]
+    pub fn on_acked(&mut self, packets: usize, ack: impl FnOnce() -> Acked) {
+        if let Some(bulk) = &mut self.bulk {
+            return bulk.tell(|controller| controller.on_acked(&ack()));
+        }
+        self.packets = self.packets.saturating_add(packets as u16);
+        if self.packets > THIN_HISTORY {
+            (self.packets, self.losses) = (self.packets / 2, self.losses / 2);
+        }
+    }
+
+    /// A thin connection's loss cuts nothing: it is using under half of the smallest window that any flow starts with.
+    /// `packets` are those that may yet turn out to have arrived.
+    pub fn on_lost<'a>(&mut self, lost: &Lost, packets: impl Iterator<Item = &'a SentPacket>) {
+        let Some(bulk) = &mut self.bulk else {
+            self.losses = self.losses.saturating_add(lost.runs as u16);
+            return;
+        };
+        let begins_cut = bulk.tell(|controller| controller.on_lost(lost));
+        bulk.declared.record(packets, begins_cut);
+    }
+
+    pub fn on_marked(&mut self, mark: &Lost, rtt: &Rtt) {
+        let bulk = self.bulk(mark.now, rtt);
+        bulk.tell(|controller| controller.on_lost(mark));
+        bulk.declared.forbid_undo();
+    }
+
+    pub fn on_persistent_congestion(&mut self, now: Instant, rtt: &Rtt, datagram_size: u16) {
+        let bulk = self.bulk(now, rtt);
+        bulk.tell(|controller| controller.on_persistent_congestion(datagram_size));
+        bulk.declared.forbid_undo();
+    }
+
+    /// Looks in an ACK for packets that were declared lost, and returns when the oldest of them left. Those sent
+    /// before `horizon` are then forgotten.
+    #[inline]
+    pub fn find_spurious_losses(&mut self, ack: &Ack<'_>, horizon: Instant) -> Option<Instant> {
+        let bulk = self.bulk.as_mut().filter(|bulk| !bulk.declared.is_empty())?;
+        let mut oldest = None;
+        bulk.declared.on_ack(ack, horizon, |sent, undoes| {
+            oldest = oldest.or(Some(sent));
+            bulk.controller.on_spurious_loss(undoes);
+        });
+        bulk.limits = bulk.controller.limits();
+        oldest
+    }
+
+    pub fn shrink(&mut self, now: Instant, in_flight: u64) {
+        self.bulk.take_if(|bulk| 2 * in_flight < INITIAL_WINDOW && now - bulk.used_at > CONTROLLER_KEPT);
+    }
+}
