@@ -32,7 +32,8 @@ large one, and "the first message is free" resets on a large one after a small.
 Putting a poller among the waiting streams does nothing: its turn comes while it is away, and the next waiter takes the
 room. Handing it the room outright needs a timer to take that back, and holds up `close`. So a send that is cut short
 makes a *claim*: lower streams' ceiling drops by its length, at most seven eighths of the window. No timer is needed,
-since a stream that is held back is waiting for an ACK, and on an idle connection an eighth is always left. The lower
+since a stream that is held back is waiting for an ACK, and 4,800 bytes may always be in flight. Leaving an eighth of the
+window was not enough: seeds found it to be one small packet, whose ACK the peer held for its whole delay. The lower
 streams win the claim back at one byte for every seven that go ahead, so a poller that takes everything does not starve
 them.
 

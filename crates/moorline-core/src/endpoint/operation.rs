@@ -154,7 +154,9 @@ impl Connection {
             // A stream that refuses a post has failed, which its handler or writer is told.
             Operation::Post { stream, data, is_counted } => {
                 let post = Post { source: Source::Shared(&data), is_counted };
-                self.streams.has_discarded |= self.post(cx, stream, &post).is_err()
+                if self.post(cx, stream, &post).is_err() {
+                    self.streams.on_post_dropped(stream);
+                }
             }
             Operation::Overflow(stream) => {
                 self.streams.has_discarded = true;

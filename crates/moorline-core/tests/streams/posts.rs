@@ -101,3 +101,15 @@ fn calls_that_flood_a_stalled_workers_queue_end_that_connection_explicitly() {
     assert_eq!((server.failure(), client.peer_failure()), (Some(Code::INTERNAL_ERROR), Some(Code::INTERNAL_ERROR)));
     assert_eq!(world[SERVER].count(Metric::HeldBytes), 0);
 }
+
+#[test]
+fn a_writers_bytes_do_not_take_the_place_of_a_post_that_a_close_has_refused() {
+    let (mut world, client, server, mut writer) = with_writer();
+    assert_eq!(writer.try_send(b"first"), Ok(5));
+    server.connection.close(0, "").unwrap();
+    server.connection.post(writer.id(), Bytes::from_static(b"second")).unwrap();
+    assert_eq!(writer.try_send(b"third"), Ok(5));
+    world.quieten();
+    assert_eq!(client.read(writer.id()).data, b"first");
+    assert_eq!(server.error(), Some(ConnectionError::Closed { delivered: false }));
+}

@@ -2,7 +2,7 @@
 
 use super::allowance::Ceiling;
 use super::feed::Feed;
-use super::priority::{Priorities, Retry};
+use super::priority::Retry;
 use super::send::{SendHalf, Size};
 use super::table::Interest;
 use super::{Source, Streams};
@@ -10,6 +10,9 @@ use crate::{SendError, StreamId};
 
 /// Connection credit that bulk streams leave to messages while anything is on its way.
 const CREDIT_KEPT_BACK_MAX: u64 = 4096;
+/// This much in flight is acknowledged without delay, even where ACKs are thinned. A claim always leaves it to the
+/// lower streams, or they would wait out the peer's ACK delay with the window open.
+const ACKED_AT_ONCE: u64 = 4800;
 /// Headers and tags are less than one byte in this many of a full packet.
 const HEADER_SHARE: u64 = 16;
 
@@ -61,16 +64,14 @@ impl Streams {
         let for_bulk = room.bulk.min(free + room.beyond / 2).min(in_budget).saturating_sub(lost);
         let kept_back = if is_idle { 0 } else { self.credit_kept_back.into() };
         let bulk = self.send_limit.saturating_sub(kept_back).min(self.sent + for_bulk);
-        let (mut claimed, claim_priority) = self.priorities.claimed();
-        if is_idle && claimed > 0 {
-            claimed = claimed.min(Priorities::claimable(bulk.saturating_sub(self.sent)));
-        }
+        let (claimed, claim_priority) = self.priorities.claimed();
+        let unclaimable = bulk.min(self.sent + ACKED_AT_ONCE.saturating_sub(room.in_flight));
         let message = self.send_limit.min(self.sent + for_messages);
         Ceiling {
             message,
             // A claimant shares the messages' room, which is all there is just after the window has shrunk.
             bulk: bulk + claimed.min((message - bulk).min(room.beyond) / 2),
-            outranked: bulk.saturating_sub(claimed),
+            outranked: bulk.saturating_sub(claimed).max(unclaimable),
             claim_priority,
             lowest_priority: self.priorities.lowest(),
         }

@@ -34,8 +34,9 @@ pub(super) struct Offer {
     available: AtomicU64,
     /// The part that only messages may take.
     kept_from_bulk: AtomicU64,
-    /// From the lowest byte: the lowest priority, the claim's priority, and the further bytes that are claimed.
-    claim: AtomicU64,
+    /// From the lowest byte: the lowest priority, the claim's priority, and the further bytes that are claimed. It only
+    /// orders streams, and so is left out of the model checks.
+    claim: std::sync::atomic::AtomicU64,
 }
 
 impl Offer {
@@ -73,7 +74,7 @@ pub(super) struct Allowance {
 impl Allowance {
     pub fn share(&mut self) -> Arc<Offer> {
         let zero = || AtomicU64::new(0);
-        let new = || Arc::new(Offer { available: zero(), kept_from_bulk: zero(), claim: zero() });
+        let new = || Arc::new(Offer { available: zero(), kept_from_bulk: zero(), claim: 0.into() });
         self.offer.get_or_insert_with(new).clone()
     }
 

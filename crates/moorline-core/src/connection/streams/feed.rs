@@ -61,6 +61,14 @@ impl Streams {
         self.ours[direction as usize].ask_once();
     }
 
+    /// A queued post was refused. What the writer has queued behind it is dropped too, or the stream would have a hole.
+    pub fn on_post_dropped(&mut self, id: StreamId) {
+        self.has_discarded = true;
+        if let Ok(position) = self.position_fed(id, |feed| feed == Feed::Writer) {
+            self.update_at(position, |stream| stream.send.feed = Feed::Handler);
+        }
+    }
+
     pub fn has_writers(&self) -> bool {
         self.allowance.is_shared()
     }

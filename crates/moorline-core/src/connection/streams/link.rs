@@ -4,8 +4,8 @@ use super::allowance::Offer;
 use super::send::{SendHalf, Size};
 use crate::sync::{AtomicBool, AtomicU64, Mutex, lock};
 use crate::{Code, ConnectionError, Direction, SendError};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::{Arc, atomic};
 use std::task::{Poll, Waker};
 
 #[derive(Debug)]
@@ -18,10 +18,10 @@ pub(crate) struct Link {
     written: AtomicU64,
     /// Where the last posted message ends. Until that has left the backlog, a send could not leave soon.
     posted: AtomicU64,
-    /// The stream's, as its bits.
-    priority: AtomicU64,
+    /// These two only order streams, and so are left out of the model checks.
+    priority: atomic::AtomicI8,
     /// A claim for room is in the connection's queue.
-    is_claiming: AtomicBool,
+    is_claiming: atomic::AtomicBool,
     /// Whether `waiting` holds an outcome, so that a send need not lock to find out.
     ended: AtomicBool,
     offer: Arc<Offer>,
@@ -68,8 +68,8 @@ impl Link {
             accepted: AtomicU64::new(send.accepted()),
             written: AtomicU64::new(send.written()),
             posted: AtomicU64::new(send.written()),
-            priority: AtomicU64::new(send.priority as u64),
-            is_claiming: AtomicBool::new(false),
+            priority: send.priority.into(),
+            is_claiming: false.into(),
             ended: AtomicBool::new(false),
             offer,
             waiting: Mutex::new(Waiting::default()),
@@ -89,7 +89,7 @@ impl Link {
     }
 
     fn priority(&self) -> i8 {
-        self.priority.load(Relaxed) as i8
+        self.priority.load(Relaxed)
     }
 
     /// After a send of `len` bytes was cut short: whether to ask the owner to keep room for the next.
@@ -166,7 +166,7 @@ impl WriterHold {
     }
 
     pub fn publish_priority(&self, priority: i8) {
-        self.0.priority.store(priority as u64, Relaxed);
+        self.0.priority.store(priority, Relaxed);
     }
 
     pub fn count_post(&self, len: u64) {

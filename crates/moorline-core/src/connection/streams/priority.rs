@@ -60,17 +60,13 @@ impl Priorities {
 
     /// Claims room for `len` bytes, but never all of `window`.
     pub fn claim(&mut self, stream: StreamId, priority: i8, len: u64, window: u64, retry: Retry, now_ms: u32) {
-        let len = len.min(Self::claimable(window)).try_into().unwrap_or(u32::MAX);
+        let len = len.min(window - window / u64::from(FAIR_SHARE)).try_into().unwrap_or(u32::MAX);
         let lifetime_ms = if let Retry::ByPolling = retry { POLLER_CLAIM_MS } else { WAITER_CLAIM_MS };
         if priority <= self.lowest || self.claim.as_ref().is_some_and(|claim| claim.priority > priority) {
             return;
         }
         let (len, waived) = self.claim.as_ref().map_or((len, 0), |claim| (claim.len.max(len), claim.waived));
         self.claim = Some(Box::new(Claim { stream, priority, len, waived, renewed_ms: now_ms, lifetime_ms }));
-    }
-
-    pub fn claimable(room: u64) -> u64 {
-        room - room.div_ceil(FAIR_SHARE.into())
     }
 
     #[inline]
@@ -92,7 +88,7 @@ impl Priorities {
         self.claim.take_if(|claim| claim.stream == stream);
     }
 
-    /// This needs no timer: a stream that a claim holds back is waiting for an acknowledgement.
+    /// This needs no timer: a stream that a claim holds back is waiting for an acknowledgement that is not delayed.
     #[inline]
     pub fn expire_claim(&mut self, now_ms: u32) {
         self.claim.take_if(|claim| now_ms.wrapping_sub(claim.renewed_ms) > claim.lifetime_ms);
