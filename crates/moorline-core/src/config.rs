@@ -42,6 +42,9 @@ pub struct TransportConfig {
     /// A client sends a PING after this much silence, and a server after half as much again. It is
     /// cut to a third of the negotiated idle timeout. 10 s.
     pub keep_alive: Option<Duration>,
+    /// A client's application is told once a packet has had no answer for this long, or for two PTOs if that is
+    /// longer. Nothing ends because of it. 1 s.
+    pub silence_threshold: Duration,
     /// The handshake's deadline, which traffic does not extend. 10 s.
     pub handshake_timeout: Duration,
     /// How long a graceful close waits for the peer's acknowledgements. 10 s.
@@ -99,6 +102,7 @@ impl Default for TransportConfig {
         Self {
             idle_timeout: Duration::from_secs(30),
             keep_alive: Some(Duration::from_secs(10)),
+            silence_threshold: Duration::from_secs(1),
             handshake_timeout: Duration::from_secs(10),
             close_timeout: Duration::from_secs(10),
             max_ack_delay: Duration::from_millis(25),
@@ -149,6 +153,7 @@ impl TransportConfig {
         let sane = |timeout: Duration| (Duration::from_millis(1)..=day).contains(&timeout);
         require(sane(self.idle_timeout), "idle_timeout must be from 1 ms to 1 day")?;
         require(self.keep_alive.is_none_or(sane), "keep_alive must be from 1 ms to 1 day")?;
+        require(sane(self.silence_threshold), "silence_threshold must be from 1 ms to 1 day")?;
         require(sane(self.handshake_timeout), "handshake_timeout must be from 1 ms to 1 day")?;
         require(sane(self.close_timeout), "close_timeout must be from 1 ms to 1 day")?;
         require((3..=1000).contains(&self.max_ack_delay.as_millis()), "max_ack_delay must be from 3 ms to 1 s")?;

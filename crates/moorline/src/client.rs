@@ -7,7 +7,9 @@ use crate::sys;
 use crate::worker_pool::WorkerPool;
 use moorline_core::driver::Worker;
 use moorline_core::tls::ClientTls;
-use moorline_core::{ConfigError, ConnectionRef, Dial, DialError, Endpoint, Handler};
+use moorline_core::{
+    ConfigError, ConnectionRef, Dial, DialError, Endpoint, FailoverConfig, FailoverRef, Handler, Service,
+};
 use moorline_io::{Bindings, Local};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
@@ -152,6 +154,22 @@ impl Client {
 
     pub(crate) fn plan_dial(&self, remote: SocketAddr, server_name: &str) -> Dial {
         Dial::new(self.tls.clone(), remote, server_name)
+    }
+
+    /// Connects to the first of `addresses` that works, and to the next whenever that one falls silent, drains or
+    /// fails. `service` makes each connection's handler. [`Endpoint::dial_any`] says more, and takes settings.
+    pub fn dial_any(
+        &self,
+        addresses: &[SocketAddr],
+        server_name: &str,
+        service: impl Service,
+    ) -> Result<FailoverRef, DialError> {
+        self.endpoint().dial_any(self.dials(addresses, server_name), FailoverConfig::default(), Arc::new(service))
+    }
+
+    /// A dial to each address, with this client's settings.
+    pub fn dials(&self, addresses: &[SocketAddr], server_name: &str) -> Vec<Dial> {
+        addresses.iter().map(|&address| self.plan_dial(address, server_name)).collect()
     }
 
     /// Its metrics, and [`Endpoint::dial`] for a connection with settings of its own.

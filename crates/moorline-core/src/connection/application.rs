@@ -18,6 +18,8 @@ pub(crate) enum Event<'a> {
     Datagram(&'a [u8]),
     DatagramOutcome(u64, DatagramOutcome),
     PathChanged(Route),
+    Silent,
+    Heard,
     Timer,
     Message(Box<dyn Any + Send>),
     TurnEnd,

@@ -176,6 +176,8 @@ impl Connection {
         if self.has_ended() {
             return;
         }
+        // The server has never heard of a dial whose first packet still waits.
+        let frame = frame.filter(|_| !self.is_unanswered() || self.idle.last_received() <= cx.now);
         if frame.is_some() && self.path.is_changing() {
             self.with_path(cx, PathManager::migrate_for_close);
         }

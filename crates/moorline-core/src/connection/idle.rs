@@ -29,6 +29,8 @@ pub(super) struct Idle {
     /// As negotiated.
     timeout_ms: u32,
     is_unanswered: bool,
+    /// The application has been told of this silence.
+    is_silence_told: bool,
 }
 
 impl Idle {
@@ -39,6 +41,7 @@ impl Idle {
             suspicion_time: Instant::default(),
             timeout_ms: (micros(config.idle_timeout) / MILLISECOND) as u32,
             is_unanswered: false,
+            is_silence_told: false,
         }
     }
 
@@ -102,6 +105,24 @@ impl Idle {
         // The client's turn comes first, since its packets also hold its NAT open.
         let interval = if context.side == Side::Server { interval * 3 / 2 } else { interval };
         self.last_received.max(last_eliciting) + interval
+    }
+
+    /// When a client's application is to be told that the server is silent.
+    #[inline]
+    pub fn telling_deadline(&self, context: IdleContext<'_>) -> Instant {
+        let is_untold =
+            context.side == Side::Client && context.is_established && self.is_unanswered && !self.is_silence_told;
+        if is_untold {
+            self.restarted + micros(context.config.silence_threshold).max(2 * context.pto)
+        } else {
+            Instant::NEVER
+        }
+    }
+
+    /// Returns what it was before.
+    #[inline]
+    pub fn set_silence_told(&mut self, is_told: bool) -> bool {
+        std::mem::replace(&mut self.is_silence_told, is_told)
     }
 
     /// When a client whose packets go unanswered should next do something about it.

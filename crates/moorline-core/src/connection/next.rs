@@ -51,6 +51,7 @@ pub(super) enum Timer {
     Repeat,
     KeepAlive,
     Silence,
+    TellSilence,
     Application,
 }
 
@@ -105,6 +106,7 @@ impl Connection {
             (self.space.sent.repeat_time, Timer::Repeat),
             (self.keep_alive_deadline(), Timer::KeepAlive),
             (self.silence_deadline(), Timer::Silence),
+            (self.telling_deadline(), Timer::TellSilence),
             (self.application_timer, Timer::Application),
         ];
         let earlier = |best: (Instant, Timer), timer: (Instant, Timer)| if timer.0 < best.0 { timer } else { best };

@@ -5,7 +5,7 @@ use super::idle::Idle;
 use super::ids::ConnectionIds;
 use super::lifecycle::Lifecycle;
 use super::path::PathManager;
-use super::recovery::{Recovery, Space};
+use super::recovery::{Recovery, Rtt, Space};
 use super::streams::Streams;
 use super::{Application, Connection, Context, Key};
 use crate::keys::LevelKeys;
@@ -93,6 +93,7 @@ impl Connection {
     }
 
     pub fn dial(cx: &mut Context, key: Key, dial: Dial, handler: Box<dyn Application>) -> Box<Self> {
+        let start = cx.now + dial.delay;
         let original_id = ConnectionId::new(&cx.rng.random::<[u8; 16]>()).unwrap_or_default();
         let config = dial.transport.unwrap_or_else(|| cx.endpoint.transport());
         let mut connection = Self::new(cx, key, Side::Client, config, PathManager::new(dial.route, true), original_id);
@@ -104,9 +105,13 @@ impl Connection {
         let keys = LevelKeys::initial(Side::Client, &original_id);
         let token = cx.endpoint.take_address_token(&dial.server_name).unwrap_or_default();
         let ids = HandshakeIds { local: local_id, peer: None, original: original_id, retry: None, token };
-        let handshake = Handshake::new(cx.now, &connection.config, ids, keys);
+        let handshake = Handshake::new(start, &connection.config, ids, keys);
         (connection.handler, connection.post_handshake) =
             (Some(handler), Some(PostHandshake::client(&dial.server_name, dial.tls.resumes())));
+        if let Some(rtt) = dial.initial_rtt {
+            connection.recovery.rtt = Rtt::guess(rtt);
+        }
+        (connection.idle, connection.recovery.pacer.release) = (Idle::new(start, &connection.config), start);
         connection.begin(cx, handshake, || Session::client(&dial.tls, &dial.server_name, parameters.encode()));
         connection
     }

@@ -4,7 +4,7 @@ use super::frames::Origin;
 use super::ids::IdInUse;
 use super::path::PathManager;
 use super::recovery::AckPolicy;
-use super::{Connection, Context};
+use super::{Connection, Context, Event};
 use crate::keys::{IdContents, Opened};
 use crate::wire::{DATAGRAM_SIZE_MIN, Header, LOCAL_ID_LEN, Level, LongType, ResetToken};
 use crate::{Code, ConnectionError, Ecn, Incoming, Metric, Route, Side, TapEvent, TapPacket, TransportError};
@@ -241,6 +241,9 @@ impl Connection {
     fn on_peer_heard(&mut self, cx: &mut Context, level: Level) {
         self.idle.on_received(cx.now);
         self.path.on_peer_heard();
+        if self.idle.set_silence_told(false) {
+            self.notify(cx, Event::Heard);
+        }
         if level == Level::Handshake && self.side == Side::Server {
             // RFC 9000 8.1 and RFC 9001 4.9.1.
             self.path.set_validated();

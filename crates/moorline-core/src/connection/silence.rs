@@ -1,8 +1,10 @@
 //! What a connection does when [`Idle`]'s timers fire.
 
 use super::idle::{Idle, IdleContext};
-use super::{Connection, Context};
-use crate::{ConnectionError, Instant};
+use super::{Connection, Context, Event};
+use crate::{ConfigError, ConnectionError, Instant, TransportConfig};
+use std::sync::Arc;
+use std::time::Duration;
 
 impl Connection {
     #[inline]
@@ -38,6 +40,37 @@ impl Connection {
         let may_send = self.handshake.is_none() && sent.probes == 0 && self.recovery.may_probe_within_window();
         let is_wanted = || self.config.keep_alive.is_some() || self.streams.is_blocked_by_peer();
         if may_send && is_wanted() { idle.keep_alive_deadline(context, sent.last_eliciting) } else { Instant::NEVER }
+    }
+
+    /// The settings are then this connection's own.
+    pub fn set_keep_alive(&mut self, keep_alive: Option<Duration>) -> Result<(), ConfigError> {
+        if keep_alive != self.config.keep_alive {
+            let config = TransportConfig { keep_alive, ..TransportConfig::clone(&self.config) };
+            config.validate()?;
+            self.config = Arc::new(config);
+        }
+        Ok(())
+    }
+
+    pub fn last_heard(&self) -> Instant {
+        self.idle.last_received()
+    }
+
+    #[inline]
+    pub(super) fn telling_deadline(&self) -> Instant {
+        let (idle, context) = self.idle();
+        idle.telling_deadline(context)
+    }
+
+    pub(super) fn tell_silence(&mut self, cx: &mut Context) {
+        self.idle.set_silence_told(true);
+        self.notify(cx, Event::Silent);
+    }
+
+    /// Asks a silent peer for an answer now, however far the PTO has backed off.
+    pub fn probe_silent_peer(&mut self, now: Instant) {
+        self.path.hurry_migration(now);
+        self.probe_within_window(now, 2);
     }
 
     pub(super) fn silence_deadline(&self) -> Instant {

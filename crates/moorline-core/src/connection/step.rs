@@ -63,6 +63,7 @@ impl Connection {
                     self.probe_within_window(cx.now, 1);
                 }
                 Timer::Silence => self.on_silence(cx),
+                Timer::TellSilence => self.tell_silence(cx),
                 Timer::Application => {
                     self.application_timer = Instant::NEVER;
                     self.notify(cx, Event::Timer);

@@ -1,11 +1,12 @@
 //! Starting a client's connections, and the address tokens that it keeps for them.
 
 use super::{Endpoint, Key, Mail, lock};
+use crate::connection::Application;
 use crate::driver::canonical;
 use crate::tls::ClientTls;
-use crate::{Code, ConnectionRef, DialError, Handler, Route, TransportConfig};
-use rand::RngCore;
+use crate::{Code, ConnectionRef, DialError, Handler, Micros, Route, TransportConfig};
 use rand::rngs::StdRng;
+use rand::{RngCore, SeedableRng};
 use rustls::pki_types::ServerName;
 use std::collections::HashMap;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -29,12 +30,33 @@ pub struct Dial {
     pub partition: Option<usize>,
     /// Settings other than the endpoint's.
     pub transport: Option<Arc<TransportConfig>>,
+    /// How long its first packet waits. Its deadlines count from then.
+    pub(crate) delay: Micros,
+    /// The round trip to assume until one is measured.
+    pub(crate) initial_rtt: Option<Micros>,
 }
 
 impl Dial {
     /// A dial with the endpoint's settings.
     pub fn new(tls: ClientTls, route: impl Into<Route>, server_name: &str) -> Self {
-        Self { tls, route: route.into(), server_name: server_name.to_owned(), partition: None, transport: None }
+        Self {
+            tls,
+            route: route.into(),
+            server_name: server_name.to_owned(),
+            partition: None,
+            transport: None,
+            delay: 0,
+            initial_rtt: None,
+        }
+    }
+
+    pub(super) fn check(&self) -> Result<(), DialError> {
+        self.transport.as_deref().map_or(Ok(()), TransportConfig::validate)?;
+        if ServerName::try_from(self.server_name.as_str()).is_err() {
+            let reason = format!("{:?} is neither a host name nor an IP address", self.server_name);
+            return Err(DialError::Tls(Code::INTERNAL_ERROR.because(reason)));
+        }
+        Ok(())
     }
 }
 
@@ -55,12 +77,16 @@ impl Dialling {
 
 impl Endpoint {
     /// Starts a connection. The handler hears `on_established`, or else `on_closed` with the cause.
-    pub fn dial(&self, mut dial: Dial, handler: Box<dyn Handler>) -> Result<ConnectionRef, DialError> {
-        dial.transport.as_deref().map_or(Ok(()), TransportConfig::validate)?;
-        if ServerName::try_from(dial.server_name.as_str()).is_err() {
-            let reason = format!("{:?} is neither a host name nor an IP address", dial.server_name);
-            return Err(DialError::Tls(Code::INTERNAL_ERROR.because(reason)));
-        }
+    pub fn dial(&self, dial: Dial, handler: Box<dyn Handler>) -> Result<ConnectionRef, DialError> {
+        self.dial_application(dial, handler)
+    }
+
+    pub(super) fn dial_application(
+        &self,
+        mut dial: Dial,
+        handler: Box<dyn Application>,
+    ) -> Result<ConnectionRef, DialError> {
+        dial.check()?;
         if self.0.stopped.load(Acquire) {
             return Err(DialError::EndpointStopped);
         }
@@ -84,6 +110,10 @@ impl Endpoint {
     pub fn servers(&self) -> Vec<SocketAddr> {
         let dialling = lock(&self.0.dialling);
         dialling.servers.values().filter(|(key, _)| self.directory().is_open(*key)).map(|&(_, server)| server).collect()
+    }
+
+    pub(super) fn fork_rng(&self) -> StdRng {
+        StdRng::from_rng(&mut lock(&self.0.dialling).rng)
     }
 
     /// Each token is used once, so that it cannot link two connections (RFC 9000 8.1.3).

@@ -91,6 +91,13 @@ pub trait Handler: Application + Send + 'static {
     /// The connection has moved to another network path, and validated it.
     fn on_path_changed(&mut self, connection: &mut Turn<'_>, route: Route) {}
 
+    /// On a client: something that was sent has had no answer for [`silence_threshold`](crate::TransportConfig). The
+    /// server may be dead, or this end in a tunnel, and the connection goes on. See [`Turn::since_heard`].
+    fn on_silent(&mut self, connection: &mut Turn<'_>) {}
+
+    /// A packet has arrived after [`on_silent`](Self::on_silent).
+    fn on_heard(&mut self, connection: &mut Turn<'_>) {}
+
     /// The time given to [`Turn::set_timer`] has come.
     fn on_timer(&mut self, connection: &mut Turn<'_>) {}
 
@@ -127,6 +134,8 @@ impl<H: Handler> Application for H {
             Event::Datagram(data) => self.on_datagram(turn, data),
             Event::DatagramOutcome(id, outcome) => self.on_datagram_outcome(turn, id, outcome),
             Event::PathChanged(route) => self.on_path_changed(turn, route),
+            Event::Silent => self.on_silent(turn),
+            Event::Heard => self.on_heard(turn),
             Event::Timer => self.on_timer(turn),
             Event::Message(message) => self.on_message(turn, message),
             Event::TurnEnd => self.on_turn_end(turn),

@@ -5,6 +5,7 @@
 mod charge;
 mod dial;
 mod directory;
+mod failover;
 mod handle;
 mod handler;
 mod opener;
@@ -21,6 +22,7 @@ pub(crate) use crate::connection::Key;
 pub use charge::Charge;
 pub use dial::Dial;
 pub(crate) use directory::{Delivery, Refusal};
+pub use failover::{FailoverConfig, FailoverRef};
 pub use handle::ConnectionRef;
 pub use handler::{Admission, Handler, Service};
 pub use opener::StreamOpener;
@@ -32,7 +34,7 @@ pub(crate) use usage::Usage;
 pub use writer::{Delivered, Poster, StreamWriter};
 
 use crate::config::require;
-use crate::connection::Connection;
+use crate::connection::{Application, Connection};
 use crate::keys::{FleetKeys, Identity, Keyring, Steering};
 use crate::tls::ServerTls;
 use crate::{
@@ -99,7 +101,7 @@ impl EndpointSetup {
 /// What a partition can be sent.
 pub(crate) enum Mail {
     Arrival(Box<Connection>),
-    Dial(Box<(Key, Dial, Box<dyn Handler>)>),
+    Dial(Box<(Key, Dial, Box<dyn Application>)>),
     Drain {
         per_second: u32,
         deadline: Duration,

@@ -4,11 +4,12 @@ use crate::connection::{Connection, Context, Post, Source};
 use crate::keys::Exporter;
 use crate::tls::PeerInfo;
 use crate::{
-    Blocked, ConnectionRef, DatagramError, DatagramOptions, Direction, EarlyRepeat, Instant, Route, SendError, Side,
-    Stats, StreamId, StreamWriter, TransportConfig,
+    Blocked, ConfigError, ConnectionRef, DatagramError, DatagramOptions, Direction, EarlyRepeat, Instant, Route,
+    SendError, Side, Stats, StreamId, StreamWriter, TransportConfig,
 };
 use bytes::{Buf, Bytes};
 use std::net::IpAddr;
+use std::time::Duration;
 
 /// A connection during its turn. What is done here takes effect at once, and leaves with the turn's
 /// other packets.
@@ -200,6 +201,21 @@ impl<'a> Turn<'a> {
     /// Sends a packet that the peer must acknowledge.
     pub fn ping(&mut self) {
         self.connection.owes_ping = true;
+    }
+
+    /// Changes this connection's [`keep_alive`](TransportConfig::keep_alive): short in a match, so that a dead server
+    /// is soon noticed, and long in the background.
+    pub fn set_keep_alive(&mut self, keep_alive: Option<Duration>) -> Result<(), ConfigError> {
+        self.connection.set_keep_alive(keep_alive)
+    }
+
+    /// How long ago the peer's last packet arrived.
+    pub fn since_heard(&self) -> Duration {
+        Duration::from_micros(self.cx.now - self.connection.last_heard())
+    }
+
+    pub(super) fn probe_silent_peer(&mut self) {
+        self.connection.probe_silent_peer(self.cx.now);
     }
 
     /// Replaces the packet keys as soon as the protocol allows.

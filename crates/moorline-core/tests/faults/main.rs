@@ -15,6 +15,7 @@ mod deaf_peers;
 mod drained_requests;
 mod drains;
 mod early_writes;
+mod failover;
 mod game_state;
 mod handshakes;
 mod ids;

@@ -6,7 +6,8 @@ use super::opening;
 use super::shared::{Established, Halves, Shared, pop, push_evicting};
 use super::watched::Topic;
 use crate::{
-    Code, ConnectionError, DatagramOutcome, Direction, Handler, ReadError, Route, StreamId, TransportConfig, Turn,
+    Code, ConnectionError, DatagramOutcome, Direction, Handler, Instant, ReadError, Route, StreamId, TransportConfig,
+    Turn,
 };
 use bytes::Bytes;
 use std::any::Any;
@@ -63,6 +64,12 @@ impl Bridge {
         for inbox in std::mem::take(&mut self.inboxes).values() {
             inbox.cut_off(ReadError::Connection(error.clone()));
         }
+    }
+
+    fn set_silent_since(&self, since: Option<Instant>) {
+        let mut state = self.shared.state.lock();
+        state.silent_since = since;
+        state.wake(Topic::Silence);
     }
 }
 
@@ -124,6 +131,14 @@ impl Handler for Bridge {
         state.route = Some(route);
         push_evicting(&mut state.path_changes, route, PATH_CHANGES_MAX);
         state.wake(Topic::PathChange);
+    }
+
+    fn on_silent(&mut self, turn: &mut Turn<'_>) {
+        self.set_silent_since(Some(Instant(turn.now().0 - turn.since_heard().as_micros() as u64)));
+    }
+
+    fn on_heard(&mut self, _: &mut Turn<'_>) {
+        self.set_silent_since(None);
     }
 
     fn on_message(&mut self, turn: &mut Turn<'_>, message: Box<dyn Any + Send>) {

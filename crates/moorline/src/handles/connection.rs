@@ -4,13 +4,16 @@ use super::opening;
 use super::shared::{Halves, Hold, Shared, State, pop};
 use super::watched::{Guard, Ticket, Topic, Watched};
 use super::{RecvStream, SendStream};
-use crate::{ConnectionError, ConnectionRef, Direction, Exporter, PeerInfo, Route, Stats};
+use crate::{
+    ConfigError, ConnectionError, ConnectionRef, Direction, Exporter, PeerInfo, Route, Stats, TransportConfig,
+};
 use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 /// An established connection. Clones are cheap and share it.
 ///
@@ -125,6 +128,39 @@ impl Connection {
     /// To change the socket of all its connections, use [`Client::rebind`](crate::Client::rebind).
     pub fn migrate(&self, local: Option<IpAddr>) {
         _ = self.hold.connection.run(move |turn| turn.migrate(local));
+    }
+
+    /// On a client: how long ago the server was last heard, if something that was sent since has had no answer for
+    /// [`silence_threshold`](crate::TransportConfig). The server may be dead, or this end in a tunnel.
+    pub fn silence(&self) -> Option<Duration> {
+        let since = self.watched().lock().silent_since?;
+        Some(Duration::from_micros(crate::sys::now() - since))
+    }
+
+    /// Waits until there is a [`Self::silence`], which ends nothing.
+    pub async fn silent(&self) -> Result<(), ConnectionError> {
+        self.await_silence(true).await
+    }
+
+    /// Waits until there is no [`Self::silence`].
+    pub async fn heard(&self) -> Result<(), ConnectionError> {
+        self.await_silence(false).await
+    }
+
+    async fn await_silence(&self, wanted: bool) -> Result<(), ConnectionError> {
+        let check =
+            |state: &mut State| state.error().map(Err).or((state.silent_since.is_some() == wanted).then_some(Ok(())));
+        self.watched().wait(Topic::Silence, check).await
+    }
+
+    /// Changes this connection's [`keep_alive`](TransportConfig::keep_alive): short in a match, so that a dead server
+    /// is soon noticed, and long in the background.
+    pub fn set_keep_alive(&self, keep_alive: Option<Duration>) -> Result<(), ConfigError> {
+        let mut config = TransportConfig::default();
+        config.keep_alive = keep_alive;
+        config.validate()?;
+        _ = self.hold.connection.run(move |turn| _ = turn.set_keep_alive(keep_alive));
+        Ok(())
     }
 
     /// Replaces the packet keys as soon as the protocol allows. They also roll by themselves.

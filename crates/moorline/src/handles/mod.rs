@@ -8,6 +8,7 @@ mod bridge;
 mod connect;
 mod connection;
 mod datagrams;
+mod failover;
 mod inbox;
 mod listener;
 mod opening;
@@ -20,6 +21,7 @@ mod watched;
 
 pub use connect::{ConnectError, Connecting};
 pub use connection::Connection;
+pub use failover::{Failover, FailoverEnded};
 pub use listener::{HandshakeFailure, Listener, ListenerOptions, Stopped};
 pub use recv_stream::{RecvStream, RecvToEndError};
 pub use send_stream::SendStream;

@@ -4,8 +4,8 @@ use super::datagrams::Datagrams;
 use super::inbox::Inbox;
 use super::watched::{Topic, Watched};
 use crate::{
-    ConnectionError, ConnectionRef, PeerInfo, ReadError, Route, SendError, Stats, StreamId, StreamOpener, StreamWriter,
-    Turn,
+    ConnectionError, ConnectionRef, Instant, PeerInfo, ReadError, Route, SendError, Stats, StreamId, StreamOpener,
+    StreamWriter, Turn,
 };
 use futures_channel::oneshot;
 use std::collections::VecDeque;
@@ -39,6 +39,8 @@ pub(super) struct State {
     pub datagrams: Datagrams,
     pub path_changes: VecDeque<Route>,
     pub route: Option<Route>,
+    /// When the peer was last heard, while it is silent.
+    pub silent_since: Option<Instant>,
     /// As of the end of the connection's last turn.
     pub stats: Stats,
 }

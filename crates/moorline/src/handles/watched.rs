@@ -25,6 +25,7 @@ pub(super) enum Topic {
     DatagramRoom,
     DatagramOutcome,
     PathChange,
+    Silence,
     Connection,
     HandshakeFailure,
 }

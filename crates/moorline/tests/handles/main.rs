@@ -5,6 +5,7 @@ mod backends;
 mod connections;
 mod datagrams;
 mod endings;
+mod failover;
 mod leftovers;
 mod listening;
 mod opening;

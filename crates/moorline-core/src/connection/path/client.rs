@@ -106,6 +106,10 @@ impl PathManager {
         Some((Route { local: pending.local, ..self.route }, pending.probe_id))
     }
 
+    pub fn hurry_migration(&mut self, now: Instant) {
+        self.change.iter_mut().flat_map(|change| &mut change.migration).for_each(|pending| pending.next_probe = now);
+    }
+
     /// Version Negotiation has come with this source ID.
     pub fn on_probe_answered(&mut self, cx: &mut PathContext<'_>, source: &[u8]) {
         if self.probing_migration(cx.view()).is_some_and(|pending| pending.probe_id == source) {

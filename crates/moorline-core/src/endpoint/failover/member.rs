@@ -1,0 +1,240 @@
+//! One of a failover's connections: first a candidate, and then perhaps the application's.
+
+use super::{Current, FailoverRef, State};
+use crate::connection::{Application, Connection, Context, Event};
+use crate::{ConnectionError, ConnectionRef, Instant, MILLISECOND, Micros, Turn, micros};
+use std::net::SocketAddr;
+use std::sync::MutexGuard;
+
+/// For the silent server's ACK delay and scheduling, on top of the round trips.
+const ANSWER_SLACK: Micros = 50 * MILLISECOND;
+
+/// What a failover's connections tell each other. They may be on different threads.
+enum Signal {
+    /// To a new candidate: how long its handshake may take.
+    Limit(Micros),
+    /// To a silent connection: a candidate is established, so ask once more.
+    Probe,
+    /// To a silent connection: that candidate has waited long enough.
+    Yield(ConnectionRef),
+    /// To a candidate: the other connection has ended.
+    Succeed,
+}
+
+enum Role {
+    Dialling,
+    /// It has been aborted for its limit.
+    Overdue,
+    /// It waits to learn whether it is needed, and keeps what the application would have been told.
+    Standby(Vec<Event<'static>>),
+    InUse {
+        application: Option<Box<dyn Application>>,
+        since: Instant,
+        has_yielded: bool,
+    },
+    Ended,
+}
+
+pub(super) struct Member {
+    failover: FailoverRef,
+    /// As dialled. The route changes with a preferred address.
+    address: SocketAddr,
+    role: Role,
+}
+
+fn signal(connection: &ConnectionRef, signal: Signal) {
+    // A connection that has ended tells the failover so itself.
+    _ = connection.message(Box::new(signal));
+}
+
+impl Member {
+    pub fn new(failover: FailoverRef, address: SocketAddr) -> Self {
+        Self { failover, address, role: Role::Dialling }
+    }
+
+    pub fn limit_handshake(candidate: &ConnectionRef, limit: Micros) {
+        signal(candidate, Signal::Limit(limit));
+    }
+
+    /// `None` if it has been dismissed.
+    fn state_as_candidate<'a>(failover: &'a FailoverRef, turn: &Turn<'_>) -> Option<MutexGuard<'a, State>> {
+        Some(failover.state()).filter(|state| state.candidate == Some(turn.handle()))
+    }
+
+    /// Returns whether it is to be taken up.
+    fn on_candidate_event(&mut self, turn: &mut Turn<'_>, event: Event<'_>) -> bool {
+        match (event, &mut self.role) {
+            (Event::Established, _) => return self.stand_by(turn),
+            (Event::Timer, Role::Dialling) => {
+                self.role = Role::Overdue;
+                turn.abort(self.failover.0.config.replaced_code, "");
+            }
+            (Event::Timer, _) => return self.claim(turn),
+            (Event::Message(message), role) => match (message.downcast_ref(), role) {
+                (Some(&Signal::Limit(limit)), Role::Dialling) => turn.set_timer(Some(turn.now() + limit)),
+                (Some(Signal::Succeed), Role::Standby(_)) => return self.claim(turn),
+                _ => {}
+            },
+            (Event::Closed(_), Role::Overdue) => self.on_dial_failed(turn, &ConnectionError::HandshakeTimedOut),
+            (Event::Closed(error), _) => self.on_dial_failed(turn, error),
+            (Event::Confirmed, Role::Standby(held)) => held.push(Event::Confirmed),
+            (Event::StreamOpened(stream), Role::Standby(held)) => held.push(Event::StreamOpened(stream)),
+            (Event::ReadFailed(stream, error), Role::Standby(held)) => held.push(Event::ReadFailed(stream, error)),
+            (Event::SendEnded(stream, outcome), Role::Standby(held)) => held.push(Event::SendEnded(stream, outcome)),
+            (Event::Data { stream, data: [], fin: true }, Role::Standby(held)) => {
+                held.push(Event::Data { stream, data: &[], fin: true });
+            }
+            // Other stream data stays unread, and datagrams may be lost.
+            _ => {}
+        }
+        false
+    }
+
+    fn stand_by(&mut self, turn: &mut Turn<'_>) -> bool {
+        self.role = Role::Standby(vec![Event::Established]);
+        if let Some(current) = &self.failover.state().current {
+            signal(&current.connection, Signal::Probe);
+            // A connection whose network has changed needs one round trip to try the new one, and another for its answer.
+            turn.set_timer(Some(turn.now() + 2 * current.rtt.max(micros(turn.stats().rtt)) + ANSWER_SLACK));
+            return false;
+        }
+        self.claim(turn)
+    }
+
+    fn claim(&mut self, turn: &mut Turn<'_>) -> bool {
+        turn.set_timer(None);
+        let Some(mut state) = Self::state_as_candidate(&self.failover, turn).filter(|_| !turn.is_closing()) else {
+            return false;
+        };
+        if state.order.begins_again(self.address) {
+            self.failover.dismiss_candidate(&mut state);
+            self.failover.dial(state, 0);
+        } else if let Some(current) = &state.current {
+            signal(&current.connection, Signal::Yield(turn.handle()));
+        } else {
+            state.current = state.candidate.take().map(|connection| Current { connection, rtt: 0 });
+            state.order.on_taken_up(self.address);
+            return true;
+        }
+        false
+    }
+
+    fn on_dial_failed(&mut self, turn: &Turn<'_>, error: &ConnectionError) {
+        if Self::state_as_candidate(&self.failover, turn).is_some() {
+            self.failover.0.service.on_handshake_failed(self.address, error);
+        }
+        self.role = Role::Ended;
+        let Some(mut state) = Self::state_as_candidate(&self.failover, turn) else { return };
+        state.candidate = None;
+        match state.order.on_dial_failed(error) {
+            Some(wait) if *error != ConnectionError::EndpointStopped => self.failover.dial(state, wait),
+            // The silent connection may still come back.
+            _ if state.current.is_some() => {}
+            _ => self.failover.finish(state),
+        }
+    }
+
+    fn take_up(&mut self, connection: &mut Connection, cx: &mut Context) {
+        let in_use = Role::InUse { application: None, since: cx.now, has_yielded: false };
+        let Role::Standby(held) = std::mem::replace(&mut self.role, in_use) else { unreachable!("it was established") };
+        let Role::InUse { application, .. } = &mut self.role else { unreachable!("it has just been set") };
+        let application = application.insert(self.failover.0.service.application_for(connection, cx));
+        for event in held {
+            if let Event::StreamOpened(stream) = event {
+                Turn::new(connection, cx).resume_reading(stream);
+            }
+            application.on_event(connection, cx, event);
+        }
+    }
+
+    fn on_signal(&mut self, turn: &mut Turn<'_>, signal: &Signal) {
+        match (signal, &mut self.role) {
+            // The application has had enough, although its close cannot get through.
+            (Signal::Probe | Signal::Yield(_), _) if turn.is_closing() => self.failover.stop(),
+            (Signal::Probe, _) => turn.probe_silent_peer(),
+            (Signal::Yield(to), Role::InUse { has_yielded, .. })
+                if self.failover.state().candidate.as_ref() == Some(to) =>
+            {
+                *has_yielded = true;
+                turn.abort(self.failover.0.config.replaced_code, "another server has answered instead");
+            }
+            _ => {}
+        }
+    }
+
+    fn on_silent(&self, turn: &Turn<'_>, since: Instant) {
+        let mut state = self.failover.state();
+        state.current.iter_mut().for_each(|current| current.rtt = micros(turn.stats().rtt));
+        if !turn.is_closing() && state.candidate.is_none() {
+            let wait = state.order.on_lost(turn.now() - since);
+            self.failover.dial(state, wait);
+        }
+    }
+
+    fn on_heard(&self) {
+        let mut state = self.failover.state();
+        self.failover.dismiss_candidate(&mut state);
+        state.order.on_heard();
+    }
+
+    fn on_ended(&mut self, now: Instant, error: &ConnectionError) {
+        let Role::InUse { since, has_yielded, .. } = std::mem::replace(&mut self.role, Role::Ended) else { return };
+        let redials = has_yielded || (self.failover.0.config.redials_after)(error);
+        let mut state = self.failover.state();
+        state.current = None;
+        match &state.candidate {
+            _ if !redials || *error == ConnectionError::EndpointStopped => self.failover.finish(state),
+            Some(candidate) => signal(candidate, Signal::Succeed),
+            None => {
+                let wait = state.order.on_lost(now - since);
+                self.failover.dial(state, wait);
+            }
+        }
+    }
+}
+
+impl Application for Member {
+    fn on_event(&mut self, connection: &mut Connection, cx: &mut Context, event: Event<'_>) -> usize {
+        let Role::InUse { since, .. } = self.role else {
+            if self.on_candidate_event(&mut Turn::new(connection, cx), event) {
+                self.take_up(connection, cx);
+            }
+            return 0;
+        };
+        let mut ending = None;
+        match &event {
+            Event::Message(message) if let Some(signal) = message.downcast_ref() => {
+                self.on_signal(&mut Turn::new(connection, cx), signal);
+                return 0;
+            }
+            Event::Silent => self.on_silent(&Turn::new(connection, cx), since),
+            Event::Heard => self.on_heard(),
+            Event::Closed(error) => ending = Some(*error),
+            _ => {}
+        }
+        let Role::InUse { application: Some(application), .. } = &mut self.role else { return 0 };
+        let taken = application.on_event(connection, cx, event);
+        if let Some(error) = ending {
+            self.on_ended(cx.now, error);
+        }
+        taken
+    }
+
+    fn prefetch_state(&self) {
+        if let Role::InUse { application: Some(application), .. } = &self.role {
+            application.prefetch_state();
+        }
+    }
+}
+
+/// The application has panicked, and would do so again on another connection.
+impl Drop for Member {
+    fn drop(&mut self) {
+        match self.role {
+            Role::InUse { .. } => self.failover.state().current = None,
+            Role::Overdue | Role::Standby(_) => {}
+            Role::Dialling | Role::Ended => return,
+        }
+        self.failover.stop();
+    }
+}

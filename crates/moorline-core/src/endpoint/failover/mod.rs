@@ -1,0 +1,177 @@
+//! A client that takes its servers in order, and dials the next while it keeps a silent connection.
+//!
+//! A dead server and a tunnel look alike. So the silent connection is given up only for a *candidate* that is
+//! established, and only if it does not answer a probe within about a round trip of that. `order` says whom to dial and
+//! when, and `member` stands between each connection and the application. Every timer belongs to one of those connections.
+
+mod member;
+mod order;
+
+use super::{Endpoint, lock};
+use crate::config::require;
+use crate::{ConfigError, ConnectionError, ConnectionRef, Dial, DialError, MILLISECOND, Micros, Service, micros};
+use member::Member;
+use order::Order;
+use std::fmt;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+/// In place of RFC 9002's 333 ms, so that an address is asked three times before its partners may be left behind.
+const INITIAL_RTT: Micros = 150 * MILLISECOND;
+
+/// How a [`FailoverRef`] dials. Start from `default()` and change fields.
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub struct FailoverConfig {
+    /// How long an address has to complete the handshake before the next is tried, and as much again for each round
+    /// that has failed. 2 s, in which the first packet is sent three times.
+    pub dial_timeout: Duration,
+    /// The longest random wait before the first dial after a loss, which spreads a dead server's clients out. It doubles
+    /// with each round that fails, each refusal for overload, and each connection that lasts under 10 s. 500 ms.
+    pub backoff_min: Duration,
+    /// Where that doubling ends. 8 s.
+    pub backoff_max: Duration,
+    /// The code with which the connection that loses is closed. 0.
+    pub replaced_code: u64,
+    /// Whether to dial again after the connection has ended so. By default yes, unless this end's application closed
+    /// it, or the server's did with a code other than 0.
+    pub redials_after: fn(&ConnectionError) -> bool,
+}
+
+impl Default for FailoverConfig {
+    fn default() -> Self {
+        Self {
+            dial_timeout: Duration::from_secs(2),
+            backoff_min: Duration::from_millis(500),
+            backoff_max: Duration::from_secs(8),
+            replaced_code: 0,
+            redials_after: |error| {
+                !matches!(error, ConnectionError::Closed { .. } | ConnectionError::PeerClosed { code: 1.., .. })
+            },
+        }
+    }
+}
+
+impl FailoverConfig {
+    /// Checks that every setting is in range.
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        let sane = |span: Duration| (Duration::from_millis(1)..=Duration::from_secs(86_400)).contains(&span);
+        require(sane(self.dial_timeout), "dial_timeout must be from 1 ms to 1 day")?;
+        require(sane(self.backoff_min) && sane(self.backoff_max), "backoffs must be from 1 ms to 1 day")?;
+        require(self.backoff_min <= self.backoff_max, "backoff_min must not exceed backoff_max")
+    }
+}
+
+/// A client's connection to whichever of its servers works, from [`Endpoint::dial_any`]. Dropping it does nothing.
+#[derive(Clone)]
+pub struct FailoverRef(Arc<Shared>);
+
+struct Shared {
+    endpoint: Endpoint,
+    config: FailoverConfig,
+    service: Arc<dyn Service>,
+    state: Mutex<State>,
+}
+
+struct State {
+    order: Order,
+    /// The connection that the application has.
+    current: Option<Current>,
+    candidate: Option<ConnectionRef>,
+    is_stopped: bool,
+}
+
+struct Current {
+    connection: ConnectionRef,
+    /// As it was when the connection fell silent.
+    rtt: Micros,
+}
+
+impl Endpoint {
+    /// Connects to the first of `dials` that works, and goes on to the next whenever that one falls silent, drains or
+    /// fails. A silent connection is kept unless another server answers while it does not.
+    ///
+    /// [`Service::accept`] makes the handler of each connection that is taken up, after the last one's `on_closed`.
+    /// Nothing is sent again on the new one. [`Service::on_handshake_failed`] hears of each dial that fails.
+    /// [`Service::on_stopped`] hears that there will be no more: [`FailoverConfig::redials_after`] or
+    /// [`FailoverRef::stop`] has said so, or every server has failed in TLS or speaks another version.
+    pub fn dial_any(
+        &self,
+        dials: Vec<Dial>,
+        config: FailoverConfig,
+        service: Arc<dyn Service>,
+    ) -> Result<FailoverRef, DialError> {
+        config.validate()?;
+        check(&dials)?;
+        let order = Order::new(dials, &config, self.fork_rng());
+        let state = Mutex::new(State { order, current: None, candidate: None, is_stopped: false });
+        let failover = FailoverRef(Arc::new(Shared { endpoint: self.clone(), config, service, state }));
+        failover.try_dial(&mut failover.state(), 0)?;
+        Ok(failover)
+    }
+}
+
+fn check(dials: &[Dial]) -> Result<(), DialError> {
+    require(!dials.is_empty(), "there must be an address to dial")?;
+    dials.iter().try_for_each(Dial::check)
+}
+
+impl FailoverRef {
+    /// The connection that the application has, if it has one now.
+    pub fn connection(&self) -> Option<ConnectionRef> {
+        Some(self.state().current.as_ref()?.connection.clone())
+    }
+
+    /// Replaces the list, for dials that have yet to begin. The connection in use stays.
+    pub fn set_dials(&self, dials: Vec<Dial>) -> Result<(), DialError> {
+        check(&dials)?;
+        self.state().order.set_dials(dials);
+        Ok(())
+    }
+
+    /// Dials no more. The connection in use stays.
+    pub fn stop(&self) {
+        self.finish(self.state());
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        lock(&self.0.state)
+    }
+
+    fn try_dial(&self, state: &mut State, wait: Micros) -> Result<(), DialError> {
+        debug_assert!(state.candidate.is_none() && !state.is_stopped);
+        let dial = Dial { delay: wait, initial_rtt: Some(INITIAL_RTT), ..state.order.next().clone() };
+        let address = dial.route.remote;
+        let limit = wait + micros(self.0.config.dial_timeout) * state.order.round();
+        let connection = self.0.endpoint.dial_application(dial, Box::new(Member::new(self.clone(), address)))?;
+        Member::limit_handshake(&connection, limit);
+        state.candidate = Some(connection);
+        Ok(())
+    }
+
+    fn dial(&self, mut state: MutexGuard<'_, State>, wait: Micros) {
+        if !state.is_stopped && self.try_dial(&mut state, wait).is_err() {
+            self.finish(state);
+        }
+    }
+
+    fn dismiss_candidate(&self, state: &mut State) {
+        if let Some(candidate) = state.candidate.take() {
+            _ = candidate.abort(self.0.config.replaced_code, "the connection is not needed");
+        }
+    }
+
+    fn finish(&self, mut state: MutexGuard<'_, State>) {
+        self.dismiss_candidate(&mut state);
+        if !std::mem::replace(&mut state.is_stopped, true) {
+            drop(state);
+            self.0.service.on_stopped();
+        }
+    }
+}
+
+impl fmt::Debug for FailoverRef {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("FailoverRef").field("connection", &self.connection()).finish_non_exhaustive()
+    }
+}

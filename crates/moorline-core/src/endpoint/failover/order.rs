@@ -1,0 +1,140 @@
+//! Which server a failover dials next, and after how long.
+//!
+//! Clients with the same list must come to the same server, so only the waits are random. A round takes each address
+//! once, starting after the one that was lost.
+
+use super::FailoverConfig;
+use crate::{ConnectionError, Dial, Micros, Refused, SECOND, micros};
+use rand::Rng;
+use rand::rngs::StdRng;
+use std::net::SocketAddr;
+
+/// Overload often passes, and a client that moved on at once would leave its partners behind.
+const OVERLOAD_RETRIES: u8 = 2;
+/// A connection that has lasted this long ends the backoff.
+const LASTING: Micros = 10 * SECOND;
+
+pub(super) struct Order {
+    dials: Vec<Dial>,
+    /// The address that was last taken up.
+    home: Option<SocketAddr>,
+    round: Round,
+    rounds_failed: u64,
+    /// No address at all has answered in some round, so the fault was probably this end's network.
+    was_cut_off: bool,
+    backoff: Micros,
+    backoff_min: Micros,
+    backoff_max: Micros,
+    rng: StdRng,
+}
+
+#[derive(Default)]
+struct Round {
+    first: usize,
+    failed: usize,
+    unanswered: usize,
+    hopeless: usize,
+    /// Of the address at hand.
+    overloads: u8,
+}
+
+impl Order {
+    pub fn new(dials: Vec<Dial>, config: &FailoverConfig, rng: StdRng) -> Self {
+        let (backoff_min, backoff_max) = (micros(config.backoff_min), micros(config.backoff_max));
+        let (round, backoff) = (Round::default(), backoff_min);
+        Self { dials, home: None, round, rounds_failed: 0, was_cut_off: false, backoff, backoff_min, backoff_max, rng }
+    }
+
+    /// A round that is under way goes on if the addresses are the same.
+    pub fn set_dials(&mut self, dials: Vec<Dial>) {
+        if !dials.iter().map(|dial| dial.route.remote).eq(self.dials.iter().map(|dial| dial.route.remote)) {
+            self.round = Round::default();
+        }
+        self.dials = dials;
+    }
+
+    pub fn next(&self) -> &Dial {
+        &self.dials[(self.round.first + self.round.failed) % self.dials.len()]
+    }
+
+    /// Counted from 1.
+    pub fn round(&self) -> u64 {
+        self.rounds_failed + 1
+    }
+
+    fn home(&self) -> Option<usize> {
+        self.dials.iter().position(|dial| Some(dial.route.remote) == self.home)
+    }
+
+    fn begin_at(&mut self, first: usize) {
+        (self.round, self.rounds_failed, self.was_cut_off) = (Round { first, ..Round::default() }, 0, false);
+    }
+
+    fn draw_wait(&mut self) -> Micros {
+        let wait = self.rng.random_range(0..=self.backoff);
+        self.backoff = self.backoff_max.min(2 * self.backoff);
+        wait
+    }
+
+    pub fn on_taken_up(&mut self, address: SocketAddr) {
+        self.home = Some(address);
+    }
+
+    /// The connection has ended or fallen silent, this long after it was taken up. Returns the wait.
+    pub fn on_lost(&mut self, age: Micros) -> Micros {
+        self.begin_at(self.home().map_or(0, |home| home + 1));
+        if age >= LASTING {
+            self.backoff = self.backoff_min;
+        }
+        self.draw_wait()
+    }
+
+    /// The silence was not the server's fault, so it adds nothing to the next wait.
+    pub fn on_heard(&mut self) {
+        self.backoff = self.backoff_min;
+    }
+
+    /// Returns the wait, or `None` if no address can ever work.
+    pub fn on_dial_failed(&mut self, error: &ConnectionError) -> Option<Micros> {
+        let (round, count) = (&mut self.round, self.dials.len());
+        if error.refused() == Some(Refused::Overloaded) && round.overloads < OVERLOAD_RETRIES {
+            round.overloads += 1;
+            return Some(self.draw_wait());
+        }
+        (round.failed, round.overloads) = (round.failed + 1, 0);
+        round.unanswered += usize::from(is_unanswered(error));
+        round.hopeless += usize::from(is_hopeless(error));
+        if round.failed < count {
+            return Some(0);
+        }
+        let round = std::mem::take(&mut self.round);
+        (self.round.first, self.rounds_failed) = (round.first, self.rounds_failed + 1);
+        self.was_cut_off |= round.unanswered == count;
+        (round.hopeless < count).then(|| self.draw_wait())
+    }
+
+    /// A client that comes out of a tunnel reaches whichever address it was just trying. Returns true if it should
+    /// drop that one and begin again where it last was.
+    pub fn begins_again(&mut self, reached: SocketAddr) -> bool {
+        let home = self.home().unwrap_or(0);
+        let is_astray = self.was_cut_off && self.dials[home].route.remote != reached;
+        if is_astray {
+            self.begin_at(home);
+        }
+        is_astray
+    }
+}
+
+fn is_unanswered(error: &ConnectionError) -> bool {
+    matches!(
+        error,
+        ConnectionError::HandshakeTimedOut | ConnectionError::TimedOut | ConnectionError::Unreachable { .. }
+    )
+}
+
+fn is_hopeless(error: &ConnectionError) -> bool {
+    match error {
+        ConnectionError::Failed(error) | ConnectionError::PeerFailed(error) => error.code.tls_alert().is_some(),
+        error => *error == ConnectionError::VersionMismatch,
+    }
+}

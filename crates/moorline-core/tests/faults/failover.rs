@@ -1,0 +1,277 @@
+//! A client that is told of its server's silence, and one that goes on to the next server.
+
+use crate::harness::*;
+use moorline_core::keys::Identity;
+use moorline_core::tls::ClientTls;
+use moorline_core::{Admission, Dial, FailoverConfig, FailoverRef, Handler, Refused, Turn};
+use std::net::SocketAddr;
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::Duration;
+
+/// Reports when it was told, and for how long the peer had been silent, or `None` for being heard again.
+struct Listener(Sender<(Instant, Option<Duration>)>);
+
+impl Handler for Listener {
+    fn on_silent(&mut self, turn: &mut Turn<'_>) {
+        self.0.send((turn.now(), Some(turn.since_heard()))).unwrap();
+    }
+
+    fn on_heard(&mut self, turn: &mut Turn<'_>) {
+        self.0.send((turn.now(), None)).unwrap();
+    }
+
+    fn on_data(&mut self, _: &mut Turn<'_>, _: StreamId, data: &[u8], _: bool) -> usize {
+        data.len()
+    }
+}
+
+fn listening() -> (World, moorline_core::ConnectionRef, Receiver<(Instant, Option<Duration>)>) {
+    let (mut world, (sender, news)) = (World::pair(|config| config.transport.keep_alive = None), channel());
+    let dial = Dial::new(world.client_tls(), world[SERVER].address, NAME);
+    let connection = world[CLIENT].endpoint.dial(dial, Box::new(Listener(sender))).unwrap();
+    world.run_for(SECOND);
+    (world, connection, news)
+}
+
+#[test]
+fn a_client_is_told_once_of_a_silence_and_of_its_end_but_only_while_something_is_owed() {
+    let (mut world, connection, news) = listening();
+    world.lose(|_| true);
+    world.run_for(5 * SECOND);
+    assert!(news.try_recv().is_err());
+    let asked = world.now;
+    connection.run(|turn| turn.ping()).unwrap();
+    world.run_for(5 * SECOND);
+    let [(told, Some(silence))] = news.try_iter().collect::<Vec<_>>()[..] else { panic!("not told once") };
+    assert!((SECOND..SECOND + 2 * MS).contains(&(told - asked)) && (6.5..7.1).contains(&silence.as_secs_f64()));
+    world.heal();
+    connection.run(|turn| turn.ping()).unwrap();
+    world.run_for(RTT + 30 * MS);
+    assert!(matches!(news.try_iter().collect::<Vec<_>>()[..], [(_, None)]));
+}
+
+#[test]
+fn a_long_path_is_not_taken_for_a_silence() {
+    let (mut world, (sender, news)) = (World::new(), channel());
+    world.one_way = 700 * MS;
+    let mut world = world.with_pair(|config| config.transport.keep_alive = Some(Duration::from_secs(2)));
+    let dial = Dial::new(world.client_tls(), world[SERVER].address, NAME);
+    let connection = world[CLIENT].endpoint.dial(dial, Box::new(Listener(sender))).unwrap();
+    world.run_for(60 * SECOND);
+    assert!(connection.is_open() && news.try_recv().is_err());
+}
+
+#[test]
+fn keep_alives_can_be_changed_on_a_live_connection_and_on_that_one_alone() {
+    let (mut world, match_, _) = World::connected(|_| {});
+    let (lobby, _) = world.connect();
+    let mut pings_in_9_s = |keep_alive| {
+        assert_eq!(world.turn(&match_, move |turn| turn.set_keep_alive(keep_alive)), Ok(()));
+        let before = world.stats(&match_).packets_sent;
+        world.run_for(9 * SECOND);
+        world.stats(&match_).packets_sent - before
+    };
+    assert!((8..=10).contains(&pings_in_9_s(Some(Duration::from_secs(1)))));
+    assert!(pings_in_9_s(None) <= 1);
+    assert_eq!(world.turn(&lobby, |turn| turn.config().keep_alive), Some(Duration::from_secs(10)));
+    assert!(world.turn(&lobby, |turn| turn.set_keep_alive(Some(Duration::ZERO))).is_err());
+}
+
+/// Three servers, and phones that have them in that order and ping every second.
+struct Fleet {
+    world: World,
+    servers: [HostId; 3],
+}
+
+impl Fleet {
+    fn new() -> Self {
+        let mut world = World::pair(|config| config.transport.keep_alive = Some(Duration::from_secs(1)));
+        let [second, third] =
+            [2, 3].map(|number| world.add_server(|setup| setup.identity = Identity::Numbered(number)));
+        Self { world, servers: [SERVER, second, third] }
+    }
+
+    fn address(&self, server: usize) -> SocketAddr {
+        self.world[self.servers[server]].address
+    }
+
+    fn dial_with(&mut self, tls: ClientTls) -> FailoverRef {
+        let dials = (0..3).map(|server| Dial::new(tls.clone(), self.address(server), NAME)).collect();
+        let phone = &self.world[CLIENT];
+        phone.endpoint.dial_any(dials, FailoverConfig::default(), phone.service.clone()).unwrap()
+    }
+
+    fn connect(&mut self) -> FailoverRef {
+        let failover = self.dial_with(self.world.client_tls());
+        self.world.quieten();
+        failover
+    }
+
+    fn kill(&mut self, servers: &[usize]) {
+        let dead: Vec<_> = servers.iter().map(|&server| self.address(server)).collect();
+        self.world.lose(move |datagram| dead.contains(&datagram.to) || dead.contains(&datagram.from));
+    }
+
+    /// The connections that the phones' application has been given.
+    fn given(&self) -> Vec<App> {
+        self.world[CLIENT].accepted()
+    }
+
+    fn open_at(&self, server: usize) -> Vec<App> {
+        self.world[self.servers[server]].accepted().into_iter().filter(|app| app.error().is_none()).collect()
+    }
+
+    fn open(&self) -> [usize; 3] {
+        [0, 1, 2].map(|server| self.open_at(server).len())
+    }
+}
+
+#[test]
+fn the_phones_of_a_dead_server_meet_again_on_the_next_within_three_seconds_but_not_all_at_once() {
+    let mut fleet = Fleet::new();
+    (0..50).for_each(|_| _ = fleet.connect());
+    assert_eq!(fleet.open(), [50, 0, 0]);
+    fleet.kill(&[0]);
+    fleet.world.expect(3 * SECOND, |world| world[CLIENT].accepted().len() == 100);
+    assert_eq!(fleet.open()[1..], [50, 0]);
+    assert!(fleet.given()[..50].iter().all(|old| matches!(old.error(), Some(ConnectionError::Closed { .. }))));
+
+    // A drain tells them all at the same moment.
+    fleet.world[fleet.servers[1]].endpoint.drain(1000, Duration::ZERO, 0);
+    fleet.world.run_for(500 * MS);
+    assert!((10..40).contains(&fleet.open()[2]), "{:?}", fleet.open());
+    fleet.world.run_for(SECOND);
+    assert_eq!(fleet.open()[2], 50);
+}
+
+#[test]
+fn a_phone_in_a_tunnel_keeps_its_connection_whenever_it_comes_out() {
+    for (span_ms, changes_network) in (1500..25_000).step_by(470).flat_map(|it| [(it, false), (it, true)]) {
+        let mut fleet = Fleet::new();
+        fleet.connect();
+        let (phone, gateway) = (fleet.given().remove(0), fleet.open_at(0).remove(0));
+        fleet.world.lose(|_| true);
+        let stream = fleet.world.upload(&phone, 100_000);
+        for _ in 0..2 {
+            fleet.world.run_for(span_ms * MS / 2);
+            if changes_network {
+                fleet.world[CLIENT].address = fleet.world.new_address();
+                fleet.world[CLIENT].endpoint.network_changed();
+            }
+        }
+        fleet.world.heal();
+        fleet.world.expect_whole(4 * SECOND, &gateway, stream, 100_000);
+        fleet.world.run_for(5 * SECOND);
+        assert_eq!((fleet.given().len(), fleet.open()), (1, [1, 0, 0]), "{span_ms} ms");
+    }
+}
+
+#[test]
+fn a_phone_that_timed_out_in_a_tunnel_goes_back_to_its_own_server() {
+    for span_s in 45..60 {
+        let mut fleet = Fleet::new();
+        fleet.connect();
+        fleet.world.lose(|_| true);
+        fleet.world.run_for(span_s * SECOND);
+        fleet.world.heal();
+        fleet.world.run_for(15 * SECOND);
+        assert_eq!((fleet.given().len(), fleet.open()), (2, [1, 0, 0]), "{span_s} s");
+    }
+}
+
+#[test]
+fn two_lost_first_packets_do_not_send_a_phone_past_its_partners() {
+    let mut fleet = Fleet::new();
+    fleet.world.treat(2, Fate::Lose, |datagram| datagram.has_level(Level::Initial));
+    fleet.connect();
+    fleet.world.run_for(3 * SECOND);
+    assert_eq!(fleet.open(), [1, 0, 0]);
+}
+
+#[test]
+fn dead_and_draining_servers_are_passed_over_and_reported() {
+    let mut fleet = Fleet::new();
+    fleet.kill(&[0]);
+    fleet.world[fleet.servers[1]].endpoint.stop_accepting();
+    fleet.connect();
+    fleet.world.run_for(2 * SECOND);
+    let failures = fleet.world[CLIENT].failures();
+    assert_eq!((&failures[0], failures[1].refused()), (&ConnectionError::HandshakeTimedOut, Some(Refused::Draining)));
+    assert_eq!((failures.len(), fleet.open()), (2, [0, 0, 1]));
+}
+
+#[test]
+fn an_overloaded_server_is_asked_twice_more_before_the_next() {
+    let mut fleet = Fleet::new();
+    fleet.servers[0] = fleet.world.add_server(|setup| setup.config.connections_max = 1);
+    fleet.connect();
+    fleet.connect();
+    fleet.world.run_for(2 * SECOND);
+    let refusals: Vec<_> = fleet.world[CLIENT].failures().iter().map(ConnectionError::refused).collect();
+    assert_eq!((refusals, fleet.open()), (vec![Some(Refused::Overloaded); 3], [1, 1, 0]));
+}
+
+#[test]
+fn a_fleet_that_refuses_everybody_is_asked_ever_more_rarely_until_it_accepts() {
+    let mut fleet = Fleet::new();
+    fleet.servers.iter().for_each(|&server| fleet.world[server].set_admission(Admission::Refuse));
+    fleet.connect();
+    fleet.world.run_for(120 * SECOND);
+    assert!((45..150).contains(&fleet.world[CLIENT].failures().len()));
+    fleet.world[fleet.servers[2]].set_admission(Admission::Accept);
+    fleet.world.expect(9 * SECOND, |world| world[CLIENT].accepted().len() == 1);
+}
+
+#[test]
+fn what_the_new_server_sends_before_it_is_chosen_reaches_the_application() {
+    let mut fleet = Fleet::new();
+    fleet.connect();
+    fleet.kill(&[0]);
+    let second = fleet.servers[1];
+    fleet.world.expect(3 * SECOND, |world| !world[second].accepted().is_empty());
+    let gateway = fleet.open_at(1).remove(0);
+    let streams = [0, 5000].map(|len| (fleet.world.upload(&gateway, len), len));
+    fleet.world.run_for(RTT);
+    assert_eq!(fleet.given().len(), 1);
+    fleet.world.quieten();
+    let phone = fleet.given().remove(1);
+    streams.into_iter().for_each(|(stream, len)| fleet.world.expect_whole(0, &phone, stream, len));
+    assert!(phone.log().established && phone.log().confirmed);
+    fleet.world.expect_working(&phone, &gateway);
+}
+
+#[test]
+fn no_more_is_dialled_after_a_close_a_kick_a_stop_or_a_shutdown() {
+    let endings: [fn(&mut Fleet, FailoverRef); 5] = [
+        |_, failover| failover.connection().unwrap().close(0, "").unwrap(),
+        |fleet, _| fleet.open_at(0)[0].connection.close(403, "").unwrap(),
+        |fleet, _| fleet.world[CLIENT].endpoint.shut_down(),
+        |fleet, failover| {
+            fleet.kill(&[0]);
+            failover.stop();
+        },
+        // A close that cannot get through, once the silence has begun.
+        |fleet, failover| {
+            fleet.kill(&[0, 1]);
+            fleet.world.upload(&fleet.given()[0], 100);
+            fleet.world.run_for(2 * SECOND);
+            failover.connection().unwrap().close(0, "").unwrap();
+        },
+    ];
+    for end in endings {
+        let mut fleet = Fleet::new();
+        let failover = fleet.connect();
+        end(&mut fleet, failover.clone());
+        fleet.world.run_for(60 * SECOND);
+        assert_eq!((fleet.given().len(), fleet.open(), failover.connection()), (1, [0; 3], None));
+        assert_eq!(fleet.world[CLIENT].count(Metric::Connections), 0);
+    }
+}
+
+#[test]
+fn a_certificate_that_no_server_has_ends_it_after_one_round() {
+    let mut fleet = Fleet::new();
+    fleet.dial_with(Credentials::new(0).client().build().unwrap());
+    fleet.world.run_for(60 * SECOND);
+    assert_eq!((fleet.world[CLIENT].failures().len(), fleet.given().len()), (3, 0));
+}
