@@ -31,7 +31,7 @@ pub struct Arguments {
     /// Transport threads of each gateway
     #[arg(long, value_name = "N", default_value = "1")]
     workers: NonZeroUsize,
-    /// Gateways to kill and restart a second later, besides the workload's kills [default: 1 in 20]
+    /// Gateways to kill and restart a second later, or with --failover at the end, besides the workload's kills [default: 1 in 20]
     #[arg(long, value_name = "N")]
     kills: Option<usize>,
     /// Gateways to pause for two seconds, besides the workload's pauses [default: 1 in 20]
@@ -49,7 +49,13 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let Arguments { script, gateways, workers, kills, pauses, tuning, placement, flags } = arguments;
     let (workload, gateways) = (script.load()?, usize::from(gateways.get()));
-    let outages = plan_outages(&workload, gateways, kills, pauses)?;
+    let mut outages = plan_outages(&workload, gateways, kills, pauses)?;
+    if tuning.failover {
+        // The workload's own kills and pauses come first, and last as long as it says.
+        let added = outages.iter_mut().skip(workload.events.iter().filter(|event| event.is_outage()).count());
+        let kills = added.map(|outage| &mut outage.event).filter(|event| event.action == Action::Kill);
+        kills.for_each(|kill| kill.for_s = workload.duration_s - kill.at_s);
+    }
     let fleet = Fleet { gateways, workers: workers.get(), flags, placement, tuning };
     let (results, counters) =
         fleet.play(workload, outages, |news, world, record, _| log_progress(news, world, record))?;

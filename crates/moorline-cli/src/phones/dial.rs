@@ -1,5 +1,6 @@
 //! How phones are configured and dialled. The settings are those of an ordinary phone's QUIC stack.
 
+use super::cast::Part;
 use super::clock::{Micros, SECOND};
 use crate::harbor::ALPN;
 use anyhow::{Context, Result};
@@ -30,6 +31,12 @@ pub enum Manner {
     NonReader,
     /// Gives the handshake up before it would repeat its first packet.
     Abandoning,
+}
+
+impl Manner {
+    pub fn of(part: &Part) -> Self {
+        if part.population.reads { Self::Reader } else { Self::NonReader }
+    }
 }
 
 /// TLS settings by [`Greeting`], and the name that the certificate must bear.
@@ -75,17 +82,21 @@ impl Dialer {
         Self { endpoint, greetings, transports: transports.map(Arc::new) }
     }
 
+    pub fn prepare(&self, (greeting, manner): (Greeting, Manner), route: Route, partition: usize) -> Dial {
+        let mut dial = Dial::new(self.greetings.tls(greeting), route, &self.greetings.server_name);
+        dial.partition = Some(partition);
+        dial.transport = Some(self.transports[manner as usize].clone());
+        dial
+    }
+
     pub fn dial(
         &self,
-        (greeting, manner): (Greeting, Manner),
+        settings: (Greeting, Manner),
         route: Route,
         partition: usize,
         handler: impl Handler,
     ) -> Result<ConnectionRef, DialError> {
-        let mut dial = Dial::new(self.greetings.tls(greeting), route, &self.greetings.server_name);
-        dial.partition = Some(partition);
-        dial.transport = Some(self.transports[manner as usize].clone());
-        self.endpoint.dial(dial, Box::new(handler))
+        self.endpoint.dial(self.prepare(settings, route, partition), Box::new(handler))
     }
 }
 

@@ -4,6 +4,7 @@
 
 use super::clock::{self, MS, Micros, SECOND};
 use super::dial::{Dialer, Greeting, Manner};
+use super::failover;
 use super::handshakes::{Attempt, Errand, Visitor};
 use super::network::{ABANDONING, Network, Pass, junk};
 use super::phone::{Order, Phone};
@@ -257,14 +258,19 @@ impl Director {
         if world.farewell_limit.get().is_some() {
             return;
         }
-        let (attempt, greeting) = self.attempt(part.gateway, state.dark.end);
+        let (attempt, greeting) = self.attempt(state.gateway.unwrap_or(part.gateway), state.dark.end);
         let source = world.lease();
         world.darken(source, state.dark.end);
-        let route = Route { remote: world.targets[part.gateway].address, local: world.ip(source) };
-        let manner = if part.population.reads { Manner::Reader } else { Manner::NonReader };
-        let phone = Phone::new(world, role, attempt.started, source, Rng::new(self.rng.bits()));
-        state.connection = dialer.dial((greeting, manner), route, self.index, phone).ok();
-        if state.connection.is_none() {
+        let rng = Rng::new(self.rng.bits());
+        let dialled = if world.setting.failover {
+            failover::connect(world, dialer, (role, &mut state), (greeting, source), rng)
+        } else {
+            let route = Route { remote: world.targets[part.gateway].address, local: world.ip(source) };
+            let phone = Phone::new(world, role, attempt.started, source, rng);
+            let connection = dialer.dial((greeting, Manner::of(part)), route, self.index, phone);
+            connection.map(|connection| state.connection = Some(connection))
+        };
+        if dialled.is_err() {
             self.crew.stats.lock().count(Group::Activity, "dials_not_made");
             self.crew.agenda.lock().push(attempt.started + SECOND, Task::Connect { role });
         }

@@ -10,6 +10,7 @@ pub mod clock;
 pub mod conductor;
 mod dial;
 mod director;
+mod failover;
 mod handshakes;
 mod network;
 mod phone;

@@ -89,6 +89,9 @@ pub struct Tuning {
     /// Seconds that phones wait at the end for what they are owed [default: 10, 35 with loss or events, 45 with --expect-outages]
     #[arg(long, value_name = "SECONDS")]
     pub drain: Option<u32>,
+    /// Have phones go on to another gateway when theirs falls silent, and report how long matches were apart
+    #[arg(long)]
+    pub failover: bool,
     /// Play phones whose stack lacks the ACK-frequency extension
     #[arg(long)]
     pub no_ack_frequency: bool,
@@ -138,6 +141,7 @@ impl Tuning {
                 pin,
                 source_range,
                 expect_outages,
+                failover: self.failover,
                 ramp_window,
                 ack_frequency: !self.no_ack_frequency,
             },

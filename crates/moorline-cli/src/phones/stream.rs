@@ -49,8 +49,12 @@ impl Stream {
         Self::new(Check::Echo(EchoCheck::new(key)), Header::Echo, now)
     }
 
-    pub fn room(seat: Seat, accountable: bool, now: Micros) -> Self {
-        Self::new(Check::Room(Box::new(RoomCheck::new(seat, accountable))), Header::Room { room: seat.room.id }, now)
+    pub fn room(seat: Seat, gateway: usize, accountable: bool, now: Micros) -> Self {
+        Self::new(
+            Check::Room(Box::new(RoomCheck::new(seat, accountable).on(gateway))),
+            Header::Room { room: seat.room.id },
+            now,
+        )
     }
 
     pub fn tick(period_ms: u32, size: u16, now: Micros) -> Self {

@@ -48,6 +48,14 @@ pub struct Population {
     pub reads: bool,
 }
 
+impl Population {
+    /// Whether its phones have a room, and a message or a tick at least once a second.
+    pub fn plays_matches(&self) -> bool {
+        let is_lively = |spec: &StreamSpec| spec.rate() >= 1.0 || spec.kind == Kind::Tick && spec.period_ms <= 1000;
+        self.reads && self.streams.iter().any(|spec| spec.kind == Kind::Room) && self.streams.iter().any(is_lively)
+    }
+}
+
 #[derive(Deserialize, Clone, Copy, PartialEq, Eq, Debug)]
 #[serde(rename_all = "lowercase")]
 pub enum Kind {

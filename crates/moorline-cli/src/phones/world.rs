@@ -4,6 +4,7 @@ use super::cast::{self, Part};
 use super::clock::{self, Micros, NEVER};
 use super::dial::Dialer;
 use super::director::Agenda;
+use super::failover::{Matches, Roaming};
 use super::network::addresses::{Addresses, Lease};
 use super::results::stats::Stats;
 use super::target::Target;
@@ -29,6 +30,8 @@ pub struct Setting {
     pub source_range: Option<Ipv4Net>,
     /// Gateways are killed or cut off at times that the run is not told.
     pub expect_outages: bool,
+    /// Phones go on to another gateway when theirs falls silent.
+    pub failover: bool,
     /// Handshakes that the ramp may have in flight on a perfect network.
     pub ramp_window: usize,
     /// Whether phones offer the ACK-frequency extension.
@@ -43,6 +46,8 @@ pub struct World {
     pub roles: Vec<Role>,
     pub crews: Vec<Crew>,
     pub addresses: Option<Addresses>,
+    /// Kept only with failover.
+    pub matches: Option<Mutex<Matches>>,
     /// The Unix time at which our clock read zero.
     pub unix_origin: Micros,
     /// Set once the client exists.
@@ -72,6 +77,9 @@ pub struct Role {
 #[derive(Default)]
 pub struct RoleState {
     pub connection: Option<ConnectionRef>,
+    /// With failover: what dials for it, and the gateway that it was last on.
+    pub roaming: Option<Roaming>,
+    pub gateway: Option<usize>,
     /// Dials that have failed in a row.
     pub failures: u32,
     /// How many of its gateway's kills it has come back from.
@@ -105,6 +113,7 @@ impl World {
         Ok(Box::leak(Box::new(Self {
             workload,
             targets: setting.gateways.iter().copied().map(Target::new).collect(),
+            matches: setting.failover.then(|| Mutex::new(Matches::new(roles.iter().map(|role| &role.part)))),
             roles,
             crews: (0..setting.threads).map(|_| Crew::default()).collect(),
             addresses,

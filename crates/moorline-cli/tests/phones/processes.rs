@@ -146,3 +146,35 @@ fn no_gateway_outlives_a_demo_that_is_interrupted_or_killed() {
         }
     }
 }
+
+const MATCHES: &str = r#"
+phones = 60
+duration_s = 10
+[[population]]
+streams = [
+  { kind = "room", hz = 5, bytes = [24, 200], room_size = [2, 6] },
+  { kind = "room", hz = 1, bytes = [24, 200], room_size = [5, 20] },
+  { kind = "tick", period_ms = 500, bytes = [16, 100] },
+]
+[churn]
+handshakes_per_s = 2
+rebinds_per_s = 5
+"#;
+
+#[test]
+fn the_matches_of_a_gateway_that_stays_dead_meet_again_on_the_others() {
+    let run = Folder::new(MATCHES).run("fleet workload.toml --gateways 3 --kills 1 --pauses 0 --failover");
+    run.assert_kept();
+    run.assert_some(&["/failover/apart_ms/count", "/failover/phones/replaced"]);
+    assert_eq!(run.result["failover"]["matches"]["still_apart"], 0, "{}", run.text);
+}
+
+#[test]
+fn phones_that_could_fail_over_keep_their_connections_through_a_blackout() {
+    let blackout = r#"event = [{ at_s = 1, do = "blackout", share = 0.5, for_s = 4 }]"#;
+    let workload = format!("{blackout}{}", MATCHES.replace("rebinds_per_s = 5", ""));
+    let run = Folder::new(&workload).run("fleet workload.toml --gateways 2 --kills 0 --pauses 0 --failover");
+    run.assert_kept();
+    run.assert_some(&["/failover/phones/silences"]);
+    assert_eq!(run.result["failover"]["matches"]["parted"], 0, "{}", run.text);
+}

@@ -13,7 +13,7 @@ use crate::harbor::framed_len;
 use crate::phones::clock::Micros;
 use crate::phones::rng::derive;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
 
 const HEADER: usize = 20;
 pub const MIN_MESSAGE: usize = HEADER + 4;
@@ -33,6 +33,8 @@ struct Speaker {
     heard: AtomicU64,
     /// The epoch whose messages must all arrive, or 0 if its stream has ended.
     accountable: AtomicU32,
+    /// A room is one gateway's, so only members on the same one are owed its messages.
+    gateway: AtomicUsize,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -123,6 +125,7 @@ impl Track {
 /// One stream's membership of a room. Dropping it releases the others from waiting for its messages.
 pub struct RoomCheck {
     seat: Seat,
+    gateway: usize,
     own: Position,
     joined: bool,
     /// An own message that nobody was known to have heard when it was last looked at.
@@ -141,7 +144,14 @@ impl RoomCheck {
             speaker.accountable.store(if accountable { own.epoch } else { 0 }, SeqCst);
         }
         let tracks = vec![Track::default(); seat.room.speakers.len()].into();
-        Self { seat, own, joined: false, unheard: None, tracks, splitter: Splitter::default() }
+        Self { seat, gateway: 0, own, joined: false, unheard: None, tracks, splitter: Splitter::default() }
+    }
+
+    /// Says which gateway the member is on, before it sends.
+    pub fn on(mut self, gateway: usize) -> Self {
+        self.seat.speaker().into_iter().for_each(|speaker| speaker.gateway.store(gateway, SeqCst));
+        self.gateway = gateway;
+        self
     }
 
     pub fn joined(&self) -> bool {
@@ -203,7 +213,9 @@ impl RoomCheck {
     pub fn missing(&self) -> u64 {
         let owed = |(index, (track, speaker)): (usize, (&Track, &Speaker))| {
             let sent = Position::load(&speaker.sent);
-            let counts = self.joined && index != self.seat.index && speaker.accountable.load(SeqCst) == sent.epoch;
+            let is_present =
+                speaker.accountable.load(SeqCst) == sent.epoch && speaker.gateway.load(SeqCst) == self.gateway;
+            let counts = self.joined && index != self.seat.index && is_present;
             if counts { u64::from(track.missing(sent)) } else { 0 }
         };
         self.tracks.iter().zip(&self.seat.room.speakers).enumerate().map(owed).sum()

@@ -8,6 +8,7 @@ use super::cast::Part;
 use super::clock::{MS, Micros, NEVER, SECOND, to_secs};
 use super::dial::{HANG_LIMIT, KEEP_ALIVE};
 use super::director::Task;
+use super::failover::{self, MATCH_KEEP_ALIVE};
 use super::handshakes::{Attempt, cause, could_be_an_outage};
 use super::network::VOID;
 use super::network::addresses::Lease;
@@ -64,6 +65,11 @@ pub struct Phone {
     world: &'static World,
     role: usize,
     part: &'static Part,
+    gateway: usize,
+    /// False for a connection that a failover dialled by itself, at a time that is not known here.
+    is_dial_timed: bool,
+    /// Its failover is dialling, from an address that must then stay. A real phone's socket would take that dial along.
+    is_dialling_next: bool,
     stage: Stage,
     standing: drain::Standing,
     rng: Rng,
@@ -90,6 +96,9 @@ impl Phone {
             world,
             role,
             part,
+            gateway: part.gateway,
+            is_dial_timed: true,
+            is_dialling_next: false,
             stage: Stage::Handshaking,
             standing: drain::Standing::Playing,
             rng,
@@ -103,6 +112,11 @@ impl Phone {
         }
     }
 
+    pub fn taken_up_by_failover(mut self, gateway: usize, is_dial_timed: bool) -> Self {
+        (self.gateway, self.is_dial_timed) = (gateway, is_dial_timed);
+        self
+    }
+
     fn reads(&self) -> bool {
         self.part.population.reads
     }
@@ -112,11 +126,11 @@ impl Phone {
     }
 
     fn target(&self) -> &'static Target {
-        &self.world.targets[self.part.gateway]
+        &self.world.targets[self.gateway]
     }
 
     fn attempt(&self) -> Attempt {
-        Attempt { gateway: self.part.gateway, started: self.started }
+        Attempt { gateway: self.gateway, started: self.started }
     }
 
     fn dark(&self) -> Range<Micros> {
@@ -165,11 +179,14 @@ impl Phone {
         history.in_service += 1;
         let kills = history.kills.len();
         drop(history);
+        if let Some(matches) = &self.world.matches {
+            return matches.lock().on_served(self.part, self.gateway, connection.now().0);
+        }
         let first_send = self.note_first_send();
         let mut state = self.world.roles[self.role].state.lock();
         state.failures = 0;
         if std::mem::replace(&mut state.recovered, kills) < kills {
-            let back = Return { gateway: self.part.gateway, kill: kills - 1, first_send, at: connection.now().0 };
+            let back = Return { gateway: self.gateway, kill: kills - 1, first_send, at: connection.now().0 };
             self.world.stats(connection).returns.push(back);
         }
     }
@@ -200,17 +217,23 @@ impl Phone {
         self.places.clear();
         self.streams.clear();
         self.due.fill(NEVER);
-        self.world.free(&mut self.source);
+        // A failover's address outlasts its connections.
+        match &self.world.matches {
+            Some(matches) => matches.lock().on_left(self.part, None),
+            None => self.world.free(&mut self.source),
+        }
         self.settle();
         self.world.live.fetch_sub(1, SeqCst);
     }
 
-    /// Retires, and has the next phone of this role dial at `next`.
+    /// Retires, and has the next phone of this role dial at `next`. A failover sees to that itself.
     fn hand_over(&mut self, next: Micros) {
         self.note_first_send();
         self.retire();
         self.world.roles[self.role].state.lock().connection = None;
-        self.world.crew_of(self.role).agenda.lock().push(next, Task::Connect { role: self.role });
+        if !self.world.setting.failover {
+            self.world.crew_of(self.role).agenda.lock().push(next, Task::Connect { role: self.role });
+        }
     }
 
     fn leave(&mut self, connection: &mut Turn<'_>, draws_left: u8) {
@@ -239,6 +262,7 @@ impl Phone {
         let mut old = std::mem::replace(&mut self.source, world.lease());
         world.free(&mut old);
         world.darken(self.source, self.dark().end);
+        failover::on_rebound(world, self.role, self.source);
         self.moved = Some(connection.now().0);
         let changes_socket = world.addresses.is_none();
         if changes_socket {
@@ -265,6 +289,13 @@ impl Phone {
         };
         let was_cut_long = is_long(&self.dark()) || self.target().history.lock().pauses.iter().any(is_long);
         let excuse = match self.orphaned() {
+            // A phone that closes for its own reasons has retired first.
+            orphaned if matches!(error, ConnectionError::Closed { .. }) => {
+                let was_paused = self.target().history.lock().was_out_since(self.answered);
+                let has_cause = orphaned.is_some() || was_paused || self.world.setting.expect_outages;
+                let outcome = if has_cause { "replaced" } else { "replaced_needlessly" };
+                return self.count(connection, Group::Failover, outcome);
+            }
             Some(killed) if now > killed + HANG_LIMIT => {
                 return self.report(connection, Group::Hung, "after_kill".into(), error);
             }
@@ -281,7 +312,12 @@ impl Handler for Phone {
     fn on_established(&mut self, connection: &mut Turn<'_>) {
         self.stage = Stage::Connected;
         self.answered = connection.now().0.saturating_sub(self.world.workload.network.delay());
-        self.attempt().established(self.world, connection);
+        if self.is_dial_timed {
+            self.attempt().established(self.world, connection);
+        }
+        if self.world.setting.failover && self.part.population.plays_matches() {
+            connection.set_keep_alive(Some(MATCH_KEEP_ALIVE)).expect("it is in range");
+        }
         self.start_sources(connection);
         self.arm_timer(connection);
     }
@@ -294,6 +330,17 @@ impl Handler for Phone {
             self.advance(connection);
             self.review(connection);
         }
+    }
+
+    fn on_silent(&mut self, connection: &mut Turn<'_>) {
+        if self.world.setting.failover {
+            self.is_dialling_next = true;
+            self.count(connection, Group::Failover, "silences");
+        }
+    }
+
+    fn on_heard(&mut self, _: &mut Turn<'_>) {
+        self.is_dialling_next = false;
     }
 
     fn on_data(&mut self, connection: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> usize {
@@ -346,7 +393,7 @@ impl Handler for Phone {
         match order {
             _ if self.stage == Stage::Over => {}
             Order::Leave { draws_left } => self.leave(connection, draws_left),
-            Order::Rebind if self.is_confirmed() => self.rebind(connection),
+            Order::Rebind if self.is_confirmed() && !self.is_dialling_next => self.rebind(connection),
             Order::UpdateKeys if self.is_confirmed() => {
                 self.count(connection, Group::Activity, "key_updates");
                 connection.update_keys();
@@ -367,6 +414,10 @@ impl Handler for Phone {
             Stage::Handshaking | Stage::Connected => {
                 self.attempt().failed(self.world, connection, error, self.dark().end)
             }
+        }
+        if let Some(matches) = &self.world.matches {
+            let heard = connection.now().0.saturating_sub(connection.since_heard().as_micros() as Micros);
+            matches.lock().on_left(self.part, Some(heard));
         }
         // A random wait of up to 1 s, doubling to 4 s with each failure.
         let mut state = self.world.roles[self.role].state.lock();

@@ -137,7 +137,7 @@ impl Phone {
         self.streams.push(match spec.kind {
             Kind::Echo => Stream::echo(self.rng.bits(), at),
             // Flow control may rightly hold back the last messages of a phone that does not read.
-            Kind::Room => Stream::room(self.part.seat(source), self.reads(), at),
+            Kind::Room => Stream::room(self.part.seat(source), self.gateway, self.reads(), at),
             Kind::Tick => Stream::tick(spec.period_ms, self.rng.log_uniform(spec.bytes) as u16, at),
             Kind::Download => Stream::download(self.rng.log_uniform(spec.bytes), at),
         });

@@ -89,6 +89,7 @@ impl Results {
             "drain_s": round(to_secs(record.drain)),
             "fewest_in_service": record.samples.iter().map(|sample| sample.in_service).min(),
             "kills": self.recoveries(),
+            "failover": self.failover(),
             "gateway": self.cost(None),
             "gateways": each_gateway.collect::<Value>(),
             "generator": {
@@ -132,10 +133,26 @@ impl Results {
         Some(cost)
     }
 
+    /// A match that is still apart counts as over 3 s, but has no time.
+    fn failover(&self) -> Option<Value> {
+        let matches = self.world.matches.as_ref()?.lock();
+        let (apart, still_apart) = (&matches.apart, matches.still_apart());
+        let (parted, quick) = (apart.count() + still_apart, apart.count() - apart.count_above(3 * SECOND));
+        Some(json!({
+            "matches": {
+                "parted": parted,
+                "still_apart": still_apart,
+                "together_within_3_s": (parted > 0).then(|| round(quick as f64 / parted as f64)),
+            },
+            "apart_ms": percentiles(apart),
+            "phones": self.causes(Group::Failover),
+        }))
+    }
+
     /// For each kill, how long after the restart its gateway's phones were back in service.
     fn recoveries(&self) -> Vec<Value> {
         let mut recoveries = Vec::new();
-        for (gateway, target) in self.world.targets.iter().enumerate() {
+        for (gateway, target) in self.world.targets.iter().enumerate().filter(|_| !self.world.setting.failover) {
             for (index, kill) in target.history.lock().kills.iter().enumerate() {
                 let returns = self.stats.returns.iter().filter(|back| (back.gateway, back.kill) == (gateway, index));
                 let percentile = |mut waits: Vec<Micros>, percent: usize| {

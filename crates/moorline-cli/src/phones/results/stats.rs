@@ -58,6 +58,8 @@ pub enum Group {
     BadHandshake,
     /// What phones did, other than send.
     Activity,
+    /// What silences and failovers came to.
+    Failover,
 }
 
 /// The groups that break a promise, with their names in the report.

@@ -50,9 +50,10 @@ pub fn print(result: &Value) {
     let others = [
         ("tick slip", &result["tick_slip_ms"]),
         ("handshake", &handshakes["time_ms"]),
+        ("match apart", &result["failover"]["apart_ms"]),
         ("own send lag", &generator["send_lag_ms"]),
     ];
-    for (label, timings) in delays.chain(others).filter(|(_, timings)| timings["count"] != 0) {
+    for (label, timings) in delays.chain(others).filter(|(_, timings)| timings["count"].as_u64() > Some(0)) {
         let cells =
             ["p50", "p99", "p999", "max"].map(|name| format!("{:>11.3}", timings[name].as_f64().unwrap_or(0.0)));
         row(label, &format!("{:>11}{}", timings["count"].to_string(), cells.concat()));
@@ -72,6 +73,8 @@ pub fn print(result: &Value) {
     row("activity", &all_fields(&result["activity"]));
     row("gateways saw", &all_fields(&result["gateway_counters"]));
     items(&result["kills"]).for_each(|kill| row("kill", &all_fields(kill)));
+    row("matches", &all_fields(&result["failover"]["matches"]));
+    row("failover", &all_fields(&result["failover"]["phones"]));
     row("expected ends", &all_fields(&result["expected_ends"]));
     row("faults", &fields(result, &["wrong", "stalled", "hung", "unexpected_closes", "unexpected_stream_resets"]));
     for (label, list) in [("example", "examples"), ("BROKEN", "broken"), ("INVALID", "invalid")] {

@@ -1,0 +1,186 @@
+//! Phones that go on to another gateway when theirs falls silent, and how long that keeps their matches apart.
+
+use super::cast::Part;
+use super::clock::{self, Micros, SECOND};
+use super::dial::{Dialer, Greeting, Manner};
+use super::director::Task;
+use super::handshakes::{cause, could_be_an_outage};
+use super::network::addresses::Lease;
+use super::phone::Phone;
+use super::results::stats::{Group, Timings};
+use super::rng::{Rng, derive};
+use super::world::{RoleState, World};
+use moorline::{ConnectionError, Dial, DialError, FailoverConfig, FailoverRef, Handler, Refused, Route, Service, Turn};
+use parking_lot::Mutex;
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+/// Just over a match's slowest tick, so that a phone whose gateway lives sends no more than it did.
+pub const MATCH_KEEP_ALIVE: Duration = Duration::from_millis(1100);
+/// Each phone knows this many gateways.
+const LIST_LEN: usize = 4;
+
+/// What a role's connections have in common, from its dial until the phone leaves.
+pub struct Roaming {
+    failover: FailoverRef,
+    greeting: Greeting,
+    source: Option<Lease>,
+}
+
+/// The role's own gateway, then others in an order that its match shares and other matches do not. So a dead gateway's
+/// phones spread over the fleet, and partners stay together. The list is turned to begin at `first`.
+fn list(world: &World, part: &Part, first: usize) -> Vec<usize> {
+    let key = part.first_seat().map_or(part.number as u64, |seat| seat.room.id);
+    let mut gateways: Vec<_> = (0..world.targets.len()).collect();
+    gateways.sort_by_key(|&gateway| (gateway != part.gateway, derive(&[key, gateway as u64])));
+    gateways.truncate(LIST_LEN);
+    let turn = gateways.iter().position(|&gateway| gateway == first).unwrap_or(0);
+    gateways.rotate_left(turn);
+    gateways
+}
+
+fn dials(
+    world: &World,
+    dialer: &Dialer,
+    role: usize,
+    first: usize,
+    greeting: Greeting,
+    source: Option<Lease>,
+) -> Vec<Dial> {
+    let part = &world.roles[role].part;
+    let route = |gateway: usize| Route { remote: world.targets[gateway].address, local: world.ip(source) };
+    let dial = |gateway| dialer.prepare((greeting, Manner::of(part)), route(gateway), role % world.crews.len());
+    list(world, part, first).into_iter().map(dial).collect()
+}
+
+/// Dials where the role last was. `state` is that role's.
+pub fn connect(
+    world: &'static World,
+    dialer: &Dialer,
+    (role, state): (usize, &mut RoleState),
+    (greeting, source): (Greeting, Option<Lease>),
+    rng: Rng,
+) -> Result<(), DialError> {
+    let first = state.gateway.unwrap_or(world.roles[role].part.gateway);
+    let player = Player { world, role, dialled: Mutex::new(Some(clock::now())), rng: Mutex::new(rng) };
+    let dials = dials(world, dialer, role, first, greeting, source);
+    let failover = dialer.endpoint.dial_any(dials, FailoverConfig::default(), Arc::new(player))?;
+    world.crew_of(role).dialling.fetch_add(1, Relaxed);
+    state.roaming = Some(Roaming { failover, greeting, source });
+    Ok(())
+}
+
+/// The phone has a new address, which its next dials must leave from too.
+pub fn on_rebound(world: &World, role: usize, source: Option<Lease>) {
+    let mut state = world.roles[role].state.lock();
+    if let (Some(first), Some(roaming), Some(dialer)) = (state.gateway, &mut state.roaming, world.dialer.get()) {
+        roaming.source = source;
+        let dials = dials(world, dialer, role, first, roaming.greeting, source);
+        roaming.failover.set_dials(dials).expect("they differ from the first ones only in order and source");
+    }
+}
+
+/// Makes a [`Phone`] for each connection that the failover takes up.
+struct Player {
+    world: &'static World,
+    role: usize,
+    /// When it first dialled, until it has a connection.
+    dialled: Mutex<Option<Micros>>,
+    rng: Mutex<Rng>,
+}
+
+impl Player {
+    fn take_dialled(&self) -> Option<Micros> {
+        self.dialled.lock().take().inspect(|_| _ = self.world.crew_of(self.role).dialling.fetch_sub(1, Relaxed))
+    }
+}
+
+impl Service for Player {
+    fn accept(&self, connection: &mut Turn<'_>) -> Box<dyn Handler> {
+        let (world, role, remote) = (self.world, self.role, connection.route().remote);
+        let mut state = world.roles[role].state.lock();
+        let gateway = world.targets.iter().position(|target| target.address == remote).or(state.gateway).unwrap_or(0);
+        (state.gateway, state.connection) = (Some(gateway), Some(connection.handle()));
+        let source = state.roaming.as_ref().and_then(|roaming| roaming.source);
+        drop(state);
+        let dialled = self.take_dialled();
+        if dialled.is_none() {
+            world.stats(connection).count(Group::Handshake, "started");
+        }
+        let rng = Rng::new(self.rng.lock().bits());
+        let phone = Phone::new(world, role, dialled.unwrap_or(connection.now().0), source, rng);
+        Box::new(phone.taken_up_by_failover(gateway, dialled.is_some()))
+    }
+
+    fn on_handshake_failed(&self, _: SocketAddr, error: &ConnectionError) {
+        let mut stats = self.world.crew_of(self.role).stats.lock();
+        let outcome = match (error.refused(), error) {
+            (Some(Refused::Draining), _) => "dials_refused_by_drain",
+            (Some(_), _) => "dials_refused",
+            (_, ConnectionError::EndpointStopped) => return,
+            (_, ConnectionError::HandshakeTimedOut) => "dials_unanswered",
+            _ if could_be_an_outage(error) => "dials_cut_off",
+            _ => return stats.fault(Group::FailedHandshake, cause(error), clock::now(), error),
+        };
+        stats.count(Group::Failover, outcome);
+    }
+
+    /// The phone has left, and another takes its role.
+    fn on_stopped(&self) {
+        let roaming = self.world.roles[self.role].state.lock().roaming.take();
+        self.world.free(&mut roaming.and_then(|roaming| roaming.source));
+        let wait = if self.take_dialled().is_some() { SECOND } else { 0 };
+        self.world.crew_of(self.role).agenda.lock().push(clock::now() + wait, Task::Connect { role: self.role });
+    }
+}
+
+/// The matches of two or more, by room.
+#[derive(Default)]
+pub struct Matches {
+    matches: HashMap<u64, Match>,
+    /// How long each loss of a gateway kept one apart.
+    pub apart: Timings,
+}
+
+#[derive(Default)]
+struct Match {
+    /// For each seat, the gateway that serves it.
+    gateways: Vec<Option<usize>>,
+    /// The last that any member heard from a gateway which it then lost.
+    apart_since: Option<Micros>,
+}
+
+impl Matches {
+    pub fn new<'a>(parts: impl Iterator<Item = &'a Part>) -> Self {
+        let mut matches = HashMap::<_, Match>::new();
+        for seat in parts.filter(|part| part.population.plays_matches()).filter_map(Part::first_seat) {
+            matches.entry(seat.room.id).or_default().gateways.push(None);
+        }
+        matches.retain(|_, members| members.gateways.len() > 1);
+        Self { matches, apart: Timings::default() }
+    }
+
+    /// `heard` is when it last heard from its gateway, unless it has left by choice.
+    pub fn on_left(&mut self, part: &Part, heard: Option<Micros>) {
+        if let Some((seat, members)) = part.first_seat().and_then(|it| Some((it, self.matches.get_mut(&it.room.id)?))) {
+            (members.gateways[seat.index], members.apart_since) = (None, members.apart_since.max(heard));
+        }
+    }
+
+    pub fn on_served(&mut self, part: &Part, gateway: usize, now: Micros) {
+        let Some(seat) = part.first_seat() else { return };
+        let Some(members) = self.matches.get_mut(&seat.room.id) else { return };
+        members.gateways[seat.index] = Some(gateway);
+        let is_together = members.gateways.iter().all(|other| *other == Some(gateway));
+        if let Some(since) = members.apart_since.take_if(|_| is_together) {
+            self.apart.record(now.saturating_sub(since));
+        }
+    }
+
+    pub fn still_apart(&self) -> u64 {
+        self.matches.values().filter(|members| members.apart_since.is_some()).count() as u64
+    }
+}
