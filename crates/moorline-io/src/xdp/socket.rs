@@ -167,6 +167,7 @@ pub(super) struct Outcome {
 
 /// One of a device's queues. Workers share it only if they outnumber the queues. Opening and closing a socket take
 /// milliseconds, so a worker only marks a broken one, and the monitor replaces it.
+#[repr(align(128))]
 pub(super) struct Queue {
     pub number: u32,
     socket: Mutex<Option<XdpSocket>>,
