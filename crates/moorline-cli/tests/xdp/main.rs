@@ -145,6 +145,7 @@ fn frames_follow_a_router_that_changes_its_link_address_without_a_word() {
         let timers = ["base_reachable_time_ms=200", "delay_first_probe_time=1", "retrans_time_ms=100"];
         timers.iter().for_each(|timer| _ = network.gateway.run(&format!("sysctl -w net.{family}.neigh.gw0.{timer}")));
         network.gateway.run("ip link set gw0 address 02:00:00:00:00:01");
+        network.router.run("ip link set rt0 address 02:00:00:00:00:02");
         let lab = Lab::new(network, "[::]:4433");
         block_on(async {
             let (_client, connection) = lab.phone(ends).await;
@@ -152,6 +153,13 @@ fn frames_follow_a_router_that_changes_its_link_address_without_a_word() {
             lab.network.router.run(
                 "ip link set rt0 address 02:00:00:00:00:99
                  for it in 10.0.0.1 fd00::1; do ip neighbour replace $it dev rt0 lladdr 02:00:00:00:00:01; done",
+            );
+            // As after half a minute, with no check still under way from the datagrams that the socket sent.
+            lab.network.gateway.run(
+                "for it in 10.0.0.2 fd00::2; do
+                     ip neighbour replace $it dev gw0 lladdr 02:00:00:00:00:02 nud permanent
+                     ip neighbour replace $it dev gw0 lladdr 02:00:00:00:00:02 nud stale
+                 done",
             );
             lab.await_ring(&connection).await;
         });

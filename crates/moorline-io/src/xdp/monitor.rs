@@ -115,9 +115,9 @@ impl Follower {
         let mut next_review = Instant::now();
         while self.wait(Some(notices), next_review.saturating_duration_since(Instant::now())) {
             netlink::discard_notices(notices);
-            let began = Instant::now();
+            let (began, cpu_before) = (Instant::now(), cpu_time());
             let routes = Routes::read(self.address).inspect_err(|error| self.complain(0, error));
-            let rest = began.elapsed() * REST_RATIO;
+            let rest = (cpu_time() - cpu_before) * REST_RATIO;
             self.publish(routes.unwrap_or_default());
             if began >= next_review {
                 self.review();
@@ -175,6 +175,11 @@ impl Follower {
             tracing::warn!(%error, "UDP sockets send in place of AF_XDP");
         }
     }
+}
+
+/// This thread's. A wait for a busy core or for the kernel's locks must not put off the next reading.
+fn cpu_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 fn open_when_free(device: &Device, queue: u32, deadline: Instant) -> Result<XdpSocket, Refusal> {
