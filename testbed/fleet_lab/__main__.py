@@ -29,6 +29,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--phones", type=int, default=16000, help="in the whole fleet; default: %(default)s")
     parser.add_argument("--workers", type=int, default=2, help="for each gateway; default: %(default)s")
     parser.add_argument("--stock", action="store_true", help="run gateways as an ordinary user, with stock buffers")
+    parser.add_argument("--xdp", action="store_true", help="have gateways send by AF_XDP, which needs root")
     arguments = parser.parse_args()
     if unknown := [name for name in arguments.scenarios if name not in BY_NAME]:
         parser.error(f"no scenario is called {unknown[0]}")
@@ -57,7 +58,12 @@ def main() -> int:
     network.isolate()
     network.build(list(range(1, arguments.gateways + 1)))
     options = Options(
-        arguments.moorline.resolve(), arguments.gateways, arguments.phones, arguments.workers, arguments.stock
+        arguments.moorline.resolve(),
+        arguments.gateways,
+        arguments.phones,
+        arguments.workers,
+        arguments.stock,
+        arguments.xdp,
     )
     failed = [name for name in arguments.scenarios or BY_NAME if not play(name, options)]
     print(f"FAILED: {', '.join(failed)}" if failed else "All held.")

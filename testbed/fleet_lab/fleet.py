@@ -29,6 +29,7 @@ class Options:
     phones: int
     workers: int
     stock: bool
+    xdp: bool
 
 
 def wait_until(what: str, condition: Callable[[], bool], timeout_s: float = 60) -> None:
@@ -65,6 +66,7 @@ class Gateway:
             f"--secret-file {self.file('keyring').name} --gateways {self.file('list').name} "
             f"--state-dir {self.file('state').name} --metrics {network.own_ip(self.number)}:{METRICS_PORT} {self.flags}"
         )
+        words += " --datapath xdp" if self.fleet.options.xdp else ""
         self.probes = 0
         self.process = self.fleet.spawn(f"gateway{self.number}", words, self.file("log"), self.wrapper())
         wait_until(f"gateway {self.number} is up", self.is_up)
