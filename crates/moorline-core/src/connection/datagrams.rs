@@ -305,6 +305,12 @@ impl super::Connection {
         self.datagrams.room_for_streams(self.recovery.room(), self.recovery.usable_window())
     }
 
+    /// A backlog of datagrams is bulk too, and waits while the controller drains the bottleneck's queue.
+    pub(super) fn may_send_datagrams(&self) -> bool {
+        let is_backlog = |state: &State| state.size > 2 * usize::from(self.recovery.mtu.size);
+        self.recovery.room().bulk > 0 || !self.datagrams.with_queue().is_some_and(is_backlog)
+    }
+
     pub(crate) fn datagram_size_max(&self) -> Option<usize> {
         size_max(self.peer_datagram_frame_max, self.recovery.mtu.size)
     }

@@ -256,9 +256,11 @@ impl Connection {
         self.recovery.is_backed_off() && self.handshake.is_none() && self.recovery.is_overdue(now, &self.space.sent)
     }
 
-    /// What that packet left unacknowledged need not wait for the next probe.
+    /// What that packet left unacknowledged need not wait for the next probe. If it ended the backoff, the rest may
+    /// only be queued, and is given up only if the ACK was seconds late.
     pub(super) fn probe_returned_path(&mut self, now: Instant) {
-        if !self.space.sent.is_empty() && !self.has_ended() {
+        let may_probe = self.recovery.may_probe_within_window() || self.recovery.is_pto_capped();
+        if may_probe && !self.space.sent.is_empty() && !self.has_ended() {
             self.probe_in_place_of_overdue(now, 1);
         }
     }

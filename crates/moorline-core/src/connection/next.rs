@@ -176,7 +176,7 @@ impl Connection {
     /// Whether there are 1-RTT frames that are not about streams.
     pub(super) fn has_own_frames(&self) -> bool {
         self.owes_ping
-            || self.datagrams.has_frames()
+            || (self.datagrams.has_frames() && self.may_send_datagrams())
             || self.lifecycle.owes_stops()
             || self.ids.has_frames()
             || self.server_frames().is_some_and(|frames| frames.has_frames())

@@ -30,3 +30,27 @@ fn neither_a_flood_of_datagrams_nor_an_upload_starves_the_other() {
     let stream = server.read_len(stream);
     assert!(stream > datagrams / 2 && datagrams > stream / 2, "{stream} stream bytes, {datagrams} in datagrams");
 }
+
+#[test]
+fn a_flood_of_datagrams_builds_no_queue_in_a_deep_buffer_and_shares_the_link_with_an_upload() {
+    let (mut world, client, server) = World::connected(|_| {});
+    world.recording = false;
+    let (from, mut link) = (world[CLIENT].address, moorline_sim::world::Bottleneck::new(1_000_000, 2_000_000));
+    world.set_link(move |datagram| match datagram.from == from {
+        true => link.enter(datagram.sent, datagram.bytes.len()).map_or(Fate::Lose, Fate::Delay),
+        false => Fate::Pass,
+    });
+    flood(&mut world, &client, SECOND);
+    server.log().datagrams.clear();
+
+    let stream = world.upload(&client, 10_000_000);
+    for _ in 0..40 {
+        flood(&mut world, &client, 200 * MS);
+        let rtt = world.stats(&client).rtt;
+        assert!(rtt.as_millis() < 70, "{rtt:?}");
+    }
+    let datagrams = server.log().datagrams.len() * 1000;
+    let stream = server.read_len(stream);
+    assert!(stream > datagrams / 2 && datagrams > stream / 2, "{stream} stream bytes, {datagrams} in datagrams");
+    assert!(stream + datagrams > 6_500_000, "{stream} stream bytes, {datagrams} in datagrams");
+}

@@ -108,3 +108,17 @@ fn unreliable_datagrams_alone_raise_the_mtu() {
     }
     assert_eq!(world.stats(&server).datagram_size, 1472);
 }
+
+#[test]
+fn a_black_hole_is_left_within_two_seconds_whatever_the_peers_ack_delay() {
+    let (mut world, client, server) =
+        World::connected(|config| config.transport.max_ack_delay = std::time::Duration::from_secs(1));
+    let warm_up = world.upload(&server, 50_000);
+    world.expect_whole(5 * SECOND, &client, warm_up, 50_000);
+    world.run_for(3 * SECOND);
+    assert_eq!(world.stats(&server).datagram_size, 1472);
+    world.lose(|datagram| datagram.bytes.len() > 1300);
+    let stream = world.open(&server);
+    world.write(&server, stream, pattern(100_000), false);
+    world.expect(2 * SECOND, |_| client.read_len(stream) > 10_000);
+}

@@ -1,6 +1,6 @@
 //! The probe timeout (PTO), and the probes that fill the time between PTOs (RFC 9002 6.2).
 
-use super::{HandshakeStatus, Recovery, SentFrame, SentFrames, SentPacket, SentPackets};
+use super::{HandshakeStatus, MAX_ACK_DELAY, Recovery, SentFrame, SentFrames, SentPacket, SentPackets};
 use crate::wire::Level;
 use crate::{Instant, MILLISECOND, Micros};
 
@@ -27,9 +27,16 @@ impl Recovery {
 
     /// With its backoff. The first is capped, so that no estimate can put off every probe.
     fn pto_period(&self, is_confirmed: bool) -> Micros {
-        let period =
-            self.rtt.probe_timeout() + if is_confirmed { self.ack_frequency.delay_for(self.in_flight) } else { 0 };
+        let ack_delay = if is_confirmed { self.ack_frequency.delay_for(self.in_flight) } else { 0 };
+        // A black hole takes two PTOs to find, and both must fit into the promise of progress.
+        let ack_delay = if self.mtu.suspects_black_hole() { ack_delay.min(MAX_ACK_DELAY) } else { ack_delay };
+        let period = self.rtt.probe_timeout() + ack_delay;
         period.min(self.probe_interval_max()) << self.pto_count.min(20)
+    }
+
+    /// Whether the estimate is so long that the first PTO comes before it.
+    pub fn is_pto_capped(&self) -> bool {
+        self.probe_timeout() > self.probe_interval_max()
     }
 
     /// Whether the timer that has fired is only for a probe between two PTOs. Streams may be waiting for one.
