@@ -178,13 +178,21 @@ pub enum SendError {
     /// Too much waited for a slow reader, so the stream was reset.
     #[error("the stream was reset because too much data waited for its reader")]
     Overflow,
-    /// The stream was finished, has ended, or has no sending half here.
+    /// The stream was finished, has ended, has no sending half here, or was handed to a writer or a group.
     #[error("the stream is not open for sending")]
     NotOpen,
+    /// The group that it was to join belongs to another endpoint. The stream is as it was.
+    #[error("the group belongs to another endpoint")]
+    ForeignGroup,
     /// The connection has ended or is closing.
     #[error("the connection has ended: {0}")]
     Connection(ConnectionError),
 }
+
+/// A group holds as much as it may for members that have yet to get it, so the message was not published.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
+#[error("the group's members have yet to get too many messages")]
+pub struct Full;
 
 /// Why a stream ended before its FIN.
 #[derive(Clone, Debug, PartialEq, Eq, Error)]

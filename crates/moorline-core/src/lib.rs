@@ -28,8 +28,8 @@ pub mod wire;
 pub use config::*;
 pub use connection::{BlockReason, Blocked, DatagramOptions, DatagramOutcome, FormerSocket, Stats};
 pub use endpoint::{
-    Admission, Charge, ConnectionRef, Delivered, Dial, Endpoint, EndpointSetup, FailoverConfig, FailoverRef, Handler,
-    Poster, Service, StreamOpener, StreamWriter, Turn,
+    Admission, Charge, ConnectionRef, Delivered, Dial, Endpoint, EndpointSetup, FailoverConfig, FailoverRef, Group,
+    Handler, Member, Poster, Service, StreamOpener, StreamWriter, Turn,
 };
 pub use error::*;
 pub use hooks::*;

@@ -112,11 +112,6 @@ fn one_of<T: Copy + Send + Sync>(choices: &'static [(&str, T)]) -> impl TypedVal
 }
 
 impl Arguments {
-    /// The part of `--memory-budget` that the transport does not get.
-    pub fn long_message_budget(&self) -> u64 {
-        self.memory_budget.as_u64() / 4
-    }
-
     /// The transport settings that these flags and the Harbor protocol ask for.
     pub fn config(&self) -> Result<EndpointConfig> {
         let mut config = EndpointConfig::default();
@@ -130,7 +125,7 @@ impl Arguments {
         config.transport.congestion_control = self.congestion_control;
         config.transport.early_repeat = self.early_repeat;
         config.connections_max = self.max_connections;
-        config.memory_budget = self.memory_budget.as_u64() - self.long_message_budget();
+        config.memory_budget = self.memory_budget.as_u64();
         config.rotate_reset_key_every = self.rotate_reset_key_every;
         config.shuffle_per_s = self.shuffle_per_s;
         for &address in &self.preferred_address {
@@ -161,9 +156,9 @@ mod tests {
     use clap::{Args, Command, FromArgMatches};
 
     #[test]
-    fn streams_get_three_quarters_of_the_memory_budget() {
+    fn the_transport_gets_the_whole_memory_budget() {
         let command = Arguments::augment_args(Command::new("gateway"));
         let arguments = Arguments::from_arg_matches(&command.get_matches_from(["gateway", "--memory-budget", "64MiB"]));
-        assert_eq!(arguments.unwrap().config().unwrap().memory_budget, 48 << 20);
+        assert_eq!(arguments.unwrap().config().unwrap().memory_budget, 64 << 20);
     }
 }

@@ -1,12 +1,14 @@
 //! Brings the members of a busy room onto one partition, so that its messages never cross cores.
 
-use super::rooms::Room;
-use moorline::{Instant, StreamId, Turn};
+use moorline::{Group, Instant, StreamId, Turn};
 
 /// A move costs about as much as three messages, so only a phone that sends this many within
 /// [`BUSY_SPAN_MS`] follows its room.
 const BUSY_MESSAGES: u8 = 8;
 const BUSY_SPAN_MS: u32 = 2000;
+
+/// A larger room stays spread out, so that every core shares its fan-out.
+const GATHERED_MAX: usize = 16;
 
 /// One phone's part in that.
 #[derive(Default)]
@@ -20,7 +22,7 @@ pub struct Gathering {
 
 impl Gathering {
     /// Notes that the phone has sent to `room`.
-    pub fn on_message(&mut self, connection: &mut Turn<'_>, stream: StreamId, room: &Room) {
+    pub fn on_message(&mut self, connection: &mut Turn<'_>, stream: StreamId, room: &Group) {
         let Instant(now_us) = connection.now();
         let (now_ms, stream) = ((now_us / 1000) as u32, stream.index() as u16);
         if now_ms.wrapping_sub(self.since_ms) > BUSY_SPAN_MS {
@@ -29,7 +31,7 @@ impl Gathering {
         self.messages += u8::from(stream == self.followed);
         if self.messages == BUSY_MESSAGES {
             (self.messages, self.since_ms, self.is_busy) = (0, now_ms, true);
-            if let Some(home) = room.home() {
+            if let Some(home) = room.home().filter(|_| room.members() <= GATHERED_MAX) {
                 connection.move_to(home);
             }
         }

@@ -1,16 +1,14 @@
 //! `moorline gateway`: the Harbor protocol on Moorline's handlers.
 //!
-//! Each connection has a [`phone::Phone`], which runs on the connection's worker. Phones share the
-//! room table and the tick thread. One more thread serves signals and metrics.
+//! Each connection has a [`phone::Phone`], which runs on the connection's worker. A room is one of the
+//! endpoint's groups, and phones share the tick thread. One more thread serves signals and metrics.
 
 mod arguments;
 mod gathering;
-mod long_message;
 mod metrics;
 mod parcels;
 mod phone;
 mod roles;
-mod rooms;
 mod settings;
 mod ticker;
 mod wheel;
@@ -73,11 +71,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
 
 fn start(arguments: &Arguments, settings: Settings) -> Result<Server> {
     let config = arguments.config()?;
-    let shared = Arc::new(phone::Shared {
-        rooms: rooms::Rooms::default(),
-        ticker: ticker::Ticker::spawn().context("cannot start the tick thread")?,
-        long_messages: Arc::new(long_message::Budget::new(arguments.long_message_budget())),
-    });
+    let ticker = Arc::new(ticker::Ticker::spawn().context("cannot start the tick thread")?);
     let mut builder = Server::builder(settings.tls).config(config).restart_hints(!arguments.no_restart_hints);
     builder = if arguments.pin || arguments.no_pin { builder.pin(arguments.pin) } else { builder.pin_to_own_cpus() };
     if arguments.datapath == arguments::Datapath::Xdp {
@@ -101,7 +95,7 @@ fn start(arguments: &Arguments, settings: Settings) -> Result<Server> {
     if let Some(directory) = &arguments.qlog_dir {
         builder = builder.qlog_dir(directory);
     }
-    let accept = move |connection: &mut Turn<'_>| phone::Phone::new(connection.handle(), shared.clone());
+    let accept = move |connection: &mut Turn<'_>| phone::Phone::new(connection.handle(), ticker.clone());
     Ok(builder.serve(arguments.listen, accept)?)
 }
 

@@ -1,13 +1,11 @@
 //! One phone's streams, served on its connection's worker.
 
+use super::Recipient;
 use super::gathering::Gathering;
-use super::long_message::{Budget, LongMessage};
 use super::roles::{Download, Role, Roles};
-use super::rooms::{Room, Rooms};
 use super::ticker::Ticker;
-use super::{Recipient, parcels};
 use crate::harbor::{self, Header, HeaderError};
-use moorline::{Bytes, ConnectionRef, Handler, ReadError, SendError, StreamId, Turn};
+use moorline::{Bytes, ConnectionRef, Full, Handler, ReadError, SendError, StreamId, Turn};
 use std::sync::Arc;
 
 /// Below the default of 0, which the other kinds of stream keep.
@@ -15,23 +13,16 @@ const DOWNLOAD_PRIORITY: i8 = -1;
 /// The code that ends one half of a stream whose other half the phone gave up.
 const CODE_ABANDONED: u64 = 0;
 
-/// What all phones share.
-pub struct Shared {
-    pub rooms: Rooms,
-    pub ticker: Ticker,
-    pub long_messages: Arc<Budget>,
-}
-
 pub struct Phone {
     roles: Roles,
     gathering: Gathering,
     connection: ConnectionRef,
-    shared: Arc<Shared>,
+    ticker: Arc<Ticker>,
 }
 
 impl Phone {
-    pub fn new(connection: ConnectionRef, shared: Arc<Shared>) -> Self {
-        Self { roles: Roles::default(), gathering: Gathering::default(), connection, shared }
+    pub fn new(connection: ConnectionRef, ticker: Arc<Ticker>) -> Self {
+        Self { roles: Roles::default(), gathering: Gathering::default(), connection, ticker }
     }
 
     fn recipient(&self, stream: StreamId) -> Recipient {
@@ -58,13 +49,19 @@ impl Phone {
                 return header_len + taken;
             }
             Header::Room { room } => {
-                // Relays come through the queue, so none can get ahead of this. A stream that
-                // refuses it is reported to `on_send_ended`.
-                let _ = connection.post(stream, harbor::JOINED);
-                self.roles.add_room(stream, self.shared.rooms.join(room, self.recipient(stream)));
+                match connection
+                    .post(stream, harbor::JOINED)
+                    .and_then(|()| connection.join(stream, &connection.group(room)))
+                {
+                    Ok(member) => self.roles.add_room(stream, member),
+                    Err(_) => {
+                        connection.stop(stream, CODE_ABANDONED);
+                        return data.len();
+                    }
+                }
             }
             Header::Tick { period_ms, size } => {
-                self.shared.ticker.start(self.recipient(stream), period_ms, size);
+                self.ticker.start(self.recipient(stream), period_ms, size);
                 self.roles.add_tick(stream);
             }
             Header::Download { length } => {
@@ -79,47 +76,23 @@ impl Phone {
         header_len + self.on_data(connection, stream, body, fin)
     }
 
-    /// Relays the whole messages in `data`. Returns how many bytes it took, or `None` if there is
-    /// no memory in which to gather a long one.
-    fn relay(&mut self, connection: &mut Turn<'_>, stream: StreamId, data: &[u8]) -> Option<usize> {
-        let (mut rest, mut gathered) = (data, None);
-        if let Some(mut message) = self.roles.take_long_message(stream) {
-            if !message.gather(&mut rest) {
-                self.roles.keep_long_message(message);
-                return Some(data.len());
-            }
-            gathered = Some(message);
+    /// Relays the whole messages in `data`, and returns their length. The start of the next stays unread.
+    fn relay(&mut self, connection: &mut Turn<'_>, stream: StreamId, data: &[u8]) -> Result<usize, Full> {
+        let (whole, partial) = data.split_at(harbor::whole_messages_len(data));
+        if let Some(member) = self.roles.room(stream).filter(|_| !whole.is_empty()) {
+            member.publish(whole)?;
+            self.gathering.on_message(connection, stream, member.group());
         }
-        let Some(room) = self.roles.room(stream) else { return Some(0) };
-        if let Some(message) = gathered {
-            room.relay(&self.connection, stream, message.into_bytes());
+        if let Some(size) = harbor::framed_len(partial) {
+            connection.reserve_window(stream, size);
         }
-        let (whole, partial) = rest.split_at(harbor::whole_messages_len(rest));
-        if !whole.is_empty() {
-            room.relay(&self.connection, stream, parcels::pack(&[whole]));
-            self.gathering.on_message(connection, stream, room);
-        }
-        // The start of a message stays unread with the transport, unless the rest would then
-        // never be given the credit to arrive.
-        match harbor::framed_len(partial).filter(|&size| size > connection.config().stream_window as usize / 2) {
-            Some(size) => {
-                self.roles.keep_long_message(LongMessage::start(&self.shared.long_messages, stream, size, partial)?)
-            }
-            None => return Some(data.len() - partial.len()),
-        }
-        Some(data.len())
+        Ok(whole.len())
     }
 
-    /// Forgets a stream. With `finish`, its FIN follows every message and record sent to it so far.
+    /// Forgets a stream. With `finish`, a tick's FIN follows every record so far.
     fn forget(&mut self, stream: StreamId, finish: bool) {
-        if let Some(room) = self.roles.room(stream) {
-            self.shared.rooms.leave(room, &self.recipient(stream));
-            if finish {
-                let _ = self.connection.finish(stream);
-            }
-        }
         if self.roles.remove(stream) == Some(Role::Tick) {
-            self.shared.ticker.stop(self.recipient(stream), finish);
+            self.ticker.stop(self.recipient(stream), finish);
         }
     }
 
@@ -161,7 +134,7 @@ fn echo(connection: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> 
 impl Handler for Phone {
     fn prefetch(&self) {
         if self.gathering.is_busy {
-            self.roles.rooms().for_each(Room::prefetch);
+            self.roles.rooms().for_each(|member| member.group().prefetch());
         }
     }
 
@@ -176,9 +149,10 @@ impl Handler for Phone {
                 return taken;
             }
             Role::Room => match self.relay(connection, stream, data) {
-                Some(taken) if !fin => return taken,
-                Some(_) => self.on_phone_done(stream),
-                None => self.abandon(connection, stream, harbor::CODE_TOO_SLOW),
+                Ok(taken) if !fin => return taken,
+                Ok(_) => self.roles.take_room(stream).into_iter().for_each(|member| connection.leave(member)),
+                // The messages stay unread, which slows the phone, and are offered again when the room has space.
+                Err(Full) => return 0,
             },
             Role::Tick | Role::Download if fin => self.on_phone_done(stream),
             Role::Tick | Role::Download => {}
@@ -221,7 +195,7 @@ impl Handler for Phone {
     }
 }
 
-/// Here and not in `on_closed`, so that even a panic leaves no seat or tick behind.
+/// Here and not in `on_closed`, so that even a panic leaves no tick behind.
 impl Drop for Phone {
     fn drop(&mut self) {
         while let Some(stream) = self.roles.first() {

@@ -100,24 +100,28 @@ fn a_member_that_does_not_read_is_reset_and_holds_nobody_up() {
 }
 
 #[test]
-fn unfinished_long_messages_get_a_quarter_of_the_memory_budget() {
+fn phones_that_leave_long_messages_unfinished_lose_them_and_nobody_else_does() {
     let site = Site::new();
     let (gateway, client) = (site.gateway("--memory-budget 1MiB"), site.client());
     block_on(async {
-        let (message, mut speakers) = (framed(60_000), Vec::new());
-        for room in 0..5 {
-            let connection = gateway.connect(&client).await;
-            let (mut send, recv) = join(&connection, room).await;
-            // More than a stream's window, so the gateway has begun to gather it when this returns.
-            let sent = send.send_all(&message[..59_000]).await;
-            speakers.push((connection, send, recv, sent));
+        let (one, other) = (gateway.connect(&client).await, gateway.connect(&client).await);
+        let (mut speaker, mut listener) = (join(&one, 0).await, join(&other, 0).await);
+        let (message, mut unfinished) = (framed(60_000), Vec::new());
+        let idler = gateway.connect(&client).await;
+        for room in 1..=13 {
+            let (mut send, recv) = join(&idler, room).await;
+            send.send_all(&message[..59_000]).await.unwrap();
+            unfinished.push((send, recv));
         }
-        let (_connection, _send, mut recv, _) = speakers.pop().unwrap();
-        assert_eq!(read_error(&mut recv).await, ReadError::Reset(1));
-        for (_connection, mut send, mut recv, sent) in speakers {
-            sent.and(send.send_all(&message[59_000..]).await).and(send.finish()).unwrap();
-            assert_eq!(recv.recv_to_end(100).await.unwrap(), b"");
-        }
+        speaker.0.send_all(&message).await.unwrap();
+        let mut received = vec![0; message.len()];
+        listener.1.read_exact(&mut received).await.unwrap();
+        assert!(received == message);
+        assert!(gateway.metric("held_bytes") >= 13 * 59_000);
+
+        assert_eq!(read_error(&mut unfinished[12].1).await, ReadError::Reset(1));
+        assert!(gateway.metric("stream_overflows_total") > 0);
+        assert_echoes(&gateway.connect(&client).await).await;
     });
 }
 

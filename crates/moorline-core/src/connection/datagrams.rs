@@ -301,7 +301,7 @@ impl State {
 
 impl super::Connection {
     #[inline]
-    pub(super) fn room(&self) -> Room {
+    pub fn room(&self) -> Room {
         self.datagrams.room_for_streams(self.recovery.room(), self.recovery.usable_window())
     }
 

@@ -39,7 +39,7 @@ pub(crate) use open::IncomingConnection;
 pub use path::FormerSocket;
 pub(crate) use prefetch::Use;
 pub use status::{BlockReason, Blocked, Stats};
-pub(crate) use streams::{Blueprint, Held, Link, Post, Retry, Source, WriterHold};
+pub(crate) use streams::{Blueprint, Held, Link, Post, Retry, Source, Supplier, WriterHold};
 
 use crate::keys::OneRttKeys;
 use crate::partition::Accounting;

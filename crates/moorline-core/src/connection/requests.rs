@@ -47,6 +47,15 @@ impl Connection {
     pub fn reset(&mut self, stream: StreamId, code: u64) {
         if self.is_open() {
             self.streams.reset(stream, code.min(VARINT_MAX), SendError::Reset(code));
+        } else {
+            self.streams.leave_group(stream, false);
+        }
+    }
+
+    /// A queued post or FIN was refused, and its sender cannot be told. A stream that is in a group has not failed yet.
+    pub fn on_queued_write_refused(&mut self, stream: StreamId) {
+        if self.streams.is_in_group(stream) {
+            self.streams.reset(stream, self.config.dropped_code, SendError::NotOpen);
         }
     }
 

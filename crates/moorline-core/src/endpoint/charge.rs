@@ -16,6 +16,10 @@ impl Charge {
         Self { bytes, total: total.clone() }
     }
 
+    pub(super) fn resize(&mut self, bytes: usize) {
+        self.total.fetch_add((bytes as u64).wrapping_sub(std::mem::replace(&mut self.bytes, bytes as u64)), Relaxed);
+    }
+
     /// Gives back up to `bytes`.
     pub fn reduce(&mut self, bytes: usize) {
         let freed = self.bytes.min(bytes as u64);

@@ -6,6 +6,7 @@ mod charge;
 mod dial;
 mod directory;
 mod failover;
+mod group;
 mod handle;
 mod handler;
 mod opener;
@@ -23,6 +24,8 @@ pub use charge::Charge;
 pub use dial::Dial;
 pub(crate) use directory::{Delivery, Refusal};
 pub use failover::{FailoverConfig, FailoverRef};
+pub use group::{Group, Member};
+pub(crate) use group::{REVIEW_EVERY as GROUP_REVIEW_EVERY, SlowMembers, Subscription};
 pub use handle::ConnectionRef;
 pub use handler::{Admission, Handler, Service};
 pub use opener::StreamOpener;
@@ -107,6 +110,10 @@ pub(crate) enum Mail {
         deadline: Duration,
         code: u64,
     },
+    /// A large group has something for members of this partition.
+    Sweep(Group),
+    /// A group has backed up, and this partition is to look for its slow members.
+    Watch(Group),
     ShutDown,
     NetworkChanged,
     /// Only wakes it. Partitions compare versions anyway.
@@ -131,6 +138,7 @@ struct Shared {
     usage: Box<[Usage]>,
     /// The sum of all [`Charge`]s.
     charged: Arc<AtomicU64>,
+    groups: group::Registry,
     settings: Mutex<Settings>,
     settings_version: AtomicU64,
     accepting: AtomicBool,
@@ -175,6 +183,7 @@ impl Endpoint {
                 siblings: Arc::default(),
             }),
             charged: Arc::default(),
+            groups: group::Registry::default(),
             settings_version: AtomicU64::new(0),
             accepting: AtomicBool::new(service.is_some()),
             service: service.as_ref().map(Arc::downgrade),
@@ -298,7 +307,11 @@ impl Endpoint {
         self.0.usage.iter().map(Usage::distinct).fold(self.charged(), u64::saturating_add)
     }
 
-    /// The same, with shared bytes counted for each holder.
+    pub(crate) fn is_under_pressure(&self) -> bool {
+        self.held() > self.config().memory_budget / 2
+    }
+
+    /// [`Self::held`], with shared bytes counted for each holder.
     pub(crate) fn held_by_each(&self) -> u64 {
         self.0.usage.iter().map(|usage| usage.held.get()).fold(self.charged(), u64::saturating_add)
     }

@@ -1,5 +1,6 @@
 //! What other threads can ask of a connection, through its queue (Rule 1).
 
+use super::group::Subscription;
 use super::{Cost, Endpoint, Key, Queued, Refusal};
 use crate::connection::{Connection, Context, Event, Parcel, Post, Retry, Source, TlsStep, WriterHold};
 use crate::keys::IdContents;
@@ -41,6 +42,13 @@ pub(crate) enum Operation {
     Claim(StreamId, usize, Retry),
     ReturnCredit(StreamId, usize),
     ResetStream(StreamId, u64),
+    /// A group's member was dropped unfinished.
+    Dropped(StreamId),
+    /// A writer hands its stream to a group.
+    Join(StreamId, Subscription),
+    /// A group has something for its member.
+    Supply(Subscription),
+    ResumeReading(StreamId),
     StopStream(StreamId, u64),
     SetPriority(StreamId, i8),
     Close(u64, Box<str>),
@@ -62,7 +70,10 @@ pub(crate) enum Operation {
 impl Operation {
     /// Whether a close that drops it can no longer claim that all was delivered.
     fn holds_stream_data(&self) -> bool {
-        matches!(self, Self::Post { .. } | Self::Overflow(_) | Self::Finish(_) | Self::Send { fin: true, .. })
+        match self {
+            Self::Join(_, subscription) | Self::Supply(subscription) => subscription.is_ending(),
+            _ => matches!(self, Self::Post { .. } | Self::Overflow(_) | Self::Finish(_) | Self::Send { fin: true, .. }),
+        }
     }
 
     /// The connection ended before its turn.
@@ -111,6 +122,7 @@ impl Queued for Operation {
             Self::Packet(packet) => Cost::Packet(packet.0.bytes.len() + size_of::<(Parcel, Self)>()),
             Self::Reset(_) => Cost::Packet(2 * size_of::<Self>()),
             Self::Send { data, .. } => Cost::Reserved(data.len() + size_of::<Self>()),
+            Self::Supply(_) => Cost::Reserved(size_of::<Self>()),
             Self::Flooded => Cost::Last,
             _ => Cost::Control(size_of::<Self>()),
         }
@@ -156,13 +168,22 @@ impl Connection {
                 let post = Post { source: Source::Shared(&data), is_counted };
                 if self.post(cx, stream, &post).is_err() {
                     self.streams.on_post_dropped(stream);
+                    self.on_queued_write_refused(stream);
                 }
             }
             Operation::Overflow(stream) => {
                 self.streams.has_discarded = true;
                 self.overflow(cx, stream);
             }
-            Operation::Finish(stream) => _ = self.finish(stream),
+            Operation::Finish(stream) => self.finish(stream).unwrap_or_else(|_| self.on_queued_write_refused(stream)),
+            Operation::Dropped(stream) => self.reset(stream, self.config.dropped_code),
+            Operation::Join(stream, subscription) => {
+                if self.streams.join_group(stream, true).is_ok() {
+                    subscription.supply(self, cx);
+                }
+            }
+            Operation::Supply(subscription) => subscription.supply(self, cx),
+            Operation::ResumeReading(stream) => self.streams.resume(stream),
             Operation::AwaitRoom(stream, len) => self.streams.await_room(stream, len as u64),
             Operation::Claim(stream, len, retry) => self.claim_room(stream, len, retry),
             Operation::Flooded => {

@@ -1,5 +1,6 @@
 //! What an application can do with a connection, on the thread that owns it.
 
+use super::{Group, Member};
 use crate::connection::{Connection, Context, Post, Source};
 use crate::keys::Exporter;
 use crate::tls::PeerInfo;
@@ -107,6 +108,13 @@ impl<'a> Turn<'a> {
         self.connection.streams.resume(stream);
     }
 
+    /// Lets the peer send `len` bytes beyond those that were taken, up to [`TransportConfig::stream_window_max`]. A
+    /// handler can then leave a long message unread until it is whole, within the memory budget.
+    pub fn reserve_window(&mut self, stream: StreamId, len: usize) {
+        let len = len.try_into().unwrap_or(u32::MAX).min(self.config().stream_window_max);
+        self.connection.streams.reserve_window(stream, len);
+    }
+
     /// The bytes that `on_data` left, and whether they end the stream. Empty during that stream's `on_data`.
     pub fn unread(&self, stream: StreamId) -> (&[u8], bool) {
         self.connection.streams.unread(stream)
@@ -138,6 +146,30 @@ impl<'a> Turn<'a> {
         let link = self.connection.streams.attach_writer(stream)?;
         self.connection.publish();
         Ok(StreamWriter::new(self.handle(), stream, link, self.config().dropped_code))
+    }
+
+    /// The endpoint's group with this name. See [`Endpoint::group`](crate::Endpoint::group).
+    pub fn group(&self, name: u64) -> Group {
+        self.cx.endpoint.group(name)
+    }
+
+    /// Hands the stream's sending half to a group. After what it has taken so far, it carries every message that is
+    /// published from now on. Any other write to it then gives [`SendError::NotOpen`], or if queued, resets it.
+    pub fn join(&mut self, stream: StreamId, group: &Group) -> Result<Member, SendError> {
+        self.connection.check_open()?;
+        group.check_belongs_to(&self.cx.endpoint)?;
+        self.connection.streams.join_group(stream, false)?;
+        let (member, subscription) = Member::join(group, self.connection.key, stream);
+        subscription.supply(self.connection, self.cx);
+        Ok(member)
+    }
+
+    /// [`Member::finish`]. If the member is this connection's, a [`Self::close`] in the same turn waits for its FIN.
+    pub fn leave(&mut self, member: Member) {
+        let (connection, stream) = member.leave();
+        if connection == self.connection.key {
+            self.connection.streams.begin_leaving_group(stream);
+        }
     }
 
     /// Why and for how long the stream's bytes have waited, or `None` if nothing holds them.

@@ -1,6 +1,6 @@
 //! Sending on a stream from another thread, with no round trip to the connection's owner.
 
-use super::Operation;
+use super::{Group, Member, Operation};
 use crate::connection::{Link, Retry};
 use crate::{ConnectionRef, Gone, SendError, StreamId};
 use bytes::{Buf, Bytes};
@@ -27,6 +27,7 @@ pub struct StreamWriter {
 #[derive(Clone, Copy, Debug)]
 enum Shut {
     Finished,
+    Joined,
     Reset(u64),
 }
 
@@ -98,6 +99,16 @@ impl StreamWriter {
         Poster { link: Some(self.link.clone()), ..self.connection.poster(self.stream) }
     }
 
+    /// Hands the stream to a group, as [`Turn::join`](crate::Turn::join) does. From then on the member ends the stream,
+    /// and the writer only reports its outcome.
+    pub fn join(&mut self, group: &Group) -> Result<Member, SendError> {
+        self.check_open()?;
+        group.check_belongs_to(&self.connection.endpoint)?;
+        self.shut = Some(Shut::Joined);
+        let (member, subscription) = Member::join(group, self.connection.key, self.stream);
+        self.push(Operation::Join(self.stream, subscription)).map(|()| member)
+    }
+
     /// Ends the stream after what was sent. [`Self::poll_ended`] says whether all of it arrived.
     pub fn finish(&mut self) -> Result<(), SendError> {
         self.check_open()?;
@@ -124,7 +135,7 @@ impl StreamWriter {
 
     fn check_open(&self) -> Result<(), SendError> {
         match self.shut {
-            Some(Shut::Finished) => Err(SendError::NotOpen),
+            Some(Shut::Finished | Shut::Joined) => Err(SendError::NotOpen),
             Some(Shut::Reset(code)) => Err(SendError::Reset(code)),
             None if self.link.has_ended() => Err(self.link.failure()),
             None => Ok(()),

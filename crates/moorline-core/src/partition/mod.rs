@@ -3,6 +3,7 @@
 //!
 //! `worker` is the event loop that drives it.
 
+mod fan_out;
 mod intake;
 mod schedule;
 mod sockets;
@@ -51,6 +52,7 @@ pub struct Partition {
     /// `None` on a client.
     tls: Option<ServerTls>,
     intake: Intake,
+    fan_out: fan_out::FanOut,
     load: Load,
     posts: Posts,
     upkeep: Upkeep,
@@ -96,6 +98,7 @@ impl Partition {
             connections: ConnectionTable::new(endpoint.clone()),
             delivery: Delivery::default(),
             tls: settings.tls,
+            fan_out: Default::default(),
             load: Load::default(),
             posts: Posts::default(),
             upkeep: Upkeep::new(first_epoch),
@@ -144,9 +147,12 @@ impl Partition {
                 break;
             }
         }
+        if !out.is_full() {
+            self.visit_members(out);
+        }
         self.sweep();
         self.cx.metrics.set(Metric::Handshakes, self.cx.handshakes.len() as u64);
-        !self.connections.ready().is_empty()
+        !self.connections.ready().is_empty() || self.fan_out.is_sweeping()
     }
 
     fn collect_mail(&mut self) {
@@ -164,6 +170,8 @@ impl Partition {
             Mail::Arrival(connection) => connection,
             Mail::Dial(dial) => Connection::dial(&mut self.cx, dial.0, dial.1, dial.2),
             Mail::Drain { per_second, deadline, code } => return self.begin_drain(per_second, deadline, code),
+            Mail::Sweep(group) => return self.fan_out.begin_sweep(group),
+            Mail::Watch(group) => return self.fan_out.watch(self.cx.now, group),
             Mail::ShutDown => return self.stop(),
             Mail::NetworkChanged => return self.for_all(|connection, cx| connection.on_network_changed(cx, None)),
             Mail::Reconfigured => return,
@@ -195,7 +203,7 @@ impl Partition {
     }
 
     fn has_turns_to_give(&self) -> bool {
-        !self.connections.ready().is_empty() || self.has_posts()
+        !self.connections.ready().is_empty() || self.has_posts() || self.fan_out.is_sweeping()
     }
 
     /// Returns true if the thread may sleep until [`Self::next_deadline`] or a datagram, in which case

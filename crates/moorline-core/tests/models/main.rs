@@ -3,6 +3,7 @@
 
 #![cfg(loom)]
 
+mod groups;
 mod queue;
 mod scene;
 mod writers;

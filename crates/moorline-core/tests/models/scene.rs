@@ -46,6 +46,7 @@ impl Wake for Bell {
 pub struct Seen {
     pub connection: Option<ConnectionRef>,
     pub bytes: Vec<u8>,
+    pub fins: usize,
     pub end: Option<ConnectionError>,
 }
 
@@ -58,7 +59,8 @@ impl Handler for Witness {
         self.0.lock().unwrap().connection = Some(connection.handle());
     }
 
-    fn on_data(&mut self, _: &mut Turn<'_>, _: StreamId, data: &[u8], _: bool) -> usize {
+    fn on_data(&mut self, _: &mut Turn<'_>, _: StreamId, data: &[u8], fin: bool) -> usize {
+        self.0.lock().unwrap().fins += usize::from(fin);
         self.0.lock().unwrap().bytes.extend(data);
         data.len()
     }

@@ -2,7 +2,6 @@
 //!
 //!     harbor_async --listen 127.0.0.1:4433 --cert cert.pem --key key.pem --workers 4 --secret-file secret
 
-mod rooms;
 mod streams;
 mod ticks;
 
@@ -59,7 +58,7 @@ async fn attend(gateway: &'static Gateway, phone: Connection) {
 #[tokio::main(worker_threads = 1)]
 async fn main() -> anyhow::Result<()> {
     let listener = listen(&Flags::parse())?;
-    let gateway = Box::leak(Box::new(Gateway::start()));
+    let gateway = Box::leak(Box::new(Gateway::start(listener.endpoint().clone())));
     while let Ok(phone) = listener.accept().await {
         tokio::spawn(attend(gateway, phone));
     }

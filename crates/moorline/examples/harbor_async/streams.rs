@@ -1,9 +1,8 @@
 //! The four kinds of stream.
 
-use crate::rooms::Rooms;
 use crate::ticks::Ticker;
 use bytes::{Buf, Bytes, BytesMut};
-use moorline::{ReadError, RecvStream, SendError, SendStream};
+use moorline::{Endpoint, Member, ReadError, RecvStream, SendError, SendStream};
 use std::sync::{Arc, LazyLock};
 use tokio::io::AsyncReadExt;
 
@@ -40,13 +39,13 @@ impl From<std::io::Error> for Fault {
 }
 
 pub struct Gateway {
-    rooms: Rooms,
+    endpoint: Endpoint,
     ticker: Ticker,
 }
 
 impl Gateway {
-    pub fn start() -> Self {
-        Self { rooms: Rooms::default(), ticker: Ticker::start() }
+    pub fn start(endpoint: Endpoint) -> Self {
+        Self { endpoint, ticker: Ticker::start() }
     }
 
     pub async fn serve(&self, mut send: SendStream, mut recv: RecvStream) {
@@ -59,7 +58,7 @@ impl Gateway {
     async fn dispatch(&self, send: &mut SendStream, recv: &mut RecvStream) -> Result<(), Fault> {
         match recv.read_u8().await? {
             b'E' => echo(send, recv).await?,
-            b'R' => self.relay(recv.read_u64().await?, send, recv).await?,
+            b'R' => return self.room(recv.read_u64().await?, send, recv).await,
             b'T' => self.tick(recv.read_u32().await?, recv.read_u16().await?, send, recv).await?,
             b'D' => download(recv.read_u64().await?, send).await?,
             _ => return Err(Fault::BadHeader),
@@ -69,20 +68,12 @@ impl Gateway {
         Ok(())
     }
 
-    async fn relay(&self, room: u64, send: &mut SendStream, recv: &mut RecvStream) -> Result<(), Fault> {
-        let seat = self.rooms.join(room, send.poster());
-        let mut partial = BytesMut::new();
-        while let Some(mut data) = recv_while_sending(send, recv).await? {
-            if partial.is_empty() && whole_messages(&data) == data.len() {
-                seat.tell_others(data);
-                continue;
-            }
-            partial.extend_from_slice(&data);
-            data = partial.split_to(whole_messages(&partial)).freeze();
-            if !data.is_empty() {
-                seat.tell_others(data);
-            }
-        }
+    async fn room(&self, room: u64, send: &mut SendStream, recv: &mut RecvStream) -> Result<(), Fault> {
+        send.post(Bytes::from_static(&[0, 0]))?;
+        let member = send.join(&self.endpoint.group(room))?;
+        // A member that is dropped resets its stream.
+        relay(&member, send, recv).await?;
+        member.finish();
         Ok(())
     }
 
@@ -95,6 +86,18 @@ impl Gateway {
         while recv_while_sending(send, recv).await?.is_some() {}
         Ok(())
     }
+}
+
+async fn relay(member: &Member, send: &mut SendStream, recv: &mut RecvStream) -> Result<(), Fault> {
+    let mut partial = BytesMut::new();
+    while let Some(mut data) = recv_while_sending(send, recv).await? {
+        if !partial.is_empty() || whole_messages(&data) < data.len() {
+            partial.extend_from_slice(&data);
+            data = partial.split_to(whole_messages(&partial)).freeze();
+        }
+        member.publish_waiting(&data).await;
+    }
+    Ok(())
 }
 
 async fn echo(send: &mut SendStream, recv: &mut RecvStream) -> Result<(), Fault> {
@@ -114,7 +117,7 @@ async fn download(mut left: u64, send: &mut SendStream) -> Result<(), Fault> {
     Ok(())
 }
 
-/// The phone's next bytes, unless what others post to it overflows first.
+/// The phone's next bytes, unless what others send to it overflows first.
 async fn recv_while_sending(send: &mut SendStream, recv: &mut RecvStream) -> Result<Option<Bytes>, Fault> {
     tokio::select! {
         biased;

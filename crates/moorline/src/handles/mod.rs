@@ -9,6 +9,7 @@ mod connect;
 mod connection;
 mod datagrams;
 mod failover;
+mod group;
 mod inbox;
 mod listener;
 mod opening;

@@ -158,7 +158,7 @@ impl SendStream {
         self.hold.ask(move |turn| turn.blocked(stream)).await
     }
 
-    fn writer(&mut self) -> Result<&mut StreamWriter, SendError> {
+    pub(super) fn writer(&mut self) -> Result<&mut StreamWriter, SendError> {
         self.writer.as_mut().map_err(|error| (**error).clone())
     }
 }

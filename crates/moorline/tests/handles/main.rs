@@ -6,6 +6,7 @@ mod connections;
 mod datagrams;
 mod endings;
 mod failover;
+mod groups;
 mod leftovers;
 mod listening;
 mod opening;

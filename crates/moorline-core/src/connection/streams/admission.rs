@@ -1,7 +1,7 @@
 //! Rule 3: which bytes are accepted, and what becomes of those that are not.
 
 use super::allowance::Ceiling;
-use super::feed::Feed;
+use super::feed::{Feed, Supplier};
 use super::priority::Retry;
 use super::send::{SendHalf, Size};
 use super::table::Interest;
@@ -39,6 +39,8 @@ pub(crate) struct Post<'a> {
 pub(crate) enum Admitted {
     /// The handler should be told that it can write.
     Writable(StreamId),
+    /// Its group should be told.
+    Supplier(Box<dyn Supplier>),
     /// Its backlog moved on, or its writer on another thread was woken.
     Served,
 }
@@ -124,7 +126,7 @@ impl Streams {
 
     /// Takes all of a message. Returns false, having taken nothing, if too much would then wait.
     pub fn post(&mut self, id: StreamId, post: &Post<'_>, room: Room, backlog_max: u64) -> Result<bool, SendError> {
-        let (position, len) = (self.position_fed(id, |_| true)?, post.source.as_slice().len() as u64);
+        let (position, len) = (self.position_fed(id, |feed| !feed.is_group())?, post.source.as_slice().len() as u64);
         let send = &self.table.streams()[position].send;
         if send.backlog_beside_largest(len) > backlog_max {
             return Ok(false);
@@ -200,7 +202,7 @@ impl Streams {
             || (taken < ceiling.bulk && has_claimant())
     }
 
-    /// Gives the next waiting stream its turn. Once the connection is `closing`, only backlogs move.
+    /// Gives the next waiting stream its turn. Once the connection is `closing`, only backlogs and groups move.
     pub fn admit(&mut self, room: Room, closing: bool) -> Option<Admitted> {
         if !self.can_admit(|| room) {
             return None;
@@ -218,6 +220,9 @@ impl Streams {
         Some(self.update_at(position, |stream| {
             stream.send.feed_waits = None;
             match stream.send.feed {
+                Feed::Group | Feed::LeavingGroup => {
+                    return stream.send.take_supplier().map_or(Admitted::Served, Admitted::Supplier);
+                }
                 _ if closing => {}
                 Feed::Handler => return Admitted::Writable(stream.id),
                 Feed::Writer => stream.send.writer().into_iter().for_each(|writer| writer.wake()),

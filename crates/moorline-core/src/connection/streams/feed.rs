@@ -1,10 +1,12 @@
 //! The one source of a sending half's bytes.
 //!
-//! Only the feed makes sends, and only it is told when there is room again. Whole messages may still be posted from
-//! anywhere. They are counted in the feed's own account, which for a writer is its [`Link`].
+//! Only the feed makes sends, and only it is told when there is room again. Unless that is a group, whole messages
+//! may still be posted from anywhere. They are counted in the feed's own account, which for a writer is its [`Link`].
 
 use super::counts::Ours;
-use super::{Blueprint, Link, Streams, WriterHold};
+use super::table::Interest;
+use super::{Blueprint, Link, Room, Source, Streams, WriterHold};
+use crate::connection::{Connection, Context};
 use crate::{Direction, SendError, StreamId};
 use std::sync::Arc;
 
@@ -13,6 +15,21 @@ pub(super) enum Feed {
     Handler,
     /// A [`crate::StreamWriter`], on any thread.
     Writer,
+    /// A group's log. Nothing else may be written, since it could land inside a message.
+    Group,
+    /// The same, with a fixed rest to come, for which a close waits.
+    LeavingGroup,
+}
+
+impl Feed {
+    pub fn is_group(self) -> bool {
+        matches!(self, Self::Group | Self::LeavingGroup)
+    }
+}
+
+/// A group's side of a stream that could not take all that it was offered.
+pub(crate) trait Supplier: Send {
+    fn on_room(self: Box<Self>, connection: &mut Connection, cx: &Context);
 }
 
 impl Streams {
@@ -71,5 +88,48 @@ impl Streams {
 
     pub fn has_writers(&self) -> bool {
         self.allowance.is_shared()
+    }
+
+    /// The handler or the writer hands its stream to a group.
+    pub fn join_group(&mut self, id: StreamId, by_writer: bool) -> Result<(), SendError> {
+        let position = self.position_fed(id, |feed| feed == if by_writer { Feed::Writer } else { Feed::Handler })?;
+        self.update_at(position, |stream| (stream.send.feed, stream.send.feed_waits) = (Feed::Group, None));
+        Ok(())
+    }
+
+    pub fn is_in_group(&mut self, id: StreamId) -> bool {
+        self.position_fed(id, Feed::is_group).is_ok()
+    }
+
+    pub fn send_from_group(&mut self, id: StreamId, source: &Source<'_>, room: Room) -> Result<usize, SendError> {
+        let position = self.position_fed(id, Feed::is_group)?;
+        Ok(self.send_at(position, source, room))
+    }
+
+    pub fn has_credit(&self, id: StreamId) -> bool {
+        self.get(id).is_some_and(|stream| stream.send.credit() > 0)
+    }
+
+    /// Whether any stream waits for room.
+    pub fn has_waiting(&self) -> bool {
+        self.table.any(Interest::Admission)
+    }
+
+    /// Keeps the supplier, whose last send was cut short, until there is room.
+    pub fn block_supplier(&mut self, id: StreamId, supplier: Box<dyn Supplier>) {
+        self.update(id, |stream| stream.send.block_supplier(supplier));
+    }
+
+    pub fn begin_leaving_group(&mut self, id: StreamId) {
+        if let Ok(position) = self.position_fed(id, Feed::is_group) {
+            self.update_at(position, |stream| stream.send.feed = Feed::LeavingGroup);
+        }
+    }
+
+    /// The group has no more for the stream.
+    pub fn leave_group(&mut self, id: StreamId, fin: bool) {
+        if let Ok(position) = self.position_fed(id, Feed::is_group) {
+            self.update_at(position, |stream| stream.send.leave_group(fin));
+        }
     }
 }

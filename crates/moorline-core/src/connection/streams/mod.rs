@@ -28,6 +28,7 @@ pub(crate) use admission::{Admitted, Post, Room};
 pub(crate) use assembler::Assembler;
 pub(crate) use closing::Requests;
 pub(crate) use events::StreamEvent;
+pub(crate) use feed::Supplier;
 pub(crate) use holdings::Held;
 pub(crate) use link::{Blueprint, Link, WriterHold};
 pub(crate) use priority::Retry;
@@ -323,6 +324,10 @@ impl Streams {
 
     pub fn resume(&mut self, id: StreamId) {
         self.update(id, |stream| stream.receive.resume());
+    }
+
+    pub fn reserve_window(&mut self, id: StreamId, len: u32) {
+        self.update(id, |stream| stream.receive.reserve_window(len));
     }
 
     pub fn defer_credit(&mut self, id: StreamId) {

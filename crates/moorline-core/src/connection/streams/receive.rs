@@ -318,6 +318,10 @@ impl ReceiveHalf {
         self.reader == Reader::Current && self.unread().0.len() > self.window as usize / 4
     }
 
+    pub fn reserve_window(&mut self, len: u32) {
+        self.window = self.window.max(len);
+    }
+
     pub fn release(&mut self, len: usize) {
         self.withheld = self.withheld.saturating_sub(len.try_into().unwrap_or(i32::MAX));
     }

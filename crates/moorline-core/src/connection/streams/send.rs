@@ -4,7 +4,7 @@
 //! written. Bytes written but not accepted are the backlog of posted messages.
 
 use super::SMALL_WRITE_MAX;
-use super::feed::Feed;
+use super::feed::{Feed, Supplier};
 use super::link::WriterHold;
 use super::send_buffer::{SendBuffer, Source};
 use crate::connection::recovery::{FrameSink, Notice, SentFrame};
@@ -41,13 +41,14 @@ impl Size {
 struct Rare {
     reset: Option<(u64, SendError)>,
     writer: Option<WriterHold>,
+    supplier: Option<Box<dyn Supplier>>,
     /// Where the largest message in the backlog is.
     largest_post: Range<u64>,
 }
 
 impl Rare {
     fn is_unused(&self) -> bool {
-        self.reset.is_none() && self.writer.is_none()
+        self.reset.is_none() && self.writer.is_none() && self.supplier.is_none()
     }
 }
 
@@ -118,7 +119,7 @@ impl SendHalf {
     pub fn compact(&self) -> Option<CompactSend> {
         let is_open = self.state == State::Open;
         let is_idle =
-            (is_open || self.is_over()) && self.held() == 0 && self.feed_waits.is_none() && self.rare.is_none();
+            (is_open || self.is_over()) && !self.is_undelivered() && self.feed_waits.is_none() && self.rare.is_none();
         let (sent, limit) = (self.sent.try_into().ok()?, self.limit.try_into().ok()?);
         let Self { priority, early_repeat, feed, .. } = *self;
         is_idle.then_some(CompactSend { sent, limit, priority, early_repeat, feed, is_open })
@@ -207,7 +208,15 @@ impl SendHalf {
 
     /// Whether the peer has yet to acknowledge data, a FIN or a reset.
     pub fn is_undelivered(&self) -> bool {
-        self.held() > 0 || matches!(self.state, State::Finished(_) | State::Reset(_))
+        match self.state {
+            State::Open => {
+                self.held() > 0
+                    || self.feed == Feed::LeavingGroup
+                    || (self.feed == Feed::Group && self.feed_waits.is_some())
+            }
+            State::Finished(_) | State::Reset(_) => true,
+            State::Done => false,
+        }
     }
 
     pub fn is_out_of_credit(&self) -> bool {
@@ -258,6 +267,23 @@ impl SendHalf {
         (self.feed, self.rare.get_or_insert_default().writer) = (Feed::Writer, Some(writer));
     }
 
+    pub fn block_supplier(&mut self, supplier: Box<dyn Supplier>) {
+        debug_assert!(self.feed.is_group() && self.feed_waits.is_some(), "nothing would wake this supplier");
+        self.rare.get_or_insert_default().supplier = Some(supplier);
+    }
+
+    pub fn take_supplier(&mut self) -> Option<Box<dyn Supplier>> {
+        self.rare.as_mut()?.supplier.take()
+    }
+
+    pub fn leave_group(&mut self, fin: bool) {
+        (self.feed, self.feed_waits) = (Feed::Group, None);
+        self.take_supplier();
+        if fin {
+            self.state = State::Finished(Notice::Unsent);
+        }
+    }
+
     pub fn set_priority(&mut self, priority: i8) {
         self.priority = priority;
         if let Some(writer) = self.writer() {
@@ -297,6 +323,9 @@ impl SendHalf {
 
     pub fn finish(&mut self) -> Result<(), SendError> {
         self.check_open()?;
+        if self.feed.is_group() {
+            return Err(SendError::NotOpen);
+        }
         (self.state, self.feed_waits) = (State::Finished(Notice::Unsent), None);
         Ok(())
     }
@@ -306,6 +335,7 @@ impl SendHalf {
         let live = self.is_live();
         if live {
             self.buffer.discard();
+            self.take_supplier();
             (self.state, self.accepted, self.feed_waits) = (State::Reset(Notice::Unsent), self.sent, None);
             self.rare.get_or_insert_default().reset = Some((code, cause));
         }

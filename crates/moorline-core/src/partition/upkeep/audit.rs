@@ -16,6 +16,7 @@ impl Partition {
     pub fn audit_all(&mut self, now: Instant) -> usize {
         self.advance_to(now);
         self.connections.slots().into_iter().filter(|&slot| !self.audit(slot)).count()
+            + self.audit_groups(0..crate::Endpoint::GROUP_PARTS)
     }
 
     /// Returns whether all was right.

@@ -42,6 +42,7 @@ impl Partition {
     /// Evicts, moves and closes the connections that are due for it.
     pub(super) fn keep_up(&mut self) {
         self.keep_to_budget();
+        self.fan_out.review(self.cx.now);
         self.shuffle();
         self.continue_drain();
         self.continue_retirements();
@@ -50,6 +51,7 @@ impl Partition {
     /// Audits and tidies the connections that are due for it.
     pub(super) fn sweep(&mut self) {
         self.continue_audit();
+        self.continue_group_audit();
         self.continue_housekeeping();
     }
 
@@ -57,6 +59,6 @@ impl Partition {
         let drain = self.upkeep.drain.as_ref().map_or(Instant::NEVER, |drain| drain.next_step);
         let sweeps = self.upkeep.audit.due.min(self.upkeep.housekeeping.due);
         let sweeps = self.upkeep.retirements.iter().map(|progress| progress.due).fold(sweeps, Instant::min);
-        self.budget_deadline().min(sweeps).min(self.shuffle_deadline()).min(drain)
+        self.budget_deadline().min(self.fan_out.next_review()).min(sweeps).min(self.shuffle_deadline()).min(drain)
     }
 }

@@ -1,0 +1,160 @@
+//! A group's published bytes, from the slowest cursor to the head. Each byte is stored once.
+
+use crate::spares::Spares;
+use bytes::Bytes;
+use smallvec::SmallVec;
+use std::collections::VecDeque;
+
+/// Send buffers share full segments, and copy from the last. A smaller size would mean more reference counting for
+/// each member, and a larger one more copying.
+pub(super) const SEGMENT_LEN: usize = 16 << 10;
+/// Most messages fit this, and in a small group are gone before the next is published.
+const SPARE_TAIL: usize = 256;
+
+thread_local! {
+    static SPARE_TAILS: Spares<u8, SPARE_TAIL> = const { Spares::new() };
+}
+
+struct Segment {
+    bytes: Bytes,
+    /// How many cursors point into it.
+    cursors: u32,
+}
+
+/// Bytes read from the log, which stay valid once its lock is released.
+#[expect(clippy::large_enum_variant, reason = "a short message must not need an allocation")]
+pub(super) enum Piece {
+    Shared(Bytes),
+    Copied(SmallVec<[u8; SPARE_TAIL]>),
+}
+
+#[derive(Default)]
+pub(super) struct Log {
+    /// The offset of the first byte that is held.
+    start: u64,
+    /// The bytes after the last full segment.
+    tail: Vec<u8>,
+    #[expect(clippy::box_collection, reason = "few groups ever fill a segment")]
+    segments: Option<Box<VecDeque<Segment>>>,
+    cursors: u32,
+    cursors_in_tail: u32,
+    cursors_at_head: u32,
+}
+
+impl Log {
+    fn segments_len(&self) -> usize {
+        self.segments.as_ref().map_or(0, |segments| segments.len() * SEGMENT_LEN)
+    }
+
+    pub fn len(&self) -> u64 {
+        (self.segments_len() + self.tail.len()) as u64
+    }
+
+    pub fn head(&self) -> u64 {
+        self.start + self.len()
+    }
+
+    pub fn cursors(&self) -> u32 {
+        self.cursors
+    }
+
+    /// The memory that it takes, beyond the one small buffer that any group may have.
+    pub fn footprint(&self) -> usize {
+        self.segments_len() + self.tail.capacity().saturating_sub(SPARE_TAIL)
+    }
+
+    fn cursors_around(&mut self, offset: u64) -> &mut u32 {
+        debug_assert!((self.start..=self.head()).contains(&offset), "a cursor is outside the log");
+        let index = (offset - self.start) as usize / SEGMENT_LEN;
+        let segment = self.segments.as_mut().and_then(|segments| segments.get_mut(index));
+        segment.map_or(&mut self.cursors_in_tail, |segment| &mut segment.cursors)
+    }
+
+    pub fn add_cursor(&mut self, offset: u64) {
+        *self.cursors_around(offset) += 1;
+        self.cursors_at_head += u32::from(offset == self.head());
+        self.cursors += 1;
+    }
+
+    /// Frees the bytes that only this cursor needed.
+    pub fn remove_cursor(&mut self, offset: u64) {
+        *self.cursors_around(offset) -= 1;
+        self.cursors_at_head -= u32::from(offset == self.head());
+        self.cursors -= 1;
+        if self.cursors_at_head == self.cursors {
+            (self.start, self.segments) = (self.head(), None);
+            Spares::keep(&SPARE_TAILS, std::mem::take(&mut self.tail));
+        }
+        while self.segments.as_mut().and_then(|segments| segments.pop_front_if(|first| first.cursors == 0)).is_some() {
+            self.start += SEGMENT_LEN as u64;
+        }
+    }
+
+    pub fn move_cursor(&mut self, from: u64, to: u64) {
+        self.add_cursor(to);
+        self.remove_cursor(from);
+    }
+
+    pub fn append(&mut self, mut bytes: &[u8]) {
+        debug_assert!(self.cursors > 0 && !bytes.is_empty(), "nothing would free these bytes");
+        self.cursors_at_head = 0;
+        if self.tail.capacity() == 0 && bytes.len() <= SPARE_TAIL {
+            self.tail = Spares::take(&SPARE_TAILS);
+        }
+        while !bytes.is_empty() {
+            let (fitting, rest) = bytes.split_at(bytes.len().min(SEGMENT_LEN - self.tail.len()));
+            self.tail.reserve_exact((self.tail.len() + fitting.len()).next_power_of_two() - self.tail.len());
+            self.tail.extend_from_slice(fitting);
+            if self.tail.len() == SEGMENT_LEN {
+                let (bytes, cursors) =
+                    (std::mem::take(&mut self.tail).into(), std::mem::take(&mut self.cursors_in_tail));
+                self.segments.get_or_insert_default().push_back(Segment { bytes, cursors });
+            }
+            bytes = rest;
+        }
+    }
+
+    /// The first bytes of `from..to`: those that lie in one segment.
+    pub fn read(&self, from: u64, to: u64) -> Piece {
+        let (index, skipped) = ((from - self.start) as usize / SEGMENT_LEN, (from - self.start) as usize % SEGMENT_LEN);
+        let range = skipped..SEGMENT_LEN.min(skipped + (to - from) as usize);
+        match self.segments.as_ref().and_then(|segments| segments.get(index)) {
+            Some(segment) => Piece::Shared(segment.bytes.slice(range)),
+            None => Piece::Copied(SmallVec::from_slice(&self.tail[range])),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    #[test]
+    fn cursors_read_what_was_appended_and_little_before_the_slowest_is_kept() {
+        for seed in 0..50 {
+            let (mut rng, mut log, mut written) = (StdRng::seed_from_u64(seed), Log::default(), Vec::new());
+            let mut cursors = [0; 3];
+            cursors.iter().for_each(|&cursor| log.add_cursor(cursor));
+            for _ in 0..300 {
+                let cursor = &mut cursors[rng.random_range(0..3)];
+                if *cursor == log.head() || rng.random_ratio(1, 8) {
+                    let len = [1, 200, SEGMENT_LEN, 20_000][rng.random_range(0..4)];
+                    written.extend((0..len).map(|_| rng.random::<u8>()));
+                    log.append(&written[written.len() - len..]);
+                    continue;
+                }
+                let bytes = match log.read(*cursor, log.head()) {
+                    Piece::Shared(bytes) => bytes.to_vec(),
+                    Piece::Copied(bytes) => bytes.to_vec(),
+                };
+                assert!(!bytes.is_empty() && written[*cursor as usize..].starts_with(&bytes));
+                let to = *cursor + if rng.random() { bytes.len() } else { rng.random_range(0..bytes.len()) } as u64;
+                log.move_cursor(std::mem::replace(cursor, to), to);
+                assert!(log.len() < log.head() - cursors.iter().min().unwrap() + SEGMENT_LEN as u64);
+            }
+            cursors.iter().for_each(|&cursor| log.remove_cursor(cursor));
+            assert_eq!((log.len(), log.footprint(), log.head()), (0, 0, written.len() as u64));
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! A stream's place in a group, as the application holds it.
+
+use super::roster::{Index, Publisher};
+use super::{Group, Subscription};
+use crate::endpoint::{Key, Operation};
+use crate::{Full, StreamId};
+use std::fmt;
+use std::task::{Context, Poll};
+
+/// A stream that gets a [`Group`]'s messages, from [`Turn::join`](crate::Turn::join) or
+/// [`StreamWriter::join`](crate::StreamWriter::join). Any thread may use it.
+///
+/// Only [`Self::finish`] ends the stream cleanly. Dropping the member resets the stream, with
+/// [`dropped_code`](crate::TransportConfig::dropped_code).
+pub struct Member {
+    group: Group,
+    index: Index,
+    has_left: bool,
+}
+
+impl Member {
+    /// It gets every message that is published from now on, once the subscription has reached its connection.
+    pub(in crate::endpoint) fn join(group: &Group, connection: Key, stream: StreamId) -> (Self, Subscription) {
+        let index = group.change(|roster, _| roster.join(connection, stream));
+        (Self { group: group.clone(), index, has_left: false }, Subscription::new(group.clone(), index))
+    }
+
+    /// Its group.
+    pub fn group(&self) -> &Group {
+        &self.group
+    }
+
+    /// Gives a whole message to every other member. After [`Full`], nothing was published, and the unread bytes of
+    /// this member's stream are offered again when there is room. So a relay just leaves the message unread.
+    pub fn publish(&self, message: &[u8]) -> Result<(), Full> {
+        self.group.append(Some(self.index), message, || Some(Publisher::Member(self.index)))
+    }
+
+    /// Like [`Self::publish`], and waits while the group is full. Cancel-safe.
+    pub async fn publish_waiting(&self, message: &[u8]) {
+        std::future::poll_fn(|context| self.poll_publish(context, message)).await;
+    }
+
+    /// [`Self::publish_waiting`] for hand-written futures. `Pending` has published nothing.
+    pub fn poll_publish(&self, context: &mut Context<'_>, message: &[u8]) -> Poll<()> {
+        self.group.poll_append(Some(self.index), context, message)
+    }
+
+    /// Leaves the group. The stream's FIN follows every message that has been published so far.
+    pub fn finish(self) {
+        self.leave();
+    }
+
+    pub(in crate::endpoint) fn leave(mut self) -> (Key, StreamId) {
+        self.has_left = true;
+        self.group.change(|roster, effects| {
+            roster.end_at_head(self.index, true, effects);
+            roster.drop_handle(self.index)
+        })
+    }
+
+    /// Leaves the group at once, and resets the stream with `code`.
+    pub fn reset(mut self, code: u64) {
+        self.abandon(|stream| Operation::ResetStream(stream, code));
+    }
+
+    fn abandon(&mut self, operation: impl FnOnce(StreamId) -> Operation) {
+        self.has_left = true;
+        let (connection, stream) = self.group.change(|roster, _| {
+            roster.remove_cursor(self.index);
+            roster.drop_handle(self.index)
+        });
+        self.group.tell(connection, operation(stream));
+    }
+}
+
+impl Drop for Member {
+    fn drop(&mut self) {
+        if !self.has_left {
+            self.abandon(Operation::Dropped);
+        }
+    }
+}
+
+impl fmt::Debug for Member {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Member").field(&self.group.name()).field(&self.index).finish()
+    }
+}

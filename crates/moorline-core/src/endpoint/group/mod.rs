@@ -1,0 +1,209 @@
+//! Broadcast (Rule 7): a message is appended once to a group's log, and each member's turn sends what is new.
+//!
+//! `roster` is the shared state, `subscription` does a member's sending, and `slow_members` resets those that fall
+//! behind. The partition's part, a large group's sweep, is in `partition/fan_out.rs`.
+
+mod log;
+mod member;
+mod registry;
+mod roster;
+mod slow_members;
+mod subscription;
+
+pub use member::Member;
+pub(super) use registry::Registry;
+pub(crate) use slow_members::{REVIEW_EVERY, SlowMembers};
+pub(crate) use subscription::Subscription;
+
+use super::{Key, Mail, Operation};
+use crate::sync::{Mutex, lock};
+use crate::{Endpoint, Full, SendError};
+use log::SEGMENT_LEN;
+use roster::{Effects, Index, Publisher, RareEffects, Roster};
+use std::fmt;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+/// What a group's log may hold before publishers must wait: seconds of the busiest chat.
+const LOG_LEN_MAX: u64 = if cfg!(loom) { 0 } else { 16 << 20 };
+
+struct Shared {
+    roster: Mutex<Roster>,
+    endpoint: Endpoint,
+    name: u64,
+    /// The endpoint's `backlog_max`.
+    bound: u32,
+}
+
+/// Streams that all get the same messages. Get one from [`Endpoint::group`] or [`Turn::group`](crate::Turn::group).
+/// Clones are the same group, and any thread may use them.
+///
+/// A message reaches every [`Member`] but its sender, whole and once, and all members get messages in the same order.
+/// It is stored once however many have yet to get it. A member whose own credit or path keeps it more than
+/// [`backlog_max`](crate::TransportConfig::backlog_max) behind is reset, with an error at both ends: within about
+/// 3 s, and in a group of up to 64 at once if it gives no credit. A member that only waits for this endpoint is not. If 16 MiB wait, or less when memory is short, publishers are slowed.
+#[derive(Clone)]
+pub struct Group(Arc<Shared>);
+
+impl Group {
+    /// The number by which its endpoint knows it.
+    pub fn name(&self) -> u64 {
+        self.0.name
+    }
+
+    /// How many members get its messages.
+    pub fn members(&self) -> usize {
+        lock(&self.0.roster).log.cursors() as usize
+    }
+
+    /// The partition of its first member. If the others [move there](crate::Turn::move_to), no message crosses cores.
+    pub fn home(&self) -> Option<usize> {
+        let first = lock(&self.0.roster).seats.iter().find(|seat| seat.cursor.is_some())?.connection;
+        self.0.endpoint.directory().owner(first)
+    }
+
+    /// Starts to load the group into the cache, for [`Handler::prefetch`](crate::Handler::prefetch).
+    pub fn prefetch(&self) {
+        crate::prefetch::prefetch_from_afar(&*self.0);
+    }
+
+    /// Gives a whole message to every member. After [`Full`], nothing was published.
+    pub fn publish(&self, message: &[u8]) -> Result<(), Full> {
+        self.append(None, message, || None)
+    }
+
+    /// Like [`Self::publish`], and waits while the group is full. Cancel-safe.
+    pub async fn publish_waiting(&self, message: &[u8]) {
+        std::future::poll_fn(|context| self.poll_publish(context, message)).await;
+    }
+
+    /// [`Self::publish_waiting`] for hand-written futures. `Pending` has published nothing.
+    pub fn poll_publish(&self, context: &mut Context<'_>, message: &[u8]) -> Poll<()> {
+        self.poll_append(None, context, message)
+    }
+
+    pub(super) fn check_belongs_to(&self, endpoint: &Endpoint) -> Result<(), SendError> {
+        Arc::ptr_eq(&self.0.endpoint.0, &endpoint.0).then_some(()).ok_or(SendError::ForeignGroup)
+    }
+
+    fn poll_append(&self, sender: Option<Index>, context: &Context<'_>, message: &[u8]) -> Poll<()> {
+        let outcome = self.append(sender, message, || Some(Publisher::Task(context.waker().clone())));
+        outcome.map_or(Poll::Pending, Poll::Ready)
+    }
+
+    fn append(
+        &self,
+        sender: Option<Index>,
+        message: &[u8],
+        publisher: impl FnOnce() -> Option<Publisher>,
+    ) -> Result<(), Full> {
+        self.change(|roster, effects| {
+            if roster.log.len() > self.bound() && roster.is_small() {
+                slow_members::reset_those_without_credit(roster, self.bound(), effects);
+            }
+            if roster.log.len() > self.bound() && roster.log.len() >= self.log_max() && !message.is_empty() {
+                publisher().into_iter().for_each(|publisher| roster.await_room(publisher, message.len()));
+                return Err(Full);
+            }
+            roster.append(sender, message, effects);
+            if roster.log.len() > self.bound() && !roster.set_watched(true) {
+                effects.rare().watcher = roster.seats.first().map(|seat| seat.partition.into());
+            }
+            Ok(())
+        })
+    }
+
+    fn bound(&self) -> u64 {
+        self.0.bound.into()
+    }
+
+    /// Never so little that the publishers wait for a member that is within its bound.
+    fn log_max(&self) -> u64 {
+        let least = 2 * (self.bound() + SEGMENT_LEN as u64);
+        if self.0.endpoint.is_under_pressure() { least } else { least.max(LOG_LEN_MAX) }
+    }
+
+    /// The only way to change the roster. Connections and tasks are told once the lock is released, since a refused
+    /// subscription takes it again.
+    #[inline]
+    fn change<R>(&self, change: impl FnOnce(&mut Roster, &mut Effects) -> R) -> R {
+        let (mut roster, mut effects) = (lock(&self.0.roster), Effects::default());
+        let (len, footprint) = (roster.log.len(), roster.log.footprint());
+        let result = change(&mut roster, &mut effects);
+        if roster.log.footprint() != footprint {
+            roster.charge(|| self.0.endpoint.charge(0));
+        }
+        if roster.log.len() < len {
+            self.wake_publishers(&mut roster, &mut effects);
+        }
+        drop(roster);
+        self.apply(effects);
+        result
+    }
+
+    /// A publisher that is woken may not use its room. While the log is over the bound, reviews wake more of them.
+    fn wake_publishers(&self, roster: &mut Roster, effects: &mut Effects) {
+        if roster.has_waiting_publishers() {
+            let len = roster.log.len();
+            roster.wake_publishers(
+                if len > self.bound() { self.log_max().saturating_sub(len) } else { u64::MAX },
+                effects,
+            );
+        }
+    }
+
+    #[inline]
+    fn apply(&self, Effects { activated, rare }: Effects) {
+        // Looking at every slot first lets their cache misses overlap.
+        activated.iter().skip(1).for_each(|(connection, _)| self.0.endpoint.directory().prefetch(connection.slot));
+        for &(connection, index) in &activated {
+            self.tell(connection, Operation::Supply(Subscription::new(self.clone(), index)));
+        }
+        if let Some(rare) = rare {
+            self.apply_rare(*rare);
+        }
+    }
+
+    fn apply_rare(&self, RareEffects { sweeps, watcher, wakers, resumed, overflowed }: RareEffects) {
+        // A partition that is gone has no members left.
+        let directory = self.0.endpoint.directory();
+        sweeps.into_iter().for_each(|partition| _ = directory.send(partition, Mail::Sweep(self.clone())));
+        watcher.into_iter().for_each(|partition| _ = directory.send(partition, Mail::Watch(self.clone())));
+        resumed.into_iter().for_each(|(connection, stream)| self.tell(connection, Operation::ResumeReading(stream)));
+        overflowed.into_iter().for_each(|(connection, stream)| self.tell(connection, Operation::Overflow(stream)));
+        wakers.into_iter().for_each(std::task::Waker::wake);
+    }
+
+    /// A connection that has ended refuses the operation, and a subscription in it ends too.
+    pub(crate) fn tell(&self, connection: Key, operation: Operation) {
+        _ = self.0.endpoint.push(connection, operation);
+    }
+
+    /// Adds up to `count` of the partition's members that are behind to `due`. Returns whether the sweep goes on.
+    pub(crate) fn sweep(&self, partition: usize, count: usize, due: &mut Vec<(Key, Subscription)>) -> bool {
+        let activate = |connection, index| due.push((connection, Subscription::new(self.clone(), index)));
+        lock(&self.0.roster).sweep(partition as u16, count, activate)
+    }
+
+    /// Resets the members that hold the log up. Returns whether the group must still be watched.
+    pub(crate) fn review(&self, slow_members: &mut SlowMembers) -> bool {
+        self.change(|roster, effects| {
+            slow_members.review(roster, self.bound(), self.log_max(), effects);
+            self.wake_publishers(roster, effects);
+            let is_backed_up = roster.log.len() > self.bound();
+            roster.set_watched(is_backed_up);
+            is_backed_up
+        })
+    }
+
+    /// Returns whether every member that is behind had a turn coming, and repairs that if not.
+    pub(crate) fn audit(&self) -> bool {
+        self.change(Roster::audit)
+    }
+}
+
+impl fmt::Debug for Group {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Group").field(&self.0.name).finish()
+    }
+}

@@ -1,0 +1,409 @@
+//! A group's state under its lock: the log, each member's cursor, and whom each member waits for.
+//!
+//! Nothing here reaches a connection. What must be done once the lock is released is returned as [`Effects`].
+
+use super::log::{Log, Piece};
+use crate::endpoint::Key;
+use crate::{Charge, StreamId};
+use smallvec::SmallVec;
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::task::Waker;
+
+/// A message to a group of up to this many wakes each member's connection, as a post would. Such a burst of turns
+/// takes under a millisecond. A larger group's members are visited in a sweep, which is scheduled as one flow.
+pub(super) const SMALL_GROUP_MAX: usize = if cfg!(loom) { 1 } else { 64 };
+/// Seats examined under one hold of the lock, which keeps that to a few microseconds.
+const SEATS_PER_SEARCH: usize = 1024;
+
+/// A member's place in the roster.
+pub(super) type Index = u32;
+
+/// Where a member's one subscription is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Place {
+    /// In the roster, until something is published or its partition's sweep comes.
+    Parked,
+    /// In its connection's queue, or in use.
+    Active,
+    /// With its stream, which waits for the peer's credit or acknowledgements.
+    Blocked,
+    Ended,
+}
+
+/// What few members need.
+#[derive(Default)]
+struct Rare {
+    /// The member's own messages ahead of its cursor, which it skips.
+    own: VecDeque<Range<u64>>,
+    /// Where the stream ends, and whether with a FIN.
+    end: Option<(u64, bool)>,
+    /// The head when the stream last ran out of credit, until it takes more.
+    out_of_credit_at: Option<u64>,
+}
+
+pub(super) struct Seat {
+    pub connection: Key,
+    pub stream: StreamId,
+    /// `None` once the member gets no more.
+    pub cursor: Option<u64>,
+    rare: Option<Box<Rare>>,
+    /// Where the connection was last seen.
+    pub partition: u16,
+    pub place: Place,
+    has_handle: bool,
+    awaits_room: bool,
+}
+
+impl Seat {
+    fn is_free(&self) -> bool {
+        self.place == Place::Ended && !self.has_handle
+    }
+
+    pub fn out_of_credit_at(&self) -> Option<u64> {
+        self.rare.as_ref()?.out_of_credit_at.filter(|_| self.place == Place::Blocked)
+    }
+
+    fn end(&self) -> Option<(u64, bool)> {
+        self.rare.as_ref()?.end
+    }
+}
+
+/// One partition's pass over a large group's seats.
+#[derive(Clone, Copy, Default)]
+struct Sweep {
+    next: usize,
+    /// Seats still to examine. Each message makes this a whole round again.
+    left: usize,
+    has_members: bool,
+    /// The partition has the group in its mail or its queue.
+    is_scheduled: bool,
+}
+
+/// Somebody who found the log full.
+pub(super) enum Publisher {
+    Task(Waker),
+    Member(Index),
+}
+
+/// What only a large or backed-up group needs.
+#[derive(Default)]
+struct Crowd {
+    sweeps: Vec<Sweep>,
+    /// Each with the length of its message.
+    publishers: VecDeque<(Publisher, u64)>,
+    charge: Option<Charge>,
+    is_watched: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Effects {
+    /// Subscriptions to put in their connections' queues.
+    pub activated: SmallVec<[(Key, Index); 8]>,
+    pub rare: Option<Box<RareEffects>>,
+}
+
+#[derive(Default)]
+pub(super) struct RareEffects {
+    /// Partitions that must begin a sweep.
+    pub sweeps: Vec<usize>,
+    /// The partition that must watch for slow members.
+    pub watcher: Option<usize>,
+    pub wakers: Vec<Waker>,
+    /// Streams whose unread bytes are to be offered again.
+    pub resumed: Vec<(Key, StreamId)>,
+    pub overflowed: Vec<(Key, StreamId)>,
+}
+
+impl Effects {
+    pub fn rare(&mut self) -> &mut RareEffects {
+        self.rare.get_or_insert_default()
+    }
+}
+
+/// What a subscription finds at its cursor.
+#[expect(clippy::large_enum_variant, reason = "see `Piece`")]
+pub(super) enum Found {
+    Bytes(Piece),
+    Nothing,
+    End { fin: bool },
+}
+
+#[derive(Default)]
+pub(super) struct Roster {
+    pub log: Log,
+    crowd: Option<Box<Crowd>>,
+    /// No seat before this one is free.
+    first_free: Index,
+    pub seats: SmallVec<[Seat; 2]>,
+}
+
+impl Roster {
+    pub fn seat(&mut self, index: Index) -> &mut Seat {
+        &mut self.seats[index as usize]
+    }
+
+    pub fn is_small(&self) -> bool {
+        self.seats.len() <= SMALL_GROUP_MAX
+    }
+
+    /// The new member has its handle, and an active subscription at the head.
+    pub fn join(&mut self, connection: Key, stream: StreamId) -> Index {
+        let (cursor, place) = (Some(self.log.head()), Place::Active);
+        let seat =
+            Seat { connection, stream, cursor, rare: None, partition: 0, place, has_handle: true, awaits_room: false };
+        self.log.add_cursor(self.log.head());
+        let index = (self.first_free as usize..self.seats.len()).find(|&index| self.seats[index].is_free());
+        let index = index.unwrap_or(self.seats.len());
+        match self.seats.get_mut(index) {
+            Some(free) => *free = seat,
+            None => self.seats.push(seat),
+        }
+        self.first_free = index as Index + 1;
+        if self.seats.len() == SMALL_GROUP_MAX + 1 {
+            (0..self.seats.len()).for_each(|index| self.sweep_of(self.seats[index].partition).has_members = true);
+        }
+        index as Index
+    }
+
+    fn sweep_of(&mut self, partition: u16) -> &mut Sweep {
+        let sweeps = &mut self.crowd.get_or_insert_default().sweeps;
+        sweeps.resize(sweeps.len().max(usize::from(partition) + 1), Sweep::default());
+        &mut sweeps[usize::from(partition)]
+    }
+
+    pub fn append(&mut self, sender: Option<Index>, message: &[u8], effects: &mut Effects) {
+        let sender = sender.filter(|&index| self.seats[index as usize].cursor.is_some());
+        if message.is_empty() || self.log.cursors() == u32::from(sender.is_some()) {
+            return;
+        }
+        let range = self.log.head()..self.log.head() + message.len() as u64;
+        self.log.append(message);
+        if let Some(index) = sender {
+            self.skip(index, range.clone());
+        }
+        if !self.is_small() {
+            let partitions = self.crowd.as_ref().map_or(0, |crowd| crowd.sweeps.len());
+            return (0..partitions).for_each(|partition| self.restart_sweep(partition as u16, effects));
+        }
+        for (seat, index) in self.seats.iter_mut().zip(0..) {
+            if seat.place == Place::Parked && seat.cursor != Some(range.end) {
+                seat.place = Place::Active;
+                effects.activated.push((seat.connection, index));
+            }
+        }
+    }
+
+    /// A member does not get its own message.
+    fn skip(&mut self, index: Index, message: Range<u64>) {
+        let seat = &mut self.seats[index as usize];
+        if seat.cursor == Some(message.start) {
+            seat.cursor = Some(message.end);
+            return self.log.move_cursor(message.start, message.end);
+        }
+        let own = &mut seat.rare.get_or_insert_default().own;
+        match own.back_mut() {
+            Some(last) if last.end == message.start => last.end = message.end,
+            _ => own.push_back(message),
+        }
+    }
+
+    fn restart_sweep(&mut self, partition: u16, effects: &mut Effects) {
+        let seats = self.seats.len();
+        let sweep = self.sweep_of(partition);
+        sweep.left = seats;
+        if sweep.has_members && !std::mem::replace(&mut sweep.is_scheduled, true) {
+            effects.rare().sweeps.push(partition.into());
+        }
+    }
+
+    /// Activates up to `count` of the partition's members that are behind. Returns whether the sweep goes on.
+    pub fn sweep(&mut self, partition: u16, count: usize, mut activate: impl FnMut(Key, Index)) -> bool {
+        let (mut sweep, head, mut found) = (*self.sweep_of(partition), self.log.head(), 0);
+        for _ in 0..SEATS_PER_SEARCH {
+            if sweep.left == 0 || found == count {
+                break;
+            }
+            let index = if sweep.next < self.seats.len() { sweep.next } else { 0 };
+            (sweep.next, sweep.left) = (index + 1, sweep.left - 1);
+            if let Some(seat) = self.seats.get_mut(index)
+                && (seat.place, seat.partition) == (Place::Parked, partition)
+                && seat.cursor != Some(head)
+            {
+                seat.place = Place::Active;
+                activate(seat.connection, index as Index);
+                found += 1;
+            }
+        }
+        sweep.is_scheduled = sweep.left > 0;
+        *self.sweep_of(partition) = sweep;
+        sweep.is_scheduled
+    }
+
+    /// Moves the cursor past `len` bytes that the stream has accepted.
+    pub fn advance(&mut self, index: Index, len: usize) {
+        let seat = &mut self.seats[index as usize];
+        let Some(from) = seat.cursor.filter(|_| len > 0) else { return };
+        let mut to = from + len as u64;
+        seat.rare.take_if(|rare| {
+            to = rare.own.pop_front_if(|own| own.start == to).map_or(to, |own| own.end);
+            rare.out_of_credit_at = None;
+            rare.own.is_empty() && rare.end.is_none()
+        });
+        seat.cursor = Some(to);
+        self.log.move_cursor(from, to);
+    }
+
+    pub fn read(&self, index: Index) -> Found {
+        let seat = &self.seats[index as usize];
+        let Some(cursor) = seat.cursor else { return Found::End { fin: false } };
+        let own = seat.rare.as_ref().and_then(|rare| rare.own.front()).map_or(u64::MAX, |own| own.start);
+        match (own.min(seat.end().map_or(self.log.head(), |(end, _)| end)), seat.end()) {
+            (to, _) if cursor < to => Found::Bytes(self.log.read(cursor, to)),
+            (_, Some((_, fin))) => Found::End { fin },
+            (_, None) => Found::Nothing,
+        }
+    }
+
+    pub fn block(&mut self, index: Index, partition: u16, has_credit: bool) {
+        let head = self.log.head();
+        let seat = self.seat(index);
+        (seat.place, seat.partition) = (Place::Blocked, partition);
+        if !has_credit {
+            seat.rare.get_or_insert_default().out_of_credit_at.get_or_insert(head);
+        }
+    }
+
+    /// Takes a subscription back. Only a large group's member may be behind, and then its partition sweeps.
+    pub fn park(&mut self, index: Index, partition: u16, effects: &mut Effects) {
+        let (head, is_small) = (self.log.head(), self.is_small());
+        let seat = self.seat(index);
+        let is_behind = seat.cursor != Some(head);
+        (seat.place, seat.partition) = (Place::Parked, partition);
+        debug_assert!(if is_behind { !is_small } else { seat.end().is_none() }, "nothing would activate it");
+        if !is_small {
+            self.sweep_of(partition).has_members = true;
+            if is_behind {
+                self.restart_sweep(partition, effects);
+            }
+        }
+    }
+
+    fn activate(&mut self, index: Index, effects: &mut Effects) {
+        let seat = self.seat(index);
+        if seat.place == Place::Parked {
+            seat.place = Place::Active;
+            effects.activated.push((seat.connection, index));
+        }
+    }
+
+    /// The member gets what has been published so far, and no more.
+    pub fn end_at_head(&mut self, index: Index, fin: bool, effects: &mut Effects) {
+        let head = self.log.head();
+        self.seat(index).rare.get_or_insert_default().end.get_or_insert((head, fin));
+        self.activate(index, effects);
+    }
+
+    pub fn is_ending(&self, index: Index) -> bool {
+        self.seats[index as usize].end().is_some()
+    }
+
+    /// The member gets nothing more, and what only it was owed is freed at once.
+    pub fn remove_cursor(&mut self, index: Index) {
+        let seat = self.seat(index);
+        seat.rare = None;
+        if seat.place == Place::Parked {
+            seat.place = Place::Ended;
+        }
+        if let Some(cursor) = seat.cursor.take() {
+            self.log.remove_cursor(cursor);
+        }
+    }
+
+    pub fn end_subscription(&mut self, index: Index) {
+        self.remove_cursor(index);
+        self.seat(index).place = Place::Ended;
+        self.free_if_unused(index);
+    }
+
+    /// Returns whose stream it was.
+    pub fn drop_handle(&mut self, index: Index) -> (Key, StreamId) {
+        let seat = self.seat(index);
+        let name = (seat.connection, seat.stream);
+        seat.has_handle = false;
+        if std::mem::take(&mut seat.awaits_room)
+            && let Some(crowd) = &mut self.crowd
+        {
+            crowd.publishers.retain(|(publisher, _)| !matches!(publisher, Publisher::Member(it) if *it == index));
+        }
+        self.free_if_unused(index);
+        name
+    }
+
+    fn free_if_unused(&mut self, index: Index) {
+        if self.seat(index).is_free() {
+            while self.seats.last().is_some_and(Seat::is_free) {
+                self.seats.pop();
+            }
+            self.first_free = self.first_free.min(index).min(self.seats.len() as Index);
+        }
+    }
+
+    pub fn await_room(&mut self, publisher: Publisher, len: usize) {
+        let publishers = &mut self.crowd.get_or_insert_default().publishers;
+        let is_waiting = match (&publisher, publishers.back()) {
+            (Publisher::Member(index), _) => std::mem::replace(&mut self.seats[*index as usize].awaits_room, true),
+            (Publisher::Task(waker), Some((Publisher::Task(last), _))) => waker.will_wake(last),
+            (Publisher::Task(_), _) => false,
+        };
+        if !is_waiting {
+            publishers.push_back((publisher, len as u64));
+        }
+    }
+
+    pub fn has_waiting_publishers(&self) -> bool {
+        self.crowd.as_ref().is_some_and(|crowd| !crowd.publishers.is_empty())
+    }
+
+    /// Wakes as many publishers as have messages to fill `room`, so that a crowd of them never wakes in vain.
+    pub fn wake_publishers(&mut self, mut room: u64, effects: &mut Effects) {
+        let Some(crowd) = &mut self.crowd else { return };
+        while let Some((publisher, len)) = crowd.publishers.pop_front_if(|_| room > 0) {
+            room = room.saturating_sub(len);
+            match publisher {
+                Publisher::Task(waker) => effects.rare().wakers.push(waker),
+                Publisher::Member(index) => {
+                    let seat = &mut self.seats[index as usize];
+                    seat.awaits_room = false;
+                    effects.rare().resumed.push((seat.connection, seat.stream));
+                }
+            }
+        }
+    }
+
+    /// Counts the log against the memory budget.
+    pub fn charge(&mut self, new_charge: impl FnOnce() -> Charge) {
+        let footprint = self.log.footprint();
+        if footprint > 0 || self.crowd.is_some() {
+            self.crowd.get_or_insert_default().charge.get_or_insert_with(new_charge).resize(footprint);
+        }
+    }
+
+    /// Returns whether it was watched before.
+    pub fn set_watched(&mut self, is_watched: bool) -> bool {
+        std::mem::replace(&mut self.crowd.get_or_insert_default().is_watched, is_watched)
+    }
+
+    /// Whether every member that is behind has a turn coming (Rule 2). If not, it has now.
+    pub fn audit(&mut self, effects: &mut Effects) -> bool {
+        let (head, mut is_right) = (self.log.head(), true);
+        for index in 0..self.seats.len() {
+            let Seat { place, cursor, partition, .. } = self.seats[index];
+            if place == Place::Parked && cursor != Some(head) && !self.sweep_of(partition).is_scheduled {
+                self.activate(index as Index, effects);
+                is_right = false;
+            }
+        }
+        is_right
+    }
+}

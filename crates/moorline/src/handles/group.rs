@@ -1,0 +1,22 @@
+//! Broadcast through the async handles.
+
+use super::{Connection, SendStream};
+use crate::{Group, Member, SendError};
+
+impl Connection {
+    /// The group with this name among those of its listener or client. It is made if there is none.
+    pub fn group(&self, name: u64) -> Group {
+        self.hold.connection.group(name)
+    }
+}
+
+impl SendStream {
+    /// Hands the stream to a group. After what it has taken so far, it carries every message that others publish from
+    /// now on. The member publishes and ends the stream, and sends here give [`SendError::NotOpen`].
+    ///
+    /// A member does not keep the connection open, so keep this handle, or another. [`Self::delivered`] still reports the
+    /// outcome, which is [`SendError::Overflow`] if the reader fell behind.
+    pub fn join(&mut self, group: &Group) -> Result<Member, SendError> {
+        self.writer()?.join(group)
+    }
+}
