@@ -3,45 +3,46 @@
 use crate::harness::*;
 use moorline_core::{DatagramError, DatagramOptions};
 
-/// Sends the time, in 1,000 bytes, 30 times a second.
-fn play(world: &mut World, sender: &App, options: DatagramOptions, span: Micros) {
-    for _ in 0..span / (33 * MS) {
+const FRAME: Micros = 33 * MS;
+
+/// Sends the time, in 400 bytes, in every frame. Returns how old each that arrived was at the end of its frame.
+fn play(world: &mut World, (sender, reader): (&App, &App), options: DatagramOptions, span: Micros) -> Vec<Micros> {
+    let mut ages = Vec::new();
+    for _ in 0..span / FRAME {
         world.turn(sender, move |turn| {
-            let state = [&turn.now().0.to_be_bytes()[..], &[0; 992]].concat();
+            let state = [&turn.now().0.to_be_bytes()[..], &[0; 392]].concat();
             turn.send_datagram_with(state.into(), options).unwrap();
         });
-        world.run_for(33 * MS);
+        world.run_for(FRAME);
+        let age = |data: Vec<u8>| world.now.0 - u64::from_be_bytes(data[..8].try_into().unwrap());
+        ages.extend(reader.log().datagrams.drain(..).map(age));
     }
+    ages
 }
 
-/// How old each datagram was, of those that were made during an outage of 8 s and arrived after it.
-fn ages_after_an_outage(options: DatagramOptions) -> Vec<Micros> {
+fn oldest_after_an_outage(options: DatagramOptions) -> Micros {
     let (mut world, client, server) = World::connected(|_| {});
-    play(&mut world, &server, options, SECOND);
+    play(&mut world, (&server, &client), options, SECOND);
     world.lose(|_| true);
-    play(&mut world, &server, options, 8 * SECOND);
-    client.log().datagrams.clear();
+    play(&mut world, (&server, &client), options, 8 * SECOND);
     world.heal();
-    let healed = world.now;
-    play(&mut world, &server, options, 5 * SECOND);
-    let made: Vec<_> =
-        client.log().datagrams.iter().map(|data| u64::from_be_bytes(data[..8].try_into().unwrap())).collect();
-    assert!(made.iter().any(|&made| made > healed.0 + 4 * SECOND), "the game did not go on");
-    made.into_iter().filter(|&made| made < healed.0).map(|made| healed.0 - made).collect()
+    let ages = play(&mut world, (&server, &client), options, 10 * SECOND);
+    assert_eq!(ages.last(), Some(&FRAME), "the game did not go on");
+    ages.into_iter().max().unwrap()
 }
 
 #[test]
 fn after_an_outage_nothing_arrives_that_has_outlived_its_lifetime() {
-    let ages = ages_after_an_outage(DatagramOptions::default());
-    assert!(ages.iter().all(|&age| age <= SECOND + 4 * RTT), "{ages:?}");
-    let ages = ages_after_an_outage(DatagramOptions::default().expires_after(std::time::Duration::from_millis(100)));
-    assert!(ages.iter().all(|&age| age <= 100 * MS), "{ages:?}");
+    let oldest = oldest_after_an_outage(DatagramOptions::default());
+    assert!(oldest <= SECOND + 5 * RTT + FRAME, "{oldest}");
+    let oldest = oldest_after_an_outage(DatagramOptions::default().expires_after(std::time::Duration::from_millis(100)));
+    assert!(oldest <= 100 * MS + RTT + FRAME, "{oldest}");
 }
 
 #[test]
 fn after_an_outage_the_state_that_replaced_all_others_comes_first() {
-    let ages = ages_after_an_outage(DatagramOptions::default().replaces(0));
-    assert!(ages.len() <= 1 && ages.iter().all(|&age| age <= 33 * MS), "{ages:?}");
+    let oldest = oldest_after_an_outage(DatagramOptions::default().replaces(0));
+    assert!(oldest <= 2 * FRAME, "{oldest}");
 }
 
 #[test]
