@@ -4,7 +4,7 @@ use crate::driver::Driver;
 use std::sync::Arc;
 
 #[derive(Default)]
-pub(crate) struct Handover;
+pub(crate) struct Handover {}
 
 impl Handover {
     pub fn spawn_task(self: &Arc<Self>) {}
