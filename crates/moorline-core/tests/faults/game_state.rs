@@ -35,7 +35,8 @@ fn oldest_after_an_outage(options: DatagramOptions) -> Micros {
 fn after_an_outage_nothing_arrives_that_has_outlived_its_lifetime() {
     let oldest = oldest_after_an_outage(DatagramOptions::default());
     assert!(oldest <= SECOND + 5 * RTT + FRAME, "{oldest}");
-    let oldest = oldest_after_an_outage(DatagramOptions::default().expires_after(std::time::Duration::from_millis(100)));
+    let oldest =
+        oldest_after_an_outage(DatagramOptions::default().expires_after(std::time::Duration::from_millis(100)));
     assert!(oldest <= 100 * MS + RTT + FRAME, "{oldest}");
 }
 
