@@ -7,7 +7,7 @@ use super::handshakes::{Errand, Visitor};
 use super::phone::Order;
 use super::results::{Record, Sample};
 use super::supervisor::{Supervisor, Usage};
-use super::workload::{Action, Event};
+use super::workload::{Action, Event, Network};
 use super::world::World;
 use anyhow::{Context, Result, bail, ensure};
 use moorline::{Client, ConnectionError, Metric, Route};
@@ -252,7 +252,8 @@ impl Conductor<'_> {
     fn drain(&mut self, window: &Range<Micros>, plan: &Plan) -> Result<()> {
         let (world, workload) = (self.world, self.world.workload);
         // After lost packets, backed-off probes can take most of an idle timeout to get through.
-        let is_gentle = workload.network.loss == 0.0 && workload.events.is_empty() && plan.outages.is_empty();
+        let is_gentle =
+            !workload.networks().any(Network::loses_packets) && workload.events.is_empty() && plan.outages.is_empty();
         let default_limit = if world.setting.expect_outages {
             HANG_LIMIT
         } else if is_gentle {

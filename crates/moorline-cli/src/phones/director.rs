@@ -2,6 +2,7 @@
 //!
 //! A director is its worker's [`Link`], so it runs on that thread between batches of packets.
 
+use super::cast::Part;
 use super::clock::{self, MS, Micros, SECOND};
 use super::dial::{Dialer, Greeting, Manner};
 use super::failover;
@@ -40,6 +41,7 @@ pub enum Task {
     },
     Rebind,
     UpdateKeys,
+    LeaveRoom,
     Begin {
         event: usize,
     },
@@ -125,12 +127,13 @@ impl Director {
 
     /// Connects the next phone if few enough handshakes are in flight.
     fn ramp(&mut self, dialer: &Dialer, now: Micros) -> bool {
-        let (world, network) = (self.world, &self.world.workload.network);
+        let world = self.world;
         if self.ramped >= world.roles.len() || now >= world.cutoff() {
             return false;
         }
         // More for those that the simulated network holds up, at 10,000 handshakes a second.
-        let held_up_s = clock::to_secs(2 * network.round_trip()) + 4.0 * network.loss;
+        let network = world.roles[self.ramped].part.network;
+        let held_up_s = clock::to_secs(4 * (network.delay() + network.jitter())) + 4.0 * network.loss;
         let limit = (world.setting.ramp_window + (10_000.0 * held_up_s) as usize).div_ceil(world.crews.len());
         let has_room = self.crew.dialling.load(Relaxed) < limit;
         if has_room {
@@ -144,7 +147,7 @@ impl Director {
         let workload = self.world.workload;
         match task {
             Task::Start => {
-                for task in [Task::Churn, Task::Rebind, Task::UpdateKeys] {
+                for task in [Task::Churn, Task::Rebind, Task::UpdateKeys, Task::LeaveRoom] {
                     self.repeat(at, task);
                 }
                 for (index, event) in workload.events.iter().enumerate() {
@@ -157,6 +160,7 @@ impl Director {
             Task::Replace { draws_left } => self.order_any(Order::Leave { draws_left }),
             Task::Rebind => self.order_any(Order::Rebind),
             Task::UpdateKeys => self.order_any(Order::UpdateKeys),
+            Task::LeaveRoom => self.order_any_of(Order::LeaveRoom, Part::has_room),
             Task::Begin { event } => self.begin(at, event),
             // A flood that we cannot keep up with must still end on time.
             Task::Flood { event } if clock::now() >= self.span_of(event).end => return,
@@ -187,6 +191,7 @@ impl Director {
             Task::Churn => churn.handshakes_per_s,
             Task::Rebind => churn.rebinds_per_s,
             Task::UpdateKeys => churn.key_updates_per_s,
+            Task::LeaveRoom => churn.room_leaves_per_s,
             Task::Flood { event } => world.workload.events[event].per_s,
             _ => 0.0,
         };
@@ -231,10 +236,14 @@ impl Director {
     }
 
     fn order_any(&mut self, order: Order) {
+        self.order_any_of(order, |_| true);
+    }
+
+    fn order_any_of(&mut self, order: Order, is_eligible: fn(&Part) -> bool) {
         for _ in 0..DRAWS {
             let own = (self.world.roles.len() - self.index).div_ceil(self.world.crews.len());
             let role = self.index + self.rng.index(own) * self.world.crews.len();
-            if self.order(role, order) {
+            if is_eligible(&self.world.roles[role].part) && self.order(role, order) {
                 return;
             }
         }
@@ -259,7 +268,7 @@ impl Director {
             return;
         }
         let (attempt, greeting) = self.attempt(state.gateway.unwrap_or(part.gateway), state.dark.end);
-        let source = world.lease();
+        let source = world.lease_for(role);
         world.darken(source, state.dark.end);
         let rng = Rng::new(self.rng.bits());
         let dialled = if world.setting.failover {

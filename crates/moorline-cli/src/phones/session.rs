@@ -45,7 +45,9 @@ impl Script {
         let mut workload = Workload::load(&self.workload)?;
         workload.scale_to(self.phones.map_or(workload.phones, NonZeroUsize::get));
         workload.duration_s = self.duration.unwrap_or(workload.duration_s);
-        workload.network.delay_ms = self.delay_ms.unwrap_or(workload.network.delay_ms);
+        for network in workload.population.iter_mut().flat_map(|it| &mut it.network).chain([&mut workload.network]) {
+            network.delay_ms = self.delay_ms.unwrap_or(network.delay_ms);
+        }
         workload.seed = self.seed.unwrap_or(workload.seed);
         workload.events.retain(|event| event.at_s < workload.duration_s);
         workload.validate()?;
@@ -130,6 +132,11 @@ impl Tuning {
         ensure!(are_ipv4 || self.source_range.is_none(), "--source-range needs gateways with IPv4 addresses");
         let on_loopback = are_ipv4 && !self.share_ports && gateways.iter().all(|gateway| gateway.ip().is_loopback());
         let source_range = self.source_range.or(on_loopback.then(|| Ipv4Net::new_assert(Ipv4Addr::LOCALHOST, 8)));
+        let tells_phones_apart = workload.networks().count() > 1 || !workload.network.rate_mbit.is_empty();
+        ensure!(
+            source_range.is_some() || !tells_phones_apart,
+            "rate_mbit and a population's own network need an address for each phone: give --source-range"
+        );
         let half_the_cpus = std::thread::available_parallelism()?.get() / 2;
         let threads = self.threads.map_or(half_the_cpus.clamp(2, 8), NonZeroUsize::get).min(phones);
         let ramp_window = self.ramp_window.map_or(128, NonZeroUsize::get);

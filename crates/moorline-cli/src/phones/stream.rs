@@ -89,6 +89,21 @@ impl Stream {
         matches!(&self.check, Check::Room(room) if !room.joined())
     }
 
+    pub fn is_leaving(&self) -> bool {
+        matches!(&self.check, Check::Room(room) if room.is_leaving())
+    }
+
+    /// Returns false unless it is in a room.
+    pub fn leave_room(&mut self) -> bool {
+        let Check::Room(room) = &mut self.check else { return false };
+        let is_member = room.joined() && self.fin == Fin::No;
+        if is_member {
+            room.leave();
+            self.finish();
+        }
+        is_member
+    }
+
     pub fn compose(&mut self, len: usize, scheduled: Micros) {
         self.backlog.drain(..std::mem::take(&mut self.backlog_start));
         self.backlog.reserve(len + 2);

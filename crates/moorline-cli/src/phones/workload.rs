@@ -3,7 +3,9 @@
 use crate::phones::check::room::MIN_MESSAGE;
 use crate::phones::clock::{Micros, from_secs};
 use anyhow::{Context, Result, ensure};
-use serde::Deserialize;
+use moorline_core::bottleneck::Bottleneck;
+use serde::{Deserialize, Deserializer};
+use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::path::Path;
 
@@ -46,6 +48,8 @@ pub struct Population {
     pub streams: Vec<StreamSpec>,
     #[serde(default = "yes")]
     pub reads: bool,
+    /// In place of the workload's.
+    pub network: Option<Network>,
 }
 
 impl Population {
@@ -141,6 +145,7 @@ pub struct Churn {
     pub bad_share: f64,
     pub rebinds_per_s: f64,
     pub key_updates_per_s: f64,
+    pub room_leaves_per_s: f64,
 }
 
 #[derive(Deserialize, Default)]
@@ -152,6 +157,26 @@ pub struct Network {
     pub duplicate: f64,
     pub delay_ms: f64,
     pub jitter_ms: f64,
+    /// The bottleneck's rates, in turn. Empty if there is none.
+    #[serde(deserialize_with = "one_or_more")]
+    pub rate_mbit: Vec<f64>,
+    pub rate_every_ms: Option<f64>,
+    pub buffer_ms: f64,
+    pub phones_per_cell: Option<NonZeroUsize>,
+}
+
+fn one_or_more<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<f64>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged, expecting = "a number or a list of numbers")]
+    enum Rates {
+        One(f64),
+        More(Vec<f64>),
+    }
+    Ok(match Rates::deserialize(deserializer)? {
+        Rates::One(0.0) => Vec::new(),
+        Rates::One(rate) => vec![rate],
+        Rates::More(rates) => rates,
+    })
 }
 
 impl Network {
@@ -161,12 +186,46 @@ impl Network {
 
     /// Whether packets pass at once, in order, exactly once.
     pub fn is_perfect(&self) -> bool {
-        self.loss + self.reorder + self.duplicate + self.delay_ms + self.jitter_ms == 0.0
+        self.loss + self.reorder + self.duplicate + self.delay_ms + self.jitter_ms == 0.0 && self.rate_mbit.is_empty()
+    }
+
+    pub fn loses_packets(&self) -> bool {
+        self.loss > 0.0 || !self.rate_mbit.is_empty()
+    }
+
+    /// One direction of a cell. Each cell starts at another of the rates, and its buffer is sized by the highest.
+    pub fn bottleneck(&self, cell: usize) -> Bottleneck {
+        let span = from_secs(self.rate_every_ms.unwrap_or(1e3) / 1e3);
+        let mut rates: Vec<_> = self.rate_mbit.iter().map(|mbit| (span, (mbit * 1e6 / 8.0) as u64)).collect();
+        rates.rotate_left(cell % self.rate_mbit.len());
+        let highest = rates.iter().map(|&(_, rate)| rate).max().unwrap_or(0);
+        Bottleneck::varying(rates, (highest as f64 * self.buffer_ms / 1e3) as usize)
+    }
+
+    fn validate(&self) -> Result<()> {
+        let network = self;
+        up_to!(1.0, network: loss, reorder, duplicate);
+        up_to!(1e7, network: burst, delay_ms, jitter_ms, buffer_ms);
+        let rates = &self.rate_mbit;
+        ensure!(rates.is_empty() == (self.buffer_ms == 0.0), "network.rate_mbit and network.buffer_ms go together");
+        let is_in_range = rates.iter().all(|rate| (0.0..=1e6).contains(rate));
+        let sends = rates.is_empty() || rates.iter().any(|&rate| rate >= 0.001);
+        ensure!(is_in_range && sends, "network.rate_mbit must be within 0..=1000000, and at times 0.001 or more");
+        ensure!(
+            self.rate_every_ms.is_none_or(|ms| (1.0..=1e7).contains(&ms)),
+            "network.rate_every_ms must be within 1..=10000000"
+        );
+        let is_shaped = self.rate_every_ms.is_some() || self.phones_per_cell.is_some();
+        ensure!(
+            !is_shaped || !rates.is_empty(),
+            "network.rate_every_ms and network.phones_per_cell need network.rate_mbit"
+        );
+        Ok(())
     }
 
     /// The longest round trip of a packet that is neither lost nor reordered.
     pub fn round_trip(&self) -> Micros {
-        2 * (self.delay() + self.jitter())
+        2 * (self.delay() + self.jitter() + from_secs(self.buffer_ms / 1e3))
     }
 
     pub fn jitter(&self) -> Micros {
@@ -241,6 +300,16 @@ impl Workload {
         Ok(workload)
     }
 
+    /// Its own, which visitors use, and those of its populations.
+    pub fn networks(&self) -> impl Iterator<Item = &Network> {
+        std::iter::once(&self.network).chain(self.population.iter().flat_map(|population| &population.network))
+    }
+
+    /// The longest of any of its networks.
+    pub fn round_trip(&self) -> Micros {
+        self.networks().map(Network::round_trip).max().unwrap_or(0)
+    }
+
     /// Changes the number of phones, and the churn and flood rates in proportion.
     pub fn scale_to(&mut self, phones: usize) {
         let ratio = phones as f64 / self.phones as f64;
@@ -248,20 +317,25 @@ impl Workload {
         self.churn.handshakes_per_s *= ratio;
         self.churn.rebinds_per_s *= ratio;
         self.churn.key_updates_per_s *= ratio;
+        self.churn.room_leaves_per_s *= ratio;
         self.events.iter_mut().for_each(|event| event.per_s *= ratio);
     }
 
     pub fn validate(&self) -> Result<()> {
-        let (churn, network) = (&self.churn, &self.network);
+        let churn = &self.churn;
         ensure!((1..=4_000_000).contains(&self.phones), "phones must be within 1..=4000000");
         ensure!((0.1..=1e6).contains(&self.duration_s), "duration_s must be within 0.1..=1000000");
         let total: f64 = self.population.iter().map(|p| p.share).sum();
         ensure!((total - 1.0).abs() < 1e-3, "population shares sum to {total}, not 1");
         up_to!(1.0, churn: vanish_share, resume_share, bad_share);
-        up_to!(1e7, churn: handshakes_per_s, rebinds_per_s, key_updates_per_s);
-        up_to!(1.0, network: loss, reorder, duplicate);
-        up_to!(1e7, network: burst, delay_ms, jitter_ms);
+        up_to!(1e7, churn: handshakes_per_s, rebinds_per_s, key_updates_per_s, room_leaves_per_s);
+        self.network.validate()?;
         for population in &self.population {
+            population
+                .network
+                .iter()
+                .try_for_each(Network::validate)
+                .with_context(|| format!("{:?}", population.name))?;
             up_to!(1.0, population: share);
             up_to!(4.0, population: skew);
             for spec in &population.streams {
@@ -319,9 +393,14 @@ mod tests {
 
     #[test]
     fn errors_name_the_key() {
-        for (table, key) in [("[network]\nloss = 2", "network.loss"), ("[churn]\nrebinds = 1", "rebinds")] {
+        for (table, key) in [
+            ("[network]\nloss = 2", "network.loss"),
+            ("[network]\nrate_mbit = 4", "network.buffer_ms"),
+            ("[population.network]\nrate_mbit = [0]\nbuffer_ms = 1", "network.rate_mbit"),
+            ("[churn]\nrebinds = 1", "rebinds"),
+        ] {
             let error = Workload::parse(&format!("{SMALL}{table}")).err().unwrap();
-            assert!(error.to_string().contains(key), "{error}");
+            assert!(format!("{error:#}").contains(key), "{error}");
         }
     }
 }

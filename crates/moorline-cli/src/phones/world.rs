@@ -176,6 +176,12 @@ impl World {
         self.addresses.as_ref()?.lease()
     }
 
+    /// The same on a role's own network.
+    pub fn lease_for(&self, role: usize) -> Option<Lease> {
+        let addresses = self.addresses.as_ref()?;
+        addresses.lease().inspect(|&lease| addresses.assign(lease, role))
+    }
+
     pub fn ip(&self, lease: Option<Lease>) -> Option<IpAddr> {
         Some(self.addresses.as_ref()?.ip(lease?))
     }

@@ -55,6 +55,18 @@ catches! {
 }
 
 #[test]
+fn a_fin_that_passes_messages_owed_to_a_leaving_member_is_caught() {
+    let folder = workload(2, "[churn]\nroom_leaves_per_s = 20");
+    assert_caught(&folder, Fault::HoldBackRoomTail, "/by_cause/wrong/room_gap");
+}
+
+#[test]
+fn a_stream_that_stops_shows_in_the_longest_wait() {
+    let waits = &play(&workload(2, ""), Fault::StopTicking, "--drain 1").result["longest_wait_ms"];
+    assert!(waits["tick"].as_u64() > Some(2_000), "{waits}");
+}
+
+#[test]
 fn a_bad_handshake_that_completes_is_caught() {
     let folder = workload(1, "[churn]\nhandshakes_per_s = 100\nbad_share = 1");
     assert_caught(&folder, Fault::AcceptAnyProtocol, "/by_cause/wrong/bad_handshake_completed");

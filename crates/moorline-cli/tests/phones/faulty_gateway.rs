@@ -18,6 +18,8 @@ pub enum Fault {
     IgnoreFin,
     DropRoomMessage,
     RepeatRoomMessage,
+    /// Every other member gets each sender's message only with that sender's next.
+    HoldBackRoomTail,
     SkipTick,
     StopTicking,
     ShortenDownload,
@@ -50,7 +52,15 @@ pub fn start(folder: &Folder, fault: Fault) -> Server {
 impl Service for Gateway {
     fn accept(&self, _: &mut Turn<'_>) -> Box<dyn Handler> {
         let (fault, rooms) = (self.fault, self.rooms.clone());
-        Box::new(Peer { fault, rooms, headers: HashMap::new(), echoed: 0, relayed: 0, ticks: 0 })
+        Box::new(Peer {
+            fault,
+            rooms,
+            headers: HashMap::new(),
+            echoed: 0,
+            relayed: 0,
+            held_back: HashMap::new(),
+            ticks: 0,
+        })
     }
 
     fn admit(&self, _: SocketAddr, _: bool) -> Admission {
@@ -71,6 +81,7 @@ struct Peer {
     headers: HashMap<StreamId, Vec<u8>>,
     echoed: u64,
     relayed: u64,
+    held_back: HashMap<usize, Bytes>,
     ticks: u64,
 }
 
@@ -122,9 +133,15 @@ impl Peer {
             _ => 1,
         };
         self.relayed += 1;
-        for (member, stream) in self.rooms.lock().unwrap()[room].iter().filter(|member| member.0 != connection.handle())
+        let rooms = self.rooms.lock().unwrap();
+        for (place, (member, stream)) in
+            rooms[room].iter().enumerate().filter(|(_, member)| member.0 != connection.handle())
         {
-            _ = member.post(*stream, Bytes::from(message.repeat(copies)));
+            let mut message = Bytes::from(message.repeat(copies));
+            if self.fault == Fault::HoldBackRoomTail && place % 2 == 0 {
+                message = self.held_back.insert(place, message).unwrap_or_default();
+            }
+            _ = member.post(*stream, message);
         }
     }
 }

@@ -2,5 +2,6 @@
 
 mod checker;
 mod faulty_gateway;
+mod populations;
 mod processes;
 mod program;

@@ -3,7 +3,6 @@
 //! Everything happens on the caller's thread, in an order that the seed fixes. A worker runs only when its waker, a
 //! datagram or its own deadline says so, so a lost wake-up is a stall here, as it would be in production.
 
-mod bottleneck;
 mod cpu;
 mod credentials;
 mod datagram;
@@ -14,11 +13,11 @@ mod sockets;
 mod threads;
 mod worker;
 
-pub use bottleneck::Bottleneck;
 pub use cpu::Costs;
 pub use credentials::Credentials;
 pub use datagram::{Datagram, Packet};
 pub use host::{Host, HostId};
+pub use moorline_core::bottleneck::Bottleneck;
 pub use network::Network;
 pub use raw::{RawId, RawPeer, RawSetup};
 pub use threads::Threads;

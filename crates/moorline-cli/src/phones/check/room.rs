@@ -115,6 +115,11 @@ impl Track {
         require(in_order, Wrong::Gap)
     }
 
+    /// A speaker that has joined again twice since then has overwritten that epoch's place.
+    fn has_reached(&self, position: Position) -> bool {
+        self.next[position.epoch as usize % 2].epoch > position.epoch || self.missing(position) == 0
+    }
+
     fn missing(&self, sent: Position) -> u32 {
         let next = self.next[sent.epoch as usize % 2];
         let due = if next.epoch == sent.epoch { next.sequence } else { self.first_owed(sent.epoch) };
@@ -131,6 +136,8 @@ pub struct RoomCheck {
     /// An own message that nobody was known to have heard when it was last looked at.
     unheard: Option<(Position, Micros)>,
     tracks: Box<[Track]>,
+    /// Once it is leaving: how far each speaker had been heard by anybody. All that must come before the FIN.
+    heard_at_leave: Option<Box<[Position]>>,
     splitter: Splitter,
 }
 
@@ -144,7 +151,16 @@ impl RoomCheck {
             speaker.accountable.store(if accountable { own.epoch } else { 0 }, SeqCst);
         }
         let tracks = vec![Track::default(); seat.room.speakers.len()].into();
-        Self { seat, gateway: 0, own, joined: false, unheard: None, tracks, splitter: Splitter::default() }
+        Self {
+            seat,
+            gateway: 0,
+            own,
+            joined: false,
+            unheard: None,
+            tracks,
+            heard_at_leave: None,
+            splitter: Splitter::default(),
+        }
     }
 
     /// Says which gateway the member is on, before it sends.
@@ -205,7 +221,27 @@ impl RoomCheck {
         Ok(())
     }
 
+    pub fn leave(&mut self) {
+        // A speaker that is on another gateway is in another room.
+        let heard = |speaker: &Speaker| match speaker.gateway.load(SeqCst) == self.gateway {
+            true => Position::load(&speaker.heard),
+            false => Position::default(),
+        };
+        self.heard_at_leave = Some(self.seat.room.speakers.iter().map(heard).collect());
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.heard_at_leave.is_some()
+    }
+
     pub fn finish(&self) -> Checked {
+        let mut others = self
+            .tracks
+            .iter()
+            .zip(self.heard_at_leave.iter().flatten())
+            .enumerate()
+            .filter(|(seat, _)| *seat != self.seat.index);
+        require(others.all(|(_, (track, &heard))| heard.epoch == 0 || track.has_reached(heard)), Wrong::Gap)?;
         self.splitter.finish()
     }
 

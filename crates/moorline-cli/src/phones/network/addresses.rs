@@ -25,6 +25,8 @@ pub struct Addresses {
     states: Box<[AtomicU32]>,
     /// The milliseconds from `origin` at which it first sent after a restart, or 0.
     first_sends: Box<[AtomicU32]>,
+    /// One more than the role that last had it, or 0 for a visitor's.
+    roles: Box<[AtomicU32]>,
     next: AtomicUsize,
 }
 
@@ -38,8 +40,8 @@ impl Addresses {
             phones + SPARE_MIN
         );
         let table = |value| (0..hosts.min(phones + SPARE_MAX)).map(|_| AtomicU32::new(value)).collect();
-        let (states, first_sends) = (table(FREE), table(0));
-        Ok(Self { first: range.network().to_bits() + 2, origin, states, first_sends, next: AtomicUsize::new(0) })
+        let (states, first_sends, roles) = (table(FREE), table(0), table(0));
+        Ok(Self { first: range.network().to_bits() + 2, origin, states, first_sends, roles, next: AtomicUsize::new(0) })
     }
 
     /// `None` if no free address turned up.
@@ -47,7 +49,16 @@ impl Addresses {
         let candidates = (0..self.states.len()).map(|_| self.next.fetch_add(1, Relaxed) % self.states.len());
         let mut won =
             candidates.filter(|&index| self.states[index].compare_exchange(FREE, LEASED, Relaxed, Relaxed).is_ok());
-        won.next().map(|index| Lease(index as u32))
+        won.next().inspect(|&index| self.roles[index].store(0, Relaxed)).map(|index| Lease(index as u32))
+    }
+
+    /// Puts an address on that role's network.
+    pub fn assign(&self, lease: Lease, role: usize) {
+        self.roles[lease.0 as usize].store(role as u32 + 1, Relaxed);
+    }
+
+    pub fn role_at(&self, address: Ipv4Addr) -> Option<usize> {
+        (self.roles.get(self.index(address))?.load(Relaxed) as usize).checked_sub(1)
     }
 
     pub fn free(&self, lease: Lease) {

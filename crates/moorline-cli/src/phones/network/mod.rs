@@ -1,14 +1,17 @@
 //! The simulated network at one worker's socket.
 
 pub mod addresses;
+mod cells;
 pub mod junk;
 mod lane;
 
 use super::clock::{Micros, NEVER};
 use super::rng::Rng;
+use super::workload;
 use super::world::World;
+use cells::Cells;
 use lane::Lane;
-use moorline::{Route, Way};
+use moorline::{Instant, Route, Way};
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
@@ -23,12 +26,15 @@ pub const ABANDONING: IpAddr = IpAddr::V4(Ipv4Addr::new(0, 0, 0, 2));
 
 /// Phones whose addresses are this far apart share their bursts of loss and their order of packets.
 const LANES: usize = 1 << 16;
+/// IPv4 and UDP.
+const HEADERS_LEN: usize = 28;
 
 pub struct Network {
     world: &'static World,
     rng: Rng,
-    /// Out and in. Empty if the workload's network is perfect.
+    /// Out and in. Empty if all the workload's networks are perfect.
     lanes: Vec<[Lane; 2]>,
+    cells: Cells,
     /// By when they are due, then by arrival.
     held: BTreeMap<(Micros, u64), (Way, Route, Vec<u8>)>,
     held_ever: u64,
@@ -40,8 +46,20 @@ pub struct Network {
 
 impl Network {
     pub fn new(world: &'static World, rng: Rng) -> Self {
-        let lanes = vec![Default::default(); if world.workload.network.is_perfect() { 0 } else { LANES }];
-        Self { world, rng, lanes, held: BTreeMap::new(), held_ever: 0, dark_until: 0, abandoned_initials: 0 }
+        let lanes = vec![
+            Default::default();
+            if world.workload.networks().all(workload::Network::is_perfect) { 0 } else { LANES }
+        ];
+        Self {
+            world,
+            rng,
+            lanes,
+            cells: Cells::default(),
+            held: BTreeMap::new(),
+            held_ever: 0,
+            dark_until: 0,
+            abandoned_initials: 0,
+        }
     }
 
     pub fn carry(&mut self, now: Micros, way: Way, route: Route, datagram: &[u8], pass: Pass<'_>) {
@@ -57,9 +75,17 @@ impl Network {
             _ if self.is_cut(now, way, route) => {}
             _ if self.lanes.is_empty() => pass(way, route, datagram),
             local => {
-                let address = if let Some(IpAddr::V4(address)) = local { address.to_bits() as usize } else { 0 };
-                let lane = &mut self.lanes[address % LANES][usize::from(matches!(way, Way::In))];
-                for due in lane.carry(&self.world.workload.network, now, &mut self.rng).into_iter().flatten() {
+                let address = if let Some(IpAddr::V4(address)) = local { address } else { Ipv4Addr::UNSPECIFIED };
+                let role = self.world.addresses.as_ref().and_then(|addresses| addresses.role_at(address));
+                let network = role.map_or(&self.world.workload.network, |role| self.world.roles[role].part.network);
+                let direction = usize::from(matches!(way, Way::In));
+                let bottleneck = self.cells.of(self.world, role).map(|cell| &mut cell[direction]);
+                let Some(wait) = bottleneck.map_or(Some(0), |it| it.enter(Instant(now), datagram.len() + HEADERS_LEN))
+                else {
+                    return;
+                };
+                let lane = &mut self.lanes[address.to_bits() as usize % LANES][direction];
+                for due in lane.carry(network, now + wait, &mut self.rng).into_iter().flatten() {
                     if due <= now {
                         pass(way, route, datagram);
                     } else {

@@ -97,6 +97,7 @@ impl Phone {
                 self.count(connection, Group::Activity, "streams_still_moving_at_end");
             } else {
                 let cause = if place.id.is_some() { owed } else { "stream_credit" };
+                self.world.stats(connection).waited(self.part.population_index, stream.kind(), stream.heard..now);
                 let silence = to_secs(now.saturating_sub(stream.heard));
                 self.report(connection, Group::Stalled, cause.into(), format_args!("silent for {silence:.1} s"));
             }

@@ -37,6 +37,8 @@ pub enum Order {
     },
     Rebind,
     UpdateKeys,
+    /// Finish a room's stream, and join again a second after the gateway has answered.
+    LeaveRoom,
     Blackout {
         event: usize,
     },
@@ -238,7 +240,7 @@ impl Phone {
 
     fn leave(&mut self, connection: &mut Turn<'_>, draws_left: u8) {
         let (now, workload) = (connection.now().0, self.world.workload);
-        let cutoff = now.saturating_sub(SECOND + workload.network.round_trip());
+        let cutoff = now.saturating_sub(SECOND + self.part.network.round_trip());
         let stuck = self.reads() && self.streams.iter().any(|stream| stream.looks_stuck(cutoff));
         if draws_left > 0 && (stuck || !self.is_confirmed()) {
             let another = Task::Replace { draws_left: draws_left - 1 };
@@ -259,7 +261,7 @@ impl Phone {
     fn rebind(&mut self, connection: &mut Turn<'_>) {
         let world = self.world;
         self.note_first_send();
-        let mut old = std::mem::replace(&mut self.source, world.lease());
+        let mut old = std::mem::replace(&mut self.source, world.lease_for(self.role));
         world.free(&mut old);
         world.darken(self.source, self.dark().end);
         failover::on_rebound(world, self.role, self.source);
@@ -311,7 +313,7 @@ impl Phone {
 impl Handler for Phone {
     fn on_established(&mut self, connection: &mut Turn<'_>) {
         self.stage = Stage::Connected;
-        self.answered = connection.now().0.saturating_sub(self.world.workload.network.delay());
+        self.answered = connection.now().0.saturating_sub(self.part.network.delay());
         if self.is_dial_timed {
             self.attempt().established(self.world, connection);
         }
@@ -399,6 +401,7 @@ impl Handler for Phone {
                 connection.update_keys();
                 connection.ping();
             }
+            Order::LeaveRoom => self.leave_room(connection),
             Order::Rebind | Order::UpdateKeys => {}
             Order::Blackout { .. } => self.world.darken(self.source, self.dark().end),
             Order::Hasten { event } => self.hasten(connection, self.world.workload.events[event].factor),

@@ -37,6 +37,16 @@ impl Phone {
             }
             _ => {}
         }
+        // A tick is owed a period after the last, a download from its start, and a message from when it was scheduled.
+        let owed_since = match (&self.streams[index].check, findings.first()) {
+            (Check::Tick(tick), _) => Some(last_heard + tick.period),
+            (Check::Download(_), _) => Some(opened),
+            (_, Some(&Finding::Delivered(scheduled))) => Some(scheduled),
+            _ => None,
+        };
+        if let Some(since) = owed_since.filter(|_| !data.is_empty()) {
+            self.world.stats(connection).waited(self.part.population_index, kind, since.max(last_heard)..now);
+        }
         for finding in findings {
             match finding {
                 Finding::Delivered(scheduled) => self.delivered(connection, kind, scheduled),
@@ -57,15 +67,16 @@ impl Phone {
 
     /// Whether none of this phone's packets have been lost or held up on purpose since then.
     fn path_worked(&self, since: Micros) -> bool {
-        let is_clean = self.world.workload.network.loss == 0.0 && !self.world.setting.expect_outages;
+        let is_clean = !self.part.network.loses_packets() && !self.world.setting.expect_outages;
         is_clean && since > self.dark().end && !self.target().history.lock().was_out_since(since)
     }
 
     fn delivered(&self, connection: &Turn<'_>, kind: Kind, scheduled: Micros) {
         let crossings = if kind == Kind::Tick { 1 } else { 2 };
-        let (now, path_delay) = (connection.now().0, crossings * self.world.workload.network.delay());
+        let (now, path_delay) = (connection.now().0, crossings * self.part.network.delay());
         let delay = now.saturating_sub(scheduled + path_delay);
-        let is_measured = self.world.stats(connection).delivered(kind, scheduled, now, delay);
+        let is_measured =
+            self.world.stats(connection).delivered(self.part.population_index, kind, scheduled, now, delay);
         // A room message also depends on its sender's path, which is not known here.
         if delay > SECOND && is_measured && matches!(kind, Kind::Echo | Kind::Tick) && self.path_worked(scheduled) {
             let cause =
@@ -78,7 +89,7 @@ impl Phone {
         let (now, world, target) = (connection.now().0, self.world, self.target());
         // Only on loopback is the gateway's clock known to be ours.
         let made = if !target.address.ip().is_loopback() {
-            now.saturating_sub(world.workload.network.delay() + target.delay_over_quickest(unix, now))
+            now.saturating_sub(self.part.network.delay() + target.delay_over_quickest(unix, now))
         } else if (opened..now + 2 * SECOND).contains(&(unix + SECOND).wrapping_sub(world.unix_origin)) {
             unix.saturating_sub(world.unix_origin).min(now)
         } else {
@@ -100,6 +111,10 @@ impl Phone {
         let kind = stream.kind();
         match end {
             End::Finished if kind == Kind::Download => self.delivered(connection, kind, stream.opened),
+            End::Finished if stream.is_leaving() => {
+                self.count(connection, Group::Activity, "rooms_left");
+                self.restart_source(connection, place.source.into());
+            }
             End::Finished => {}
             End::Wrong(wrong) => self.wrong(connection, kind, wrong),
             // A gateway over its memory budget may shed any stream that is not being read.

@@ -71,11 +71,20 @@ impl Phone {
         self.schedule(source, now, true);
     }
 
-    /// Has a reader open a lasting stream again, a second after it was reset.
+    /// Has a reader open a lasting stream again, a second after it was reset or has left its room.
     pub(super) fn restart_source(&mut self, connection: &mut Turn<'_>, source: usize) {
         if self.reads() && self.spec(source).lasting() {
             self.due[source] = connection.now().0 + SECOND;
             self.arm_timer(connection);
+        }
+    }
+
+    pub(super) fn leave_room(&mut self, connection: &mut Turn<'_>) {
+        if self.reads()
+            && connection.now().0 < self.world.cutoff()
+            && let Some(index) = self.streams.iter_mut().position(Stream::leave_room)
+        {
+            self.write(connection, index);
         }
     }
 
@@ -111,7 +120,9 @@ impl Phone {
     fn send(&mut self, connection: &mut Turn<'_>, source: usize, at: Micros) {
         let spec = self.spec(source);
         let index = if spec.lasting() {
-            let is_ready = |&index: &usize| !(self.reads() && self.streams[index].is_joining());
+            let is_ready = |&index: &usize| {
+                !(self.reads() && self.streams[index].is_joining() || self.streams[index].is_leaving())
+            };
             let Some(index) = self.stream_of(source).filter(is_ready) else { return };
             Some(index).filter(|&index| self.streams[index].backlog() <= BACKLOG_MAX)
         } else {

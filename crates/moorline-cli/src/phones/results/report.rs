@@ -1,10 +1,10 @@
 //! The result of a run as JSON.
 
-use super::stats::{FAULTS, Group, Second, Timings};
+use super::stats::{FAULTS, Group, PopulationStats, Second, Timings};
 use super::{Results, Sample};
 use crate::phones::clock::{MS, Micros, SECOND, to_secs};
 use crate::phones::supervisor::Usage;
-use crate::phones::workload::Kind;
+use crate::phones::workload::{Kind, Population};
 use serde_json::{Map, Value, json};
 
 const EXAMPLES_MAX: usize = 12;
@@ -16,6 +16,15 @@ fn round(value: f64) -> f64 {
 fn percentiles<const DIGITS: u8>(timings: &Timings<DIGITS>) -> Value {
     let at = |quantile| timings.quantile_ms(quantile);
     json!({ "count": timings.count(), "p50": at(0.5), "p99": at(0.99), "p999": at(0.999), "max": at(1.0) })
+}
+
+fn delays(stats: &PopulationStats) -> Value {
+    let kinds = Kind::ALL.map(|kind| (kind.name(), percentiles(&stats.delay[kind as usize])));
+    [("all", percentiles(&stats.message_delay()))].into_iter().chain(kinds).collect()
+}
+
+fn longest_waits(stats: &PopulationStats) -> Value {
+    Kind::ALL.map(|kind| (kind.name(), stats.longest_wait[kind as usize] / MS)).into_iter().collect()
 }
 
 fn all_gateways(sample: &Sample) -> Usage {
@@ -37,11 +46,30 @@ impl Results {
         let ends = record.samples.first().zip(record.samples.last());
         let gained = |field: fn(&Sample) -> u64| ends.map_or(0, |(first, last)| field(last) - field(first));
         let handshakes = |outcome| stats.of(Group::Handshake, outcome);
-        let mut delay = Map::from_iter([("all".to_owned(), percentiles(&verdict.delay))]);
-        delay.extend(Kind::ALL.map(|kind| (kind.name().to_owned(), percentiles(&stats.delay[kind as usize]))));
+        let everybody = stats.everybody();
         let by_cause = FAULTS.iter().map(|&(group, name)| (name.to_owned(), self.causes(group)));
         let each_gateway = (0..record.before.gateways.len()).map(|index| self.cost(Some(index)));
-        json!({
+        let handshake_figures = json!({
+            "per_s": total(|second| second.handshakes),
+            "time_ms": percentiles(&stats.handshake),
+            "longest_gap_ms": verdict.accept_gap / MS,
+            "started": handshakes("started"),
+            "succeeded": handshakes("succeeded"),
+            "resumed": handshakes("resumed"),
+            "refused": handshakes("refused"),
+            "timed_out": handshakes("timed_out"),
+            "failed": stats.total(Group::FailedHandshake),
+            "cut_off_by_event": handshakes("cut_off_by_event"),
+            "bad": self.causes(Group::BadHandshake),
+        });
+        let generator = json!({
+            "threads": world.crews.len(),
+            "cores": ends.map(|(first, last)| round(cores(first, last, |sample| sample.own).iter().sum())),
+            "rss": ends.map(|(_, last)| last.own.rss),
+            "send_lag_ms": percentiles(&stats.send_lag),
+            "socket_drops": gained(|sample| sample.own_drops),
+        });
+        let mut summary = json!({
             "workload": name,
             "phones": world.roles.len(),
             "gateway_count": world.targets.len(),
@@ -63,26 +91,14 @@ impl Results {
             "packets_to_gateway_per_s": rate(gained(|sample| sample.packets_out)),
             "packets_from_gateway_per_s": rate(gained(|sample| sample.packets_in)),
             "download_bytes_per_s": total(|second| second.download_bytes),
-            "delay_ms": delay,
+            "delay_ms": delays(&everybody),
             "late": {
-                "over_rtt_plus_50ms": verdict.delay.count_above(workload.network.round_trip() + 50 * MS),
+                "over_rtt_plus_50ms": verdict.delay.count_above(workload.round_trip() + 50 * MS),
                 "over_1s": verdict.delay.count_above(SECOND),
                 "over_1s_on_a_clean_path": self.causes(Group::Late),
             },
             "tick_slip_ms": percentiles(&stats.tick_slip),
-            "handshakes": {
-                "per_s": total(|second| second.handshakes),
-                "time_ms": percentiles(&stats.handshake),
-                "longest_gap_ms": verdict.accept_gap / MS,
-                "started": handshakes("started"),
-                "succeeded": handshakes("succeeded"),
-                "resumed": handshakes("resumed"),
-                "refused": handshakes("refused"),
-                "timed_out": handshakes("timed_out"),
-                "failed": stats.total(Group::FailedHandshake),
-                "cut_off_by_event": handshakes("cut_off_by_event"),
-                "bad": self.causes(Group::BadHandshake),
-            },
+            "handshakes": handshake_figures,
             "activity": self.causes(Group::Activity),
             "ramp_s": round(to_secs(record.ramp)),
             "ramp_complete": record.ramp_complete,
@@ -92,15 +108,26 @@ impl Results {
             "failover": self.failover(),
             "gateway": self.cost(None),
             "gateways": each_gateway.collect::<Value>(),
-            "generator": {
-                "threads": world.crews.len(),
-                "cores": ends.map(|(first, last)| round(cores(first, last, |sample| sample.own).iter().sum())),
-                "rss": ends.map(|(_, last)| last.own.rss),
-                "send_lag_ms": percentiles(&stats.send_lag),
-                "socket_drops": gained(|sample| sample.own_drops),
-            },
+            "generator": generator,
             "examples": Vec::from_iter(stats.examples.values().take(EXAMPLES_MAX)),
-        })
+        });
+        // One `json!` cannot take more keys.
+        (summary["longest_wait_ms"], summary["populations"]) = (longest_waits(&everybody), self.populations());
+        summary
+    }
+
+    fn populations(&self) -> Value {
+        let idle = PopulationStats::default();
+        let figures = |(index, population): (usize, &Population)| {
+            let stats = self.stats.populations.get(index).unwrap_or(&idle);
+            json!({
+                "name": population.name,
+                "phones": self.world.roles.iter().filter(|role| role.part.population_index == index).count(),
+                "delay_ms": delays(stats),
+                "longest_wait_ms": longest_waits(stats),
+            })
+        };
+        self.world.workload.population.iter().enumerate().map(figures).collect()
     }
 
     fn causes(&self, group: Group) -> Value {

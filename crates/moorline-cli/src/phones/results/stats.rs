@@ -105,11 +105,34 @@ pub struct Return {
     pub at: Micros,
 }
 
+/// One population's figures, by `Kind`.
+#[derive(Clone, Default)]
+pub struct PopulationStats {
+    /// Of the messages that were scheduled in the window, whenever they arrived.
+    pub delay: [Timings; 4],
+    /// The longest that a stream was owed something and got nothing, from the measured period on.
+    pub longest_wait: [Micros; 4],
+}
+
+impl PopulationStats {
+    fn add(&mut self, other: &Self) {
+        self.delay.iter_mut().zip(&other.delay).for_each(|(ours, theirs)| ours.add(theirs));
+        self.longest_wait.iter_mut().zip(other.longest_wait).for_each(|(ours, theirs)| *ours = theirs.max(*ours));
+    }
+
+    /// Of echo, room and tick messages together.
+    pub fn message_delay(&self) -> Timings {
+        let mut delay = Timings::default();
+        self.delay[..Kind::Download as usize].iter().for_each(|kind| delay.add(kind));
+        delay
+    }
+}
+
 pub struct Stats {
     /// The measured period, once it is known. Faults are counted outside it too.
     pub window: Range<Micros>,
-    /// By `Kind`, for messages scheduled in the window, whenever they arrived.
-    pub delay: [Timings; 4],
+    /// As far as any has figures.
+    pub populations: Vec<PopulationStats>,
     pub tick_slip: Timings,
     pub handshake: Timings,
     pub send_lag: Timings,
@@ -127,7 +150,7 @@ impl Default for Stats {
     fn default() -> Self {
         Self {
             window: NEVER..NEVER,
-            delay: Default::default(),
+            populations: Vec::new(),
             tick_slip: Timings::default(),
             handshake: Timings::default(),
             send_lag: Timings::default(),
@@ -171,14 +194,40 @@ impl Stats {
         });
     }
 
+    fn population(&mut self, index: usize) -> &mut PopulationStats {
+        if self.populations.len() <= index {
+            self.populations.resize_with(index + 1, PopulationStats::default);
+        }
+        &mut self.populations[index]
+    }
+
+    pub fn everybody(&self) -> PopulationStats {
+        let mut all = PopulationStats::default();
+        self.populations.iter().for_each(|population| all.add(population));
+        all
+    }
+
+    pub fn waited(&mut self, population: usize, kind: Kind, span: Range<Micros>) {
+        let wait = span.end.saturating_sub(span.start.max(self.window.start));
+        let longest = &mut self.population(population).longest_wait[kind as usize];
+        *longest = wait.max(*longest);
+    }
+
     /// Records a delay. Returns whether the message was scheduled in the window.
-    pub fn delivered(&mut self, kind: Kind, scheduled: Micros, arrived: Micros, delay: Micros) -> bool {
+    pub fn delivered(
+        &mut self,
+        population: usize,
+        kind: Kind,
+        scheduled: Micros,
+        arrived: Micros,
+        delay: Micros,
+    ) -> bool {
         if kind != Kind::Download {
             self.at(arrived, |second| second.delay.record(delay));
         }
         let is_measured = self.window.contains(&scheduled);
         if is_measured {
-            self.delay[kind as usize].record(delay);
+            self.population(population).delay[kind as usize].record(delay);
         }
         is_measured
     }
@@ -213,7 +262,7 @@ impl Stats {
 
     pub fn add(&mut self, other: &Self) {
         self.window = other.window.clone();
-        self.delay.iter_mut().zip(&other.delay).for_each(|(ours, theirs)| ours.add(theirs));
+        other.populations.iter().enumerate().for_each(|(index, theirs)| self.population(index).add(theirs));
         self.tick_slip.add(&other.tick_slip);
         self.handshake.add(&other.handshake);
         self.send_lag.add(&other.send_lag);

@@ -19,7 +19,7 @@ fn items(array: &Value) -> impl Iterator<Item = &Value> {
 
 fn row(label: &str, text: &str) {
     if !text.is_empty() {
-        println!("{label:<14}{text}");
+        println!("{label:<13} {text}");
     }
 }
 
@@ -53,11 +53,16 @@ pub fn print(result: &Value) {
         ("match apart", &result["failover"]["apart_ms"]),
         ("own send lag", &generator["send_lag_ms"]),
     ];
-    for (label, timings) in delays.chain(others).filter(|(_, timings)| timings["count"].as_u64() > Some(0)) {
+    let populations = items(&result["populations"]).filter(|_| items(&result["populations"]).count() > 1);
+    let populations = populations.map(|it| (it["name"].as_str().unwrap_or_default(), &it["delay_ms"]["all"]));
+    for (label, timings) in
+        delays.chain(populations).chain(others).filter(|(_, timings)| timings["count"].as_u64() > Some(0))
+    {
         let cells =
             ["p50", "p99", "p999", "max"].map(|name| format!("{:>11.3}", timings[name].as_f64().unwrap_or(0.0)));
         row(label, &format!("{:>11}{}", timings["count"].to_string(), cells.concat()));
     }
+    row("longest wait", &all_fields(&result["longest_wait_ms"]));
     row("late", &all_fields(&result["late"]));
     row("handshakes", &fields(handshakes, &["per_s", "refused", "timed_out", "failed", "longest_gap_ms"]));
     if gateway.is_object() {

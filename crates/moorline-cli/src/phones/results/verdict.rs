@@ -33,8 +33,7 @@ fn is_within(timings: &Timings, [p99, p999]: [f64; 2]) -> bool {
 
 impl Verdict {
     pub fn new(world: &World, record: &Record, stats: &Stats) -> Self {
-        let mut delay = Timings::default();
-        stats.delay[..3].iter().for_each(|kind| delay.add(kind));
+        let delay = stats.everybody().message_delay();
         let is_prompt = is_within(&delay, DELAY_BUDGET);
 
         let faults = FAULTS.iter().map(|&(group, name)| (name, stats.total(group))).chain([
@@ -50,7 +49,7 @@ impl Verdict {
         }
 
         let unloaded = accept_gap(world, stats, &[Action::Flood, Action::Surge]);
-        let is_long = unloaded.length > ACCEPT_STOPPED.length + 2 * world.workload.network.round_trip();
+        let is_long = unloaded.length > ACCEPT_STOPPED.length + 2 * world.workload.round_trip();
         // A gateway that is visibly overloaded may refuse everybody.
         let is_shedding = stats.of(Group::Handshake, "refused") >= unloaded.attempts as u64 && !is_prompt;
         let accepting_stopped =

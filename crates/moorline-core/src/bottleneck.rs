@@ -1,6 +1,6 @@
-//! A link of limited rate with a drop-tail queue in front of it.
+//! A link of limited rate with a drop-tail queue in front of it, for the simulator and the load generator.
 
-use moorline_core::{Instant, Micros};
+use crate::{Instant, Micros, SECOND};
 use std::collections::VecDeque;
 
 const NS_PER_US: u64 = 1_000;
@@ -23,7 +23,7 @@ impl Bottleneck {
     /// # Panics
     /// If the rate is 0.
     pub fn new(bytes_per_s: u64, buffer_bytes: usize) -> Self {
-        Self::varying(vec![(3_600 * super::SECOND, bytes_per_s)], buffer_bytes)
+        Self::varying(vec![(3_600 * SECOND, bytes_per_s)], buffer_bytes)
     }
 
     /// A link whose rate goes through `rates` again and again, from time 0: each is a duration and its bytes a
@@ -100,7 +100,7 @@ impl Bottleneck {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::world::{MS, SECOND};
+    use crate::MILLISECOND as MS;
 
     #[test]
     fn datagrams_queue_behind_each_other_until_the_buffer_is_full() {
