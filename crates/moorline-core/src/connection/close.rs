@@ -83,7 +83,7 @@ impl Connection {
 
     fn close_hastily(&mut self, cx: &mut Context, frame: CloseFrame, manner: Manner) {
         if self.owes_finished() && !self.has_ended() {
-            self.flush(cx.now, frame, manner, self.recovery.probe_timeout());
+            self.flush(cx.now, frame, manner, self.recovery.pto());
         } else {
             self.end_by_request(cx, frame, manner);
         }
@@ -193,7 +193,7 @@ impl Connection {
 
     /// RFC 9000 10.2.
     pub(super) fn closing_period(&self) -> Micros {
-        3 * self.recovery.probe_timeout()
+        3 * self.recovery.pto()
     }
 }
 

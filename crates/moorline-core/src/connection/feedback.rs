@@ -86,7 +86,7 @@ impl Connection {
         let mut frames = acked.iter().rev().flat_map(|packet| &packet.frames).peekable();
         while let Some(&frame) = frames.next() {
             let SentFrame::Stream { stream, offset, len, mut fin } = frame else {
-                self.on_frame_outcome(level, frame, true);
+                self.on_frame_acked_or_lost(level, frame, true);
                 continue;
             };
             let mut end = offset + u64::from(len);
@@ -96,7 +96,7 @@ impl Connection {
                 (end, fin) = (end + u64::from(len), fin || ends);
                 frames.next();
             }
-            self.streams.on_data_settled(stream, offset..end, fin, true);
+            self.streams.on_data_acked_or_lost(stream, offset..end, fin, true);
         }
     }
 
@@ -124,44 +124,44 @@ impl Connection {
         for &frame in packets.iter().flat_map(|packet| &packet.frames) {
             match frame {
                 SentFrame::Datagram(id) => self.datagrams.report(id, DatagramOutcome::Lost),
-                _ => self.on_frame_outcome(level, frame, false),
+                _ => self.on_frame_acked_or_lost(level, frame, false),
             }
         }
     }
 
     /// These frames are still in flight, and are sent again all the same.
     fn repeat(&mut self, level: Level, frames: &[SentFrame]) {
-        frames.iter().for_each(|&frame| self.on_frame_outcome(level, frame, false));
+        frames.iter().for_each(|&frame| self.on_frame_acked_or_lost(level, frame, false));
     }
 
     /// The rule for every frame's acknowledgement and loss (RFC 9000 13.3). A probe repeats frames that
     /// are still in flight, so each may be reported more than once, in any order.
-    fn on_frame_outcome(&mut self, level: Level, frame: SentFrame, acked: bool) {
+    fn on_frame_acked_or_lost(&mut self, level: Level, frame: SentFrame, acked: bool) {
         let streams = &mut self.streams;
         match frame {
             SentFrame::Stream { stream, offset, len, fin } => {
-                streams.on_data_settled(stream, offset..offset + u64::from(len), fin, acked)
+                streams.on_data_acked_or_lost(stream, offset..offset + u64::from(len), fin, acked)
             }
             SentFrame::Crypto { offset, len } => {
                 if let Some(crypto) = self.crypto_mut(level) {
-                    crypto.on_settled(offset, len, acked);
+                    crypto.on_acked_or_lost(offset, len, acked);
                 }
             }
-            SentFrame::Reset(stream) => streams.on_reset_settled(stream, acked),
-            SentFrame::NewId(sequence) => self.ids.local.on_settled(sequence, acked),
-            SentFrame::RetireId(sequence) => self.ids.peer.on_retirement_settled(sequence, acked),
+            SentFrame::Reset(stream) => streams.on_reset_acked_or_lost(stream, acked),
+            SentFrame::NewId(sequence) => self.ids.local.on_acked_or_lost(sequence, acked),
+            SentFrame::RetireId(sequence) => self.ids.peer.on_retirement_acked_or_lost(sequence, acked),
             SentFrame::HandshakeDone => {
                 if let Some(frames) = self.server_frames_mut() {
-                    frames.on_done_settled(acked);
+                    frames.on_done_acked_or_lost(acked);
                 }
             }
             SentFrame::NewToken => {
                 if let Some(frames) = self.server_frames_mut() {
-                    frames.on_token_settled(acked);
+                    frames.on_token_acked_or_lost(acked);
                 }
             }
-            SentFrame::AckFrequency(sequence) => self.recovery.ack_frequency.on_settled(sequence, acked),
-            SentFrame::Stop(stream) => streams.on_stop_settled(stream, acked),
+            SentFrame::AckFrequency(sequence) => self.recovery.ack_frequency.on_acked_or_lost(sequence, acked),
+            SentFrame::Stop(stream) => streams.on_stop_acked_or_lost(stream, acked),
             SentFrame::Datagram(id) if acked => self.datagrams.report(id, DatagramOutcome::Acknowledged),
             SentFrame::MaxData if !acked => streams.on_max_data_lost(),
             SentFrame::MaxStreamData(stream) if !acked => streams.on_max_stream_data_lost(stream),

@@ -216,7 +216,7 @@ impl Connection {
 
     /// How long the peer may go without progress before memory that waits for it counts against it.
     pub fn patience(&self) -> Micros {
-        4 * self.recovery.probe_timeout()
+        4 * self.recovery.pto()
     }
 
     /// The secret under which the ID that the peer uses was minted.

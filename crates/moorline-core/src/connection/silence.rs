@@ -9,7 +9,7 @@ use std::time::Duration;
 impl Connection {
     #[inline]
     fn idle(&self) -> (&Idle, IdleContext<'_>) {
-        let (config, pto) = (&*self.config, self.recovery.probe_timeout());
+        let (config, pto) = (&*self.config, self.recovery.pto());
         (&self.idle, IdleContext { config, side: self.side, is_established: self.established, pto })
     }
 
@@ -83,7 +83,7 @@ impl Connection {
     /// the client waits, asks once more on the old path, and only then suspects its socket. It names the server
     /// each time that it asks, so that its worker can find out whether another socket would get an answer.
     pub(super) fn on_silence(&mut self, cx: &mut Context) {
-        let (config, pto) = (&*self.config, self.recovery.probe_timeout());
+        let (config, pto) = (&*self.config, self.recovery.pto());
         let context = IdleContext { config, side: self.side, is_established: self.established, pto };
         let has_asked_again = self.idle.on_silence(cx.now, context);
         if self.may_migrate() {

@@ -78,7 +78,7 @@ impl CryptoStream {
         }
     }
 
-    pub fn on_settled(&mut self, offset: u64, len: u16, acked: bool) {
+    pub fn on_acked_or_lost(&mut self, offset: u64, len: u16, acked: bool) {
         let range = offset..offset + u64::from(len);
         if acked { self.outgoing.on_acked(range) } else { self.outgoing.on_lost(range) }
     }

@@ -1,7 +1,7 @@
 //! What follows a handshake in 1-RTT packets: HANDSHAKE_DONE, session tickets and an address token.
 
 use super::CryptoStream;
-use crate::connection::recovery::{FrameSink, Notice, SentFrame};
+use crate::connection::recovery::{Delivery, FrameSink, SentFrame};
 use crate::tls::{Session, unexpected_message};
 use crate::wire::{Frame, Level, Reader};
 use crate::{Code, TransportError};
@@ -20,7 +20,7 @@ pub(in crate::connection) enum PostHandshake {
 
 impl PostHandshake {
     pub fn server() -> Box<Self> {
-        let (done, token_state) = (Notice::Acked, Notice::Acked);
+        let (done, token_state) = (Delivery::Acked, Delivery::Acked);
         Box::new(Self::Server(ServerFrames { tickets: CryptoStream::default(), done, token: Vec::new(), token_state }))
     }
 
@@ -39,47 +39,47 @@ impl PostHandshake {
 /// What a server owes its client. Nothing is owed before [`Self::announce`].
 pub(in crate::connection) struct ServerFrames {
     pub tickets: CryptoStream,
-    done: Notice,
+    done: Delivery,
     token: Vec<u8>,
-    token_state: Notice,
+    token_state: Delivery,
 }
 
 impl ServerFrames {
     pub fn announce(&mut self, token: Option<Vec<u8>>) {
-        self.done = Notice::Unsent;
+        self.done = Delivery::Unsent;
         if let Some(token) = token {
-            (self.token, self.token_state) = (token, Notice::Unsent);
+            (self.token, self.token_state) = (token, Delivery::Unsent);
         }
     }
 
     pub fn is_acknowledged(&self) -> bool {
-        self.done == Notice::Acked && self.token_state == Notice::Acked && self.tickets.is_acknowledged()
+        self.done == Delivery::Acked && self.token_state == Delivery::Acked && self.tickets.is_acknowledged()
     }
 
     pub fn client_may_lack_done(&self) -> bool {
-        self.done != Notice::Acked
+        self.done != Delivery::Acked
     }
 
     pub fn has_frames(&self) -> bool {
-        self.done == Notice::Unsent || self.token_state == Notice::Unsent || self.tickets.has_frames()
+        self.done == Delivery::Unsent || self.token_state == Delivery::Unsent || self.tickets.has_frames()
     }
 
     pub fn write_frames(&mut self, sink: &mut FrameSink<'_>) {
-        if self.done == Notice::Unsent && sink.put(Frame::HandshakeDone, SentFrame::HandshakeDone) {
-            self.done = Notice::Sent;
+        if self.done == Delivery::Unsent && sink.put(Frame::HandshakeDone, SentFrame::HandshakeDone) {
+            self.done = Delivery::Sent;
         }
-        if self.token_state == Notice::Unsent && sink.put(Frame::NewToken(&self.token), SentFrame::NewToken) {
-            self.token_state = Notice::Sent;
+        if self.token_state == Delivery::Unsent && sink.put(Frame::NewToken(&self.token), SentFrame::NewToken) {
+            self.token_state = Delivery::Sent;
         }
         self.tickets.write_frames(sink);
     }
 
-    pub fn on_done_settled(&mut self, acked: bool) {
-        self.done.settle(acked);
+    pub fn on_done_acked_or_lost(&mut self, acked: bool) {
+        self.done.on_acked_or_lost(acked);
     }
 
-    pub fn on_token_settled(&mut self, acked: bool) {
-        self.token_state.settle(acked);
+    pub fn on_token_acked_or_lost(&mut self, acked: bool) {
+        self.token_state.on_acked_or_lost(acked);
     }
 }
 

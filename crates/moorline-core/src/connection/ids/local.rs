@@ -135,7 +135,7 @@ impl LocalIds {
         }
         self.active.retain(|active| u64::from(*active) != sequence);
         self.active.shrink_to_fit();
-        self.on_settled(sequence, true);
+        self.on_acked_or_lost(sequence, true);
         Ok(())
     }
 
@@ -153,7 +153,7 @@ impl LocalIds {
         }
     }
 
-    pub fn on_settled(&mut self, sequence: u64, acked: bool) {
+    pub fn on_acked_or_lost(&mut self, sequence: u64, acked: bool) {
         self.unacknowledged.retain_mut(|announcement| {
             announcement.unsent |= announcement.sequence == sequence;
             !acked || announcement.sequence != sequence

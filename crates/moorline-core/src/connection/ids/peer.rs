@@ -218,10 +218,10 @@ impl PeerIds {
         }
     }
 
-    pub fn on_retirement_settled(&mut self, settled: u64, acked: bool) {
+    pub fn on_retirement_acked_or_lost(&mut self, retired: u64, acked: bool) {
         self.retiring.retain_mut(|Retirement { sequence, unsent, .. }| {
-            *unsent |= *sequence == settled;
-            !acked || *sequence != settled
+            *unsent |= *sequence == retired;
+            !acked || *sequence != retired
         });
     }
 }

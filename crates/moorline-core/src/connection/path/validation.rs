@@ -79,13 +79,13 @@ pub(in crate::connection) struct Validated {
 impl PathView<'_> {
     /// RFC 9000 8.2.4.
     pub(super) fn validation_timeout(&self) -> Micros {
-        3 * self.recovery.probe_timeout().max(Rtt::default().probe_timeout())
+        3 * self.recovery.pto().max(Rtt::default().pto())
     }
 
     /// A response is never held back, however long the peer has been asked to hold ACKs (RFC 9000 8.2.2).
     /// However slow the old path had become, a new one is asked as often as by an Initial (8.2.1).
     pub(super) fn challenge_timeout(&self) -> Micros {
-        self.recovery.rtt.probe_timeout().min(Rtt::default().probe_timeout()) + MAX_ACK_DELAY
+        self.recovery.rtt.pto().min(Rtt::default().pto()) + MAX_ACK_DELAY
     }
 }
 

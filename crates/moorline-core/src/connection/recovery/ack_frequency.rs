@@ -3,7 +3,7 @@
 
 use super::received::{AckPolicy, MIN_ACK_DELAY};
 use super::repeat::LONG_PATH;
-use super::sent::{FrameSink, Notice, SentFrame};
+use super::sent::{Delivery, FrameSink, SentFrame};
 use crate::wire::{Frame, TransportParameters};
 use crate::{Code, MILLISECOND, Micros, TransportError};
 
@@ -41,7 +41,7 @@ pub(crate) struct AckFrequency {
     /// Packets that must still arrive without a loss before ACKs are thinned.
     probation: u16,
     has_lost: bool,
-    notice: Notice,
+    request: Delivery,
     supported: bool,
 }
 
@@ -58,7 +58,7 @@ impl AckFrequency {
             is_prompting: false,
             probation: CLEAN_PACKETS_AT_FIRST,
             has_lost: false,
-            notice: Notice::Acked,
+            request: Delivery::Acked,
             supported: false,
         }
     }
@@ -115,7 +115,7 @@ impl AckFrequency {
         };
         let is_prompter = self.supported && wanted < self.requested;
         if self.supported && wanted != self.requested {
-            (self.requested, self.notice) = (wanted, Notice::Unsent);
+            (self.requested, self.request) = (wanted, Delivery::Unsent);
             self.sequence += 1;
         }
         is_prompter
@@ -127,7 +127,7 @@ impl AckFrequency {
 
     /// The request rides on a packet that is leaving anyway.
     pub fn write(&mut self, sink: &mut FrameSink<'_>) {
-        if self.notice != Notice::Unsent {
+        if self.request != Delivery::Unsent {
             return;
         }
         let (threshold, delay) = self.requested;
@@ -138,13 +138,13 @@ impl AckFrequency {
             reordering: 1,
         };
         if sink.put(frame, SentFrame::AckFrequency(self.sequence)) {
-            (self.notice, self.peer_delay) = (Notice::Sent, self.peer_delay.max(delay));
+            (self.request, self.peer_delay) = (Delivery::Sent, self.peer_delay.max(delay));
         }
     }
 
     /// Whether the peer may be holding ACKs for longer than usual.
     fn is_thinned(&self) -> bool {
-        self.requested.0 > 1 || (self.sequence > 0 && self.notice != Notice::Acked)
+        self.requested.0 > 1 || (self.sequence > 0 && self.request != Delivery::Acked)
     }
 
     /// After this long without a packet, the next one probably travels alone.
@@ -195,11 +195,11 @@ impl AckFrequency {
         prompted
     }
 
-    pub fn on_settled(&mut self, sequence: u32, acked: bool) {
+    pub fn on_acked_or_lost(&mut self, sequence: u32, acked: bool) {
         if sequence == self.sequence && acked {
-            (self.notice, self.peer_delay) = (Notice::Acked, self.requested.1);
-        } else if sequence == self.sequence && self.notice == Notice::Sent {
-            self.notice = Notice::Unsent;
+            (self.request, self.peer_delay) = (Delivery::Acked, self.requested.1);
+        } else if sequence == self.sequence && self.request == Delivery::Sent {
+            self.request = Delivery::Unsent;
         }
     }
 }

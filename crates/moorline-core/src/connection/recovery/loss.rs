@@ -171,7 +171,7 @@ impl Recovery {
         }
         let mut unbroken = congested.filter(|packet| silence.contains(&packet.number));
         if let (Some(first), Some(last)) = (unbroken.next(), unbroken.next_back())
-            && last.time - first.time > PERSISTENT_CONGESTION_PTOS * self.probe_timeout()
+            && last.time - first.time > PERSISTENT_CONGESTION_PTOS * self.pto()
         {
             self.congestion.on_persistent_congestion(now, &self.rtt, self.mtu.size);
         }

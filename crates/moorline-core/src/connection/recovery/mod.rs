@@ -15,7 +15,7 @@ mod sent;
 
 pub(crate) use loss::AckContext;
 pub(crate) use received::{AckPolicy, MAX_ACK_DELAY, MIN_ACK_DELAY, ReceivedPackets};
-pub(crate) use sent::{FrameSink, Notice, SentFrame, SentFrames, SentPacket, SentPackets};
+pub(crate) use sent::{Delivery, FrameSink, SentFrame, SentFrames, SentPacket, SentPackets};
 
 use super::streams::Room;
 use crate::wire::DATAGRAM_SIZE_MIN;
@@ -93,13 +93,13 @@ impl Recovery {
     }
 
     /// The PTO of 1-RTT packets, without backoff.
-    pub fn probe_timeout(&self) -> Micros {
-        self.rtt.probe_timeout() + self.ack_frequency.peer_delay()
+    pub fn pto(&self) -> Micros {
+        self.rtt.pto() + self.ack_frequency.peer_delay()
     }
 
     /// Old keys are kept for three of these. A short ACK delay must not make that less than reordering takes (P3).
     pub fn key_timeout(&self) -> Micros {
-        self.probe_timeout().max(20 * MILLISECOND)
+        self.pto().max(20 * MILLISECOND)
     }
 
     /// A number of one byte is misread if 128 later packets pass it, as they can once the window is half of that.

@@ -30,13 +30,13 @@ impl Recovery {
         let ack_delay = if is_confirmed { self.ack_frequency.delay_for(self.in_flight) } else { 0 };
         // A black hole takes two PTOs to find, and both must fit into the promise of progress.
         let ack_delay = if self.mtu.suspects_black_hole() { ack_delay.min(MAX_ACK_DELAY) } else { ack_delay };
-        let period = self.rtt.probe_timeout() + ack_delay;
+        let period = self.rtt.pto() + ack_delay;
         period.min(self.probe_interval_max()) << self.pto_count.min(20)
     }
 
     /// Whether the estimate is so long that the first PTO comes before it.
     pub fn is_pto_capped(&self) -> bool {
-        self.probe_timeout() > self.probe_interval_max()
+        self.pto() > self.probe_interval_max()
     }
 
     /// Whether the timer that has fired is only for a probe between two PTOs. Streams may be waiting for one.
@@ -100,7 +100,7 @@ impl Recovery {
 
     /// Whether a PTO's time has passed since anything left that elicits an acknowledgement.
     pub fn is_overdue(&self, now: Instant, sent: &SentPackets) -> bool {
-        sent.last_eliciting + self.probe_timeout() <= now
+        sent.last_eliciting + self.pto() <= now
     }
 
     /// Only a PTO's own probes may pass the window (RFC 9002 7). Others need room, or take the place of packets that

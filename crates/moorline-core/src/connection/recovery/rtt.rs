@@ -46,7 +46,7 @@ impl Rtt {
         (self.latest, self.min) = (first.latest, self.min.min(first.latest));
         // A peer's pause reads as a round trip of seconds, which the average would take dozens of samples to forget.
         let without_delay = Self::guess(rtt.saturating_sub(ack_delay).max(self.min.into()));
-        if self.probe_timeout() > STALE_TIMEOUT_MIN.max(STALE_FACTOR * without_delay.smoothed()) {
+        if self.pto() > STALE_TIMEOUT_MIN.max(STALE_FACTOR * without_delay.smoothed()) {
             (self.smoothed, self.variance) = (without_delay.smoothed, without_delay.variance);
             return;
         }
@@ -79,14 +79,14 @@ impl Rtt {
     }
 
     /// The probe timeout without the peer's ACK delay or backoff (RFC 9002 6.2.1).
-    pub fn probe_timeout(&self) -> Micros {
+    pub fn pto(&self) -> Micros {
         self.smoothed() + GRANULARITY.max(4 * Micros::from(self.variance))
     }
 
     /// The loss delay of a packet that many have passed. The latest sample may include a held ACK's 250 ms, which only
     /// the packet threshold has made harmless.
     pub fn passed_loss_delay(&self) -> Micros {
-        self.loss_delay().min(self.probe_timeout() + self.smoothed() / 8)
+        self.loss_delay().min(self.pto() + self.smoothed() / 8)
     }
 
     /// RFC 9002 6.1.2.

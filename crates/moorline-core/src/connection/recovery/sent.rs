@@ -28,15 +28,15 @@ thread_local! {
 
 /// Where a frame that must arrive stands.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum Notice {
+pub(crate) enum Delivery {
     #[default]
     Unsent,
     Sent,
     Acked,
 }
 
-impl Notice {
-    pub fn settle(&mut self, acked: bool) {
+impl Delivery {
+    pub fn on_acked_or_lost(&mut self, acked: bool) {
         *self = if acked || *self == Self::Acked { Self::Acked } else { Self::Unsent };
     }
 }

@@ -142,7 +142,7 @@ mod tests {
         let mut streams = streams();
         receive(&mut streams, IDS[1], 0, b"abc");
         send(&mut streams, IDS[1], b"1234");
-        streams.on_data_settled(IDS[1], 0..4, false, true);
+        streams.on_data_acked_or_lost(IDS[1], 0..4, false, true);
         let moved = streams.moved();
         shrink_after(&mut streams, IDLE_MS);
         assert_eq!(shrink_after(&mut streams, IDLE_MS), []);
@@ -178,7 +178,7 @@ mod tests {
         let mut streams = streams();
         shrink_after(&mut streams, IDLE_MS);
         streams.finish(IDS[0]).unwrap();
-        streams.on_data_settled(IDS[0], 0..0, true, true);
+        streams.on_data_acked_or_lost(IDS[0], 0..0, true, true);
         streams.on_reset(IDS[0], 0, 0).unwrap();
         while streams.next_event().is_some() {}
         assert_eq!(streams.len(), 2);

@@ -1,7 +1,7 @@
 //! How many streams of one direction each end has opened, and may open (RFC 9000 4.6).
 
 use super::table::Tagged;
-use crate::connection::recovery::{FrameSink, Notice, SentFrame};
+use crate::connection::recovery::{Delivery, FrameSink, SentFrame};
 use crate::wire::Frame;
 use crate::{Direction, TransportConfig};
 
@@ -17,7 +17,7 @@ pub(super) struct Ours {
     asks: bool,
     /// A [`crate::StreamOpener`] names the streams.
     pub has_opener: bool,
-    blocked_notice: Notice,
+    blocked_frame: Delivery,
 }
 
 impl Ours {
@@ -51,7 +51,7 @@ impl Ours {
 
     pub fn raise_limit(&mut self, limit: u64) {
         if limit > self.limit {
-            (self.limit, self.blocked_notice, self.asks) = (limit.min(Tagged::INDEX_MAX), Notice::Unsent, false);
+            (self.limit, self.blocked_frame, self.asks) = (limit.min(Tagged::INDEX_MAX), Delivery::Unsent, false);
         }
     }
 
@@ -68,17 +68,17 @@ impl Ours {
     }
 
     pub fn has_control(&self) -> bool {
-        (self.is_blocked() || self.asks) && self.blocked_notice == Notice::Unsent
+        (self.is_blocked() || self.asks) && self.blocked_frame == Delivery::Unsent
     }
 
     pub fn repeat_blocked(&mut self) {
-        self.blocked_notice = Notice::Unsent;
+        self.blocked_frame = Delivery::Unsent;
     }
 
     pub fn write_control(&mut self, direction: Direction, sink: &mut FrameSink<'_>) {
         let frame = Frame::StreamsBlocked { direction, limit: self.limit };
         if self.has_control() && sink.put(frame, SentFrame::StreamsBlocked(direction)) {
-            self.blocked_notice = Notice::Sent;
+            self.blocked_frame = Delivery::Sent;
         }
     }
 }

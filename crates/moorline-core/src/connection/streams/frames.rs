@@ -3,7 +3,7 @@
 use super::admission::credit_kept_back;
 use super::table::Interest;
 use super::{DIRECTIONS, SMALL_WRITE_MAX, Stream, Streams};
-use crate::connection::recovery::{FrameSink, Notice, SentFrame};
+use crate::connection::recovery::{Delivery, FrameSink, SentFrame};
 use crate::wire::Frame;
 use crate::{Code, Direction, SendError, Side, StreamId, TransportError};
 use std::cmp::Ordering;
@@ -68,7 +68,7 @@ impl Streams {
 
     pub fn on_max_data(&mut self, limit: u64) {
         if limit > self.send_limit {
-            (self.send_limit, self.blocked_notice) = (limit, Notice::Unsent);
+            (self.send_limit, self.blocked_frame) = (limit, Delivery::Unsent);
             self.credit_kept_back = credit_kept_back(limit - self.sent);
         }
     }
@@ -97,14 +97,14 @@ impl Streams {
     /// Says so again, which keeps a blocked connection from idling out (RFC 9000 4.1).
     pub fn repeat_blocked(&mut self) {
         if self.is_blocked_by_peer() {
-            self.blocked_notice = Notice::Unsent;
+            self.blocked_frame = Delivery::Unsent;
             self.ours.iter_mut().for_each(|ours| ours.repeat_blocked());
             self.update_all(|stream| stream.send.repeat_blocked());
         }
     }
 
     fn owes_blocked(&self) -> bool {
-        self.is_out_of_credit() && self.blocked_notice == Notice::Unsent
+        self.is_out_of_credit() && self.blocked_frame == Delivery::Unsent
     }
 
     fn has_connection_control(&self) -> bool {
@@ -226,7 +226,7 @@ impl Streams {
     fn write_connection_control(&mut self, sink: &mut FrameSink<'_>) {
         self.credit.write_control(sink);
         if self.owes_blocked() && sink.put(Frame::DataBlocked(self.send_limit), SentFrame::DataBlocked) {
-            self.blocked_notice = Notice::Sent;
+            self.blocked_frame = Delivery::Sent;
         }
         for direction in DIRECTIONS {
             self.theirs[direction as usize].write_control(direction, sink);
@@ -234,7 +234,7 @@ impl Streams {
         }
     }
 
-    pub fn on_data_settled(&mut self, id: StreamId, range: Range<u64>, fin: bool, acked: bool) {
+    pub fn on_data_acked_or_lost(&mut self, id: StreamId, range: Range<u64>, fin: bool, acked: bool) {
         let keeps_buffers = self.keeps_buffers;
         self.update(id, |Stream { send, .. }| {
             if acked {
@@ -248,12 +248,12 @@ impl Streams {
         });
     }
 
-    pub fn on_reset_settled(&mut self, id: StreamId, acked: bool) {
-        self.update(id, |stream| stream.send.on_reset_settled(acked));
+    pub fn on_reset_acked_or_lost(&mut self, id: StreamId, acked: bool) {
+        self.update(id, |stream| stream.send.on_reset_acked_or_lost(acked));
     }
 
-    pub fn on_stop_settled(&mut self, id: StreamId, acked: bool) {
-        self.update(id, |stream| stream.receive.on_stop_settled(acked));
+    pub fn on_stop_acked_or_lost(&mut self, id: StreamId, acked: bool) {
+        self.update(id, |stream| stream.receive.on_stop_acked_or_lost(acked));
     }
 
     pub fn on_max_data_lost(&mut self) {
@@ -269,7 +269,7 @@ impl Streams {
     }
 
     pub fn on_data_blocked_lost(&mut self) {
-        self.blocked_notice = Notice::Unsent;
+        self.blocked_frame = Delivery::Unsent;
     }
 
     pub fn on_stream_data_blocked_lost(&mut self, id: StreamId) {

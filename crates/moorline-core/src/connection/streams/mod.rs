@@ -35,7 +35,7 @@ pub(crate) use priority::Retry;
 pub(crate) use receive::{Growth, over_budget};
 pub(crate) use send_buffer::{SendBuffer, Source};
 
-use super::recovery::Notice;
+use super::recovery::Delivery;
 use crate::prefetch::Reach;
 use crate::wire::TransportParameters;
 use crate::{ConnectionError, Direction, EarlyRepeat, SendError, Side, StreamId, TransportConfig};
@@ -74,7 +74,7 @@ pub(crate) struct Streams {
     pub keeps_buffers: bool,
     /// Whether bytes that were accepted have been thrown away, other than by their sender's own reset.
     pub has_discarded: bool,
-    blocked_notice: Notice,
+    blocked_frame: Delivery,
     side: Side,
     /// The positions of the last two streams that changed, which are the likeliest to change next.
     recent: [u32; 2],
@@ -134,7 +134,7 @@ impl Streams {
             growth: Growth::default(),
             keeps_buffers: false,
             has_discarded: false,
-            blocked_notice: Notice::Unsent,
+            blocked_frame: Delivery::Unsent,
             side,
             recent: [0; 2],
             priorities: Priorities::default(),

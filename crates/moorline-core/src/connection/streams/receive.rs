@@ -414,7 +414,7 @@ impl ReceiveHalf {
         }
     }
 
-    pub fn on_stop_settled(&mut self, acked: bool) {
+    pub fn on_stop_acked_or_lost(&mut self, acked: bool) {
         if !acked {
             self.owes_stop = true;
         } else if let Some(rare) = &mut self.rare {

@@ -7,7 +7,7 @@ use super::SMALL_WRITE_MAX;
 use super::feed::{Feed, Supplier};
 use super::link::WriterHold;
 use super::send_buffer::{SendBuffer, Source};
-use crate::connection::recovery::{FrameSink, Notice, SentFrame};
+use crate::connection::recovery::{Delivery, FrameSink, SentFrame};
 use crate::prefetch::Reach;
 use crate::wire::{self, Frame};
 use crate::{SendError, StreamId};
@@ -16,9 +16,9 @@ use std::ops::Range;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
     Open,
-    /// The application has finished it. The notice is its FIN.
-    Finished(Notice),
-    Reset(Notice),
+    /// The application has finished it. The delivery is its FIN's.
+    Finished(Delivery),
+    Reset(Delivery),
     /// The peer has all it needs, or there is no sending half.
     Done,
 }
@@ -60,7 +60,7 @@ pub(super) struct SendHalf {
     limit: u64,
     rare: Option<Box<Rare>>,
     state: State,
-    blocked_notice: Notice,
+    blocked_frame: Delivery,
     outcome_told: bool,
     pub feed: Feed,
     /// A send of this size took less than it was given.
@@ -107,7 +107,7 @@ impl SendHalf {
             limit: limit.unwrap_or(0),
             rare: None,
             state: if limit.is_some() { State::Open } else { State::Done },
-            blocked_notice: Notice::Unsent,
+            blocked_frame: Delivery::Unsent,
             outcome_told: limit.is_none(),
             feed: Feed::Handler,
             feed_waits: None,
@@ -224,14 +224,14 @@ impl SendHalf {
     }
 
     fn owes_fin(&self) -> bool {
-        self.state == State::Finished(Notice::Unsent) && self.sent == self.buffer.end()
+        self.state == State::Finished(Delivery::Unsent) && self.sent == self.buffer.end()
     }
 
     /// Whether it has a frame to send, other than data.
     pub fn has_control(&self) -> bool {
-        self.state == State::Reset(Notice::Unsent)
+        self.state == State::Reset(Delivery::Unsent)
             || self.owes_fin()
-            || (self.is_out_of_credit() && self.blocked_notice == Notice::Unsent)
+            || (self.is_out_of_credit() && self.blocked_frame == Delivery::Unsent)
     }
 
     pub fn has_outcome(&self) -> bool {
@@ -280,7 +280,7 @@ impl SendHalf {
         (self.feed, self.feed_waits) = (Feed::Group, None);
         self.take_supplier();
         if fin {
-            self.state = State::Finished(Notice::Unsent);
+            self.state = State::Finished(Delivery::Unsent);
         }
     }
 
@@ -326,7 +326,7 @@ impl SendHalf {
         if self.feed.is_group() {
             return Err(SendError::NotOpen);
         }
-        (self.state, self.feed_waits) = (State::Finished(Notice::Unsent), None);
+        (self.state, self.feed_waits) = (State::Finished(Delivery::Unsent), None);
         Ok(())
     }
 
@@ -336,7 +336,7 @@ impl SendHalf {
         if live {
             self.buffer.discard();
             self.take_supplier();
-            (self.state, self.accepted, self.feed_waits) = (State::Reset(Notice::Unsent), self.sent, None);
+            (self.state, self.accepted, self.feed_waits) = (State::Reset(Delivery::Unsent), self.sent, None);
             self.rare.get_or_insert_default().reset = Some((code, cause));
         }
         live
@@ -344,7 +344,7 @@ impl SendHalf {
 
     pub fn raise_limit(&mut self, limit: u64) {
         if limit > self.limit {
-            (self.limit, self.blocked_notice) = (limit, Notice::Unsent);
+            (self.limit, self.blocked_frame) = (limit, Delivery::Unsent);
             if let Some(writer) = self.writer() {
                 writer.publish_limit(limit);
             }
@@ -352,25 +352,25 @@ impl SendHalf {
     }
 
     pub fn repeat_blocked(&mut self) {
-        self.blocked_notice = Notice::Unsent;
+        self.blocked_frame = Delivery::Unsent;
     }
 
     /// Writes as many control frames as fit.
     pub fn write_control(&mut self, stream: StreamId, sink: &mut FrameSink<'_>) {
-        if let (State::Reset(Notice::Unsent), Some(Rare { reset: Some((code, _)), .. })) =
+        if let (State::Reset(Delivery::Unsent), Some(Rare { reset: Some((code, _)), .. })) =
             (self.state, self.rare.as_deref())
             && sink.put(Frame::ResetStream { stream, code: *code, final_size: self.sent }, SentFrame::Reset(stream))
         {
-            self.state = State::Reset(Notice::Sent);
+            self.state = State::Reset(Delivery::Sent);
         }
         if self.owes_fin() {
             self.write_range(stream, self.sent..self.sent, sink);
         }
         if self.is_out_of_credit()
-            && self.blocked_notice == Notice::Unsent
+            && self.blocked_frame == Delivery::Unsent
             && sink.put(Frame::StreamDataBlocked { stream, limit: self.limit }, SentFrame::StreamDataBlocked(stream))
         {
-            self.blocked_notice = Notice::Sent;
+            self.blocked_frame = Delivery::Sent;
         }
     }
 
@@ -405,8 +405,8 @@ impl SendHalf {
         let len = wire::write_stream_header(&mut sink.writer, stream, offset, wanted, fin)?;
         self.buffer.copy(offset, sink.writer.reserve(len));
         let fin = fin && len == wanted;
-        if fin && self.state == State::Finished(Notice::Unsent) {
-            self.state = State::Finished(Notice::Sent);
+        if fin && self.state == State::Finished(Delivery::Unsent) {
+            self.state = State::Finished(Delivery::Sent);
         }
         sink.record(SentFrame::Stream { stream, offset, len: len as u16, fin });
         Some(len as u64)
@@ -415,9 +415,9 @@ impl SendHalf {
     pub fn on_data_acked(&mut self, range: Range<u64>, fin: bool) {
         self.buffer.on_acked(range);
         if fin && self.is_live() {
-            self.state = State::Finished(Notice::Acked);
+            self.state = State::Finished(Delivery::Acked);
         }
-        if self.state == State::Finished(Notice::Acked) && self.buffer.len() == 0 {
+        if self.state == State::Finished(Delivery::Acked) && self.buffer.len() == 0 {
             self.state = State::Done;
         }
     }
@@ -432,14 +432,14 @@ impl SendHalf {
 
     pub fn on_data_lost(&mut self, range: Range<u64>, fin: bool) {
         self.buffer.on_lost(range);
-        if fin && self.state == State::Finished(Notice::Sent) {
-            self.state = State::Finished(Notice::Unsent);
+        if fin && self.state == State::Finished(Delivery::Sent) {
+            self.state = State::Finished(Delivery::Unsent);
         }
     }
 
-    pub fn on_reset_settled(&mut self, acked: bool) {
+    pub fn on_reset_acked_or_lost(&mut self, acked: bool) {
         if matches!(self.state, State::Reset(_)) {
-            self.state = if acked { State::Done } else { State::Reset(Notice::Unsent) };
+            self.state = if acked { State::Done } else { State::Reset(Delivery::Unsent) };
         }
     }
 }
