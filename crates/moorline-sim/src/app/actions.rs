@@ -9,6 +9,9 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use std::net::IpAddr;
 
+/// About 90 KB.
+const DATAGRAM_BURST: u64 = 200;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Action {
     Open,
@@ -36,6 +39,7 @@ pub(crate) enum Action {
     Close,
     Abort,
     Panic,
+    MatchTick,
     CatchUp,
     FinishAll,
 }
@@ -83,7 +87,8 @@ impl State {
     /// Does `action` through the handles where it can, and otherwise in a turn, for which it may have to ask.
     pub(super) fn perform(&mut self, action: Action, mut turn: Option<&mut Turn<'_>>) {
         let Some(handle) = self.handle.clone() else { return };
-        let sending = self.sendings.keys().copied().choose(&mut self.rng);
+        let sending =
+            self.sendings.keys().copied().filter(|&stream| Some(stream) != self.match_stream).choose(&mut self.rng);
         let reading = self.readings.keys().copied().choose(&mut self.rng);
         let can_send = turn.is_some() || sending.is_some_and(|stream| !self.sendings[&stream].needs_turn());
         match (action, sending, reading) {
@@ -113,12 +118,17 @@ impl State {
             }
             (Action::PauseReading, _, Some(stream)) => self.readings.entry(stream).or_default().is_paused = true,
             (Action::SendDatagram, ..) => {
-                self.datagrams_sent += 1;
-                self.note(Call::DatagramSent(self.datagrams_sent));
-                let bytes = datagram_bytes(self.end, self.datagrams_sent);
-                match turn {
-                    Some(turn) => _ = turn.send_datagram(&bytes),
-                    None => _ = handle.send_datagram(bytes.into()),
+                let is_burst = turn.is_some() && self.datagrams_sent % 8 == 2;
+                for _ in 0..if is_burst { DATAGRAM_BURST } else { 1 } {
+                    self.datagrams_sent += 1;
+                    let bytes = datagram_bytes(self.end, self.datagrams_sent);
+                    let is_taken = match &mut turn {
+                        Some(turn) => turn.send_datagram(&bytes).is_ok(),
+                        None => handle.send_datagram(bytes.into()).is_ok(),
+                    };
+                    if is_taken {
+                        self.note(Call::DatagramSent(self.datagrams_sent));
+                    }
                 }
             }
             // A client's partition is its socket.
@@ -199,6 +209,14 @@ impl State {
                 self.on_connection_gone();
                 super::inject_panic();
             }
+            (Action::MatchTick, ..) => match self.match_stream {
+                Some(stream) => self.send(Some(turn), stream, 24),
+                None if self.opens_wanted == [0; 2] => {
+                    self.match_stream = turn.open_stream(Direction::Unidirectional);
+                    self.match_stream.into_iter().for_each(|stream| self.adopt(turn, stream));
+                }
+                None => {}
+            },
             (Action::CatchUp, ..) => {
                 self.readings
                     .keys()
@@ -220,7 +238,10 @@ impl State {
         let Some(handle) = self.handle.as_ref().filter(|_| !self.is_closed) else { return };
         self.note(Call::Closing { code: CLOSE_CODE });
         match turn {
-            Some(turn) => turn.close(CLOSE_CODE, "done"),
+            Some(turn) => {
+                turn.close(CLOSE_CODE, "done");
+                self.note(Call::CloseBegan);
+            }
             None => _ = handle.close(CLOSE_CODE, "done"),
         }
     }

@@ -61,6 +61,9 @@ impl Handler for AppHandler {
                 None => {}
             }
         }
+        if taken < data.len() {
+            state.note(Call::LeftUnread);
+        }
         let has_ended = fin && taken == data.len();
         state.note(Call::Read { stream, data: Payload(&data[..taken]), fin: has_ended });
         if has_ended {

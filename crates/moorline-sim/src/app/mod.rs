@@ -76,6 +76,7 @@ struct State {
     readings: BTreeMap<StreamId, Reading>,
     /// The streams that it waits to open, by direction.
     opens_wanted: [u32; 2],
+    match_stream: Option<StreamId>,
     replies_left: u32,
     late_calls_left: u32,
     mail_sent: u64,
@@ -113,6 +114,7 @@ impl App {
                 sendings: BTreeMap::new(),
                 readings: BTreeMap::new(),
                 opens_wanted: [0; 2],
+                match_stream: None,
                 replies_left: 40,
                 late_calls_left: 3,
                 mail_sent: 0,
@@ -139,6 +141,14 @@ impl App {
         if state.stage == Stage::Random {
             let action = state.draw_action();
             state.perform(action, None);
+        }
+    }
+
+    /// Sends a small message on a stream that it keeps for those.
+    pub fn tick(&self) {
+        let mut state = self.state();
+        if state.stage == Stage::Random && !state.is_closed {
+            state.perform(Action::MatchTick, None);
         }
     }
 

@@ -27,6 +27,8 @@ pub(super) struct Sending {
     /// It is finished, reset or has failed, and takes no more.
     is_done: bool,
     is_blocked: bool,
+    /// Posts in the queue that its writer has not been told of. A send may end up in the backlog behind them.
+    unseen_posts: u32,
 }
 
 impl Sending {
@@ -40,6 +42,12 @@ impl Sending {
 
     pub fn is_waiting(&self) -> bool {
         self.is_blocked || self.is_done
+    }
+}
+
+impl App {
+    fn on_post_seen(&self, stream: StreamId) {
+        self.state().sendings.entry(stream).and_modify(|sending| sending.unseen_posts -= 1);
     }
 }
 
@@ -154,7 +162,18 @@ impl State {
                 (Way::Turn, Some(turn), 1..4) => (turn.send_bytes(stream, &mut bytes), Taken::Sent),
                 (Way::Turn, Some(turn), _) => (turn.send(stream, data), Taken::Sent),
                 (Way::Posts, ..) => posted(handle.post(stream, bytes).map_err(|_| SendError::NotOpen)),
-                (Way::Writer(writer, Some(_)), _, 0) => posted(writer.post(bytes)),
+                (Way::Writer(writer, Some(_)), _, 0) => posted(match data.len() % 3 {
+                    0 => writer.post(bytes),
+                    1 => writer.poster().post(bytes).map_err(|_| SendError::NotOpen),
+                    _ => {
+                        let (this, result) = (self.this.clone(), handle.post(stream, bytes));
+                        sending.unseen_posts += 1;
+                        handle
+                            .run(move |_| this.upgrade().into_iter().for_each(|it| App(it).on_post_seen(stream)))
+                            .ok();
+                        result.map_err(|_| SendError::NotOpen)
+                    }
+                }),
                 (Way::Writer(writer, Some(waker)), _, style) => {
                     let context = &mut Context::from_waker(waker);
                     match if style < 4 {
@@ -162,6 +181,7 @@ impl State {
                     } else {
                         writer.poll_send_bytes(context, &mut bytes)
                     } {
+                        Poll::Ready(result) if sending.unseen_posts > 0 => (result, Taken::Posted),
                         Poll::Ready(result) => (result, Taken::Sent),
                         Poll::Pending => (Ok(0), Taken::Sent),
                     }

@@ -83,6 +83,12 @@ impl Checker {
     }
 
     pub(super) fn on_accepted(&mut self, sender: End, stream: StreamId, length: u64, taken: Taken) {
+        if taken == Taken::Posted && length > 0 {
+            self.on_posted(sender, stream, length);
+            let is_paused =
+                self.host_of(sender).and_then(|host| self.machines.get(&host)).is_some_and(|it| it.is_paused);
+            self.party_mut(sender).posted_in_pause += if is_paused { length } else { 0 };
+        }
         let flow = self.flow(sender, stream);
         flow.accepted += length;
         flow.is_writer_waiting &= length == 0;
@@ -90,9 +96,7 @@ impl Checker {
         if length == 0 {
             return self.reach("empty send");
         }
-        if taken == Taken::Posted {
-            flow.posted_until = until;
-        } else if self.path_works(sender) {
+        if taken == Taken::Sent && self.path_works(sender) {
             self.expect(sender, self.allowance(sender, self.now), Deadline::Leaves { stream, until, fin: false });
         }
         self.watch_progress(sender);
@@ -160,9 +164,15 @@ impl Checker {
         }
         if let Some((&stream, _)) = party.flows.iter().find(|(_, flow)| has_frame_to_send(party, flow)) {
             self.party_mut(sender).is_progress_watched = true;
-            let witness = self.path_works(sender).then_some(stream);
+            let witness = (self.path_works(sender) && self.has_connection_credit(sender)).then_some(stream);
             self.expect(sender, 2 * self.allowance(sender, self.now), Deadline::Advances(witness));
         }
+    }
+
+    /// With less than a quarter of the window, which bulk data leaves to messages, it may be waiting for more.
+    fn has_connection_credit(&self, sender: End) -> bool {
+        let (party, window) = (self.party(sender), self.terms.connection_window(sender.peer()));
+        party.flows.values().map(|flow| flow.left).sum::<u64>() + window / 4 < party.credit.max(window)
     }
 
     fn judge_progress(&mut self, sender: End, since: Instant, witness: Option<StreamId>) -> Verdict {

@@ -3,6 +3,7 @@
 use super::content::is_stream_content;
 use super::ledger::{Life, ReadEnd};
 use super::{Checker, End, Verdict, datagram_bytes, demand};
+use crate::world::HostId;
 use moorline_core::{Instant, ReadError, SendError, StreamId};
 
 impl Checker {
@@ -11,10 +12,14 @@ impl Checker {
         if !data.is_empty() {
             self.last_read_at = self.now;
         }
+        let (now, at_close) = (self.now, self.party(reader).received_at_close.as_ref());
+        let limit = at_close.map_or(u64::MAX, |received| received.get(&stream).copied().unwrap_or(0));
         let flow = self.flow(reader.peer(), stream);
+        flow.read_at = now;
         let (offset, after) = (flow.read, flow.read + data.len() as u64);
         demand!(flow.read_end.is_none(), "P1 once", "{reader} read from stream {stream} after its end");
         demand!(after <= flow.accepted, "P1 once", "{reader} read more from stream {stream} than was sent: {flow:?}");
+        demand!(after <= limit, "P1 closing", "{reader} was given bytes of stream {stream} that came after its close");
         let is_intact = is_stream_content(reader.peer(), stream, offset, data);
         demand!(is_intact, "P1 order", "{reader} read wrong bytes from stream {stream} at {offset}");
         (flow.read, flow.offers) = (after, flow.offers + 1);
@@ -27,13 +32,13 @@ impl Checker {
     }
 
     pub(super) fn on_read_failed(&mut self, reader: End, stream: StreamId, error: &ReadError) -> Verdict {
-        let (overflow_code, is_memory_tight) = (self.terms.of(reader.peer()).overflow_code, self.terms.is_memory_tight);
+        let (overflow_code, may_evict) = (self.terms.of(reader.peer()).overflow_code, self.may_evict(reader));
         let may_overflow = self.may_overflow(reader.peer(), stream);
         let flow = self.flow(reader.peer(), stream);
         let has_cause = match error {
             ReadError::Reset(code) if *code == overflow_code && may_overflow => true,
             ReadError::Reset(code) => flow.reset_codes.contains(code) || flow.stop_codes.contains(code),
-            ReadError::Overflow => is_memory_tight,
+            ReadError::Overflow => may_evict,
             _ => false,
         };
         demand!(has_cause, "P1 false error", "{reader} got {error:?} on stream {stream}: {flow:?}");
@@ -53,7 +58,7 @@ impl Checker {
     }
 
     pub(super) fn judge_outcome(&mut self, sender: End, stream: StreamId, outcome: &Result<(), SendError>) -> Verdict {
-        let (overflow_code, is_memory_tight) = (self.terms.of(sender.peer()).overflow_code, self.terms.is_memory_tight);
+        let (overflow_code, may_evict) = (self.terms.of(sender.peer()).overflow_code, self.may_evict(sender.peer()));
         let may_overflow = self.may_overflow(sender, stream);
         let flow = self.flow(sender, stream);
         let has_cause = match outcome {
@@ -61,7 +66,7 @@ impl Checker {
             Err(SendError::Stopped(code)) => {
                 flow.stop_codes.contains(code)
                     || flow.closing_stop_codes.contains(code)
-                    || *code == overflow_code && is_memory_tight
+                    || *code == overflow_code && may_evict
             }
             Err(SendError::Reset(code)) => flow.reset_codes.contains(code),
             Err(SendError::Overflow) => may_overflow,
@@ -76,11 +81,6 @@ impl Checker {
         Ok(())
     }
 
-    fn may_overflow(&mut self, sender: End, stream: StreamId) -> bool {
-        let backlog_max = self.terms.of(sender).backlog_max.into();
-        self.terms.is_memory_tight || self.flow(sender, stream).posted_until > backlog_max
-    }
-
     pub(super) fn on_datagram(&mut self, receiver: End, data: &[u8]) -> Verdict {
         let number = data.first_chunk().map_or(u64::MAX, |bytes| u64::from_be_bytes(*bytes));
         let is_new = self.party_mut(receiver.peer()).datagrams_unreceived.remove(&number);
@@ -89,6 +89,23 @@ impl Checker {
             data == datagram_bytes(receiver.peer(), number),
             "P3 intact",
             "{receiver} got datagram {number} damaged"
+        );
+        Ok(())
+    }
+
+    /// Once all is quiet: a datagram that was taken has crossed a clean path, or its host has `counted` its drop.
+    pub fn judge_datagrams(&self, host: HostId, counted: u64) -> Verdict {
+        let is_clean = |end: End| {
+            self.party(end).is_open()
+                && self.party(end.peer()).is_open()
+                && self.troubled_until(end) < self.pair(end).dialed_at
+        };
+        let senders = self.ends().filter(|&end| self.host_of(end) == Some(host) && is_clean(end));
+        let vanished: u64 = senders.map(|end| self.party(end).datagrams_unreceived.len() as u64).sum();
+        demand!(
+            vanished <= counted,
+            "P3 vanished",
+            "{vanished} datagrams from {host:?} never came, and it counted {counted}"
         );
         Ok(())
     }
@@ -131,7 +148,9 @@ impl Checker {
                 let (bytes, fin) = flow.confirmed;
                 // A close vouches only for acknowledged bytes, which an unfinished stream can still lose to the budget.
                 let has_bytes = flow.read >= bytes || flow.has_reader_overflowed;
-                let was_read = has_bytes && (!fin || flow.read_end == Some(ReadEnd::Fin));
+                // A reader that is closing stops the stream, and needs no FIN.
+                let was_read =
+                    has_bytes && (!fin || flow.read_end == Some(ReadEnd::Fin) || !flow.closing_stop_codes.is_empty());
                 demand!(was_read, "P1 false confirmation", "{sender} was told that stream {stream} arrived: {flow:?}");
             }
         }

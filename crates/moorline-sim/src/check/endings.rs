@@ -1,8 +1,8 @@
 //! Every connection that fails or ends must have a cause of its own (P2, P4, P5).
 
-use super::ledger::{Flow, Life};
+use super::ledger::{Flow, Life, ReadEnd};
 use super::{Checker, DRAIN_CODE, End, Intent, SLACK, Verdict, demand};
-use moorline_core::{Code, ConnectionError, Instant, Micros, Side};
+use moorline_core::{Code, ConnectionError, Direction, Instant, Micros, Side, StreamId};
 
 /// The first two probe timeouts, with no round trip measured (RFC 9002 6.2.2), and a third at the other end.
 const RETRY_TIME: Micros = 4 * crate::world::SECOND;
@@ -31,6 +31,31 @@ impl Checker {
         party.close_codes.push(code);
     }
 
+    pub(super) fn on_close_began(&mut self, end: End) {
+        let received =
+            self.party(end.peer()).flows.iter().map(|(&stream, flow)| (stream, flow.arrivals.highest())).collect();
+        self.party_mut(end).received_at_close.get_or_insert(received);
+    }
+
+    /// A drain that has time gives a request, which the server has read to its end, a while for its answer.
+    fn judge_drained(&self, server: End) -> Verdict {
+        let Some(machine) = self.host_of(server).and_then(|host| self.machines.get(&host)) else { return Ok(()) };
+        let patience = (self.terms.of(server).close_timeout.as_micros() as Micros).min(machine.drain_span / 8);
+        let is_early = self.party(server).close_codes == [DRAIN_CODE] && self.now < machine.drain_began + patience / 2;
+        let is_unanswered = |stream: &StreamId| {
+            self.party(server).flows.get(stream).is_none_or(|it| !it.is_finished && !it.is_cancelled())
+        };
+        let mut requests = self.party(server.peer()).flows.iter().filter(|(stream, flow)| {
+            (stream.initiator(), stream.direction()) == (Side::Client, Direction::Bidirectional)
+                && flow.read_end == Some(ReadEnd::Fin)
+                && flow.read_at < machine.drain_began
+        });
+        let cut_short = requests
+            .find(|(stream, _)| is_early && machine.shut_down_at < machine.drain_began && is_unanswered(stream));
+        demand!(cut_short.is_none(), "P5 needless end", "{server} was drained at once, with a request under way");
+        Ok(())
+    }
+
     pub(super) fn on_closed(&mut self, end: End, error: &ConnectionError) -> Verdict {
         demand!(!self.party(end).is_over(), "P1 once", "{end} was told twice of the connection's end");
         let (party, peer) = (self.party(end), self.party(end.peer()));
@@ -41,6 +66,7 @@ impl Checker {
             }
             ConnectionError::Closed { delivered } => {
                 demand!(!party.close_codes.is_empty(), "P5 needless end", "{end} closed without being asked");
+                self.judge_drained(end)?;
                 if *delivered {
                     let flows = self.party_mut(end).flows.values_mut().filter(|flow| !flow.was_reset_before_close);
                     flows.for_each(|flow| flow.confirmed = flow.confirmed.max(flow.owed_at_close));
@@ -110,7 +136,7 @@ impl Checker {
             ConnectionError::Failed(error) | ConnectionError::PeerFailed(error)
                 if error.reason.contains("memory budget") =>
             {
-                self.terms.is_memory_tight
+                self.may_evict(End::server(end.dial))
             }
             ConnectionError::PeerFailed(error) if error.code == Code::INTERNAL_ERROR => peer.has_panicked,
             // An application's close takes this form until the handshake is confirmed (RFC 9000 10.2.3).
@@ -126,6 +152,7 @@ impl Checker {
             // A peer that times out early says so (RFC 9000 10.1), and its own timeout has been judged.
             ConnectionError::PeerFailed(error) if error.code == Code::NO_ERROR => {
                 self.latest(end, |machine| machine.shut_down_at) >= self.pair(end).dialed_at
+                    && peer.received_at_close.is_none()
                     || self.wire(end.peer()).is_some_and(|wire| wire.has_timed_out)
             }
             ConnectionError::Failed(error) if error.code == Code::NO_VIABLE_PATH => self.was_harmed(end),
@@ -139,6 +166,7 @@ impl Checker {
         let pair = self.pair(end);
         match pair.intent {
             _ if self.is_too_slow_to_connect(end) => return true,
+            Intent::Unroutable => return self.now - pair.dialed_at <= SLACK || self.down_until(end) >= pair.dialed_at,
             // A secret whose grace ends takes its IDs and Retry tokens with it.
             Intent::Good
                 if self

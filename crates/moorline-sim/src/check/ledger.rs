@@ -78,6 +78,13 @@ pub(super) struct Party {
     pub last_stream_frame_at: Instant,
     /// What its peer has received in order, on all of them.
     pub arrived_bytes: u64,
+    /// The last MAX_DATA that it has received.
+    pub credit: u64,
+    /// Its peer's application has ever left bytes unread, or kept credit back.
+    pub has_reader_lagged: bool,
+    pub posted_in_pause: u64,
+    /// How much of each stream from its peer had come when its own close began.
+    pub received_at_close: Option<BTreeMap<StreamId, u64>>,
     pub is_progress_watched: bool,
     pub datagrams_unreceived: BTreeSet<u64>,
     pub mail_received: u64,
@@ -122,6 +129,8 @@ pub(super) struct Flow {
     pub accepted: u64,
     /// Where the last posted message ends, whether it was taken or overflowed.
     pub posted_until: u64,
+    /// A post has come when more than `backlog_max` had not left.
+    pub may_have_overflowed: bool,
     pub is_writer_waiting: bool,
     pub is_finished: bool,
     /// `accepted` and `is_finished` when the sender asked to close.
@@ -146,6 +155,7 @@ pub(super) struct Flow {
     /// The calls of `on_data`.
     pub offers: u64,
     pub read: u64,
+    pub read_at: Instant,
     pub read_end: Option<ReadEnd>,
     pub stop_codes: Vec<u64>,
     pub has_reader_overflowed: bool,
@@ -187,6 +197,9 @@ pub(super) struct Machine {
     pub overloaded_until: Instant,
     /// A worker reads the wall clock only now and then.
     pub wall_clock_stepped_at: Instant,
+    pub is_paused: bool,
+    pub drain_began: Instant,
+    pub drain_span: Micros,
     pub killed_at: Instant,
     pub shut_down_at: Instant,
     /// `NEVER` while it drains.

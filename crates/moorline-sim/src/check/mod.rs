@@ -5,6 +5,7 @@ mod deadlines;
 mod delivery;
 mod endings;
 mod ledger;
+mod memory;
 mod observation;
 mod packets;
 mod progress;
@@ -15,7 +16,7 @@ mod trace;
 
 pub(crate) use content::{datagram_bytes, stream_bytes};
 pub(crate) use observation::{Call, End, Fate, HostEvent, Intent, Observation, Payload, Taken};
-pub(crate) use recorder::Recorder;
+pub(crate) use recorder::{PANICKING_ID, Recorder};
 
 use crate::world::{HostId, MS};
 use deadlines::Deadline;
@@ -73,6 +74,11 @@ pub(crate) struct Terms {
 }
 
 impl Terms {
+    /// What `receiver` lets its peer send on all streams together.
+    fn connection_window(&self, receiver: End) -> u64 {
+        self.of(receiver).receive_limit.unwrap_or(self.of(receiver).connection_window).into()
+    }
+
     fn of(&self, end: End) -> &TransportConfig {
         &self.transports[end.side as usize]
     }
@@ -177,15 +183,20 @@ impl Checker {
             Call::Established => self.on_established(end)?,
             Call::Accepted { stream, length, taken } => self.on_accepted(end, stream, length as u64, taken),
             Call::Overflowed { stream, length } => {
-                let flow = self.flow(end, stream);
-                (flow.posted_until, flow.has_failed) = (flow.accepted + length as u64, true);
+                self.on_posted(end, stream, length as u64);
+                self.flow(end, stream).has_failed = true;
             }
             Call::Blocked(stream) => self.flow(end, stream).is_writer_waiting = true,
             Call::Resumed(stream) => {
                 let offers = self.flow(end.peer(), stream).offers;
                 self.expect(end, SLACK, Deadline::Offered { stream, offers });
             }
-            Call::CreditDeferred(stream) => self.flow(end.peer(), stream).is_credit_deferred = true,
+            Call::LeftUnread => self.party_mut(end.peer()).has_reader_lagged = true,
+            Call::CreditDeferred(stream) => {
+                self.flow(end.peer(), stream).is_credit_deferred = true;
+                self.party_mut(end.peer()).has_reader_lagged = true;
+            }
+            Call::CloseBegan => self.on_close_began(end),
             Call::Finished(stream) => self.on_finished(end, stream),
             Call::Reset { stream, code, is_ahead_of_close } => {
                 // A drain closes a connection at a time of its own choosing.
@@ -238,12 +249,17 @@ impl Checker {
             HostEvent::Overloaded(false) => machine.overloaded_until = machine.overloaded_until.min(now),
             HostEvent::WallClockStepped => machine.wall_clock_stepped_at = now + 2 * SLACK,
             HostEvent::ShuttingDown => (machine.shut_down_at, machine.down_until) = (Instant::NEVER, Instant::NEVER),
-            HostEvent::Draining => {
-                machine.drained_until = Instant::NEVER;
+            HostEvent::Paused(is_paused) => {
+                if std::mem::replace(&mut machine.is_paused, is_paused) != is_paused {
+                    residents.into_iter().for_each(|end| self.party_mut(end).posted_in_pause = 0);
+                }
+            }
+            HostEvent::Draining(span) => {
+                (machine.drained_until, machine.drain_began, machine.drain_span) = (Instant::NEVER, now, span);
                 residents.into_iter().for_each(|end| self.on_closing(end, DRAIN_CODE));
             }
             HostEvent::Killed => {
-                machine.killed_at = now;
+                (machine.killed_at, machine.is_paused) = (now, false);
                 machine.drained_until = machine.drained_until.min(now);
                 machine.shut_down_at = machine.shut_down_at.min(now);
                 let secrets = machine.secrets.clone();

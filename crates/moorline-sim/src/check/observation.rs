@@ -44,11 +44,13 @@ pub(crate) enum Intent {
     FallsSilent,
     AbortsMidway,
     PanicsInAccept,
+    /// The phone has no route to the address.
+    Unroutable,
 }
 
 impl Intent {
     pub fn must_fail(self) -> bool {
-        matches!(self, Self::WrongProtocol | Self::DistrustsCertificate | Self::PanicsInHook)
+        matches!(self, Self::WrongProtocol | Self::DistrustsCertificate | Self::PanicsInHook | Self::Unroutable)
     }
 }
 
@@ -117,6 +119,9 @@ pub(crate) enum Call<'a> {
     },
     /// It has asked for its unread bytes again.
     Resumed(StreamId),
+    LeftUnread,
+    /// Its own close, made in a turn, has taken effect.
+    CloseBegan,
     CreditDeferred(StreamId),
     DatagramSent(u64),
     DatagramReceived(Payload<'a>),
@@ -164,13 +169,15 @@ pub(crate) enum HostEvent<'a> {
     /// It is paused, dead, or unable to forward for its siblings.
     Down,
     Up,
+    Paused(bool),
     /// Every connection on it is lost.
     Killed,
     /// Whether it has reason to turn newcomers away.
     Strained(bool),
     /// Whether its CPU is too slow for its work, or it is still catching up from that.
     Overloaded(bool),
-    Draining,
+    /// It has this long.
+    Draining(Micros),
     ShuttingDown,
     WallClockStepped,
 }

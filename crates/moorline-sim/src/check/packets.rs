@@ -333,6 +333,10 @@ impl Checker {
             Frame::Stream { stream, offset, data, fin } => {
                 self.on_data_arrived(end.peer(), stream, offset, data.len() as u64, fin)
             }
+            Frame::MaxData(limit) => {
+                let party = self.party_mut(end);
+                party.credit = party.credit.max(limit);
+            }
             Frame::ResetStream { stream, .. } => self.on_reset_arrived(end.peer(), stream),
             Frame::StopSending { stream, .. } => self.flow(end, stream).is_cancelled_on_wire = true,
             Frame::NewConnectionId { sequence, id, token, .. } => self.on_id_issued(end.peer(), sequence, id, token)?,

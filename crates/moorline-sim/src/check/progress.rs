@@ -28,6 +28,12 @@ pub(super) struct Arrivals {
     is_watched: bool,
 }
 
+impl Arrivals {
+    pub fn highest(&self) -> u64 {
+        self.beyond.values().copied().max().unwrap_or(self.until)
+    }
+}
+
 impl Flow {
     fn is_owed_something(&self) -> bool {
         let Arrivals { until, has_fin, has_reset, .. } = self.arrivals;
@@ -78,7 +84,8 @@ impl Checker {
     pub(super) fn judge_movement(&mut self, sender: End, stream: StreamId) -> Verdict {
         self.watch_stream(sender, stream);
         let (party, peer) = (self.party(sender), self.party(sender.peer()));
-        let may_move = party.is_open() && !peer.is_over() && peer.close_codes.is_empty();
+        let is_held_by_sibling = self.terms.of(sender.peer()).receive_limit.is_some() && party.has_reader_lagged;
+        let may_move = !is_held_by_sibling && party.is_open() && !peer.is_over() && peer.close_codes.is_empty();
         let Some((owed_since, arrived_then)) = party.flows[&stream].arrivals.waiting_since.filter(|_| may_move) else {
             self.flow(sender, stream).arrivals.is_watched = false;
             self.reach("judged: a stream against the bound on progress");
@@ -96,7 +103,8 @@ impl Checker {
         // The least window carries two datagrams in a round trip, and the connection's streams take turns in it.
         let ack_delay = self.terms.of(sender.peer()).max_ack_delay.as_micros() as Micros;
         let turns = ((self.now - since) / (round_trip + ack_delay) / 4).max(1);
-        let is_path_busy = party.arrived_bytes - arrived_then >= turns * DATAGRAM_SIZE_MIN as u64;
+        let turn_bytes = (self.terms.connection_window(sender.peer()) / 4).clamp(1, DATAGRAM_SIZE_MIN as u64);
+        let is_path_busy = party.arrived_bytes - arrived_then >= turns * turn_bytes;
         let flow = &party.flows[&stream];
         demand!(is_path_busy, "P5 progress", "stream {stream} from {sender} has not moved since {since:?}: {flow:?}");
         self.reach("a stream waited while its siblings filled the path");

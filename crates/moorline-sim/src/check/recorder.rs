@@ -7,6 +7,9 @@ use moorline_core::{Instant, Side, Tap, TapEvent, TapFactory};
 use std::fmt::{Arguments, Write};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+/// Opening a tap panics for the connection with this first ID.
+pub(crate) const PANICKING_ID: [u8; 8] = *b"tappanic";
+
 struct Record {
     checker: Checker,
     verdict: Verdict,
@@ -95,7 +98,10 @@ impl Record {
 struct Taps(Recorder, HostId);
 
 impl TapFactory for Taps {
-    fn open(&self, side: Side, _original_id: &[u8]) -> Option<Box<dyn Tap>> {
+    fn open(&self, side: Side, original_id: &[u8]) -> Option<Box<dyn Tap>> {
+        if original_id == PANICKING_ID {
+            crate::app::inject_panic();
+        }
         let tap = self.0.with_checker(|checker| {
             checker.wires.push(Wire::new(self.1, side, &checker.terms));
             checker.wires.len() - 1

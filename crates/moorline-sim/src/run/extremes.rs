@@ -23,6 +23,8 @@ const TRANSPORT: &[Setting<TransportConfig>] = &[
     (0..=TransportConfig::STREAMS_MAX as u64, |it, count| it.unidirectional_streams = count as u32),
     (1..=1 << 30, |it, bytes| it.stream_window = bytes as u32),
     (0..=1 << 30, |it, bytes| it.stream_window_max = bytes as u32),
+    (1..=1 << 30, |it, bytes| it.connection_window = bytes as u32),
+    (1..=1 << 30, |it, bytes| it.receive_limit = Some(bytes as u32)),
     (0..=u32::MAX as u64, |it, bytes| it.backlog_max = bytes as u32),
     (0..=CODE_MAX, |it, code| it.overflow_code = code),
     (0..=CODE_MAX, |it, code| it.dropped_code = code),
@@ -30,6 +32,7 @@ const TRANSPORT: &[Setting<TransportConfig>] = &[
     (1200..=9000, |it, bytes| it.datagram_size_max = bytes as u16),
     (0..=1, |it, is_on| it.accept_datagrams = is_on == 1),
     (0..=1, |it, is_on| it.ecn = is_on == 1),
+    (0..=1, |it, is_on| it.ack_frequency = is_on == 1),
     (0..=1, |it, is_on| it.use_preferred_address = is_on == 1),
 ];
 
@@ -73,7 +76,9 @@ pub(super) fn bound_the_work(mix: &mut Mix) {
         mix.config.shuffle_per_s = 0;
     }
     for transport in [&mut mix.phone_transport, &mut mix.config.transport] {
+        transport.receive_limit = transport.receive_limit.map(|limit| limit.max(transport.stream_window));
         transport.keep_alive = transport.keep_alive.map(|interval| interval.max(longest / TICKS_MAX));
-        mix.habits.size_max = mix.habits.size_max.min(transport.stream_window as usize * WINDOWS_MAX);
+        mix.habits.size_max =
+            mix.habits.size_max.min(transport.stream_window.min(transport.connection_window) as usize * WINDOWS_MAX);
     }
 }

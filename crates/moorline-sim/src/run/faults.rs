@@ -6,7 +6,7 @@ use super::weather::Storm;
 use super::{Run, Step};
 use crate::check::{DRAIN_CODE, End, HostEvent, Intent, Observation};
 use crate::world::{Datagram, Host, HostId, MS, SECOND};
-use moorline_core::{Micros, Side};
+use moorline_core::{Metric, Micros, Side};
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngCore};
 use std::time::Duration;
@@ -31,6 +31,9 @@ pub(super) enum Fault {
     StaleHints,
     BadHandshake,
     Flood,
+    /// A stranger connects, issues an ID whose reset token is all zeros, and stays.
+    Squatter,
+    PanickingTap,
     /// A gateway's CPU becomes far too slow.
     Overload,
     Pause,
@@ -85,6 +88,8 @@ impl Run {
                     self.schedule(span.min(300 * MS), Step::Dial(Intent::Good));
                 }
             }
+            Fault::Squatter => self.add_squatter(gateway),
+            Fault::PanickingTap => self.provoke_tap(gateway),
             Fault::Flood => self.flood(),
             Fault::Overload => {
                 self.world[gateway].slowdown = pick(&mut self.rng, &[30, 100, 300]);
@@ -98,6 +103,7 @@ impl Run {
             Fault::Pause => {
                 self.process(either).is_paused = true;
                 self.note_host(either, HostEvent::Down);
+                self.note_host(either, HostEvent::Paused(true));
                 self.world[either].paused = true;
                 self.schedule(span, Step::Resume(either));
             }
@@ -117,7 +123,7 @@ impl Run {
             Fault::Drain if !self.process(gateway).is_draining && !self.process(gateway).is_dead => {
                 self.process(gateway).is_draining = true;
                 self.note_host(gateway, HostEvent::Strained(true));
-                self.note_host(gateway, HostEvent::Draining);
+                self.note_host(gateway, HostEvent::Draining(span));
                 self.world.endpoint(gateway).drain(5, Duration::from_micros(span), DRAIN_CODE);
                 self.schedule(span + SECOND, Step::Restart(gateway, Disk::Current));
             }
@@ -234,6 +240,9 @@ impl Run {
 
     pub(super) fn resume(&mut self, host: HostId) {
         if std::mem::take(&mut self.process(host).is_paused) {
+            let held = self.world[host].count(Metric::HeldBytes);
+            self.recorder.report(self.recorder.with_checker(|checker| checker.judge_queues(host, held)));
+            self.note_host(host, HostEvent::Paused(false));
             self.world[host].paused = false;
             self.announce_if_up(host);
         }

@@ -14,6 +14,11 @@ impl Run {
         self.reach_stage(Stage::Settling)?;
         self.reach_stage(Stage::Finishing)?;
         self.await_zero(Metric::HeldBytes)?;
+        for host in self.hosts() {
+            let drops = Metric::ALL.iter().filter(|metric| metric.name().starts_with("unreliable_datagrams_dropped"));
+            let counted = drops.map(|&metric| self.world[host].count(metric)).sum();
+            self.recorder.with_checker(|checker| checker.judge_datagrams(host, counted))?;
+        }
         self.reach_stage(Stage::Closing)?;
         self.await_zero(Metric::Connections)?;
         self.recorder.with_checker(|checker| checker.judge_confirmations())?;
@@ -36,6 +41,7 @@ impl Run {
         self.recorder.remark(format_args!("every fault ends"));
         let is_strained = std::mem::take(&mut self.timeline).values().any(|step| matches!(step, Step::Relieve(_)));
         self.weather.borrow_mut().heal();
+        self.world.peers.clear();
         for host in self.hosts() {
             let process = self.process(host);
             if process.is_dead || process.is_draining || process.is_shut_down || self.splits_fleet(host) {

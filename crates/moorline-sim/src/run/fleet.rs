@@ -70,11 +70,15 @@ pub(super) fn server_tls(mix: &Mix) -> ServerTls {
     let credentials = credentials(mix.certificate);
     let mut builder = credentials.server().resumption(mix.resumes);
     if mix.tls_pool_delay.is_some() {
-        let (chain, key) = (credentials.chain.clone(), credentials.key.clone_key());
-        let key = CertifiedKey::from_der(chain, key, &crypto_provider()).expect("the key matches");
-        builder = builder.resolver(Arc::new(Resolver(key.into())));
+        builder = builder.resolver(resolver(credentials));
     }
     builder.build().expect("the key matches")
+}
+
+/// A hook of the application's own, which makes handshakes go to the TLS pool.
+fn resolver(credentials: &Credentials) -> Arc<dyn ResolvesServerCert> {
+    let (chain, key) = (credentials.chain.clone(), credentials.key.clone_key());
+    Arc::new(Resolver(CertifiedKey::from_der(chain, key, &crypto_provider()).expect("the key matches").into()))
 }
 
 /// The fleet's keyring after `steps` of rolling. Each new secret is accepted, then mints, and then retires the old.

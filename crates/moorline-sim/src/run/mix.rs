@@ -8,7 +8,7 @@ use super::link::Terrain;
 use crate::app::{Action, Habits};
 use crate::check::Terms;
 use crate::world::{Costs, MS, SECOND, Scheduling};
-use moorline_core::{EndpointConfig, Micros, TransportConfig};
+use moorline_core::{CongestionControl, EarlyRepeat, EndpointConfig, Micros, TransportConfig};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -25,6 +25,8 @@ pub(super) struct Mix {
     pub span: Micros,
     /// Whether faults that would outlast the span are left to run their length.
     pub lets_faults_last: bool,
+    /// How often each end also sends a small message, as in a match.
+    pub tick_interval: Option<Micros>,
     pub call_count: usize,
     pub fault_count: usize,
     pub faults: Weighted<Fault>,
@@ -97,6 +99,7 @@ impl Mix {
             dials: if is_silent { rng.random_range(1..=2) } else { rng.random_range(1..=5) },
             span: if is_silent { pick(rng, &[5, 20]) * SECOND } else { pick(rng, &[300, 2_000, 6_000]) * MS },
             lets_faults_last: false,
+            tick_interval: None,
             phone_transport: TransportConfig::default(),
             call_count: if is_silent { rng.random_range(5..60) } else { rng.random_range(30..400) },
             fault_count: rng.random_range(1..if is_silent { 10 } else { 30 }),
@@ -156,6 +159,14 @@ impl Mix {
             (self.has_real_phones, self.phones) = (true, 0);
             self.faults.0.extend([(Fault::NetworkChange, 3), (Fault::Tunnel, 2)].into_iter().filter(|_| rng.random()));
         }
+        for transport in [&mut self.config.transport, &mut self.phone_transport] {
+            transport.congestion_control =
+                pick(rng, &[CongestionControl::Keel, CongestionControl::Keel, CongestionControl::Cubic]);
+            transport.early_repeat = pick(
+                rng,
+                &[EarlyRepeat::WhenOverdue, EarlyRepeat::WhenOverdue, EarlyRepeat::Never, EarlyRepeat::Eager],
+            );
+        }
         self.terrain.has_long_links = rng.random_bool(0.05);
         self.terrain.has_cell = rng.random_bool(0.08);
         if rng.random_bool(0.15) {
@@ -166,6 +177,26 @@ impl Mix {
             self.config.retired_secret_grace = Duration::from_secs(pick(rng, &[2, 5]));
             self.config.audit_period = Duration::from_secs(pick(rng, &[3, 10, 600]));
             self.faults.0.push((Fault::KeyringRoll, 20));
+        }
+        if rng.random_bool(0.06) {
+            (self.tick_interval, self.span) =
+                (Some(pick(rng, &[8, 16, 50]) * MS), self.span.clamp(4 * SECOND, 6 * SECOND));
+        }
+        if rng.random_bool(if self.tick_interval.is_some() { 0.5 } else { 0.03 }) {
+            let window = pick(rng, &[1_200, 4_096, 16_384]);
+            (self.config.transport.connection_window, self.phone_transport.connection_window) = (window, window);
+        }
+        if rng.random_bool(0.02) {
+            // Downloads over slow links, which a small budget must slow but not end.
+            (self.config.memory_budget, self.terrain.has_narrow_links) = (pick(rng, &[20_000, 60_000]), true);
+            (self.habits.size_max, self.habits.partial_read_share) = (300_000, 0.0);
+            (self.habits.actions, self.faults) =
+                (Weighted(vec![(Action::Send, 4), (Action::Finish, 1)]), Weighted(Vec::new()));
+            (self.call_count, self.phone_transport.stream_window) = (20, 1 << 20);
+        }
+        if rng.random_bool(0.05) {
+            self.faults.0.extend([(Fault::Squatter, 10), (Fault::PanickingTap, 10), (Fault::BadHandshake, 10)]);
+            self.config.connections_max = pick(rng, &[self.config.connections_max, 3]);
         }
         for _ in 0..pick(rng, &[0, 0, 0, 0, 0, 1, 1, 3]) {
             extremes::apply_one(rng, self);

@@ -8,6 +8,7 @@ mod link;
 mod mix;
 mod newcomers;
 mod panics;
+mod strangers;
 mod weather;
 
 pub(crate) use link::dial_of;
@@ -15,7 +16,7 @@ pub(crate) use mix::{Weighted, pick};
 
 use crate::app::{App, Surroundings};
 use crate::check::{Intent, Recorder, Verdict, Violation, demand};
-use crate::world::{HostId, MS, World};
+use crate::world::{HostId, MS, RawId, World};
 use fleet::{Disk, Process};
 use mix::Mix;
 use moorline_core::tls::{ClientTls, ServerTls};
@@ -60,8 +61,10 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Report {
 enum Step {
     Dial(Intent),
     Call,
+    Tick,
     Fault,
     Audit,
+    Squat(RawId),
     Resume(HostId),
     ChangeNetwork(HostId),
     RestoreCpu(HostId),
@@ -138,7 +141,9 @@ impl Run {
         self.plan();
         let calls_end = self.world.now() + self.mix.span;
         let end = |run: &Self| if run.mix.lets_faults_last { calls_end.max(run.faults_end) } else { calls_end };
-        while let Some(((at, _), step)) = self.timeline.pop_first().filter(|((at, _), _)| *at <= end(self)) {
+        while self.timeline.first_key_value().is_some_and(|((at, _), _)| *at <= end(self))
+            && let Some(((at, _), step)) = self.timeline.pop_first()
+        {
             self.pass(at - self.world.now())?;
             self.take(step);
         }
@@ -154,6 +159,9 @@ impl Run {
 
         let audit_count = if self.mix.is_audited_often { 30 } else { 0 };
         self.schedule(MS, Step::Dial(Intent::Good));
+        if let Some(interval) = self.mix.tick_interval {
+            (0..span).step_by(interval as usize).for_each(|moment| self.schedule(moment, Step::Tick));
+        }
         let mut moments = vec![MS];
         let kinds = [(Step::Dial(Intent::Good), dials - 1), (Step::Call, call_count), (Step::Fault, fault_count)];
         for (step, count) in kinds.into_iter().chain([(Step::Audit, audit_count)]) {
@@ -181,6 +189,8 @@ impl Run {
                 self.dial(intent, gateway);
             }
             Step::Call => self.call(),
+            Step::Tick => self.apps().iter().for_each(App::tick),
+            Step::Squat(peer) => self.squat(peer),
             Step::Fault => {
                 if let Some(fault) = self.mix.faults.draw(&mut self.rng) {
                     self.inflict(fault);

@@ -1,20 +1,18 @@
-//! Everyone who knocks at a gateway: good phones, bad ones, and strangers with junk.
+//! The dials of a run: good phones and bad ones.
 
 use super::fleet::credentials;
 use super::link::{Link, dial_of};
 use super::mix::pick;
+use super::strangers::StrangersHandler;
 use super::weather::FLEET_ADDRESS;
 use super::{Run, fork};
 use crate::app::{App, AppHandler, Stage, inject_panic};
 use crate::check::{Call, End, Fate, Intent, Observation, Recorder};
-use crate::world::{Credentials, Datagram, HostId, MS};
-use moorline_core::keys::LevelKeys;
-use moorline_core::wire::{self, Frame, LongType, Writer};
+use crate::world::{Credentials, HostId, MS};
 use moorline_core::{Admission, Dial, Handler, Route, Service, Side, Turn};
-use rand::rngs::StdRng;
+use rand::Rng;
 use rand::seq::IndexedRandom;
-use rand::{Rng, RngCore};
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv6Addr, SocketAddr};
 use std::sync::{Arc, Mutex};
 
 /// The certificate hook panics for this name.
@@ -38,6 +36,9 @@ pub(super) struct GatewayService {
 impl Service for GatewayService {
     fn accept(&self, connection: &mut Turn<'_>) -> Box<dyn Handler> {
         let end = End::server(dial_of(connection.route().remote.ip()));
+        if end.dial == 0 {
+            return Box::new(StrangersHandler);
+        }
         let dials = self.dials.lock().unwrap();
         let dialed = &dials[usize::from(end.dial) - 1];
         if dialed.intent == Intent::PanicsInAccept {
@@ -67,6 +68,7 @@ impl Run {
         use Intent::*;
         let hook = if self.mix.tls_pool_delay.is_some() { PanicsInHook } else { WrongProtocol };
         let intents = [WrongProtocol, DistrustsCertificate, hook, FallsSilent, AbortsMidway, PanicsInAccept];
+        let intents = if self.extra.random_bool(0.1) { [Unroutable; 6] } else { intents };
         let (intent, gateway) = (pick(&mut self.rng, &intents), self.random_gateway());
         self.dial(intent, gateway);
     }
@@ -112,6 +114,7 @@ impl Run {
             _ => Ok(self.client_tls.clone()),
         };
         let name = if intent == Intent::PanicsInHook { PANICKING_NAME } else { Credentials::NAME };
+        let remote = if intent == Intent::Unroutable { (Ipv6Addr::LOCALHOST, HostId::PORT).into() } else { remote };
         let mut route = Route { remote, local: Some(phone.ip(dial, 1)) };
         if let Some(ip) = route.local.take_if(|_| self.mix.has_real_phones) {
             self.world[phone].address.set_ip(ip);
@@ -126,42 +129,4 @@ impl Run {
             });
         }
     }
-
-    /// Sends a gateway many datagrams that only look like handshakes.
-    pub(super) fn flood(&mut self) {
-        let gateway = self.random_gateway();
-        let count = pick(&mut self.rng, &[1, 5, 60]);
-        if count > 5 {
-            self.strain(gateway, 100 * MS);
-        }
-        for _ in 0..count {
-            let from = (Ipv4Addr::new(100, 255, 0, self.rng.random()), self.rng.random_range(1..=u16::MAX)).into();
-            let datagram = Datagram::new(from, gateway.address(), junk(&mut self.rng));
-            self.world.inject(self.rng.random_range(0..20 * MS), datagram);
-        }
-    }
-}
-
-fn junk(rng: &mut StdRng) -> Vec<u8> {
-    let mut bytes = vec![0; wire::DATAGRAM_SIZE_MIN];
-    rng.fill_bytes(&mut bytes);
-    let (id, noise): ([u8; 8], [u8; 32]) = (rng.random(), rng.random());
-    let frame = match rng.random_range(0..7) {
-        0 => return bytes,
-        1 => return bytes[..rng.random_range(0..64)].into(),
-        2 => Frame::Ping,
-        3 => Frame::HandshakeDone,
-        // A ClientHello whose rest never comes, and one that is nonsense.
-        4 => Frame::Crypto { offset: 0, data: &[1, 0, 8, 0, 3, 3] },
-        5 => Frame::Crypto { offset: 0, data: &[1, 0, 0, 2, 9, 9] },
-        _ => Frame::Crypto { offset: rng.random_range(0..1 << 20), data: &noise },
-    };
-    bytes.fill(0);
-    let mut writer = Writer::new(&mut bytes);
-    let token = if rng.random_bool(0.2) { &noise[..] } else { &[] };
-    let number_offset = wire::write_long_header(&mut writer, LongType::Initial, &id, &id, token, 0, 1);
-    frame.write(&mut writer);
-    wire::set_long_length(&mut bytes, number_offset);
-    LevelKeys::initial(Side::Client, &id).seal(0, &mut bytes, number_offset);
-    bytes
 }

@@ -67,6 +67,8 @@ pub struct Host {
     pub slowdown: u64,
     /// The bytes that each socket holds, as Linux counts them.
     pub socket_capacity: usize,
+    /// Machines on its own subnet that are off.
+    pub dead_neighbours: Vec<IpAddr>,
     /// The least time between one partition's handshakes, whatever time it has to spare.
     pub handshake_interval: Micros,
     /// The wall clock when the monotonic one was 0.
@@ -111,6 +113,7 @@ impl Host {
             costs: Costs::FREE,
             slowdown: 1,
             socket_capacity: 8 << 20,
+            dead_neighbours: Vec::new(),
             handshake_interval: 0,
             unix_origin_s: Self::UNIX_ORIGIN_S,
             clock_lag: 0,
@@ -215,6 +218,7 @@ impl Host {
             costs: self.costs,
             address: self.address,
             sees_local_address: self.sees_local_address,
+            dead_neighbours: &self.dead_neighbours,
             batch_max: scheduling.batch_max,
         };
         let mut clock = StepClock {

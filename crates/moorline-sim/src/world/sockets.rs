@@ -1,14 +1,18 @@
 //! A worker's sockets: the simulator's datapath.
 
-use super::{Costs, Datagram, Threads};
+use super::{Costs, Datagram, SECOND, Threads};
 use moorline_core::driver::{Datapath, SocketId, SocketStats};
-use moorline_core::{Incoming, Route, Transmit};
+use moorline_core::{Incoming, Instant, Micros, Route, Transmit};
 use std::collections::VecDeque;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 
 /// What Linux charges to a socket for a datagram, besides its bytes.
 const DATAGRAM_OVERHEAD: usize = 768;
+
+const ARP_TIMEOUT: Micros = 3 * SECOND;
+/// The datagrams that fill a stock socket's send buffer.
+const UNRESOLVED_MAX: usize = 100;
 
 pub(super) struct Socket {
     pub id: SocketId,
@@ -49,6 +53,8 @@ pub(super) struct Sockets {
     pub open: Vec<Socket>,
     /// The socket that a client is to go over to.
     pub replacement: Option<SocketId>,
+    /// The datagrams that wait for ARP: their socket, and until when.
+    unresolved: Vec<(SocketId, Instant)>,
     next_id: u16,
     /// How many workers share its host's ports.
     stride: u16,
@@ -63,11 +69,23 @@ impl Sockets {
             true => vec![Socket::new(SocketId::ESTABLISHED, 0), Socket::new(SocketId::HANDSHAKE, 0)],
             false => vec![Socket::new(SocketId::ESTABLISHED, worker as u16)],
         };
-        Self { open, replacement: None, next_id: SocketId::FIRST_FREE.0, stride: workers as u16 }
+        Self {
+            open,
+            replacement: None,
+            unresolved: Vec::new(),
+            next_id: SocketId::FIRST_FREE.0,
+            stride: workers as u16,
+        }
     }
 
     pub fn get(&mut self, id: SocketId) -> Option<&mut Socket> {
         self.open.iter_mut().find(|socket| socket.id == id)
+    }
+
+    /// From when on the socket has room to send.
+    pub fn writable_at(&self, id: SocketId) -> Instant {
+        let mut waiting = self.unresolved.iter().rev().filter(|(socket, _)| *socket == id);
+        waiting.nth(UNRESOLVED_MAX - 1).map_or(Instant::default(), |&(_, until)| until)
     }
 
     pub fn bind(&mut self, port: u16) -> SocketId {
@@ -104,12 +122,28 @@ pub(super) struct StepIo<'a> {
     pub costs: Costs,
     pub address: SocketAddr,
     pub sees_local_address: bool,
+    pub dead_neighbours: &'a [IpAddr],
     pub batch_max: usize,
 }
 
 impl StepIo<'_> {
     fn spend(&self, fixed_ns: u64, bytes: usize) {
         self.threads.spend(fixed_ns + self.costs.kilobyte_ns * bytes as u64 / 1000);
+    }
+
+    /// The world has only IPv4. A datagram for a machine that is off takes room in its socket until ARP gives up.
+    fn check_route(&mut self, by: SocketId, transmit: &Transmit<'_>) -> io::Result<()> {
+        let (now, remote) = (self.threads.now(), transmit.route.remote);
+        let unresolved = &mut self.sockets.unresolved;
+        unresolved.retain(|&(_, until)| until > now);
+        if remote.is_ipv6() {
+            return Err(io::ErrorKind::NetworkUnreachable.into());
+        } else if self.sockets.writable_at(by) > now {
+            return Err(io::ErrorKind::WouldBlock.into());
+        } else if self.dead_neighbours.contains(&remote.ip()) {
+            self.sockets.unresolved.push((by, now + ARP_TIMEOUT));
+        }
+        Ok(())
     }
 }
 
@@ -135,7 +169,10 @@ impl Datapath for StepIo<'_> {
 
     fn send(&mut self, by: SocketId, transmits: &[Transmit<'_>]) -> io::Result<usize> {
         let (ip, port) = self.sockets.get(by).map_or((None, 0), |socket| (socket.ip, socket.port));
-        for transmit in transmits {
+        for (taken, transmit) in transmits.iter().enumerate() {
+            if let Err(error) = self.check_route(by, transmit) {
+                return if taken > 0 { Ok(taken) } else { Err(error) };
+            }
             self.spend(self.costs.send_ns, transmit.bytes.len());
             let ip = transmit.route.local.or(ip).unwrap_or(self.address.ip());
             let (from, sent) = (SocketAddr::new(ip, self.address.port() + port), self.threads.worked_until());

@@ -56,7 +56,12 @@ impl Threads {
 
     /// A TLS pool whose every job takes `delay`.
     pub fn tls_pool(&self, delay: Micros) -> Arc<dyn TlsPool> {
-        Arc::new(Pool(self.clone(), delay))
+        Arc::new(Pool { threads: self.clone(), delay, busy_until: None })
+    }
+
+    /// The same with one thread, so that its jobs wait for each other.
+    pub fn serial_tls_pool(&self, delay: Micros) -> Arc<dyn TlsPool> {
+        Arc::new(Pool { threads: self.clone(), delay, busy_until: Some(Mutex::default()) })
     }
 
     pub(super) fn set_now(&self, now: Instant) {
@@ -90,11 +95,18 @@ impl Wake for Alarm {
     }
 }
 
-struct Pool(Threads, Micros);
+struct Pool {
+    threads: Threads,
+    delay: Micros,
+    busy_until: Option<Mutex<Instant>>,
+}
 
 impl TlsPool for Pool {
     fn run(&self, job: Box<dyn FnOnce() + Send>) -> bool {
-        self.0.spawn(self.1, async { job() });
+        let (now, mut busy_until) = (self.threads.now(), self.busy_until.as_ref().map(|it| it.lock().unwrap()));
+        let done = busy_until.as_deref().map_or(now, |&until| until.max(now)) + self.delay;
+        busy_until.iter_mut().for_each(|until| **until = done);
+        self.threads.spawn(done - now, async { job() });
         true
     }
 }

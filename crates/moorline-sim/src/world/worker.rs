@@ -92,6 +92,12 @@ impl Worker {
             self.next = Next::Again;
         }
         self.poll_sockets(end);
+        if let (Next::Sleep(until), Some(event_loop)) = (&mut self.next, &self.event_loop) {
+            let blocked = event_loop.interests().filter(|interest| interest.write);
+            *until = blocked
+                .map(|it| Instant(self.sockets.writable_at(it.socket).0.saturating_sub(lag)))
+                .fold(*until, Instant::min);
+        }
         let rests = matches!(self.next, Next::Pause(until) | Next::Sleep(until) if until + lag > end);
         self.fruitless_steps = if was_fruitful || rests { 0 } else { self.fruitless_steps + 1 };
         self.fruitless_steps < FRUITLESS_STEPS_MAX && self.steps_this_instant < STEPS_PER_INSTANT_MAX
