@@ -159,7 +159,7 @@ impl TransportConfig {
         require((3..=1000).contains(&self.max_ack_delay.as_millis()), "max_ack_delay must be from 3 ms to 1 s")?;
         let streams = self.bidirectional_streams.max(self.unidirectional_streams);
         require(streams <= Self::STREAMS_MAX, "at most 100,000 streams may be open at once")?;
-        require(self.connection_window > 0, "connection_window must not be 0")?;
+        require((1..=1 << 30).contains(&self.connection_window), "connection_window must be from 1 byte to 1 GiB")?;
         require(self.stream_window > 0, "stream_window must not be 0")?;
         require(self.stream_window.max(self.stream_window_max) <= 1 << 30, "stream windows must be at most 1 GiB")?;
         let is_in_range = |limit| (self.stream_window..=1 << 30).contains(&limit);
