@@ -20,6 +20,7 @@ use std::time::Duration;
 
 const IPV4: [&str; 2] = ["100.64.0.1:0", "198.51.100.1:4433"];
 const IPV6: [&str; 2] = ["[2001:db8:64::1]:0", "[2001:db8:ffff::1]:4433"];
+const MAPPED: &str = "[::ffff:198.51.100.1]:4433";
 const SENT: &str = "xdp_datagrams_sent_total";
 const STALLS: &str = "xdp_ring_stalls_total";
 
@@ -109,7 +110,7 @@ async fn echo_all_at_once(phones: &[Connection], meanwhile: impl AsyncFnOnce()) 
 /// Fault: headers that the kernel used to handle.
 #[test]
 fn a_real_stack_accepts_frames_of_every_length_in_both_families() {
-    for (listen, ends) in [("[::]:4433", IPV4), ("[::]:4433", IPV6), (IPV4[1], IPV4), (IPV6[1], IPV6)] {
+    for (listen, ends) in [("[::]:4433", IPV4), ("[::]:4433", IPV6), (IPV4[1], IPV4), (IPV6[1], IPV6), (MAPPED, IPV4)] {
         let lab = Lab::new(Network::new(1), listen);
         block_on(async {
             let (_client, connection) = lab.phone(ends).await;

@@ -18,7 +18,7 @@ mod socket;
 
 use crate::{Io, now};
 use monitor::{Monitor, View};
-use moorline_core::driver::{BATCH, Datapath, Interest, SocketId, SocketStats};
+use moorline_core::driver::{BATCH, Datapath, Interest, SocketId, SocketStats, canonical};
 use moorline_core::{Incoming, Instant, Micros, Transmit};
 use routes::Hop;
 use smallvec::SmallVec;
@@ -39,6 +39,7 @@ const FULL_RETRY: Micros = 100;
 
 /// Has the datapaths of a server at `address` send by AF_XDP. The error names the missing privilege or queue.
 pub fn send_by_xdp(datapaths: Vec<Box<dyn Io>>, address: SocketAddr) -> io::Result<Vec<Box<dyn Io>>> {
+    let address = canonical(address);
     let monitor = Arc::new(Monitor::start(address, datapaths.len())?);
     let wrap = |(worker, udp)| {
         Box::new(Xdp {

@@ -75,7 +75,8 @@ impl Monitor {
         let queues = HashMap::from([(device.index, open_queues(device, workers, RELEASE_WAIT)?)]);
         let stop = eventfd(0, EventfdFlags::CLOEXEC)?;
         let shared = Arc::new(Shared { view: Mutex::default(), newest: AtomicPtr::default(), stop });
-        let mut follower = Follower { shared: shared.clone(), address, workers, queues, complaints: HashMap::new() };
+        let mut follower =
+            Follower { shared: shared.clone(), address, workers, queues, complaints: HashMap::new(), reviews: 0 };
         follower.publish(routes);
         let thread = thread::Builder::new().name("xdp-routes".into()).spawn(move || follower.run(&notices))?;
         Ok(Self { shared, thread: Some(thread) })
@@ -108,6 +109,7 @@ struct Follower {
     queues: HashMap<u32, Queues>,
     /// What was last logged about each device, and about the routes under 0.
     complaints: HashMap<u32, String>,
+    reviews: usize,
 }
 
 impl Follower {
@@ -150,13 +152,13 @@ impl Follower {
         let unused = self.queues.extract_if(|&index, _| view.routes.devices.iter().all(|device| device.index != index));
         unused.for_each(|(_, queues)| queues.iter().for_each(|queue| queue.replace(None)));
         let before = self.queues.len();
+        self.reviews += 1;
         for device in &view.routes.devices {
             let result = match self.queues.get(&device.index) {
-                Some(queues) => queues
-                    .iter()
+                // A failure takes long, so the first ends this review, and the next begins at another queue.
+                Some(queues) => (queues.iter().cycle().skip(self.reviews % queues.len()).take(queues.len()))
                     .filter(|queue| !queue.is_working())
-                    .map(|queue| reopen(device, queue))
-                    .fold(Ok(()), Result::and),
+                    .try_for_each(|queue| reopen(device, queue)),
                 None => open_queues(device, self.workers, Duration::ZERO)
                     .map(|queues| _ = self.queues.insert(device.index, queues)),
             };
