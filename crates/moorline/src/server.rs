@@ -223,7 +223,12 @@ impl Server {
     ///
     /// It blocks until none is left, so a handler must call [`Endpoint::drain`] instead.
     pub fn drain(&self, per_second: u32, deadline: Duration) {
-        self.endpoint().drain(per_second, deadline, 0);
+        self.drain_with_code(per_second, deadline, 0);
+    }
+
+    /// Like [`Self::drain`], with the code that clients hear.
+    pub fn drain_with_code(&self, per_second: u32, deadline: Duration, code: u64) {
+        self.endpoint().drain(per_second, deadline, code);
         while !self.pool.is_finished() || self.endpoint().total(Metric::Connections) != 0 {
             thread::sleep(Duration::from_millis(5));
         }

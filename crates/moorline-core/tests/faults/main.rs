@@ -16,6 +16,7 @@ mod drained_requests;
 mod drains;
 mod early_writes;
 mod failover;
+mod false_address;
 mod game_state;
 mod handshakes;
 mod ids;

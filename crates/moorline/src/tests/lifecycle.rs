@@ -9,6 +9,14 @@ fn is_refusal(error: &ConnectionError) -> bool {
 }
 
 #[test]
+fn a_drain_can_close_with_a_code_of_its_own() {
+    let (server, client) = (server().serve(ANY_PORT, echo).unwrap(), client().bind(ANY_PORT).unwrap());
+    let phone = Phone::connect(&client, server.local_addr());
+    server.drain_with_code(200, Duration::from_secs(10), 7);
+    assert!(matches!(phone.ending(), ConnectionError::PeerClosed { code: 7, .. }));
+}
+
+#[test]
 fn a_second_server_cannot_have_the_address_until_the_first_is_gone() {
     let first = server().workers(2).serve(ANY_PORT, echo).unwrap();
     let address = first.local_addr();

@@ -13,6 +13,8 @@ const PATH_FRAME_LEN: usize = 9;
 /// Older responses and challenges are forgotten (RFC 9000 21.9).
 const FRAMES_MAX: usize = 4;
 const CHALLENGES_MAX: usize = 8;
+/// A real migration is validated sooner, and so costs no second challenge of its old path.
+const OLD_PATH_INTERVAL_MIN: Micros = SECOND / 2;
 
 pub(super) struct Validation {
     /// Differs from the route in use while a preferred address is tried, and after a server has reverted.
@@ -27,6 +29,8 @@ pub(super) struct Validation {
     /// The challenges of routes that the client has left. It may be back at one before the responses arrive.
     displaced: Vec<Challenge>,
     next_challenge: Instant,
+    /// When a server challenges `previous` again, if `route` is still in use and unanswered.
+    next_old_challenge: Instant,
     attempts: u8,
     pub deadline: Instant,
     /// What went to the old address does not count against the new one's first window (RFC 9000 9.4).
@@ -107,6 +111,7 @@ impl PathManager {
             challenges: Vec::new(),
             displaced: Vec::new(),
             next_challenge: cx.now,
+            next_old_challenge: Instant::NEVER,
             attempts: 0,
             deadline: cx.now + cx.view().validation_timeout(),
             in_flight_max: cx.recovery.in_flight.max(cx.recovery.window()) + INITIAL_WINDOW,
@@ -137,7 +142,8 @@ impl PathManager {
 
     /// If the packet that showed a new address was a copy, this draws a newer one from the real peer (RFC 9000 9.3.3).
     pub(super) fn challenge_old_path(&mut self, cx: &mut PathContext<'_>, route: Route, id: ConnectionId) {
-        if self.validation().is_some_and(|validation| validation.route.remote != route.remote) {
+        if let Some(validation) = self.validation_mut().filter(|validation| validation.route.remote != route.remote) {
+            validation.next_old_challenge = cx.now + cx.view().challenge_timeout().max(OLD_PATH_INTERVAL_MIN);
             self.queue_frame(PathFrame { route, id, frame: Frame::PathChallenge(cx.rng.next_u64()), budget: PADDED });
         }
     }
@@ -188,11 +194,31 @@ impl PathManager {
     pub fn validation_deadline(&self) -> Instant {
         let Some(change) = &self.change else { return Instant::NEVER };
         let ids_expire = if change.ids.is_empty() { Instant::NEVER } else { change.ids_expire };
-        change.validation.as_ref().map_or(ids_expire, |validation| validation.deadline)
+        change.validation.as_ref().map_or(ids_expire, |it| it.deadline.min(self.old_challenge_deadline()))
+    }
+
+    /// The amplification limit may keep the server from sending anything else, so only this can end a false migration.
+    fn old_challenge_deadline(&self) -> Instant {
+        let validation = self.validation().filter(|_| self.last_validated() != self.route);
+        validation.map_or(Instant::NEVER, |validation| validation.next_old_challenge)
+    }
+
+    fn repeat_old_challenge(&mut self, cx: &mut PathContext<'_>) {
+        let validated = self.last_validated();
+        let Some(validation) = self.validation_mut() else { return };
+        validation.next_old_challenge = Instant::NEVER;
+        let shares_id = validation.shares_id;
+        if let Some(id) = self.id_of(&cx.ids.peer, validated, shares_id) {
+            self.challenge_old_path(cx, validated, id);
+        }
     }
 
     /// Returns whether a server has reverted to the last validated route.
     pub fn on_validation_deadline(&mut self, cx: &mut PathContext<'_>) -> bool {
+        if self.validation().is_some_and(|validation| cx.now < validation.deadline) {
+            self.repeat_old_challenge(cx);
+            return false;
+        }
         let is_unanswered = self.last_validated() != self.route;
         if is_unanswered && cx.terms.side == Side::Server {
             let has_reverted = self.revert(cx);
@@ -301,6 +327,7 @@ mod tests {
             challenges: vec![Challenge { route, token: port.into(), sent: now, packet_number: 0, padded: true }],
             displaced: Vec::new(),
             next_challenge: now,
+            next_old_challenge: now,
             attempts: 0,
             deadline: now,
             in_flight_max: 0,
