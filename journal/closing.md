@@ -31,6 +31,10 @@ After `close(403)`, a peer that stopped acknowledging had ten more seconds of se
 | That, and stop a stream that still sends a round trip after the close | On loopback a held ACK takes longer, so a drained echo's writer got `Stopped` in place of the drain's code. |
 | The same after three probe timeouts, and half a second at least | Kept. An ordinary close is over by then, and sends no STOP_SENDING. |
 
+Other frames in a refused packet stay unacknowledged too. A server that kept moving between workers while both ends closed had its client
+retire IDs faster than that was acknowledged, until the client gave up with CONNECTION_ID_LIMIT_ERROR (seed 109764). Repeating the ACK
+beside new IDs was a wrong guess. A closing connection now keeps its IDs.
+
 The price: two ends that each send a last message and close within a round trip used to read both. Now both get an error.
 
 ## A drain that cut requests off

@@ -234,10 +234,18 @@ impl Connection {
         self.destination = (partition != cx.partition).then_some(partition as u16);
     }
 
+    /// A closing connection keeps its IDs. It leaves packets with new data unacknowledged, and the peer's retirements in
+    /// those would pile up.
+    fn check_id_stamp(&mut self, cx: &Context) {
+        if self.is_open() {
+            self.ids.local.compare(cx.stamp());
+        }
+    }
+
     /// New IDs will steer the peer's packets here.
     pub fn on_arrival(&mut self, cx: &mut Context) {
         self.path.former_socket = None;
-        self.ids.local.compare(cx.stamp());
+        self.check_id_stamp(cx);
         if self.destination.take().is_some() && self.migrates_on_move() {
             self.migrate(cx, self.path.intended_local());
         }
@@ -260,7 +268,7 @@ impl Connection {
     /// Housekeeping's visit, once in each `period`. It starts on new IDs if the keys have rotated, and gives back
     /// memory that is not in use.
     pub fn tidy(&mut self, cx: &Context, period: Micros) {
-        self.ids.local.compare(cx.stamp());
+        self.check_id_stamp(cx);
         if let Some(keys) = &mut self.keys {
             keys.rest();
         }

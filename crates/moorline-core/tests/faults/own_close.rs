@@ -171,3 +171,17 @@ fn a_client_that_shuts_down_before_its_finished_has_left_is_no_failed_handshake(
     assert_eq!(world[SERVER].accepted().pop().and_then(|server| server.peer_failure()), Some(Code::NO_ERROR));
     assert!(world[CLIENT].partition(0).is_finished());
 }
+
+#[test]
+fn a_closing_connection_that_keeps_moving_issues_no_new_ids() {
+    let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
+    world[raw].acks = false;
+    world.upload(&server, 100);
+    world.turn(&server, |turn| turn.close(0, ""));
+    for partition in 0..2 {
+        server.connection.move_to(partition).unwrap();
+        world.quieten();
+    }
+    assert!(world[SERVER].count(Metric::PartitionMoves) > 0);
+    assert_eq!(world[SERVER].count(Metric::IdReissues), 0);
+}
