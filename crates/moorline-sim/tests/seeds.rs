@@ -38,7 +38,7 @@ fn a_fixed_set_of_seeds_keeps_every_promise_and_reaches_the_rare_events() {
         "retries_sent_total",
         "handshakes_refused_total",
         "stream_overflows_total",
-        "datagrams_dropped_total{cause=\"overload\"}",
+        "datagrams_deferred_total",
         "scouted before spending an ID",
     ];
     for event in events {

@@ -19,6 +19,8 @@ pub(crate) struct Context {
     pub resumed_at: Instant,
     /// The longest that the datagram at hand may have waited for this partition. That delay is not the path's.
     pub own_delay: Micros,
+    /// What the handler at hand has just passed to `Turn::set_allowance`, for the guard.
+    pub stated_allowance: Option<u16>,
     /// The wall clock, for tokens only.
     pub unix_s: u64,
     /// The wall clock in microseconds, less `now`.

@@ -302,7 +302,12 @@ impl State {
 impl super::Connection {
     #[inline]
     pub fn room(&self) -> Room {
-        self.datagrams.room_for_streams(self.recovery.room(), self.recovery.usable_window())
+        let mut room = self.recovery.room();
+        if let Some(most) = self.accounting.admit_max {
+            room.free = room.free.min(most.get().into());
+            room.beyond = room.beyond.min(u64::from(most.get()) - room.free);
+        }
+        self.datagrams.room_for_streams(room, self.recovery.usable_window())
     }
 
     /// A backlog of datagrams is bulk too, and waits while the controller drains the bottleneck's queue.

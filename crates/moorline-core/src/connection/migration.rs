@@ -86,12 +86,6 @@ impl Connection {
         self.side == Side::Client && !self.config.imitate_nat
     }
 
-    /// How long the peer has sent nothing, and nothing but ACKs, if the connection is open and settled on that route.
-    pub fn silences_on(&self, now: crate::Instant, route: Route) -> Option<(crate::Micros, crate::Micros)> {
-        let is_settled = self.handshake.is_none() && self.is_open() && self.path.is_settled_on(route);
-        is_settled.then(|| (now - self.idle.last_received(), self.space.received.time_since_eliciting(now)))
-    }
-
     /// Whether a client may listen to `route` (RFC 9000 9).
     pub(super) fn knows_server(&self, route: Route) -> bool {
         let addresses = || self.client_state()?.server_addresses.as_deref();

@@ -76,14 +76,12 @@ impl<O> Slot<O> {
 pub(crate) struct Delivery<M> {
     /// Connections with something in their queues.
     pub wakes: Vec<u32>,
-    /// The same, where that is a post, which may wait a little for company.
-    pub posts: Vec<u32>,
     pub mail: Vec<M>,
 }
 
 impl<M> Default for Delivery<M> {
     fn default() -> Self {
-        Self { wakes: Vec::new(), posts: Vec::new(), mail: Vec::new() }
+        Self { wakes: Vec::new(), mail: Vec::new() }
     }
 }
 
@@ -220,11 +218,6 @@ impl<O: Queued, M> Directory<O, M> {
         self.state(key).is_some_and(|state| state.has(State::SCHEDULED))
     }
 
-    /// The same for whichever connection has the slot.
-    pub fn is_slot_scheduled(&self, slot: u32) -> bool {
-        self.slot(slot).is_some_and(|slot| slot.state().has(State::SCHEDULED))
-    }
-
     /// Looks in the queue itself, for the auditor.
     pub fn has_operations(&self, key: Key) -> bool {
         self.lock(key).is_some_and(|(_, _, queue)| !queue.operations().is_empty())
@@ -244,17 +237,12 @@ impl<O: Queued, M> Directory<O, M> {
         if !queue.make_room(cost, &self.memory) {
             return Err(Refusal::Full);
         }
-        // A post may be left to wait, and must not hold up what follows it.
-        let is_post = |cost| matches!(cost, Cost::Posted(_));
-        let follows_post = !is_post(cost) && queue.operations().last().is_some_and(|last| is_post(last.cost()));
         queue.push(operation, &self.memory);
         let state = if let Cost::Last = cost { State(state.0 | State::CLOSED) } else { state };
-        if !state.has(State::SCHEDULED) || follows_post || matches!(cost, Cost::Last) {
+        if !state.has(State::SCHEDULED) || matches!(cost, Cost::Last) {
             slot.set(State(state.0 | State::SCHEDULED), &queue);
             let mut tray = lock(&self.inboxes[state.owner()].tray);
-            let Delivery { wakes, posts, .. } = &mut tray.delivery;
-            let list = if is_post(cost) { posts } else { wakes };
-            list.push(key.slot);
+            tray.delivery.wakes.push(key.slot);
             drop(queue);
             self.rouse(state.owner(), tray);
         }
@@ -331,8 +319,8 @@ impl<O: Queued, M> Directory<O, M> {
     /// Returns false if something has come. Otherwise the next arrival calls the waker.
     pub fn prepare_to_sleep(&self, partition: usize) -> bool {
         let mut tray = lock(&self.inboxes[partition].tray);
-        let Delivery { wakes, posts, mail } = &tray.delivery;
-        tray.sleeping = wakes.is_empty() && posts.is_empty() && mail.is_empty();
+        let Delivery { wakes, mail } = &tray.delivery;
+        tray.sleeping = wakes.is_empty() && mail.is_empty();
         tray.sleeping
     }
 

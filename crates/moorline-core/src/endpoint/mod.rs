@@ -39,6 +39,7 @@ pub use writer::{Delivered, Poster, StreamWriter};
 use crate::config::require;
 use crate::connection::{Application, Connection};
 use crate::keys::{FleetKeys, Identity, Keyring, Steering};
+use crate::partition::Standing;
 use crate::tls::ServerTls;
 use crate::{
     ConfigError, EndpointConfig, Metric, Metrics, Partition, RestartHints, TapFactory, TlsPool, TransportConfig,
@@ -103,7 +104,7 @@ impl EndpointSetup {
 
 /// What a partition can be sent.
 pub(crate) enum Mail {
-    Arrival(Box<Connection>),
+    Arrival(Box<Connection>, Standing),
     Dial(Box<(Key, Dial, Box<dyn Application>)>),
     Drain {
         per_second: u32,

@@ -291,6 +291,14 @@ impl<'a> Turn<'a> {
         self.connection.place_on(self.cx, partition);
     }
 
+    /// Says how many messages a second, in and out together, this connection may have and still be served ahead of
+    /// heavy ones on an overloaded worker. With `None`, the default, it is allowed twice what it used while the worker
+    /// coped. State it where the rate is about to jump, as when a match begins. The sum of what is stated should stay
+    /// within what the worker can serve.
+    pub fn set_allowance(&mut self, messages_per_second: Option<u16>) {
+        self.cx.stated_allowance = Some(messages_per_second.map_or(0, |messages| messages.max(1)));
+    }
+
     /// The partition that owns the connection now.
     pub fn partition(&self) -> usize {
         self.cx.partition

@@ -7,40 +7,37 @@ mod fan_out;
 mod intake;
 mod schedule;
 mod sockets;
+mod tuning;
 mod upkeep;
 pub(crate) mod worker;
 
-pub(crate) use schedule::Accounting;
+pub(crate) use schedule::{Accounting, Standing};
 
-use crate::connection::{Connection, Context, Use};
+use crate::connection::{Connection, Context};
+use crate::driver::Clock;
 use crate::endpoint::{Delivery, Mail};
 use crate::tls::ServerTls;
 use crate::{Endpoint, Instant, Metric, Metrics, Micros, Outbox, Service};
 use intake::Intake;
 use rand::RngCore;
 use rand::rngs::StdRng;
-use schedule::{ConnectionTable, Posts};
+use schedule::{Class, ConnectionTable};
 use std::collections::HashMap;
 use std::sync::Arc;
 use upkeep::Upkeep;
 
-/// Turns in one call of [`Partition::run`], so that the sockets are never left for long.
-const TURNS_PER_RUN: usize = 256;
-/// About one outbox.
-const POSTS_PER_RUN: usize = 64;
 /// A thread that comes this long after its deadline was paused, or starved.
 const STALL: Micros = 250_000;
-const SPARE_TIME_BELOW_PERMILLE: u32 = 650;
 
 /// How a partition's thread is coping, as that thread measures it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Load {
     /// Thousandths of the time that it was working, apart from new handshakes in its spare time.
     pub busy_permille: u32,
-    /// How long work has lately waited for it.
+    /// The part of that which went to heavy flows.
+    pub heavy_permille: u32,
+    /// How long light work has lately waited for it.
     pub queue_delay: Micros,
-    /// Established traffic alone is more than it can carry, so incoming connections are refused.
-    pub overloaded: bool,
 }
 
 /// One core's share of an endpoint. Dropping it ends its connections without telling their peers.
@@ -54,7 +51,6 @@ pub struct Partition {
     intake: Intake,
     fan_out: fan_out::FanOut,
     load: Load,
-    posts: Posts,
     upkeep: Upkeep,
     stopped: bool,
 }
@@ -75,6 +71,7 @@ impl Partition {
                 now: Instant::default(),
                 resumed_at: Instant::default(),
                 own_delay: 0,
+                stated_allowance: None,
                 unix_s: 0,
                 unix_offset: 0,
                 partition: index,
@@ -100,59 +97,56 @@ impl Partition {
             tls: settings.tls,
             fan_out: Default::default(),
             load: Load::default(),
-            posts: Posts::default(),
             upkeep: Upkeep::new(first_epoch),
             stopped: false,
         }
     }
 
-    /// Takes mail, fires timers and gives connections their turns, until `out` is full or a bounded
+    /// Takes mail, fires timers and gives connections their turns, class by class, until `out` is full or a bounded
     /// amount of work is done. Returns true if there is more: send the outbox and call again.
     pub fn run(&mut self, now: Instant, out: &mut Outbox) -> bool {
-        self.give_turns(now, POSTS_PER_RUN, out) || self.has_posts()
+        self.gather(now);
+        Class::ALL.into_iter().for_each(|class| self.serve(class, now, out, None));
+        self.sweep();
+        self.has_turns_to_give()
     }
 
-    /// Like [`Self::run`], but messages from [`crate::ConnectionRef::post`] are left to wait, for up to 40 ms, and are not
-    /// counted as more to do. Use it while datagrams wait to be read: messages that wait come to share packets.
-    pub fn run_pressing(&mut self, now: Instant, out: &mut Outbox) -> bool {
-        self.give_turns(now, 0, out)
-    }
-
-    /// Whether posted messages wait for [`Self::run`].
-    pub fn has_posts(&self) -> bool {
-        !self.posts.is_empty()
-    }
-
-    /// Since when the oldest of them has waited.
-    pub fn oldest_post(&self) -> Option<Instant> {
-        self.posts.oldest()
-    }
-
-    fn give_turns(&mut self, now: Instant, posts: usize, out: &mut Outbox) -> bool {
-        self.advance_to(now);
+    /// Queues the connections that mail, timers and upkeep have work for.
+    fn gather(&mut self, now: Instant) {
+        self.observe(now);
         self.collect_mail();
-        // Any other turn takes a post along, and then this one is not needed.
-        let directory = self.cx.endpoint.directory();
-        for slot in self.posts.next(posts) {
-            directory.prefetch(slot);
-            self.connections.prefetch_position(slot);
-        }
-        let posted = self.posts.take(self.cx.now, posts).filter(|&slot| directory.is_slot_scheduled(slot));
-        posted.for_each(|slot| self.connections.schedule(slot));
         self.connections.schedule_due(self.cx.now);
         self.keep_up();
-        for turn in 0..TURNS_PER_RUN {
-            self.connections.look_ahead(Use::Turn, turn == 0, |ahead| self.connections.ready().get(ahead).copied());
-            if out.is_full() || !self.connections.run_next(&mut self.cx, out) {
-                break;
-            }
-        }
-        if !out.is_full() {
+    }
+
+    fn observe(&mut self, now: Instant) {
+        self.advance_to(now);
+        let flows = self.connections.len();
+        self.connections.scheduler.observe(self.cx.now, flows);
+    }
+
+    /// Says how long the datagrams that come next can have waited in their socket.
+    fn set_socket_wait(&mut self, wait: Micros) {
+        (self.connections.scheduler.socket_wait, self.cx.own_delay) = (wait, wait);
+    }
+
+    /// Gives a class one slice of turns.
+    fn serve(&mut self, class: Class, now: Instant, out: &mut Outbox, clock: Option<&mut dyn Clock>) {
+        self.observe(now);
+        // Those that are behind save packets as a busy worker's connections do.
+        let has_time_to_spare = self.cx.has_time_to_spare;
+        self.cx.has_time_to_spare &= !self.connections.scheduler.defers(class);
+        if class == Class::Light {
             self.visit_members(out);
         }
-        self.sweep();
+        self.connections.serve(class, &mut self.cx, out, clock);
+        self.cx.has_time_to_spare = has_time_to_spare;
         self.cx.metrics.set(Metric::Handshakes, self.cx.handshakes.len() as u64);
-        !self.connections.ready().is_empty() || self.fan_out.is_sweeping()
+    }
+
+    /// Since when the first flow of a class has waited for its turn.
+    fn waiting_since(&self, class: Class) -> Option<Instant> {
+        self.connections.scheduler.waiting_since(class)
     }
 
     fn collect_mail(&mut self) {
@@ -160,15 +154,16 @@ impl Partition {
         self.cx.endpoint.directory().collect(self.cx.partition, &mut delivery);
         delivery.mail.drain(..).for_each(|mail| self.on_mail(mail));
         // A wake-up for a connection that has moved on is not needed: it got a turn when it arrived.
+        delivery.wakes.iter().for_each(|&slot| self.connections.prefetch_position(slot));
+        delivery.wakes.iter().for_each(|&slot| _ = self.connections.prefetch_entry(slot));
         delivery.wakes.drain(..).for_each(|slot| self.connections.schedule(slot));
-        delivery.posts.drain(..).for_each(|slot| self.posts.push(self.cx.now, slot));
         self.delivery = delivery;
     }
 
     fn on_mail(&mut self, mail: Mail) {
-        let mut connection = match mail {
-            Mail::Arrival(connection) => connection,
-            Mail::Dial(dial) => Connection::dial(&mut self.cx, dial.0, dial.1, dial.2),
+        let (mut connection, standing) = match mail {
+            Mail::Arrival(connection, standing) => (connection, standing),
+            Mail::Dial(dial) => (Connection::dial(&mut self.cx, dial.0, dial.1, dial.2), Standing::default()),
             Mail::Drain { per_second, deadline, code } => return self.begin_drain(per_second, deadline, code),
             Mail::Sweep(group) => return self.fan_out.begin_sweep(group),
             Mail::Watch(group) => return self.fan_out.watch(self.cx.now, group),
@@ -178,7 +173,7 @@ impl Partition {
         };
         connection.on_arrival(&mut self.cx);
         let slot = connection.key.slot;
-        self.connections.insert(&mut self.cx, connection);
+        self.connections.insert(&mut self.cx, connection, standing);
         if self.stopped {
             self.stop_latecomer(slot);
         }
@@ -203,7 +198,7 @@ impl Partition {
     }
 
     fn has_turns_to_give(&self) -> bool {
-        !self.connections.ready().is_empty() || self.has_posts() || self.fan_out.is_sweeping()
+        !self.connections.scheduler.is_empty() || self.fan_out.is_sweeping()
     }
 
     /// Returns true if the thread may sleep until [`Self::next_deadline`] or a datagram, in which case
@@ -221,10 +216,10 @@ impl Partition {
     /// Reports how the thread is coping. About every 50 ms is enough.
     pub fn set_load(&mut self, load: Load) {
         self.load = load;
-        self.cx.has_time_to_spare = load.busy_permille < SPARE_TIME_BELOW_PERMILLE;
+        self.cx.has_time_to_spare = self.connections.scheduler.set_load(load);
         self.cx.metrics.set(Metric::LoadPermille, load.busy_permille.into());
-        let delay = load.queue_delay.max(self.posts.longest_wait(self.cx.now));
-        self.cx.metrics.set(Metric::QueueDelayMicros, delay);
+        let delay = load.queue_delay.max(self.connections.scheduler.wait(Class::Heavy));
+        self.cx.metrics.set(Metric::QueueDelayMicros, load.queue_delay);
         self.balance_load(delay);
     }
 

@@ -114,46 +114,6 @@ fn a_late_ack_from_a_new_address_does_not_stretch_the_round_trip() {
 }
 
 #[test]
-fn a_worker_that_sheds_all_it_may_still_hears_a_quiet_client_and_one_that_moves() {
-    let (mut world, client, server) = World::connected(|_| {});
-    (0..2).for_each(|partition| world[SERVER].partition(partition).set_shedding(1000));
-    world.run_for(SECOND);
-    let stream = world.upload(&client, 5000);
-    world.run_for(RTT);
-    assert!((1..1500).contains(&server.read_len(stream)) && world[SERVER].count(Metric::DroppedOverload) > 0);
-
-    world[CLIENT].address = world.new_address();
-    world.turn(&client, |turn| turn.ping());
-    world.expect(2 * RTT, |_| server.log().paths.len() == 1);
-    world.expect_whole(5 * SECOND, &server, stream, 5000);
-}
-
-#[test]
-fn a_client_whose_acks_keep_coming_still_has_its_rare_messages_spared() {
-    let (mut world, client, server) = World::connected(|_| {});
-    world.run_for(SECOND);
-    (0..2).for_each(|partition| world[SERVER].partition(partition).set_shedding(1000));
-    for _ in 0..10 {
-        for _ in 0..5 {
-            world.turn(&server, |turn| turn.ping());
-            world.run_for(100 * MS);
-        }
-        let stream = world.upload(&client, 100);
-        world.expect_whole(RTT, &server, stream, 100);
-    }
-}
-
-#[test]
-fn a_torrent_of_acks_is_shed_too() {
-    let (mut world, client, server) = World::connected(|_| {});
-    world.run_for(SECOND);
-    (0..2).for_each(|partition| world[SERVER].partition(partition).set_shedding(1000));
-    let stream = world.upload(&server, 50_000);
-    world.expect_whole(5 * SECOND, &client, stream, 50_000);
-    assert!(world[SERVER].count(Metric::DroppedOverload) > 0);
-}
-
-#[test]
 fn a_server_that_has_gone_back_heeds_a_reset_from_the_address_that_it_still_challenges() {
     for changes_id in [false, true] {
         let (mut world, raw, server) = after_move(changes_id, 4);

@@ -230,21 +230,16 @@ fn a_peer_that_acknowledges_blindly_is_caught_by_a_skipped_number() {
 }
 
 #[test]
-fn posts_on_a_worker_that_is_behind_share_a_packet_and_wait_40_ms_at_most() {
+fn posts_on_a_worker_that_is_behind_share_a_packet_at_its_next_turn() {
     let (mut world, _, server) = World::connected(|_| {});
     let stream = world.open(&server);
     world.quieten();
-    let (start, mut out) = (world.now, moorline_core::Outbox::default());
+    let (now, mut out) = (world.now, moorline_core::Outbox::default());
     let partition = world[SERVER].partition(server.connection.partition().unwrap());
-    for ms in 0..40 {
-        server.connection.post(stream, vec![0; 25].into()).unwrap();
-        assert!(!partition.run_pressing(start + ms * MS, &mut out));
-        assert!(out.is_empty() && partition.has_posts() && !partition.prepare_to_sleep());
-    }
-    partition.run_pressing(start + 40 * MS, &mut out);
+    (0..40).for_each(|_| server.connection.post(stream, vec![0; 25].into()).unwrap());
+    assert!(!partition.prepare_to_sleep() && !partition.run(now, &mut out));
     let sizes: Vec<_> = out.transmits().map(|transmit| transmit.bytes.len()).collect();
     assert!(matches!(sizes[..], [1000..1100]), "{sizes:?}");
-    assert!(!partition.has_posts());
 }
 
 #[test]
@@ -256,8 +251,7 @@ fn accepted_bytes_do_not_wait_with_a_post_that_was_queued_before_them() {
     let (now, mut out) = (world.now, moorline_core::Outbox::default());
     let partition = world[SERVER].partition(server.connection.partition().unwrap());
     server.connection.post(posted, vec![0; 25].into()).unwrap();
-    partition.run_pressing(now, &mut out);
-    assert_eq!((writer.try_send(&[0; 500]), out.is_empty()), (Ok(500), true));
-    partition.run_pressing(now, &mut out);
+    assert_eq!(writer.try_send(&[0; 500]), Ok(500));
+    partition.run(now, &mut out);
     assert!(out.transmits().any(|transmit| transmit.bytes.len() > 525));
 }

@@ -45,8 +45,6 @@ pub(crate) struct ReceivedPackets {
     ecn: Option<Box<EcnCounts>>,
     /// `None` unless the path has lately reordered bulk.
     gaps: Option<Box<Gaps>>,
-    /// When the last ack-eliciting packet came, in milliseconds.
-    eliciting_at: u32,
     eliciting_unacked: u16,
     has_news: bool,
 }
@@ -60,7 +58,6 @@ impl Default for ReceivedPackets {
             deadline: Instant::NEVER,
             ecn: None,
             gaps: None,
-            eliciting_at: 0,
             eliciting_unacked: 0,
             has_news: false,
         }
@@ -89,10 +86,6 @@ impl ReceivedPackets {
     /// How long ago the largest packet came.
     pub fn age(&self, now: Instant) -> Micros {
         now - self.largest_time
-    }
-
-    pub fn time_since_eliciting(&self, now: Instant) -> Micros {
-        Micros::from(((now.0 / MILLISECOND) as u32).wrapping_sub(self.eliciting_at)) * MILLISECOND
     }
 
     pub fn record(&mut self, now: Instant, number: u64, size: usize, ecn: Ecn, eliciting: bool, policy: AckPolicy) {
@@ -124,9 +117,6 @@ impl ReceivedPackets {
             Ecn::Ect0 => self.ecn.get_or_insert_default().ect0 += 1,
             Ecn::Ect1 => self.ecn.get_or_insert_default().ect1 += 1,
             Ecn::Ce => self.ecn.get_or_insert_default().ce += 1,
-        }
-        if eliciting {
-            self.eliciting_at = (now.0 / MILLISECOND) as u32;
         }
         if let Some(gap) = self.withheld_gap(now).filter(|gap| gap.numbers.start < number) {
             self.deadline = self.deadline.min(gap.report_time);

@@ -4,6 +4,7 @@ use crate::Partition;
 use crate::connection::{Connection, IncomingConnection, Parcel};
 use crate::endpoint::Key;
 use crate::keys::{self, AddressToken, LevelKeys};
+use crate::partition::Standing;
 use crate::wire::{self, ConnectionId, DATAGRAM_SIZE_MIN, Frame, Header, LongType, TAG_LEN, Writer};
 use crate::{
     Admission, Code, Ecn, Incoming, Instant, MILLISECOND, Metric, Micros, Outbox, Refused, Route, Side, TransportError,
@@ -151,7 +152,8 @@ impl Partition {
     fn refuses_all(&self) -> bool {
         let patience = self.patience();
         let swamped = self.expected_wait() > patience.refuse_after || self.intake.waiting.len() >= patience.waiting_max;
-        let strained = self.load.overloaded || self.memory_is_short() || self.cx.endpoint.directory().is_full();
+        let strained =
+            self.connections.scheduler.is_full() || self.memory_is_short() || self.cx.endpoint.directory().is_full();
         swamped || strained || !self.has_room()
     }
 
@@ -224,7 +226,7 @@ impl Partition {
         let InitialHeader { destination, source, before_retry, validated, .. } = *initial;
         let incoming = IncomingConnection { route, destination, source, before_retry, validated, keys };
         let connection = Connection::accept(cx, key, tls, incoming);
-        self.connections.insert(cx, connection);
+        self.connections.insert(cx, connection, Standing::default());
         self.intake.begun.push_back(Begun { at: cx.now, client: (route.remote, destination), key });
         Some(key)
     }

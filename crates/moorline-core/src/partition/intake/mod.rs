@@ -5,7 +5,6 @@
 mod admission;
 mod resets;
 mod routing;
-mod shedding;
 mod waiting;
 
 use crate::Instant;
@@ -18,7 +17,6 @@ pub(super) struct Intake {
     reset_limiter: resets::ResetLimiter,
     /// Until when clients that were reset from hints are expected back.
     rush_until: Instant,
-    shed_permille: u16,
     /// When an unknown config ID may next be logged.
     next_warning: Instant,
 }
@@ -30,7 +28,6 @@ impl Intake {
             begun: VecDeque::new(),
             reset_limiter: resets::ResetLimiter::new(salt),
             rush_until: Instant::default(),
-            shed_permille: 0,
             next_warning: Instant::default(),
         }
     }

@@ -39,7 +39,7 @@ impl Partition {
     /// Takes received datagrams, and runs the handlers that they concern. Answers that need no
     /// connection go to `out`. Incoming connections only join the queue for [`Self::start_handshake`].
     pub fn receive(&mut self, now: Instant, batch: &mut [Incoming<'_>], out: &mut Outbox) {
-        self.advance_to(now);
+        self.observe(now);
         self.cx.metrics.add(Metric::DatagramsReceived, batch.len() as u64);
         self.cx.metrics.add(Metric::BytesReceived, batch.iter().map(|datagram| datagram.bytes.len() as u64).sum());
         for batch in batch.chunks_mut(DECODED_TOGETHER) {
@@ -51,8 +51,20 @@ impl Partition {
             for (position, id) in positions.iter_mut().zip(&ids[..batch.len()]) {
                 *position = id.and_then(|id| self.connections.prefetch_entry(id.slot));
             }
+            if self.connections.scheduler.defers_any() {
+                positions.iter().flatten().for_each(|&position| self.connections.prefetch_deferred(position));
+            }
+            let (gateway, mut is_deferred) = (self.cx.keys.gateway(), [false; DECODED_TOGETHER]);
+            for (index, datagram) in batch.iter().enumerate() {
+                let Some(id) = ids[index].filter(|id| id.gateway == gateway) else { continue };
+                let defer = |position: &mut _| self.connections.defer(&self.cx, *position, datagram, id);
+                is_deferred[index] = positions[index].take_if(defer).is_some();
+            }
             for (index, datagram) in batch.iter_mut().enumerate() {
                 self.connections.look_ahead(Use::Packet, index == 0, |ahead| *positions.get(index + ahead)?);
+                if is_deferred[index] {
+                    continue;
+                }
                 if keys::is_envelope(datagram.bytes) {
                     self.open_envelope(datagram, out);
                 } else {
@@ -100,14 +112,7 @@ impl Partition {
 
     /// Returns false if the connection does not exist.
     pub(super) fn deliver(&mut self, key: Key, datagram: &mut Incoming<'_>, id: Option<IdContents>) -> bool {
-        if self.connections.holds(key) {
-            if self.intake.shed_permille > 0 && self.sheds(key, datagram.route) {
-                return true;
-            }
-            self.connections.with(&mut self.cx, key.slot, |connection, cx| {
-                connection.accounting.work += 1;
-                connection.receive(cx, datagram, id);
-            });
+        if self.connections.receive(&mut self.cx, key, datagram, id) {
             return true;
         }
         let directory = self.cx.endpoint.directory();

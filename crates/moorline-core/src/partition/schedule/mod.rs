@@ -1,9 +1,15 @@
-//! Which connection runs when: the run queue and its guard, the timers, and the posts that can wait.
+//! Which connection runs when.
+//!
+//! `table` holds the connections and their guard. `flow` keeps each one's account, `scheduler` queues them by it,
+//! `deferred` holds the datagrams of those that must wait, and `wheel` their timers.
 
-mod posts;
+mod deferred;
+mod flow;
+mod scheduler;
+mod speed;
 mod table;
 mod wheel;
 
-pub(super) use posts::Posts;
-pub(crate) use table::Accounting;
+pub(crate) use flow::Class;
+pub(crate) use table::{Accounting, Standing};
 pub(super) use table::{ConnectionTable, Position};

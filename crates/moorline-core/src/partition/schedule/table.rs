@@ -1,14 +1,21 @@
 //! A partition's connections, and the guard that files each after every use (Rule 2).
 
+use super::deferred::Deferred;
+use super::flow::{Class, Flow, Pressure};
+use super::scheduler::{Scheduler, Ticket};
 use super::wheel::Wheel;
 use crate::connection::{Connection, Context, Next, Use};
+use crate::driver::Clock;
 use crate::endpoint::Key;
 use crate::endpoint::Mail;
+use crate::keys::IdContents;
+use crate::partition::tuning::*;
 use crate::prefetch::{Reach, prefetch, prefetch_from_afar};
-use crate::{Code, Endpoint, Instant, Metric, Outbox};
-use std::collections::VecDeque;
+use crate::{Code, Endpoint, Incoming, Instant, Metric, Micros, Outbox};
+use std::num::NonZeroU16;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
 
 /// A connection takes longer to serve than memory takes to answer, so a short lead is enough.
 const STATE_AHEAD: usize = 3;
@@ -26,12 +33,21 @@ pub(crate) struct Accounting {
     pub work_since: Instant,
     /// The application has chosen its partition.
     pub is_placed: bool,
+    /// The most bytes that it may have accepted and unsent, while its turns are far apart.
+    pub admit_max: Option<NonZeroU16>,
 }
 
 impl Accounting {
     pub fn new(now: Instant) -> Self {
-        Self { held: 0, work: 0, work_since: now, is_placed: false }
+        Self { held: 0, work: 0, work_since: now, is_placed: false, admit_max: None }
     }
+}
+
+/// What the scheduler knows of a connection, which goes with it to another partition.
+#[derive(Default)]
+pub(crate) struct Standing {
+    flow: Flow,
+    deferred: Deferred,
 }
 
 /// An entry's place in its partition's table.
@@ -41,14 +57,25 @@ pub(crate) type Position = u32;
 struct Entry {
     connection: Option<Box<Connection>>,
     slot: u32,
-    /// It is in the run queue. This outlasts a connection that leaves, as its place in the queue does.
-    queued: bool,
+    tag: u64,
+    queued: Option<Ticket>,
+    flow: Flow,
+    /// Only a connection that is queued has any.
+    deferred: Deferred,
 }
 
 impl Entry {
-    /// Returns whether it must now join the run queue.
-    fn queue(&mut self) -> bool {
-        self.connection.is_some() && !std::mem::replace(&mut self.queued, true)
+    /// Queues it if it is not queued, or if its flow has paid its debt while it waited.
+    fn queue(&mut self, scheduler: &mut Scheduler, position: Position) {
+        if self.connection.is_none() {
+            return;
+        }
+        if self.queued.is_none() && self.flow.class != Class::Light {
+            scheduler.charge(&mut self.flow, 0);
+        }
+        if self.queued.is_none_or(|ticket| ticket.class != Class::Light && self.flow.class == Class::Light) {
+            self.queued = Some(scheduler.push(position, &self.flow));
+        }
     }
 }
 
@@ -60,12 +87,15 @@ pub(crate) struct ConnectionTable {
     endpoint: Endpoint,
     entries: Vec<Entry>,
     vacant: Vec<Position>,
-    ready: VecDeque<Position>,
+    pub scheduler: Scheduler,
+    deferred_bytes: usize,
     wheel: Wheel,
     /// The sum of the connections' `Accounting::held`.
     held: u64,
     /// All the `Accounting::work` that was ever done here.
     pub work: u64,
+    /// The datagrams of connections that this partition or its socket has ever dropped for want of time.
+    pub dropped: u64,
 }
 
 impl ConnectionTable {
@@ -74,10 +104,12 @@ impl ConnectionTable {
             endpoint,
             entries: Vec::new(),
             vacant: Vec::new(),
-            ready: VecDeque::new(),
+            scheduler: Scheduler::default(),
+            deferred_bytes: 0,
             wheel: Wheel::new(),
             held: 0,
             work: 0,
+            dropped: 0,
         }
     }
 
@@ -127,15 +159,19 @@ impl ConnectionTable {
     }
 
     /// A connection always gets a turn on arrival, which makes up for any wake-up that it missed.
-    pub fn insert(&mut self, cx: &mut Context, connection: Box<Connection>) {
+    pub fn insert(&mut self, cx: &mut Context, connection: Box<Connection>, standing: Standing) {
         let position = self.vacant.pop().unwrap_or_else(|| {
             self.entries.push(Entry::default());
             self.positions() - 1
         });
         let (entry, slot) = (&mut self.entries[position as usize], connection.key.slot);
         self.endpoint.directory().position(slot).expect("the slot is registered").store(position, Relaxed);
+        let tag = connection.key.tag;
         self.held += connection.accounting.held;
-        (entry.slot, entry.connection) = (slot, Some(connection));
+        (entry.slot, entry.connection, entry.flow) = (slot, Some(connection), standing.flow);
+        entry.tag = tag;
+        self.scheduler.adopt(&mut entry.flow);
+        self.put_deferred(position, standing.deferred);
         self.publish(cx);
         self.schedule_at(position);
     }
@@ -154,21 +190,11 @@ impl ConnectionTable {
     }
 
     fn schedule_at(&mut self, position: Position) {
-        if self.entries[position as usize].queue() {
-            self.ready.push_back(position);
-        }
+        self.entries[position as usize].queue(&mut self.scheduler, position);
     }
 
     pub fn schedule_due(&mut self, now: Instant) {
-        self.wheel.take_due(now, |position| {
-            if self.entries[position as usize].queue() {
-                self.ready.push_back(position);
-            }
-        });
-    }
-
-    pub fn ready(&self) -> &VecDeque<Position> {
-        &self.ready
+        self.wheel.take_due(now, |position| self.entries[position as usize].queue(&mut self.scheduler, position));
     }
 
     pub fn next_deadline(&self) -> Instant {
@@ -185,6 +211,10 @@ impl ConnectionTable {
         let position = self.endpoint.directory().position(slot)?.load(Relaxed);
         prefetch(self.entries.get(position as usize)?);
         Some(position)
+    }
+
+    pub fn prefetch_deferred(&self, position: Position) {
+        self.entries[position as usize].deferred.prefetch();
     }
 
     /// Has the processor find all the pages of a run's connections, which it can do for many at once.
@@ -208,6 +238,7 @@ impl ConnectionTable {
         for position in newly_within(STATE_AHEAD) {
             self.at(position).into_iter().for_each(prefetch_from_afar);
             self.wheel.prefetch(position);
+            self.prefetch_deferred(position);
             self.endpoint.directory().prefetch(self.entries[position as usize].slot);
         }
         newly_within(PARTS_AHEAD)
@@ -218,75 +249,193 @@ impl ConnectionTable {
             .for_each(|connection| connection.prefetch_buffers(next_use, Reach::Whole));
     }
 
-    /// Gives the connection at the head of the run queue its turn. Returns false if there is none.
-    pub fn run_next(&mut self, cx: &mut Context, out: &mut Outbox) -> bool {
-        let Some(position) = self.ready.pop_front() else { return false };
-        self.entries[position as usize].queued = false;
-        out.end_train();
-        self.guard(cx, position, |connection, cx| connection.step(cx, out));
+    /// Sets a datagram aside for its connection's turn, if the connection is here and its class is behind. It reads
+    /// only the entry. Returns whether it did.
+    #[inline]
+    pub fn defer(&mut self, cx: &Context, position: Position, datagram: &Incoming<'_>, id: IdContents) -> bool {
+        let entry = &mut self.entries[position as usize];
+        let is_behind = self.scheduler.defers(entry.flow.class) || !entry.deferred.is_empty();
+        let key = Key { slot: id.slot, tag: id.tag };
+        if !is_behind || entry.connection.is_none() || (entry.slot, entry.tag) != (key.slot, key.tag) {
+            return false;
+        }
+        self.deferred_bytes -= entry.deferred.size();
+        let span =
+            if self.deferred_bytes < DEFERRED_BYTES_MAX { self.scheduler.deferral_span(entry.flow.class) } else { 0 };
+        let is_kept = entry.deferred.push(cx, datagram, id, span);
+        self.deferred_bytes += entry.deferred.size();
+        cx.metrics.count(Metric::DatagramsDeferred);
+        self.dropped += u64::from(!is_kept);
+        cx.metrics.add(Metric::DroppedOverload, (!is_kept).into());
+        // It is charged for the reply or relay that it will cause too, or waiting would hide half of the demand.
+        self.scheduler.charge(&mut entry.flow, 2 * MESSAGE);
+        entry.queue(&mut self.scheduler, position);
         true
+    }
+
+    /// Gives a datagram to its connection, and returns whether that is here.
+    #[inline]
+    pub fn receive(&mut self, cx: &mut Context, key: Key, datagram: &mut Incoming<'_>, id: Option<IdContents>) -> bool {
+        let position = self.position(key.slot).filter(|&position| self.entries[position as usize].tag == key.tag);
+        let Some(position) = position else { return false };
+        self.guard(cx, position, 1, |connection, cx| {
+            connection.accounting.work += 1;
+            connection.receive(cx, datagram, id);
+        });
+        true
+    }
+
+    /// Gives turns to the flows of one class, until the outbox is full or a slice of time is used.
+    pub fn serve(&mut self, class: Class, cx: &mut Context, out: &mut Outbox, mut clock: Option<&mut dyn Clock>) {
+        // The prices know nothing of handlers, so a worker that is behind also times each turn.
+        let is_timed = self.scheduler.pressure() > Pressure::Calm || class > Class::Light;
+        let (end, mut now) = (cx.now + SLICE, cx.now);
+        let mut read_clock = |otherwise| clock.as_mut().map_or(otherwise, |clock| clock.now());
+        let (mut turns, mut priced) = (0, 0);
+        while !out.is_full() && now < end && priced < PATIENCE {
+            self.look_ahead(Use::Turn, turns == 0, |ahead| self.scheduler.peek(class, ahead));
+            let Some(position) = self.next_turn(class) else { break };
+            let (began, before) = (now, self.scheduler.done);
+            self.give_turn(cx, position, out, || read_clock(began) < began + SLICE);
+            let price = self.scheduler.done - before + Micros::from(MESSAGE);
+            (turns, priced) = (turns + 1, priced + price);
+            if is_timed {
+                now = read_clock(began);
+                self.scheduler.charge_time(&mut self.entries[position as usize].flow, now - began, price);
+            }
+        }
+    }
+
+    /// The connection's deferred datagrams come first, so that no timer fires for an answer that is already here.
+    #[inline]
+    fn give_turn(&mut self, cx: &mut Context, position: Position, out: &mut Outbox, has_time: impl FnMut() -> bool) {
+        let (mut deferred, mut opened) = (self.take_deferred(position), 0);
+        out.end_train();
+        let next = self.lend(cx, position, 0, |connection, cx| {
+            opened = deferred.deliver(connection, cx, has_time);
+            connection.step(cx, out);
+        });
+        self.scheduler.done += u64::from(opened * MESSAGE);
+        self.put_deferred(position, deferred);
+        self.file(cx, position, next);
+    }
+
+    fn take_deferred(&mut self, position: Position) -> Deferred {
+        let deferred = std::mem::take(&mut self.entries[position as usize].deferred);
+        self.deferred_bytes -= deferred.size();
+        deferred
+    }
+
+    fn put_deferred(&mut self, position: Position, deferred: Deferred) {
+        self.deferred_bytes += deferred.size();
+        self.entries[position as usize].deferred = deferred;
+    }
+
+    fn next_turn(&mut self, class: Class) -> Option<Position> {
+        loop {
+            let (position, ticket) = self.scheduler.pop(class)?;
+            let entry = &mut self.entries[position as usize];
+            if entry.queued == Some(ticket) {
+                entry.queued = self.scheduler.demote(class, position, &entry.flow);
+                if entry.queued.is_none() {
+                    return Some(position);
+                }
+            }
+        }
     }
 
     /// Lends out the slot's connection, if it is here.
     #[inline]
     pub fn with(&mut self, cx: &mut Context, slot: u32, work: impl FnOnce(&mut Connection, &mut Context)) {
         if let Some(position) = self.position(slot) {
-            self.guard(cx, position, work);
+            self.guard(cx, position, 0, work);
         }
     }
 
-    /// The guard. It applies what waits in the connection's queue, lends the connection out, and then
-    /// asks it what comes next. After a panic it only ends the connection.
+    /// The guard, which has two halves.
     #[inline]
-    fn guard(&mut self, cx: &mut Context, position: Position, work: impl FnOnce(&mut Connection, &mut Context)) {
+    fn guard(
+        &mut self,
+        cx: &mut Context,
+        position: Position,
+        messages: u32,
+        work: impl FnOnce(&mut Connection, &mut Context),
+    ) {
+        let next = self.lend(cx, position, messages, work);
+        self.file(cx, position, next);
+    }
+
+    /// Applies what waits in the connection's queue, lends the connection out, charges its flow for that and for
+    /// `messages`, and asks it what comes next.
+    #[inline]
+    fn lend(
+        &mut self,
+        cx: &mut Context,
+        position: Position,
+        mut messages: u32,
+        work: impl FnOnce(&mut Connection, &mut Context),
+    ) -> thread::Result<Next> {
         let entry = &mut self.entries[position as usize];
-        let Some(connection) = entry.connection.as_deref_mut() else { return };
+        let connection = entry.connection.as_deref_mut().expect("only a connection is lent or queued");
         let (held_before, work_before) = (self.held, connection.accounting.work);
+        connection.accounting.admit_max = self.scheduler.admit_max(entry.flow.class);
         let next = catch_unwind(AssertUnwindSafe(|| {
             connection.enter(cx);
             if cx.endpoint.directory().is_scheduled(connection.key) {
                 connection.check_idle(cx);
                 for operation in cx.endpoint.directory().take(connection.key) {
+                    messages += 1;
                     connection.apply(cx, operation);
                 }
             }
             work(connection, cx);
             connection.leave(cx);
-            self.work += u64::from(connection.accounting.work.saturating_sub(work_before));
+            let datagrams = connection.accounting.work.saturating_sub(work_before);
+            self.scheduler.done += u64::from(messages * MESSAGE + datagrams);
+            self.work += u64::from(datagrams);
+            entry.flow.stated = cx.stated_allowance.take().unwrap_or(entry.flow.stated);
+            self.scheduler.charge(&mut entry.flow, messages * MESSAGE + datagrams);
             let held = connection.held();
             self.held = self.held + held - std::mem::replace(&mut connection.accounting.held, held);
             // One that is waiting for its turn will be asked after it.
-            (!entry.queued).then(|| connection.next_with_move(cx.now))
+            if entry.queued.is_some() { Next::Run } else { connection.next_with_move(cx.now) }
         }));
         if self.held != held_before {
             self.publish(cx);
         }
+        next
+    }
+
+    /// Puts the connection where its next step will be found. After a panic it only ends the connection.
+    #[inline]
+    fn file(&mut self, cx: &mut Context, position: Position, next: thread::Result<Next>) {
         match next {
-            Ok(None) => {}
-            Ok(Some(Next::Run)) => self.schedule_at(position),
-            Ok(Some(Next::WakeAt(at))) => self.wheel.set(position, at),
-            Ok(Some(Next::MoveTo(partition))) => self.hand_over(cx, position, partition),
-            Ok(Some(Next::Remove)) => self.remove(cx, position),
+            Ok(Next::WakeAt(at)) if self.entries[position as usize].deferred.is_empty() => self.wheel.set(position, at),
+            Ok(Next::Run | Next::WakeAt(_)) => self.schedule_at(position),
+            Ok(Next::MoveTo(partition)) => self.hand_over(cx, position, partition),
+            Ok(Next::Remove) => self.remove(cx, position),
             Err(_) => self.end_after_panic(cx, position),
         }
     }
 
-    fn take_out(&mut self, cx: &mut Context, position: Position) -> Option<Box<Connection>> {
-        let connection = self.entries[position as usize].connection.take()?;
+    fn take_out(&mut self, cx: &mut Context, position: Position) -> Option<(Box<Connection>, Standing)> {
+        let entry = &mut self.entries[position as usize];
+        let (connection, flow) = (entry.connection.take()?, entry.flow);
+        entry.queued = None;
         self.wheel.cancel(position);
         self.vacant.push(position);
         self.held -= connection.accounting.held;
         self.publish(cx);
-        Some(connection)
+        Some((connection, Standing { flow, deferred: self.take_deferred(position) }))
     }
 
     fn hand_over(&mut self, cx: &mut Context, position: Position, partition: usize) {
-        let Some(connection) = self.take_out(cx, position) else { return };
+        let Some((connection, standing)) = self.take_out(cx, position) else { return };
         tracing::trace!(slot = connection.key.slot, from = cx.partition, to = partition, "moving a connection");
-        match cx.endpoint.directory().hand_over(connection.key, partition, Mail::Arrival(connection)) {
-            Err(Mail::Arrival(mut connection)) => {
+        match cx.endpoint.directory().hand_over(connection.key, partition, Mail::Arrival(connection, standing)) {
+            Err(Mail::Arrival(mut connection, standing)) => {
                 connection.on_arrival(cx);
-                self.insert(cx, connection);
+                self.insert(cx, connection, standing);
             }
             _ => cx.metrics.count(Metric::PartitionMoves),
         }
@@ -294,7 +443,7 @@ impl ConnectionTable {
 
     /// The restart hints and the drops are the application's code, which must not keep the slot or end the worker.
     fn remove(&mut self, cx: &mut Context, position: Position) {
-        let Some(mut connection) = self.take_out(cx, position) else { return };
+        let Some((mut connection, _)) = self.take_out(cx, position) else { return };
         if catch_unwind(AssertUnwindSafe(|| connection.release(cx))).is_err() {
             cx.metrics.count(Metric::Panics);
         }
@@ -307,6 +456,7 @@ impl ConnectionTable {
     #[cold]
     fn end_after_panic(&mut self, cx: &mut Context, position: Position) {
         cx.metrics.count(Metric::Panics);
+        cx.stated_allowance = None;
         let Some(connection) = self.entries[position as usize].connection.as_deref_mut() else { return };
         tracing::error!(slot = connection.key.slot, "the transport panicked, and one connection was ended");
         let had_ended = connection.has_ended();
@@ -320,7 +470,7 @@ impl ConnectionTable {
     }
 
     pub fn is_queued(&self, slot: u32) -> bool {
-        self.position(slot).is_some_and(|position| self.entries[position as usize].queued)
+        self.position(slot).is_some_and(|position| self.entries[position as usize].queued.is_some())
     }
 
     /// Whether the connection is filed where its state says that it should be.

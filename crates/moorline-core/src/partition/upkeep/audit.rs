@@ -26,7 +26,7 @@ impl Partition {
         let mut woken = self.connections.is_queued(slot) || !self.cx.endpoint.directory().has_operations(key);
         if !woken {
             self.collect_mail();
-            woken = self.connections.is_queued(slot) || self.posts.holds(slot) || !self.connections.holds(key);
+            woken = self.connections.is_queued(slot) || !self.connections.holds(key);
         }
         let filed = self.connections.is_filed_rightly(slot, self.cx.now);
         let mut sound = true;

@@ -7,7 +7,7 @@
 use super::sharing;
 use super::slow_peers::{SlowPeers, patience};
 use crate::connection::{Connection, Held};
-use crate::{Instant, MILLISECOND, Metric, Micros, Partition};
+use crate::{Instant, MILLISECOND, Micros, Partition};
 use std::collections::{BTreeSet, BinaryHeap};
 use std::num::NonZeroU16;
 
@@ -142,8 +142,7 @@ impl Partition {
     }
 
     fn review(&mut self, watch: &mut Watch) {
-        let drops =
-            self.cx.metrics.get(Metric::DroppedBySocket).wrapping_add(self.cx.metrics.get(Metric::DroppedOverload));
+        let drops = self.connections.dropped;
         let is_dropping = std::mem::replace(&mut watch.drops, drops) != drops;
         let slots: BTreeSet<_> = watch.slow_peers.slots().chain(watch.holders.iter().copied()).collect();
         watch.slow_peers.review(slots.iter().filter_map(|&slot| self.connections.get(slot)), is_dropping);

@@ -2,6 +2,7 @@
 
 use crate::Partition;
 use crate::connection::{Connection, Context};
+use crate::partition::schedule::Class;
 use crate::{Instant, MILLISECOND, Micros, SECOND, micros};
 use std::time::Duration;
 
@@ -94,7 +95,8 @@ impl Drop for Partition {
         self.collect_mail();
         self.stop();
         let mut unsent = crate::Outbox::default();
-        while self.connections.run_next(&mut self.cx, &mut unsent) {
+        while self.has_turns_to_give() {
+            Class::ALL.into_iter().for_each(|class| self.serve(class, self.cx.now, &mut unsent, None));
             unsent.clear();
         }
     }

@@ -1,11 +1,10 @@
 //! The event loop of one partition. Threads, hosts and the simulator all run this one, and do only its waiting.
 //!
-//! A round has four stages: receive, send, start handshakes, rest. Each is bounded, so that no kind of work can starve
-//! another. `socket` and `send_queue` are the loop's edge. `coalescing`, `handshake_budget` and `load` divide and
+//! A round has four stages: receive, serve light flows, serve the others and new handshakes, rest. Each is bounded, so that no kind of work can starve
+//! another. `socket` and `send_queue` are the loop's edge. `coalescing` and `load` choose its rests and
 //! measure its time. `stealing` and `replay` are only for servers, and `rebind` only for clients.
 
 mod coalescing;
-mod handshake_budget;
 mod imposed;
 mod load;
 mod rebind;
@@ -18,26 +17,19 @@ pub use imposed::Imposed;
 pub use replay::Replay;
 pub use stealing::SendStealing;
 
-use crate::driver::{BATCH, Clock, Datapath, Interest, SocketId};
+use super::schedule::Class;
+use super::tuning::*;
+use crate::driver::{Clock, Datapath, Interest, SocketId};
 use crate::{Instant, MILLISECOND, Metric, Micros, Outbox, Partition};
 use coalescing::{Coalescing, Rest};
-use handshake_budget::HandshakeBudget;
 use load::LoadMeter;
 use rebind::Rebinder;
 use socket::{SocketIo, Traffic};
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-/// The batches that one round takes from each socket.
-const ESTABLISHED_BATCHES: usize = 16;
-const HANDSHAKE_BATCHES: usize = 2;
-/// Slow handlers end the reading sooner, so that their replies leave in time (P1).
-const READING_MAX: Micros = 10 * MILLISECOND;
-/// A worker that has not read for this long may have been stalled, and then takes up to a full socket at once.
-const STALL: Micros = 250 * MILLISECOND;
-const BATCHES_AFTER_STALL: usize = 512;
-/// The outboxes that may be filled before the socket is read again.
-const OUTBOXES_PER_ROUND: usize = 4;
+/// Bounds a read whatever the clock says. It is more than a socket holds.
+const BATCHES_MAX: usize = 1024;
 /// Each flush of the hints wakes their writer, so a worker that only pauses flushes no more often than this.
 const HINTS_INTERVAL: Micros = 4 * MILLISECOND;
 /// How long a stopping worker waits for a blocked socket to take the last closes.
@@ -63,19 +55,18 @@ pub enum Next {
 enum Stage {
     Receive,
     Send,
-    Handshakes,
+    Others,
     Rest,
 }
 
-/// What a partition still has to send after its share of a round.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Backlog {
-    None,
-    /// Bulk data or upkeep, which nobody else waits behind.
-    Elastic,
-    /// A packet each for many connections.
-    Crowd,
+/// The work that waits for light flows, in order.
+#[derive(Clone, Copy)]
+enum Tier {
+    Flows(Class),
+    Handshakes,
 }
+
+const TIERS: [Tier; 3] = [Tier::Flows(Class::Rising), Tier::Handshakes, Tier::Flows(Class::Heavy)];
 
 /// What the stages of this round have found so far.
 #[derive(Clone, Copy, Default)]
@@ -107,7 +98,8 @@ pub struct Worker {
     stealing: Option<SendStealing>,
     coalescing: Coalescing,
     meter: LoadMeter,
-    handshake_budget: HandshakeBudget,
+    /// When each of `TIERS` last had a slice, or needed none.
+    served: [Instant; TIERS.len()],
     stage: Stage,
     round: Round,
     now: Instant,
@@ -138,7 +130,7 @@ impl Worker {
             stealing: None,
             coalescing: Coalescing::default(),
             meter: LoadMeter::new(now),
-            handshake_budget: HandshakeBudget::default(),
+            served: [now; TIERS.len()],
             stage: Stage::Receive,
             round: Round::default(),
             now,
@@ -228,9 +220,9 @@ impl Worker {
             }
             Stage::Send => {
                 self.send(edge);
-                self.stage = Stage::Handshakes;
+                self.stage = Stage::Others;
             }
-            Stage::Handshakes => {
+            Stage::Others => {
                 self.serve_the_rest(edge);
                 self.stage = Stage::Rest;
             }
@@ -250,60 +242,121 @@ impl Worker {
         self.change_socket(edge);
         self.socket.resume(edge.io, self.partition.metrics());
         // First, so that a phone's Finished is read before the data that it sent next.
-        self.round.handshakes_drained = (0..HANDSHAKE_BATCHES)
-            .any(|_| !self.handshake_socket.receive(self.now, edge.io, &mut self.partition, &mut self.outbox));
+        self.round.handshakes_drained = self.drain_handshakes(edge);
         self.round.established_drained = self.drain_established(edge);
     }
 
-    /// Reads before anything is sent, since an ACK that the socket drops draws probes, which draw more drops (Rule 7).
-    /// After a stall, every ACK of an old packet would also stretch its sender's round trip to seconds. So then all
-    /// that waits is read, and each peer gets one ACK, of its newest packet. Returns whether the socket is empty.
-    fn drain_established(&mut self, edge: &mut Edge<'_>) -> bool {
-        let start = self.now;
-        let was_stalled = start - self.last_read > STALL;
-        let (batches, time) =
-            if was_stalled { (BATCHES_AFTER_STALL, STALL) } else { (ESTABLISHED_BATCHES, READING_MAX) };
-        for _ in 0..batches {
-            let more = self.socket.receive(self.now, edge.io, &mut self.partition, &mut self.outbox);
-            let began = std::mem::replace(&mut self.now, edge.clock.now());
-            self.last_read = self.now;
-            if !more {
-                self.last_empty = began;
+    /// Returns whether the socket is empty.
+    fn drain_handshakes(&mut self, edge: &mut Edge<'_>) -> bool {
+        let end = self.now + SLICE;
+        self.partition.set_socket_wait(self.socket_wait());
+        for _ in 0..BATCHES_MAX {
+            if !self.handshake_socket.receive(self.now, edge.io, &mut self.partition, &mut self.outbox) {
                 return true;
             }
-            if self.now - start >= time {
+            self.now = edge.clock.now();
+            if self.now >= end {
                 break;
             }
         }
         false
     }
 
-    fn send(&mut self, edge: &mut Edge<'_>) {
-        let drained = self.round.established_drained;
-        let backlog = self.run_partition(edge, drained);
-        self.meter.note_round(self.round.start, self.now, drained, backlog == Backlog::Crowd);
-        self.round.caught_up = drained && backlog == Backlog::None && !self.partition.has_posts();
-    }
-
-    /// Posts get one outbox each time that the socket is empty, so that any backlog forms among them.
-    fn run_partition(&mut self, edge: &mut Edge<'_>, with_posts: bool) -> Backlog {
-        let mut transmits = 0;
-        for outbox in 0..OUTBOXES_PER_ROUND {
-            let run = if with_posts && outbox == 0 { Partition::run } else { Partition::run_pressing };
-            let more = run(&mut self.partition, self.now, &mut self.outbox);
-            transmits = self.outbox.transmits().len();
-            self.flush(edge);
-            self.now = edge.clock.now();
+    /// Reads before anything is sent, since an ACK that the socket drops draws probes, which draw more drops (Rule 7).
+    /// After a stall it reads for longer, so that each peer gets one ACK, of its newest packet. Returns whether the
+    /// socket is empty.
+    fn drain_established(&mut self, edge: &mut Edge<'_>) -> bool {
+        let end = self.now + (self.now - self.last_read).clamp(2 * PATIENCE, OVERDUE);
+        for _ in 0..BATCHES_MAX {
+            self.meter.note_wait(self.socket_wait());
+            self.partition.set_socket_wait(self.socket_wait());
+            let more = self.socket.receive(self.now, edge.io, &mut self.partition, &mut self.outbox);
+            let began = std::mem::replace(&mut self.now, edge.clock.now());
+            self.last_read = self.now;
             if !more {
-                return Backlog::None;
+                self.last_empty = began;
+                self.partition.set_socket_wait(0);
+                return true;
+            }
+            if self.now >= end {
+                break;
             }
         }
-        if transmits >= BATCH { Backlog::Crowd } else { Backlog::Elastic }
+        false
     }
 
-    /// New handshakes, a predecessor's resets, and a client's other sockets.
+    /// Light flows get a slice in every round.
+    fn send(&mut self, edge: &mut Edge<'_>) {
+        self.partition.gather(self.now);
+        self.meter.note_wait(self.partition.connections.scheduler.wait(Class::Light));
+        self.serve(Class::Light, edge);
+        self.partition.sweep();
+    }
+
+    fn serve(&mut self, class: Class, edge: &mut Edge<'_>) {
+        self.partition.serve(class, self.now, &mut self.outbox, Some(edge.clock));
+        self.flush(edge);
+        self.now = edge.clock.now();
+    }
+
+    fn has_work(&self, tier: Tier) -> bool {
+        match tier {
+            Tier::Flows(class) => self.partition.waiting_since(class).is_some(),
+            Tier::Handshakes => self.partition.handshakes_waiting() > 0 && self.now >= self.imposed.next_handshake,
+        }
+    }
+
+    /// How much of the time that others have had a tier is owed, whatever else waits.
+    fn share(&self, tier: Tier, others: Micros) -> Micros {
+        match tier {
+            Tier::Handshakes => others * SLICE / HANDSHAKE_PATIENCE,
+            // That no stream stalls matters more than anybody's delay (P5).
+            Tier::Flows(class) if self.partition.connections.scheduler.wait(class) > 2 * HEAVY_ROUND => others,
+            Tier::Flows(_) => others * SLICE / PATIENCE,
+        }
+    }
+
+    /// Gives each tier a slice if all before it are done, and its share in any case (Rules 5 and 7).
+    fn serve_tiers(&mut self, edge: &mut Edge<'_>) {
+        let mut is_spare = self.round.established_drained && !self.has_work(Tier::Flows(Class::Light));
+        for (index, tier) in TIERS.into_iter().enumerate() {
+            let start = self.now;
+            let owed = self.share(tier, (start - self.served[index]).min(OVERDUE));
+            if self.has_work(tier) && !is_spare && owed < SLICE {
+                continue;
+            }
+            while self.has_work(tier) {
+                let began = self.now;
+                match tier {
+                    Tier::Flows(class) => self.serve(class, edge),
+                    Tier::Handshakes => self.start_handshakes(edge),
+                }
+                if self.now == began || self.now - start + SLICE > owed {
+                    break;
+                }
+            }
+            match tier {
+                Tier::Handshakes if is_spare => self.meter.spare += self.now - start,
+                Tier::Flows(Class::Heavy) => self.meter.heavy += self.now - start,
+                _ => {}
+            }
+            is_spare &= !self.has_work(tier);
+            self.served[index] = self.now;
+        }
+    }
+
+    /// New TLS work, and the turns that send its first flights.
+    fn start_handshakes(&mut self, edge: &mut Edge<'_>) {
+        let end = self.now + SLICE;
+        while self.now < end && self.imposed.start_handshake(self.now, &mut self.partition, &mut self.outbox) {
+            self.now = edge.clock.now();
+        }
+        self.serve(Class::Light, edge);
+    }
+
+    /// The work that waits for light flows, a predecessor's resets, and a client's other sockets.
     fn serve_the_rest(&mut self, edge: &mut Edge<'_>) {
-        let handshakes_done = self.start_handshakes(edge, self.round.caught_up, self.now - self.round.start);
+        self.serve_tiers(edge);
         if let Some(replay) = &mut self.replay {
             replay.send_due(self.now, &mut self.partition, &mut self.outbox);
             self.replay.take_if(|replay| replay.is_done());
@@ -312,32 +365,8 @@ impl Worker {
         let has_new_work = self.rebinder.as_mut().is_some_and(|rebinder| {
             rebinder.serve(self.now, edge.io, &mut self.socket, &mut self.partition, &mut self.outbox)
         });
-        self.round.caught_up &= self.round.handshakes_drained && handshakes_done && !has_new_work;
-    }
-
-    /// Gives new TLS work its share (Rule 5). Returns whether there is nothing left of it.
-    fn start_handshakes(&mut self, edge: &mut Edge<'_>, time_to_spare: bool, worked: Micros) -> bool {
-        self.handshake_budget.grant(time_to_spare, worked, self.replay.is_some());
-        let post_wait = self.partition.oldest_post().map_or(0, |since| self.now - since);
-        let waiting = self.partition.handshakes_waiting();
-        if self.now < self.imposed.next_handshake
-            || !self.handshake_budget.is_due(self.now, waiting)
-            || handshake_budget::gives_way(waiting, self.partition.expected_wait(), post_wait)
-        {
-            return true;
-        }
-        let start = self.now;
-        while self.handshake_budget.is_left()
-            && self.imposed.start_handshake(self.now, &mut self.partition, &mut self.outbox)
-        {
-            let began = std::mem::replace(&mut self.now, edge.clock.now());
-            self.handshake_budget.spend(self.now - began);
-        }
-        let backlog = self.run_partition(edge, false);
-        if time_to_spare {
-            self.meter.note_spare(self.now - start);
-        }
-        backlog == Backlog::None && !self.partition.has_posts() && self.partition.handshakes_waiting() == 0
+        let has_work = has_new_work || self.partition.has_turns_to_give() || self.has_work(Tier::Handshakes);
+        self.round.caught_up = self.round.established_drained && self.round.handshakes_drained && !has_work;
     }
 
     fn end_round(&mut self, edge: &mut Edge<'_>) -> Next {
@@ -354,7 +383,7 @@ impl Worker {
             let rest = self.choose_rest(edge);
             return *self.rest.insert(rest);
         }
-        if self.partition.has_posts() {
+        if self.partition.waiting_since(Class::Heavy).is_none() {
             self.steal(edge);
         }
         Next::Again
@@ -376,14 +405,13 @@ impl Worker {
             Rest::Sleep if self.now < self.imposed.next_handshake && self.partition.handshakes_waiting() > 0 => {
                 return Next::Pause(self.deadline().min(self.imposed.next_handshake));
             }
-            Rest::Sleep => self.handshake_budget.stop_gathering(),
-            Rest::Skip => {}
+            Rest::Sleep | Rest::Skip => {}
         }
         Next::Again
     }
 
     fn end_rest(&mut self, rest: Next, began: Instant) {
-        self.meter.note_spare(self.now - began);
+        self.meter.spare += self.now - began;
         self.awake_since.0 = self.now;
         // A datagram would have ended the sleep.
         if let Next::Sleep(until) = rest {
@@ -400,7 +428,7 @@ impl Worker {
     /// Sends for a worker that is behind. A blocked socket would only hold that one's datagrams up, or lose them.
     fn steal(&mut self, edge: &mut Edge<'_>) -> bool {
         let stealing = self.stealing.as_ref().filter(|_| !self.socket.is_blocked());
-        let served_to = self.partition.oldest_post().unwrap_or(self.now);
+        let served_to = self.partition.waiting_since(Class::Light).unwrap_or(self.now);
         let send = |outbox: &mut Outbox| self.socket.send(edge.io, outbox, self.partition.metrics());
         stealing.is_some_and(|stealing| stealing.steal(self.now, served_to, send))
     }
@@ -408,7 +436,8 @@ impl Worker {
     fn flush(&mut self, edge: &mut Edge<'_>) {
         self.change_socket(edge);
         // What a blocked socket holds must not be overtaken.
-        let served_to = self.partition.oldest_post().filter(|_| !self.socket.is_blocked()).unwrap_or(self.now);
+        let served_to =
+            self.partition.waiting_since(Class::Light).filter(|_| !self.socket.is_blocked()).unwrap_or(self.now);
         let mut send = |outbox: &mut Outbox| self.socket.send(edge.io, outbox, self.partition.metrics());
         match &self.stealing {
             Some(stealing) => stealing.flush(self.now, served_to, &mut self.outbox, send),
@@ -434,11 +463,10 @@ impl Worker {
         let metrics = self.partition.metrics();
         self.handshake_socket.count_drops(edge.io, metrics, Metric::DroppedByHandshakeSocket);
         let stats = self.socket.count_drops(edge.io, metrics, Metric::DroppedBySocket);
-        let load = self.meter.report(self.now, self.traffic(), stats);
+        self.partition.connections.dropped += u64::from(stats.drops);
+        let load = self.meter.report(self.now);
         if !self.imposed.load {
             self.partition.set_load(load);
-            self.handshake_budget.busy_permille = load.busy_permille;
-            self.partition.set_shedding(self.meter.shed_permille);
         }
         self.partition.set_unix_time(self.now, edge.clock.unix_us());
     }

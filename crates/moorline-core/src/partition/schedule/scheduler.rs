@@ -1,0 +1,161 @@
+//! Whose turn is next (Rule 7): a queue for each class of flows, and what their waits say about the worker.
+
+use super::flow::{Class, Flow, Pressure, Terms};
+use super::speed::Speed;
+use super::table::Position;
+use crate::partition::tuning::*;
+use crate::wire::DATAGRAM_SIZE_MIN;
+use crate::{Instant, Load, Micros, SECOND};
+use std::collections::VecDeque;
+use std::num::NonZeroU16;
+
+/// A flow's place in a queue. One that is promoted leaves its old place behind, and only its latest counts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Ticket {
+    pub class: Class,
+    number: u16,
+}
+
+#[derive(Default)]
+pub(crate) struct Scheduler {
+    /// For each class, the flows that want a turn and since when, oldest first.
+    queues: [VecDeque<(Position, Ticket, Instant)>; Class::ALL.len()],
+    tickets: u16,
+    terms: Terms,
+    speed: Speed,
+    /// The price of all the work that was ever done.
+    pub done: u64,
+    /// The longest that a datagram can have waited in the socket.
+    pub socket_wait: Micros,
+    /// The thousandths of the time that go to anything but heavy flows and spare time's handshakes.
+    favoured_permille: u32,
+    /// How long the worker has been overloaded without a break, apart from its stalls.
+    overloaded_for: Micros,
+    /// For each class, whether its datagrams wait unopened for their connection's turn.
+    defers: [bool; Class::ALL.len()],
+}
+
+impl Scheduler {
+    /// Takes stock, before each batch of datagrams and each slice of turns.
+    pub fn observe(&mut self, now: Instant, flows: usize) {
+        let elapsed = now - self.terms.now;
+        // What a stall of the worker hid says nothing about any flow.
+        self.terms.habit_time += match self.terms.pressure {
+            Pressure::Calm | Pressure::Backlogged if self.socket_wait <= LATE => elapsed,
+            Pressure::Overloaded => elapsed.min(LATE),
+            _ => 0,
+        };
+        self.terms.now = now;
+        self.terms.even_share = self.speed.get() * (SECOND / 2) as f32 / flows.max(1) as f32;
+        let [light, rising, heavy] = Class::ALL.map(|class| self.wait(class).max(self.socket_wait));
+        self.terms.heavy_wait = heavy;
+        self.terms.pressure = match () {
+            _ if light > OVERDUE => Pressure::Overloaded,
+            _ if light.max(rising) > LATE => Pressure::Pressed,
+            _ if heavy <= LATE => Pressure::Calm,
+            _ if self.favoured_permille >= BUSY_PERMILLE => Pressure::Pressed,
+            _ => Pressure::Backlogged,
+        };
+        self.speed.pressure = self.speed.pressure.max(self.terms.pressure);
+        let is_overloaded = self.terms.pressure == Pressure::Overloaded;
+        self.overloaded_for = if is_overloaded { self.overloaded_for + elapsed.min(LATE) } else { 0 };
+        let is_flooded = light > LATE;
+        self.defers = [is_flooded, is_flooded || rising > PATIENCE, is_flooded || heavy > PATIENCE];
+    }
+
+    /// Ends a period of measurement. Returns whether the worker has time to spare.
+    pub fn set_load(&mut self, load: Load) -> bool {
+        self.speed.end_period(self.terms.now, load.busy_permille, self.done);
+        self.favoured_permille = load.busy_permille.saturating_sub(load.heavy_permille);
+        self.favoured_permille < BUSY_PERMILLE
+    }
+
+    pub fn pressure(&self) -> Pressure {
+        self.terms.pressure
+    }
+
+    /// How long the first flow of a class has waited for its turn.
+    pub fn wait(&self, class: Class) -> Micros {
+        self.waiting_since(class).map_or(0, |since| self.terms.now - since)
+    }
+
+    pub fn waiting_since(&self, class: Class) -> Option<Instant> {
+        self.queues[class as usize].front().map(|&(.., since)| since)
+    }
+
+    /// Whether more connections would put those that are here at risk (P5). One hog is no reason, nor one stall.
+    pub fn is_full(&self) -> bool {
+        self.overloaded_for > HEAVY_ROUND || self.wait(Class::Heavy) > 3 * HEAVY_ROUND
+    }
+
+    pub fn defers_any(&self) -> bool {
+        self.defers.contains(&true)
+    }
+
+    pub fn defers(&self, class: Class) -> bool {
+        self.defers[class as usize]
+    }
+
+    /// How much of a flow's demand may wait unopened. In long rounds it is little, or they would make longer turns, and
+    /// those longer rounds, without end. In short ones flow control is left to slow the peer, which wastes nothing.
+    pub fn deferral_span(&self, class: Class) -> Micros {
+        if self.wait(class) > OVERDUE { HEAVY_ROUND / 2 } else { 2 * HEAVY_ROUND }
+    }
+
+    /// The most that a flow may have accepted and unsent. A flow that waits long for its turns accepts only what
+    /// leaves in one (P1), and those are shorter the more flows wait.
+    pub fn admit_max(&self, class: Class) -> Option<NonZeroU16> {
+        if !self.defers(class) {
+            return None;
+        }
+        let waiting: usize = self.queues.iter().map(VecDeque::len).sum();
+        // A datagram of bulk data costs about half a message.
+        let datagrams = HEAVY_ROUND as usize * 2 / MESSAGE as usize / waiting.max(1);
+        NonZeroU16::new((datagrams.max(2) * DATAGRAM_SIZE_MIN).min(52_000) as u16)
+    }
+
+    #[inline]
+    pub fn charge(&self, flow: &mut Flow, work: u32) {
+        flow.charge(&self.terms, work);
+    }
+
+    /// Takes over a flow from another partition, or a new one.
+    pub fn adopt(&self, flow: &mut Flow) {
+        flow.resume(&self.terms);
+    }
+
+    /// Charges a flow whose turn took much longer than others of its price, or used up most of a slice.
+    pub fn charge_time(&self, flow: &mut Flow, took: Micros, price: u64) {
+        let speed = if took > SLICE / 2 { 1.0 } else { self.speed.get() };
+        let excess = took as f32 * speed - HEADROOM * price as f32;
+        if excess > 0.0 {
+            flow.charge_doubtful(&self.terms, excess);
+        }
+    }
+
+    pub(super) fn push(&mut self, position: Position, flow: &Flow) -> Ticket {
+        self.tickets = self.tickets.wrapping_add(1);
+        let ticket = Ticket { class: flow.class, number: self.tickets };
+        self.queues[flow.class as usize].push_back((position, ticket, self.terms.now));
+        ticket
+    }
+
+    pub(super) fn pop(&mut self, class: Class) -> Option<(Position, Ticket)> {
+        self.queues[class as usize].pop_front().map(|(position, ticket, _)| (position, ticket))
+    }
+
+    /// Takes a flow that was first in the queue of `class`. If it went on asking while it waited, it joins the queue
+    /// that it now belongs in. Otherwise it has its turn.
+    pub(super) fn demote(&mut self, class: Class, position: Position, flow: &Flow) -> Option<Ticket> {
+        (flow.class > class && self.wait(class) > PATIENCE).then(|| self.push(position, flow))
+    }
+
+    /// The flow that is `ahead` places from the front of a queue.
+    pub fn peek(&self, class: Class, ahead: usize) -> Option<Position> {
+        self.queues[class as usize].get(ahead).map(|&(position, ..)| position)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queues.iter().all(VecDeque::is_empty)
+    }
+}

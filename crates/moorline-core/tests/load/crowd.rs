@@ -1,0 +1,152 @@
+//! One slow worker that echoes, and crowds of phones that time their echoes.
+
+use crate::harness::*;
+use moorline_core::{Dial, Handler, Turn};
+use moorline_sim::world::{Costs, Threads};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+/// A message is the time at which it was sent, a request to the gateway, and an argument.
+const MESSAGE_LEN: usize = 24;
+
+/// What a phone asks of the gateway with each message, besides its echo.
+#[derive(Clone, Copy, Default)]
+pub enum Request {
+    #[default]
+    Nothing,
+    /// The handler works for so many microseconds.
+    Work(u64),
+    /// The handler states an allowance.
+    Allowance(u16),
+}
+
+struct Echo(Threads);
+
+impl Handler for Echo {
+    fn on_data(&mut self, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], _: bool) -> usize {
+        let (messages, _) = data.as_chunks::<MESSAGE_LEN>();
+        for message in messages {
+            let [_, request, argument] = [0, 1, 2].map(|index| u64::from_ne_bytes(message.as_chunks().0[index]));
+            // Opening a packet is charged here, so that reading one and setting it aside costs only the reading.
+            self.0.spend(1_500 + if request == 1 { argument * 1000 } else { 0 });
+            if request == 2 {
+                turn.set_allowance(Some(argument as u16));
+            }
+            _ = turn.post(stream, message);
+        }
+        messages.as_flattened().len()
+    }
+}
+
+#[derive(Default)]
+pub struct Record {
+    /// The mean rate of each phone's messages.
+    pub per_second: f64,
+    pub request: Request,
+    pub delays: Vec<Micros>,
+    /// The longest that a phone which was owed an echo went without one.
+    pub longest_stall: Micros,
+    pub unanswered: u64,
+    pub established: usize,
+    pub ended: usize,
+}
+
+/// Phones that behave alike.
+#[derive(Clone, Default)]
+pub struct Crowd(Arc<Mutex<Record>>);
+
+impl Crowd {
+    pub fn record(&self) -> MutexGuard<'_, Record> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// That share of the delays since the last call are within this, beyond the path's own.
+    pub fn take_delay(&self, share: f64) -> Micros {
+        let mut delays = std::mem::take(&mut self.record().delays);
+        delays.sort_unstable();
+        delays[((delays.len() - 1) as f64 * share) as usize].saturating_sub(RTT)
+    }
+}
+
+struct Phone {
+    crowd: Crowd,
+    rng: StdRng,
+    stream: Option<StreamId>,
+    unanswered: u64,
+    last_progress: Instant,
+}
+
+impl Handler for Phone {
+    fn on_confirmed(&mut self, turn: &mut Turn<'_>) {
+        self.crowd.record().established += 1;
+        self.stream = turn.open_stream(Bidirectional);
+        self.on_timer(turn);
+    }
+
+    /// It looks every 5 ms, so that a new rate takes effect at once.
+    fn on_timer(&mut self, turn: &mut Turn<'_>) {
+        let (mut record, gap) = (self.crowd.record(), self.rng.random_range(MS..9 * MS));
+        let expected = record.per_second * 0.005;
+        for _ in 0..expected as u64 + u64::from(self.rng.random_bool(expected.fract())) {
+            let (request, argument) = match record.request {
+                Request::Nothing => (0, 0),
+                Request::Work(micros) => (1, micros),
+                Request::Allowance(messages) => (2, messages.into()),
+            };
+            let message = [turn.now().0, request, argument].map(u64::to_ne_bytes);
+            turn.post(self.stream.unwrap(), message.as_flattened()).unwrap();
+            if self.unanswered == 0 {
+                self.last_progress = turn.now();
+            }
+            (self.unanswered, record.unanswered) = (self.unanswered + 1, record.unanswered + 1);
+        }
+        if self.unanswered > 0 {
+            record.longest_stall = record.longest_stall.max(turn.now() - self.last_progress);
+        }
+        turn.set_timer(Some(turn.now() + gap));
+    }
+
+    fn on_data(&mut self, turn: &mut Turn<'_>, _: StreamId, data: &[u8], _: bool) -> usize {
+        let (mut record, (messages, _)) = (self.crowd.record(), data.as_chunks::<MESSAGE_LEN>());
+        for message in messages {
+            record.delays.push(turn.now().0 - u64::from_ne_bytes(message.as_chunks().0[0]));
+            (self.unanswered, record.unanswered) = (self.unanswered - 1, record.unanswered - 1);
+            self.last_progress = turn.now();
+        }
+        messages.as_flattened().len()
+    }
+
+    fn on_closed(&mut self, _: &mut Turn<'_>, _: &ConnectionError) {
+        self.crowd.record().ended += 1;
+    }
+}
+
+/// [`SERVER`] has one worker, `slowdown` times slower than a real one. A real one echoes 100,000 messages a second.
+pub fn gateway(slowdown: u64) -> World {
+    let mut world = World::new();
+    let (tls, threads) = (world.credentials.server().build().unwrap(), world.threads().clone());
+    world.add_server(|setup| {
+        setup.partitions = 1;
+        setup.server = Some((tls, Arc::new(move |_: &mut Turn<'_>| Echo(threads.clone()))));
+    });
+    world.add_client(|_| {});
+    (world[SERVER].costs, world[SERVER].slowdown) = (Costs { receive_ns: 1_000, ..Costs::GATEWAY }, slowdown);
+    world.recording = false;
+    world
+}
+
+/// Dials `phones` more, as fast as the gateway can take them.
+pub fn dial_crowd(world: &mut World, phones: usize, per_second: f64) -> Crowd {
+    let crowd = Crowd::default();
+    crowd.record().per_second = per_second;
+    let tls = world.credentials.client().post_quantum(false).build().unwrap();
+    for _ in 0..phones {
+        let rng = StdRng::seed_from_u64(world.now.0);
+        let phone = Phone { crowd: crowd.clone(), rng, stream: None, unanswered: 0, last_progress: world.now };
+        world[CLIENT].endpoint.dial(Dial::new(tls.clone(), world[SERVER].address, NAME), Box::new(phone)).unwrap();
+        world.run_for(world[SERVER].slowdown * 250);
+    }
+    world.run_for(200 * MS);
+    crowd
+}

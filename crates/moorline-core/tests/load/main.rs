@@ -1,0 +1,8 @@
+//! The scheduler under load (Rule 7, P5), on a gateway whose work takes virtual time.
+
+#[path = "../harness/mod.rs"]
+mod harness;
+
+mod crowd;
+mod neighbours;
+mod overload;

@@ -1,0 +1,77 @@
+//! An ordinary phone's delay does not depend on what its neighbours do.
+
+use crate::crowd::*;
+use crate::harness::*;
+
+/// A worker that serves 10,000 messages a second, with players who send 40 a second, and talkers who so far send 8.
+fn evening() -> (World, Crowd, Crowd) {
+    let mut world = gateway(10);
+    let (players, talkers) = (dial_crowd(&mut world, 10, 40.0), dial_crowd(&mut world, 400, 8.0));
+    world.run_for(4 * SECOND);
+    assert!(players.take_delay(0.9) < 5 * MS);
+    (world, players, talkers)
+}
+
+fn surge(world: &mut World, talkers: &Crowd) {
+    talkers.record().per_second = 64.0;
+    world.run_for(SECOND);
+    talkers.take_delay(1.0);
+}
+
+#[test]
+fn players_keep_their_delay_beside_talkers_who_become_as_busy() {
+    let (mut world, players, talkers) = evening();
+    surge(&mut world, &talkers);
+    let onset = players.take_delay(1.0);
+    world.run_for(3 * SECOND);
+    let (delay, talkers_delay) = (players.take_delay(0.99), talkers.take_delay(0.5));
+    assert!(onset < 150 * MS && delay < 10 * MS && talkers_delay > 20 * MS, "{onset}, {delay} and {talkers_delay} µs");
+}
+
+#[test]
+fn a_match_that_begins_during_a_surge_is_on_time_if_the_application_states_its_allowance() {
+    let (mut world, _, talkers) = evening();
+    surge(&mut world, &talkers);
+    let players = dial_crowd(&mut world, 10, 40.0);
+    players.record().request = Request::Allowance(100);
+    world.run_for(SECOND);
+    players.take_delay(1.0);
+    world.run_for(2 * SECOND);
+    let delay = players.take_delay(0.99);
+    assert!(players.record().established == 10 && delay < 10 * MS, "{delay} µs");
+}
+
+#[test]
+fn a_stated_allowance_also_holds_a_flow_below_its_habit() {
+    let (mut world, players, talkers) = evening();
+    players.record().request = Request::Allowance(5);
+    surge(&mut world, &talkers);
+    players.take_delay(1.0);
+    world.run_for(SECOND);
+    assert!(players.take_delay(0.5) > 20 * MS);
+}
+
+#[test]
+fn a_match_that_begins_beside_a_few_hogs_is_on_time_unaided() {
+    let mut world = gateway(10);
+    let hogs = dial_crowd(&mut world, 10, 3000.0);
+    hogs.record().request = Request::Work(2);
+    world.run_for(SECOND);
+    let players = dial_crowd(&mut world, 10, 40.0);
+    world.run_for(2 * SECOND);
+    let (delay, hogs_delay) = (players.take_delay(0.99), hogs.take_delay(0.5));
+    assert!(delay < 15 * MS && hogs_delay > 20 * MS, "{delay} and {hogs_delay} µs");
+    assert_eq!((players.record().established, world[SERVER].count(Metric::HandshakesRefused)), (10, 0));
+}
+
+#[test]
+fn phones_whose_messages_become_dear_to_handle_wait_for_that_themselves() {
+    let (mut world, players, talkers) = evening();
+    talkers.record().request = Request::Work(30);
+    world.run_for(3 * SECOND);
+    players.take_delay(1.0);
+    talkers.take_delay(1.0);
+    world.run_for(2 * SECOND);
+    let (delay, talkers_delay) = (players.take_delay(0.9), talkers.take_delay(0.9));
+    assert!(delay < 15 * MS && talkers_delay > 50 * MS, "{delay} and {talkers_delay} µs");
+}

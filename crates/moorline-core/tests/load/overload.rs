@@ -1,0 +1,87 @@
+//! Overload slows phones and never stalls them, and does not outlast its cause.
+
+use crate::crowd::*;
+use crate::harness::*;
+
+#[track_caller]
+fn expect_slowed_only(crowd: &Crowd) {
+    let record = crowd.record();
+    assert!(record.longest_stall < 3 * SECOND && record.ended == 0, "{} µs, {}", record.longest_stall, record.ended);
+}
+
+/// Everything that was owed has come `within` this, and delays are as before.
+#[track_caller]
+fn expect_normal(world: &mut World, crowd: &Crowd, within: Micros) {
+    world.run_for(within);
+    crowd.take_delay(1.0);
+    world.run_for(SECOND);
+    let delay = crowd.take_delay(0.99);
+    assert!(delay < 10 * MS, "{delay} µs");
+}
+
+#[test]
+fn at_four_times_capacity_every_stream_moves_and_all_is_normal_two_seconds_later() {
+    let mut world = gateway(40);
+    let (quiet, talkers) = (dial_crowd(&mut world, 20, 0.5), dial_crowd(&mut world, 100, 5.0));
+    world.run_for(2 * SECOND);
+    talkers.record().per_second = 100.0;
+    world.run_for(60 * SECOND);
+    talkers.record().per_second = 5.0;
+    expect_normal(&mut world, &talkers, 2 * SECOND);
+    [quiet, talkers].iter().for_each(expect_slowed_only);
+}
+
+#[test]
+fn with_a_quarter_of_the_cpu_that_it_needs_every_stream_moves() {
+    let mut world = gateway(10);
+    let (quiet, players) = (dial_crowd(&mut world, 200, 0.5), dial_crowd(&mut world, 100, 20.0));
+    world.run_for(2 * SECOND);
+    world[SERVER].slowdown = 160;
+    world.run_for(30 * SECOND);
+    world[SERVER].slowdown = 10;
+    expect_normal(&mut world, &players, 2 * SECOND);
+    [quiet, players].iter().for_each(expect_slowed_only);
+}
+
+#[test]
+fn a_worker_that_drops_datagrams_still_hears_quiet_clients_and_those_that_move() {
+    let mut world = gateway(10);
+    let (quiet, hogs) = (dial_crowd(&mut world, 20, 2.0), dial_crowd(&mut world, 400, 0.0));
+    hogs.record().per_second = 150.0;
+    world.run_for(3 * SECOND);
+    quiet.take_delay(1.0);
+    let dropped = world[SERVER].count(Metric::DroppedOverload);
+    world.run_for(2 * SECOND);
+    let delay = quiet.take_delay(0.9);
+    assert!(delay < RTT && world[SERVER].count(Metric::DroppedOverload) > dropped, "{delay} µs");
+
+    world[CLIENT].address = world.new_address();
+    world.expect(3 * SECOND, |world| world[SERVER].count(Metric::PathChanges) == 420);
+    world.run_for(2 * SECOND);
+    [quiet, hogs].iter().for_each(expect_slowed_only);
+}
+
+#[test]
+fn it_recovers_from_everybody_changing_network_at_once() {
+    let mut world = gateway(20);
+    let phones = dial_crowd(&mut world, 500, 2.0);
+    world.run_for(3 * SECOND);
+    world.rebind_client();
+    expect_normal(&mut world, &phones, 3 * SECOND);
+    expect_slowed_only(&phones);
+    assert_eq!(world[SERVER].count(Metric::PathChanges), 500);
+}
+
+#[test]
+fn messages_that_waited_in_the_socket_through_a_stall_share_a_reply_and_turn_nobody_away() {
+    let mut world = gateway(1);
+    let phones = dial_crowd(&mut world, 20, 100.0);
+    world[SERVER].paused = true;
+    world.run_for(300 * MS);
+    let sent = world[SERVER].count(Metric::DatagramsSent);
+    world[SERVER].paused = false;
+    world.run_for(3 * MS);
+    assert!((20..60).contains(&(world[SERVER].count(Metric::DatagramsSent) - sent)));
+    assert_eq!(dial_crowd(&mut world, 5, 1.0).record().established, 5);
+    expect_normal(&mut world, &phones, 0);
+}
