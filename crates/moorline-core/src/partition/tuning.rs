@@ -2,37 +2,66 @@
 
 use crate::{MILLISECOND, Micros, SECOND};
 
-/// The longest that any one kind of work holds up the others, and the longest pause. It is about one full outbox, and
-/// a twentieth of the delay budget.
+// The loop.
+
+/// The longest that one kind of work holds up the others, and the longest pause: about one full outbox, and a twentieth
+/// of the delay budget.
 pub const SLICE: Micros = 500;
-/// A class of flows that has gone unserved this long gets a slice, whatever else waits: a fifth of the time.
+/// A class of flows is owed a slice for each this much that others have had: a fifth of the time. It is behind once it
+/// has waited longer.
 pub const PATIENCE: Micros = 4 * SLICE;
 /// The same for new handshakes: a tenth of the time, which is twice what Harbor's churn needs.
 pub const HANDSHAKE_PATIENCE: Micros = 9 * SLICE;
 /// Work that has waited this long is late. It is the delay budget at p99.
 pub const LATE: Micros = 10 * MILLISECOND;
-/// Light work that waits this long means that the allowances add up to more than the worker has. It is P1's slack.
+/// The delay budget at p99.9, and P1's slack. Light work that waits this long shows that the allowances are too much for
+/// the worker. No flow may be further ahead of its allowance and stay light, and load is measured this often.
 pub const OVERDUE: Micros = 50 * MILLISECOND;
-/// A worker that is less busy than this, in thousandths, has time to spare. Queues begin to form above it.
+/// A worker that is less busy than this, in thousandths, has time to spare. Queues were seen to form above it.
 pub const BUSY_PERMILLE: u32 = 650;
-/// How often a worker measures how busy it is: many rounds, and short beside the time that a surge lasts.
-pub const LOAD_PERIOD: Micros = 50 * MILLISECOND;
+/// Work and pause together should not pass this, since a message waits for half of it on average.
+pub const CYCLE: Micros = 800;
+/// Pausing is judged over this many rests, and never imposed on fewer connections. Fewer give a noisy verdict.
+pub const PAUSE_SAMPLE: u64 = 16;
 
-/// The price of a message in or out, in microseconds of a core. A datagram that is sent costs one more.
+// Flows.
+
+/// The price of a message in or out, in microseconds of a core, as measured on UDP sockets. A datagram costs one more.
 pub const MESSAGE: u32 = 6;
-/// How long a flow's habit takes to form or fade.
+/// How long a habit takes to form or fade: a hundred times what it takes to notice a surge, and short beside a match.
 pub const HABIT_TIME: Micros = 2 * SECOND;
 /// A flow is allowed this many times its habit, which covers the swings of a Poisson stream.
 pub const HEADROOM: f32 = 2.0;
-/// No habit earns more work a second than this: a two-hundredth of a core, or 800 messages.
+/// No habit earns more work a second than this: 800 messages, ten times a fast action game's.
 pub const ALLOWANCE_MAX: f32 = 5_000.0;
-/// A flow is rising once it owes two messages and this much of its allowance.
-pub const RISING_DEBT: Micros = 50 * MILLISECOND;
-/// It can be heavy once it owes this many times as much.
+/// A flow can be heavy once it owes this many times what makes it rising: ten messages, or one small download.
 pub const HEAVY_FACTOR: f32 = 5.0;
-/// The heavy flows' turns are cut short so that all get one in about this time, far within P5's 3 s.
+/// Turns are cut short so that every flow gets one in about this time, a sixth of P5's bound. An overload or an
+/// imbalance that lasts as long is no mere burst.
 pub const HEAVY_ROUND: Micros = 500 * MILLISECOND;
-/// Datagrams that may wait unopened for one connection's turn: about a slice of work.
+/// Datagrams that may wait unopened for one connection: about a slice of work.
 pub const DEFERRED_DATAGRAMS_MAX: u16 = 128;
-/// Past this for a whole partition, each connection keeps only its oldest and its newest.
+/// Past this for a whole partition, each connection keeps only two. It holds a round of 500,000 small datagrams a second.
 pub const DEFERRED_BYTES_MAX: usize = 32 << 20;
+
+// New connections.
+
+/// The price of a whole handshake, as measured. It sizes their queue, and paces refusals and a predecessor's resets.
+pub const HANDSHAKE: Micros = 200;
+/// When a client has waited this long for its handshake, later ones must prove their address, which takes them about as long.
+pub const RETRY_AFTER: Micros = 100 * MILLISECOND;
+/// After this long they are refused, so that those admitted are served before they repeat their Initial at 1 s.
+pub const REFUSE_AFTER: Micros = 400 * MILLISECOND;
+/// Clients that were just reset from hints spread their dials over this long, and may wait as long: a refusal would
+/// send them away for seconds.
+pub const RUSH: Micros = 1600 * MILLISECOND;
+/// When unfinished handshakes crowd their table, each gets only this long: enough to repeat a lost flight.
+pub const CROWDED_PATIENCE: Micros = 3 * SECOND;
+
+// Between workers.
+
+/// A smaller lasting difference in load, in thousandths, is not worth the few packets that a move costs.
+pub const IMBALANCE_PERMILLE: u64 = 35;
+/// The difference for which connections that the application placed move too. Late work counts as this much more load,
+/// which is about what its sharing of packets saves.
+pub const WIDE_IMBALANCE_PERMILLE: u64 = 150;

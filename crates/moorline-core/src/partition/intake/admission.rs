@@ -5,28 +5,13 @@ use crate::connection::{Connection, IncomingConnection, Parcel};
 use crate::endpoint::Key;
 use crate::keys::{self, AddressToken, LevelKeys};
 use crate::partition::Standing;
+use crate::partition::tuning::{CROWDED_PATIENCE, HANDSHAKE, REFUSE_AFTER, RETRY_AFTER, RUSH};
 use crate::wire::{self, ConnectionId, DATAGRAM_SIZE_MIN, Frame, Header, LongType, TAG_LEN, Writer};
-use crate::{
-    Admission, Code, Ecn, Incoming, Instant, MILLISECOND, Metric, Micros, Outbox, Refused, Route, Side, TransportError,
-};
+use crate::{Admission, Code, Ecn, Incoming, Instant, Metric, Micros, Outbox, Refused, Route, Side, TransportError};
 use rand::RngCore;
 use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-/// When the oldest incoming connection has waited this long, later ones must prove their address.
-const RETRY_AFTER: Micros = 100 * MILLISECOND;
-/// After this long they are refused. A client repeats its Initial after a second.
-const REFUSE_AFTER: Micros = 400 * MILLISECOND;
-/// Clients that this gateway has just reset from its hints are expected, all at once. A Retry would add to their
-/// cost, and a refusal sends them away for seconds, so they may wait longer.
-const RUSH_RETRY_AFTER: Micros = 1400 * MILLISECOND;
-const RUSH_REFUSE_AFTER: Micros = 1600 * MILLISECOND;
-const RUSH_WAITING_MAX: usize = 12_288;
-/// An incoming connection that has waited this long may have given up. If not, a refusal spares it seconds of backoff.
-const STALE_AFTER: Micros = 2000 * MILLISECOND;
-/// When unfinished handshakes crowd the table, each gets only this long: enough to repeat a lost flight.
-const CROWDED_PATIENCE: Micros = 3000 * MILLISECOND;
-const WAITING_MAX: usize = 2048;
 /// Datagrams that one verdict lets in. A post-quantum ClientHello with a ticket takes up to three.
 const FLIGHT_MAX: usize = 4;
 /// What one incoming connection may have waiting on any verdicts, since all of it is served at once. TLS reads no further ahead.
@@ -58,6 +43,7 @@ pub(super) struct InitialHeader {
 struct Patience {
     retry_after: Micros,
     refuse_after: Micros,
+    /// In datagrams, of which a ClientHello or its repeat makes two.
     waiting_max: usize,
 }
 
@@ -67,11 +53,9 @@ impl Partition {
     }
 
     fn patience(&self) -> Patience {
-        if self.expects_rush() {
-            Patience { retry_after: RUSH_RETRY_AFTER, refuse_after: RUSH_REFUSE_AFTER, waiting_max: RUSH_WAITING_MAX }
-        } else {
-            Patience { retry_after: RETRY_AFTER, refuse_after: REFUSE_AFTER, waiting_max: WAITING_MAX }
-        }
+        let (retry_after, refuse_after) =
+            if self.expects_rush() { (RUSH - 2 * RETRY_AFTER, RUSH) } else { (RETRY_AFTER, REFUSE_AFTER) };
+        Patience { retry_after, refuse_after, waiting_max: (refuse_after / HANDSHAKE) as usize * 2 }
     }
 
     pub(super) fn on_initial(&mut self, datagram: &Incoming<'_>, out: &mut Outbox) {
@@ -105,13 +89,27 @@ impl Partition {
         match if is_sequel { Admission::Accept } else { self.decide(route, initial.validated) } {
             Admission::Refuse | Admission::Retry if held > 0 => self.cx.metrics.count(Metric::DroppedQueueFull),
             Admission::Refuse if !self.refuses_all() => self.turn_away(route, &initial, Refused::Other.into(), out),
-            Admission::Refuse => self.turn_away(route, &initial, self.refusal(), out),
+            Admission::Refuse => self.refuse(route, &initial, out),
             Admission::Retry if !initial.validated => self.send_retry(route, &initial, out),
             _ => {
                 let parcel = Parcel { bytes: datagram.bytes.to_vec(), route, ecn: datagram.ecn };
                 self.intake.waiting.push(self.cx.now, initial, parcel);
             }
         }
+    }
+
+    /// A refusal costs a tenth of a handshake and brings its client back within seconds, so those of a large crowd could
+    /// take most of the time. While clients wait, there are only as many as there could be handshakes. The rest go
+    /// unanswered, and repeat their Initial.
+    fn refuse(&mut self, route: Route, initial: &InitialHeader, out: &mut Outbox) {
+        let paid_at = self.intake.refusals_paid_at.max(self.cx.now);
+        if self.handshakes_waiting() > 0 {
+            if paid_at - self.cx.now > REFUSE_AFTER {
+                return self.cx.metrics.count(Metric::DroppedQueueFull);
+            }
+            self.intake.refusals_paid_at = paid_at + HANDSHAKE;
+        }
+        self.turn_away(route, initial, self.refusal(), out);
     }
 
     /// This partition's share of the endpoint's unfinished handshakes.
@@ -191,7 +189,8 @@ impl Partition {
     pub fn start_handshake(&mut self, now: Instant, out: &mut Outbox) -> bool {
         self.advance_to(now);
         let Some((since, flight)) = self.intake.waiting.pop() else { return false };
-        if now - since > STALE_AFTER {
+        // It may have given up. If not, a refusal spares it seconds of backoff.
+        if now - since > RUSH + REFUSE_AFTER {
             self.cx.metrics.count(Metric::HandshakesShed);
             // A late copy of its Initial must not end a handshake that has begun.
             if let Some((initial, parcel)) =

@@ -2,6 +2,7 @@
 
 use crate::Partition;
 use crate::endpoint::Key;
+use crate::partition::tuning::RUSH;
 use crate::wire::ResetToken;
 use crate::{Ecn, Instant, MILLISECOND, Metric, Micros, Outbox, Route};
 use rand::RngCore;
@@ -15,8 +16,6 @@ const SIZE_MAX: usize = 43;
 const INTERVAL: Micros = MILLISECOND;
 const BURST: Micros = 1000;
 const BUCKETS: usize = 4096;
-/// Clients spread their first new dial over about this long.
-const RETURN_WITHIN: Micros = 1500 * MILLISECOND;
 
 /// A rate limit for each address and port, in a table of fixed size.
 pub(super) struct ResetLimiter {
@@ -60,7 +59,7 @@ impl Partition {
     pub fn reset_from_hint(&mut self, route: Route, id: &[u8], out: &mut Outbox) -> bool {
         let sent = self.send_reset(route, id, SIZE_MAX, out);
         if sent {
-            self.intake.rush_until = self.cx.now + RETURN_WITHIN;
+            self.intake.rush_until = self.cx.now + RUSH;
         }
         sent
     }

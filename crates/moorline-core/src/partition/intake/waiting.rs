@@ -5,12 +5,12 @@
 
 use super::admission::InitialHeader;
 use crate::connection::Parcel;
+use crate::partition::tuning::RETRY_AFTER;
 use crate::wire::ConnectionId;
-use crate::{Instant, MILLISECOND, Micros, Route};
+use crate::{Instant, Micros, Route};
 use std::collections::{HashMap, VecDeque};
 
-/// A shorter wait than this, or fewer handshakes than that, say little about how fast the queue moves.
-const SAMPLE_TIME_MIN: Micros = 100 * MILLISECOND;
+/// Fewer handshakes than this say little about how fast the queue moves.
 const SAMPLE_MIN: usize = 8;
 
 /// Where an incoming connection sends from, and the ID that it made up.
@@ -65,6 +65,6 @@ impl Waiting {
         let Some(oldest) = self.places.front() else { return 0 };
         let waited = now - oldest.since;
         let growth = waited * self.places.len() as u64 / oldest.ahead.max(SAMPLE_MIN) as u64;
-        if waited > SAMPLE_TIME_MIN { waited.max(growth) } else { waited }
+        if waited > RETRY_AFTER { waited.max(growth) } else { waited }
     }
 }

@@ -68,7 +68,7 @@ pub(crate) struct Flow {
 const PER_SECOND: f32 = 1.0 / SECOND as f32;
 
 fn rising_debt(allowance: f32) -> f32 {
-    (2 * MESSAGE) as f32 + allowance * (RISING_DEBT as f32 * PER_SECOND)
+    (2 * MESSAGE) as f32 + allowance * (OVERDUE as f32 * PER_SECOND)
 }
 
 impl Default for Flow {

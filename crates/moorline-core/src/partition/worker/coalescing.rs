@@ -5,21 +5,8 @@
 //! each answer also wakes it often, and a pause would only slow that peer down. So pauses must
 //! prove that they gather more than one thing at a time.
 
+use crate::partition::tuning::{CYCLE, HEAVY_ROUND, PAUSE_SAMPLE, SLICE};
 use crate::{Instant, Micros};
-
-/// The longest pause, and so the most that it adds to a message's delay.
-const PAUSE: Micros = 500;
-/// Work and pause together should not pass this, since a message waits for half of it on average.
-const CYCLE: Micros = 800;
-/// A shorter pause than this saves less than it costs.
-const PAUSE_MIN: Micros = 100;
-/// The choice is made again after this many rests.
-const WINDOW: u64 = 16;
-/// How long to keep sleeping after pauses that gathered nothing. This keeps the trials below 1% of a lone
-/// peer's round trips.
-const RETRIAL_DELAY: Micros = 250_000;
-/// Fewer connections than this are never made to wait.
-const CONNECTIONS_MIN: u64 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Rest {
@@ -45,30 +32,32 @@ impl Coalescing {
     pub fn rest(&mut self, now: Instant, worked: Micros, gathered: u64, connections: u64) -> Rest {
         // Between two bursts, a pause would be followed by a sleep, and so wake the worker twice.
         let rested = (now - std::mem::replace(&mut self.last_rest, now)).saturating_sub(worked);
-        let is_lull = gathered == 0 || (gathered == 1 && rested > 2 * PAUSE);
+        let is_lull = gathered == 0 || (gathered == 1 && rested > 2 * SLICE);
         self.rests += 1;
         self.gathered += gathered;
-        if self.rests == WINDOW {
+        if self.rests == PAUSE_SAMPLE {
             self.choose(now, connections);
             (self.window_start, self.rests, self.gathered) = (now, 0, 0);
         }
-        match PAUSE.min(CYCLE.saturating_sub(worked)) {
+        match SLICE.min(CYCLE.saturating_sub(worked)) {
             _ if !self.pausing || is_lull => Rest::Sleep,
-            pause @ PAUSE_MIN.. => Rest::Pause(pause),
+            // A shorter pause saves less than it costs.
+            pause if pause >= SLICE / 5 => Rest::Pause(pause),
             _ => Rest::Skip,
         }
     }
 
     fn choose(&mut self, now: Instant, connections: u64) {
         if self.pausing {
-            self.pausing = connections >= CONNECTIONS_MIN && self.gathered >= WINDOW * 3 / 2;
+            self.pausing = connections >= PAUSE_SAMPLE && self.gathered >= PAUSE_SAMPLE * 3 / 2;
             if !self.pausing && self.on_trial {
-                self.next_trial = now + RETRIAL_DELAY;
+                // This keeps the trials below 1% of a lone peer's round trips.
+                self.next_trial = now + HEAVY_ROUND / 2;
             }
             self.on_trial = false;
         } else {
-            let wakes_often = now - self.window_start < WINDOW * PAUSE * 3 / 4;
-            self.pausing = wakes_often && connections >= CONNECTIONS_MIN && now >= self.next_trial;
+            let wakes_often = now - self.window_start < PAUSE_SAMPLE * SLICE * 3 / 4;
+            self.pausing = wakes_often && connections >= PAUSE_SAMPLE && now >= self.next_trial;
             self.on_trial = true;
         }
     }
@@ -117,7 +106,7 @@ mod tests {
         pause_share(&mut coalescing, &mut now, 50, 10, 10_000);
         assert_eq!(coalescing.rest(now, 10, 0, 10_000), Rest::Sleep);
         assert_eq!(coalescing.rest(now + 5_000, 10, 1, 10_000), Rest::Sleep);
-        assert_eq!(coalescing.rest(now + 9_000, 10, 4, 10_000), Rest::Pause(PAUSE));
+        assert_eq!(coalescing.rest(now + 9_000, 10, 4, 10_000), Rest::Pause(SLICE));
     }
 
     #[test]

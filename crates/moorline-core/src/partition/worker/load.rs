@@ -1,6 +1,6 @@
 //! How busy a worker is.
 
-use crate::partition::tuning::LOAD_PERIOD;
+use crate::partition::tuning::OVERDUE;
 use crate::{Instant, Load, Micros};
 
 #[derive(Debug, Default)]
@@ -26,12 +26,12 @@ impl LoadMeter {
     }
 
     pub fn is_due(&self, now: Instant) -> bool {
-        now - self.period_start >= LOAD_PERIOD
+        now - self.period_start >= OVERDUE
     }
 
     /// When to wake for a report, so that the last one before a long sleep says "idle".
     pub fn deadline(&self) -> Instant {
-        if self.reported_busy { self.period_start + LOAD_PERIOD } else { Instant::NEVER }
+        if self.reported_busy { self.period_start + OVERDUE } else { Instant::NEVER }
     }
 
     /// Ends the period.

@@ -392,7 +392,7 @@ impl Worker {
     fn choose_rest(&mut self, edge: &mut Edge<'_>) -> Next {
         let ((woke, before), traffic) = (self.awake_since, self.traffic());
         let gathered = (traffic.datagrams_in - before.datagrams_in).max(traffic.transmits_out - before.transmits_out);
-        let connections = self.partition.metrics().get(Metric::Connections);
+        let connections = self.partition.connections() as u64;
         let rest = self.coalescing.rest(self.now, self.now - woke, gathered, connections);
         self.awake_since.1 = traffic;
         if rest == Rest::Sleep || self.now - self.hints_flushed >= HINTS_INTERVAL {

@@ -4,19 +4,21 @@
 //! Moving connections evens out lasting differences. This evens out those of a few milliseconds, so that
 //! all the workers' posts wait about as long, and all gain alike from their sharing packets.
 
+use crate::driver::BATCH;
+use crate::partition::tuning::SLICE;
 use crate::{Instant, Micros, Outbox};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, TryLockError};
 
 /// A worker that has looked for datagrams to send this lately will probably look again soon.
-const OFFER_LASTS: Micros = 1_500;
+const OFFER_LASTS: Micros = 3 * SLICE;
 /// A smaller difference between two backlogs is not worth moving datagrams between cores.
-const LEAD_MIN: Micros = 1_000;
+const LEAD_MIN: Micros = 2 * SLICE;
 /// With this many transmits left for others, their owner sends them itself, unless another is at work.
-const WAITING_ENOUGH: usize = 128;
+const WAITING_ENOUGH: usize = 2 * BATCH;
 /// With this many it waits for that one.
-const WAITING_MAX: usize = 512;
+const WAITING_MAX: usize = 8 * BATCH;
 /// Long transmits count as one for each of this many bytes, since a queue keeps the memory that it has once needed.
 const BYTES_PER_TRANSMIT: usize = 1024;
 
