@@ -46,14 +46,14 @@ pub const DEFERRED_BYTES_MAX: usize = 32 << 20;
 
 // New connections.
 
-/// The price of a whole handshake, as measured. It sizes their queue, and paces refusals and a predecessor's resets.
+/// The price of a whole handshake, as measured. It sizes their queue, and paces a predecessor's resets.
 pub const HANDSHAKE: Micros = 200;
 /// When a client has waited this long for its handshake, later ones must prove their address, which takes them about as long.
 pub const RETRY_AFTER: Micros = 100 * MILLISECOND;
 /// After this long they are refused, so that those admitted are served before they repeat their Initial at 1 s.
 pub const REFUSE_AFTER: Micros = 400 * MILLISECOND;
-/// Clients that were just reset from hints spread their dials over this long, and may wait as long: a refusal would
-/// send them away for seconds.
+/// Clients that were just reset from hints spread their dials over this long, and may wait as long: a Retry would
+/// only add to their cost, and a refusal sends them away for seconds.
 pub const RUSH: Micros = 1600 * MILLISECOND;
 /// When unfinished handshakes crowd their table, each gets only this long: enough to repeat a lost flight.
 pub const CROWDED_PATIENCE: Micros = 3 * SECOND;

@@ -53,8 +53,7 @@ impl Partition {
     }
 
     fn patience(&self) -> Patience {
-        let (retry_after, refuse_after) =
-            if self.expects_rush() { (RUSH - 2 * RETRY_AFTER, RUSH) } else { (RETRY_AFTER, REFUSE_AFTER) };
+        let (retry_after, refuse_after) = if self.expects_rush() { (RUSH, RUSH) } else { (RETRY_AFTER, REFUSE_AFTER) };
         Patience { retry_after, refuse_after, waiting_max: (refuse_after / HANDSHAKE) as usize * 2 }
     }
 
@@ -89,27 +88,13 @@ impl Partition {
         match if is_sequel { Admission::Accept } else { self.decide(route, initial.validated) } {
             Admission::Refuse | Admission::Retry if held > 0 => self.cx.metrics.count(Metric::DroppedQueueFull),
             Admission::Refuse if !self.refuses_all() => self.turn_away(route, &initial, Refused::Other.into(), out),
-            Admission::Refuse => self.refuse(route, &initial, out),
+            Admission::Refuse => self.turn_away(route, &initial, self.refusal(), out),
             Admission::Retry if !initial.validated => self.send_retry(route, &initial, out),
             _ => {
                 let parcel = Parcel { bytes: datagram.bytes.to_vec(), route, ecn: datagram.ecn };
                 self.intake.waiting.push(self.cx.now, initial, parcel);
             }
         }
-    }
-
-    /// A refusal costs a tenth of a handshake and brings its client back within seconds, so those of a large crowd could
-    /// take most of the time. While clients wait, there are only as many as there could be handshakes. The rest go
-    /// unanswered, and repeat their Initial.
-    fn refuse(&mut self, route: Route, initial: &InitialHeader, out: &mut Outbox) {
-        let paid_at = self.intake.refusals_paid_at.max(self.cx.now);
-        if self.handshakes_waiting() > 0 {
-            if paid_at - self.cx.now > REFUSE_AFTER {
-                return self.cx.metrics.count(Metric::DroppedQueueFull);
-            }
-            self.intake.refusals_paid_at = paid_at + HANDSHAKE;
-        }
-        self.turn_away(route, initial, self.refusal(), out);
     }
 
     /// This partition's share of the endpoint's unfinished handshakes.

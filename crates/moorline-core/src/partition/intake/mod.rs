@@ -17,8 +17,6 @@ pub(super) struct Intake {
     reset_limiter: resets::ResetLimiter,
     /// Until when clients that were reset from hints are expected back.
     rush_until: Instant,
-    /// When the refusals so far would have been sent, at their steady pace.
-    refusals_paid_at: Instant,
     /// When an unknown config ID may next be logged.
     next_warning: Instant,
 }
@@ -30,7 +28,6 @@ impl Intake {
             begun: VecDeque::new(),
             reset_limiter: resets::ResetLimiter::new(salt),
             rush_until: Instant::default(),
-            refusals_paid_at: Instant::default(),
             next_warning: Instant::default(),
         }
     }
