@@ -39,10 +39,10 @@ pub const HEAVY_FACTOR: f32 = 5.0;
 /// Turns are cut short so that every flow gets one in about this time, a sixth of P5's bound. An overload or an
 /// imbalance that lasts as long is no mere burst.
 pub const HEAVY_ROUND: Micros = 500 * MILLISECOND;
-/// Datagrams that may wait unopened for one connection: about a slice of work.
-pub const DEFERRED_DATAGRAMS_MAX: u16 = 128;
-/// Past this for a whole partition, each connection keeps only two. It holds a round of 500,000 small datagrams a second.
+/// The memory of a partition's datagrams that wait unopened. It holds a round of 500,000 small ones a second.
 pub const DEFERRED_BYTES_MAX: usize = 32 << 20;
+/// Once half of that is taken, a connection may have only this many waiting: about a slice of work.
+pub const DEFERRED_DATAGRAMS_MAX: usize = 128;
 
 // New connections.
 

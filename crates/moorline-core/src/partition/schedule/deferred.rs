@@ -5,12 +5,14 @@
 
 use crate::connection::{Connection, Context};
 use crate::keys::IdContents;
-use crate::partition::tuning::DEFERRED_DATAGRAMS_MAX;
+use crate::partition::tuning::{HEAVY_ROUND, OVERDUE, SLICE};
 use crate::{Ecn, Incoming, Instant, Micros, Route};
 use smallvec::SmallVec;
 
 /// A record's length, and the low bits of the earliest time that it can have reached the socket.
 const HEADER: usize = 2 * size_of::<u32>();
+/// Bounds the work on a peer whose every datagram differs from the last.
+const RUNS_MAX: usize = 64;
 
 fn field(header: &[u8], index: usize) -> u32 {
     u32::from_ne_bytes(header.as_chunks().0[index])
@@ -24,17 +26,30 @@ fn age(header: &[u8], now: Instant) -> Micros {
 /// What consecutive datagrams have in common, and how many they are.
 struct Run {
     origin: (Route, Ecn, IdContents),
-    count: u16,
+    count: usize,
 }
 
+#[derive(Default)]
 struct Queue {
     /// Back to back, so that a turn reads them from memory in one sweep.
     records: Vec<u8>,
-    /// Where the last record starts.
+    /// Where the first record starts, and the last.
+    first: usize,
     last: usize,
+    count: usize,
     runs: SmallVec<[Run; 1]>,
     /// When the oldest was set aside.
     since: Instant,
+    /// The oldest had already waited out a stall of the worker.
+    is_stale: bool,
+}
+
+/// How much of a flow's demand may wait. There is always room for two datagrams.
+#[derive(Clone, Copy)]
+pub(super) struct Room {
+    pub datagrams: usize,
+    /// Counted from the oldest.
+    pub span: Micros,
 }
 
 /// One connection's, oldest first.
@@ -55,14 +70,19 @@ impl Deferred {
         self.0.as_deref().into_iter().for_each(crate::prefetch::prefetch);
     }
 
+    /// How long a turn may spend on them. After a stall it takes them all if it can, since an ACK of any but the newest
+    /// would stretch the peer's round trip.
+    pub(super) fn time_allowed(&self) -> Micros {
+        if self.0.as_ref().is_some_and(|queue| queue.is_stale) { OVERDUE } else { SLICE }
+    }
+
     /// Returns false if there was no room, and the newest so far was dropped for it: the latest ACK or probe says all
-    /// that earlier ones did, and the oldest data leaves no gap. There is room for those that come within
-    /// `span` of the oldest, and always for two.
-    pub(super) fn push(&mut self, cx: &Context, datagram: &Incoming<'_>, id: IdContents, span: Micros) -> bool {
-        let new = || Box::new(Queue { records: Vec::new(), last: 0, runs: SmallVec::new(), since: cx.now });
-        let Queue { records, last, runs, since } = &mut **self.0.get_or_insert_with(new);
-        let count: u16 = runs.iter().map(|run| run.count).sum();
-        let has_room = count < 2 || (count < DEFERRED_DATAGRAMS_MAX && cx.now - *since < span);
+    /// that earlier ones did, and the oldest data leaves no gap.
+    pub(super) fn push(&mut self, cx: &Context, datagram: &Incoming<'_>, id: IdContents, room: Room) -> bool {
+        let new = || Box::new(Queue { since: cx.now, is_stale: cx.own_delay > HEAVY_ROUND / 2, ..Queue::default() });
+        let Queue { records, last, count, runs, since, .. } = &mut **self.0.get_or_insert_with(new);
+        let has_room = *count < 2 || (*count < room.datagrams && cx.now - *since < room.span && runs.len() < RUNS_MAX);
+        *count += usize::from(has_room);
         if let Some(run) = runs.last_mut().filter(|_| !has_room) {
             records.truncate(*last);
             run.count -= 1;
@@ -90,27 +110,31 @@ impl Deferred {
         mut has_time: impl FnMut() -> bool,
     ) -> u32 {
         let Some(mut queue) = self.0.take() else { return 0 };
-        let (mut start, mut count, own_delay) = (0, 0, cx.own_delay);
-        while let Some(run) = queue.runs.first_mut().filter(|_| start == 0 || has_time()) {
-            let (route, ecn, id) = run.origin;
-            run.count -= 1;
-            if run.count == 0 {
+        let (count, own_delay) = (queue.count, cx.own_delay);
+        while queue.count == count || (queue.count > 0 && has_time()) {
+            let (route, ecn, id) = queue.runs[0].origin;
+            (queue.count, queue.runs[0].count) = (queue.count - 1, queue.runs[0].count - 1);
+            if queue.runs[0].count == 0 {
                 queue.runs.remove(0);
             }
-            let (header, rest) = queue.records[start..].split_at_mut(HEADER);
-            let len = field(header, 0);
-            (start, count) = (start + HEADER + len as usize, count + 1);
+            let (header, rest) = queue.records[queue.first..].split_at_mut(HEADER);
+            let len = field(header, 0) as usize;
+            queue.first += HEADER + len;
             cx.own_delay = age(header, cx.now);
             connection.accounting.work += 1;
-            connection.receive(cx, &mut Incoming { bytes: &mut rest[..len as usize], route, ecn }, Some(id));
+            connection.receive(cx, &mut Incoming { bytes: &mut rest[..len], route, ecn }, Some(id));
         }
         cx.own_delay = own_delay;
-        if !queue.runs.is_empty() {
-            queue.records.drain(..start);
-            (queue.last, queue.since) =
-                (queue.last - start, queue.since.max(Instant(cx.now.0.saturating_sub(age(&queue.records, cx.now)))));
+        let delivered = count - queue.count;
+        if queue.count > 0 {
+            let arrived = Instant(cx.now.0.saturating_sub(age(&queue.records[queue.first..], cx.now)));
+            (queue.since, queue.is_stale) = (queue.since.max(arrived), false);
+            if 2 * queue.first > queue.records.len() {
+                queue.records.drain(..queue.first);
+                (queue.first, queue.last) = (0, queue.last - queue.first);
+            }
             self.0 = Some(queue);
         }
-        count
+        delivered as u32
     }
 }

@@ -1,5 +1,6 @@
 //! Whose turn is next (Rule 7): a queue for each class of flows, and what their waits say about the worker.
 
+use super::deferred::Room;
 use super::flow::{Class, Flow, Pressure, Terms};
 use super::speed::Speed;
 use super::table::Position;
@@ -98,8 +99,14 @@ impl Scheduler {
 
     /// How much of a flow's demand may wait unopened. In long rounds it is little, or they would make longer turns, and
     /// those longer rounds, without end. In short ones flow control is left to slow the peer, which wastes nothing.
-    pub fn deferral_span(&self, class: Class) -> Micros {
-        if self.wait(class) > OVERDUE { HEAVY_ROUND / 2 } else { 2 * HEAVY_ROUND }
+    /// `deferred` is the memory that all the datagrams take. A few flows can have only half of it.
+    pub(super) fn room(&self, class: Class, deferred: usize) -> Room {
+        let datagrams = match deferred * 2 / DEFERRED_BYTES_MAX {
+            0 => usize::MAX,
+            1 => DEFERRED_DATAGRAMS_MAX,
+            _ => 0,
+        };
+        Room { datagrams, span: if self.wait(class) > OVERDUE { HEAVY_ROUND / 2 } else { 2 * HEAVY_ROUND } }
     }
 
     /// The most that a flow may have accepted and unsent. A flow that waits long for its turns accepts only what

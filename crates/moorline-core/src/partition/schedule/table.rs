@@ -259,10 +259,9 @@ impl ConnectionTable {
         if !is_behind || entry.connection.is_none() || (entry.slot, entry.tag) != (key.slot, key.tag) {
             return false;
         }
+        let room = self.scheduler.room(entry.flow.class, self.deferred_bytes);
         self.deferred_bytes -= entry.deferred.size();
-        let span =
-            if self.deferred_bytes < DEFERRED_BYTES_MAX { self.scheduler.deferral_span(entry.flow.class) } else { 0 };
-        let is_kept = entry.deferred.push(cx, datagram, id, span);
+        let is_kept = entry.deferred.push(cx, datagram, id, room);
         self.deferred_bytes += entry.deferred.size();
         cx.metrics.count(Metric::DatagramsDeferred);
         self.dropped += u64::from(!is_kept);
@@ -296,7 +295,8 @@ impl ConnectionTable {
             self.look_ahead(Use::Turn, turns == 0, |ahead| self.scheduler.peek(class, ahead));
             let Some(position) = self.next_turn(class) else { break };
             let (began, before) = (now, self.scheduler.done);
-            self.give_turn(cx, position, out, || read_clock(began) < began + SLICE);
+            let limit = began + self.entries[position as usize].deferred.time_allowed();
+            self.give_turn(cx, position, out, || read_clock(began) < limit);
             let price = self.scheduler.done - before + Micros::from(MESSAGE);
             (turns, priced) = (turns + 1, priced + price);
             if is_timed {
