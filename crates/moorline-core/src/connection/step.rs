@@ -11,10 +11,11 @@ const EVENTS_PER_TURN: usize = 128;
 const TIMERS_PER_TURN: usize = 8;
 
 impl Connection {
-    pub fn step(&mut self, cx: &mut Context, out: &mut Outbox) {
+    /// Streams' events after the first wait for another turn unless it `has_time`.
+    pub fn step(&mut self, cx: &mut Context, out: &mut Outbox, has_time: &mut dyn FnMut() -> bool) {
         self.fire_timers(cx, out);
         self.datagrams.expire(cx.now, &cx.metrics);
-        self.dispatch(cx, EVENTS_PER_TURN);
+        self.dispatch(cx, EVENTS_PER_TURN, has_time);
         if self.is_flushed() {
             self.advance_close(cx);
         }
@@ -72,9 +73,10 @@ impl Connection {
         }
     }
 
-    fn dispatch(&mut self, cx: &mut Context, events_max: usize) {
-        for _ in 0..events_max {
-            let event = if self.streams.has_events() { self.streams.next_event() } else { None };
+    fn dispatch(&mut self, cx: &mut Context, events_max: usize, has_time: &mut dyn FnMut() -> bool) {
+        for index in 0..events_max {
+            let is_due = self.streams.has_events() && (index == 0 || has_time());
+            let event = if is_due { self.streams.next_event() } else { None };
             if let Some(event) = event {
                 self.tell(cx, event);
                 continue;
@@ -99,7 +101,7 @@ impl Connection {
     fn dispatch_remaining(&mut self, cx: &mut Context) {
         loop {
             let moved = self.streams.moved();
-            self.dispatch(cx, EVENTS_PER_TURN + 8 * self.streams.len() + self.datagrams.outcomes());
+            self.dispatch(cx, EVENTS_PER_TURN + 8 * self.streams.len() + self.datagrams.outcomes(), &mut || true);
             if !self.streams.has_events() || self.streams.moved() == moved {
                 return;
             }

@@ -101,6 +101,14 @@ impl Deferred {
         has_room
     }
 
+    /// Returns how many it dropped.
+    pub(super) fn keep_newest(&mut self, now: Instant) -> u64 {
+        let Some(queue) = self.0.as_deref_mut() else { return 0 };
+        queue.runs.drain(..queue.runs.len() - 1);
+        (queue.first, queue.runs[0].count, queue.since) = (queue.last, 1, now);
+        std::mem::replace(&mut queue.count, 1) as u64 - 1
+    }
+
     /// Gives their connection the oldest, and more for as long as it `has_time`. Returns how many. After a
     /// panic none is left.
     pub(super) fn deliver(

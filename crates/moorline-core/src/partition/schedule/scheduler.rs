@@ -106,7 +106,11 @@ impl Scheduler {
             1 => DEFERRED_DATAGRAMS_MAX,
             _ => 0,
         };
-        Room { datagrams, span: if self.wait(class) > OVERDUE { HEAVY_ROUND / 2 } else { 2 * HEAVY_ROUND } }
+        Room { datagrams, span: if self.is_round_long(class) { HEAVY_ROUND / 2 } else { 2 * HEAVY_ROUND } }
+    }
+
+    pub fn is_round_long(&self, class: Class) -> bool {
+        self.wait(class) > OVERDUE
     }
 
     /// The most that a flow may have accepted and unsent. A flow that waits long for its turns accepts only what

@@ -11,7 +11,7 @@ use crate::endpoint::Mail;
 use crate::keys::IdContents;
 use crate::partition::tuning::*;
 use crate::prefetch::{Reach, prefetch, prefetch_from_afar};
-use crate::{Code, Endpoint, Incoming, Instant, Metric, Micros, Outbox};
+use crate::{Code, Endpoint, Incoming, Instant, MILLISECOND, Metric, Micros, Outbox};
 use std::num::NonZeroU16;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::Ordering::Relaxed;
@@ -62,6 +62,8 @@ struct Entry {
     flow: Flow,
     /// Only a connection that is queued has any.
     deferred: Deferred,
+    /// Its round trip when it last had any.
+    rtt_ms: u16,
 }
 
 impl Entry {
@@ -169,7 +171,7 @@ impl ConnectionTable {
         let tag = connection.key.tag;
         self.held += connection.accounting.held;
         (entry.slot, entry.connection, entry.flow) = (slot, Some(connection), standing.flow);
-        entry.tag = tag;
+        (entry.tag, entry.rtt_ms) = (tag, 0);
         self.scheduler.adopt(&mut entry.flow);
         self.put_deferred(position, standing.deferred);
         self.publish(cx);
@@ -259,17 +261,22 @@ impl ConnectionTable {
         if !is_behind || entry.connection.is_none() || (entry.slot, entry.tag) != (key.slot, key.tag) {
             return false;
         }
-        let room = self.scheduler.room(entry.flow.class, self.deferred_bytes);
+        let mut room = self.scheduler.room(entry.flow.class, self.deferred_bytes);
+        room.span += Micros::from(entry.rtt_ms) * MILLISECOND;
         self.deferred_bytes -= entry.deferred.size();
         let is_kept = entry.deferred.push(cx, datagram, id, room);
         self.deferred_bytes += entry.deferred.size();
         cx.metrics.count(Metric::DatagramsDeferred);
-        self.dropped += u64::from(!is_kept);
-        cx.metrics.add(Metric::DroppedOverload, (!is_kept).into());
         // It is charged for the reply or relay that it will cause too, or waiting would hide half of the demand.
         self.scheduler.charge(&mut entry.flow, 2 * MESSAGE);
         entry.queue(&mut self.scheduler, position);
+        self.count_drops(cx, (!is_kept).into());
         true
+    }
+
+    fn count_drops(&mut self, cx: &Context, count: u64) {
+        self.dropped += count;
+        cx.metrics.add(Metric::DroppedOverload, count);
     }
 
     /// Gives a datagram to its connection, and returns whether that is here.
@@ -308,14 +315,23 @@ impl ConnectionTable {
 
     /// The connection's deferred datagrams come first, so that no timer fires for an answer that is already here.
     #[inline]
-    fn give_turn(&mut self, cx: &mut Context, position: Position, out: &mut Outbox, has_time: impl FnMut() -> bool) {
-        let (mut deferred, mut opened) = (self.take_deferred(position), 0);
+    fn give_turn(&mut self, cx: &mut Context, position: Position, out: &mut Outbox, mut has_time: impl FnMut() -> bool) {
+        let (mut deferred, mut opened, mut rtt_ms) = (self.take_deferred(position), 0, None);
         out.end_train();
         let next = self.lend(cx, position, 0, |connection, cx| {
-            opened = deferred.deliver(connection, cx, has_time);
-            connection.step(cx, out);
+            opened = deferred.deliver(connection, cx, &mut has_time);
+            connection.step(cx, out, &mut has_time);
+            if opened > 0 {
+                rtt_ms = Some(connection.stats().rtt.as_millis().min(1000) as u16);
+            }
         });
         self.scheduler.done += u64::from(opened * MESSAGE);
+        let entry = &mut self.entries[position as usize];
+        entry.rtt_ms = rtt_ms.unwrap_or(entry.rtt_ms);
+        // What is left would keep out the repair of the oldest gap, which the peer sends in answer to this turn.
+        if !deferred.is_empty() && self.scheduler.is_round_long(entry.flow.class) {
+            self.count_drops(cx, deferred.keep_newest(cx.now));
+        }
         self.put_deferred(position, deferred);
         self.file(cx, position, next);
     }
