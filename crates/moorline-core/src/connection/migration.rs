@@ -27,8 +27,16 @@ impl Connection {
     ) -> R {
         let (terms, tokens) = (self.path_view().terms, self.ids.peer.tokens());
         let Self { path, ids, recovery, space, .. } = self;
-        let context =
-            &mut PathContext { now: cx.now, terms, ids, recovery, space, rng: &mut cx.rng, metrics: &cx.metrics };
+        let context = &mut PathContext {
+            now: cx.now,
+            own_delay: cx.own_delay,
+            terms,
+            ids,
+            recovery,
+            space,
+            rng: &mut cx.rng,
+            metrics: &cx.metrics,
+        };
         let result = work(path, context);
         self.replace_reset_tokens(cx, &tokens);
         if cfg!(debug_assertions) {

@@ -38,6 +38,13 @@ impl Connection {
         self.tell_end(cx);
     }
 
+    /// Tells the application of one stream's event, if any waits.
+    pub fn offer_pending(&mut self, cx: &mut Context) {
+        if self.streams.has_events() {
+            self.dispatch(cx, 1, &mut || true);
+        }
+    }
+
     /// A connection that slept past its idle timeout ends before it takes anything more.
     pub fn check_idle(&mut self, cx: &mut Context) {
         if cx.now >= self.idle_deadline() && !self.has_ended() {

@@ -32,8 +32,8 @@ pub const MESSAGE: u32 = 6;
 pub const HABIT_TIME: Micros = 2 * SECOND;
 /// A flow is allowed this many times its habit, which covers the swings of a Poisson stream.
 pub const HEADROOM: f32 = 2.0;
-/// No habit earns more work a second than this: 800 messages, ten times a fast action game's.
-pub const ALLOWANCE_MAX: f32 = 5_000.0;
+/// No habit earns more of each second than this: a hundredth, or some 1,000 messages, ten times a fast action game's.
+pub const ALLOWANCE_MAX: f32 = 10_000.0;
 /// A flow can be heavy once it owes this many times what makes it rising: ten messages, or one small download.
 pub const HEAVY_FACTOR: f32 = 5.0;
 /// Turns are cut short so that every flow gets one in about this time, a sixth of P5's bound. An overload or an

@@ -54,11 +54,14 @@ fn a_worker_that_drops_datagrams_still_hears_quiet_clients_and_those_that_move()
     world.run_for(2 * SECOND);
     let delay = quiet.take_delay(0.9);
     assert!(delay < RTT && world[SERVER].count(Metric::DroppedOverload) > dropped, "{delay} µs");
+    expect_slowed_only(&hogs);
 
     world[CLIENT].address = world.new_address();
     world.expect(3 * SECOND, |world| world[SERVER].count(Metric::PathChanges) == 420);
     world.run_for(2 * SECOND);
-    [quiet, hogs].iter().for_each(expect_slowed_only);
+    expect_slowed_only(&quiet);
+    // A change of network takes a heavy phone several turns.
+    assert!(hogs.record().ended == 0 && hogs.take_delay(1.0) > 0);
 }
 
 #[test]

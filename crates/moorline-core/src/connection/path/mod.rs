@@ -63,6 +63,8 @@ pub(super) struct PathView<'a> {
 /// What it may change: the IDs, and of `recovery` only the MTU.
 pub(super) struct PathContext<'a> {
     pub now: Instant,
+    /// The longest that the datagram at hand may have waited for this end.
+    pub own_delay: crate::Micros,
     pub terms: PathTerms,
     pub ids: &'a mut ConnectionIds,
     pub recovery: &'a mut Recovery,

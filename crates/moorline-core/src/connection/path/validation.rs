@@ -172,6 +172,8 @@ impl PathManager {
         let validation = self.validation()?;
         let answered = validation.challenges.iter().find(|challenge| challenge.token == token)?;
         let (rtt, padded) = (cx.now - answered.sent, answered.padded);
+        // The response's wait for this end is no part of the new path, but only its upper bound is known.
+        let rtt = rtt.saturating_sub(cx.own_delay).max(rtt.min(cx.recovery.rtt.min()));
         let (route, previous, shares_id) = (validation.route, validation.previous, validation.shares_id);
         let in_use_from = (route == self.route).then(|| validation.challenges[0].packet_number);
         if in_use_from.is_none() && !self.adopt_id(cx, route, shares_id, None) {

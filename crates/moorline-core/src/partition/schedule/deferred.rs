@@ -131,6 +131,8 @@ impl Deferred {
             cx.own_delay = age(header, cx.now);
             connection.accounting.work += 1;
             connection.receive(cx, &mut Incoming { bytes: &mut rest[..len], route, ecn }, Some(id));
+            // Bytes that joined unread ones are offered now, or one call would get more than a turn has time for.
+            connection.offer_pending(cx);
         }
         cx.own_delay = own_delay;
         let delivered = count - queue.count;

@@ -28,7 +28,7 @@ pub(crate) enum Pressure {
     /// Nothing is late. Every habit follows its flow's use.
     #[default]
     Calm,
-    /// Only heavy flows are late, and others leave them time. Those others still form habits.
+    /// Only heavy flows are behind, and others leave them time. Those others still form habits.
     Backlogged,
     /// Habits stand still, and flows that are deep in debt become heavy.
     Pressed,
@@ -45,6 +45,8 @@ pub(super) struct Terms {
     pub habit_time: Micros,
     /// The work a second that every flow is allowed.
     pub even_share: f32,
+    /// The most that any habit earns.
+    pub allowance_max: f32,
     /// How long heavy flows wait for a turn.
     pub heavy_wait: Micros,
 }
@@ -86,7 +88,7 @@ impl Flow {
 
     fn allowance(&self, terms: &Terms) -> f32 {
         match self.stated {
-            0 => (HEADROOM * self.habit).max(terms.even_share).min(ALLOWANCE_MAX),
+            0 => (HEADROOM * self.habit).max(terms.even_share).min(terms.allowance_max),
             messages => f32::from(messages) * MESSAGE as f32,
         }
     }
@@ -94,17 +96,17 @@ impl Flow {
     /// Charges for time in which the thread may only have lost its CPU. One such charge never makes a flow heavy.
     pub(super) fn charge_doubtful(&mut self, terms: &Terms, work: f32) {
         let most = HEAVY_FACTOR / 2.0 * rising_debt(self.allowance(terms));
-        self.charge(terms, if self.class == Class::Heavy { work } else { work.min(most) } as u32);
+        self.charge(terms, if self.class == Class::Heavy { work } else { work.min(most) } as u32, true);
     }
 
     #[inline]
-    pub(super) fn charge(&mut self, terms: &Terms, work: u32) {
+    pub(super) fn charge(&mut self, terms: &Terms, work: u32, forms_habit: bool) {
         let elapsed = (terms.now.0 as u32).wrapping_sub(self.charged_at) as f32;
         let learnt = (terms.habit_time as u32).wrapping_sub(self.habit_at) as f32;
         self.resume(terms);
         let (work, is_heavy) = (work as f32, self.class == Class::Heavy);
         if !is_heavy || terms.pressure == Pressure::Calm {
-            let counted = if terms.pressure < Pressure::Pressed { work } else { 0.0 };
+            let counted = if forms_habit && terms.pressure < Pressure::Pressed { work } else { 0.0 };
             self.habit = (self.habit * HABIT_TIME as f32 + counted * SECOND as f32) / (HABIT_TIME as f32 + learnt);
         }
         let allowance = self.allowance(terms);
@@ -113,7 +115,8 @@ impl Flow {
         let unpaid = (self.debt - allowance * elapsed * PER_SECOND).max(self.debt.min(0.0));
         // A heavy flow whose window is full asks for nothing while it waits, and that must not pay all that it owes.
         self.debt = (unpaid + work).min(heavy_debt + allowance * (2 * terms.heavy_wait) as f32 * PER_SECOND);
-        let is_to_blame = terms.pressure >= Pressure::Pressed || self.habit > ALLOWANCE_MAX || self.stated > 0;
+        let is_to_blame =
+            terms.pressure >= Pressure::Pressed || self.habit > terms.allowance_max || self.stated > 0 || !forms_habit;
         self.class = match self.debt {
             _ if is_heavy && unpaid > 0.0 => Class::Heavy,
             debt if debt >= heavy_debt && is_to_blame => Class::Heavy,

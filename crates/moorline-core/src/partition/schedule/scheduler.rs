@@ -47,14 +47,15 @@ impl Scheduler {
             _ => 0,
         };
         self.terms.now = now;
+        self.terms.allowance_max = self.speed.get() * ALLOWANCE_MAX;
         self.terms.even_share = self.speed.get() * (SECOND / 2) as f32 / flows.max(1) as f32;
         let [light, rising, heavy] = Class::ALL.map(|class| self.wait(class).max(self.socket_wait));
         self.terms.heavy_wait = heavy;
         self.terms.pressure = match () {
             _ if light > OVERDUE => Pressure::Overloaded,
-            _ if light.max(rising) > LATE => Pressure::Pressed,
-            _ if heavy <= LATE => Pressure::Calm,
-            _ if self.favoured_permille >= BUSY_PERMILLE => Pressure::Pressed,
+            _ if light > LATE / 2 || rising > LATE => Pressure::Pressed,
+            _ if heavy <= PATIENCE => Pressure::Calm,
+            _ if heavy > LATE && self.favoured_permille >= BUSY_PERMILLE => Pressure::Pressed,
             _ => Pressure::Backlogged,
         };
         self.speed.pressure = self.speed.pressure.max(self.terms.pressure);
@@ -106,7 +107,19 @@ impl Scheduler {
             1 => DEFERRED_DATAGRAMS_MAX,
             _ => 0,
         };
-        Room { datagrams, span: if self.is_round_long(class) { HEAVY_ROUND / 2 } else { 2 * HEAVY_ROUND } }
+        Room {
+            datagrams,
+            span: if self.is_round_long(class) {
+                HEAVY_ROUND / 2 * HEAVY_ROUND / self.wait(class).max(HEAVY_ROUND)
+            } else {
+                2 * HEAVY_ROUND
+            },
+        }
+    }
+
+    /// Whether a flow in that queue would gain by joining the back of the light one.
+    pub(super) fn is_behind_light(&self, class: Class) -> bool {
+        class != Class::Light && self.wait(class) > 2 * self.wait(Class::Light)
     }
 
     pub fn is_round_long(&self, class: Class) -> bool {
@@ -127,7 +140,16 @@ impl Scheduler {
 
     #[inline]
     pub fn charge(&self, flow: &mut Flow, work: u32) {
-        flow.charge(&self.terms, work);
+        flow.charge(&self.terms, work, true);
+    }
+
+    /// Charges for work that was done: some messages, and some datagrams in or out.
+    #[inline]
+    pub fn charge_use(&mut self, flow: &mut Flow, messages: u32, datagrams: u32) {
+        let work = messages * MESSAGE + datagrams;
+        self.done += u64::from(work);
+        // Bulk data grows to fill whatever it is given, so its rate says nothing of what the flow needs.
+        flow.charge(&self.terms, work, datagrams <= messages + MESSAGE);
     }
 
     /// Takes over a flow from another partition, or a new one.
@@ -136,11 +158,12 @@ impl Scheduler {
     }
 
     /// Charges a flow whose turn took much longer than others of its price, or used up most of a slice.
-    pub fn charge_time(&self, flow: &mut Flow, took: Micros, price: u64) {
+    pub fn charge_time(&mut self, flow: &mut Flow, took: Micros, price: u64) {
         let speed = if took > SLICE / 2 { 1.0 } else { self.speed.get() };
         let excess = took as f32 * speed - HEADROOM * price as f32;
         if excess > 0.0 {
             flow.charge_doubtful(&self.terms, excess);
+            self.done += if flow.class == Class::Heavy { excess as u64 } else { 0 };
         }
     }
 

@@ -75,7 +75,7 @@ impl Entry {
         if self.queued.is_none() && self.flow.class != Class::Light {
             scheduler.charge(&mut self.flow, 0);
         }
-        if self.queued.is_none_or(|ticket| ticket.class != Class::Light && self.flow.class == Class::Light) {
+        if self.queued.is_none_or(|ticket| self.flow.class == Class::Light && scheduler.is_behind_light(ticket.class)) {
             self.queued = Some(scheduler.push(position, &self.flow));
         }
     }
@@ -315,7 +315,13 @@ impl ConnectionTable {
 
     /// The connection's deferred datagrams come first, so that no timer fires for an answer that is already here.
     #[inline]
-    fn give_turn(&mut self, cx: &mut Context, position: Position, out: &mut Outbox, mut has_time: impl FnMut() -> bool) {
+    fn give_turn(
+        &mut self,
+        cx: &mut Context,
+        position: Position,
+        out: &mut Outbox,
+        mut has_time: impl FnMut() -> bool,
+    ) {
         let (mut deferred, mut opened, mut rtt_ms) = (self.take_deferred(position), 0, None);
         out.end_train();
         let next = self.lend(cx, position, 0, |connection, cx| {
@@ -407,10 +413,9 @@ impl ConnectionTable {
             work(connection, cx);
             connection.leave(cx);
             let datagrams = connection.accounting.work.saturating_sub(work_before);
-            self.scheduler.done += u64::from(messages * MESSAGE + datagrams);
             self.work += u64::from(datagrams);
             entry.flow.stated = cx.stated_allowance.take().unwrap_or(entry.flow.stated);
-            self.scheduler.charge(&mut entry.flow, messages * MESSAGE + datagrams);
+            self.scheduler.charge_use(&mut entry.flow, messages, datagrams);
             let held = connection.held();
             self.held = self.held + held - std::mem::replace(&mut connection.accounting.held, held);
             // One that is waiting for its turn will be asked after it.

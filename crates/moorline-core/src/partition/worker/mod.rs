@@ -308,10 +308,13 @@ impl Worker {
 
     /// How much of the time that others have had a tier is owed, whatever else waits.
     fn share(&self, tier: Tier, others: Micros) -> Micros {
+        let wait = |class| self.partition.connections.scheduler.wait(class);
         match tier {
             Tier::Handshakes => others * SLICE / HANDSHAKE_PATIENCE,
+            // A short queue must not be a quicker way than the light one.
+            Tier::Flows(class) if wait(class) < wait(Class::Light) => 0,
             // That no stream stalls matters more than anybody's delay (P5).
-            Tier::Flows(class) if self.partition.connections.scheduler.wait(class) > 2 * HEAVY_ROUND => others,
+            Tier::Flows(class) if wait(class) > 2 * HEAVY_ROUND => others,
             Tier::Flows(_) => others * SLICE / PATIENCE,
         }
     }
