@@ -3,17 +3,30 @@
 //! A sweep is one flow (Rule 7). If its members joined the run queue, a hall of 10,000 would be ahead of every neighbour.
 
 use super::Partition;
+use super::schedule::Class;
+use crate::connection::Use;
+use crate::driver::BATCH;
 use crate::endpoint::{GROUP_REVIEW_EVERY, Key, Operation, SlowMembers, Subscription};
 use crate::{Endpoint, Group, Instant, Metric, Outbox, micros};
 use std::collections::VecDeque;
 
-/// With at most 32 KiB each, this is a few hundred microseconds of work.
-const MEMBERS_PER_VISIT: usize = 16;
+/// With at most 32 KiB each, this is about a slice of work.
+const MEMBERS_PER_VISIT: usize = 8;
+/// A sweep is rising for so many visits, which are enough for one message to a few hundred members. Then it is heavy.
+const RISING_VISITS: u32 = 64;
+
+struct Sweep {
+    group: Group,
+    visits: u32,
+    since: Instant,
+}
 
 #[derive(Default)]
 pub(super) struct FanOut {
-    /// The groups that have members to sweep, in turn.
-    sweeping: VecDeque<Group>,
+    /// For each class, the groups that have members to sweep, in turn.
+    sweeping: [VecDeque<Sweep>; Class::ALL.len()],
+    /// For each class, whether its last slice went to them. Sweeps and connections take turns.
+    had_last_slice: [bool; Class::ALL.len()],
     /// Empty between visits, and kept for its capacity.
     due: Vec<(Key, Subscription)>,
     /// Each with the time of its next review, earliest first.
@@ -23,8 +36,20 @@ pub(super) struct FanOut {
 }
 
 impl FanOut {
-    pub fn begin_sweep(&mut self, group: Group) {
-        self.sweeping.push_back(group);
+    pub fn queue_sweep(&mut self, since: Instant, group: Group, visits: u32) {
+        let class = if visits < RISING_VISITS { Class::Rising } else { Class::Heavy };
+        self.sweeping[class as usize].push_back(Sweep { group, visits, since });
+    }
+
+    pub fn waiting_since(&self, class: Class) -> Option<Instant> {
+        self.sweeping[class as usize].front().map(|sweep| sweep.since)
+    }
+
+    /// Whether the next slice of a class goes to its sweeps.
+    pub fn takes_slice(&mut self, class: Class, connections_wait: bool) -> bool {
+        let had_last = &mut self.had_last_slice[class as usize];
+        *had_last = !(self.sweeping[class as usize].is_empty() || (*had_last && connections_wait));
+        *had_last
     }
 
     pub fn watch(&mut self, now: Instant, group: Group) {
@@ -32,7 +57,7 @@ impl FanOut {
     }
 
     pub fn is_sweeping(&self) -> bool {
-        !self.sweeping.is_empty()
+        self.sweeping.iter().any(|sweeps| !sweeps.is_empty())
     }
 
     pub fn next_review(&self) -> Instant {
@@ -49,23 +74,34 @@ impl FanOut {
 }
 
 impl Partition {
-    /// Gives the next few members of the first group their turns, and queues that group again.
-    pub(super) fn visit_members(&mut self, out: &mut Outbox) {
-        let Some(group) = self.fan_out.sweeping.pop_front() else { return };
+    /// Gives a class's sweeps a slice.
+    pub(super) fn serve_sweeps(&mut self, class: Class, out: &mut Outbox) {
+        for _ in 0..BATCH / MEMBERS_PER_VISIT {
+            let Some(sweep) = self.fan_out.sweeping[class as usize].pop_front_if(|_| !out.is_full()) else { return };
+            self.visit_members(sweep, out);
+        }
+    }
+
+    /// Gives the next few members of a group their turns, and queues that group again.
+    fn visit_members(&mut self, Sweep { group, visits, .. }: Sweep, out: &mut Outbox) {
         let goes_on = group.sweep(self.cx.partition, MEMBERS_PER_VISIT, &mut self.fan_out.due);
-        for (key, subscription) in self.fan_out.due.drain(..) {
-            if self.connections.holds(key) {
-                out.end_train();
-                self.connections.with(&mut self.cx, key.slot, |connection, cx| {
-                    subscription.supply(connection, cx);
-                    connection.step(cx, out);
-                });
+        let mut positions = [None; MEMBERS_PER_VISIT];
+        for (position, (key, _)) in positions.iter_mut().zip(&self.fan_out.due) {
+            *position = self.connections.prefetch_entry(key.slot);
+        }
+        for (index, (key, subscription)) in self.fan_out.due.drain(..).enumerate() {
+            self.connections.look_ahead(Use::Turn, index == 0, |ahead| *positions.get(index + ahead)?);
+            if let Some(position) = self.connections.find(key) {
+                self.connections
+                    .visit(&mut self.cx, position, out, |connection, cx| subscription.supply(connection, cx));
             } else {
                 // The connection has moved. Its queue leads to its owner, where the member is parked next.
                 group.tell(key, Operation::Supply(subscription));
             }
         }
-        self.fan_out.sweeping.extend(goes_on.then_some(group));
+        if goes_on {
+            self.fan_out.queue_sweep(self.cx.now, group, visits.saturating_add(1));
+        }
     }
 
     /// Audits the groups that have come due since the last call. The partitions share them out.

@@ -136,17 +136,18 @@ impl Partition {
         // Those that are behind save packets as a busy worker's connections do.
         let has_time_to_spare = self.cx.has_time_to_spare;
         self.cx.has_time_to_spare &= !self.connections.scheduler.defers(class);
-        if class == Class::Light {
-            self.visit_members(out);
+        if self.fan_out.takes_slice(class, self.connections.scheduler.waiting_since(class).is_some()) {
+            self.serve_sweeps(class, out);
+        } else {
+            self.connections.serve(class, &mut self.cx, out, clock);
         }
-        self.connections.serve(class, &mut self.cx, out, clock);
         self.cx.has_time_to_spare = has_time_to_spare;
         self.cx.metrics.set(Metric::Handshakes, self.cx.handshakes.len() as u64);
     }
 
     /// Since when the first flow of a class has waited for its turn.
     fn waiting_since(&self, class: Class) -> Option<Instant> {
-        self.connections.scheduler.waiting_since(class)
+        [self.connections.scheduler.waiting_since(class), self.fan_out.waiting_since(class)].into_iter().flatten().min()
     }
 
     fn collect_mail(&mut self) {
@@ -165,7 +166,7 @@ impl Partition {
             Mail::Arrival(connection, standing) => (connection, standing),
             Mail::Dial(dial) => (Connection::dial(&mut self.cx, dial.0, dial.1, dial.2), Standing::default()),
             Mail::Drain { per_second, deadline, code } => return self.begin_drain(per_second, deadline, code),
-            Mail::Sweep(group) => return self.fan_out.begin_sweep(group),
+            Mail::Sweep(group) => return self.fan_out.queue_sweep(self.cx.now, group, 0),
             Mail::Watch(group) => return self.fan_out.watch(self.cx.now, group),
             Mail::ShutDown => return self.stop(),
             Mail::NetworkChanged => return self.for_all(|connection, cx| connection.on_network_changed(cx, None)),

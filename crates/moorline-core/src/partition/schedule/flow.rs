@@ -86,6 +86,11 @@ impl Flow {
         (self.charged_at, self.habit_at) = (terms.now.0 as u32, terms.habit_time as u32);
     }
 
+    /// Returns to the account as it was `before`.
+    pub(super) fn undo_charges(&mut self, before: Self) {
+        *self = Self { stated: self.stated, ..before };
+    }
+
     fn allowance(&self, terms: &Terms) -> f32 {
         match self.stated {
             0 => (HEADROOM * self.habit).max(terms.even_share).min(terms.allowance_max),

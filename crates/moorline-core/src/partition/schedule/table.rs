@@ -141,7 +141,12 @@ impl ConnectionTable {
     }
 
     pub fn holds(&self, key: Key) -> bool {
-        self.get(key.slot).is_some_and(|connection| connection.key == key)
+        self.find(key).is_some()
+    }
+
+    #[inline]
+    pub fn find(&self, key: Key) -> Option<Position> {
+        self.position(key.slot).filter(|&position| self.entries[position as usize].tag == key.tag)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Connection> + Clone {
@@ -282,8 +287,7 @@ impl ConnectionTable {
     /// Gives a datagram to its connection, and returns whether that is here.
     #[inline]
     pub fn receive(&mut self, cx: &mut Context, key: Key, datagram: &mut Incoming<'_>, id: Option<IdContents>) -> bool {
-        let position = self.position(key.slot).filter(|&position| self.entries[position as usize].tag == key.tag);
-        let Some(position) = position else { return false };
+        let Some(position) = self.find(key) else { return false };
         self.guard(cx, position, 1, |connection, cx| {
             connection.accounting.work += 1;
             connection.receive(cx, datagram, id);
@@ -339,6 +343,28 @@ impl ConnectionTable {
             self.count_drops(cx, deferred.keep_newest(cx.now));
         }
         self.put_deferred(position, deferred);
+        self.file(cx, position, next);
+    }
+
+    /// Gives a member of a group a turn at that group's expense, after `supply`. One whose datagrams wait has its own
+    /// turn coming, and sends then.
+    pub fn visit(
+        &mut self,
+        cx: &mut Context,
+        position: Position,
+        out: &mut Outbox,
+        supply: impl FnOnce(&mut Connection, &mut Context),
+    ) {
+        let Entry { flow, ref deferred, .. } = self.entries[position as usize];
+        let may_send = deferred.is_empty();
+        out.end_train();
+        let next = self.lend(cx, position, 0, |connection, cx| {
+            supply(connection, cx);
+            if may_send {
+                connection.step(cx, out, &mut || false);
+            }
+        });
+        self.entries[position as usize].flow.undo_charges(flow);
         self.file(cx, position, next);
     }
 

@@ -308,7 +308,7 @@ impl Worker {
 
     /// How much of the time that others have had a tier is owed, whatever else waits.
     fn share(&self, tier: Tier, others: Micros) -> Micros {
-        let wait = |class| self.partition.connections.scheduler.wait(class);
+        let wait = |class| self.partition.waiting_since(class).map_or(0, |since| self.now - since);
         match tier {
             Tier::Handshakes => others * SLICE / HANDSHAKE_PATIENCE,
             // A short queue must not be a quicker way than the light one.
