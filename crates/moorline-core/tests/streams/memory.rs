@@ -66,3 +66,50 @@ fn a_reader_that_takes_long_over_its_backlog_is_not_reset() {
     world.run_for(10 * SECOND);
     assert_eq!(client.log().read.values().map(|reading| reading.data.len()).sum::<usize>(), 4 * 230_000);
 }
+
+/// Posts 200 KB to each of `count` slow readers, on a budget for a fifth of that. Returns how many got all of it.
+fn broadcast_to_slow_readers(count: usize, is_shared: bool) -> usize {
+    const LEN: usize = 200_000;
+    let budget = (count * LEN / 5) as u64;
+    let mut world = World::pair(|config| config.memory_budget = budget);
+    world.recording = false;
+    let ends: Vec<_> = (0..count).map(|_| world.connect()).collect();
+    let message = bytes::Bytes::from(pattern(LEN));
+    world.one_way = 100 * MS;
+    let streams: Vec<_> = ends.iter().map(|(_, server)| world.open(server)).collect();
+    for ((_, server), &stream) in ends.iter().zip(&streams) {
+        let message = if is_shared { message.clone() } else { message.to_vec().into() };
+        server.connection.run(move |turn| turn.post_bytes(stream, message).unwrap()).unwrap();
+    }
+    world.run_for(20 * MS);
+    assert!(world[SERVER].count(Metric::HeldBytes) <= if is_shared { budget / 2 } else { budget });
+    world.run_for(5 * SECOND);
+    ends.iter().zip(streams).filter(|((client, _), stream)| client.read_len(*stream) == LEN).count()
+}
+
+#[test]
+fn bytes_that_many_connections_share_are_counted_once() {
+    // The second is too many to examine each.
+    for count in [30, 600] {
+        assert_eq!(broadcast_to_slow_readers(count, true), count);
+        assert!(broadcast_to_slow_readers(count, false) <= count / 5);
+    }
+}
+
+#[test]
+fn a_gap_is_not_held_against_its_sender_while_our_own_socket_drops_packets() {
+    let (mut world, raw, _) = World::with_raw_client(|config| config.memory_budget = 200_000, |_| {});
+    for (index, offset) in (0..5).flat_map(|index| (1..32).map(move |kb| (index, kb * 1000))) {
+        world[raw].send(&[Frame::Stream { stream: client_stream(index), offset, data: &[0; 1000], fin: false }]);
+    }
+    world.run_for(RTT);
+    world[SERVER].socket_capacity = 10_000;
+    for _ in 0..40 {
+        (0..100).for_each(|_| world[raw].send(&[Frame::Ping]));
+        world.run_for(100 * MS);
+    }
+    assert!(world[SERVER].count(Metric::DroppedBySocket) > 0);
+    assert_eq!(world[SERVER].count(Metric::StreamOverflows), 0);
+
+    world.expect(2 * SECOND, |world| world[SERVER].count(Metric::StreamOverflows) > 0);
+}

@@ -117,7 +117,7 @@ fn streams_pass_through_the_least_connection_window_that_can_be_set() {
 
 #[test]
 fn a_tick_leaves_ahead_of_a_downloads_repairs() {
-    for (priority, len) in [(0, 64), (10, 64), (10, 2000)] {
+    for (priority, len) in [(-1, 64), (0, 64), (10, 64), (10, 2000)] {
         let (mut world, client, server) = World::connected(|config| config.transport.stream_window = 8 << 20);
         let (download, ticks) = (world.upload(&server, 8 << 20), world.open(&server));
         world.turn(&server, move |turn| turn.set_priority(ticks, priority));

@@ -164,7 +164,8 @@ impl Streams {
             Ordering::Equal => is_message_behind_bulk && front.id != repairing.id,
             Ordering::Less => false,
         };
-        may_pass && self.send_queue.let_front_pass()
+        // One that was accepted during recovery was given no room behind the retransmissions, and so must pass them.
+        self.send_queue.has_passers() || (may_pass && self.send_queue.let_front_pass())
     }
 
     /// Returns whether all of the stream's lost bytes fitted.

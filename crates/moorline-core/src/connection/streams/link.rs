@@ -18,7 +18,8 @@ pub(crate) struct Link {
     written: AtomicU64,
     /// Where the last posted message ends. Until that has left the backlog, a send could not leave soon.
     posted: AtomicU64,
-    /// These two only order streams, and so are left out of the model checks.
+    /// These three only order streams, and so are left out of the model checks.
+    sent: atomic::AtomicU64,
     priority: atomic::AtomicI8,
     /// A claim for room is in the connection's queue.
     is_claiming: atomic::AtomicBool,
@@ -68,6 +69,7 @@ impl Link {
             accepted: AtomicU64::new(send.accepted()),
             written: AtomicU64::new(send.written()),
             posted: AtomicU64::new(send.written()),
+            sent: send.sent().into(),
             priority: send.priority.into(),
             is_claiming: false.into(),
             ended: AtomicBool::new(false),
@@ -82,8 +84,10 @@ impl Link {
         if self.accepted.load(Acquire) < self.posted.load(Relaxed) {
             return 0;
         }
-        let credit = self.limit.load(Acquire).saturating_sub(self.written.load(Relaxed));
-        let taken = self.offer.take(credit.min(len), Size::of(len), self.priority());
+        let written = self.written.load(Relaxed);
+        let credit = self.limit.load(Acquire).saturating_sub(written);
+        let size = Size::of(len + written.saturating_sub(self.sent.load(Relaxed)));
+        let taken = self.offer.take(credit.min(len), size, self.priority());
         self.written.fetch_add(taken, Relaxed);
         taken
     }
@@ -163,6 +167,10 @@ impl WriterHold {
 
     pub fn publish_accepted(&self, accepted: u64) {
         self.0.accepted.store(accepted, Release);
+    }
+
+    pub fn publish_sent(&self, sent: u64) {
+        self.0.sent.store(sent, Relaxed);
     }
 
     pub fn publish_priority(&self, priority: i8) {

@@ -208,7 +208,8 @@ impl Streams {
                 stream.receive.start_from(self.learned_window.min(share), self.growth.now_ms);
             }
             let outranks_repairs = self.totals.lost > 0 && stream.send.priority > self.priorities.lowest();
-            self.send_queue.push(stream.id, len as usize, outranks_repairs || before.unsent + len <= SMALL_WRITE_MAX);
+            let may_pass = outranks_repairs || before.unsent + len <= SMALL_WRITE_MAX;
+            self.send_queue.push(stream.id, len as usize, may_pass, self.totals.lost > 0);
             self.priorities.on_accepted(stream.id, stream.send.priority, len, self.growth.now_ms);
         } else if stream.send.accepted() < accepted {
             self.send_queue.withdraw(stream.id);
@@ -380,7 +381,7 @@ impl Streams {
             right = false;
             self.send_queue = SendQueue::default();
             for stream in self.table.streams() {
-                self.send_queue.push(stream.id, stream.totals().unsent as usize, false);
+                self.send_queue.push(stream.id, stream.totals().unsent as usize, false, false);
             }
         }
         right

@@ -391,6 +391,9 @@ impl SendHalf {
 
     pub fn on_fresh_sent(&mut self, len: u64) {
         self.sent += len;
+        if let Some(writer) = self.writer() {
+            writer.publish_sent(self.sent);
+        }
     }
 
     /// Fills `into` with accepted bytes from `offset`, which must not be acknowledged yet.

@@ -33,9 +33,9 @@ impl SendQueue {
         self.runs.iter().map(|run| run.value() as u64).sum()
     }
 
-    pub fn push(&mut self, stream: StreamId, mut len: usize, may_pass: bool) {
+    pub fn push(&mut self, stream: StreamId, mut len: usize, may_pass: bool, behind_repairs: bool) {
         let behind_bulk = || self.runs.iter().any(|run| run.value() as u64 > super::SMALL_WRITE_MAX);
-        if may_pass && len <= self.passing_left.into() && behind_bulk() {
+        if may_pass && len <= self.passing_left.into() && (behind_repairs || behind_bulk()) {
             self.runs.insert(self.passers.into(), Tagged::new(stream, len));
             self.passers += 1;
             self.passing_left -= len as u16;
@@ -59,6 +59,10 @@ impl SendQueue {
         self.passing_left.into()
     }
 
+    pub fn has_passers(&self) -> bool {
+        self.passers > 0
+    }
+
     /// Whether the front run may go ahead of retransmissions. If so, it counts as passing.
     pub fn let_front_pass(&mut self) -> bool {
         if let (0, Some(front)) = (self.passers, self.runs.first())
@@ -66,7 +70,7 @@ impl SendQueue {
         {
             (self.passers, self.passing_left) = (1, self.passing_left - front.value() as u16);
         }
-        self.passers > 0
+        self.has_passers()
     }
 
     /// `len` bytes have left in their turn.
