@@ -29,6 +29,7 @@ pub(crate) enum Action {
     Prioritise,
     SwitchToWriter,
     SwitchToPosts,
+    SwitchToGroup,
     SendDatagram,
     SetTimer,
     Ping,
@@ -60,6 +61,7 @@ impl Action {
         (Self::Prioritise, 4),
         (Self::SwitchToWriter, 10),
         (Self::SwitchToPosts, 8),
+        (Self::SwitchToGroup, 6),
         (Self::SendDatagram, 4),
         (Self::SetTimer, 8),
         (Self::Ping, 2),
@@ -184,6 +186,7 @@ impl State {
             }
             (Action::Prioritise, Some(stream), _) => turn.set_priority(stream, self.rng.random_range(-1..=1)),
             (Action::SwitchToWriter, Some(stream), _) => self.switch_to_writer(turn, stream),
+            (Action::SwitchToGroup, Some(stream), _) => self.switch_to_group(turn, stream),
             (Action::SwitchToPosts, Some(stream), _) => self.switch_to_posts(stream),
             (Action::SetTimer, ..) if self.stage == Stage::Random => {
                 let at = turn.now() + pick(&mut self.rng, &[0, 300, 20 * MS, 700 * MS, 3_000 * MS]);

@@ -1,9 +1,9 @@
-//! The three ways of writing a stream: in a turn, through a writer on another thread, and by posting.
+//! The ways of writing a stream: in a turn, through a writer on another thread, by posting, and through a group.
 
 use super::{App, RESET_CODE, State};
 use crate::check::{Call, Taken, stream_bytes};
 use bytes::Bytes;
-use moorline_core::{SendError, StreamId, StreamWriter, Turn};
+use moorline_core::{Member, SendError, StreamId, StreamWriter, Turn};
 use rand::Rng;
 use std::future::poll_fn;
 use std::task::{Context, Poll, Waker};
@@ -15,6 +15,8 @@ enum Way {
     Posts,
     /// The waker is that of the writer's own thread, once it has started.
     Writer(StreamWriter, Option<Waker>),
+    /// The only member of a group of its own. `None` once it has left.
+    Group(Option<Member>),
 }
 
 #[derive(Default)]
@@ -93,6 +95,7 @@ impl State {
         match (&mut sending.way, turn, &self.handle) {
             (Way::Writer(writer, _), ..) => writer.reset(RESET_CODE),
             (Way::Turn, Some(turn), _) => turn.reset(stream, RESET_CODE),
+            (Way::Group(member @ Some(_)), ..) => member.take().into_iter().for_each(|member| member.reset(RESET_CODE)),
             (.., Some(handle)) => _ = handle.reset(stream, RESET_CODE),
             _ => {}
         }
@@ -115,6 +118,17 @@ impl State {
             self.sendings.get_mut(&stream).filter(|sending| sending.needs_turn() && !sending.is_blocked)
         {
             sending.way = Way::Posts;
+        }
+    }
+
+    pub(super) fn switch_to_group(&mut self, turn: &mut Turn<'_>, stream: StreamId) {
+        let name = u64::from(self.end.dial) << 48 | stream.0;
+        if let Some(sending) = self.sendings.get_mut(&stream).filter(|sending| sending.needs_turn() && !sending.is_done)
+            && let Ok(member) = turn.join(stream, &turn.group(name))
+        {
+            (sending.way, sending.is_blocked) = (Way::Group(Some(member)), false);
+            self.note(Call::Joined(stream));
+            self.pump(Some(turn), stream);
         }
     }
 
@@ -186,6 +200,12 @@ impl State {
                         Poll::Pending => (Ok(0), Taken::Sent),
                     }
                 }
+                (Way::Group(Some(member)), ..) if member.group().publish(data).is_ok() => posted(Ok(())),
+                // A game drops the state that a full group will not take.
+                (Way::Group(_), ..) => {
+                    sending.wanted = 0;
+                    break;
+                }
                 (Way::Turn, None, _) | (Way::Writer(_, None), ..) => return,
             };
             match result {
@@ -212,6 +232,8 @@ impl State {
             let is_finished = match (&mut sending.way, turn) {
                 (Way::Writer(writer, _), _) => writer.finish().is_ok(),
                 (Way::Turn, Some(turn)) => turn.finish(stream).is_ok(),
+                (Way::Group(member), Some(turn)) => member.take().map(|member| turn.leave(member)).is_some(),
+                (Way::Group(member), None) => member.take().map(Member::finish).is_some(),
                 _ => handle.finish(stream).is_ok(),
             };
             if is_finished {

@@ -136,6 +136,8 @@ pub(super) struct Flow {
     /// `accepted` and `is_finished` when the sender asked to close.
     pub owed_at_close: (u64, bool),
     pub was_reset_before_close: bool,
+    /// What it had accepted when it joined a group. A close vouches for more only once the member has left.
+    pub joined_at: Option<u64>,
     pub reset_codes: Vec<u64>,
     pub has_outcome: bool,
     pub has_failed: bool,

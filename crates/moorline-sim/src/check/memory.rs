@@ -13,8 +13,9 @@ impl Checker {
     pub(super) fn on_posted(&mut self, sender: End, stream: StreamId, length: u64) {
         let backlog_max = self.terms.of(sender).backlog_max.into();
         let flow = self.flow(sender, stream);
-        // No single message is too large.
-        flow.may_have_overflowed |= flow.accepted.saturating_sub(flow.left) > backlog_max;
+        // No single post is too large. A group's member is judged later, by all that it has yet to take.
+        let waiting = flow.accepted.saturating_sub(flow.left) + flow.joined_at.map_or(0, |_| length);
+        flow.may_have_overflowed |= waiting > backlog_max;
         flow.posted_until = flow.accepted + length;
     }
 

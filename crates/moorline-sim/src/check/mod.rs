@@ -197,6 +197,11 @@ impl Checker {
                 self.party_mut(end.peer()).has_reader_lagged = true;
             }
             Call::CloseBegan => self.on_close_began(end),
+            Call::Joined(stream) => {
+                self.reach("joined a group");
+                let flow = self.flow(end, stream);
+                flow.joined_at = Some(flow.accepted);
+            }
             Call::Finished(stream) => self.on_finished(end, stream),
             Call::Reset { stream, code, is_ahead_of_close } => {
                 // A drain closes a connection at a time of its own choosing.

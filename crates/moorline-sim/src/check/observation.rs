@@ -89,6 +89,8 @@ pub(crate) enum Call<'a> {
     },
     /// A send took less than it was given, and the application waits to be woken.
     Blocked(StreamId),
+    /// What it is given from now on is published to a group.
+    Joined(StreamId),
     Finished(StreamId),
     Reset {
         stream: StreamId,
