@@ -28,6 +28,9 @@ pub(crate) use mtu::Mtu;
 use pacer::Pacer;
 pub(crate) use rtt::Rtt;
 
+/// Bytes that are accepted beyond the window wait a round trip, an ACK delay and then this long for the pacer (P1).
+const PACED_WAIT_MAX: Micros = 15 * MILLISECOND;
+
 /// How far the handshake has come.
 #[derive(Clone, Copy)]
 pub(crate) struct HandshakeStatus {
@@ -116,12 +119,13 @@ impl Recovery {
 
     pub fn room(&self) -> Room {
         let window = self.usable_window();
+        let paced = self.pacer.bytes_within(PACED_WAIT_MAX, self.congestion.limits().pace, self.mtu.size);
         // One more packet asks for the ACK that a dip would otherwise wait 250 ms for.
         let bulk_min = if self.ack_frequency.may_hold(self.in_flight) { self.mtu.size / 2 } else { 0 };
         Room {
             bulk: self.congestion.limits().bulk_in_flight.saturating_sub(self.in_flight).max(bulk_min.into()),
             free: window.saturating_sub(self.in_flight),
-            beyond: INITIAL_WINDOW.min(window / 2),
+            beyond: INITIAL_WINDOW.min(window / 2).min(paced),
             in_flight: self.in_flight,
         }
     }

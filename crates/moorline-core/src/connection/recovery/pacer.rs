@@ -11,7 +11,7 @@ const BURST_NS_MIN: f32 = 2e6;
 pub(super) struct Pace {
     /// Windows in a round trip.
     pub gain: f32,
-    /// The microseconds of data that may leave at once, from two packets up to an initial window.
+    /// The microseconds of data that may leave at once, from two packets up to an initial window, which `u32::MAX` names.
     pub burst_time: u32,
 }
 
@@ -26,9 +26,20 @@ pub(crate) struct Pacer {
     /// When the next packet may leave.
     pub release: Instant,
     ns_per_byte: f32,
+    /// Bytes that were accepted when bursts were large, and so still leave unpaced once they are small (P1).
+    owed: u16,
 }
 
 impl Pacer {
+    /// What can leave within `span` of an ACK, at this `pace`.
+    #[inline]
+    pub(super) fn bytes_within(&self, span: Micros, pace: Pace, datagram_size: u16) -> u64 {
+        if pace.burst_time == u32::MAX {
+            return INITIAL_WINDOW;
+        }
+        u64::from(datagram_size) + ((span + Micros::from(pace.burst_time)) as f32 * 1e3 / self.ns_per_byte) as u64
+    }
+
     /// Charges `size` bytes, which may be none, and takes the rate from the window and round trip as they are now.
     pub(super) fn update(
         &mut self,
@@ -40,11 +51,13 @@ impl Pacer {
         datagram_size: u16,
     ) {
         let (now_ns, Limits { window, pace, .. }) = (now.0.saturating_mul(1000), *limits);
+        let unpaced = if pace.burst_time == u32::MAX { 0 } else { size.min(self.owed) };
+        self.owed = if pace.burst_time == u32::MAX { INITIAL_WINDOW as u16 } else { self.owed - unpaced };
         // The debt is in bytes. Kept as time, a flight paced by the initial guess of 333 ms would hold up a fast path.
         let debt = if self.drained_ns > now_ns { (self.drained_ns - now_ns) as f32 / self.ns_per_byte } else { 0.0 };
         self.ns_per_byte = rtt as f32 * 1e3 / (window as f32 * pace.gain);
         // What is no longer in flight has left the path, however long a stale round trip says that it should take.
-        let debt = (debt + f32::from(size)).min(in_flight as f32);
+        let debt = (debt + f32::from(size - unpaced)).min(in_flight as f32);
         self.drained_ns = now_ns + (debt * self.ns_per_byte) as u64;
         let burst_ns = (pace.burst_time as f32 * 1e3).max(f32::from(datagram_size) * self.ns_per_byte);
         let burst_ns = burst_ns.min(INITIAL_WINDOW as f32 * self.ns_per_byte).max(BURST_NS_MIN) as u64;
