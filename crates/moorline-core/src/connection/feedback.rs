@@ -37,7 +37,7 @@ impl Connection {
         ack: &Ack<'_>,
         times_path: bool,
     ) -> Result<(), TransportError> {
-        if let (Level::Handshake, Some(handshake)) = (level, &mut self.handshake) {
+        if let (Level::Handshake | Level::OneRtt, Some(handshake)) = (level, &mut self.handshake) {
             handshake.peer_has_validated_us = true;
         }
         // Our own stall is no part of the path (RFC 9002 5.3).

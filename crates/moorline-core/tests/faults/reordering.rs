@@ -105,3 +105,13 @@ fn a_true_gap_is_reported_within_the_ack_delay_and_at_once_on_other_paths_or_on_
     send_bulk(&mut world, raw, 8, &[2]);
     assert!(gap_reported_at(&world).is_some());
 }
+
+/// RFC 9000 13.4.2.1.
+#[test]
+fn reordering_does_not_make_an_honest_receivers_ecn_counts_look_wrong() {
+    let (mut world, client, server) = World::connected(|config| config.transport.ecn = true);
+    world.treat_at_random(0.05, Fate::Delay(RTT / 2));
+    let stream = world.upload(&server, 1_000_000);
+    world.expect_whole(20 * SECOND, &client, stream, 1_000_000);
+    assert!(world.stats(&server).ecn_validated);
+}

@@ -135,6 +135,9 @@ impl Recovery {
         self.in_flight += u64::from(packet.size);
         self.congestion.on_sent(now, self.in_flight + unsent, &self.rtt, self.mtu.size);
         self.pace(now, packet.size);
+        if unsent == 0 {
+            self.pacer.on_drained();
+        }
         self.mtu.on_sent(packet);
         self.ack_frequency.on_sent(packet.size, self.in_flight);
     }

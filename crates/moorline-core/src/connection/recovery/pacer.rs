@@ -40,6 +40,11 @@ impl Pacer {
         u64::from(datagram_size) + ((span + Micros::from(pace.burst_time)) as f32 * 1e3 / self.ns_per_byte) as u64
     }
 
+    /// No accepted byte waits any more.
+    pub(super) fn on_drained(&mut self) {
+        self.owed = 0;
+    }
+
     /// Charges `size` bytes, which may be none, and takes the rate from the window and round trip as they are now.
     pub(super) fn update(
         &mut self,

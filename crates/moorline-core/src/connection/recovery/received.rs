@@ -95,12 +95,14 @@ impl ReceivedPackets {
         if number < expected && is_bulk && delay_max > 0 {
             self.gaps.get_or_insert_with(|| Box::new(Gaps::new(now)));
         }
+        // ECN counts would run ahead of an ACK that stops short, and the next would then fail the peer's validation.
+        let has_counts = ecn != Ecn::NotEct || self.ecn.is_some();
         if let Some(gaps) = &mut self.gaps {
             if is_bulk {
                 gaps.on_bulk(now);
             }
             match number.cmp(&expected) {
-                _ if delay_max == 0 => gaps.report_all(),
+                _ if delay_max == 0 || has_counts => gaps.report_all(),
                 Ordering::Less => gaps.on_late(now, number, &self.ranges),
                 Ordering::Greater if eliciting => gaps.on_gap(now, expected..number, self.largest_time, delay_max),
                 _ => {}
