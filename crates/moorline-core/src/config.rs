@@ -176,9 +176,9 @@ impl TransportConfig {
 pub struct EndpointConfig {
     /// What its connections use.
     pub transport: TransportConfig,
-    /// Newcomers are refused past this many connections. 2 million, and at most 2^24.
+    /// Past this many connections, incoming ones are refused. 2 million, and at most 2^24.
     pub connections_max: u32,
-    /// Unfinished handshakes, about 12 KB each. Past a quarter of this, newcomers must first prove
+    /// Unfinished handshakes, about 12 KB each. Past a quarter of this, incoming connections must first prove
     /// their address with a Retry, and handshakes older than 3 s make way for them. Past all of it they
     /// are refused. 16,384.
     pub handshakes_max: u32,

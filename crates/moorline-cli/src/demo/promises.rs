@@ -62,7 +62,7 @@ fn lines(results: &Results, counters: &Counters) -> [Line; 5] {
             promise: "P5 a flood stalls no established stream",
             was_tested: during_flood > 0,
             faults: stalled,
-            evidence: format!("{during_flood} messages delivered during it, {refused} newcomers refused"),
+            evidence: format!("{during_flood} messages delivered during it, {refused} incoming connections refused"),
         },
     ]
 }

@@ -4,9 +4,9 @@
 //! endpoint's groups, and phones share the tick thread. One more thread serves signals and metrics.
 
 mod arguments;
+mod blocks;
 mod gathering;
 mod metrics;
-mod parcels;
 mod phone;
 mod roles;
 mod settings;

@@ -1,7 +1,7 @@
 //! The application thread that sends tick records, as a game's simulation would.
 
 use super::wheel::{Key, Wheel};
-use super::{Recipient, parcels};
+use super::{Recipient, blocks};
 use crate::harbor;
 use moorline::Bytes;
 use std::collections::HashMap;
@@ -107,7 +107,7 @@ impl Tick {
         if connection.post(*stream, Bytes::new()).is_ok() {
             let (head, rest) = harbor::record(self.sequence, harbor::unix_ns(), self.size);
             self.sequence += 1;
-            let _ = connection.post(*stream, parcels::pack(&[head.as_flattened(), rest]));
+            let _ = connection.post(*stream, blocks::pack(&[head.as_flattened(), rest]));
         }
         self.period_ms
     }

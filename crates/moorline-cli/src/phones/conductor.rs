@@ -3,7 +3,7 @@
 use super::clock::{self, MS, Micros, SECOND, from_secs};
 use super::dial::{Dialer, Greeting, Greetings, HANG_LIMIT, Manner, endpoint_config};
 use super::director::{Director, Task};
-use super::handshakes::{Errand, Visitor};
+use super::handshakes::{Purpose, Visitor};
 use super::phone::Order;
 use super::results::{Record, Sample};
 use super::supervisor::{Supervisor, Usage};
@@ -139,9 +139,9 @@ impl Conductor<'_> {
                 break;
             }
             for &gateway in &silent {
-                let (source, errand) = (world.lease(), Errand::Probe(gateway, sender.clone()));
+                let (source, purpose) = (world.lease(), Purpose::Probe(gateway, sender.clone()));
                 let route = Route { remote: world.targets[gateway].address, local: world.ip(source) };
-                self.dialer.dial((Greeting::Full, Manner::Reader), route, 0, Visitor { world, errand, source })?;
+                self.dialer.dial((Greeting::Full, Manner::Reader), route, 0, Visitor { world, purpose, source })?;
             }
             self.sleep_until(clock::now() + pause)?;
             pause += pause / 4;

@@ -6,7 +6,7 @@ use super::cast::Part;
 use super::clock::{self, MS, Micros, SECOND};
 use super::dial::{Dialer, Greeting, Manner};
 use super::failover;
-use super::handshakes::{Attempt, Errand, Visitor};
+use super::handshakes::{Attempt, Purpose, Visitor};
 use super::network::{ABANDONING, Network, Pass, junk};
 use super::phone::{Order, Phone};
 use super::results::stats::Group;
@@ -288,12 +288,12 @@ impl Director {
     fn visit(&mut self, dialer: &Dialer) {
         let gateway = self.rng.index(self.world.targets.len());
         let (attempt, greeting) = self.attempt(gateway, 0);
-        self.send_visitor(dialer, gateway, greeting, Errand::Visit(attempt));
+        self.send_visitor(dialer, gateway, greeting, Purpose::Visit(attempt));
     }
 
-    fn send_visitor(&mut self, dialer: &Dialer, gateway: usize, greeting: Greeting, errand: Errand) {
+    fn send_visitor(&mut self, dialer: &Dialer, gateway: usize, greeting: Greeting, purpose: Purpose) {
         let world = self.world;
-        let (source, local, manner) = if let Errand::Abandon = errand {
+        let (source, local, manner) = if let Purpose::Abandon = purpose {
             self.network.abandoned_initials += 1;
             (None, Some(ABANDONING), Manner::Abandoning)
         } else {
@@ -301,7 +301,7 @@ impl Director {
             (source, world.ip(source), Manner::Reader)
         };
         let route = Route { remote: world.targets[gateway].address, local };
-        if dialer.dial((greeting, manner), route, self.index, Visitor { world, errand, source }).is_err() {
+        if dialer.dial((greeting, manner), route, self.index, Visitor { world, purpose, source }).is_err() {
             self.crew.stats.lock().count(Group::Activity, "dials_not_made");
         }
     }
@@ -311,15 +311,15 @@ impl Director {
         let remote = self.world.targets[gateway].address;
         let kind = match self.rng.below(5) {
             0 => {
-                self.send_visitor(dialer, gateway, Greeting::RefuseCertificate, Errand::BeRefused);
+                self.send_visitor(dialer, gateway, Greeting::RefuseCertificate, Purpose::BeRefused);
                 "certificate_refused"
             }
             1 => {
-                self.send_visitor(dialer, gateway, Greeting::WrongAlpn, Errand::BeRefused);
+                self.send_visitor(dialer, gateway, Greeting::WrongAlpn, Purpose::BeRefused);
                 "wrong_alpn"
             }
             2 => {
-                self.send_visitor(dialer, gateway, Greeting::Full, Errand::Abandon);
+                self.send_visitor(dialer, gateway, Greeting::Full, Purpose::Abandon);
                 "abandoned"
             }
             3 => {

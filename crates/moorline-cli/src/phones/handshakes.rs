@@ -77,7 +77,7 @@ pub fn could_be_an_outage(error: &ConnectionError) -> bool {
 }
 
 /// Why a connection that carries no streams was dialled.
-pub enum Errand {
+pub enum Purpose {
     /// A flood's good handshake.
     Visit(Attempt),
     /// To learn whether a gateway answers.
@@ -88,34 +88,34 @@ pub enum Errand {
     Done,
 }
 
-/// Closes as soon as its errand is done.
+/// Closes as soon as it has served its purpose.
 pub struct Visitor {
     pub world: &'static World,
-    pub errand: Errand,
+    pub purpose: Purpose,
     pub source: Option<Lease>,
 }
 
 impl Visitor {
     fn conclude(&mut self, connection: &mut Turn<'_>, outcome: Result<(), &ConnectionError>) {
-        match (std::mem::replace(&mut self.errand, Errand::Done), outcome) {
-            (Errand::Visit(attempt), Ok(())) => attempt.confirmed(self.world, connection),
-            (Errand::Visit(attempt), Err(error)) => attempt.failed(self.world, connection, error, 0),
+        match (std::mem::replace(&mut self.purpose, Purpose::Done), outcome) {
+            (Purpose::Visit(attempt), Ok(())) => attempt.confirmed(self.world, connection),
+            (Purpose::Visit(attempt), Err(error)) => attempt.failed(self.world, connection, error, 0),
             // The conductor no longer listens once every gateway has answered.
-            (Errand::Probe(gateway, answers), _) => _ = answers.send((gateway, outcome.map_err(Clone::clone))),
-            (Errand::BeRefused, Ok(())) => {
+            (Purpose::Probe(gateway, answers), _) => _ = answers.send((gateway, outcome.map_err(Clone::clone))),
+            (Purpose::BeRefused, Ok(())) => {
                 let (cause, now) = ("bad_handshake_completed".into(), connection.now().0);
                 self.world.stats(connection).fault(Group::Wrong, cause, now, "it should have failed");
             }
-            (Errand::BeRefused | Errand::Abandon | Errand::Done, _) => {}
+            (Purpose::BeRefused | Purpose::Abandon | Purpose::Done, _) => {}
         }
     }
 }
 
 impl Handler for Visitor {
     fn on_established(&mut self, connection: &mut Turn<'_>) {
-        match self.errand {
-            Errand::Visit(attempt) => attempt.established(self.world, connection),
-            Errand::Abandon => connection.abort(0, ""),
+        match self.purpose {
+            Purpose::Visit(attempt) => attempt.established(self.world, connection),
+            Purpose::Abandon => connection.abort(0, ""),
             _ => {}
         }
     }

@@ -20,8 +20,8 @@ impl Connection {
         if !(job.may_block() && cx.endpoint.has_tls_pool()) {
             return self.on_tls_step(cx, job.run()?);
         }
-        let is_newcomer = handshake.tls.leave_for_pool(&mut job) && self.side == Side::Server;
-        cx.endpoint.queue_tls_job(cx.now, self.key, job, is_newcomer);
+        let is_first = handshake.tls.leave_for_pool(&mut job) && self.side == Side::Server;
+        cx.endpoint.queue_tls_job(cx.now, self.key, job, is_first);
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! The TLS steps that wait for the pool, because they may call a slow hook (Rule 5).
 //!
 //! A handshake that has begun goes first and is never refused, since its client may count itself connected.
-//! Newcomers are refused, newest first, once their turn would come too late.
+//! Incoming connections are refused, newest first, once their turn would come too late.
 
 use super::{Endpoint, Key, Operation, lock};
 use crate::connection::TlsJob;
@@ -9,7 +9,8 @@ use crate::{Instant, MILLISECOND, Micros, Refused, TlsPool, TransportError, micr
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
-/// A newcomer may wait for this share of the handshake's deadline. It may have to wait again for its next step.
+/// An incoming connection may wait for this share of the handshake's deadline. It may have to wait again for its next
+/// step.
 const PATIENCE_DIVISOR: u64 = 4;
 /// A shorter wait than this, or one behind fewer jobs than that, says little about the pool's pace.
 const SAMPLE_TIME_MIN: Micros = 100 * MILLISECOND;
@@ -26,24 +27,24 @@ struct Waiting {
 #[derive(Default)]
 struct Queue {
     begun: VecDeque<Waiting>,
-    newcomers: VecDeque<Waiting>,
+    first_steps: VecDeque<Waiting>,
     running: usize,
 }
 
 impl Queue {
     fn len(&self) -> usize {
-        self.begun.len() + self.newcomers.len()
+        self.begun.len() + self.first_steps.len()
     }
 
     /// A connection has one job at a time.
     fn take(&mut self, key: Key) -> Option<Waiting> {
-        let mut lines = [&mut self.begun, &mut self.newcomers].into_iter();
+        let mut lines = [&mut self.begun, &mut self.first_steps].into_iter();
         lines.find_map(|line| line.remove(line.iter().position(|waiting| waiting.key == key)?))
     }
 
     /// How many jobs the pool can start within `patience`, at the best pace that the oldest one's wait allows.
     fn capacity(&self, now: Instant, patience: Micros) -> usize {
-        let oldest = self.begun.front().into_iter().chain(self.newcomers.front()).min_by_key(|oldest| oldest.since);
+        let oldest = self.begun.front().into_iter().chain(self.first_steps.front()).min_by_key(|oldest| oldest.since);
         match oldest.map(|oldest| (oldest.ahead.max(SAMPLE_MIN) as u64, now - oldest.since)) {
             Some((ahead, waited)) if waited > SAMPLE_TIME_MIN => (ahead * patience / waited) as usize,
             _ => usize::MAX,
@@ -68,15 +69,15 @@ impl Endpoint {
     }
 
     /// The result, or a refusal, comes to the connection as an operation.
-    pub(crate) fn queue_tls_job(&self, now: Instant, key: Key, job: TlsJob, is_newcomer: bool) {
+    pub(crate) fn queue_tls_job(&self, now: Instant, key: Key, job: TlsJob, is_first: bool) {
         let tls = self.0.tls_queue.as_ref().expect("the caller asked whether there is a pool");
         let mut queue = lock(&tls.queue);
-        if is_newcomer && queue.len() >= queue.capacity(now, self.tls_patience()) {
+        if is_first && queue.len() >= queue.capacity(now, self.tls_patience()) {
             drop(queue);
             self.refuse_tls_job(key);
         } else {
-            let ahead = queue.running + if is_newcomer { queue.len() } else { queue.begun.len() };
-            let line = if is_newcomer { &mut queue.newcomers } else { &mut queue.begun };
+            let ahead = queue.running + if is_first { queue.len() } else { queue.begun.len() };
+            let line = if is_first { &mut queue.first_steps } else { &mut queue.begun };
             line.push_back(Waiting { key, job, since: now, ahead });
             drop(queue);
             let (endpoint, shared) = (self.clone(), tls.clone());
@@ -92,13 +93,13 @@ impl Endpoint {
         micros(self.config().transport.handshake_timeout) / PATIENCE_DIVISOR
     }
 
-    /// Refuses the newcomers that the pool will not reach in time.
+    /// Refuses the incoming connections that the pool will not reach in time.
     pub(crate) fn shed_tls_jobs(&self, now: Instant) {
         let Some(tls) = &self.0.tls_queue else { return };
         let mut queue = lock(&tls.queue);
         let kept =
-            queue.capacity(now, self.tls_patience()).saturating_sub(queue.begun.len()).min(queue.newcomers.len());
-        let refused: Vec<_> = queue.newcomers.drain(kept..).collect();
+            queue.capacity(now, self.tls_patience()).saturating_sub(queue.begun.len()).min(queue.first_steps.len());
+        let refused: Vec<_> = queue.first_steps.drain(kept..).collect();
         drop(queue);
         refused.iter().for_each(|waiting| self.refuse_tls_job(waiting.key));
     }

@@ -1,4 +1,4 @@
-//! What a newcomer's first datagrams can and cannot earn.
+//! What an incoming connection's first datagrams can and cannot earn.
 
 use crate::harness::*;
 use moorline_core::Admission;
@@ -37,7 +37,7 @@ fn an_admitted_id_lets_in_one_flight_and_not_a_flood() {
 }
 
 #[test]
-fn a_waiting_newcomer_that_repeats_itself_is_not_refused() {
+fn a_waiting_incoming_connection_that_repeats_itself_is_not_refused() {
     let (mut world, first) = with_one_waiting(Admission::Accept);
     for _ in 0..20 {
         let from = world.new_address();
@@ -49,7 +49,7 @@ fn a_waiting_newcomer_that_repeats_itself_is_not_refused() {
 }
 
 #[test]
-fn newcomers_may_wait_longer_only_just_after_resets_from_hints() {
+fn incoming_connections_may_wait_longer_only_just_after_resets_from_hints() {
     let is_refused = |hinted_ago: Option<Micros>| {
         let mut world = World::pair(|_| {});
         (world[SERVER].handshake_interval, world[SERVER].steer_to) = (10 * SECOND, Some(0));
@@ -94,14 +94,14 @@ fn a_balancer_can_route_the_answer_to_a_retry() {
 fn a_handshake_does_not_inherit_the_age_of_an_earlier_one_with_its_id() {
     let mut world = World::pair(|config| config.handshakes_max = 16);
     world[SERVER].steer_to = Some(0);
-    let knock = |world: &mut World| {
+    let send_initial = |world: &mut World| {
         let raw = world.add_raw_client(world[SERVER].address, |setup| setup.deaf = true);
         let first = world[raw].outbox[0].clone();
         world.run_for(RTT);
         (raw, first)
     };
-    knock(&mut world);
-    let (raw, first) = knock(&mut world);
+    send_initial(&mut world);
+    let (raw, first) = send_initial(&mut world);
     let close = Frame::TransportClose { code: 0, frame_type: 0, reason: &[] };
     world[raw].send_payload(Level::Initial, &RawPeer::encode(&[close]));
     world.expect(5 * SECOND, |world| world[SERVER].count(Metric::Handshakes) == 1);
@@ -109,7 +109,7 @@ fn a_handshake_does_not_inherit_the_age_of_an_earlier_one_with_its_id() {
 
     world.deliver(first);
     // The table is now crowded, so handshakes that are really old make way. That is the first alone.
-    (0..3).for_each(|_| _ = knock(&mut world));
+    (0..3).for_each(|_| _ = send_initial(&mut world));
     assert_eq!(world[SERVER].count(Metric::HandshakeFailedTimeout), 1);
 }
 

@@ -21,7 +21,7 @@ fn dial_from_elsewhere(world: &mut World) -> App {
 }
 
 #[test]
-fn abandoned_handshakes_make_way_for_a_newcomer_after_three_seconds() {
+fn abandoned_handshakes_make_way_for_an_incoming_connection_after_three_seconds() {
     let mut world = with_stuck_handshakes(20);
     assert_eq!(dial_from_elsewhere(&mut world).peer_failure(), Some(Code::CONNECTION_REFUSED));
     world.run_for(2 * SECOND);

@@ -12,19 +12,22 @@ fn send_behind_gap(world: &mut World, raw: RawId, index: u64) {
 }
 
 #[test]
-fn a_peer_that_stops_reading_cannot_keep_newcomers_out() {
+fn a_peer_that_stops_reading_cannot_keep_incoming_connections_out() {
     let (mut world, client, server) = World::connected(|config| config.memory_budget = 200_000);
     client.log().paused = true;
     let stream = world.open(&server);
     world.turn(&server, move |turn| turn.post(stream, &pattern(190_000))).unwrap();
     world.run_for(SECOND / 2);
     assert_eq!(server.send_end(stream), None, "a short pause is not deafness");
-    assert!((150_001..=200_000).contains(&world[SERVER].count(Metric::HeldBytes)), "newcomers would be refused now");
+    assert!(
+        (150_001..=200_000).contains(&world[SERVER].count(Metric::HeldBytes)),
+        "incoming connections would be refused now"
+    );
 
     world.run_for(SECOND);
-    let newcomer = world.dial();
+    let new_client = world.dial();
 
-    world.expect(SECOND, |_| newcomer.log().confirmed);
+    world.expect(SECOND, |_| new_client.log().confirmed);
     assert_eq!(server.send_end(stream), Some(Err(SendError::Overflow)));
     assert_eq!(client.error(), None);
 }
@@ -52,16 +55,16 @@ fn a_stream_evicted_at_its_reader_is_not_delivered_at_its_sender_when_the_stop_i
 }
 
 #[test]
-fn a_peer_that_leaves_gaps_cannot_keep_newcomers_out() {
+fn a_peer_that_leaves_gaps_cannot_keep_incoming_connections_out() {
     let (mut world, raw, server) = World::with_raw_client(|config| config.memory_budget = 200_000, |_| {});
     (0..5).for_each(|index| send_behind_gap(&mut world, raw, index));
     world.run_for(SECOND / 2);
     assert_eq!(world.stats(&server).held_bytes, 5 * 32_000);
 
     world.run_for(SECOND);
-    let newcomer = world.dial();
+    let new_client = world.dial();
 
-    world.expect(SECOND, |_| newcomer.log().confirmed);
+    world.expect(SECOND, |_| new_client.log().confirmed);
     assert!(world[raw].has_received(|frame| matches!(frame, Frame::StopSending { code: 1, .. })));
     assert_eq!(server.error(), None);
 }
@@ -82,7 +85,7 @@ fn a_shared_message_waits_whole_for_a_reader_that_pauses() {
 }
 
 #[test]
-fn a_fresh_gap_in_a_slow_stream_is_not_taken_for_hoarding() {
+fn a_fresh_gap_in_a_slow_stream_is_not_held_against_its_sender() {
     let (mut world, raw, server) = World::with_raw_client(|config| config.memory_budget = 200_000, |_| {});
     let id = |index| StreamId::new(Side::Client, Bidirectional, index);
     let piece = |index, offset, data| [Frame::Stream { stream: id(index), offset, data, fin: false }];
@@ -119,7 +122,7 @@ fn a_byte_at_the_far_end_of_a_window_does_not_claim_the_window() {
 }
 
 #[test]
-fn a_peer_that_keeps_renewing_its_gaps_cannot_keep_newcomers_out() {
+fn a_peer_that_keeps_renewing_its_gaps_cannot_keep_incoming_connections_out() {
     let (mut world, raw, server) = World::with_raw_client(|config| config.memory_budget = 200_000, |_| {});
     for round in 0..8 {
         for index in (5 * round..5 * round + 5).filter(|_| round > 0) {
@@ -129,8 +132,8 @@ fn a_peer_that_keeps_renewing_its_gaps_cannot_keep_newcomers_out() {
         (5 * round..5 * round + 5).for_each(|index| send_behind_gap(&mut world, raw, index));
         world.run_for(SECOND * 3 / 10);
         if round > 4 {
-            let newcomer = world.dial();
-            world.expect(5 * RTT, |_| newcomer.log().confirmed);
+            let new_client = world.dial();
+            world.expect(5 * RTT, |_| new_client.log().confirmed);
         }
     }
     assert!(world[raw].has_received(|frame| matches!(frame, Frame::StopSending { code: 1, .. })));
@@ -138,7 +141,7 @@ fn a_peer_that_keeps_renewing_its_gaps_cannot_keep_newcomers_out() {
 }
 
 #[test]
-fn a_peer_that_reads_a_byte_now_and_then_cannot_keep_newcomers_out() {
+fn a_peer_that_reads_a_byte_now_and_then_cannot_keep_incoming_connections_out() {
     let closed = |setup: &mut RawSetup| setup.parameters.initial_max_stream_data_uni = 0;
     let (mut world, raw, server) = World::with_raw_client(|config| config.memory_budget = 200_000, closed);
     let stream = world.open(&server);
@@ -147,8 +150,8 @@ fn a_peer_that_reads_a_byte_now_and_then_cannot_keep_newcomers_out() {
         world[raw].send(&[Frame::MaxStreamData { stream, limit }]);
         world.run_for(SECOND * 3 / 10);
     }
-    let newcomer = world.dial();
-    world.expect(5 * RTT, |_| newcomer.log().confirmed);
+    let new_client = world.dial();
+    world.expect(5 * RTT, |_| new_client.log().confirmed);
     assert_eq!(server.send_end(stream), Some(Err(SendError::Overflow)));
 }
 
@@ -185,7 +188,7 @@ fn the_budget_counts_the_memory_that_a_backlog_really_takes() {
 }
 
 #[test]
-fn charges_keep_newcomers_out_until_they_are_dropped_and_no_longer() {
+fn charges_keep_incoming_connections_out_until_they_are_dropped_and_no_longer() {
     let (mut world, _, server) = World::connected(|config| config.memory_budget = 200_000);
     world[SERVER].steer_to = Some(0);
     let charge = world.turn(&server, |turn| turn.charge(160_000));
@@ -195,8 +198,8 @@ fn charges_keep_newcomers_out_until_they_are_dropped_and_no_longer() {
 
     // The worker sleeps through this.
     drop(charge);
-    let newcomer = world.dial();
-    world.expect(SECOND, |_| newcomer.log().confirmed);
+    let new_client = world.dial();
+    world.expect(SECOND, |_| new_client.log().confirmed);
 }
 
 /// Six streams with 30,000 bytes each that the application leaves unread, on a budget that they may make short.
@@ -212,7 +215,7 @@ fn with_unread_streams(budget: u64, window: u32, fin: bool) -> (World, App, App)
 }
 
 #[test]
-fn a_peer_that_leaves_a_message_unfinished_on_every_stream_cannot_keep_newcomers_out() {
+fn a_peer_that_leaves_a_message_unfinished_on_every_stream_cannot_keep_incoming_connections_out() {
     let (mut world, client, _) = with_unread_streams(220_000, 32 << 10, false);
     world.run_for(4 * SECOND);
     let refused = world.dial();
@@ -220,8 +223,8 @@ fn a_peer_that_leaves_a_message_unfinished_on_every_stream_cannot_keep_newcomers
     assert_eq!(refused.peer_failure(), Some(Code::CONNECTION_REFUSED), "the rest may still be on its way");
 
     world.run_for(2 * SECOND);
-    let newcomer = world.dial();
-    world.expect(5 * RTT, |_| newcomer.log().confirmed);
+    let new_client = world.dial();
+    world.expect(5 * RTT, |_| new_client.log().confirmed);
     assert_eq!((world[SERVER].count(Metric::StreamOverflows), client.error()), (2, None));
 }
 

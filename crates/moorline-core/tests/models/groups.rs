@@ -2,7 +2,7 @@
 //!
 //! Under loom a group of two is already large, so these reach the sweep as well.
 
-use crate::scene::{Bell, Scene, check, spawn};
+use crate::scene::{Alarm, Scene, check, spawn};
 use moorline_core::{Direction, Group, Member};
 use std::sync::Arc;
 use std::task::{Context, Waker};
@@ -96,10 +96,10 @@ fn a_publisher_that_finds_the_log_full_is_woken_when_the_laggard_goes() {
         let (_scene, group, member, _) = scene(100, false);
         while group.publish(&[0; 64 << 10]).is_ok() {}
         let leaver = spawn(move || member.reset(0));
-        let bell = Arc::<Bell>::default();
-        let waker = Waker::from(bell.clone());
+        let alarm = Arc::<Alarm>::default();
+        let waker = Waker::from(alarm.clone());
         while group.poll_publish(&mut Context::from_waker(&waker), b"x").is_pending() {
-            bell.wait();
+            alarm.wait();
         }
         leaver.join().unwrap();
     });

@@ -27,15 +27,15 @@ static TLS: LazyLock<(ServerTls, ClientTls)> = LazyLock::new(|| {
 
 /// What a thread sleeps on. Like an eventfd, it remembers a ring that came first.
 #[derive(Default)]
-pub struct Bell(Notify);
+pub struct Alarm(Notify);
 
-impl Bell {
+impl Alarm {
     pub fn wait(&self) {
         self.0.wait();
     }
 }
 
-impl Wake for Bell {
+impl Wake for Alarm {
     fn wake(self: Arc<Self>) {
         self.0.notify();
     }
@@ -73,7 +73,7 @@ impl Handler for Witness {
 /// A partition, and what its thread has.
 pub struct Worker {
     pub partition: Partition,
-    bell: Arc<Bell>,
+    alarm: Arc<Alarm>,
     out: Outbox,
 }
 
@@ -86,7 +86,7 @@ impl Worker {
 
     pub fn sleep(&mut self) {
         if self.partition.prepare_to_sleep() {
-            self.bell.wait();
+            self.alarm.wait();
         }
     }
 
@@ -124,12 +124,12 @@ fn address(text: &str) -> SocketAddr {
 }
 
 fn workers(mut setup: EndpointSetup) -> Vec<Worker> {
-    let bells: Vec<Arc<Bell>> = (0..setup.partitions).map(|_| Arc::default()).collect();
-    setup.wakers = bells.iter().cloned().map(Waker::from).collect();
+    let alarms: Vec<Arc<Alarm>> = (0..setup.partitions).map(|_| Arc::default()).collect();
+    setup.wakers = alarms.iter().cloned().map(Waker::from).collect();
     (setup.seed, setup.keyring) = ([1; 32], keys::Keyring::single([2; 32]));
     setup.config.connections_max = 2;
     let partitions = Endpoint::new(setup).unwrap().1.into_iter();
-    partitions.zip(bells).map(|(partition, bell)| Worker { partition, bell, out: Outbox::default() }).collect()
+    partitions.zip(alarms).map(|(partition, alarm)| Worker { partition, alarm, out: Outbox::default() }).collect()
 }
 
 pub struct Scene {

@@ -1,6 +1,6 @@
 //! Rule 3: the allowance that writers on other threads share, and their wake-ups.
 
-use crate::scene::{Bell, Scene, check, spawn};
+use crate::scene::{Alarm, Scene, check, spawn};
 use moorline_core::{ConnectionError, Direction, SendError, StreamWriter};
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
@@ -9,12 +9,12 @@ const WINDOW: u32 = 32 << 10;
 const BULK: &[u8] = &[7; WINDOW as usize];
 
 fn send_waiting(writer: &mut StreamWriter, data: &[u8]) -> Result<usize, SendError> {
-    let bell = Arc::<Bell>::default();
-    let waker = Waker::from(bell.clone());
+    let alarm = Arc::<Alarm>::default();
+    let waker = Waker::from(alarm.clone());
     loop {
         match writer.poll_send(&mut Context::from_waker(&waker), data) {
             Poll::Ready(outcome) => return outcome,
-            Poll::Pending => bell.wait(),
+            Poll::Pending => alarm.wait(),
         }
     }
 }

@@ -22,7 +22,7 @@ fn a_connection_survives_or_ends_cleanly_under_any_frames_calls_and_delays() {
 }
 
 #[test]
-fn a_server_keeps_serving_under_any_newcomers() {
-    let handshakes: u64 = scripts(200).map(|script| targets::newcomers(&script)).sum();
+fn a_server_keeps_serving_under_any_incoming_connections() {
+    let handshakes: u64 = scripts(200).map(|script| targets::initials(&script)).sum();
     assert!(handshakes > 100, "only {handshakes} handshakes began and failed");
 }

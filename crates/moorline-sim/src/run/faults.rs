@@ -222,7 +222,7 @@ impl Run {
         }
     }
 
-    /// Gives a gateway reason to turn newcomers away, for `span`.
+    /// Gives a gateway reason to turn incoming connections away, for `span`.
     pub(super) fn strain(&mut self, gateway: HostId, span: Micros) {
         self.note_host(gateway, HostEvent::Strained(true));
         self.schedule(span, Step::Relieve(gateway));

@@ -1,8 +1,8 @@
 //! The gateways and phones of a run: how they are started, killed and given new secrets.
 
 use super::Run;
+use super::dials::{GatewayService, PANICKING_NAME};
 use super::mix::{AMPLE, Mix};
-use super::newcomers::{GatewayService, PANICKING_NAME};
 use crate::app::inject_panic;
 use crate::check::{HostEvent, Observation};
 use crate::world::{Credentials, HostId};

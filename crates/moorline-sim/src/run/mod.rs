@@ -1,12 +1,12 @@
 //! One seed's run: a timeline of dials, calls and faults, and then the demand that all finishes.
 
+mod dials;
 mod extremes;
 mod faults;
 mod finale;
 mod fleet;
 mod link;
 mod mix;
-mod newcomers;
 mod panics;
 mod strangers;
 mod weather;
@@ -17,11 +17,11 @@ pub(crate) use mix::{Weighted, pick};
 use crate::app::{App, Surroundings};
 use crate::check::{Intent, Recorder, Verdict, Violation, demand};
 use crate::world::{HostId, MS, RawId, World};
+use dials::Dials;
 use fleet::{Disk, Process};
 use mix::Mix;
 use moorline_core::tls::{ClientTls, ServerTls};
 use moorline_core::{Instant, Micros};
-use newcomers::Dials;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use std::cell::RefCell;

@@ -22,7 +22,7 @@ const FAILURES_MAX: usize = 256;
 #[error("the listener was stopped")]
 pub struct Stopped;
 
-/// One newcomer that did not become a connection.
+/// An incoming connection whose handshake failed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct HandshakeFailure {
@@ -45,13 +45,13 @@ impl Default for ListenerOptions {
 }
 
 impl ListenerOptions {
-    /// Newcomers are refused while this many connections wait for `accept`. Handshakes already
+    /// Incoming connections are refused while this many connections wait for `accept`. Handshakes already
     /// under way still finish. 1,024 by default, and at least 1.
     pub fn backlog(self, connections: usize) -> Self {
         Self { backlog: connections.max(1), ..self }
     }
 
-    /// Decides on each newcomer before any TLS work, from its address and whether it has proved
+    /// Decides on each incoming connection before any TLS work, from its address and whether it has proved
     /// that address. It runs on a worker, so it must be quick.
     pub fn admit(self, hook: impl Fn(SocketAddr, bool) -> Admission + Send + Sync + 'static) -> Self {
         Self { admit: Box::new(hook), ..self }
@@ -123,7 +123,7 @@ impl Listener {
         self.server.endpoint()
     }
 
-    /// Refuses newcomers from now on. Established connections go on, and those that were waiting
+    /// Refuses incoming connections from now on. Established connections go on, and those that were waiting
     /// can still be accepted. A handshake that finishes later is closed with code 0.
     pub fn stop(&self) {
         self.server.stop();

@@ -82,7 +82,7 @@ fn a_handler_can_drop_its_own_client() {
 }
 
 #[test]
-fn a_stopped_server_refuses_newcomers_and_serves_the_rest() {
+fn a_stopped_server_refuses_incoming_connections_and_serves_the_rest() {
     let server = server().workers(2).serve(ANY_PORT, echo).unwrap();
     let client = client().bind(ANY_PORT).unwrap();
     let phone = Phone::connect(&client, server.local_addr());

@@ -77,9 +77,9 @@ fn with_corrupt_hints_a_phone_is_reset_when_it_speaks() {
 fn stale_hints_never_reset_a_new_connection_from_the_same_address() {
     let Orphans { address, state, _client: client, .. } = orphans();
     let server = keyed_server(state.path()).serve(address, echo).unwrap();
-    let newcomers = Phone::crowd(&client, &server, PHONES);
+    let new_clients = Phone::crowd(&client, &server, PHONES);
     eventually(|| fs::read_dir(state.path()).unwrap().count() == 1);
-    newcomers.iter().for_each(|phone| phone.expect_echo(10));
+    new_clients.iter().for_each(|phone| phone.expect_echo(10));
 }
 
 #[test]

@@ -32,7 +32,7 @@ fn a_certificate_hook_that_blocks_holds_up_no_established_connection() {
     let established = Phone::connect(&client, server.local_addr());
 
     let closed_gate = hook.gate.write().unwrap();
-    let _newcomers = [(); 3].map(|()| Phone::dial(&client, server.local_addr()));
+    let _new_clients = [(); 3].map(|()| Phone::dial(&client, server.local_addr()));
     eventually(|| hook.calls.load(SeqCst) == 4);
     established.expect_echo(50_000);
     drop(closed_gate);

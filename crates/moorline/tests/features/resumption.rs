@@ -19,7 +19,7 @@ impl Fleet {
         Self { way, identity, keyring: Keyring::random(), client }
     }
 
-    /// It has every newcomer prove its address.
+    /// It has every incoming connection prove its address.
     fn gateway(&self, id: u16, address: SocketAddr) -> EchoServer {
         let builder = Server::builder(self.identity.server().build().unwrap()).restart_hints(false);
         let builder = builder.keyring(self.keyring.clone()).gateway_id(id);

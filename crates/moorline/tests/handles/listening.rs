@@ -36,7 +36,7 @@ async fn a_failed_handshake_goes_to_the_failure_stream_and_accepting_goes_on() {
 }
 
 #[tokio::test]
-async fn a_full_backlog_refuses_newcomers_until_it_is_served() {
+async fn a_full_backlog_refuses_incoming_connections_until_it_is_served() {
     let (listener, client) = listen(ListenerOptions::default().backlog(3));
     let mut waiting = Vec::new();
     for _ in 0..3 {

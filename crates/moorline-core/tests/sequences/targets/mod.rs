@@ -6,8 +6,8 @@ mod connection;
 mod frames;
 #[path = "../../harness/mod.rs"]
 mod harness;
-mod newcomers;
+mod initials;
 mod script;
 
 pub use connection::connection;
-pub use newcomers::newcomers;
+pub use initials::initials;

@@ -18,7 +18,7 @@ const SLOWEST_RATION: Micros = 3 * SECOND;
 const SOURCE_ID: [u8; 20] = [9; 20];
 
 /// Returns how many handshakes began and failed.
-pub fn newcomers(bytes: &[u8]) -> u64 {
+pub fn initials(bytes: &[u8]) -> u64 {
     let script = &mut Script(bytes);
     let (mut world, client, server) = World::connected(|config| {
         (config.handshakes_max, config.connections_max) = (HANDSHAKES_MAX, 2 * HANDSHAKES_MAX);
