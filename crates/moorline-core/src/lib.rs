@@ -25,6 +25,7 @@ mod sync;
 mod test_vectors;
 mod time;
 pub mod tls;
+mod usual;
 pub mod wire;
 
 pub use config::*;

@@ -6,12 +6,14 @@ const CACHE_LINE: usize = 64;
 const FIRST_LEVEL: i32 = 0;
 const SECOND_LEVEL: i32 = 2;
 
-#[inline]
+/// The number of steps does not depend on the address, so a size that is known unrolls.
+#[inline(always)]
 fn load<const LEVEL: i32>(start: *const u8, len: usize) {
-    let before = start.addr() % CACHE_LINE;
-    for offset in (0..before + len).step_by(CACHE_LINE) {
-        branches::prefetch_read_data::<u8, LEVEL>(start.wrapping_sub(before).wrapping_add(offset));
+    let Some(last) = len.checked_sub(1) else { return };
+    for line in 0..last.div_ceil(CACHE_LINE) {
+        branches::prefetch_read_data::<u8, LEVEL>(start.wrapping_add(line * CACHE_LINE));
     }
+    branches::prefetch_read_data::<u8, LEVEL>(start.wrapping_add(last));
 }
 
 /// Starts to load every cache line of `value`.
@@ -50,12 +52,12 @@ impl Reach {
     }
 
     /// The place where `len` more bytes would be appended to `items`.
-    #[inline]
+    #[inline(always)]
     pub fn load_after<T>(self, items: &[T], len: usize) {
         self.load_at(items.as_ptr_range().end.cast(), len);
     }
 
-    #[inline]
+    #[inline(always)]
     fn load_at(self, start: *const u8, len: usize) {
         match self {
             Self::Page => branches::prefetch_read_data::<u8, SECOND_LEVEL>(start),

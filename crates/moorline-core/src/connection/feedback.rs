@@ -195,7 +195,7 @@ impl Connection {
     }
 
     /// When the loss timer or the probe timer fires, and for which space.
-    #[inline]
+    #[inline(always)]
     pub(super) fn recovery_timer(&self) -> (Instant, Level) {
         let Some(handshake) = &self.handshake else { return (self.recovery.deadline(&self.space.sent), Level::OneRtt) };
         let spaces = LEVELS.into_iter().filter_map(|level| Some((&self.space(level)?.sent, level)));

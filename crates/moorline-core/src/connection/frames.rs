@@ -27,6 +27,7 @@ pub(super) struct Content {
 }
 
 impl Connection {
+    #[inline(never)]
     pub(super) fn receive_frames(
         &mut self,
         cx: &mut Context,

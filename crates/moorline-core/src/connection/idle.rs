@@ -90,7 +90,7 @@ impl Idle {
     /// The first send after a receipt restarts the idle timer, which could double the wait for a lost peer. So it
     /// counts only as far as a client's keep-alive would. That is at least a PTO, within which the peer's last packet
     /// had its answer.
-    #[inline]
+    #[inline(always)]
     pub fn deadline(&self, context: IdleContext<'_>) -> Instant {
         let mut extension = self.restarted - self.last_received;
         if extension > LATENESS && context.is_established {

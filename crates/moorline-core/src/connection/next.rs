@@ -4,6 +4,7 @@
 
 use super::path::PathPacket;
 use super::{Connection, LEVELS};
+use crate::usual::specialised;
 use crate::wire::Level;
 use crate::{BlockReason, Blocked, Instant, StreamId};
 use std::time::Duration;
@@ -56,8 +57,23 @@ pub(super) enum Timer {
 }
 
 impl Connection {
+    /// Nearly every use of a connection finds it so: confirmed, open, and on a validated path that is not changing.
+    #[inline(always)]
+    pub(super) fn is_steady(&self) -> bool {
+        self.handshake.is_none()
+            && self.established
+            && self.lifecycle.is_undisturbed()
+            && !self.path.is_changing()
+            && self.path.budget() == u64::MAX
+    }
+
     pub fn next(&self, now: Instant) -> Next {
-        let Plan::Nothing { until } = self.plan(now) else { return Next::Run };
+        specialised!(self.is_steady(), self.choose_next(now))
+    }
+
+    #[inline(always)]
+    fn choose_next(&self, now: Instant) -> Next {
+        let Plan::Nothing { until } = self.choose_plan(now) else { return Next::Run };
         if self.has_ended() {
             return match self.lifecycle.expiry() {
                 None => Next::Run,
@@ -65,7 +81,7 @@ impl Connection {
                 Some(expiry) => Next::WakeAt(expiry),
             };
         }
-        let wake = until.min(self.next_timer().0).min(self.datagrams.expiry());
+        let wake = until.min(self.earliest_timer().0).min(self.datagrams.expiry());
         if wake <= now || self.has_work() { Next::Run } else { Next::WakeAt(wake) }
     }
 
@@ -83,16 +99,30 @@ impl Connection {
         !self.migrates_on_move() || (self.may_migrate() && self.path_view().has_id_to_spend())
     }
 
+    #[inline(always)]
     fn has_work(&self) -> bool {
-        self.streams.has_events()
-            || self.datagrams.has_outcome()
-            || self.streams.can_admit(|| self.room())
-            || self.path.may_mint_ids(&self.ids, self.side)
-            || self.is_flushed()
+        self.may_dispatch() || self.path.may_mint_ids(&self.ids, self.side) || self.is_flushed()
+    }
+
+    /// Whether the application has something to hear, or a waiting stream can go on.
+    #[inline(always)]
+    pub(super) fn may_dispatch(&self) -> bool {
+        self.streams.has_events() || self.datagrams.has_outcome() || self.streams.can_admit(|| self.room())
     }
 
     /// The earliest timer. Of those that are equally due, the one that ends the connection comes first.
+    #[inline(never)]
     pub(super) fn next_timer(&self) -> (Instant, Timer) {
+        self.earliest_timer()
+    }
+
+    #[inline(always)]
+    pub(super) fn has_due_timer(&self, now: Instant) -> bool {
+        specialised!(self.is_steady(), self.earliest_timer().0 <= now)
+    }
+
+    #[inline(always)]
+    fn earliest_timer(&self) -> (Instant, Timer) {
         let (recovery, level) = self.recovery_timer();
         let handshake = self.handshake.as_ref().filter(|_| !self.established);
         let migration =
@@ -113,7 +143,13 @@ impl Connection {
         timers.into_iter().fold((self.idle_deadline(), Timer::Idle), earlier)
     }
 
+    #[inline(always)]
     pub(super) fn plan(&self, now: Instant) -> Plan {
+        specialised!(self.is_steady(), self.choose_plan(now))
+    }
+
+    #[inline(always)]
+    fn choose_plan(&self, now: Instant) -> Plan {
         if self.has_ended() {
             let is_coalesced = self.handshake.is_some() && !self.closes_ahead();
             let size = if is_coalesced { CLOSE_PACKET_SIZE } else { BARE_CLOSE_PACKET_SIZE };
@@ -166,6 +202,7 @@ impl Connection {
     }
 
     /// Whether a level has anything that elicits an acknowledgement.
+    #[inline(always)]
     pub(super) fn has_frames(&self, level: Level) -> bool {
         if level != Level::OneRtt {
             return self.early_level(level).is_some_and(|early| early.crypto.has_frames());
@@ -174,6 +211,7 @@ impl Connection {
     }
 
     /// Whether there are 1-RTT frames that are not about streams.
+    #[inline(always)]
     pub(super) fn has_own_frames(&self) -> bool {
         self.owes_ping
             || (self.datagrams.has_frames() && self.may_send_datagrams())

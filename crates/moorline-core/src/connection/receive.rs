@@ -85,6 +85,17 @@ impl Connection {
         if bytes.first().is_some_and(|first| first & 0xc0 == 0x40) {
             return self.receive_packet(cx, Level::OneRtt, bytes, SHORT_NUMBER_OFFSET, arrival);
         }
+        self.receive_coalesced(cx, bytes, arrival)
+    }
+
+    /// The same for a datagram that starts with a long header.
+    #[inline(never)]
+    fn receive_coalesced(
+        &mut self,
+        cx: &mut Context,
+        bytes: &mut [u8],
+        arrival: Arrival,
+    ) -> Result<bool, TransportError> {
         let (mut rest, mut authentic, mut first_destination) = (bytes, false, None);
         while let Some(header) = Header::parse(rest) {
             let (kind, destination, source, number_offset, length) = match header {
@@ -98,7 +109,7 @@ impl Connection {
                 }
                 // Packets for another connection may not share the datagram (RFC 9000 12.2).
                 Header::Short { destination } if first_destination.as_deref() == Some(destination) => {
-                    authentic |= self.receive_packet(cx, Level::OneRtt, rest, SHORT_NUMBER_OFFSET, arrival)?;
+                    authentic |= self.receive_packets(cx, rest, arrival)?;
                     break;
                 }
                 Header::Retry { source, token, .. } => {
@@ -142,6 +153,7 @@ impl Connection {
         Ok(authentic)
     }
 
+    #[inline(always)]
     fn open(
         &mut self,
         cx: &mut Context,
@@ -181,6 +193,7 @@ impl Connection {
     }
 
     /// Returns whether the packet was authentic.
+    #[inline(always)]
     fn receive_packet(
         &mut self,
         cx: &mut Context,

@@ -13,7 +13,7 @@ impl Connection {
         (&self.idle, IdleContext { config, side: self.side, is_established: self.established, pto })
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn idle_deadline(&self) -> Instant {
         let (idle, context) = self.idle();
         idle.deadline(context)
@@ -35,6 +35,7 @@ impl Connection {
     }
 
     /// Without keep-alives, a sender that waits for credit must still show that it is there.
+    #[inline(always)]
     pub(super) fn keep_alive_deadline(&self) -> Instant {
         let (sent, (idle, context)) = (&self.space.sent, self.idle());
         let may_send = self.handshake.is_none() && sent.probes == 0 && self.recovery.may_probe_within_window();
@@ -73,6 +74,7 @@ impl Connection {
         self.probe_within_window(now, 2);
     }
 
+    #[inline(always)]
     pub(super) fn silence_deadline(&self) -> Instant {
         let (idle, context) = self.idle();
         idle.silence_deadline(context)

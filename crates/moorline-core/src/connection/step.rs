@@ -13,9 +13,13 @@ const TIMERS_PER_TURN: usize = 8;
 impl Connection {
     /// Streams' events after the first wait for another turn unless it `has_time`.
     pub fn step(&mut self, cx: &mut Context, out: &mut Outbox, has_time: &mut dyn FnMut() -> bool) {
-        self.fire_timers(cx, out);
+        if self.has_due_timer(cx.now) {
+            self.fire_timers(cx, out);
+        }
         self.datagrams.expire(cx.now, &cx.metrics);
-        self.dispatch(cx, EVENTS_PER_TURN, has_time);
+        if self.may_dispatch() {
+            self.dispatch(cx, EVENTS_PER_TURN, has_time);
+        }
         if self.is_flushed() {
             self.advance_close(cx);
         }
@@ -35,7 +39,9 @@ impl Connection {
                 datagrams_left -= self.transmit_burst(cx, datagrams_left, out);
             }
         }
-        self.tell_end(cx);
+        if self.has_ended() {
+            self.tell_end(cx);
+        }
     }
 
     /// Tells the application of one stream's event, if any waits.
@@ -52,6 +58,7 @@ impl Connection {
         }
     }
 
+    #[inline(never)]
     fn fire_timers(&mut self, cx: &mut Context, out: &mut Outbox) {
         for _ in 0..TIMERS_PER_TURN {
             let (deadline, timer) = self.next_timer();
@@ -80,6 +87,7 @@ impl Connection {
         }
     }
 
+    #[inline(never)]
     fn dispatch(&mut self, cx: &mut Context, events_max: usize, has_time: &mut dyn FnMut() -> bool) {
         for index in 0..events_max {
             let is_due = self.streams.has_events() && (index == 0 || has_time());

@@ -82,7 +82,7 @@ impl<'a> Reader<'a> {
     }
 
     /// A varint of any length.
-    #[inline]
+    #[inline(always)]
     pub fn varint(&mut self) -> Option<u64> {
         Some(match self.0.first()? >> 6 {
             0 => u64::from(self.u8()?),
@@ -183,7 +183,7 @@ impl<'a> Writer<'a> {
     }
 
     /// The shortest varint. A value past [`VARINT_MAX`], such as an application's error code, saturates.
-    #[inline]
+    #[inline(always)]
     pub fn varint(&mut self, value: u64) {
         match varint_len(value) {
             1 => self.u8(value as u8),

@@ -74,6 +74,12 @@ impl Lifecycle {
         matches!(self.0, Phase::Open | Phase::WindingDown(_))
     }
 
+    /// Open, and no drain has reached it.
+    #[inline]
+    pub fn is_undisturbed(&self) -> bool {
+        matches!(self.0, Phase::Open)
+    }
+
     pub fn is_winding_down(&self) -> bool {
         matches!(self.0, Phase::WindingDown(_))
     }

@@ -37,7 +37,7 @@ impl PathManager {
 
     /// A client that has not answered at its new address is not replacing the server's spares either. With more IDs it
     /// could migrate further than the server can follow, whereas a client that keeps its ID costs the server none.
-    #[inline]
+    #[inline(always)]
     pub fn may_mint_ids(&self, ids: &ConnectionIds, side: Side) -> bool {
         let is_unanswered = || self.validation().is_some_and(|validation| validation.previous.is_some());
         ids.local.wants_minting() && !(side == Side::Server && ids.local.is_rationed() && is_unanswered())

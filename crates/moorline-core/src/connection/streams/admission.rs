@@ -114,11 +114,11 @@ impl Streams {
     pub(super) fn send_at(&mut self, position: usize, source: &Source<'_>, room: Room) -> usize {
         let len = source.as_slice().len() as u64;
         let taken = self.reserve(position, len, room);
-        self.update_at(position, |stream| {
-            stream.send.write(source, taken as usize);
-            stream.send.accept(taken);
+        self.update_send(position, |send| {
+            send.write(source, taken as usize);
+            send.accept(taken);
             if taken < len {
-                stream.send.feed_waits = Some(Size::of(len));
+                send.feed_waits = Some(Size::of(len));
             }
         });
         taken as usize
@@ -155,7 +155,7 @@ impl Streams {
     }
 
     fn append(&mut self, position: usize, source: &Source<'_>, accepted: u64) {
-        self.update_at(position, |stream| stream.send.append(source, accepted));
+        self.update_send(position, |send| send.append(source, accepted));
     }
 
     /// The writer could send none of `len` bytes, and waits to be woken.
@@ -188,10 +188,12 @@ impl Streams {
         }
     }
 
+    #[inline(always)]
     pub fn can_admit(&self, room: impl FnOnce() -> Room) -> bool {
         self.table.any(Interest::Admission) && self.has_admissible(self.ceiling(room()), self.allowance.taken())
     }
 
+    #[inline(never)]
     fn has_admissible(&self, ceiling: Ceiling, taken: u64) -> bool {
         let has_claimant = || {
             let mut waiting = self.table.filed_under(Interest::Admission, 0);

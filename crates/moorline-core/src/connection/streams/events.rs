@@ -15,6 +15,7 @@ pub(crate) enum StreamEvent {
 }
 
 impl Streams {
+    #[inline(always)]
     pub fn has_events(&self) -> bool {
         self.table.any(Interest::Event) || self.ours.iter().any(Ours::has_event)
     }
@@ -48,7 +49,9 @@ impl Streams {
     }
 
     pub fn after_direct_read(&mut self, id: StreamId, offered: &[u8], taken: usize, fin: bool) {
-        self.update(id, |stream| stream.receive.after_direct_read(offered, taken, fin));
+        if let Some(position) = self.fetch(id) {
+            self.update_receive(position, |receive| receive.after_direct_read(offered, taken, fin));
+        }
     }
 
     pub fn end_read(&mut self, id: StreamId, assembler: Option<Assembler>, taken: usize, ended: bool) {

@@ -52,7 +52,10 @@ impl Streams {
         fin: bool,
     ) -> Result<Option<(&'a [u8], bool)>, TransportError> {
         let now_ms = self.growth.now_ms;
-        let direct = self.update(id, |stream| stream.receive.on_data(offset, data, fin, now_ms)).transpose()?;
+        let direct = self
+            .fetch(id)
+            .map(|position| self.update_receive(position, |receive| receive.on_data(offset, data, fin, now_ms)))
+            .transpose()?;
         self.credit.check().map(|()| direct.flatten())
     }
 
@@ -107,6 +110,7 @@ impl Streams {
         self.is_out_of_credit() && self.blocked_frame == Delivery::Unsent
     }
 
+    #[inline(always)]
     fn has_connection_control(&self) -> bool {
         self.credit.owes_limit
             || self.owes_blocked()
@@ -114,19 +118,23 @@ impl Streams {
             || self.ours.iter().any(|ours| ours.has_control())
     }
 
+    #[inline(always)]
     pub fn has_frames(&self) -> bool {
         !self.send_queue.is_empty() || self.has_frames_ahead_of_fresh()
     }
 
+    #[inline(always)]
     pub fn has_frames_ahead_of_fresh(&self) -> bool {
         self.totals.lost > 0 || self.has_control()
     }
 
+    #[inline(always)]
     fn has_control(&self) -> bool {
         self.table.any(Interest::Control) || self.has_connection_control()
     }
 
     /// Fills the packet: control frames, then retransmissions by priority, then accepted bytes in order.
+    #[inline(always)]
     pub fn write_frames(&mut self, sink: &mut FrameSink<'_>) {
         if self.has_control() && !self.write_control(sink) {
             return;
@@ -153,6 +161,7 @@ impl Streams {
     }
 
     /// Whether the next accepted bytes go ahead of that stream's retransmissions, as a message passes a bulk transfer.
+    #[inline(never)]
     fn passes_repairs_at(&mut self, position: usize) -> bool {
         let Some((front, len)) = self.send_queue.front().and_then(|(id, len)| Some((self.get(id)?, len as u64))) else {
             return false;
@@ -169,6 +178,7 @@ impl Streams {
     }
 
     /// Returns whether all of the stream's lost bytes fitted.
+    #[inline(never)]
     fn write_lost(&mut self, position: usize, sink: &mut FrameSink<'_>) -> bool {
         let lost = self.totals.lost;
         let fitted = self.update_at(position, |Stream { id, send, .. }| {
@@ -180,16 +190,17 @@ impl Streams {
     }
 
     /// Returns whether all of the first run of accepted bytes fitted.
-    #[inline]
+    #[inline(always)]
     fn write_run(&mut self, sink: &mut FrameSink<'_>) -> bool {
         let Some((id, len)) = self.send_queue.front() else { return true };
-        let written = self.update(id, |stream| stream.send.write_fresh(id, len as u64, sink));
-        let written = written.expect("a stream with unsent bytes is open") as usize;
+        let position = self.position(id).expect("a stream with unsent bytes is open, and not compacted");
+        let written = self.update_send(position, |send| send.write_fresh(id, len as u64, sink)) as usize;
         self.send_queue.advance(written);
         written == len
     }
 
     /// Returns whether the streams' frames all fitted.
+    #[inline(never)]
     fn write_control(&mut self, sink: &mut FrameSink<'_>) -> bool {
         if self.has_connection_control() {
             self.write_connection_control(sink);
@@ -237,7 +248,8 @@ impl Streams {
 
     pub fn on_data_acked_or_lost(&mut self, id: StreamId, range: Range<u64>, fin: bool, acked: bool) {
         let keeps_buffers = self.keeps_buffers;
-        self.update(id, |Stream { send, .. }| {
+        let Some(position) = self.fetch(id) else { return };
+        self.update_send(position, |send| {
             if acked {
                 send.on_data_acked(range, fin)
             } else {

@@ -1,6 +1,6 @@
 //! A connection's streams: their table, their flow control, and the order in which they are served.
 //!
-//! Every change to a stream goes through [`Streams::update`], which files the stream and adjusts
+//! Every change to a stream goes through `update`, which files the stream and adjusts
 //! the connection's totals from what it finds afterwards (Rule 2).
 
 mod admission;
@@ -23,6 +23,7 @@ mod send_buffer;
 mod send_queue;
 mod stream;
 mod table;
+mod update;
 
 pub(crate) use admission::{Admitted, Post, Room};
 pub(crate) use assembler::Assembler;
@@ -175,52 +176,6 @@ impl Streams {
     #[inline]
     fn fetch(&mut self, id: StreamId) -> Option<usize> {
         self.position(id).or_else(|| self.restore(id))
-    }
-
-    /// The only way to change a stream. Returns `None` if it is not open.
-    fn update<R>(&mut self, id: StreamId, change: impl FnOnce(&mut Stream) -> R) -> Option<R> {
-        let position = self.fetch(id)?;
-        Some(self.update_at(position, change))
-    }
-
-    #[inline]
-    fn update_at<R>(&mut self, position: usize, change: impl FnOnce(&mut Stream) -> R) -> R {
-        if self.recent[0] != position as u32 {
-            self.recent = [position as u32, self.recent[0]];
-        }
-        let streams = self.table.streams().len();
-        let stream = self.table.stream_mut(position);
-        let outstanding = stream.receive.outstanding();
-        let (before, was_waiting) = (stream.totals(), stream.is_waiting());
-        let (sent, accepted, highest) = (stream.send.sent(), stream.send.accepted(), stream.receive.highest());
-
-        let result = change(stream);
-
-        stream.receive.return_credit(self.growth, &mut self.learned_window);
-        if !was_waiting || stream.send.sent() > sent {
-            stream.waiting_since = self.growth.now_ms;
-        }
-        if stream.send.accepted() > accepted {
-            let len = stream.send.accepted() - accepted;
-            if accepted == 0 && stream.id.initiator() == self.side {
-                // The credit rides with our request. Credit cannot be taken back, so many streams share one window's worth.
-                let share = self.growth.window_max / streams as u32;
-                stream.receive.start_from(self.learned_window.min(share), self.growth.now_ms);
-            }
-            let outranks_repairs = self.totals.lost > 0 && stream.send.priority > self.priorities.lowest();
-            let may_pass = outranks_repairs || before.unsent + len <= SMALL_WRITE_MAX;
-            self.send_queue.push(stream.id, len as usize, may_pass, self.totals.lost > 0);
-            self.priorities.on_accepted(stream.id, stream.send.priority, len, self.growth.now_ms);
-        } else if stream.send.accepted() < accepted {
-            self.send_queue.withdraw(stream.id);
-            self.allowance.refund(accepted - stream.send.accepted());
-        }
-        self.sent += stream.send.sent() - sent;
-        self.credit.update(stream.receive.highest() - highest, outstanding, stream.receive.outstanding());
-        self.totals.replace(before, stream.totals());
-        let interests = stream.interests();
-        self.table.file(position, interests);
-        result
     }
 
     /// Starts to load the lines that [`Self::prefetch`] reads.

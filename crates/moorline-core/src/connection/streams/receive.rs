@@ -330,7 +330,7 @@ impl ReceiveHalf {
     /// has run into the limit, since the reader may be waiting for the rest of a message.
     ///
     /// A window that limits the peer doubles, or goes straight to the one that the connection has `learned`.
-    #[inline]
+    #[inline(always)]
     pub fn return_credit(&mut self, growth: Growth, learned: &mut u32) {
         let unread = self.assembler().map_or(0, |assembler| assembler.readable().len()) as u64;
         // A reader that only waits for the rest of a message neither lets the window fill, nor has to be resumed.

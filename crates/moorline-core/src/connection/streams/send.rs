@@ -7,6 +7,7 @@ use super::SMALL_WRITE_MAX;
 use super::feed::{Feed, Supplier};
 use super::link::WriterHold;
 use super::send_buffer::{SendBuffer, Source};
+use super::stream::Totals;
 use crate::connection::recovery::{Delivery, FrameSink, SentFrame};
 use crate::prefetch::Reach;
 use crate::wire::{self, Frame};
@@ -166,7 +167,10 @@ impl SendHalf {
     }
 
     pub fn backlog(&self) -> u64 {
-        if self.is_live() { self.buffer.end() - self.accepted } else { 0 }
+        match self.buffer.end().wrapping_sub(self.accepted) {
+            backlog @ 1.. if self.is_live() => backlog,
+            _ => 0,
+        }
     }
 
     /// What would wait after a post of `len` bytes, but for the largest message. One message of any size can thus wait.
@@ -196,6 +200,25 @@ impl SendHalf {
     /// Whether there are bytes, here or at the feed, that have not been accepted.
     pub fn wants_admission(&self) -> bool {
         self.feed_waits.is_some() || self.backlog() > 0
+    }
+
+    #[inline(always)]
+    pub fn is_waiting(&self) -> bool {
+        self.wants_admission() || self.sent < self.accepted || self.has_lost_data()
+    }
+
+    /// Always inlined, since reading the result back from memory stalls the processor.
+    #[inline(always)]
+    pub fn totals(&self) -> Totals {
+        let waits = self.wants_admission();
+        Totals {
+            held: self.footprint(),
+            unsent: self.unsent(),
+            lost: self.lost(),
+            out_of_credit: (waits && self.is_out_of_credit()).into(),
+            messages_waiting: (waits && self.waiting_size() == Some(Size::Message)).into(),
+            undelivered: self.is_undelivered().into(),
+        }
     }
 
     pub fn lost(&self) -> u64 {
@@ -383,6 +406,7 @@ impl SendHalf {
     }
 
     /// Writes up to `len` accepted bytes for the first time, and returns how many fit.
+    #[inline(always)]
     pub fn write_fresh(&mut self, stream: StreamId, len: u64, sink: &mut FrameSink<'_>) -> u64 {
         let len = self.write_range(stream, self.sent..self.sent + len, sink).unwrap_or(0);
         self.on_fresh_sent(len);
@@ -402,6 +426,7 @@ impl SendHalf {
         self.buffer.copy(offset, into);
     }
 
+    #[inline(always)]
     fn write_range(&mut self, stream: StreamId, range: Range<u64>, sink: &mut FrameSink<'_>) -> Option<u64> {
         let (offset, wanted) = (range.start, (range.end - range.start) as usize);
         let fin = matches!(self.state, State::Finished(_)) && range.end == self.buffer.end();

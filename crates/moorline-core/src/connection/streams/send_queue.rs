@@ -93,7 +93,7 @@ impl SendQueue {
             self.runs[0] = Tagged::new(front.id(), front.value() - len);
             return;
         }
-        self.runs.remove(0);
+        _ = if self.runs.len() == 1 { self.runs.pop() } else { Some(self.runs.remove(0)) };
         self.passers = self.passers.saturating_sub(1);
     }
 

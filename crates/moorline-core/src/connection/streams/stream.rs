@@ -1,7 +1,7 @@
 //! One stream: its two halves, and what they add to the connection's sets and totals.
 
 use super::receive::ReceiveHalf;
-use super::send::{SendHalf, Size};
+use super::send::SendHalf;
 use super::table::Interests;
 use crate::StreamId;
 
@@ -32,20 +32,12 @@ impl Stream {
     }
 
     pub fn is_waiting(&self) -> bool {
-        self.send.wants_admission() || self.send.sent() < self.send.accepted() || self.send.has_lost_data()
+        self.send.is_waiting()
     }
 
-    /// Always inlined, since reading the result back from memory stalls the processor.
-    #[inline(always)]
     pub fn totals(&self) -> Totals {
-        Totals {
-            held: self.send.footprint() + self.receive.footprint(),
-            unsent: self.send.unsent(),
-            lost: self.send.lost(),
-            out_of_credit: self.send.is_out_of_credit().into(),
-            messages_waiting: (self.send.waiting_size() == Some(Size::Message)).into(),
-            undelivered: self.send.is_undelivered().into(),
-        }
+        let send = self.send.totals();
+        Totals { held: send.held + self.receive.footprint(), ..send }
     }
 }
 

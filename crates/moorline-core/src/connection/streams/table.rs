@@ -118,6 +118,7 @@ impl Table {
         }
     }
 
+    #[inline(always)]
     pub fn file(&mut self, position: usize, interests: Interests) {
         let bit = position % 64;
         for (word, interested) in self.marks[position / 64].iter_mut().zip(interests) {
@@ -129,6 +130,7 @@ impl Table {
         self.marks[position / 64].map(|word| word >> (position % 64) & 1 == 1)
     }
 
+    #[inline(always)]
     pub fn any(&self, interest: Interest) -> bool {
         self.marks.iter().any(|words| words[interest as usize] != 0)
     }

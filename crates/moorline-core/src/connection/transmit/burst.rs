@@ -33,6 +33,7 @@ impl Connection {
             && !self.streams.has_frames_ahead_of_fresh()
     }
 
+    #[inline(never)]
     fn burst(&mut self, cx: &mut Context, datagrams_max: usize, out: &mut Outbox) -> usize {
         let Some(run) = self.streams.front_run() else { return 0 };
         let (route, id, size) = (self.path.route, *self.ids.peer.current(), usize::from(self.recovery.mtu.size));

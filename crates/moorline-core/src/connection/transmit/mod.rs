@@ -10,6 +10,7 @@ mod payload;
 
 use super::next::Plan;
 use super::{Connection, Context, FormerSocket};
+use crate::usual::specialised;
 use crate::wire::{ConnectionId, DATAGRAM_SIZE_MIN, LOCAL_ID_LEN, Level};
 use crate::{Ecn, Metric, Outbox, Route};
 use rand::RngCore;
@@ -19,13 +20,19 @@ const RESETTABLE_SIZE: usize = LOCAL_ID_LEN + 22;
 
 impl Connection {
     /// Sends the datagram that `plan` calls for.
+    #[inline(always)]
     pub(super) fn transmit(&mut self, cx: &mut Context, plan: Plan, out: &mut Outbox) {
         if let Some(socket) = self.path.former_socket {
             return self.transmit_from(cx, plan, socket);
         }
-        if !self.maintain_keys(cx) {
-            return;
+        if self.maintain_keys(cx) {
+            let is_usual = matches!(plan, Plan::Frames { window: true }) && self.space.sent.probes == 0;
+            specialised!(is_usual && self.is_steady(), self.build(cx, plan, out));
         }
+    }
+
+    #[inline(always)]
+    fn build(&mut self, cx: &mut Context, plan: Plan, out: &mut Outbox) {
         let on_path = |size: u64| (self.path.route, *self.ids.peer.current(), size.min(self.path.budget()) as usize);
         let (route, id, size_max) = match plan {
             Plan::Path(packet) => (packet.route, packet.id, packet.size_max),
@@ -68,9 +75,9 @@ impl Connection {
     fn transmit_from(&mut self, cx: &mut Context, plan: Plan, socket: FormerSocket) {
         let at = cx.former_outboxes.iter().position(|(other, _)| *other == socket);
         let mut out = at.map(|at| cx.former_outboxes.swap_remove(at).1).unwrap_or_default();
-        self.path.former_socket = None;
-        self.transmit(cx, plan, &mut out);
-        self.path.former_socket = Some(socket);
+        if self.maintain_keys(cx) {
+            self.build(cx, plan, &mut out);
+        }
         out.end_train();
         cx.former_outboxes.push((socket, out));
     }
@@ -102,6 +109,7 @@ impl Connection {
         true
     }
 
+    #[inline(always)]
     fn build_single(
         &mut self,
         cx: &mut Context,
@@ -110,8 +118,14 @@ impl Connection {
         id: &ConnectionId,
         datagram: &mut [u8],
     ) -> (usize, Ecn) {
-        let draft =
-            self.draft(Level::OneRtt, id, datagram, 0, |this, sink| this.write_frames(cx, Level::OneRtt, plan, sink));
+        let draft = self.draft(
+            Level::OneRtt,
+            id,
+            datagram,
+            0,
+            #[inline(always)]
+            |this, sink| this.write_frames(cx, Level::OneRtt, plan, sink),
+        );
         let Some(mut draft) = draft else { return (0, Ecn::NotEct) };
         let size_min = match plan {
             Plan::MtuProbe(_) => datagram.len(),

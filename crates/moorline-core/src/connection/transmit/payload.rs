@@ -8,6 +8,7 @@ use crate::{Instant, SECOND};
 
 impl Connection {
     /// The last ACK may have been lost too, and some peers say nothing while their window is full.
+    #[inline(always)]
     fn repeats_ack(&self, now: Instant, plan: Plan, is_probe: bool) -> bool {
         // An unconfirmed client's back-off may have grown for seconds, on Handshake probes that we cannot read.
         if self.server_frames().is_some_and(|frames| frames.client_may_lack_done()) {
@@ -19,6 +20,7 @@ impl Connection {
     }
 
     /// Returns one more than the largest packet number that it acknowledged, or 0.
+    #[inline(always)]
     pub(super) fn write_frames(&mut self, cx: &mut Context, level: Level, plan: Plan, sink: &mut FrameSink<'_>) -> u64 {
         if let Plan::Close = plan {
             return self.write_close(cx.now, level, sink);
@@ -68,6 +70,7 @@ impl Connection {
         acknowledged_below
     }
 
+    #[inline(always)]
     fn write_eliciting(&mut self, cx: &Context, level: Level, is_probe: bool, sink: &mut FrameSink<'_>) {
         if level != Level::OneRtt {
             if let Some(crypto) = self.crypto_mut(level) {

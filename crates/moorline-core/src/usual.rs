@@ -1,0 +1,18 @@
+//! Makes general code cheap in its usual case, without writing its rules twice.
+
+/// Evaluates `$code`, which is compiled twice. The copy in line knows whatever made `$is_usual` true, so the compiler
+/// drops its branches for everything else. The other is a call.
+///
+/// This works as far as `$code` is inlined. A wrong guess at what is usual costs only time.
+macro_rules! specialised {
+    ($is_usual:expr, $code:expr) => {
+        if $is_usual { $code } else { $crate::usual::in_general(move || $code) }
+    };
+}
+
+pub(crate) use specialised;
+
+#[inline(never)]
+pub(crate) fn in_general<R>(code: impl FnOnce() -> R) -> R {
+    code()
+}
