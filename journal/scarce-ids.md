@@ -44,6 +44,13 @@ of 30 at the earliest, and a move that then finds none ends the connection with 
 The first test passed with ten moves. Its client left the address to the system, and with no ID left it went on under the old one.
 The fault shows only where the client stays on its old socket, as the library's does.
 
+## A false source address
+
+One packet with a false source makes a server migrate, and the amplification limit then silences it. Its challenge of the old path
+draws the packet that brings it back, but was sent once. If that or its answer was lost, a download stood still until validation
+timed out, 3 s or more, against a promise of progress. The challenge is now repeated, at least 500 ms apart, while the new route is
+unanswered. A real NAT rebinding is answered sooner, and costs nothing more.
+
 ## Where a preferred address may lead
 
 A client followed any `preferred_address`, loopback included (RFC 9000 21.5.6). It now follows only to an address that is no nearer

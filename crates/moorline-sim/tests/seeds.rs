@@ -39,7 +39,7 @@ fn a_fixed_set_of_seeds_keeps_every_promise_and_reaches_the_rare_events() {
         "handshakes_refused_total",
         "stream_overflows_total",
         "datagrams_deferred_total",
-        "scouted before spending an ID",
+        "probed before spending an ID",
     ];
     for event in events {
         let is_reached = reports.iter().any(|report| report.reached.get(event).is_some_and(|&times| times > 0));

@@ -135,7 +135,7 @@ def drain(lane: Lane, connection: Connection) -> Cases:
     """A drain admits nobody, and closes every connection with code 0."""
     death, end = lane.death(connection), connection.client.first("end")
     if death and death.kind == "drain" and connection.established and end.get("t", math.inf) > death.begin:
-        yield require(connection.dial["t"] < death.begin + SKEW_S, "a draining server admitted a newcomer")
+        yield require(connection.dial["t"] < death.begin + SKEW_S, "a draining server admitted a new client")
         # A close that is lost is not repeated.
         explicit = ("closed", "peer_closed", "reset") if lane.lossy else ("closed", "peer_closed")
         coded = end.get("code") in (None, 0, connection.server.first("close").get("code"))

@@ -12,8 +12,8 @@ from typing import Any
 
 MTU = 1500
 BUFFER_BYTES = 4 << 20
-SCOUT_PATH = -1
-SCOUT_VERSION = bytes.fromhex("1a2a3a4a")
+PROBE_PATH = -1
+PROBE_VERSION = bytes.fromhex("1a2a3a4a")
 
 
 class Side(StrEnum):
@@ -57,8 +57,8 @@ class Relay:
         self._front = self._open(front_host(server), None)
         self._backs: list[socket.socket] = []
         self._clients: list[Any] = []
-        self._scout_back = self._open(server[0], SCOUT_PATH)
-        self._scout: Any = None
+        self._probe_back = self._open(server[0], PROBE_PATH)
+        self._prober: Any = None
         self._rebinds: dict[int, str] = {}
         self._counts: Counter[Side] = Counter()
         self._travelling: deque[Datagram] = deque()
@@ -82,7 +82,7 @@ class Relay:
     def close(self) -> None:
         self._stopping.set()
         self._thread.join()
-        for opened in (self._front, self._scout_back, *self._backs):
+        for opened in (self._front, self._probe_back, *self._backs):
             opened.close()
         self._selector.close()
 
@@ -103,8 +103,8 @@ class Relay:
     def _take(self, source: socket.socket, path: int | None) -> None:
         data, address = source.recvfrom(65_536)
         sender = Side.CLIENT if path is None else Side.SERVER
-        if path == SCOUT_PATH or (path is None and data[0] & 0x80 and data[1:5] == SCOUT_VERSION):
-            self._pass_scout(sender, data, address)
+        if path == PROBE_PATH or (path is None and data[0] & 0x80 and data[1:5] == PROBE_VERSION):
+            self._pass_probe(sender, data, address)
             return
         if path is None:
             if address not in self._clients:
@@ -125,16 +125,16 @@ class Relay:
         self.record.append(datagram)
         self._travelling.append(datagram)
 
-    def _pass_scout(self, sender: Side, data: bytes, address: object) -> None:
+    def _pass_probe(self, sender: Side, data: bytes, address: object) -> None:
         """Moorline's client asks from a second port whether the server answers at all. That is no move."""
-        datagram = Datagram(time.monotonic(), sender, -1, SCOUT_PATH, data, data)
+        datagram = Datagram(time.monotonic(), sender, -1, PROBE_PATH, data, data)
         if self._impair:
             self._impair(datagram)
         if datagram.delivered and sender is Side.CLIENT:
-            self._scout = address
-            self._scout_back.sendto(data, self._server)
+            self._prober = address
+            self._probe_back.sendto(data, self._server)
         elif datagram.delivered and address == self._server:
-            self._front.sendto(data, self._scout)
+            self._front.sendto(data, self._prober)
 
     def _deliver(self, datagram: Datagram) -> None:
         if datagram.delivered is None:

@@ -85,7 +85,7 @@ impl<M> Default for Delivery<M> {
     }
 }
 
-struct Tray<M> {
+struct InboxState<M> {
     delivery: Delivery<M>,
     sleeping: bool,
     /// The partition has been dropped.
@@ -94,7 +94,7 @@ struct Tray<M> {
 
 #[repr(align(128))]
 struct Inbox<M> {
-    tray: Mutex<Tray<M>>,
+    contents: Mutex<InboxState<M>>,
     waker: Waker,
 }
 
@@ -123,13 +123,13 @@ pub(crate) struct Directory<O, M> {
 
 impl<O: Queued, M> Directory<O, M> {
     pub fn new(capacity: u32, memory_budget: u64, wakers: Vec<Waker>) -> Self {
-        let tray = || Mutex::new(Tray { delivery: Delivery::default(), sleeping: false, shut: false });
+        let contents = || Mutex::new(InboxState { delivery: Delivery::default(), sleeping: false, shut: false });
         Self {
             chunks: (0..(capacity as usize).div_ceil(SLOTS_PER_CHUNK)).map(|_| OnceLock::new()).collect(),
             free: Mutex::new(FreeSlots::default()),
             capacity,
             memory: QueueMemory::new(memory_budget),
-            inboxes: wakers.into_iter().map(|waker| Inbox { tray: tray(), waker }).collect(),
+            inboxes: wakers.into_iter().map(|waker| Inbox { contents: contents(), waker }).collect(),
         }
     }
 
@@ -241,10 +241,10 @@ impl<O: Queued, M> Directory<O, M> {
         let state = if let Cost::Last = cost { State(state.0 | State::CLOSED) } else { state };
         if !state.has(State::SCHEDULED) || matches!(cost, Cost::Last) {
             slot.set(State(state.0 | State::SCHEDULED), &queue);
-            let mut tray = lock(&self.inboxes[state.owner()].tray);
-            tray.delivery.wakes.push(key.slot);
+            let mut contents = lock(&self.inboxes[state.owner()].contents);
+            contents.delivery.wakes.push(key.slot);
             drop(queue);
-            self.rouse(state.owner(), tray);
+            self.rouse(state.owner(), contents);
         }
         Ok(())
     }
@@ -279,31 +279,31 @@ impl<O: Queued, M> Directory<O, M> {
     /// Changes the owner and sends it `mail`, as one step. Returns the mail if that partition is gone.
     pub fn hand_over(&self, key: Key, partition: usize, mail: M) -> Result<(), M> {
         let Some((slot, state, queue)) = self.lock(key) else { return Err(mail) };
-        let mut tray = lock(&self.inboxes[partition].tray);
-        if tray.shut {
+        let mut contents = lock(&self.inboxes[partition].contents);
+        if contents.shut {
             return Err(mail);
         }
         slot.set(State::new(key.tag, partition, state.0 & State::FLAGS), &queue);
-        tray.delivery.mail.push(mail);
+        contents.delivery.mail.push(mail);
         drop(queue);
-        self.rouse(partition, tray);
+        self.rouse(partition, contents);
         Ok(())
     }
 
     /// Returns the mail if that partition is gone.
     pub fn send(&self, partition: usize, mail: M) -> Result<(), M> {
-        let mut tray = lock(&self.inboxes[partition].tray);
-        if tray.shut {
+        let mut contents = lock(&self.inboxes[partition].contents);
+        if contents.shut {
             return Err(mail);
         }
-        tray.delivery.mail.push(mail);
-        self.rouse(partition, tray);
+        contents.delivery.mail.push(mail);
+        self.rouse(partition, contents);
         Ok(())
     }
 
-    fn rouse(&self, partition: usize, mut tray: MutexGuard<'_, Tray<M>>) {
-        let was_sleeping = std::mem::take(&mut tray.sleeping);
-        drop(tray);
+    fn rouse(&self, partition: usize, mut contents: MutexGuard<'_, InboxState<M>>) {
+        let was_sleeping = std::mem::take(&mut contents.sleeping);
+        drop(contents);
         if was_sleeping {
             self.inboxes[partition].waker.wake_by_ref();
         }
@@ -311,21 +311,21 @@ impl<O: Queued, M> Directory<O, M> {
 
     /// Swaps an empty delivery for the partition's, and counts it as awake.
     pub fn collect(&self, partition: usize, empty: &mut Delivery<M>) {
-        let mut tray = lock(&self.inboxes[partition].tray);
-        tray.sleeping = false;
-        std::mem::swap(&mut tray.delivery, empty);
+        let mut contents = lock(&self.inboxes[partition].contents);
+        contents.sleeping = false;
+        std::mem::swap(&mut contents.delivery, empty);
     }
 
     /// Returns false if something has come. Otherwise the next arrival calls the waker.
     pub fn prepare_to_sleep(&self, partition: usize) -> bool {
-        let mut tray = lock(&self.inboxes[partition].tray);
-        let Delivery { wakes, mail } = &tray.delivery;
-        tray.sleeping = wakes.is_empty() && mail.is_empty();
-        tray.sleeping
+        let mut contents = lock(&self.inboxes[partition].contents);
+        let Delivery { wakes, mail } = &contents.delivery;
+        contents.sleeping = wakes.is_empty() && mail.is_empty();
+        contents.sleeping
     }
 
     /// The partition takes no more mail. What has come can still be collected.
     pub fn shut(&self, partition: usize) {
-        lock(&self.inboxes[partition].tray).shut = true;
+        lock(&self.inboxes[partition].contents).shut = true;
     }
 }

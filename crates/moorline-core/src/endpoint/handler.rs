@@ -88,7 +88,7 @@ pub trait Handler: Application + Send + 'static {
     /// What became of the datagram that was sent with [`DatagramOptions::report_as`](crate::DatagramOptions::report_as).
     fn on_datagram_outcome(&mut self, connection: &mut Turn<'_>, id: u64, outcome: DatagramOutcome) {}
 
-    /// The connection has moved to another network path, and validated it.
+    /// The connection has migrated to another network path, and validated it.
     fn on_path_changed(&mut self, connection: &mut Turn<'_>, route: Route) {}
 
     /// On a client: something that was sent has had no answer for [`silence_threshold`](crate::TransportConfig). The

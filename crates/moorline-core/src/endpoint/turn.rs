@@ -261,7 +261,7 @@ impl<'a> Turn<'a> {
         self.connection.lower_key_limits(packets_per_key, failures);
     }
 
-    /// On a client: moves to another source address under a fresh ID, and validates the new path.
+    /// On a client: migrates to another source address under a fresh ID, and validates the new path.
     /// If the server forbids migration, the address stays as it is.
     pub fn migrate(&mut self, local: Option<IpAddr>) {
         self.connection.migrate(self.cx, local);

@@ -52,7 +52,7 @@ fn a_client_survives_many_moves_in_a_cut_or_a_pause_and_uses_no_id_twice() {
 }
 
 /// The client's socket has changed its address twice in an outage, which goes on.
-fn scouting() -> (World, App, App) {
+fn probing_reachability() -> (World, App, App) {
     let (mut world, client, server) = World::connected(|_| {});
     world.lose(|_| true);
     for _ in 0..2 {
@@ -63,8 +63,8 @@ fn scouting() -> (World, App, App) {
 }
 
 #[test]
-fn a_client_that_closes_while_it_scouts_says_so_under_a_new_id() {
-    let (mut world, client, server) = scouting();
+fn a_client_that_closes_while_it_probes_reachability_says_so_under_a_new_id() {
+    let (mut world, client, server) = probing_reachability();
     world.heal();
     world.turn(&client, |turn| turn.abort(7, ""));
     world.expect(RTT, |_| matches!(server.error(), Some(ConnectionError::PeerClosed { code: 7, .. })));
@@ -73,7 +73,7 @@ fn a_client_that_closes_while_it_scouts_says_so_under_a_new_id() {
 
 #[test]
 fn a_client_that_is_still_reached_at_its_old_address_does_not_answer_from_the_new_one_under_the_old_id() {
-    let (mut world, _, server) = scouting();
+    let (mut world, _, server) = probing_reachability();
     // Its socket takes what comes to any of the host's addresses.
     let (from, to) = (world[SERVER].address, world[CLIENT].address);
     world.set_link(move |datagram| {
@@ -188,7 +188,7 @@ fn a_client_stays_with_its_worker_until_it_has_an_id_and_for_good_if_it_may_not_
 }
 
 #[test]
-fn a_client_that_scouts_neither_spends_its_last_id_on_a_probe_nor_stays_mute_without_one() {
+fn a_client_that_probes_reachability_neither_spends_its_last_id_on_a_probe_nor_stays_mute_without_one() {
     for is_probed in [true, false] {
         let (mut world, raw, client) = World::with_raw_server(|_| {}, |_| {});
         world.issue_ids(raw, &[(1, 0), (2, 0)]);

@@ -34,12 +34,12 @@ fn a_minute_at_the_connection_limit_costs_no_memory_and_ends_at_once() {
     let raw = world.add_raw_client(world[SERVER].address, |_| {});
     let initial = world[raw].outbox.remove(0);
     world.recording = false;
-    let knock = |_| {
+    let send_initial = |_| {
         let from = world.new_address();
         world.deliver(Datagram { from, ..initial.clone() });
         world.run_for(10 * MS);
     };
-    assert!(measure(|| (0..6000).for_each(knock)).bytes_current < 50_000);
+    assert!(measure(|| (0..6000).for_each(send_initial)).bytes_current < 50_000);
     assert_eq!(world[SERVER].count(Metric::HandshakesRefused), 6000);
 
     world.turn(&client, |turn| turn.abort(0, ""));
@@ -56,13 +56,13 @@ fn initials_that_a_stuck_worker_never_reached_are_bounded_and_shed() {
     // One good handshake takes the partition a minute.
     (world[SERVER].handshake_interval, world[SERVER].steer_to, world.recording) = (60 * SECOND, Some(0), false);
     world.deliver(initial.clone());
-    let knock = |number: u32| {
+    let send_initial = |number: u32| {
         initial.bytes[6..10].copy_from_slice(&number.to_be_bytes());
         world.deliver(initial.clone());
         world[raw].received.clear();
         world.run_for(10 * MS);
     };
-    assert!(measure(|| (0..6000).for_each(knock)).bytes_current < 200_000);
+    assert!(measure(|| (0..6000).for_each(send_initial)).bytes_current < 200_000);
 
     world[SERVER].handshake_interval = 0;
     world.run_for(100 * MS);
@@ -73,7 +73,7 @@ fn initials_that_a_stuck_worker_never_reached_are_bounded_and_shed() {
 
 /// Left unanswered, it would back off to 3 and then 7 s.
 #[test]
-fn a_newcomer_whose_turn_comes_too_late_is_refused_at_once() {
+fn an_incoming_connection_whose_turn_comes_too_late_is_refused_at_once() {
     let mut world = World::pair(|_| {});
     (world[SERVER].handshake_interval, world[SERVER].steer_to) = (2100 * MS, Some(0));
     let [first, second] = [(); 2].map(|()| world.dial());

@@ -199,7 +199,7 @@ impl Checker {
                     || end.side == Side::Server && self.party(end.peer()).is_over()
             }
             ConnectionError::PeerFailed(error) if error.code == Code::CONNECTION_REFUSED => {
-                // A pause leaves newcomers waiting, as overload does.
+                // A pause leaves incoming connections waiting, as overload does.
                 is_strained || self.down_until(end) >= pair.dialed_at
             }
             ConnectionError::PeerFailed(error) if error.code == Code::INVALID_TOKEN => {

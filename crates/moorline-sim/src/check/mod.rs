@@ -66,9 +66,9 @@ pub(crate) use demand;
 pub(crate) struct Terms {
     /// By side.
     pub transports: [TransportConfig; 2],
-    /// Gateways have so little memory that they may reset streams and refuse newcomers.
+    /// Gateways have so little memory that they may reset streams and refuse incoming connections.
     pub is_memory_tight: bool,
-    /// Gateways have so few places for connections or handshakes that they may refuse newcomers.
+    /// Gateways have so few places for connections or handshakes that they may refuse incoming connections.
     pub is_admission_tight: bool,
     pub retired_secret_grace: Micros,
 }
@@ -145,7 +145,7 @@ impl Checker {
                     self.pair_mut(sender).transits[sender.side as usize].add(now, transit);
                     self.disturb(sender, fate);
                     if datagram.is_long() {
-                        self.note_scout(sender, &datagram.bytes);
+                        self.note_reachability_probe(sender, &datagram.bytes);
                     }
                     if fate >= Fate::TooBig {
                         self.excuse_packets(sender, self.wire(sender).map_or(now, |wire| wire.last_sealed_at));

@@ -174,7 +174,7 @@ pub(crate) enum HostEvent<'a> {
     Paused(bool),
     /// Every connection on it is lost.
     Killed,
-    /// Whether it has reason to turn newcomers away.
+    /// Whether it has reason to turn incoming connections away.
     Strained(bool),
     /// Whether its CPU is too slow for its work, or it is still catching up from that.
     Overloaded(bool),

@@ -47,8 +47,8 @@ pub(super) struct Wire {
     peer_ack_delay: Micros,
     max_ack_delay: Micros,
     challenges: Vec<(Route, u64, Instant)>,
-    /// A client is trying a new address with scouts, and has yet to challenge it.
-    pub is_scouting: bool,
+    /// A client is trying a new address with reachability probes, and has yet to challenge it.
+    pub is_probing_reachability: bool,
     smoothed_rtt: Option<Micros>,
     latest_rtt: Micros,
     pub longest_rtt: Micros,
@@ -81,7 +81,7 @@ impl Wire {
             peer_ack_delay: ack_delay_of(side.peer()),
             max_ack_delay: ack_delay_of(side),
             challenges: Vec::new(),
-            is_scouting: false,
+            is_probing_reachability: false,
             smoothed_rtt: None,
             latest_rtt: 0,
             longest_rtt: 0,
@@ -95,7 +95,7 @@ impl Wire {
     }
 
     fn is_validating(&self) -> bool {
-        self.is_scouting || self.challenges.iter().any(|(route, ..)| Some(*route) == self.route)
+        self.is_probing_reachability || self.challenges.iter().any(|(route, ..)| Some(*route) == self.route)
     }
 
     pub fn has_recovered_from(&self, trouble: Instant) -> bool {
@@ -238,7 +238,7 @@ impl Checker {
                     self.wires[tap].resends.on_path_left();
                 }
                 self.wires[tap].challenges.push((route, data, self.now));
-                self.wires[tap].is_scouting = false;
+                self.wires[tap].is_probing_reachability = false;
                 self.disturb(end, Fate::Jostled);
             }
             Frame::NewConnectionId { sequence, id, token, .. } => self.on_id_issued(end, sequence, id, token)?,
@@ -348,12 +348,12 @@ impl Checker {
         Ok(())
     }
 
-    /// A scout begins the validation of a path, as a challenge does.
-    pub(super) fn note_scout(&mut self, sender: End, datagram: &[u8]) {
+    /// A reachability probe begins the validation of a path, as a challenge does.
+    pub(super) fn note_reachability_probe(&mut self, sender: End, datagram: &[u8]) {
         if let Some(tap) = self.party(sender).tap.filter(|_| datagram.starts_with(&reachability_probe(&[], &[])[..5])) {
-            self.wires[tap].is_scouting = true;
+            self.wires[tap].is_probing_reachability = true;
             self.disturb(sender, Fate::Jostled);
-            self.reach("scouted before spending an ID");
+            self.reach("probed before spending an ID");
         }
     }
 

@@ -124,7 +124,7 @@ impl Connection {
         state.error().map_or(Ok(state.stats), Err)
     }
 
-    /// Moves a client's connection to a new connection ID and, if given, a new source address.
+    /// Migrates a client's connection to a new connection ID and, if given, a new source address.
     /// To change the socket of all its connections, use [`Client::rebind`](crate::Client::rebind).
     pub fn migrate(&self, local: Option<IpAddr>) {
         _ = self.hold.connection.run(move |turn| turn.migrate(local));

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
-/// Stands between a client and a server, and answers to the client's latest address, or to a scout's.
+/// Stands between a client and a server, and answers to the client's latest address, or to a reachability probe's.
 struct Relay {
     address: SocketAddr,
     is_cut: AtomicBool,
@@ -35,8 +35,8 @@ fn relay(server: SocketAddr) -> Arc<Relay> {
                 relay.sizes.lock().unwrap().push((from, len));
             }
             if !relay.is_cut.load(Relaxed) {
-                let is_scouting = bytes[0] & 0x80 != 0 && bytes[1..5] != [0, 0, 0, 1];
-                let client = &mut addresses[usize::from(is_scouting)];
+                let is_probing_reachability = bytes[0] & 0x80 != 0 && bytes[1..5] != [0, 0, 0, 1];
+                let client = &mut addresses[usize::from(is_probing_reachability)];
                 *client = if from == server { *client } else { from };
                 socket.send_to(&bytes[..len], if from == server { *client } else { server }).unwrap();
             }

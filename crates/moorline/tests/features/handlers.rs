@@ -86,7 +86,7 @@ async fn a_stream_says_why_it_is_blocked_and_the_figures_count_the_loss() {
     until(async || phone.ask(move |turn| turn.blocked(last).is_none() && turn.stats().packets_lost > 0).await).await;
 }
 
-/// Reports who each newcomer proved to be, or why it failed.
+/// Reports who each client proved to be, or why it failed.
 struct Porter(UnboundedSender<Result<moorline::PeerInfo, ConnectionError>>);
 
 impl Service for Porter {
@@ -105,18 +105,18 @@ async fn a_service_sees_the_certificate_name_and_protocol_or_the_failure() {
     let [fallback, named, player] = ["elsewhere", "localhost", "player"].map(Identity::named);
     let tls = fallback.server().certificate_for("localhost", named.chain(), named.key());
     let tls = tls.alpn(["game/1", "game/2"]).require_client_certificates(player.chain()).build().unwrap();
-    let (sender, mut newcomers) = unbounded_channel();
+    let (sender, mut outcomes) = unbounded_channel();
     let server = Server::builder(tls).workers(1).serve(ANY_PORT, Porter(sender)).unwrap();
 
     let anonymous = Client::new(named.client().alpn(["game/2"]).build().unwrap()).unwrap();
     let _refused = Reported::dial(&anonymous, server.local_addr());
-    let outcome = patiently(newcomers.recv()).await.unwrap();
+    let outcome = patiently(outcomes.recv()).await.unwrap();
     assert!(matches!(&outcome, Err(ConnectionError::Failed(error)) if error.code.tls_alert().is_some()), "{outcome:?}");
 
     let tls = moorline::ClientTls::pinned(named.certificate.clone()).client_certificate(player.chain(), player.key());
     let known = Client::new(tls.alpn(["game/2"]).build().unwrap()).unwrap();
     let _admitted = Reported::dial(&known, server.local_addr());
-    let peer = patiently(newcomers.recv()).await.unwrap().unwrap();
+    let peer = patiently(outcomes.recv()).await.unwrap().unwrap();
     assert_eq!((peer.alpn.as_deref(), peer.server_name.as_deref()), (Some(&b"game/2"[..]), Some("localhost")));
     assert_eq!(peer.certificates.as_deref(), Some(&player.chain()[..]));
 }

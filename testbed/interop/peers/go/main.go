@@ -32,7 +32,7 @@ var (
 	listen     = flag.String("listen", "127.0.0.1:4433", "the server's address")
 	cert       = flag.String("cert", "", "the server's certificate, or the authority that a client trusts")
 	key        = flag.String("key", "key.pem", "the server's private key")
-	retry      = flag.Bool("retry", false, "answer every newcomer with a Retry")
+	retry      = flag.Bool("retry", false, "answer every new client with a Retry")
 	updateKeys = flag.Bool("update-keys", false, "start a key update every 100 packets")
 	_          = flag.Bool("chacha20", false, "no effect: the server follows a client that prefers ChaCha20")
 	background = context.Background()

@@ -170,7 +170,7 @@ impl Partition {
     }
 
     /// Does the TLS work of the oldest waiting incoming connection, or returns false if there is none. The caller
-    /// rations this, and the partition turns incoming connections away when they have had to wait too long.
+    /// limits this, and the partition turns incoming connections away when they have had to wait too long.
     pub fn start_handshake(&mut self, now: Instant, out: &mut Outbox) -> bool {
         self.advance_to(now);
         let Some((since, flight)) = self.intake.waiting.pop() else { return false };

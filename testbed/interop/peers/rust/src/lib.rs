@@ -36,7 +36,7 @@ pub struct Options {
     /// The server's private key.
     #[arg(long, default_value = "key.pem")]
     pub key: String,
-    /// Answer every newcomer with a Retry.
+    /// Answer every new client with a Retry.
     #[arg(long)]
     pub retry: bool,
     /// Start a key update with every stream.
