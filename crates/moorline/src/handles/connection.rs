@@ -168,6 +168,11 @@ impl Connection {
         _ = self.hold.connection.run(|turn| turn.update_keys());
     }
 
+    /// [`Turn::set_allowance`](crate::Turn::set_allowance).
+    pub fn set_allowance(&self, messages_per_second: Option<u16>) {
+        _ = self.hold.connection.run(move |turn| turn.set_allowance(messages_per_second));
+    }
+
     /// Asks for the connection to be moved to another worker.
     pub fn move_to(&self, partition: usize) {
         _ = self.hold.connection.move_to(partition);

@@ -65,6 +65,8 @@ pub(crate) struct Flow {
     /// The messages a second that the application allows it, or 0 to go by its habit.
     pub stated: u16,
     pub class: Class,
+    /// It last sent bulk data, which grows to fill whatever it is given. Its rate then says nothing of what it needs.
+    pub is_bulk: bool,
 }
 
 const PER_SECOND: f32 = 1.0 / SECOND as f32;
@@ -76,7 +78,7 @@ fn rising_debt(allowance: f32) -> f32 {
 impl Default for Flow {
     fn default() -> Self {
         let debt = -HEAVY_FACTOR * rising_debt(0.0);
-        Self { debt, habit: 0.0, charged_at: 0, habit_at: 0, stated: 0, class: Class::Light }
+        Self { debt, habit: 0.0, charged_at: 0, habit_at: 0, stated: 0, class: Class::Light, is_bulk: false }
     }
 }
 
@@ -93,6 +95,7 @@ impl Flow {
 
     fn allowance(&self, terms: &Terms) -> f32 {
         match self.stated {
+            0 if self.is_bulk && self.class == Class::Heavy => terms.even_share.min(terms.allowance_max),
             0 => (HEADROOM * self.habit).max(terms.even_share).min(terms.allowance_max),
             messages => f32::from(messages) * MESSAGE as f32,
         }
@@ -101,27 +104,33 @@ impl Flow {
     /// Charges for time in which the thread may only have lost its CPU. One such charge never makes a flow heavy.
     pub(super) fn charge_doubtful(&mut self, terms: &Terms, work: f32) {
         let most = HEAVY_FACTOR / 2.0 * rising_debt(self.allowance(terms));
-        self.charge(terms, if self.class == Class::Heavy { work } else { work.min(most) } as u32, true);
+        self.charge(terms, if self.class == Class::Heavy { work } else { work.min(most) } as u32);
     }
 
     #[inline]
-    pub(super) fn charge(&mut self, terms: &Terms, work: u32, forms_habit: bool) {
+    pub(super) fn charge(&mut self, terms: &Terms, work: u32) {
         let elapsed = (terms.now.0 as u32).wrapping_sub(self.charged_at) as f32;
         let learnt = (terms.habit_time as u32).wrapping_sub(self.habit_at) as f32;
         self.resume(terms);
         let (work, is_heavy) = (work as f32, self.class == Class::Heavy);
         if !is_heavy || terms.pressure == Pressure::Calm {
-            let counted = if forms_habit && terms.pressure < Pressure::Pressed { work } else { 0.0 };
+            let counted = if !self.is_bulk && terms.pressure < Pressure::Pressed { work } else { 0.0 };
             self.habit = (self.habit * HABIT_TIME as f32 + counted * SECOND as f32) / (HABIT_TIME as f32 + learnt);
         }
         let allowance = self.allowance(terms);
         let rising_debt = rising_debt(allowance);
         let heavy_debt = HEAVY_FACTOR * rising_debt;
         let unpaid = (self.debt - allowance * elapsed * PER_SECOND).max(self.debt.min(0.0));
-        // A heavy flow whose window is full asks for nothing while it waits, and that must not pay all that it owes.
-        self.debt = (unpaid + work).min(heavy_debt + allowance * (2 * terms.heavy_wait) as f32 * PER_SECOND);
+        let debt_max = if is_heavy {
+            // A flow whose window is full asks for nothing while it waits, and that must not pay all that it owes.
+            heavy_debt + allowance * (2 * terms.heavy_wait) as f32 * PER_SECOND
+        } else {
+            // One burst, however large, is no surge: becoming heavy takes some time too.
+            heavy_debt.min(unpaid.max(HEADROOM * rising_debt) + heavy_debt * elapsed / (3 * OVERDUE) as f32)
+        };
+        self.debt = (unpaid + work).min(debt_max);
         let is_to_blame =
-            terms.pressure >= Pressure::Pressed || self.habit > terms.allowance_max || self.stated > 0 || !forms_habit;
+            terms.pressure >= Pressure::Pressed || self.habit > terms.allowance_max || self.stated > 0 || self.is_bulk;
         self.class = match self.debt {
             _ if is_heavy && unpaid > 0.0 => Class::Heavy,
             debt if debt >= heavy_debt && is_to_blame => Class::Heavy,

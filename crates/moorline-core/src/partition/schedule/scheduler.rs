@@ -140,7 +140,7 @@ impl Scheduler {
 
     #[inline]
     pub fn charge(&self, flow: &mut Flow, work: u32) {
-        flow.charge(&self.terms, work, true);
+        flow.charge(&self.terms, work);
     }
 
     /// Charges for work that was done: some messages, and some datagrams in or out.
@@ -148,8 +148,10 @@ impl Scheduler {
     pub fn charge_use(&mut self, flow: &mut Flow, messages: u32, datagrams: u32) {
         let work = messages * MESSAGE + datagrams;
         self.done += u64::from(work);
-        // Bulk data grows to fill whatever it is given, so its rate says nothing of what the flow needs.
-        flow.charge(&self.terms, work, datagrams <= messages + MESSAGE);
+        if datagrams > messages {
+            flow.is_bulk = datagrams > messages + MESSAGE;
+        }
+        flow.charge(&self.terms, work);
     }
 
     /// Takes over a flow from another partition, or a new one.

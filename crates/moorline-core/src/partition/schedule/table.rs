@@ -11,6 +11,7 @@ use crate::endpoint::Mail;
 use crate::keys::IdContents;
 use crate::partition::tuning::*;
 use crate::prefetch::{Reach, prefetch, prefetch_from_afar};
+use crate::wire::DATAGRAM_SIZE_MIN;
 use crate::{Code, Endpoint, Incoming, Instant, MILLISECOND, Metric, Micros, Outbox};
 use std::num::NonZeroU16;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -272,8 +273,9 @@ impl ConnectionTable {
         let is_kept = entry.deferred.push(cx, datagram, id, room);
         self.deferred_bytes += entry.deferred.size();
         cx.metrics.count(Metric::DatagramsDeferred);
-        // It is charged for the reply or relay that it will cause too, or waiting would hide half of the demand.
-        self.scheduler.charge(&mut entry.flow, 2 * MESSAGE);
+        // A whole message is charged for its reply or relay too, or waiting would hide half of the demand.
+        let is_whole = datagram.bytes.len() < DATAGRAM_SIZE_MIN;
+        self.scheduler.charge(&mut entry.flow, if is_whole { 2 * MESSAGE } else { MESSAGE });
         entry.queue(&mut self.scheduler, position);
         self.count_drops(cx, (!is_kept).into());
         true
