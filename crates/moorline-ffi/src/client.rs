@@ -1,0 +1,168 @@
+//! Clients: their settings, their socket and their events.
+
+use crate::connection::ConnectionEntry;
+use crate::edge;
+use crate::events::{Event, Woken};
+use crate::failover::FailoverEntry;
+use crate::registry::{self, Client, Object, Registry, call};
+use crate::status::{Result, Status, WOULD_BLOCK};
+use moorline::{ClientBuilder, ClientTls, ClientTlsBuilder, Driver, EndpointConfig, Next};
+use std::ffi::c_char;
+use std::net::{Ipv4Addr, Ipv6Addr};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// So that a poll returns even while datagrams never stop arriving.
+const STEPS_PER_POLL: usize = 64;
+
+/// Start from zeros, which are the defaults, and set `size` to its sizeof. Later releases only add fields at the end.
+#[repr(C)]
+pub struct Config {
+    pub size: u32,
+    /// 1 to start no thread. All work is then done inside `moorline_client_poll`.
+    pub host_thread: u32,
+    /// 0 for 30 s.
+    pub idle_timeout_ms: u32,
+    /// 1 to use `socket`.
+    pub has_socket: u32,
+    /// A bound UDP socket of the host's, as Android needs to choose a network. It is duplicated, so close yours.
+    pub socket: u64,
+    /// Otherwise the address to bind. Null for any port, on IPv4 and IPv6.
+    pub bind_address: *const c_char,
+    /// The application protocol, such as "harbor/1". Null for the Rust library's default.
+    pub alpn: *const c_char,
+    /// The certificate authorities to trust, as PEM text. Null for the system's.
+    pub trust_pem: *const c_char,
+    /// In their place, the one certificate that the server must show, as PEM text.
+    pub pinned_pem: *const c_char,
+}
+
+pub struct ClientEntry {
+    /// Shared only with dials, which are freed before it.
+    pub client: Arc<moorline::Client>,
+    pub woken: Woken,
+    /// Empty if the client has its own thread.
+    drivers: Vec<Driver>,
+}
+
+fn trust(authorities: Option<&str>, pinned: Option<&str>) -> Result<ClientTlsBuilder> {
+    match (authorities, pinned) {
+        (Some(_), Some(_)) => Err(Status::BadArgument.because("set trust_pem or pinned_pem, and not both")),
+        (Some(pem), None) => Ok(ClientTls::trusting_pem(pem.as_bytes())?),
+        (None, Some(pem)) => Ok(ClientTls::pinned(moorline::tls::certificates_from_pem(pem.as_bytes())?.remove(0))),
+        // Android's store needs a Java context, without which a later handshake would panic.
+        #[cfg(all(feature = "platform-trust", not(target_os = "android")))]
+        (None, None) => Ok(moorline::platform_trust()?),
+        #[cfg(not(all(feature = "platform-trust", not(target_os = "android"))))]
+        (None, None) => Err(Status::BadArgument.because("set trust_pem: this build cannot use the system's store")),
+    }
+}
+
+/// # Safety
+/// The header's rule for pointers.
+unsafe fn start(config: &Config) -> Result<(moorline::Client, Vec<Driver>)> {
+    let texts = [config.bind_address, config.alpn, config.trust_pem, config.pinned_pem];
+    // SAFETY: as the caller promises.
+    let [address, alpn, authorities, pinned] = texts.map(|text| unsafe { edge::text(text) });
+    let tls = alpn?.into_iter().fold(trust(authorities?, pinned?)?, |tls, alpn| tls.alpn([alpn])).build()?;
+    let mut settings = EndpointConfig::default();
+    if config.idle_timeout_ms != 0 {
+        let idle_timeout = Duration::from_millis(config.idle_timeout_ms.into());
+        (settings.transport.idle_timeout, settings.transport.keep_alive) = (idle_timeout, Some(idle_timeout / 3));
+    }
+    let builder = || -> ClientBuilder { moorline::Client::builder(tls.clone()).config(settings.clone()) };
+    let (is_hosted, threaded) = (config.host_thread != 0, |client| (client, Vec::new()));
+    let bind = |address| if is_hosted { builder().bind_hosted(address) } else { builder().bind(address).map(threaded) };
+    Ok(match address? {
+        _ if config.has_socket != 0 => {
+            // SAFETY: as the caller promises.
+            let socket = unsafe { edge::socket(config.socket) }?;
+            if is_hosted { builder().adopt_hosted(socket) } else { builder().adopt(socket).map(threaded) }
+        }
+        Some(address) => bind(edge::address(address)?),
+        None => bind((Ipv6Addr::UNSPECIFIED, 0).into()).or_else(|_| bind((Ipv4Addr::UNSPECIFIED, 0).into())),
+    }?)
+}
+
+/// Makes a client. Its later connections to a server resume the session of its earlier ones.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn moorline_client_new(config: *const Config, client: *mut Client) -> Status {
+    edge::call(|| {
+        // SAFETY: the header's rule for pointers, and a `Config` has only integers and pointers.
+        let (handle, (client, drivers)) = unsafe { (edge::out(client)?, start(&edge::read_sized(config)?)?) };
+        let entry = Box::new(ClientEntry { client: client.into(), woken: Woken::default(), drivers });
+        handle.write(registry::lock().insert(0, |_| Object::Client(entry)));
+        Ok(())
+    })
+}
+
+/// Gives the next event, or WOULD_BLOCK. With `host_thread` it also sends and receives, so call it until WOULD_BLOCK
+/// at the start of each frame, and again after the frame's sends.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn moorline_client_poll(client: Client, event: *mut Event) -> Status {
+    call(|registry| {
+        // SAFETY: the header's rule for pointers.
+        let event = unsafe { edge::out(event) }?;
+        let woken = registry.client(client)?.woken.clone();
+        let next = next_event(registry, &woken).or_else(|| {
+            for driver in &mut registry.client(client).ok()?.drivers {
+                (0..STEPS_PER_POLL).all(|_| driver.step() == Next::Again);
+            }
+            next_event(registry, &woken)
+        });
+        event.write(next.ok_or(WOULD_BLOCK)?);
+        Ok(())
+    })
+}
+
+fn next_event(registry: &mut Registry, woken: &Woken) -> Option<Event> {
+    std::iter::from_fn(|| woken.pop()).find_map(|handle| match registry.get(handle)? {
+        Object::Stream(stream) => stream.next_event(handle),
+        Object::Failover(_) => FailoverEntry::next_event(registry, handle),
+        _ => ConnectionEntry::next_event(registry, handle),
+    })
+}
+
+/// Moves every connection to a new socket, as after a change of network. `address` is null for any port.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn moorline_client_rebind(client: Client, address: *const c_char) -> Status {
+    call(|registry| {
+        let client = &registry.client(client)?.client;
+        // SAFETY: the header's rule for pointers.
+        match unsafe { edge::text(address) }? {
+            Some(address) => Ok(client.rebind(edge::address(address)?)?),
+            None => Ok(client.rebind_any()?),
+        }
+    })
+}
+
+/// The same, with a bound UDP socket of the host's. It is duplicated, so close yours.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn moorline_client_rebind_socket(client: Client, socket: u64) -> Status {
+    // SAFETY: the host keeps the socket open during the call.
+    call(|registry| Ok(registry.client(client)?.client.rebind_to(unsafe { edge::socket(socket) }?)?))
+}
+
+/// Ends its connections at once, and frees them and their streams. It returns when the closes have been sent and the
+/// client's thread has ended: at once, or within 250 ms if the socket is blocked.
+#[unsafe(no_mangle)]
+pub extern "C" fn moorline_client_free(client: Client) -> Status {
+    edge::call(|| {
+        let mut registry = registry::lock();
+        registry.client(client)?;
+        let removed = registry.remove(client);
+        drop(registry);
+        if let Some(Object::Client(mut entry)) = removed {
+            drop(entry.client);
+            entry.drivers.iter_mut().for_each(Driver::run);
+        }
+        Ok(())
+    })
+}
+
+/// Frees every client, as before a game reloads its scripts. The library can be used again afterwards.
+#[unsafe(no_mangle)]
+pub extern "C" fn moorline_shutdown() {
+    let clients = registry::lock().children(0);
+    clients.into_iter().for_each(|client| _ = moorline_client_free(client));
+}

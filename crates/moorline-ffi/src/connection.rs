@@ -1,0 +1,310 @@
+//! Connections, and their datagrams.
+
+use crate::edge;
+use crate::events::{Event, EventKind, Woken};
+use crate::registry::{Client, Connection, Failover, Object, Registry, call};
+use crate::status::{Failure, Result, Status, WOULD_BLOCK};
+use crate::stream::{Halves, StreamEntry};
+use futures_util::future::{BoxFuture, FutureExt};
+use futures_util::stream::{self, BoxStream, SelectAll, StreamExt};
+use moorline::{Bytes, ConnectError, ConnectionError, DatagramOptions, DatagramOutcome};
+use std::ffi::c_char;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+type Dialling = BoxFuture<'static, std::result::Result<moorline::Connection, ConnectError>>;
+
+pub struct ConnectionEntry {
+    pub woken: Woken,
+    waker: Waker,
+    dialling: Option<Dialling>,
+    /// Or 0.
+    failover: Failover,
+    established: Option<moorline::Connection>,
+    /// Each of these ends with the connection, after all that it has to say.
+    news: SelectAll<BoxStream<'static, News>>,
+    datagram: Option<Bytes>,
+    awaits_datagram: bool,
+    has_ended: bool,
+}
+
+enum News {
+    Accepted(Halves),
+    Other(EventKind, u64),
+    Closed(Option<Failure>),
+}
+
+/// Calls `next` until it fails.
+fn repeat<F>(connection: &moorline::Connection, next: fn(moorline::Connection) -> F) -> BoxStream<'static, News>
+where
+    F: Future<Output = std::result::Result<News, ConnectionError>> + Send + 'static,
+{
+    let step = move |it: moorline::Connection| next(it.clone()).map(|news| Some((news.ok()?, it)));
+    stream::unfold(connection.clone(), step).boxed()
+}
+
+fn all_news(connection: &moorline::Connection) -> SelectAll<BoxStream<'static, News>> {
+    stream::select_all([
+        silences(connection),
+        repeat(connection, |it| async move {
+            it.accept_bi().await.map(|(send, recv)| News::Accepted((Some(send), Some(recv))))
+        }),
+        repeat(connection, |it| async move { it.accept_uni().await.map(|recv| News::Accepted((None, Some(recv)))) }),
+        repeat(connection, |it| async move { it.path_changed().await.map(|_| News::Other(EventKind::PathChanged, 0)) }),
+        repeat(connection, |it| async move {
+            match it.datagram_outcome().await? {
+                (id, DatagramOutcome::Acknowledged) => Ok(News::Other(EventKind::DatagramAcknowledged, id)),
+                (id, _) => Ok(News::Other(EventKind::DatagramLost, id)),
+            }
+        }),
+    ])
+}
+
+/// Silent and heard, in turn.
+fn silences(connection: &moorline::Connection) -> BoxStream<'static, News> {
+    let step = |(it, is_silent): (moorline::Connection, bool)| async move {
+        let news = match is_silent {
+            true => it.heard().await.map(|()| News::Other(EventKind::Heard, 0)),
+            false => it
+                .silent()
+                .await
+                .map(|()| News::Other(EventKind::Silent, it.silence().unwrap_or_default().as_millis() as u64)),
+        };
+        Some((news.ok()?, (it, !is_silent)))
+    };
+    stream::unfold((connection.clone(), false), step).boxed()
+}
+
+impl ConnectionEntry {
+    pub fn insert(
+        registry: &mut Registry,
+        client: Client,
+        woken: Woken,
+        failover: Failover,
+        dialling: Dialling,
+    ) -> Connection {
+        registry.insert(client, |handle| {
+            Object::Connection(Box::new(Self {
+                waker: woken.waker(handle),
+                woken,
+                dialling: Some(dialling),
+                failover,
+                established: None,
+                news: SelectAll::new(),
+                datagram: None,
+                awaits_datagram: true,
+                has_ended: false,
+            }))
+        })
+    }
+
+    pub fn established(&self) -> Result<&moorline::Connection> {
+        self.established.as_ref().ok_or(Status::NotOpen.because("the connection is not established"))
+    }
+
+    pub fn next_event(registry: &mut Registry, handle: Connection) -> Option<Event> {
+        let connection = registry.connection(handle).ok().filter(|connection| !connection.has_ended)?;
+        let Poll::Ready(news) = connection.poll() else { return None };
+        connection.has_ended = matches!(news, News::Closed(_));
+        connection.waker.wake_by_ref();
+        Some(match news {
+            News::Accepted(halves) => {
+                EventKind::StreamAccepted.on(handle, StreamEntry::insert(registry, handle, halves).ok()?)
+            }
+            News::Other(kind, value) => Event { value, ..kind.on(handle, 0) },
+            News::Closed(failure) => {
+                let (value, status) = failure.map_or((0, Status::Ok), |it| (it.code, edge::remember(it)));
+                Event { status, value, ..EventKind::Closed.on(handle, 0) }
+            }
+        })
+    }
+
+    fn poll(&mut self) -> Poll<News> {
+        if self.awaits_datagram && self.fetch_datagram().is_ok() {
+            self.awaits_datagram = false;
+            return Poll::Ready(News::Other(EventKind::DatagramReady, 0));
+        }
+        let context = &mut Context::from_waker(&self.waker);
+        if let Some(dialling) = &mut self.dialling {
+            let outcome = std::task::ready!(dialling.poll_unpin(context));
+            self.dialling = None;
+            return Poll::Ready(match outcome {
+                Ok(connection) => {
+                    (self.news, self.established) = (all_news(&connection), Some(connection));
+                    News::Other(EventKind::Connected, self.failover)
+                }
+                Err(error) => News::Closed(Some(error.into())),
+            });
+        }
+        match (std::task::ready!(self.news.poll_next_unpin(context)), &mut self.established) {
+            (Some(news), _) => Poll::Ready(news),
+            (None, Some(connection)) => connection.poll_closed(context).map(|error| {
+                News::Closed((error != ConnectionError::Closed { delivered: true }).then(|| error.into()))
+            }),
+            (None, None) => Poll::Ready(News::Closed(Some(Status::Closed.because("the dial was given up")))),
+        }
+    }
+
+    fn fetch_datagram(&mut self) -> Result<&Bytes> {
+        if let (None, Some(connection)) = (&self.datagram, &mut self.established)
+            && let Poll::Ready(datagram) = connection.poll_recv_datagram(&mut Context::from_waker(&self.waker))
+        {
+            self.datagram = Some(datagram?);
+        }
+        self.datagram.as_ref().ok_or(WOULD_BLOCK)
+    }
+}
+
+/// Starts a connection to `address`, such as "192.0.2.1:4433", whose certificate must be valid for `server_name`.
+/// A CONNECTED or a CLOSED event follows.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn moorline_connect(
+    client: Client,
+    address: *const c_char,
+    server_name: *const c_char,
+    connection: *mut Connection,
+) -> Status {
+    call(|registry| {
+        // SAFETY: the header's rule for pointers.
+        let (address, name, connection) =
+            unsafe { (edge::required_text(address)?, edge::required_text(server_name)?, edge::out(connection)?) };
+        let (address, name, entry) = (edge::address(address)?, name.to_owned(), registry.client(client)?);
+        let (owner, woken) = (entry.client.clone(), entry.woken.clone());
+        let dialling = async move { owner.connect(address, &name).await }.boxed();
+        connection.write(ConnectionEntry::insert(registry, client, woken, 0, dialling));
+        Ok(())
+    })
+}
+
+/// With `graceful`, first delivers all that was sent. The CLOSED event says whether it did. `reason` may be null.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn moorline_connection_close(
+    connection: Connection,
+    graceful: bool,
+    code: u64,
+    reason: *const c_char,
+) -> Status {
+    call(|registry| {
+        // SAFETY: the header's rule for pointers.
+        let reason = unsafe { edge::text(reason) }?.unwrap_or_default();
+        let connection = registry.connection(connection)?;
+        connection.dialling = None;
+        connection.waker.wake_by_ref();
+        match &connection.established {
+            Some(established) if graceful => drop(established.close(code, reason)),
+            Some(established) => established.abort(code, reason),
+            None => {}
+        }
+        Ok(())
+    })
+}
+
+/// How often an idle connection makes itself heard: often in a match, and rarely in the background. 0 is never.
+#[unsafe(no_mangle)]
+pub extern "C" fn moorline_connection_set_keep_alive(connection: Connection, interval_ms: u32) -> Status {
+    let interval = (interval_ms != 0).then(|| Duration::from_millis(interval_ms.into()));
+    call(|registry| Ok(registry.connection(connection)?.established()?.set_keep_alive(interval)?))
+}
+
+/// Frees its streams too. If it is still open, it is closed gracefully with code 0.
+#[unsafe(no_mangle)]
+pub extern "C" fn moorline_connection_free(connection: Connection) -> Status {
+    call(|registry| {
+        registry.connection(connection)?;
+        registry.remove(connection);
+        Ok(())
+    })
+}
+
+/// Set `size` to its sizeof before the call. Later releases only add fields at the end.
+#[derive(Default)]
+#[repr(C)]
+pub struct Stats {
+    pub size: u32,
+    /// 1 if the handshake resumed an earlier session of this client.
+    pub resumed: u32,
+    /// Smoothed.
+    pub rtt_us: u64,
+    pub rtt_min_us: u64,
+    pub congestion_window: u64,
+    pub bytes_in_flight: u64,
+    pub packets_sent: u64,
+    pub packets_lost: u64,
+    /// The largest datagram that can be sent now, or 0 if the peer accepts none.
+    pub datagram_size_max: u64,
+}
+
+/// They can be read from the CONNECTED event until the connection is freed.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn moorline_connection_stats(connection: Connection, stats: *mut Stats) -> Status {
+    call(|registry| {
+        let connection = registry.connection(connection)?.established()?;
+        let current = connection.current_stats();
+        let values = Stats {
+            size: 0,
+            resumed: connection.peer().resumed.into(),
+            rtt_us: current.rtt.as_micros() as u64,
+            rtt_min_us: current.rtt_min.as_micros() as u64,
+            congestion_window: current.congestion_window,
+            bytes_in_flight: current.bytes_in_flight,
+            packets_sent: current.packets_sent,
+            packets_lost: current.packets_lost,
+            datagram_size_max: connection.current_datagram_size_max().unwrap_or(0) as u64,
+        };
+        // SAFETY: the header's rule for pointers.
+        unsafe { edge::write_sized(stats, &values) }
+    })
+}
+
+/// Queues an unreliable datagram. WOULD_BLOCK means that the queue is full. Each of the last three is 0 for the default:
+/// it is dropped if it has not left after `expires_ms`; it replaces a waiting one with the same `replaces`; and an
+/// event with `report_as` as its value says whether it arrived.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn moorline_datagram_send(
+    connection: Connection,
+    data: *const u8,
+    length: usize,
+    expires_ms: u32,
+    replaces: u32,
+    report_as: u64,
+) -> Status {
+    call(|registry| {
+        // SAFETY: the header's rule for pointers.
+        let data = Bytes::copy_from_slice(unsafe { edge::bytes(data, length) }?);
+        let mut options = DatagramOptions::default();
+        if expires_ms != 0 {
+            options = options.expires_after(Duration::from_millis(expires_ms.into()));
+        }
+        if replaces != 0 {
+            options = options.replaces(replaces);
+        }
+        if report_as != 0 {
+            options = options.report_as(report_as);
+        }
+        Ok(registry.connection(connection)?.established()?.send_datagram_with(data, options)?)
+    })
+}
+
+/// Copies the next datagram into `buffer`, and puts its size in `length`. One that is TOO_LARGE stays the next.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn moorline_datagram_recv(
+    connection: Connection,
+    buffer: *mut u8,
+    capacity: usize,
+    length: *mut usize,
+) -> Status {
+    call(|registry| {
+        // SAFETY: the header's rule for pointers.
+        let (length, buffer) = unsafe { (edge::out(length)?.write(0), edge::room(buffer, capacity)?) };
+        let connection = registry.connection(connection)?;
+        connection.awaits_datagram = connection.fetch_datagram().is_err();
+        let datagram = connection.fetch_datagram()?;
+        *length = datagram.len();
+        buffer
+            .get_mut(..*length)
+            .ok_or(Status::TooLarge.because("the buffer is too small"))?
+            .write_copy_of_slice(datagram);
+        connection.datagram = None;
+        Ok(())
+    })
+}

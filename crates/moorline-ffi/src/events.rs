@@ -1,0 +1,97 @@
+//! Events, and the wakers that say which handle may have one.
+
+use crate::registry::{Connection, Stream};
+use crate::status::Status;
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::task::{Wake, Waker};
+
+/// Later releases may add more, so ignore those that you do not know.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(i32)]
+pub enum EventKind {
+    /// The handshake is done, and streams can be opened.
+    Connected = 1,
+    /// The connection's last event, also if it never connected. Its streams can still be read. Free it afterwards.
+    Closed = 2,
+    /// The peer opened `stream`.
+    StreamAccepted = 3,
+    /// Call `moorline_stream_recv` until it says something other than OK. Only WOULD_BLOCK asks for this event again.
+    Readable = 4,
+    /// A send that said WOULD_BLOCK is worth trying again.
+    Writable = 5,
+    /// Call `moorline_datagram_recv` until it says WOULD_BLOCK, which asks for this event again.
+    DatagramReady = 6,
+    /// The connection has moved to a new path, and the peer has answered there.
+    PathChanged = 7,
+    /// The peer acknowledged the datagram whose `report_as` was `value`.
+    DatagramAcknowledged = 8,
+    /// That datagram was lost, went stale or was replaced.
+    DatagramLost = 9,
+    /// The server owes an answer and has been silent for `value` ms. The connection lives on, as in a tunnel.
+    Silent = 10,
+    /// It has been heard again.
+    Heard = 11,
+    /// The failover in `value` will dial no more, for the cause in `status`. Free it afterwards.
+    FailoverEnded = 12,
+}
+
+#[derive(Clone, Copy, Debug)]
+#[repr(C)]
+pub struct Event {
+    pub kind: EventKind,
+    /// For CLOSED, why. It is OK only after this end's own close, with everything delivered.
+    pub status: Status,
+    pub connection: Connection,
+    /// Or 0.
+    pub stream: Stream,
+    /// For CLOSED, the peer's or the transport's code. Otherwise as the kind says.
+    pub value: u64,
+}
+
+impl EventKind {
+    pub fn on(self, connection: Connection, stream: Stream) -> Event {
+        Event { kind: self, status: Status::Ok, connection, stream, value: 0 }
+    }
+}
+
+/// One client's handles that have been woken, in order.
+#[derive(Clone, Default)]
+pub struct Woken(Arc<Mutex<Queue>>);
+
+/// Each handle with its waker's mark of being queued.
+type Queue = VecDeque<(u64, Arc<AtomicBool>)>;
+
+impl Woken {
+    /// It starts out woken, so that the handle is looked at.
+    pub fn waker(&self, handle: u64) -> Waker {
+        let waker = Waker::from(Arc::new(HandleWaker { handle, is_queued: Arc::default(), woken: self.clone() }));
+        waker.wake_by_ref();
+        waker
+    }
+
+    pub fn pop(&self) -> Option<u64> {
+        let (handle, is_queued) = self.queue().pop_front()?;
+        is_queued.store(false, SeqCst);
+        Some(handle)
+    }
+
+    fn queue(&self) -> MutexGuard<'_, Queue> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+struct HandleWaker {
+    handle: u64,
+    is_queued: Arc<AtomicBool>,
+    woken: Woken,
+}
+
+impl Wake for HandleWaker {
+    fn wake(self: Arc<Self>) {
+        if !self.is_queued.swap(true, SeqCst) {
+            self.woken.queue().push_back((self.handle, self.is_queued.clone()));
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! One connection after another, to whichever of several servers works.
+
+use crate::connection::ConnectionEntry;
+use crate::edge;
+use crate::events::{Event, EventKind, Woken};
+use crate::registry::{Client, Failover, Object, Registry, call};
+use crate::status::{Failure, Result, Status};
+use futures_util::FutureExt;
+use futures_util::future::ready;
+use futures_util::stream::{self, BoxStream, StreamExt};
+use moorline::FailoverEnded;
+use std::ffi::c_char;
+use std::task::{Context, Poll, Waker};
+
+pub struct FailoverEntry {
+    client: Client,
+    woken: Woken,
+    waker: Waker,
+    /// `None` after its last event.
+    connections: Option<BoxStream<'static, std::result::Result<moorline::Connection, FailoverEnded>>>,
+}
+
+impl FailoverEntry {
+    pub fn next_event(registry: &mut Registry, handle: Failover) -> Option<Event> {
+        let failover = registry.failover(handle).ok()?;
+        let next = failover.connections.as_mut()?.poll_next_unpin(&mut Context::from_waker(&failover.waker));
+        match next {
+            Poll::Ready(Some(Ok(connection))) => {
+                failover.waker.wake_by_ref();
+                let (client, woken) = (failover.client, failover.woken.clone());
+                let connection =
+                    ConnectionEntry::insert(registry, client, woken, handle, ready(Ok(connection)).boxed());
+                ConnectionEntry::next_event(registry, connection)
+            }
+            Poll::Ready(Some(Err(ended))) => {
+                failover.connections = None;
+                let cause = ended.last_failure.clone().map_or(Status::Closed, |(_, error)| Failure::from(error).status);
+                Some(Event {
+                    status: edge::remember(cause.of(ended)),
+                    value: handle,
+                    ..EventKind::FailoverEnded.on(0, 0)
+                })
+            }
+            _ => None,
+        }
+    }
+}
+
+/// Connects to the first of `addresses` that works, and to the next whenever that one falls silent, drains or fails.
+/// They are separated by commas, and every server's certificate must be valid for `server_name`.
+///
+/// Each connection comes in a CONNECTED event whose `value` is `failover`. Nothing is sent again on it, so rejoin.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn moorline_connect_any(
+    client: Client,
+    addresses: *const c_char,
+    server_name: *const c_char,
+    failover: *mut Failover,
+) -> Status {
+    call(|registry| {
+        // SAFETY: the header's rule for pointers.
+        let (addresses, name, failover) =
+            unsafe { (edge::required_text(addresses)?, edge::required_text(server_name)?, edge::out(failover)?) };
+        let addresses = addresses.split(',').map(edge::address).collect::<Result<Vec<_>>>()?;
+        let entry = registry.client(client)?;
+        let dialler = entry.client.connect_any(&addresses, name).map_err(moorline::ConnectError::from)?;
+        let connections = stream::unfold(dialler, |dialler| async { Some((dialler.connection().await, dialler)) });
+        let (woken, connections) = (entry.woken.clone(), Some(connections.boxed()));
+        failover.write(registry.insert(client, |handle| {
+            Object::Failover(FailoverEntry { client, waker: woken.waker(handle), woken, connections })
+        }));
+        Ok(())
+    })
+}
+
+/// Ends the dialling, and not the connections.
+#[unsafe(no_mangle)]
+pub extern "C" fn moorline_failover_free(failover: Failover) -> Status {
+    call(|registry| {
+        registry.failover(failover)?;
+        registry.remove(failover);
+        Ok(())
+    })
+}

@@ -1,0 +1,56 @@
+// The functions of moorline.h. Every argument is blittable and nothing calls back, as IL2CPP needs.
+using System;
+using System.Runtime.InteropServices;
+using System.Text;
+
+namespace Moorline
+{
+    internal static unsafe class Native
+    {
+#if UNITY_IOS && !UNITY_EDITOR
+        const string Name = "__Internal";
+#else
+        const string Name = "moorline_ffi";
+#endif
+        const CallingConvention C = CallingConvention.Cdecl;
+
+        [DllImport(Name, CallingConvention = C)] public static extern IntPtr moorline_last_error();
+        [DllImport(Name, CallingConvention = C)] public static extern ulong moorline_last_code();
+        [DllImport(Name, CallingConvention = C)] public static extern void moorline_shutdown();
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_client_new(Config* config, Client* client);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_client_poll(ulong client, Event* next);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_client_rebind(ulong client, byte* address);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_client_rebind_socket(ulong client, ulong socket);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_client_free(ulong client);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_connect(ulong client, byte* address, byte* serverName, Connection* connection);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_connect_any(ulong client, byte* addresses, byte* serverName, Failover* failover);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_failover_free(ulong failover);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_connection_set_keep_alive(ulong connection, uint intervalMs);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_connection_close(ulong connection, byte graceful, ulong code, byte* reason);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_connection_stats(ulong connection, Stats* stats);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_connection_free(ulong connection);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_datagram_send(ulong connection, byte* data, UIntPtr length, uint expiresMs, uint replaces, ulong reportAs);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_datagram_recv(ulong connection, byte* buffer, UIntPtr capacity, UIntPtr* length);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_stream_open(ulong connection, byte bidirectional, Stream* stream);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_stream_send(ulong stream, byte* data, UIntPtr length, UIntPtr* taken);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_stream_post(ulong stream, byte* data, UIntPtr length);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_stream_recv(ulong stream, byte* buffer, UIntPtr capacity, UIntPtr* length);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_stream_finish(ulong stream);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_stream_reset(ulong stream, ulong code);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_stream_stop(ulong stream, ulong code);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_stream_set_priority(ulong stream, sbyte priority);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_stream_free(ulong stream);
+
+        public static Status Check(Status status)
+        {
+            if (status <= Status.BadHandle && status >= Status.Internal) throw new MoorlineException(status);
+            return status;
+        }
+
+        public static byte[] Text(string text) => text == null ? null : Encoding.UTF8.GetBytes(text + "\0");
+
+        /// <summary>The length of a part of an array, which must lie within it.</summary>
+        public static UIntPtr Length(byte[] array, int offset, int count) =>
+            (UIntPtr)new ArraySegment<byte>(array, offset, count).Count;
+    }
+}
