@@ -117,7 +117,6 @@ impl Arguments {
         let mut config = EndpointConfig::default();
         config.transport.bidirectional_streams = 128;
         config.transport.unidirectional_streams = 0;
-        config.transport.accept_datagrams = false;
         config.transport.backlog_max = 256 << 10;
         config.transport.overflow_code = harbor::CODE_TOO_SLOW;
         config.transport.update_keys_every_packets = self.update_keys_every_packets;

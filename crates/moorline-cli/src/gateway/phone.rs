@@ -5,7 +5,7 @@ use super::gathering::Gathering;
 use super::roles::{Download, Role, Roles};
 use super::ticker::Ticker;
 use crate::harbor::{self, Header, HeaderError};
-use moorline::{Bytes, ConnectionRef, Full, Handler, ReadError, SendError, StreamId, Turn};
+use moorline::{Bytes, ConnectionRef, DatagramOptions, Full, Handler, ReadError, SendError, StreamId, Turn};
 use std::sync::Arc;
 
 /// Below the default of 0, which the other kinds of stream keep.
@@ -158,6 +158,11 @@ impl Handler for Phone {
             Role::Tick | Role::Download => {}
         }
         data.len()
+    }
+
+    fn on_datagram(&mut self, connection: &mut Turn<'_>, data: &[u8]) {
+        let options = DatagramOptions::default().replaces(data.first().copied().unwrap_or(0).into());
+        connection.offer_datagram(Bytes::copy_from_slice(data), options);
     }
 
     fn on_writable(&mut self, connection: &mut Turn<'_>, stream: StreamId) {

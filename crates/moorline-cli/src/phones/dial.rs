@@ -117,7 +117,6 @@ fn transport(stream_window: u32) -> TransportConfig {
     (config.stream_window, config.stream_window_max) = (stream_window, stream_window);
     (config.bidirectional_streams, config.unidirectional_streams) = (0, 0);
     config.datagram_size_max = 1200;
-    config.accept_datagrams = false;
     config.imitate_nat = true;
     config
 }

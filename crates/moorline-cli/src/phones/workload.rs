@@ -66,14 +66,16 @@ pub enum Kind {
     Echo,
     Room,
     Tick,
+    /// Not a stream: state that the gateway sends back, at a steady rate.
+    Datagram,
     Download,
 }
 
 impl Kind {
-    pub const ALL: [Self; 4] = [Self::Echo, Self::Room, Self::Tick, Self::Download];
+    pub const ALL: [Self; 5] = [Self::Echo, Self::Room, Self::Tick, Self::Datagram, Self::Download];
 
     pub fn name(self) -> &'static str {
-        ["echo", "room", "tick", "download"][self as usize]
+        ["echo", "room", "tick", "datagram", "download"][self as usize]
     }
 }
 
@@ -102,13 +104,13 @@ pub struct StreamSpec {
 impl StreamSpec {
     /// Whether one stream lasts as long as the connection, rather than one for each request.
     pub fn lasting(&self) -> bool {
-        !self.fresh && self.kind != Kind::Download
+        !self.fresh && !matches!(self.kind, Kind::Datagram | Kind::Download)
     }
 
     /// Requests or messages a second that the phone starts, before skew.
     pub fn rate(&self) -> f64 {
         match self.kind {
-            Kind::Echo | Kind::Room => self.hz,
+            Kind::Echo | Kind::Room | Kind::Datagram => self.hz,
             Kind::Download if self.every_s > 0.0 => 1.0 / self.every_s,
             Kind::Download | Kind::Tick => 0.0,
         }
@@ -120,6 +122,8 @@ impl StreamSpec {
             Kind::Echo => (MIN_MESSAGE as u64, 1 << 24),
             Kind::Room => (MIN_MESSAGE as u64, u16::MAX.into()),
             Kind::Tick => (16, u16::MAX.into()),
+            // What fits a packet on every path.
+            Kind::Datagram => (MIN_MESSAGE as u64, 1156),
             Kind::Download => (1, 1 << 50),
         };
         ensure!(least <= lo && lo <= hi && hi <= most, "bytes must be ordered and within {least}..={most}");

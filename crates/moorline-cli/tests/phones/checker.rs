@@ -12,6 +12,7 @@ fn workload(duration_s: u32, more: &str) -> Folder {
           {{ kind = "echo", hz = 10, bytes = [24, 500] }},
           {{ kind = "room", hz = 10, bytes = [24, 500], room_size = [4, 4] }},
           {{ kind = "tick", period_ms = {TICK_MS}, bytes = [16, 500] }},
+          {{ kind = "datagram", hz = 10, bytes = [24, 1156] }},
           {{ kind = "download", bytes = [1000, 20000], every_s = 1 }},
         ]
         {more}"#
@@ -51,6 +52,8 @@ catches! {
     a_skipped_tick_is_caught: SkipTick as "wrong/tick_gap",
     ticks_that_stop_are_caught: StopTicking as "stalled/tick",
     a_short_download_is_caught: ShortenDownload as "wrong/download_gap",
+    a_changed_datagram_is_caught: FlipDatagramBit as "wrong/datagram_bad_bytes",
+    a_repeated_datagram_is_caught: RepeatDatagram as "wrong/datagram_duplicate",
     a_closed_connection_is_caught: Close as "unexpected_closes/gateway_application_close_9",
 }
 
@@ -64,6 +67,11 @@ fn a_fin_that_passes_messages_owed_to_a_leaving_member_is_caught() {
 fn a_stream_that_stops_shows_in_the_longest_wait() {
     let waits = &play(&workload(2, ""), Fault::StopTicking, "--drain 1").result["longest_wait_ms"];
     assert!(waits["tick"].as_u64() > Some(2_000), "{waits}");
+}
+
+#[test]
+fn a_gateway_that_returns_no_datagram_is_caught() {
+    assert_caught(&workload(1, ""), Fault::SwallowDatagrams, "/datagrams/lost");
 }
 
 #[test]

@@ -23,6 +23,9 @@ pub enum Fault {
     SkipTick,
     StopTicking,
     ShortenDownload,
+    FlipDatagramBit,
+    RepeatDatagram,
+    SwallowDatagrams,
     Close,
     AcceptAnyProtocol,
     /// Refuses everybody after this many newcomers.
@@ -147,6 +150,17 @@ impl Peer {
 }
 
 impl Handler for Peer {
+    fn on_datagram(&mut self, connection: &mut Turn<'_>, data: &[u8]) {
+        let mut reply = data.to_vec();
+        reply[20] ^= u8::from(self.fault == Fault::FlipDatagramBit);
+        let times = match self.fault {
+            Fault::SwallowDatagrams => 0,
+            Fault::RepeatDatagram => 2,
+            _ => 1,
+        };
+        (0..times).for_each(|_| _ = connection.send_datagram(&reply));
+    }
+
     fn on_data(&mut self, connection: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> usize {
         let mut rest = data;
         if !self.headers.contains_key(&stream) {

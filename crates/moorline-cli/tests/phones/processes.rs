@@ -16,6 +16,7 @@ streams = [
   { kind = "echo", hz = 5, bytes = [24, 2000] },
   { kind = "echo", hz = 1, bytes = [64, 20000], fresh = true },
   { kind = "tick", period_ms = 200, bytes = [16, 600] },
+  { kind = "datagram", hz = 10, bytes = [24, 1156] },
   { kind = "download", bytes = [1000, 100000], every_s = 5 },
 ]
 [churn]
@@ -46,6 +47,8 @@ fn a_fleet_keeps_every_promise_through_loss_rebinding_pauses_and_kills() {
         "/kills/0/back_100_s",
         "/kills/1/back_100_s",
         "/late/over_1s",
+        "/delay_ms/datagram/count",
+        "/datagrams/lost",
         "/activity/vanished",
         "/activity/nat_rebinds",
         "/activity/migrations",

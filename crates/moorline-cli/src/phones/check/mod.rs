@@ -1,6 +1,7 @@
 //! What each kind of stream must carry. Nothing here knows about QUIC.
 
 mod content;
+pub mod datagram;
 pub mod download;
 pub mod echo;
 pub mod room;

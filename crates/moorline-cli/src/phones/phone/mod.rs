@@ -5,6 +5,7 @@ mod reading;
 mod sending;
 
 use super::cast::Part;
+use super::check::datagram::DatagramCheck;
 use super::clock::{MS, Micros, NEVER, SECOND, to_secs};
 use super::dial::{HANG_LIMIT, KEEP_ALIVE};
 use super::director::Task;
@@ -80,6 +81,8 @@ pub struct Phone {
     /// Apart from `streams`, so that a search touches one cache line.
     places: Vec<Place>,
     streams: Vec<Stream>,
+    /// Boxed because most phones send none.
+    datagrams: Option<Box<DatagramCheck>>,
     source: Option<Lease>,
     started: Micros,
     /// When the gateway's first flight left it, at the latest.
@@ -107,6 +110,7 @@ impl Phone {
             due: vec![NEVER; sources + 1].into(),
             places: Vec::with_capacity(sources),
             streams: Vec::with_capacity(sources),
+            datagrams: None,
             source,
             started,
             answered: NEVER,
@@ -352,6 +356,10 @@ impl Handler for Phone {
             None => {}
         }
         data.len()
+    }
+
+    fn on_datagram(&mut self, connection: &mut Turn<'_>, data: &[u8]) {
+        self.read_datagram(connection, data);
     }
 
     fn on_read_failed(&mut self, connection: &mut Turn<'_>, stream: StreamId, error: ReadError) {

@@ -65,6 +65,13 @@ impl Phone {
         }
     }
 
+    pub(super) fn read_datagram(&mut self, connection: &Turn<'_>, data: &[u8]) {
+        match self.datagrams.as_mut().map_or(Err(Wrong::BadBytes), |check| check.feed(data)) {
+            Ok(scheduled) => self.delivered(connection, Kind::Datagram, scheduled),
+            Err(wrong) => self.wrong(connection, Kind::Datagram, wrong),
+        }
+    }
+
     /// Whether none of this phone's packets have been lost or held up on purpose since then.
     fn path_worked(&self, since: Micros) -> bool {
         let is_clean = !self.part.network.loses_packets() && !self.world.setting.expect_outages;

@@ -1,11 +1,12 @@
 //! Opens a phone's streams, and sends on a schedule that does not wait for the gateway.
 
 use super::{EARLY, Phone};
+use crate::phones::check::datagram::DatagramCheck;
 use crate::phones::clock::{self, Micros, NEVER, SECOND, from_secs};
 use crate::phones::results::stats::Group;
 use crate::phones::stream::{Place, Stream};
 use crate::phones::workload::{Kind, StreamSpec};
-use moorline::Turn;
+use moorline::{DatagramOptions, Turn};
 
 /// Limits on what one phone queues for a gateway that is not taking it. Later messages are skipped.
 const BACKLOG_MAX: usize = 256 << 10;
@@ -119,6 +120,9 @@ impl Phone {
     /// Sends one message, or starts one download.
     fn send(&mut self, connection: &mut Turn<'_>, source: usize, at: Micros) {
         let spec = self.spec(source);
+        if spec.kind == Kind::Datagram {
+            return self.send_datagram(connection, source, at);
+        }
         let index = if spec.lasting() {
             let is_ready = |&index: &usize| {
                 !(self.reads() && self.streams[index].is_joining() || self.streams[index].is_leaving())
@@ -142,6 +146,15 @@ impl Phone {
         self.write(connection, index);
     }
 
+    /// One that is refused counts as sent, and so as lost.
+    fn send_datagram(&mut self, connection: &mut Turn<'_>, source: usize, at: Micros) {
+        let (channel, len) = (source as u8, self.rng.log_uniform(self.spec(source).bytes) as usize);
+        let check = self.datagrams.get_or_insert_with(|| Box::new(DatagramCheck::new(self.rng.bits())));
+        let options = DatagramOptions::default().replaces(channel.into());
+        _ = connection.send_datagram_with(check.compose(channel, len, at).into(), options);
+        self.world.stats(connection).sent_datagram(at, clock::now());
+    }
+
     /// Adds a stream, whose header is yet to be written. Returns its index.
     fn open(&mut self, source: usize, at: Micros) -> usize {
         let spec = self.spec(source);
@@ -150,6 +163,7 @@ impl Phone {
             // Flow control may rightly hold back the last messages of a phone that does not read.
             Kind::Room => Stream::room(self.part.seat(source), self.gateway, self.reads(), at),
             Kind::Tick => Stream::tick(spec.period_ms, self.rng.log_uniform(spec.bytes) as u16, at),
+            Kind::Datagram => unreachable!("datagrams have no stream"),
             Kind::Download => Stream::download(self.rng.log_uniform(spec.bytes), at),
         });
         self.places.push(Place { id: None, source: source as u16 });

@@ -24,7 +24,8 @@ fn delays(stats: &PopulationStats) -> Value {
 }
 
 fn longest_waits(stats: &PopulationStats) -> Value {
-    Kind::ALL.map(|kind| (kind.name(), stats.longest_wait[kind as usize] / MS)).into_iter().collect()
+    let streams = Kind::ALL.into_iter().filter(|&kind| kind != Kind::Datagram);
+    streams.map(|kind| (kind.name(), stats.longest_wait[kind as usize] / MS)).collect()
 }
 
 fn all_gateways(sample: &Sample) -> Usage {
@@ -113,6 +114,9 @@ impl Results {
         });
         // One `json!` cannot take more keys.
         (summary["longest_wait_ms"], summary["populations"]) = (longest_waits(&everybody), self.populations());
+        if stats.datagrams_sent > 0 {
+            summary["datagrams"] = json!({ "sent": stats.datagrams_sent, "lost": stats.datagrams_lost() });
+        }
         summary
     }
 

@@ -109,9 +109,9 @@ pub struct Return {
 #[derive(Clone, Default)]
 pub struct PopulationStats {
     /// Of the messages that were scheduled in the window, whenever they arrived.
-    pub delay: [Timings; 4],
+    pub delay: [Timings; Kind::ALL.len()],
     /// The longest that a stream was owed something and got nothing, from the measured period on.
-    pub longest_wait: [Micros; 4],
+    pub longest_wait: [Micros; Kind::ALL.len()],
 }
 
 impl PopulationStats {
@@ -120,7 +120,7 @@ impl PopulationStats {
         self.longest_wait.iter_mut().zip(other.longest_wait).for_each(|(ours, theirs)| *ours = theirs.max(*ours));
     }
 
-    /// Of echo, room and tick messages together.
+    /// Of all messages but downloads.
     pub fn message_delay(&self) -> Timings {
         let mut delay = Timings::default();
         self.delay[..Kind::Download as usize].iter().for_each(|kind| delay.add(kind));
@@ -133,6 +133,8 @@ pub struct Stats {
     pub window: Range<Micros>,
     /// As far as any has figures.
     pub populations: Vec<PopulationStats>,
+    /// Those scheduled in the window.
+    pub datagrams_sent: u64,
     pub tick_slip: Timings,
     pub handshake: Timings,
     pub send_lag: Timings,
@@ -151,6 +153,7 @@ impl Default for Stats {
         Self {
             window: NEVER..NEVER,
             populations: Vec::new(),
+            datagrams_sent: 0,
             tick_slip: Timings::default(),
             handshake: Timings::default(),
             send_lag: Timings::default(),
@@ -213,6 +216,15 @@ impl Stats {
         *longest = wait.max(*longest);
     }
 
+    pub fn sent_datagram(&mut self, scheduled: Micros, now: Micros) {
+        self.datagrams_sent += u64::from(self.window.contains(&scheduled));
+        self.sent(scheduled, now);
+    }
+
+    pub fn datagrams_lost(&self) -> u64 {
+        self.datagrams_sent.saturating_sub(self.populations.iter().map(|stats| stats.delay[Kind::Datagram as usize].count()).sum())
+    }
+
     /// Records a delay. Returns whether the message was scheduled in the window.
     pub fn delivered(
         &mut self,
@@ -263,6 +275,7 @@ impl Stats {
     pub fn add(&mut self, other: &Self) {
         self.window = other.window.clone();
         other.populations.iter().enumerate().for_each(|(index, theirs)| self.population(index).add(theirs));
+        self.datagrams_sent += other.datagrams_sent;
         self.tick_slip.add(&other.tick_slip);
         self.handshake.add(&other.handshake);
         self.send_lag.add(&other.send_lag);

@@ -63,6 +63,7 @@ pub fn print(result: &Value) {
         row(label, &format!("{:>11}{}", timings["count"].to_string(), cells.concat()));
     }
     row("longest wait", &all_fields(&result["longest_wait_ms"]));
+    row("datagrams", &all_fields(&result["datagrams"]));
     row("late", &all_fields(&result["late"]));
     row("handshakes", &fields(handshakes, &["per_s", "refused", "timed_out", "failed", "longest_gap_ms"]));
     if gateway.is_object() {

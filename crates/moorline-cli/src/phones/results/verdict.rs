@@ -4,7 +4,7 @@ use super::Record;
 use super::accepting::{Gap, longest_gap};
 use super::stats::{FAULTS, Group, Stats, Timings};
 use crate::phones::clock::{Micros, SECOND, to_secs};
-use crate::phones::workload::Action;
+use crate::phones::workload::{Action, Network};
 use crate::phones::world::World;
 
 /// Limits on p99 and p99.9, in milliseconds.
@@ -13,6 +13,8 @@ const DELAY_BUDGET: [f64; 2] = [10.0, 50.0];
 const SEND_LAG_LIMIT: [f64; 2] = [2.0, 10.0];
 /// The share of packets that the phones' own sockets may lose.
 const OWN_LOSS_LIMIT: f64 = 1e-4;
+/// The share of datagrams that may stay away on a path that loses nothing. Some leave with their phones.
+const DATAGRAM_LOSS_LIMIT: f64 = 0.01;
 /// Accepting has stopped when this many handshakes begin and none succeeds for this long.
 const ACCEPT_STOPPED: Gap = Gap { length: 2 * SECOND, attempts: 10 };
 
@@ -21,7 +23,7 @@ pub struct Verdict {
     /// Why the delays may be the phones' fault and not the gateway's.
     pub invalid: Vec<String>,
     pub within_budget: bool,
-    /// Of echo, room and tick messages together.
+    /// Of all messages but downloads.
     pub delay: Timings,
     pub accept_gap: Micros,
     pub accepting_stopped: bool,
@@ -48,6 +50,10 @@ impl Verdict {
             broken.push("no phone was served".into());
         }
 
+        if stats.datagrams_sent > 0 && stats.datagrams_lost() == stats.datagrams_sent {
+            broken.push("no datagram came back".into());
+        }
+
         let unloaded = accept_gap(world, stats, &[Action::Flood, Action::Surge]);
         let is_long = unloaded.length > ACCEPT_STOPPED.length + 2 * world.workload.round_trip();
         // A gateway that is visibly overloaded may refuse everybody.
@@ -59,8 +65,10 @@ impl Verdict {
         }
 
         let fell_behind = stats.of(Group::ExpectedEnd, "reader_fell_behind") > 0;
+        let is_lossless = !world.workload.networks().any(Network::loses_packets) && world.workload.events.is_empty();
+        let drops_datagrams = is_lossless && stats.datagrams_lost() as f64 > DATAGRAM_LOSS_LIMIT * stats.datagrams_sent as f64;
         Self {
-            within_budget: is_prompt && broken.is_empty() && !fell_behind && record.ramp_complete,
+            within_budget: is_prompt && !drops_datagrams && broken.is_empty() && !fell_behind && record.ramp_complete,
             accept_gap: accept_gap(world, stats, &[]).length,
             invalid: own_failings(record, stats),
             accepting_stopped,
