@@ -54,6 +54,11 @@ impl ConnectionRef {
 
     /// [`Turn::set_priority`].
     pub fn set_priority(&self, stream: StreamId, priority: i8) -> Result<(), Gone> {
+        self.set_wide_priority(stream, priority.into())
+    }
+
+    /// [`Turn::set_wide_priority`].
+    pub fn set_wide_priority(&self, stream: StreamId, priority: i32) -> Result<(), Gone> {
         self.push(Operation::SetPriority(stream, priority))
     }
 

@@ -50,7 +50,7 @@ pub(crate) enum Operation {
     Supply(Subscription),
     ResumeReading(StreamId),
     StopStream(StreamId, u64),
-    SetPriority(StreamId, i8),
+    SetPriority(StreamId, i32),
     Close(u64, Box<str>),
     Abort(u64, Box<str>),
     MoveTo(usize),

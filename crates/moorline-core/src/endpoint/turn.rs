@@ -94,6 +94,11 @@ impl<'a> Turn<'a> {
     /// When streams wait for room, higher priorities get seven turns in eight, and lower ones leave room for a
     /// send that was cut short. Retransmissions go by priority too. The default is 0.
     pub fn set_priority(&mut self, stream: StreamId, priority: i8) {
+        self.set_wide_priority(stream, priority.into());
+    }
+
+    /// [`Self::set_priority`] for a protocol that has more than 256 of them. Such a stream takes more memory while idle.
+    pub fn set_wide_priority(&mut self, stream: StreamId, priority: i32) {
         self.connection.streams.set_priority(stream, priority);
     }
 

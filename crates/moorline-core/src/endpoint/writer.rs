@@ -19,7 +19,8 @@ pub struct StreamWriter {
     connection: ConnectionRef,
     stream: StreamId,
     link: Arc<Link>,
-    dropped_code: u64,
+    /// The code of its reset, which is `dropped_code` unless the caller gives another.
+    code: u64,
     /// Why it takes no more, if that was the caller's own doing.
     shut: Option<Shut>,
 }
@@ -28,12 +29,12 @@ pub struct StreamWriter {
 enum Shut {
     Finished,
     Joined,
-    Reset(u64),
+    Reset,
 }
 
 impl StreamWriter {
     pub(super) fn new(connection: ConnectionRef, stream: StreamId, link: Arc<Link>, dropped_code: u64) -> Self {
-        Self { connection, stream, link, dropped_code, shut: None }
+        Self { connection, stream, link, code: dropped_code, shut: None }
     }
 
     /// The stream's ID.
@@ -118,7 +119,7 @@ impl StreamWriter {
 
     /// Abandons the stream, and tells the peer `code`.
     pub fn reset(&mut self, code: u64) {
-        self.shut = Some(Shut::Reset(code));
+        (self.shut, self.code) = (Some(Shut::Reset), code);
         // A connection that has ended has nothing left to reset.
         _ = self.connection.reset(self.stream, code);
     }
@@ -136,7 +137,7 @@ impl StreamWriter {
     fn check_open(&self) -> Result<(), SendError> {
         match self.shut {
             Some(Shut::Finished | Shut::Joined) => Err(SendError::NotOpen),
-            Some(Shut::Reset(code)) => Err(SendError::Reset(code)),
+            Some(Shut::Reset) => Err(SendError::Reset(self.code)),
             None if self.link.has_ended() => Err(self.link.failure()),
             None => Ok(()),
         }
@@ -185,7 +186,7 @@ impl StreamWriter {
 impl Drop for StreamWriter {
     fn drop(&mut self) {
         if self.check_open().is_ok() {
-            self.reset(self.dropped_code);
+            self.reset(self.code);
         }
     }
 }

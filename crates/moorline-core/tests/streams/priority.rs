@@ -134,3 +134,23 @@ fn a_tick_leaves_ahead_of_a_downloads_repairs() {
         assert_eq!(world.sent_by(SERVER).filter(|it| it.has(is_data)).position(|it| it.has(is_tick)), Some(0), "{len}");
     }
 }
+
+#[test]
+fn priorities_that_need_more_than_a_byte_keep_their_order() {
+    for (low, high) in [(1_000_000, 1_000_001), (i32::MIN, -128), (-128, -127), (127, 128), (-300, i32::MAX)] {
+        let (mut world, client, server) = World::connected(|config| config.transport.stream_window = 8 << 20);
+        world.recording = false;
+        narrow(&mut world);
+        let streams = [low, high].map(|priority| {
+            let stream = world.open(&server);
+            world.turn(&server, move |turn| turn.set_wide_priority(stream, priority));
+            stream
+        });
+        // Long enough for idle streams to be compacted.
+        world.run_for(15 * SECOND);
+        streams.iter().for_each(|&stream| world.write(&server, stream, vec![0; 4 << 20], true));
+        world.run_for(2 * SECOND);
+        let read = streams.map(|stream| client.read_len(stream));
+        assert!(read[0] > 0 && read[1] > 3 * read[0], "{read:?} bytes at {low} and {high}");
+    }
+}

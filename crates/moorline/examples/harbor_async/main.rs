@@ -7,9 +7,11 @@ mod ticks;
 
 use anyhow::Context;
 use clap::Parser;
-use moorline::{Connection, Listener, Server, ServerTls};
+use moorline::{Connection, ConnectionError, DatagramOptions, Listener, Server, ServerTls};
+use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::task::Poll;
 use streams::Gateway;
 
 #[global_allocator]
@@ -48,10 +50,18 @@ fn listen(flags: &Flags) -> anyhow::Result<Listener> {
     Ok(server.listen(flags.listen)?)
 }
 
-async fn attend(gateway: &'static Gateway, phone: Connection) {
-    while let Ok((send, recv)) = phone.accept_bi().await {
-        tokio::spawn(gateway.serve(send, recv));
-    }
+async fn attend(gateway: &'static Gateway, mut phone: Connection) -> Result<(), ConnectionError> {
+    poll_fn(|context| {
+        while let Poll::Ready((send, recv)) = phone.poll_accept_bi(context)? {
+            gateway.spawn(send, recv);
+        }
+        while let Poll::Ready(data) = phone.poll_recv_datagram(context)? {
+            let channel = data.first().copied().unwrap_or(0);
+            _ = phone.send_datagram_with(data, DatagramOptions::default().replaces(channel.into()));
+        }
+        Poll::Pending
+    })
+    .await
 }
 
 // The tasks are a small part of the work. On the workers' cores, more threads for them lengthen the tails.

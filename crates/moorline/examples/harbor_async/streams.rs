@@ -3,6 +3,7 @@
 use crate::ticks::Ticker;
 use bytes::{Buf, Bytes, BytesMut};
 use moorline::{Endpoint, Member, ReadError, RecvStream, SendError, SendStream};
+use std::future::poll_fn;
 use std::sync::{Arc, LazyLock};
 use tokio::io::AsyncReadExt;
 
@@ -48,19 +49,23 @@ impl Gateway {
         Self { endpoint, ticker: Ticker::start() }
     }
 
-    pub async fn serve(&self, mut send: SendStream, mut recv: RecvStream) {
-        if let Err(fault) = self.dispatch(&mut send, &mut recv).await {
-            send.reset(fault as u64);
-            recv.stop(fault as u64);
-        }
+    /// A task is as large as its largest state, and there is one for every stream. So what few streams do is boxed.
+    pub fn spawn(&'static self, mut send: SendStream, mut recv: RecvStream) {
+        tokio::spawn(async move {
+            if let Err(fault) = self.serve(&mut send, &mut recv).await {
+                send.reset(fault as u64);
+                recv.stop(fault as u64);
+            }
+        });
     }
 
-    async fn dispatch(&self, send: &mut SendStream, recv: &mut RecvStream) -> Result<(), Fault> {
-        match recv.read_u8().await? {
+    async fn serve(&self, send: &mut SendStream, recv: &mut RecvStream) -> Result<(), Fault> {
+        let kind = recv.read_u8().await?;
+        match kind {
             b'E' => echo(send, recv).await?,
-            b'R' => return self.room(recv.read_u64().await?, send, recv).await,
-            b'T' => self.tick(recv.read_u32().await?, recv.read_u16().await?, send, recv).await?,
-            b'D' => download(recv.read_u64().await?, send).await?,
+            b'R' => return Box::pin(self.room(send, recv)).await,
+            b'T' => Box::pin(self.tick(send, recv)).await?,
+            b'D' => Box::pin(download(send, recv)).await?,
             _ => return Err(Fault::BadHeader),
         }
         send.finish()?;
@@ -68,7 +73,8 @@ impl Gateway {
         Ok(())
     }
 
-    async fn room(&self, room: u64, send: &mut SendStream, recv: &mut RecvStream) -> Result<(), Fault> {
+    async fn room(&self, send: &mut SendStream, recv: &mut RecvStream) -> Result<(), Fault> {
+        let room = recv.read_u64().await?;
         send.post(Bytes::from_static(&[0, 0]))?;
         let member = send.join(&self.endpoint.group(room))?;
         // A member that is dropped resets its stream.
@@ -77,7 +83,8 @@ impl Gateway {
         Ok(())
     }
 
-    async fn tick(&self, period_ms: u32, size: u16, send: &mut SendStream, recv: &mut RecvStream) -> Result<(), Fault> {
+    async fn tick(&self, send: &mut SendStream, recv: &mut RecvStream) -> Result<(), Fault> {
+        let (period_ms, size) = (recv.read_u32().await?, recv.read_u16().await?);
         if period_ms == 0 || size < 16 {
             return Err(Fault::BadHeader);
         }
@@ -90,24 +97,26 @@ impl Gateway {
 
 async fn relay(member: &Member, send: &mut SendStream, recv: &mut RecvStream) -> Result<(), Fault> {
     let mut partial = BytesMut::new();
-    while let Some(mut data) = recv_while_sending(send, recv).await? {
+    loop {
+        let Some(mut data) = recv_while_sending(send, recv).await? else { return Ok(()) };
         if !partial.is_empty() || whole_messages(&data) < data.len() {
             partial.extend_from_slice(&data);
             data = partial.split_to(whole_messages(&partial)).freeze();
         }
         member.publish_waiting(&data).await;
     }
-    Ok(())
 }
 
 async fn echo(send: &mut SendStream, recv: &mut RecvStream) -> Result<(), Fault> {
-    while let Some(mut data) = recv.recv().await? {
+    loop {
+        // `while let` would keep the whole result in the task.
+        let Some(mut data) = recv.recv().await? else { return Ok(()) };
         send.send_bytes(&mut data).await?;
     }
-    Ok(())
 }
 
-async fn download(mut left: u64, send: &mut SendStream) -> Result<(), Fault> {
+async fn download(send: &mut SendStream, recv: &mut RecvStream) -> Result<(), Fault> {
+    let mut left = recv.read_u64().await?;
     send.set_priority(-1);
     while left > 0 {
         let size = left.min(PATTERN.len() as u64);
@@ -118,12 +127,14 @@ async fn download(mut left: u64, send: &mut SendStream) -> Result<(), Fault> {
 }
 
 /// The phone's next bytes, unless what others send to it overflows first.
-async fn recv_while_sending(send: &mut SendStream, recv: &mut RecvStream) -> Result<Option<Bytes>, Fault> {
-    tokio::select! {
-        biased;
-        Err(error) = send.delivered() => Err(error.into()),
-        data = recv.recv() => Ok(data?),
-    }
+fn recv_while_sending(
+    send: &mut SendStream,
+    recv: &mut RecvStream,
+) -> impl Future<Output = Result<Option<Bytes>, Fault>> {
+    poll_fn(|context| {
+        _ = send.poll_delivered(context)?;
+        recv.poll_recv(context).map_err(Fault::from)
+    })
 }
 
 /// The length of the whole messages at the front of `bytes`.

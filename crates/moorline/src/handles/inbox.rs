@@ -19,20 +19,28 @@ const HANDED_OVER_MAX: usize = 1500;
 
 pub(super) struct Inbox(Mutex<State>);
 
+/// Every stream has one, so it is kept to 96 bytes with its lock and its reference counts.
+#[derive(Default)]
 struct State {
-    /// The oldest unread bytes. Empty only if `later` is, and then it holds no memory.
+    /// The oldest unread bytes. Empty only if there are no others, and then it holds no memory.
     first: BytesMut,
-    later: VecDeque<BytesMut>,
+    rare: Option<Box<Rare>>,
     /// Bytes read whose credit has not been returned.
-    owed: usize,
-    /// Unread bytes whose credit has been returned.
-    prepaid: usize,
+    owed: u32,
     /// The debt at which the reader returns credit itself, because the peer may be waiting for it.
-    debt_max: usize,
-    end: Option<Result<(), Box<ReadError>>>,
+    debt_max: u32,
+    /// Unread bytes whose credit has been returned.
+    prepaid: u32,
+    has_ended: bool,
     reader: Option<Waker>,
+}
+
+#[derive(Default)]
+struct Rare {
+    later: VecDeque<BytesMut>,
+    error: Option<ReadError>,
     /// Keeps unread bytes within the memory budget after the connection, which counted them, has ended.
-    charge: Option<Box<Charge>>,
+    charge: Option<Charge>,
 }
 
 /// What a read took, and the credit that the reader must now return.
@@ -43,45 +51,47 @@ pub(super) struct Taken<T> {
 
 impl Inbox {
     pub fn new(stream_window: u32) -> Self {
-        let debt_max = (stream_window as usize / 4).max(1);
-        let (first, later) = Default::default();
-        Self(Mutex::new(State { first, later, owed: 0, prepaid: 0, debt_max, end: None, reader: None, charge: None }))
+        Self(Mutex::new(State { debt_max: (stream_window / 4).max(1), ..State::default() }))
     }
 
     /// Adds bytes. Returns the credit that the worker must now return.
     pub fn fill(&self, data: &[u8], fin: bool) -> usize {
         self.update(|state| {
             let is_awaited = state.reader.is_some() && state.first.is_empty();
-            if is_awaited && data.len() <= HANDED_OVER_MAX.min(state.debt_max) {
-                (state.prepaid, state.owed) = (data.len(), state.owed + data.len());
+            if is_awaited && data.len() <= HANDED_OVER_MAX.min(state.debt_max as usize) {
+                (state.prepaid, state.owed) = (data.len() as u32, state.owed + data.len() as u32);
             }
             state.append(data);
-            if fin {
-                state.end.get_or_insert(Ok(()));
-            }
-            take(&mut state.owed)
+            state.has_ended |= fin;
+            take(&mut state.owed) as usize
         })
     }
 
     /// Ends the stream at once, dropping what is unread. Returns the credit for all that it held.
     pub fn discard(&self, error: ReadError) -> usize {
         self.update(|state| {
-            state.end = Some(Err(error.into()));
             let unread = state.unread();
-            (state.first, state.later) = Default::default();
-            take(&mut state.owed) + unread - take(&mut state.prepaid)
+            (state.first, state.rare) = Default::default();
+            state.fail(error);
+            take(&mut state.owed) as usize + unread - take(&mut state.prepaid) as usize
         })
     }
 
     /// Ends the stream after what is unread, unless it has an end already.
     pub fn cut_off(&self, error: ReadError) {
-        self.update(|state| _ = state.end.get_or_insert_with(|| Err(error.into())));
+        self.update(|state| {
+            if !state.has_ended {
+                state.fail(error);
+            }
+        });
     }
 
     /// Has what is unread counted by `charge`, until it is read or dropped.
     pub fn charge_unread(&self, charge: impl FnOnce(usize) -> Charge) {
         let mut state = lock(&self.0);
-        state.charge = Some(state.unread()).filter(|&unread| unread > 0).map(|unread| charge(unread).into());
+        if let unread @ 1.. = state.unread() {
+            state.rare.get_or_insert_default().charge = Some(charge(unread));
+        }
     }
 
     /// Lets `read` take bytes off the front of the oldest chunk. `None` is the end of the stream.
@@ -92,37 +102,26 @@ impl Inbox {
     ) -> Poll<Result<Option<Taken<T>>, ReadError>> {
         let state = &mut *lock(&self.0);
         if state.first.is_empty() {
-            if let Some(end) = &state.end {
-                return Poll::Ready(end.clone().map(|()| None).map_err(|error| *error));
-            }
-            if let Some(waker) = waker {
-                state.reader = Some(waker.clone());
-            }
-            return Poll::Pending;
+            return state.poll_end(waker).map_ok(|()| None);
         }
         let before = state.first.len();
         let value = read(&mut state.first);
-        let len = before - state.first.len();
+        let len = (before - state.first.len()) as u32;
         let prepaid = len.min(state.prepaid);
         (state.prepaid, state.owed) = (state.prepaid - prepaid, state.owed + len - prepaid);
-        if let Some(charge) = &mut state.charge {
-            charge.reduce(len);
+        if let Some(charge) = state.rare.as_mut().and_then(|rare| rare.charge.as_mut()) {
+            charge.reduce(len as usize);
         }
         if state.first.is_empty() {
-            state.first = state.later.pop_front().unwrap_or_default();
+            state.first = state.rare.as_mut().and_then(|rare| rare.later.pop_front()).unwrap_or_default();
         }
         // Bytes count against the memory budget until their credit is returned, so an empty inbox leaves no debt.
         let credit = if state.first.is_empty() || state.owed >= state.debt_max { take(&mut state.owed) } else { 0 };
-        Poll::Ready(Ok(Some(Taken { value, credit })))
+        Poll::Ready(Ok(Some(Taken { value, credit: credit as usize })))
     }
 
     pub fn poll_end(&self, waker: &Waker) -> Poll<Result<(), ReadError>> {
-        let mut state = lock(&self.0);
-        if let Some(end) = &state.end {
-            return Poll::Ready(end.clone().map_err(|error| *error));
-        }
-        state.reader = Some(waker.clone());
-        Poll::Pending
+        lock(&self.0).poll_end(Some(waker))
     }
 
     /// Wakes the reader outside the lock, which it is about to want.
@@ -139,20 +138,38 @@ impl Inbox {
 }
 
 impl State {
+    fn later(&self) -> impl Iterator<Item = &BytesMut> {
+        self.rare.iter().flat_map(|rare| &rare.later)
+    }
+
     fn unread(&self) -> usize {
-        self.first.len() + self.later.iter().map(BytesMut::len).sum::<usize>()
+        self.first.len() + self.later().map(BytesMut::len).sum::<usize>()
     }
 
     fn append(&mut self, data: &[u8]) {
-        let last = self.later.back_mut().unwrap_or(&mut self.first);
+        let last = self.rare.as_mut().and_then(|rare| rare.later.back_mut()).unwrap_or(&mut self.first);
         if last.is_empty() {
             // An exact fit becomes `Bytes` with no second allocation.
             *last = data.into();
         } else if data.is_empty() || last.len() + data.len() <= CHUNK_SIZE {
             last.extend_from_slice(data);
         } else {
-            self.later.push_back(data.into());
+            self.rare.get_or_insert_default().later.push_back(data.into());
         }
+    }
+
+    fn fail(&mut self, error: ReadError) {
+        (self.has_ended, self.rare.get_or_insert_default().error) = (true, Some(error));
+    }
+
+    fn poll_end(&mut self, waker: Option<&Waker>) -> Poll<Result<(), ReadError>> {
+        if self.has_ended {
+            return Poll::Ready(self.rare.as_ref().and_then(|rare| rare.error.clone()).map_or(Ok(()), Err));
+        }
+        if let Some(waker) = waker {
+            self.reader = Some(waker.clone());
+        }
+        Poll::Pending
     }
 }
 
@@ -172,7 +189,7 @@ mod tests {
         let inbox = Inbox::new(1 << 20);
         let held = || {
             let state = lock(&inbox.0);
-            state.first.capacity() + state.later.iter().map(BytesMut::capacity).sum::<usize>()
+            state.first.capacity() + state.later().map(BytesMut::capacity).sum::<usize>()
         };
         (0..100_000).for_each(|_| _ = inbox.fill(b"ten bytes!", false));
         assert!((1_000_000..1_400_000).contains(&held()), "{} bytes held", held());

@@ -49,8 +49,8 @@ impl RecvStream {
 
     /// The next bytes, never empty, in the buffer that they were stored in. `None` is the end of the
     /// stream. Pieces do not follow the sender's calls. Cancel-safe.
-    pub async fn recv(&mut self) -> Result<Option<Bytes>, ReadError> {
-        poll_fn(|context| self.poll_recv(context)).await
+    pub fn recv(&mut self) -> impl Future<Output = Result<Option<Bytes>, ReadError>> {
+        poll_fn(|context| self.poll_recv(context))
     }
 
     /// [`Self::recv`] for hand-written futures.

@@ -7,7 +7,7 @@ use std::fmt;
 use std::future::poll_fn;
 use std::io::IoSlice;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 /// The sending half of a stream. Only [`Self::finish`] ends it cleanly: dropping it before that
 /// resets it, with [`dropped_code`](crate::TransportConfig::dropped_code).
@@ -15,20 +15,19 @@ use std::task::{Context, Poll};
 /// A send takes only what can leave promptly, so there is nothing to flush. Through tokio's `AsyncWrite`,
 /// `shutdown` is `finish`, and the `io::Error` holds a [`SendError`].
 pub struct SendStream {
-    id: StreamId,
     /// Dropped before `hold`, so that an unfinished stream is reset before the connection closes.
-    writer: Result<StreamWriter, Box<SendError>>,
+    writer: Result<StreamWriter, Box<(StreamId, SendError)>>,
     hold: Arc<Hold>,
 }
 
 impl SendStream {
     pub(super) fn new(id: StreamId, writer: Result<StreamWriter, Box<SendError>>, hold: Arc<Hold>) -> Self {
-        Self { id, writer, hold }
+        Self { writer: writer.map_err(|error| Box::new((id, *error))), hold }
     }
 
     /// The stream's number.
     pub fn id(&self) -> StreamId {
-        self.id
+        self.writer.as_ref().map_or_else(|ended| ended.0, StreamWriter::id)
     }
 
     /// Waits until some of `data` can leave, and says how much it took. Cancel-safe.
@@ -57,14 +56,15 @@ impl SendStream {
     }
 
     /// Sends all of `data` without copying it. Cancel-safe: what was not taken is left in `data`.
-    pub async fn send_bytes(&mut self, data: &mut Bytes) -> Result<(), SendError> {
-        let writer = self.writer()?;
-        loop {
-            poll_fn(|context| writer.poll_send_bytes(context, data)).await?;
-            if data.is_empty() {
-                return Ok(());
+    pub fn send_bytes(&mut self, data: &mut Bytes) -> impl Future<Output = Result<(), SendError>> {
+        poll_fn(|context| {
+            loop {
+                ready!(self.poll_send_buf(context, data))?;
+                if data.is_empty() {
+                    return Poll::Ready(Ok(()));
+                }
             }
-        }
+        })
     }
 
     /// [`Self::send`] for bytes in several pieces. It joins what it takes, so a head and its body share a packet.
@@ -106,7 +106,7 @@ impl SendStream {
 
     /// A handle with which any number of threads can post to this stream.
     pub fn poster(&self) -> Poster {
-        self.writer.as_ref().map_or_else(|_| self.hold.connection.poster(self.id), StreamWriter::poster)
+        self.writer.as_ref().map_or_else(|_| self.hold.connection.poster(self.id()), StreamWriter::poster)
     }
 
     /// Ends the stream after what it has taken. Success does not promise delivery: [`Self::delivered`] does.
@@ -118,8 +118,8 @@ impl SendStream {
     /// Waits for the stream's outcome. `Ok` means that it was finished, and that the peer's transport
     /// acknowledged all of it; the peer's application may not have read it yet. Before `finish`, this
     /// waits for a failure. Cancel-safe.
-    pub async fn delivered(&mut self) -> Result<(), SendError> {
-        poll_fn(|context| self.poll_delivered(context)).await
+    pub fn delivered(&mut self) -> impl Future<Output = Result<(), SendError>> {
+        poll_fn(|context| self.poll_delivered(context))
     }
 
     /// [`Self::delivered`] for hand-written futures. Another task may send meanwhile.
@@ -129,7 +129,7 @@ impl SendStream {
 
     /// [`Self::delivered`] as a future of its own, which can wait beside a send, or after the stream is dropped.
     pub fn delivery(&self) -> Delivered {
-        self.writer.as_ref().map_or_else(|error| (**error).clone().into(), StreamWriter::delivered)
+        self.writer.as_ref().map_or_else(|ended| ended.1.clone().into(), StreamWriter::delivered)
     }
 
     /// Abandons the stream. The reader gets `code` in place of whatever it has not read.
@@ -141,25 +141,29 @@ impl SendStream {
 
     /// Streams of higher priority are admitted first, and none starves. The default is 0.
     pub fn set_priority(&self, priority: i8) {
-        let stream = self.id;
-        _ = self.hold.connection.run(move |turn| turn.set_priority(stream, priority));
+        self.set_wide_priority(priority.into());
+    }
+
+    /// [`Self::set_priority`] for a protocol that has more than 256 of them.
+    pub fn set_wide_priority(&self, priority: i32) {
+        _ = self.hold.connection.set_wide_priority(self.id(), priority);
     }
 
     /// Asks for early repeats of this stream's messages, or declines them.
     pub fn set_early_repeat(&self, choice: crate::EarlyRepeat) {
-        let stream = self.id;
+        let stream = self.id();
         _ = self.hold.connection.run(move |turn| turn.set_early_repeat(stream, choice));
     }
 
     /// Why the stream's data is not leaving and for how long, or `None` if nothing holds it back.
     /// Cancel-safe.
     pub async fn blocked(&self) -> Result<Option<Blocked>, ConnectionError> {
-        let stream = self.id;
+        let stream = self.id();
         self.hold.ask(move |turn| turn.blocked(stream)).await
     }
 
     pub(super) fn writer(&mut self) -> Result<&mut StreamWriter, SendError> {
-        self.writer.as_mut().map_err(|error| (**error).clone())
+        self.writer.as_mut().map_err(|ended| ended.1.clone())
     }
 }
 
@@ -198,6 +202,6 @@ impl Buf for Pieces<'_> {
 
 impl fmt::Debug for SendStream {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "SendStream({})", self.id)
+        write!(formatter, "SendStream({})", self.id())
     }
 }

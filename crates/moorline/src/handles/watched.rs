@@ -84,8 +84,8 @@ struct Waiter {
 #[derive(Default)]
 struct Inner<T> {
     state: T,
-    /// In order of topic, then ticket. Most connections have one, which waits to accept.
-    waiters: SmallVec<[Waiter; 1]>,
+    /// In order of topic, then ticket. Most connections have one that waits to accept, and many one for datagrams.
+    waiters: SmallVec<[Waiter; 2]>,
     last_ticket: Ticket,
     streak: Streak,
 }

@@ -91,14 +91,14 @@ impl Streams {
             return 0;
         }
         let size = self.size_of(send, len);
-        self.allowance.take(len.min(send.credit()), self.ceiling(room).for_write(size, send.priority))
+        self.allowance.take(len.min(send.credit()), self.ceiling(room).for_write(size, send.priority()))
     }
 
     /// During loss recovery, a write that outranks others and can pass their retransmissions is a message too.
     #[inline]
     fn size_of(&self, send: &SendHalf, len: u64) -> Size {
         let len = len + send.unsent();
-        if self.totals.lost > 0 && send.priority > self.priorities.lowest() && len <= self.send_queue.passing_left() {
+        if self.totals.lost > 0 && send.priority() > self.priorities.lowest() && len <= self.send_queue.passing_left() {
             return Size::Message;
         }
         Size::of(len)
@@ -165,16 +165,15 @@ impl Streams {
 
     /// A send of `len` bytes was cut short. If credit was not the cause, lower streams leave room for the next try.
     pub fn claim(&mut self, id: StreamId, len: u64, window: u64, retry: Retry) {
-        let Some(send) = self.get(id).map(|stream| &stream.send).filter(|send| send.check_open().is_ok()) else {
-            return;
-        };
+        let Ok(position) = self.position_fed(id, |_| true) else { return };
+        let send = &self.table.streams()[position].send;
         send.writer().into_iter().for_each(|writer| writer.on_claim_heard());
         if Size::of(len) == Size::Bulk && send.credit() > 0 {
-            self.priorities.claim(id, send.priority, len.min(send.credit()), window, retry, self.growth.now_ms);
+            self.priorities.claim(id, send.priority(), len.min(send.credit()), window, retry, self.growth.now_ms);
         }
     }
 
-    pub fn set_priority(&mut self, id: StreamId, priority: i8) {
+    pub fn set_priority(&mut self, id: StreamId, priority: i32) {
         self.priorities.include(priority);
         self.priorities.release_claim_of(id);
         self.update(id, |stream| stream.send.set_priority(priority));
@@ -197,7 +196,7 @@ impl Streams {
     fn has_admissible(&self, ceiling: Ceiling, taken: u64) -> bool {
         let has_claimant = || {
             let mut waiting = self.table.filed_under(Interest::Admission, 0);
-            waiting.any(|position| self.table.streams()[position].send.priority >= ceiling.claim_priority)
+            waiting.any(|position| self.table.streams()[position].send.priority() >= ceiling.claim_priority)
         };
         taken < ceiling.outranked
             || (taken < ceiling.message && self.totals.messages_waiting > 0)
@@ -210,7 +209,7 @@ impl Streams {
             return None;
         }
         let (ceiling, taken) = (self.ceiling(room), self.allowance.taken());
-        let ceiling_of = |send: &SendHalf| ceiling.for_write(send.waiting_size().unwrap_or(Size::Bulk), send.priority);
+        let ceiling_of = |send: &SendHalf| ceiling.for_write(send.waiting_size().unwrap_or(Size::Bulk), send.priority());
         let position = self.priorities.next_to_admit(&self.table, |send| taken < ceiling_of(send))?;
         let send = &self.table.streams()[position].send;
         if send.backlog() > 0 {

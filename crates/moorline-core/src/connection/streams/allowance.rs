@@ -13,13 +13,13 @@ pub(super) struct Ceiling {
     pub bulk: u64,
     /// Lower still, for the bulk data of streams below `claim_priority`.
     pub outranked: u64,
-    pub claim_priority: i8,
+    pub claim_priority: i32,
     /// A stream of this priority outranks no other.
-    pub lowest_priority: i8,
+    pub lowest_priority: i32,
 }
 
 impl Ceiling {
-    pub fn for_write(self, size: Size, priority: i8) -> u64 {
+    pub fn for_write(self, size: Size, priority: i32) -> u64 {
         match size {
             Size::Message => self.message,
             Size::Bulk if priority < self.claim_priority => self.outranked,
@@ -34,15 +34,16 @@ pub(super) struct Offer {
     available: AtomicU64,
     /// The part that only messages may take.
     kept_from_bulk: AtomicU64,
-    /// From the lowest byte: the lowest priority, the claim's priority, and the further bytes that are claimed. It only
-    /// orders streams, and so is left out of the model checks.
+    /// The claim's priority, and below it the further bytes that are claimed. This and the next only order streams,
+    /// and so are left out of the model checks.
     claim: std::sync::atomic::AtomicU64,
+    lowest_priority: std::sync::atomic::AtomicI32,
 }
 
 impl Offer {
     /// Reserves up to `wanted` bytes.
-    pub fn take(&self, wanted: u64, size: Size, priority: i8) -> u64 {
-        let claimed = |claim: u64| if priority < (claim >> 8) as i8 { claim >> 16 } else { 0 };
+    pub fn take(&self, wanted: u64, size: Size, priority: i32) -> u64 {
+        let claimed = |claim: u64| if priority < (claim >> 32) as i32 { claim & u64::from(u32::MAX) } else { 0 };
         let kept_back = match size {
             Size::Message => 0,
             Size::Bulk => self.kept_from_bulk.load(Relaxed) + claimed(self.claim.load(Relaxed)),
@@ -52,14 +53,15 @@ impl Offer {
         self.available.fetch_update(Relaxed, Relaxed, reserve).map_or(0, share)
     }
 
-    pub fn lowest_priority(&self) -> i8 {
-        self.claim.load(Relaxed) as i8
+    pub fn lowest_priority(&self) -> i32 {
+        self.lowest_priority.load(Relaxed)
     }
 
     fn set_shares(&self, ceiling: Ceiling) {
-        let priorities = u16::from_le_bytes([ceiling.lowest_priority as u8, ceiling.claim_priority as u8]);
+        let claimed = (ceiling.bulk - ceiling.outranked).min(u32::MAX.into());
         self.kept_from_bulk.store(ceiling.message - ceiling.bulk, Relaxed);
-        self.claim.store((ceiling.bulk - ceiling.outranked) << 16 | u64::from(priorities), Relaxed);
+        self.claim.store((ceiling.claim_priority as u64) << 32 | claimed, Relaxed);
+        self.lowest_priority.store(ceiling.lowest_priority, Relaxed);
     }
 }
 
@@ -74,7 +76,7 @@ pub(super) struct Allowance {
 impl Allowance {
     pub fn share(&mut self) -> Arc<Offer> {
         let zero = || AtomicU64::new(0);
-        let new = || Arc::new(Offer { available: zero(), kept_from_bulk: zero(), claim: 0.into() });
+        let new = || Arc::new(Offer { available: zero(), kept_from_bulk: zero(), claim: 0.into(), lowest_priority: 0.into() });
         self.offer.get_or_insert_with(new).clone()
     }
 

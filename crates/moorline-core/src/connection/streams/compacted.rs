@@ -6,8 +6,8 @@
 
 use super::receive::{CompactReceive, ReceiveHalf};
 use super::send::{CompactSend, SendHalf};
-use super::{Stream, Streams};
-use crate::{Direction, StreamId};
+use super::{Stream, Streams, WriterHold};
+use crate::{Direction, SendError, StreamId};
 
 /// A stream that has once come back must be idle this many times as long, so that a slow heartbeat never pays.
 const PATIENCE_AFTER_RETURN: u32 = 16;
@@ -26,40 +26,62 @@ impl CompactStream {
     }
 }
 
-/// Sorted by ID.
+/// Both lists are sorted by ID.
 #[derive(Default)]
-pub(super) struct Compacted(Box<[CompactStream]>);
+pub(super) struct Compacted {
+    streams: Box<[CompactStream]>,
+    /// Apart, so that a connection without writers pays one word.
+    writers: Option<Box<Writers>>,
+}
+
+#[derive(Default)]
+struct Writers(Box<[(StreamId, Option<WriterHold>)]>);
+
+impl Writers {
+    fn take(&mut self, id: StreamId) -> Option<WriterHold> {
+        self.0[self.0.binary_search_by_key(&id, |entry| entry.0).ok()?].1.take()
+    }
+}
 
 impl Compacted {
     pub fn len(&self) -> usize {
-        self.0.iter().filter(|compacted| compacted.halves.is_some()).count()
+        self.streams.iter().filter(|compacted| compacted.halves.is_some()).count()
     }
 
     /// Whether the peer has finished a stream on which this end has yet to.
     pub fn owes_answer(&self) -> bool {
-        self.0.iter().any(|CompactStream { id, halves }| {
+        self.streams.iter().any(|CompactStream { id, halves }| {
             StreamId((*id).into()).direction() == Direction::Bidirectional
                 && halves.as_ref().is_some_and(|(send, receive)| send.is_open && !receive.is_open)
         })
     }
 
-    fn take(&mut self, id: StreamId) -> Option<(CompactSend, CompactReceive)> {
-        let at = self.0.binary_search_by_key(&id.0, |compacted| compacted.id.into()).ok()?;
-        self.0[at].halves.take()
+    pub fn fail_writers(&mut self, error: &SendError) {
+        let writers = self.writers.take().unwrap_or_default().0;
+        writers.into_iter().filter_map(|entry| entry.1).for_each(|writer| writer.end(Err(error.clone())));
     }
 
-    fn add(&mut self, mut added: Vec<CompactStream>) {
-        added.extend(std::mem::take(&mut self.0).into_iter().filter(|compacted| compacted.halves.is_some()));
-        added.sort_unstable_by_key(|compacted| compacted.id);
-        // A copy, since an allocator need not move a block that shrinks.
-        self.0 = added.drain(..).collect();
+    fn take(&mut self, id: StreamId) -> Option<(SendHalf, CompactReceive)> {
+        let at = self.streams.binary_search_by_key(&id.0, |compacted| compacted.id.into()).ok()?;
+        let (send, receive) = self.streams[at].halves.take()?;
+        Some((SendHalf::from_compact(send, self.writers.as_mut().and_then(|writers| writers.take(id))), receive))
+    }
+
+    fn add(&mut self, mut streams: Vec<CompactStream>, mut writers: Vec<(StreamId, Option<WriterHold>)>) {
+        streams.extend(std::mem::take(&mut self.streams).into_iter().filter(|compacted| compacted.halves.is_some()));
+        streams.sort_unstable_by_key(|compacted| compacted.id);
+        writers.extend(self.writers.take().into_iter().flat_map(|writers| writers.0).filter(|entry| entry.1.is_some()));
+        writers.sort_unstable_by_key(|entry| entry.0);
+        // Copies, since an allocator need not move a block that shrinks.
+        self.streams = streams.drain(..).collect();
+        self.writers = (!writers.is_empty()).then(|| Box::new(Writers(writers.drain(..).collect())));
     }
 }
 
 impl Streams {
     /// Compacts the streams that hold nothing, and have not been touched for `idle_ms`.
     pub(super) fn compact(&mut self, idle_ms: u32) {
-        let mut added = Vec::new();
+        let (mut added, mut writers) = (Vec::new(), Vec::new());
         self.table.retain(|stream| {
             let patience_ms =
                 if stream.was_compacted { idle_ms.saturating_mul(PATIENCE_AFTER_RETURN) } else { idle_ms };
@@ -67,10 +89,11 @@ impl Streams {
             let Some(compacted) = is_idle.then(|| CompactStream::of(stream)).flatten() else { return true };
             self.read_elsewhere += stream.receive.consumed();
             added.push(compacted);
+            writers.extend(stream.send.take_writer().map(|writer| (stream.id, Some(writer))));
             false
         });
         if !added.is_empty() {
-            self.compacted.add(added);
+            self.compacted.add(added, writers);
         }
     }
 
@@ -78,7 +101,7 @@ impl Streams {
     #[cold]
     pub(super) fn restore(&mut self, id: StreamId) -> Option<usize> {
         let (send, receive) = self.compacted.take(id)?;
-        let (send, receive) = (SendHalf::from(send), ReceiveHalf::from_compact(receive, self.growth.now_ms));
+        let receive = ReceiveHalf::from_compact(receive, self.growth.now_ms);
         self.read_elsewhere -= receive.consumed();
         Some(self.table.insert(Stream { id, send, receive, waiting_since: self.growth.now_ms, was_compacted: true }))
     }
@@ -92,7 +115,7 @@ mod tests {
     use super::*;
     use crate::connection::recovery::{FrameSink, SentFrame};
     use crate::wire::TransportParameters;
-    use crate::{Code, Side, TransportConfig};
+    use crate::{Code, ConnectionError, Side, TransportConfig};
 
     const ROOM: Room = Room { free: 10_000, beyond: 0, bulk: u64::MAX, in_flight: 0 };
     const IDLE_MS: u32 = 100;
@@ -152,6 +175,21 @@ mod tests {
         assert_eq!((streams.len(), streams.moved()), (3, moved + 1));
         assert_eq!(send(&mut streams, IDS[1], b"0123456789"), (4, 6));
         assert_eq!(streams.on_data(IDS[0], 10, b"x", false).unwrap_err().code, Code::FLOW_CONTROL_ERROR);
+    }
+
+    #[test]
+    fn a_writer_gets_its_outcome_whether_its_stream_came_back_or_not() {
+        let mut streams = streams();
+        let links = IDS.map(|id| streams.attach_writer(id).unwrap());
+        assert_eq!(shrink_after(&mut streams, IDLE_MS), []);
+        assert!(links.iter().all(|link| !link.has_ended()));
+
+        streams.reset(IDS[1], 7, SendError::Stopped(7));
+        streams.update(IDS[2], |stream| assert!(stream.send.writer().is_some()));
+        streams.fail_writers(&ConnectionError::Closed { delivered: true });
+        let closed = SendError::Connection(ConnectionError::Closed { delivered: true });
+        assert_eq!([links[0].failure(), links[2].failure()], [closed.clone(), closed]);
+        assert!(links[1].has_ended());
     }
 
     #[test]

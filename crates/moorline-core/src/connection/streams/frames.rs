@@ -168,7 +168,7 @@ impl Streams {
         };
         let repairing = &self.table.streams()[position];
         let is_message_behind_bulk = len <= SMALL_WRITE_MAX && repairing.send.lost() > SMALL_WRITE_MAX;
-        let may_pass = match front.send.priority.cmp(&repairing.send.priority) {
+        let may_pass = match front.send.priority().cmp(&repairing.send.priority()) {
             Ordering::Greater => true,
             Ordering::Equal => is_message_behind_bulk && front.id != repairing.id,
             Ordering::Less => false,

@@ -20,11 +20,13 @@ pub(crate) struct Link {
     posted: AtomicU64,
     /// These three only order streams, and so are left out of the model checks.
     sent: atomic::AtomicU64,
-    priority: atomic::AtomicI8,
+    priority: atomic::AtomicI32,
     /// A claim for room is in the connection's queue.
     is_claiming: atomic::AtomicBool,
-    /// Whether `waiting` holds an outcome, so that a send need not lock to find out.
+    /// Whether there is an outcome. This and the next change only under the lock, which they are outside to save a word.
     ended: AtomicBool,
+    /// The owner has been asked to call [`WriterHold::wake`], and has not yet.
+    asked: atomic::AtomicBool,
     offer: Arc<Offer>,
     waiting: Mutex<Waiting>,
 }
@@ -32,20 +34,12 @@ pub(crate) struct Link {
 #[derive(Debug, Default)]
 struct Waiting {
     waker: Option<Waker>,
-    /// The owner has been asked to call [`WriterHold::wake`], and has not yet.
-    asked: bool,
-    outcome: Option<Result<(), Box<SendError>>>,
+    failure: Option<Box<SendError>>,
     /// Who waits for the outcome through the writer. It need not be the task that sends.
     awaiting_end: Option<Waker>,
     /// Who else does, each at the index that it was given. A free index holds `None`.
     #[allow(clippy::box_collection, reason = "few streams have any, and this is one word")]
     watchers: Option<Box<Vec<Option<Waker>>>>,
-}
-
-impl Waiting {
-    fn outcome(&self) -> Option<Result<(), SendError>> {
-        self.outcome.clone().map(|outcome| outcome.map_err(|error| *error))
-    }
 }
 
 /// What it takes to make the link of a stream that its connection has yet to hear of.
@@ -70,9 +64,10 @@ impl Link {
             written: AtomicU64::new(send.written()),
             posted: AtomicU64::new(send.written()),
             sent: send.sent().into(),
-            priority: send.priority.into(),
+            priority: send.priority().into(),
             is_claiming: false.into(),
             ended: AtomicBool::new(false),
+            asked: false.into(),
             offer,
             waiting: Mutex::new(Waiting::default()),
         });
@@ -92,7 +87,7 @@ impl Link {
         taken
     }
 
-    fn priority(&self) -> i8 {
+    fn priority(&self) -> i32 {
         self.priority.load(Relaxed)
     }
 
@@ -113,15 +108,19 @@ impl Link {
         self.ended.load(Acquire)
     }
 
+    fn outcome(&self, locked: &Waiting) -> Option<Result<(), SendError>> {
+        self.has_ended().then(|| locked.failure.as_deref().cloned().map_or(Ok(()), Err))
+    }
+
     /// Why the stream takes no more.
     pub fn failure(&self) -> SendError {
-        let outcome = lock(&self.waiting).outcome();
+        let outcome = self.outcome(&lock(&self.waiting));
         outcome.map_or_else(abandoned, |outcome| outcome.err().unwrap_or(SendError::NotOpen))
     }
 
     pub fn poll_ended(&self, waker: &Waker) -> Poll<Result<(), SendError>> {
         let mut waiting = lock(&self.waiting);
-        if let Some(outcome) = waiting.outcome() {
+        if let Some(outcome) = self.outcome(&waiting) {
             return Poll::Ready(outcome);
         }
         waiting.awaiting_end = Some(waker.clone());
@@ -131,7 +130,7 @@ impl Link {
     /// The same for any number of watchers. Each keeps its `index` until [`Self::unwatch`].
     pub fn watch(&self, index: &mut Option<usize>, waker: &Waker) -> Poll<Result<(), SendError>> {
         let mut waiting = lock(&self.waiting);
-        if let Some(outcome) = waiting.outcome() {
+        if let Some(outcome) = self.outcome(&waiting) {
             return Poll::Ready(outcome);
         }
         let watchers = waiting.watchers.get_or_insert_default();
@@ -153,7 +152,7 @@ impl Link {
     pub fn await_room(&self, waker: &Waker) -> bool {
         let mut waiting = lock(&self.waiting);
         waiting.waker = Some(waker.clone());
-        !std::mem::replace(&mut waiting.asked, true)
+        !self.asked.swap(true, Relaxed)
     }
 }
 
@@ -173,7 +172,7 @@ impl WriterHold {
         self.0.sent.store(sent, Relaxed);
     }
 
-    pub fn publish_priority(&self, priority: i8) {
+    pub fn publish_priority(&self, priority: i32) {
         self.0.priority.store(priority, Relaxed);
     }
 
@@ -187,7 +186,7 @@ impl WriterHold {
 
     pub fn wake(&self) {
         let mut waiting = lock(&self.0.waiting);
-        waiting.asked = false;
+        self.0.asked.store(false, Relaxed);
         let waker = waiting.waker.take();
         drop(waiting);
         waker.into_iter().for_each(Waker::wake);
@@ -195,7 +194,9 @@ impl WriterHold {
 
     pub fn end(&self, outcome: Result<(), SendError>) {
         let mut waiting = lock(&self.0.waiting);
-        waiting.outcome.get_or_insert(outcome.map_err(Box::new));
+        if !self.0.has_ended() {
+            waiting.failure = outcome.err().map(Box::new);
+        }
         self.0.ended.store(true, Release);
         let (wakers, watchers) = ([waiting.waker.take(), waiting.awaiting_end.take()], waiting.watchers.take());
         drop(waiting);

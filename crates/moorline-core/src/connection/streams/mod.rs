@@ -196,7 +196,7 @@ impl Streams {
         }
     }
 
-    /// Not the compacted ones, which have no writer and wait for nothing.
+    /// Not the compacted ones, which wait for nothing.
     fn update_all(&mut self, mut change: impl FnMut(&mut Stream)) {
         (0..self.table.streams().len()).for_each(|position| self.update_at(position, &mut change));
     }
@@ -313,7 +313,9 @@ impl Streams {
     /// The connection has ended: every writer on another thread gets its outcome.
     pub fn fail_writers(&mut self, error: &ConnectionError) {
         self.allowance.reclaim();
-        self.update_all(|stream| stream.send.end_writer(Err(SendError::Connection(error.clone()))));
+        let error = SendError::Connection(error.clone());
+        self.update_all(|stream| stream.send.end_writer(Err(error.clone())));
+        self.compacted.fail_writers(&error);
     }
 
     /// Frees everything, after the connection has ended.

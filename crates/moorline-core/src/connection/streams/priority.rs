@@ -22,7 +22,7 @@ pub(crate) enum Retry {
 /// no use to a caller that is not there when the turn comes.
 struct Claim {
     stream: StreamId,
-    priority: i8,
+    priority: i32,
     len: u32,
     /// The part of `len` that the lower streams have won back, by the bytes that went ahead of theirs.
     waived: u32,
@@ -37,29 +37,29 @@ pub(super) struct Priorities {
     next_in_fairness: u32,
     turns: u8,
     /// No stream's priority is outside these.
-    lowest: i8,
-    highest: i8,
+    lowest: i32,
+    highest: i32,
 }
 
 impl Priorities {
-    pub fn include(&mut self, priority: i8) {
+    pub fn include(&mut self, priority: i32) {
         (self.lowest, self.highest) = (self.lowest.min(priority), self.highest.max(priority));
     }
 
-    pub fn lowest(&self) -> i8 {
+    pub fn lowest(&self) -> i32 {
         self.lowest
     }
 
     /// The bytes that are claimed, and the least priority that may take them.
     #[inline]
-    pub fn claimed(&self) -> (u64, i8) {
+    pub fn claimed(&self) -> (u64, i32) {
         self.claim
             .as_ref()
-            .map_or((0, i8::MIN), |claim| (claim.len.saturating_sub(claim.waived).into(), claim.priority))
+            .map_or((0, i32::MIN), |claim| (claim.len.saturating_sub(claim.waived).into(), claim.priority))
     }
 
     /// Claims room for `len` bytes, but never all of `window`.
-    pub fn claim(&mut self, stream: StreamId, priority: i8, len: u64, window: u64, retry: Retry, now_ms: u32) {
+    pub fn claim(&mut self, stream: StreamId, priority: i32, len: u64, window: u64, retry: Retry, now_ms: u32) {
         let len = len.min(window - window / u64::from(FAIR_SHARE)).try_into().unwrap_or(u32::MAX);
         let lifetime_ms = if let Retry::ByPolling = retry { POLLER_CLAIM_MS } else { WAITER_CLAIM_MS };
         if priority <= self.lowest || self.claim.as_ref().is_some_and(|claim| claim.priority > priority) {
@@ -70,7 +70,7 @@ impl Priorities {
     }
 
     #[inline]
-    pub fn on_accepted(&mut self, stream: StreamId, priority: i8, len: u64, now_ms: u32) {
+    pub fn on_accepted(&mut self, stream: StreamId, priority: i32, len: u64, now_ms: u32) {
         let Some(claim) = &mut self.claim else { return };
         let len = len.try_into().unwrap_or(u32::MAX);
         // The claim shrinks below, and grows back when it is renewed. What was waived must not shrink with it.
@@ -112,9 +112,9 @@ impl Priorities {
 
     /// The first of the `positions` that has their highest priority.
     pub fn first_by_priority(&self, table: &Table, positions: impl Iterator<Item = usize>) -> Option<usize> {
-        let mut best: Option<(usize, i8)> = None;
+        let mut best: Option<(usize, i32)> = None;
         for position in positions {
-            let priority = table.streams()[position].send.priority;
+            let priority = table.streams()[position].send.priority();
             if best.is_none_or(|(_, best)| priority > best) {
                 best = Some((position, priority));
             }

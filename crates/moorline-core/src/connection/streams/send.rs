@@ -37,11 +37,15 @@ impl Size {
     }
 }
 
+/// Stands for a priority that takes more than the byte that every stream has for it.
+const WIDE: i8 = i8::MIN;
+
 /// What few streams need.
 #[derive(Default)]
 struct Rare {
     reset: Option<(u64, SendError)>,
     writer: Option<WriterHold>,
+    priority: i32,
     supplier: Option<Box<dyn Supplier>>,
     /// Where the largest message in the backlog is.
     largest_post: Range<u64>,
@@ -49,7 +53,11 @@ struct Rare {
 
 impl Rare {
     fn is_unused(&self) -> bool {
-        self.reset.is_none() && self.writer.is_none() && self.supplier.is_none()
+        self.writer.is_none() && self.has_at_most_a_writer()
+    }
+
+    fn has_at_most_a_writer(&self) -> bool {
+        self.reset.is_none() && self.supplier.is_none() && self.priority == 0
     }
 }
 
@@ -66,12 +74,13 @@ pub(super) struct SendHalf {
     pub feed: Feed,
     /// A send of this size took less than it was given.
     pub feed_waits: Option<Size>,
-    pub priority: i8,
+    /// [`WIDE`] if it is in `rare`.
+    priority: i8,
     /// The stream's own choice of early repeats, or 0 for the connection's.
     pub early_repeat: u8,
 }
 
-/// All there is to a half that holds nothing and owes nothing.
+/// All there is to a half that holds nothing and owes nothing, but for its writer.
 pub(super) struct CompactSend {
     sent: u32,
     limit: u32,
@@ -81,24 +90,16 @@ pub(super) struct CompactSend {
     pub is_open: bool,
 }
 
-impl From<CompactSend> for SendHalf {
-    fn from(CompactSend { sent, limit, priority, early_repeat, feed, is_open }: CompactSend) -> Self {
+impl SendHalf {
+    pub fn from_compact(compact: CompactSend, writer: Option<WriterHold>) -> Self {
+        let CompactSend { sent, limit, priority, early_repeat, feed, is_open } = compact;
         let (sent, limit) = (sent.into(), limit.into());
         let buffer = SendBuffer::starting_at(sent);
-        Self {
-            buffer,
-            sent,
-            accepted: sent,
-            limit,
-            priority,
-            early_repeat,
-            feed,
-            ..Self::new(is_open.then_some(limit))
-        }
+        let rare = writer.map(|writer| Box::new(Rare { writer: Some(writer), ..Rare::default() }));
+        let blank = Self::new(is_open.then_some(limit));
+        Self { buffer, sent, accepted: sent, limit, rare, priority, early_repeat, feed, ..blank }
     }
-}
 
-impl SendHalf {
     /// `limit` is `None` where only the peer sends.
     pub fn new(limit: Option<u64>) -> Self {
         Self {
@@ -120,7 +121,7 @@ impl SendHalf {
     pub fn compact(&self) -> Option<CompactSend> {
         let is_open = self.state == State::Open;
         let is_idle =
-            (is_open || self.is_over()) && !self.is_undelivered() && self.feed_waits.is_none() && self.rare.is_none();
+            (is_open || self.is_over()) && !self.is_undelivered() && self.feed_waits.is_none() && self.rare.as_deref().is_none_or(Rare::has_at_most_a_writer);
         let (sent, limit) = (self.sent.try_into().ok()?, self.limit.try_into().ok()?);
         let Self { priority, early_repeat, feed, .. } = *self;
         is_idle.then_some(CompactSend { sent, limit, priority, early_repeat, feed, is_open })
@@ -290,6 +291,10 @@ impl SendHalf {
         (self.feed, self.rare.get_or_insert_default().writer) = (Feed::Writer, Some(writer));
     }
 
+    pub fn take_writer(&mut self) -> Option<WriterHold> {
+        self.rare.as_mut()?.writer.take()
+    }
+
     pub fn block_supplier(&mut self, supplier: Box<dyn Supplier>) {
         debug_assert!(self.feed.is_group() && self.feed_waits.is_some(), "nothing would wake this supplier");
         self.rare.get_or_insert_default().supplier = Some(supplier);
@@ -307,15 +312,25 @@ impl SendHalf {
         }
     }
 
-    pub fn set_priority(&mut self, priority: i8) {
-        self.priority = priority;
+    #[inline]
+    pub fn priority(&self) -> i32 {
+        if self.priority == WIDE { self.rare.as_ref().map_or(0, |rare| rare.priority) } else { self.priority.into() }
+    }
+
+    pub fn set_priority(&mut self, priority: i32) {
+        self.priority = priority.try_into().unwrap_or(WIDE);
+        if self.priority == WIDE {
+            self.rare.get_or_insert_default().priority = priority;
+        } else if let Some(rare) = &mut self.rare {
+            rare.priority = 0;
+        }
         if let Some(writer) = self.writer() {
             writer.publish_priority(priority);
         }
     }
 
     pub fn end_writer(&mut self, outcome: Result<(), SendError>) {
-        if let Some(writer) = self.rare.as_mut().and_then(|rare| rare.writer.take()) {
+        if let Some(writer) = self.take_writer() {
             writer.end(outcome);
         }
     }

@@ -91,8 +91,8 @@ impl Table {
     }
 
     /// Positions change if any stream goes.
-    pub fn retain(&mut self, keep: impl FnMut(&Stream) -> bool) {
-        self.streams.retain(keep);
+    pub fn retain(&mut self, keep: impl FnMut(&mut Stream) -> bool) {
+        self.streams.retain_mut(keep);
         if self.streams.len() < self.index.len() {
             self.index = self.streams.iter().zip(0..).map(|(stream, at)| Tagged::new(stream.id, at)).collect();
             self.index.sort_unstable_by_key(|entry| entry.id());

@@ -106,10 +106,10 @@ impl Streams {
                 let share = self.growth.window_max / streams as u32;
                 receive.start_from(self.learned_window.min(share), self.growth.now_ms);
             }
-            let outranks_repairs = self.totals.lost > 0 && send.priority > self.priorities.lowest();
+            let outranks_repairs = self.totals.lost > 0 && send.priority() > self.priorities.lowest();
             let may_pass = outranks_repairs || before.totals.unsent + len <= SMALL_WRITE_MAX;
             self.send_queue.push(*id, len as usize, may_pass, self.totals.lost > 0);
-            self.priorities.on_accepted(*id, send.priority, len, self.growth.now_ms);
+            self.priorities.on_accepted(*id, send.priority(), len, self.growth.now_ms);
         } else if send.accepted() < before.accepted {
             self.send_queue.withdraw(*id);
             self.allowance.refund(before.accepted - send.accepted());
