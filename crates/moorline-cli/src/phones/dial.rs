@@ -116,6 +116,8 @@ fn transport(stream_window: u32) -> TransportConfig {
     config.keep_alive = Some(Duration::from_micros(KEEP_ALIVE));
     (config.stream_window, config.stream_window_max) = (stream_window, stream_window);
     (config.bidirectional_streams, config.unidirectional_streams) = (0, 0);
+    // A false alarm costs a failover one handshake at most, and a late one costs the match.
+    config.silence_threshold = Duration::from_millis(500);
     config.datagram_size_max = 1200;
     config.imitate_nat = true;
     config
