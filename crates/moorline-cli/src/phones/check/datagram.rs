@@ -37,7 +37,8 @@ impl DatagramCheck {
 
     /// Returns when it was scheduled.
     pub fn feed(&mut self, data: &[u8]) -> Result<Micros, Wrong> {
-        let (head, body) = data.split_at_checked(HEAD_LEN).filter(|parts| !parts.1.is_empty()).ok_or(Wrong::BadBytes)?;
+        let (head, body) =
+            data.split_at_checked(HEAD_LEN).filter(|parts| !parts.1.is_empty()).ok_or(Wrong::BadBytes)?;
         require(content::matches(self.content_key(head, data.len()), 0, body), Wrong::BadBytes)?;
         let below = be_u64(&head[1..5]) as u32 + 1;
         if below > self.returned_below {

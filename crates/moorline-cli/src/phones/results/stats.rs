@@ -222,7 +222,8 @@ impl Stats {
     }
 
     pub fn datagrams_lost(&self) -> u64 {
-        self.datagrams_sent.saturating_sub(self.populations.iter().map(|stats| stats.delay[Kind::Datagram as usize].count()).sum())
+        self.datagrams_sent
+            .saturating_sub(self.populations.iter().map(|stats| stats.delay[Kind::Datagram as usize].count()).sum())
     }
 
     /// Records a delay. Returns whether the message was scheduled in the window.

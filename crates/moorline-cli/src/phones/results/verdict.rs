@@ -66,7 +66,8 @@ impl Verdict {
 
         let fell_behind = stats.of(Group::ExpectedEnd, "reader_fell_behind") > 0;
         let is_lossless = !world.workload.networks().any(Network::loses_packets) && world.workload.events.is_empty();
-        let drops_datagrams = is_lossless && stats.datagrams_lost() as f64 > DATAGRAM_LOSS_LIMIT * stats.datagrams_sent as f64;
+        let drops_datagrams =
+            is_lossless && stats.datagrams_lost() as f64 > DATAGRAM_LOSS_LIMIT * stats.datagrams_sent as f64;
         Self {
             within_budget: is_prompt && !drops_datagrams && broken.is_empty() && !fell_behind && record.ramp_complete,
             accept_gap: accept_gap(world, stats, &[]).length,

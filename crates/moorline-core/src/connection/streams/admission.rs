@@ -209,7 +209,8 @@ impl Streams {
             return None;
         }
         let (ceiling, taken) = (self.ceiling(room), self.allowance.taken());
-        let ceiling_of = |send: &SendHalf| ceiling.for_write(send.waiting_size().unwrap_or(Size::Bulk), send.priority());
+        let ceiling_of =
+            |send: &SendHalf| ceiling.for_write(send.waiting_size().unwrap_or(Size::Bulk), send.priority());
         let position = self.priorities.next_to_admit(&self.table, |send| taken < ceiling_of(send))?;
         let send = &self.table.streams()[position].send;
         if send.backlog() > 0 {

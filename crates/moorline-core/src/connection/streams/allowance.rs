@@ -76,7 +76,9 @@ pub(super) struct Allowance {
 impl Allowance {
     pub fn share(&mut self) -> Arc<Offer> {
         let zero = || AtomicU64::new(0);
-        let new = || Arc::new(Offer { available: zero(), kept_from_bulk: zero(), claim: 0.into(), lowest_priority: 0.into() });
+        let new = || {
+            Arc::new(Offer { available: zero(), kept_from_bulk: zero(), claim: 0.into(), lowest_priority: 0.into() })
+        };
         self.offer.get_or_insert_with(new).clone()
     }
 

@@ -120,8 +120,10 @@ impl SendHalf {
 
     pub fn compact(&self) -> Option<CompactSend> {
         let is_open = self.state == State::Open;
-        let is_idle =
-            (is_open || self.is_over()) && !self.is_undelivered() && self.feed_waits.is_none() && self.rare.as_deref().is_none_or(Rare::has_at_most_a_writer);
+        let is_idle = (is_open || self.is_over())
+            && !self.is_undelivered()
+            && self.feed_waits.is_none()
+            && self.rare.as_deref().is_none_or(Rare::has_at_most_a_writer);
         let (sent, limit) = (self.sent.try_into().ok()?, self.limit.try_into().ok()?);
         let Self { priority, early_repeat, feed, .. } = *self;
         is_idle.then_some(CompactSend { sent, limit, priority, early_repeat, feed, is_open })
