@@ -21,11 +21,14 @@ struct Segment {
     cursors: u32,
 }
 
+/// Where a reader has the tail copied to. A short message needs no allocation.
+pub(super) type TailCopy = SmallVec<[u8; SPARE_TAIL]>;
+
 /// Bytes read from the log, which stay valid once its lock is released.
-#[expect(clippy::large_enum_variant, reason = "a short message must not need an allocation")]
 pub(super) enum Piece {
     Shared(Bytes),
-    Copied(SmallVec<[u8; SPARE_TAIL]>),
+    /// They are in the reader's [`TailCopy`].
+    Copied,
 }
 
 #[derive(Default)]
@@ -115,12 +118,16 @@ impl Log {
     }
 
     /// The first bytes of `from..to`: those that lie in one segment.
-    pub fn read(&self, from: u64, to: u64) -> Piece {
+    pub fn read(&self, from: u64, to: u64, copy: &mut TailCopy) -> Piece {
         let (index, skipped) = ((from - self.start) as usize / SEGMENT_LEN, (from - self.start) as usize % SEGMENT_LEN);
         let range = skipped..SEGMENT_LEN.min(skipped + (to - from) as usize);
         match self.segments.as_ref().and_then(|segments| segments.get(index)) {
             Some(segment) => Piece::Shared(segment.bytes.slice(range)),
-            None => Piece::Copied(SmallVec::from_slice(&self.tail[range])),
+            None => {
+                copy.clear();
+                copy.extend_from_slice(&self.tail[range]);
+                Piece::Copied
+            }
         }
     }
 }
@@ -144,9 +151,10 @@ mod tests {
                     log.append(&written[written.len() - len..]);
                     continue;
                 }
-                let bytes = match log.read(*cursor, log.head()) {
+                let mut copy = TailCopy::new();
+                let bytes = match log.read(*cursor, log.head(), &mut copy) {
                     Piece::Shared(bytes) => bytes.to_vec(),
-                    Piece::Copied(bytes) => bytes.to_vec(),
+                    Piece::Copied => copy.to_vec(),
                 };
                 assert!(!bytes.is_empty() && written[*cursor as usize..].starts_with(&bytes));
                 let to = *cursor + if rng.random() { bytes.len() } else { rng.random_range(0..bytes.len()) } as u64;

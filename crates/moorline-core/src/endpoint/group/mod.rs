@@ -137,11 +137,14 @@ impl Group {
             self.wake_publishers(&mut roster, &mut effects);
         }
         drop(roster);
-        self.apply(effects);
+        if !effects.activated.is_empty() || effects.rare.is_some() {
+            self.apply(&mut effects);
+        }
         result
     }
 
     /// A publisher that is woken may not use its room. While the log is over the bound, reviews wake more of them.
+    #[inline]
     fn wake_publishers(&self, roster: &mut Roster, effects: &mut Effects) {
         if roster.has_waiting_publishers() {
             let len = roster.log.len();
@@ -152,14 +155,13 @@ impl Group {
         }
     }
 
-    #[inline]
-    fn apply(&self, Effects { activated, rare }: Effects) {
+    fn apply(&self, Effects { activated, rare }: &mut Effects) {
         // Looking at every slot first lets their cache misses overlap.
         activated.iter().skip(1).for_each(|(connection, _)| self.0.endpoint.directory().prefetch(connection.slot));
-        for &(connection, index) in &activated {
+        for &(connection, index) in &*activated {
             self.tell(connection, Operation::Supply(Subscription::new(self.clone(), index)));
         }
-        if let Some(rare) = rare {
+        if let Some(rare) = rare.take() {
             self.apply_rare(*rare);
         }
     }

@@ -2,8 +2,9 @@
 //!
 //! Nothing here reaches a connection. What must be done once the lock is released is returned as [`Effects`].
 
-use super::log::{Log, Piece};
+use super::log::{Log, Piece, TailCopy};
 use crate::endpoint::Key;
+use crate::prefetch::prefetch;
 use crate::{Charge, StreamId};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
@@ -122,7 +123,6 @@ impl Effects {
 }
 
 /// What a subscription finds at its cursor.
-#[expect(clippy::large_enum_variant, reason = "see `Piece`")]
 pub(super) enum Found {
     Bytes(Piece),
     Nothing,
@@ -173,6 +173,7 @@ impl Roster {
     }
 
     pub fn append(&mut self, sender: Option<Index>, message: &[u8], effects: &mut Effects) {
+        prefetch(&self.seats[..self.seats.len().min(SMALL_GROUP_MAX)]);
         let sender = sender.filter(|&index| self.seats[index as usize].cursor.is_some());
         if message.is_empty() || self.log.cursors() == u32::from(sender.is_some()) {
             return;
@@ -254,12 +255,12 @@ impl Roster {
         self.log.move_cursor(from, to);
     }
 
-    pub fn read(&self, index: Index) -> Found {
+    pub fn read(&self, index: Index, copy: &mut TailCopy) -> Found {
         let seat = &self.seats[index as usize];
         let Some(cursor) = seat.cursor else { return Found::End { fin: false } };
         let own = seat.rare.as_ref().and_then(|rare| rare.own.front()).map_or(u64::MAX, |own| own.start);
         match (own.min(seat.end().map_or(self.log.head(), |(end, _)| end)), seat.end()) {
-            (to, _) if cursor < to => Found::Bytes(self.log.read(cursor, to)),
+            (to, _) if cursor < to => Found::Bytes(self.log.read(cursor, to, copy)),
             (_, Some((_, fin))) => Found::End { fin },
             (_, None) => Found::Nothing,
         }

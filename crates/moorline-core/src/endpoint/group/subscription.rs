@@ -5,7 +5,7 @@
 //! memberships along without telling any group.
 
 use super::Group;
-use super::log::Piece;
+use super::log::{Piece, TailCopy};
 use super::roster::{Found, Index, Place};
 use crate::StreamId;
 use crate::connection::{Connection, Context, Source, Supplier};
@@ -21,7 +21,6 @@ pub(crate) struct Subscription {
 }
 
 /// What a subscription does next.
-#[expect(clippy::large_enum_variant, reason = "see `Piece`")]
 enum Next {
     Send(Piece),
     Block,
@@ -50,6 +49,7 @@ impl Subscription {
         let Some(group) = self.group.as_ref().filter(|_| !connection.has_ended()) else { return };
         let (index, partition, is_closing) = (self.index, cx.partition as u16, !connection.is_open());
         let (mut total, mut taken, mut is_blocked) = (0, 0, false);
+        let mut copy = TailCopy::new();
         loop {
             let (stream, is_ending, next) = group.change(|roster, effects| {
                 roster.advance(index, taken);
@@ -57,7 +57,7 @@ impl Subscription {
                     roster.end_at_head(index, false, effects);
                 }
                 let (stream, is_ending) = (roster.seat(index).stream, roster.is_ending(index));
-                let next = match roster.read(index) {
+                let next = match roster.read(index, &mut copy) {
                     Found::End { fin } => Next::End { fin },
                     Found::Bytes(_) if is_blocked => Next::Block,
                     Found::Bytes(piece) if total < len_max || roster.is_small() => Next::Send(piece),
@@ -74,7 +74,7 @@ impl Subscription {
                 connection.streams.begin_leaving_group(stream);
             }
             match next {
-                Next::Send(piece) => match send(connection, stream, &piece) {
+                Next::Send(piece) => match send(connection, stream, &piece, &copy) {
                     Some((len, is_all)) => (total, taken, is_blocked) = (total + len, len, !is_all),
                     None => return,
                 },
@@ -87,10 +87,10 @@ impl Subscription {
 }
 
 /// How much the stream took, and whether that was all. `None` if the stream has failed.
-fn send(connection: &mut Connection, stream: StreamId, piece: &Piece) -> Option<(usize, bool)> {
+fn send(connection: &mut Connection, stream: StreamId, piece: &Piece, copy: &[u8]) -> Option<(usize, bool)> {
     let source = match piece {
         Piece::Shared(bytes) => Source::Shared(bytes),
-        Piece::Copied(bytes) => Source::Borrowed(bytes),
+        Piece::Copied => Source::Borrowed(copy),
     };
     let taken = connection.streams.send_from_group(stream, &source, connection.room()).ok()?;
     Some((taken, taken == source.as_slice().len()))
