@@ -65,7 +65,7 @@ impl<'a> Transmit<'a> {
 }
 
 #[derive(Debug)]
-struct Train {
+struct GsoBatch {
     range: Range<usize>,
     segment_size: usize,
     route: Route,
@@ -77,26 +77,26 @@ struct Train {
 pub struct Outbox {
     buffer: Vec<u8>,
     used: usize,
-    trains: Vec<Train>,
-    /// The trains before this index take no more.
+    batches: Vec<GsoBatch>,
+    /// The batches before this index take no more.
     ended: usize,
 }
 
 impl Outbox {
     /// Linux's limits on one segmented send.
-    const TRAIN_SEGMENTS_MAX: usize = 64;
-    const TRAIN_BYTES_MAX: usize = 65_000;
-    /// One `sendmmsg` batch, small enough to stay in the L2 cache.
-    const FULL_TRAINS: usize = 64;
+    const GSO_SEGMENTS_MAX: usize = 64;
+    const GSO_BYTES_MAX: usize = 65_000;
+    /// One `sendmmsg` call, small enough to stay in the L2 cache.
+    const FULL_BATCHES: usize = 64;
     const FULL_BYTES: usize = 192 << 10;
 
     /// The transmits, in the order in which they should leave.
     pub fn transmits(&self) -> impl ExactSizeIterator<Item = Transmit<'_>> {
-        self.trains.iter().map(|train| Transmit {
-            bytes: &self.buffer[train.range.clone()],
-            segment_size: train.segment_size,
-            route: train.route,
-            ecn: train.ecn,
+        self.batches.iter().map(|batch| Transmit {
+            bytes: &self.buffer[batch.range.clone()],
+            segment_size: batch.segment_size,
+            route: batch.route,
+            ecn: batch.ecn,
         })
     }
 
@@ -107,18 +107,18 @@ impl Outbox {
 
     /// Whether nothing waits.
     pub fn is_empty(&self) -> bool {
-        self.trains.is_empty()
+        self.batches.is_empty()
     }
 
-    /// Whether it holds a full batch. It can take more, but no further connection gets a turn.
+    /// Whether it holds enough for one call. It can take more, but no further connection gets a turn.
     pub fn is_full(&self) -> bool {
-        self.trains.len() >= Self::FULL_TRAINS || self.used >= Self::FULL_BYTES
+        self.batches.len() >= Self::FULL_BATCHES || self.used >= Self::FULL_BYTES
     }
 
     /// Forgets everything.
     pub fn clear(&mut self) {
         (self.used, self.ended) = (0, 0);
-        self.trains.clear();
+        self.batches.clear();
     }
 
     /// Adds a finished datagram.
@@ -132,24 +132,24 @@ impl Outbox {
         let start = self.used;
         self.space(other.used).copy_from_slice(&other.buffer[..other.used]);
         self.used += other.used;
-        let moved = |train: Train| Train { range: start + train.range.start..start + train.range.end, ..train };
-        self.trains.extend(other.trains.drain(..).map(moved));
-        self.end_train();
+        let moved = |batch: GsoBatch| GsoBatch { range: start + batch.range.start..start + batch.range.end, ..batch };
+        self.batches.extend(other.batches.drain(..).map(moved));
+        self.end_gso_batch();
         other.clear();
     }
 
-    /// Makes the next datagram start a new transmit. Between loopback or virtual interfaces a train
+    /// Makes the next datagram start a new transmit. Between loopback or virtual interfaces a batch
     /// stays whole, and is steered by its first datagram, so it must not mix connections.
-    pub fn end_train(&mut self) {
-        self.ended = self.trains.len();
+    pub fn end_gso_batch(&mut self) {
+        self.ended = self.batches.len();
     }
 
     /// Forgets the transmits whose bytes fail the test.
     pub(crate) fn retain(&mut self, keep: impl Fn(&[u8]) -> bool) {
-        self.trains.retain(|train| keep(&self.buffer[train.range.clone()]));
+        self.batches.retain(|batch| keep(&self.buffer[batch.range.clone()]));
         // Nobody clears an empty outbox, so bytes that were left here would fill it for good.
-        self.used = self.trains.last().map_or(0, |train| train.range.end);
-        self.end_train();
+        self.used = self.batches.last().map_or(0, |batch| batch.range.end);
+        self.end_gso_batch();
     }
 
     /// Room in which to build the next datagram.
@@ -160,14 +160,14 @@ impl Outbox {
         &mut self.buffer[self.used..self.used + size]
     }
 
-    /// Keeps the first `size` bytes of the last [`Self::space`], in the last train if they fit it.
+    /// Keeps the first `size` bytes of the last [`Self::space`], in the last batch if they fit it.
     pub(crate) fn commit(&mut self, route: Route, ecn: Ecn, size: usize) {
         let range = self.used..self.used + size;
         self.used = range.end;
-        match self.trains[self.ended..].last_mut() {
-            Some(train) if train.route == route && train.ecn == ecn && train.takes(size) => train.range.end = range.end,
+        match self.batches[self.ended..].last_mut() {
+            Some(batch) if batch.route == route && batch.ecn == ecn && batch.takes(size) => batch.range.end = range.end,
             _ if size == 0 => {}
-            _ => self.trains.push(Train { range, segment_size: size, route, ecn }),
+            _ => self.batches.push(GsoBatch { range, segment_size: size, route, ecn }),
         }
     }
 
@@ -175,18 +175,18 @@ impl Outbox {
     pub(crate) fn commit_alone(&mut self, route: Route, ecn: Ecn, size: usize) {
         let range = self.used..self.used + size;
         self.used = range.end;
-        // A train whose last datagram is short takes no more.
-        self.trains.push(Train { range, segment_size: size + 1, route, ecn });
+        // A batch whose last datagram is short takes no more.
+        self.batches.push(GsoBatch { range, segment_size: size + 1, route, ecn });
     }
 }
 
-impl Train {
+impl GsoBatch {
     fn takes(&self, size: usize) -> bool {
         let length = self.range.len();
         size <= self.segment_size
             && length.is_multiple_of(self.segment_size)
-            && length < Outbox::TRAIN_SEGMENTS_MAX * self.segment_size
-            && length + size <= Outbox::TRAIN_BYTES_MAX
+            && length < Outbox::GSO_SEGMENTS_MAX * self.segment_size
+            && length + size <= Outbox::GSO_BYTES_MAX
     }
 }
 

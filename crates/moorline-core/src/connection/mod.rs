@@ -32,7 +32,7 @@ mod transmit;
 pub(crate) use application::{Application, Event};
 pub(crate) use context::Context;
 pub use datagrams::{DatagramOptions, DatagramOutcome};
-pub(crate) use handshake::{Parcel, TlsJob, TlsStep};
+pub(crate) use handshake::{OwnedDatagram, TlsJob, TlsStep};
 pub(crate) use ids::Key;
 pub(crate) use next::Next;
 pub(crate) use open::IncomingConnection;

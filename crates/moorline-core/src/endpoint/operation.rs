@@ -2,7 +2,7 @@
 
 use super::group::Subscription;
 use super::{Cost, Endpoint, Key, Queued, Refusal};
-use crate::connection::{Connection, Context, Event, Parcel, Post, Retry, Source, TlsStep, WriterHold};
+use crate::connection::{Connection, Context, Event, OwnedDatagram, Post, Retry, Source, TlsStep, WriterHold};
 use crate::keys::IdContents;
 use crate::wire::ResetToken;
 use crate::{
@@ -59,7 +59,7 @@ pub(crate) enum Operation {
     Run(Job),
     Message(Box<dyn Any + Send>),
     /// A datagram that reached another partition.
-    Packet(Box<(Parcel, Option<IdContents>)>),
+    Packet(Box<(OwnedDatagram, Option<IdContents>)>),
     /// The tail of a datagram that may be a stateless reset.
     Reset(Box<(ResetToken, Route)>),
     /// Stands in for all that the queue had no room for, and ends the connection.
@@ -119,7 +119,7 @@ impl Queued for Operation {
         match self {
             Self::Post { data, .. } => Cost::Posted(data.len() + size_of::<Self>()),
             Self::Datagram(datagram) => Cost::Droppable(datagram.0.len() + DatagramOptions::OVERHEAD),
-            Self::Packet(packet) => Cost::Packet(packet.0.bytes.len() + size_of::<(Parcel, Self)>()),
+            Self::Packet(packet) => Cost::Packet(packet.0.bytes.len() + size_of::<(OwnedDatagram, Self)>()),
             Self::Reset(_) => Cost::Packet(2 * size_of::<Self>()),
             Self::Send { data, .. } => Cost::Reserved(data.len() + size_of::<Self>()),
             Self::Supply(_) => Cost::Reserved(size_of::<Self>()),
@@ -137,7 +137,7 @@ impl Connection {
     pub fn apply(&mut self, cx: &mut Context, operation: Operation) {
         match operation {
             Operation::Packet(packet) => {
-                let (Parcel { mut bytes, route, ecn }, id) = *packet;
+                let (OwnedDatagram { mut bytes, route, ecn }, id) = *packet;
                 self.receive(cx, &mut Incoming { bytes: &mut bytes, route, ecn }, id);
             }
             Operation::Reset(reset) => self.check_for_reset(cx, Some(reset.0), reset.1),

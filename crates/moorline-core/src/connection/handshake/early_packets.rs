@@ -7,7 +7,7 @@ const PACKETS_MAX: usize = 16;
 const BYTES_MAX: usize = 14_720;
 
 /// A received datagram, or one packet of it, that is kept for later.
-pub(crate) struct Parcel {
+pub(crate) struct OwnedDatagram {
     pub bytes: Vec<u8>,
     pub route: Route,
     pub ecn: Ecn,
@@ -15,7 +15,7 @@ pub(crate) struct Parcel {
 
 #[derive(Default)]
 pub(in crate::connection) struct EarlyPackets {
-    packets: Vec<Parcel>,
+    packets: Vec<OwnedDatagram>,
     /// Keys have come since the packets were last tried.
     has_new_keys: bool,
 }
@@ -24,7 +24,7 @@ impl EarlyPackets {
     pub fn keep(&mut self, bytes: &[u8], route: Route, ecn: Ecn) {
         let held: usize = self.packets.iter().map(|packet| packet.bytes.len()).sum();
         if self.packets.len() < PACKETS_MAX && held + bytes.len() <= BYTES_MAX {
-            self.packets.push(Parcel { bytes: bytes.to_vec(), route, ecn });
+            self.packets.push(OwnedDatagram { bytes: bytes.to_vec(), route, ecn });
         }
     }
 
@@ -33,7 +33,7 @@ impl EarlyPackets {
     }
 
     /// The packets, even if there are none, once for each time that keys have come.
-    pub fn take_after_new_keys(&mut self) -> Option<Vec<Parcel>> {
+    pub fn take_after_new_keys(&mut self) -> Option<Vec<OwnedDatagram>> {
         std::mem::take(&mut self.has_new_keys).then(|| std::mem::take(&mut self.packets))
     }
 

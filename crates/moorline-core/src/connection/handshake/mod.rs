@@ -11,7 +11,7 @@ mod post_handshake;
 mod tls;
 
 pub(super) use crypto_stream::CryptoStream;
-pub(crate) use early_packets::Parcel;
+pub(crate) use early_packets::OwnedDatagram;
 pub(super) use ids::HandshakeIds;
 pub(super) use post_handshake::{ClientState, PostHandshake, ServerFrames};
 pub(crate) use tls::{TlsJob, TlsStep};

@@ -78,7 +78,7 @@ impl Connection {
         if self.maintain_keys(cx) {
             self.build(cx, plan, &mut out);
         }
-        out.end_train();
+        out.end_gso_batch();
         cx.former_outboxes.push((socket, out));
     }
 

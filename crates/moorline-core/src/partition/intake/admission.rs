@@ -1,7 +1,7 @@
 //! Rule 5: incoming connections wait for spare time, then must prove their address, then are refused.
 
 use crate::Partition;
-use crate::connection::{Connection, IncomingConnection, Parcel};
+use crate::connection::{Connection, IncomingConnection, OwnedDatagram};
 use crate::endpoint::Key;
 use crate::keys::{self, AddressToken, LevelKeys};
 use crate::partition::Standing;
@@ -91,8 +91,8 @@ impl Partition {
             Admission::Refuse => self.turn_away(route, &initial, self.refusal(), out),
             Admission::Retry if !initial.validated => self.send_retry(route, &initial, out),
             _ => {
-                let parcel = Parcel { bytes: datagram.bytes.to_vec(), route, ecn: datagram.ecn };
-                self.intake.waiting.push(self.cx.now, initial, parcel);
+                let owned = OwnedDatagram { bytes: datagram.bytes.to_vec(), route, ecn: datagram.ecn };
+                self.intake.waiting.push(self.cx.now, initial, owned);
             }
         }
     }
@@ -178,14 +178,14 @@ impl Partition {
         if now - since > RUSH + REFUSE_AFTER {
             self.cx.metrics.count(Metric::HandshakesShed);
             // A late copy of its Initial must not end a handshake that has begun.
-            if let Some((initial, parcel)) =
+            if let Some((initial, owned)) =
                 flight.first().filter(|it| !self.cx.handshakes.contains_key(&(it.1.route.remote, it.0.destination)))
             {
-                self.turn_away(parcel.route, initial, self.refusal(), out);
+                self.turn_away(owned.route, initial, self.refusal(), out);
             }
             return true;
         }
-        for (initial, Parcel { mut bytes, route, ecn }) in flight {
+        for (initial, OwnedDatagram { mut bytes, route, ecn }) in flight {
             let known = self.cx.handshakes.get(&(route.remote, initial.destination)).copied();
             if let Some(key) = known.or_else(|| self.admit(route, &initial, &bytes, out)) {
                 self.deliver(key, &mut Incoming { bytes: &mut bytes, route, ecn }, None);

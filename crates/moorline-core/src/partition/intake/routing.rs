@@ -1,7 +1,7 @@
 //! Whose datagram is this? A connection's here, one's elsewhere, an incoming connection's, or nobody's.
 
 use crate::Partition;
-use crate::connection::{Parcel, Use};
+use crate::connection::{OwnedDatagram, Use};
 use crate::endpoint::{Key, Operation, Refusal};
 use crate::keys::{self, ENVELOPE_OVERHEAD_V6, IdContents};
 use crate::wire::{self, DATAGRAM_SIZE_MIN, Header, LOCAL_ID_LEN, LongType, ResetToken, Writer};
@@ -119,8 +119,8 @@ impl Partition {
         if directory.owner(key).is_none() {
             return false;
         }
-        let parcel = Parcel { bytes: datagram.bytes.to_vec(), route: datagram.route, ecn: datagram.ecn };
-        match directory.push(key, Operation::Packet(Box::new((parcel, id)))) {
+        let owned = OwnedDatagram { bytes: datagram.bytes.to_vec(), route: datagram.route, ecn: datagram.ecn };
+        match directory.push(key, Operation::Packet(Box::new((owned, id)))) {
             Ok(()) => self.cx.metrics.count(Metric::Misrouted),
             Err(Refusal::Full) => self.cx.metrics.count(Metric::DroppedQueueFull),
             Err(Refusal::Gone) => return false,

@@ -4,7 +4,7 @@
 //! repeats it. Refusing a later one would leave the first to begin a handshake that can never finish.
 
 use super::admission::InitialHeader;
-use crate::connection::Parcel;
+use crate::connection::OwnedDatagram;
 use crate::partition::tuning::RETRY_AFTER;
 use crate::wire::ConnectionId;
 use crate::{Instant, Micros, Route};
@@ -26,7 +26,7 @@ struct Place {
 #[derive(Default)]
 pub(super) struct Waiting {
     places: VecDeque<Place>,
-    flights: HashMap<Caller, Vec<(InitialHeader, Parcel)>>,
+    flights: HashMap<Caller, Vec<(InitialHeader, OwnedDatagram)>>,
     datagrams: usize,
 }
 
@@ -41,18 +41,18 @@ impl Waiting {
         self.flights.get(&(route, destination)).map_or(0, Vec::len)
     }
 
-    pub fn push(&mut self, now: Instant, initial: InitialHeader, parcel: Parcel) {
-        let caller = (parcel.route, initial.destination);
+    pub fn push(&mut self, now: Instant, initial: InitialHeader, owned: OwnedDatagram) {
+        let caller = (owned.route, initial.destination);
         let flight = self.flights.entry(caller).or_insert_with(|| {
             self.places.push_back(Place { caller, since: now, ahead: self.places.len() });
             Vec::with_capacity(1)
         });
-        flight.push((initial, parcel));
+        flight.push((initial, owned));
         self.datagrams += 1;
     }
 
     /// When the oldest incoming connection came, and all that it has sent.
-    pub fn pop(&mut self) -> Option<(Instant, Vec<(InitialHeader, Parcel)>)> {
+    pub fn pop(&mut self) -> Option<(Instant, Vec<(InitialHeader, OwnedDatagram)>)> {
         let place = self.places.pop_front()?;
         let flight = self.flights.remove(&place.caller)?;
         self.datagrams -= flight.len();

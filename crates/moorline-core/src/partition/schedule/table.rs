@@ -329,7 +329,7 @@ impl ConnectionTable {
         mut has_time: impl FnMut() -> bool,
     ) {
         let (mut deferred, mut opened, mut rtt_ms) = (self.take_deferred(position), 0, None);
-        out.end_train();
+        out.end_gso_batch();
         let next = self.lend(cx, position, 0, |connection, cx| {
             opened = deferred.deliver(connection, cx, &mut has_time);
             connection.step(cx, out, &mut has_time);
@@ -359,7 +359,7 @@ impl ConnectionTable {
     ) {
         let Entry { flow, ref deferred, .. } = self.entries[position as usize];
         let may_send = deferred.is_empty();
-        out.end_train();
+        out.end_gso_batch();
         let next = self.lend(cx, position, 0, |connection, cx| {
             supply(connection, cx);
             if may_send {

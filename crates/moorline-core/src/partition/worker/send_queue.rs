@@ -119,7 +119,7 @@ impl SendQueue {
             return metrics.count(Metric::SocketErrors);
         }
         self.held_bytes += transmit.bytes.len();
-        self.held.end_train();
+        self.held.end_gso_batch();
         transmit.datagrams().for_each(|datagram| self.held.push(transmit.route, transmit.ecn, datagram));
     }
 
