@@ -28,7 +28,7 @@ pub use clock::Timer;
 pub use clock::{SystemClock, now};
 pub use host::*;
 pub use receive_batch::ReceiveBatch;
-pub use socket::{SocketOptions, bind, local_addr, send_error};
+pub use socket::{SocketOptions, bind, bind_server, local_addr, send_error};
 pub use udp::{Steer, open_client, open_server, open_supplied};
 #[cfg(target_os = "linux")]
 pub use xdp::send_by_xdp;

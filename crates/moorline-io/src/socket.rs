@@ -4,9 +4,13 @@ use crate::fragments;
 use socket2::{Domain, Protocol, Socket, Type};
 use std::io;
 use std::net::SocketAddr;
+use std::time::{Duration, Instant};
 
 /// Holds what arrives at a busy worker in about half a second, so that a hiccup loses nothing.
 pub(crate) const SOCKET_BUFFER: usize = 8 << 20;
+
+/// A child that another thread has just forked holds a closed socket until it calls `exec`.
+const RELEASE_WAIT: Duration = Duration::from_secs(1);
 
 /// What an endpoint needs from its sockets.
 #[derive(Clone, Copy, Debug, Default)]
@@ -36,6 +40,23 @@ pub fn bind(address: SocketAddr, options: SocketOptions) -> io::Result<Socket> {
     let socket = unbound(address, options)?;
     socket.bind(&address.into())?;
     Ok(socket)
+}
+
+/// The same for a server, whose predecessor may have only just gone.
+pub fn bind_server(address: SocketAddr, options: SocketOptions) -> io::Result<Socket> {
+    let socket = unbound(address, options)?;
+    bind_when_released(&socket, address).map(|()| socket)
+}
+
+pub(crate) fn bind_when_released(socket: &Socket, address: SocketAddr) -> io::Result<()> {
+    let deadline = Instant::now() + RELEASE_WAIT;
+    loop {
+        match socket.bind(&address.into()) {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse && Instant::now() < deadline => {}
+            result => return result,
+        }
+        std::thread::sleep(Duration::from_millis(1));
+    }
 }
 
 pub(crate) fn unbound(address: SocketAddr, options: SocketOptions) -> io::Result<Socket> {

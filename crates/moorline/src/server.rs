@@ -126,7 +126,7 @@ impl ServerBuilder {
         }
         let failed = BindError::at(address);
         let (socket, open): (_, fn(_, _, _) -> _) = match local {
-            Local::Address(address) => (sys::bind(address, options).map_err(failed)?, sys::open_server),
+            Local::Address(address) => (sys::bind_server(address, options).map_err(failed)?, sys::open_server),
             Local::Supplied(socket) => (socket.into(), sys::open_supplied),
         };
         let local_addr = sys::local_addr(&socket).map_err(failed)?;

@@ -3,15 +3,11 @@
 
 use super::steering;
 use crate::Steer;
-use crate::socket::{SocketOptions, local_addr, unbound};
+use crate::socket::{SocketOptions, bind_when_released, local_addr, unbound};
 use moorline_core::keys::Steering;
 use socket2::Socket;
 use std::net::SocketAddr;
-use std::time::{Duration, Instant};
 use std::{fs, io};
-
-/// A child that another thread has just forked holds a closed socket until it calls `exec`.
-const RELEASE_WAIT: Duration = Duration::from_secs(1);
 
 /// One worker's established socket, and its handshake socket if the kernel steers.
 pub(crate) type Pair = (Socket, Option<Socket>);
@@ -44,17 +40,13 @@ fn warn_unsteered(error: &io::Error) {
 /// Fails with `AddrInUse` if a server that started at the same moment has joined too. Whichever of the two looks later
 /// sees the other's sockets, so both never go on.
 fn bind_members(address: SocketAddr, count: usize, options: SocketOptions) -> io::Result<Vec<Socket>> {
-    let (mut sockets, deadline) = (Vec::new(), Instant::now() + RELEASE_WAIT);
-    while sockets.len() < count {
+    let bind_member = |_| {
         let socket = unbound(address, options)?;
         // socket(7) wants it on every member before it is bound.
         socket.set_reuse_port(true)?;
-        match socket.bind(&address.into()) {
-            Ok(()) => sockets.push(socket),
-            Err(error) if error.kind() != io::ErrorKind::AddrInUse || Instant::now() > deadline => return Err(error),
-            Err(_) => std::thread::sleep(Duration::from_millis(1)),
-        }
-    }
+        bind_when_released(&socket, address).map(|()| socket)
+    };
+    let sockets = (0..count).map(bind_member).collect::<io::Result<Vec<_>>>()?;
     match has_strangers(&sockets, address) {
         Ok(true) => return Err(io::ErrorKind::AddrInUse.into()),
         Ok(false) => {}

@@ -28,6 +28,14 @@ fn a_second_server_cannot_have_the_address_until_the_first_is_gone() {
     assert_eq!(server().serve(address, echo).unwrap().local_addr(), address);
 }
 
+#[test]
+fn a_server_waits_a_moment_for_a_port_that_is_about_to_be_released() {
+    let (builder, holder) = (server(), std::net::UdpSocket::bind(ANY_PORT).unwrap());
+    let address = holder.local_addr().unwrap();
+    std::thread::spawn(move || (std::thread::sleep(Duration::from_millis(30)), drop(holder)));
+    drop(builder.serve(address, echo).unwrap());
+}
+
 #[cfg(unix)]
 #[test]
 fn a_port_that_another_program_offers_to_share_is_in_use() {
