@@ -29,21 +29,26 @@ mod usual;
 pub mod wire;
 
 pub use config::*;
-pub use connection::{BlockReason, Blocked, DatagramOptions, DatagramOutcome, FormerSocket, Stats};
+pub use connection::{BlockReason, Blocked, DatagramOptions, DatagramOutcome, Stats};
 pub use endpoint::{
-    Admission, Charge, ConnectionRef, Delivered, Dial, Endpoint, EndpointSetup, FailoverConfig, FailoverRef, Group,
-    Handler, Member, Poster, Service, StreamOpener, StreamWriter, Turn,
+    Admission, Charge, ConnectionRef, Delivered, Dial, Endpoint, FailoverConfig, FailoverRef, Group, Handler, Member,
+    Poster, Service, StreamOpener, StreamWriter, Turn,
 };
 pub use error::*;
 pub use hooks::*;
-pub use io::*;
+pub use io::{Ecn, Incoming, Route, Transmit};
 pub use metrics::*;
-pub use partition::{Load, Partition};
 pub use stream_id::*;
 pub use time::*;
 
-/// What only a driver needs: the event loop, and the datapath and the clock that it runs against.
+use connection::FormerSocket;
+use driver::{Load, Outbox, Partition};
+
+/// What only a driver needs: partitions, their event loop, and the datapath and the clock that the loop runs against.
 pub mod driver {
     pub use crate::datapath::*;
+    pub use crate::endpoint::EndpointSetup;
+    pub use crate::io::Outbox;
     pub use crate::partition::worker::{Next, Replay, SendStealing, Worker};
+    pub use crate::partition::{Load, Partition};
 }

@@ -1,6 +1,6 @@
 //! The order of the loop's work, and the length of its rests, on a datapath that only brings junk.
 
-use moorline_core::driver::{BATCH, Clock, Datapath, Next, SocketId, Worker};
+use moorline_core::driver::{BATCH, Clock, Datapath, EndpointSetup, Next, SocketId, Worker};
 use moorline_core::tls::ClientTls;
 use moorline_core::*;
 use std::io;

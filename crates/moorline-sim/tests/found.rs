@@ -1,7 +1,8 @@
 //! The worst faults that seeds have found, scripted, since a seed's run changes with the transport.
 
 use bytes::Bytes;
-use moorline_core::{ConnectionError, ConnectionRef, Dial, Direction, EndpointSetup, Handler, StreamId, Turn};
+use moorline_core::driver::EndpointSetup;
+use moorline_core::{ConnectionError, ConnectionRef, Dial, Direction, Handler, StreamId, Turn};
 use moorline_sim::world::{Credentials, MS, SECOND, World};
 use std::sync::mpsc::channel;
 use std::sync::{Arc, Mutex};

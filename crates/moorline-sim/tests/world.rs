@@ -1,6 +1,7 @@
 //! The virtual network as a scripted test uses it.
 
-use moorline_core::{ConnectionError, Dial, Direction, EndpointSetup, Handler, Instant, StreamId, Turn};
+use moorline_core::driver::EndpointSetup;
+use moorline_core::{ConnectionError, Dial, Direction, Handler, Instant, StreamId, Turn};
 use moorline_sim::world::{Credentials, Datagram, MS, SECOND, World};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};

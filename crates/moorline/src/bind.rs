@@ -2,9 +2,10 @@
 
 use crate::driver::Signals;
 use crate::tls_pool::ThreadPool;
+use moorline_core::driver::EndpointSetup;
 use moorline_core::keys::ENVELOPE_OVERHEAD_V6;
 use moorline_core::wire::DATAGRAM_SIZE_MIN;
-use moorline_core::{ConfigError, EndpointConfig, EndpointSetup, TapFactory};
+use moorline_core::{ConfigError, EndpointConfig, TapFactory};
 use moorline_io::{Cpus, Io, SocketOptions};
 use std::io;
 use std::net::SocketAddr;

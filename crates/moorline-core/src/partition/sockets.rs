@@ -12,12 +12,12 @@ use std::num::NonZeroU16;
 impl Partition {
     /// Whether, since the last call, a client connection's probes have gone unanswered for long enough
     /// that a new socket is worth trying.
-    pub fn take_network_suspicion(&mut self) -> bool {
+    pub(super) fn take_network_suspicion(&mut self) -> bool {
         std::mem::take(&mut self.cx.suspects_network)
     }
 
     /// A server that has long been silent, and that a client connection has asked again since the last call.
-    pub fn take_silent_server(&mut self) -> Option<SocketAddr> {
+    pub(super) fn take_silent_server(&mut self) -> Option<SocketAddr> {
         self.cx.silent_server.take()
     }
 
@@ -31,14 +31,14 @@ impl Partition {
     }
 
     /// Whether every connection has an ID to spare for a socket that is only a guess.
-    pub fn can_try_new_socket(&self) -> bool {
+    pub(super) fn can_try_new_socket(&self) -> bool {
         self.connections.iter().all(Connection::can_try_new_socket)
     }
 
     /// Says that what is put in the outbox from now on leaves from a new socket. A connection in its handshake, with
     /// no unused ID, or whose server forbids migration stays on the old one. If any does, this names that socket:
     /// keep receiving from it, and send [`Self::take_former_outbox`] from it.
-    pub fn replace_socket(&mut self) -> Option<FormerSocket> {
+    pub(super) fn replace_socket(&mut self) -> Option<FormerSocket> {
         let mut names = (1..=u16::MAX).filter_map(NonZeroU16::new).map(FormerSocket);
         let former = names.find(|&name| !self.is_using(name));
         self.cx.former_outboxes.retain(|(socket, _)| Some(*socket) != former);
@@ -47,12 +47,12 @@ impl Partition {
     }
 
     /// Whether a connection is still on that socket. It looks at all of them. Once false, the name may be used again.
-    pub fn is_using(&self, socket: FormerSocket) -> bool {
+    pub(super) fn is_using(&self, socket: FormerSocket) -> bool {
         self.connections.iter().any(|connection| connection.former_socket() == Some(socket))
     }
 
     /// What waits to leave from that socket.
-    pub fn take_former_outbox(&mut self, socket: FormerSocket) -> Option<Outbox> {
+    pub(super) fn take_former_outbox(&mut self, socket: FormerSocket) -> Option<Outbox> {
         let at = self.cx.former_outboxes.iter().position(|(other, _)| *other == socket)?;
         Some(self.cx.former_outboxes.swap_remove(at).1)
     }

@@ -216,7 +216,7 @@ fn survives_roaming(seed: u64, busy_permille: u32) -> bool {
         config.rotate_reset_key_every = Duration::from_millis(500);
     });
     for index in 0..2 {
-        world[SERVER].partition(index).set_load(moorline_core::Load { busy_permille, ..Default::default() });
+        world[SERVER].partition(index).set_load(moorline_core::driver::Load { busy_permille, ..Default::default() });
     }
     world[CLIENT].sees_local_address = true;
     let stream = world.open(&client);

@@ -1,7 +1,7 @@
 //! What changes with load and path (docs/architecture.md).
 
 use crate::harness::*;
-use moorline_core::Load;
+use moorline_core::driver::Load;
 
 fn send_messages(world: &mut World, sender: &App, stream: StreamId, count: usize) {
     for _ in 0..count {

@@ -234,7 +234,7 @@ fn posts_on_a_worker_that_is_behind_share_a_packet_at_its_next_turn() {
     let (mut world, _, server) = World::connected(|_| {});
     let stream = world.open(&server);
     world.quieten();
-    let (now, mut out) = (world.now, moorline_core::Outbox::default());
+    let (now, mut out) = (world.now, moorline_core::driver::Outbox::default());
     let partition = world[SERVER].partition(server.connection.partition().unwrap());
     (0..40).for_each(|_| server.connection.post(stream, vec![0; 25].into()).unwrap());
     assert!(!partition.prepare_to_sleep() && !partition.run(now, &mut out));
@@ -248,7 +248,7 @@ fn accepted_bytes_do_not_wait_with_a_post_that_was_queued_before_them() {
     let [posted, sent] = [world.open(&server), world.open(&server)];
     let mut writer = world.turn(&server, move |turn| turn.writer(sent)).unwrap();
     world.quieten();
-    let (now, mut out) = (world.now, moorline_core::Outbox::default());
+    let (now, mut out) = (world.now, moorline_core::driver::Outbox::default());
     let partition = world[SERVER].partition(server.connection.partition().unwrap());
     server.connection.post(posted, vec![0; 25].into()).unwrap();
     assert_eq!(writer.try_send(&[0; 500]), Ok(500));

@@ -1,9 +1,10 @@
 //! No peer's choice of token, ID or address reaches another connection (P4), and neither does the program's own code.
 
 use crate::harness::*;
+use moorline_core::driver::{EndpointSetup, Outbox};
 use moorline_core::keys::{Keyring, Secret, Stage};
 use moorline_core::wire::ResetToken;
-use moorline_core::{Dial, Endpoint, EndpointSetup, Handler, Outbox, RestartHints, Route, Tap, TapFactory, Turn};
+use moorline_core::{Dial, Endpoint, Handler, RestartHints, Route, Tap, TapFactory, Turn};
 use std::net::SocketAddr;
 use std::sync::Arc;
 

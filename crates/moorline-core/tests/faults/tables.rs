@@ -1,7 +1,8 @@
 //! What a connection costs does not depend on how many partitions the endpoint has.
 
 use crate::harness::*;
-use moorline_core::{Dial, Endpoint, EndpointSetup, Handler, Outbox, Turn};
+use moorline_core::driver::{EndpointSetup, Outbox};
+use moorline_core::{Dial, Endpoint, Handler, Turn};
 use std::net::SocketAddr;
 
 struct Silent;

@@ -368,7 +368,7 @@ fn a_writer_blocked_for_three_idle_timeouts_keeps_the_connection_open() {
     for (writer_is_client, busy_permille) in [(true, 0), (false, 0), (true, 700), (false, 700)] {
         let (mut world, client, server) = World::connected(|config| config.transport.keep_alive = None);
         for (host, index) in [(CLIENT, 0), (SERVER, 0), (SERVER, 1)] {
-            world[host].partition(index).set_load(moorline_core::Load { busy_permille, ..Default::default() });
+            world[host].partition(index).set_load(moorline_core::driver::Load { busy_permille, ..Default::default() });
         }
         let (writer, reader) = if writer_is_client { (client, server) } else { (server, client) };
         reader.log().paused = true;

@@ -2,6 +2,7 @@
 
 use loom::sync::Notify;
 use loom::thread::JoinHandle;
+use moorline_core::driver::{EndpointSetup, Outbox, Partition};
 use moorline_core::tls::{ClientTls, ServerTls};
 use moorline_core::*;
 use rustls::pki_types::PrivateKeyDer;

@@ -8,7 +8,8 @@ pub use path::{Discipline, Path, Rate};
 
 use crate::world::{Credentials, SECOND, World};
 use flow::{Receiver, SLOT, Sender, Shared};
-use moorline_core::{Dial, EndpointSetup, Handler, Micros, Service, Turn};
+use moorline_core::driver::EndpointSetup;
+use moorline_core::{Dial, Handler, Micros, Service, Turn};
 use path::{Direction, Link};
 use std::cell::RefCell;
 use std::ops::Range;

@@ -4,6 +4,7 @@ use super::app::Acceptor;
 use super::link::Sealed;
 use super::{App, HostId, Packet};
 use crate::world::{self, Threads};
+use moorline_core::driver::EndpointSetup;
 use moorline_core::*;
 use std::borrow::{Borrow, BorrowMut};
 use std::ops::{Deref, DerefMut};

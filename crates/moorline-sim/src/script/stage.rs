@@ -2,9 +2,10 @@
 
 use super::app::{Acceptor, Recorder};
 use super::*;
+use moorline_core::driver::EndpointSetup;
 use moorline_core::keys::{Identity, Keyring};
 use moorline_core::tls::ClientTls;
-use moorline_core::{Dial, EndpointConfig, EndpointSetup, Stats, Turn};
+use moorline_core::{Dial, EndpointConfig, Stats, Turn};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::{Arc, mpsc};
 

@@ -5,8 +5,8 @@ use super::sockets::{Effects, Sockets, StepIo};
 use super::threads::Thread;
 use super::worker::Worker;
 use super::{Costs, Datagram, Scheduling, Threads};
-use moorline_core::driver::{self, Clock, SendStealing, SocketId};
-use moorline_core::{Endpoint, EndpointSetup, Instant, Metric, Micros, Partition};
+use moorline_core::driver::{self, Clock, EndpointSetup, Partition, SendStealing, SocketId};
+use moorline_core::{Endpoint, Instant, Metric, Micros};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 /// A machine, numbered in the order of their starting.

@@ -22,7 +22,8 @@ pub use network::Network;
 pub use raw::{RawId, RawPeer, RawSetup};
 pub use threads::Threads;
 
-use moorline_core::{Endpoint, EndpointSetup, Instant, Micros};
+use moorline_core::driver::EndpointSetup;
+use moorline_core::{Endpoint, Instant, Micros};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use sockets::Effects;
