@@ -14,6 +14,8 @@ use std::{io, mem, thread};
 
 /// After a failed write. The workers' next flush then tries again.
 const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// After a good one. A wake-up for each handshake would add a twentieth to its cost.
+const GATHER_FOR: Duration = Duration::from_millis(4);
 
 /// The newest record of each slot that is not yet written. So it stays bounded while a disk hangs or is full.
 type Changes = BTreeMap<u32, [u8; RECORD_LEN]>;
@@ -99,6 +101,8 @@ fn serve(requests: &Mutex<Requests>, store: &mut impl FnMut(Task<'_>) -> io::Res
         let newer = &mut lock(requests).changes;
         changes.extend(mem::take(newer));
         *newer = changes;
+    } else {
+        thread::sleep(GATHER_FOR);
     }
     close
 }
@@ -155,6 +159,25 @@ mod tests {
         recorder.record(2, SocketAddr::from(([127, 0, 0, 9], 9)).into(), &[7; 17]);
         eventually(|| !recorder.flush());
         eventually(|| recorder.flush() && writes.try_recv() == Ok(2 * RECORD_LEN as u64));
+    }
+
+    #[test]
+    fn hints_that_are_flushed_one_by_one_share_their_writes() {
+        let (written, writes) = channel();
+        let disk = move |task: Task<'_>| match task {
+            Task::Write { bytes, .. } => written.send(bytes.len() / RECORD_LEN).map_err(io::Error::other),
+            _ => Ok(()),
+        };
+        let (recorder, start) = (Recorder::start("disk".into(), disk).unwrap(), std::time::Instant::now());
+        for slot in 0..200 {
+            recorder.forget(slot);
+            recorder.flush();
+            thread::sleep(Duration::from_micros(100));
+        }
+        drop(recorder);
+        let writes = Vec::from_iter(writes);
+        assert_eq!(writes.iter().sum::<usize>(), 200);
+        assert!(GATHER_FOR * writes.len() as u32 <= start.elapsed(), "{writes:?}");
     }
 
     #[test]
