@@ -13,11 +13,12 @@ mod top;
 
 use clap::{Parser, Subcommand};
 use mimalloc::MiMalloc;
-use moorline_heap::FaultAhead;
+use moorline_heap::{FaultAhead, Recycle};
 use std::process::ExitCode;
 
 #[global_allocator]
-static ALLOCATOR: FaultAhead<MiMalloc> = FaultAhead::new(MiMalloc);
+// SAFETY: it is the only one.
+static ALLOCATOR: FaultAhead<Recycle<MiMalloc>> = FaultAhead::new(unsafe { Recycle::new(MiMalloc) });
 
 /// A QUIC gateway for mobile games, and the tools to run and test it.
 #[derive(Parser)]
