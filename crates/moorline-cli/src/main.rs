@@ -13,12 +13,11 @@ mod top;
 
 use clap::{Parser, Subcommand};
 use mimalloc::MiMalloc;
-use moorline_heap::{FaultAhead, Recycle};
+use moorline_heap::FaultAhead;
 use std::process::ExitCode;
 
 #[global_allocator]
-// SAFETY: it is the only one.
-static ALLOCATOR: FaultAhead<Recycle<MiMalloc>> = FaultAhead::new(unsafe { Recycle::new(MiMalloc) });
+static ALLOCATOR: FaultAhead<MiMalloc> = FaultAhead::new(MiMalloc);
 
 /// A QUIC gateway for mobile games, and the tools to run and test it.
 #[derive(Parser)]

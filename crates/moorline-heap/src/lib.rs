@@ -12,10 +12,6 @@
 
 #![warn(missing_docs)]
 
-mod recycle;
-
-pub use recycle::Recycle;
-
 use std::alloc::{GlobalAlloc, Layout};
 use std::io;
 use std::sync::OnceLock;
