@@ -35,6 +35,14 @@ first, or for 10 ms if handlers are slow.
 five times as long as on quiche, and ignored timers. It is gone, and no pause outlasts a deadline. Restart hints had
 relied on it to be written in batches, so they now wait up to 4 ms between pauses.
 
+`handshakes.toml` on loopback, 4 workers, two rounds on a machine so busy that the referee called most runs invalid:
+
+| | p50 of the visit's echo, ms | µs a visit |
+|---|---|---|
+| c359ef6 | 2.46, 2.35 | 180, 184 |
+| Without the cycle | 0.69, 0.64 | 203, 210 |
+| quiche | 0.48, 0.42 | 325, 344 |
+
 ## Dead siblings
 
 Envelopes for a dead host on the same link wait for ARP, charged to the socket that sent them. With stock buffers two
@@ -66,3 +74,8 @@ free by binding it alone, so the lock only closed the gap between that socket an
 Two gateways with a quota of two CPUs each pinned themselves to the same two of eight. The default is now to pin only
 where there is a worker for every allowed CPU, and no lower quota. A mask that is narrower than the machine was
 considered as a sign too, but two gateways can share that as well.
+
+## What went wrong
+
+Taking envelopes out of the outbox left their bytes counted, so a gateway that only forwarded came to think its outbox
+full for good. The loopback test and the fleet lab passed. The simulator found it as soon as it ran this loop (a553e6a).

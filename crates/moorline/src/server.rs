@@ -27,7 +27,7 @@ pub enum Datapath {
     /// AF_XDP sends, but for bulk data and whatever does not leave by an Ethernet device. UDP sockets still receive.
     /// It needs Linux and `CAP_NET_RAW`.
     ///
-    /// Small messages take about a third less CPU (journal/af-xdp.md). It is not the default because what it sends
+    /// Small messages take about a quarter less CPU (journal/af-xdp.md). It is not the default because what it sends
     /// bypasses the host's firewall, NAT, IPsec and traffic shaping. Choose it where the port needs none of them.
     Xdp,
 }
