@@ -87,7 +87,9 @@ impl Checker {
             self.on_posted(sender, stream, length);
             let is_paused =
                 self.host_of(sender).and_then(|host| self.machines.get(&host)).is_some_and(|it| it.is_paused);
-            self.party_mut(sender).posted_in_pause += if is_paused { length } else { 0 };
+            // A group is no queue: it frees the bytes at once when its member is reset.
+            let is_queued = is_paused && self.flow(sender, stream).joined_at.is_none();
+            self.party_mut(sender).posted_in_pause += if is_queued { length } else { 0 };
         }
         let flow = self.flow(sender, stream);
         flow.accepted += length;

@@ -8,10 +8,12 @@ use crate::{MILLISECOND, Micros, StreamId};
 use std::collections::{BTreeMap, HashMap};
 
 pub(crate) const REVIEW_EVERY: Micros = 100 * MILLISECOND;
-/// Three seconds of reviews, which outlasts a burst or a few probe timeouts.
-const STRIKES_MAX: u8 = 30;
-/// The strikes of one review for a member that would soon fill the log, and so slow the publishers.
-const URGENT_STRIKES: u8 = 10;
+/// A review gives one strike to a member that its path holds back, which so has 9 s. Our own bursts can cause loss.
+const STRIKES_MAX: u8 = 90;
+/// One that gives no credit has 3 s.
+const STRIKES_WITHOUT_CREDIT: u8 = 3;
+/// One that would soon fill the log, and so slow the publishers, has 0.3 s.
+const URGENT_STRIKES: u8 = 30;
 
 /// What the reviews have seen of each member that was lately blocked far behind: its cursor, and its strikes.
 #[derive(Default)]
@@ -31,7 +33,11 @@ impl SlowMembers {
             }
             let (last_cursor, strikes) = before.get(&name).copied().unwrap_or((u64::MAX, 0));
             let lag = leaders.for_member_on(seat.partition) - cursor;
-            let weight = if lag > bound.max(log_max / 4) { URGENT_STRIKES } else { 1 };
+            let weight = match seat.out_of_credit_at() {
+                _ if lag > bound.max(log_max / 4) => URGENT_STRIKES,
+                None if is_blocked => 1,
+                _ => STRIKES_WITHOUT_CREDIT,
+            };
             let is_at_fault = is_blocked && (lag > bound || cursor == last_cursor);
             let strikes = if is_at_fault { strikes + weight } else { strikes.saturating_sub(weight) };
             if strikes >= STRIKES_MAX {
