@@ -78,12 +78,12 @@ impl Partition {
     pub(super) fn serve_sweeps(&mut self, class: Class, out: &mut Outbox) {
         for _ in 0..BATCH / MEMBERS_PER_VISIT {
             let Some(sweep) = self.fan_out.sweeping[class as usize].pop_front_if(|_| !out.is_full()) else { return };
-            self.visit_members(sweep, out);
+            self.visit_members(sweep, class, out);
         }
     }
 
     /// Gives the next few members of a group their turns, and queues that group again.
-    fn visit_members(&mut self, Sweep { group, visits, .. }: Sweep, out: &mut Outbox) {
+    fn visit_members(&mut self, Sweep { group, visits, .. }: Sweep, class: Class, out: &mut Outbox) {
         let goes_on = group.sweep(self.cx.partition, MEMBERS_PER_VISIT, &mut self.fan_out.due);
         let mut positions = [None; MEMBERS_PER_VISIT];
         for (position, (key, _)) in positions.iter_mut().zip(&self.fan_out.due) {
@@ -93,7 +93,7 @@ impl Partition {
             self.connections.look_ahead(Use::Turn, index == 0, |ahead| *positions.get(index + ahead)?);
             if let Some(position) = self.connections.find(key) {
                 self.connections
-                    .visit(&mut self.cx, position, out, |connection, cx| subscription.supply(connection, cx));
+                    .visit(&mut self.cx, position, class, out, |connection, cx| subscription.supply(connection, cx));
             } else {
                 // The connection has moved. Its queue leads to its owner, where the member is parked next.
                 group.tell(key, Operation::Supply(subscription));

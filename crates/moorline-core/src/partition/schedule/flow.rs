@@ -4,7 +4,7 @@
 //! player's rate before. So a flow's allowance follows its habit, which is learnt only while the worker copes.
 
 use crate::partition::tuning::*;
-use crate::{Instant, Micros, SECOND};
+use crate::{Instant, MILLISECOND, Micros, SECOND};
 
 /// Which queue a flow waits in, most favoured first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,6 +65,8 @@ pub(crate) struct Flow {
     /// The messages a second that the application allows it, or 0 to go by its habit.
     pub stated: u16,
     pub class: Class,
+    /// When a heavy sweep last gave it something to send, in the low bits of the milliseconds.
+    swept_at_ms: Option<u16>,
     /// It last sent bulk data, which grows to fill whatever it is given. Its rate then says nothing of what it needs.
     pub is_bulk: bool,
 }
@@ -78,7 +80,16 @@ fn rising_debt(allowance: f32) -> f32 {
 impl Default for Flow {
     fn default() -> Self {
         let debt = -HEAVY_FACTOR * rising_debt(0.0);
-        Self { debt, habit: 0.0, charged_at: 0, habit_at: 0, stated: 0, class: Class::Light, is_bulk: false }
+        Self {
+            debt,
+            habit: 0.0,
+            charged_at: 0,
+            habit_at: 0,
+            stated: 0,
+            class: Class::Light,
+            is_bulk: false,
+            swept_at_ms: None,
+        }
     }
 }
 
@@ -91,6 +102,13 @@ impl Flow {
     /// Returns to the account as it was `before`.
     pub(super) fn undo_charges(&mut self, before: Self) {
         *self = Self { stated: self.stated, ..before };
+    }
+
+    /// A heavy sweep has sent to this member. The ACKs, probes and repairs that follow are that sweep's work, and
+    /// would be ahead of every neighbour if thousands of members each did theirs as a light flow. It is made rising, not
+    /// heavy, or its credit would wait so long that the group took it for a slow reader.
+    pub(super) fn on_swept(&mut self, now: Instant) {
+        (self.swept_at_ms, self.class) = (Some((now.0 / MILLISECOND) as u16), self.class.max(Class::Rising));
     }
 
     fn allowance(&self, terms: &Terms) -> f32 {
@@ -137,5 +155,10 @@ impl Flow {
             debt if debt > rising_debt => Class::Rising,
             _ => Class::Light,
         };
+        if let Some(swept_at_ms) = self.swept_at_ms {
+            let since = Micros::from(((terms.now.0 / MILLISECOND) as u16).wrapping_sub(swept_at_ms)) * MILLISECOND;
+            self.swept_at_ms = self.swept_at_ms.filter(|_| since < HEAVY_ROUND);
+            self.class = self.class.max(self.swept_at_ms.map_or(Class::Light, |_| Class::Rising));
+        }
     }
 }

@@ -354,6 +354,7 @@ impl ConnectionTable {
         &mut self,
         cx: &mut Context,
         position: Position,
+        class: Class,
         out: &mut Outbox,
         supply: impl FnOnce(&mut Connection, &mut Context),
     ) {
@@ -367,6 +368,9 @@ impl ConnectionTable {
             }
         });
         self.entries[position as usize].flow.undo_charges(flow);
+        if class == Class::Heavy {
+            self.entries[position as usize].flow.on_swept(cx.now);
+        }
         self.file(cx, position, next);
     }
 
