@@ -41,6 +41,8 @@ runs of one worker on a machine that was compiling, as a ratio, and scatter by 1
 | jemalloc, with the 2 ms cycle | 176, 205, 216, and 0.95* | no |
 | glibc's allocator | 1.00* | no |
 
+The cycle has since been removed, and [Our own time](our-own-time.md#a-handshake) has the figures without it.
+
 **Half is reached only just**: the median ratio is 0.50, and single runs fall on either side. The rows come from three
 machines, so compare each with the quiche figures beside it. A longer cycle has little more to give.
 

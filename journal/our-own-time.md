@@ -1,0 +1,83 @@
+# Our own time
+
+The aim was 7 to 12% less CPU for a message of `harbor.toml` than c359ef6 took, with the scheduler and groups included.
+**It is missed.** The default build took 1.07, 1.05 and 1.06 times as much with the changes up to 0b8b217, on a machine that was also compiling.
+The guided build takes 3 to 6% off, as measured on an earlier commit.
+
+## How it was measured
+
+Two gateways share one core, each under its own referee with 7,000 phones, which resolves their total CPU to about 1.5%. The split
+into user and system time is far noisier. Smaller steps are Callgrind's count of instructions at 700 phones, without TLS.
+It sees no cache miss, so it overstates a gain in time.
+
+## A message
+
+| change | commit | alone |
+|---|---|---|
+| c359ef6 | | 12,131 instructions |
+| One packet builder in place of three, with the other changes up to then | 1d4d17b | 13,423. CPU 1.03, 1.01 and 1.04 of c359ef6's, a little earlier |
+| The plan, the timers and the builder are each written once, and compiled twice | 6fcb1dc | 12,703 |
+| A change to one half of a stream is lent only that half, and a turn asks before it calls | 6fcb1dc | 11,838. With the row above, CPU 0.98, 1.00 and 1.01 |
+| The same trick inside a stream's update | not committed | 55 fewer, for a second copy of the code |
+| The scheduler and groups | 726162f | CPU 1.07 and 1.06 of c359ef6's, with the rows above |
+| A group's message is no longer moved about by value, which took six calls of `memcpy` | dd54f81 | 7% fewer instructions with TLS counted, of which some is 3% fewer packets. Not told apart in CPU. |
+| A profile-guided build, trained on `scripts/training` | 5d5262a | CPU 0.97, 0.94 and 0.96, and user time about 0.88 |
+| Each thread reuses the small block that it freed last | bfd3ddb | CPU 1.01, 1.00 and 1.01 |
+
+**The short cut without a second set of rules.** The prototype wrote an idle connection's posts straight into a packet, by rules of
+its own. Here one test says that a connection is in its usual state, and the same source is compiled again under that
+assumption, so the rare branches fold away. The simulator's traces were identical on 400 seeds, and on 600 for the one builder.
+That did not show everything: a guard skipped the outcomes of datagrams, and only the tests of the handles saw it.
+
+**Where the 6% went** is not settled. Groups without the scheduler, and without the savings above, took 1.05 of c359ef6's in one run.
+A relayed message now takes the roster's lock once, and twice more for each member, and each use of a connection charges its flow.
+
+**A wrong guess.** We expected 12% fewer instructions to be 4% less CPU, and it was at most 1 or 2. What is left waits for memory.
+
+## The roofline
+
+One worker at 17,000 phones and 87% load, at 6fcb1dc:
+
+| part | share |
+|---|---|
+| The kernel: 1.04 sends and 0.46 receives a message | 59% |
+| Turns: prefetching, the plan and the builder | 7% |
+| Ciphers | 4% |
+| Groups, with the sends that they make | 3% |
+| Copies and other library calls | 3% |
+| New handshakes | 2% |
+| Allocation | 2% |
+| The rest, with no function over 1.6% | 20% |
+
+By address, only the cipher and the allocator's free list cost over 0.55%, and most of the next thirty are first touches of cold
+memory. With no time of our own a message would cost 0.59 of what it does, so 7% of the whole is a sixth of ours.
+[AF_XDP](af-xdp.md) is what reaches the rest.
+
+## A handshake
+
+Without [the 3 ms cycle](one-loop.md) each visit runs cold, and wakes its worker more often. By the referee at 5,000 visits a second:
+
+| | µs a visit | p50, ms |
+|---|---|---|
+| c359ef6 | 192, 200, 177 | 2.3 to 2.4 |
+| Without the cycle | 245, 247, 245 | 0.65 to 0.68 |
+| quiche | 350, 352, 321 | 0.31 to 0.40 |
+| At 0b8b217 | 227, 243, 239 | 0.56, 0.60, 0.55 |
+| quiche, beside those | 312, 356, 351 | 0.28, 0.34, 0.34 |
+
+The median is 0.68 of quiche's CPU and 1.8 times its time, against a reach of 0.7 and twice.
+
+| change | commit | alone |
+|---|---|---|
+| A server that awaits Finished holds only the expected value, and no rustls | 9ddf3c8 | In the hot benchmark that step falls from 10 µs to 0.4, and the whole rises by 2 to 4. It is kept for the types. |
+| The writer of restart hints rests 4 ms after each write. It had been woken whenever a worker went to sleep. | 0b8b217 | CPU 0.87 and 0.95 on 4 workers, and 0.98, 0.99 and 0.98 on one |
+| The guided build | 5d5262a | 236 µs against 245, in one run |
+| Each thread reuses the small block that it freed last | bfd3ddb | CPU 0.96, 0.96 and 0.97. Removed: it is an allocator of our own, and leaked what a thread held when it ended. |
+
+X25519 and the signature are 22%, waking up 11%, hashing 7% and the allocator 8%. Half of quiche's CPU was only ever reached by making phones wait.
+
+## Bulk
+
+`bulk.toml` took 0.80, 0.85 and 0.87 of MsQuic's CPU on the same busy machine, where c359ef6 had taken 0.79 in one pair. The referee found the first run invalid. So three quarters
+is **missed**, and nothing was tried. The kernel is 64%, much of it cutting GSO batches apart for a receiver on loopback, and
+ciphers are 17%. With no other time of our own it would still be about 0.7.
