@@ -61,3 +61,10 @@ call would save a careless handler from spinning, but would lose the wake-up of 
 `Connection` calls an `Application`, and every `Handler` is one through a private supertrait. Wrapping the handler
 instead would cost a second box and a cache miss for each packet. Passing it down every call would have touched all
 of the receive path.
+
+## What wider seeds then found
+
+- A close refused a foreign post, and the writer's bytes behind it took its offset: a stream with a hole. The refusal now
+  takes the feed from the writer.
+- A message that was accepted during recovery had no room behind the repairs, and yet did not pass them if its priority
+  was lower. Whatever is accepted that way now passes.

@@ -180,3 +180,28 @@ by size, with 30,000 phones and the stress flags.
 Live memory moves between 156 and 165 MiB with the backlogs of vanished phones. The one lasting step was a block that doubled from 3 MiB in minute 14,
 presumably a hash table that had filled with deleted entries. No other size gained more than 0.6 MiB. The rest is pages that the allocator keeps
 partly filled. We had suspected the timer wheel's buckets, but they are freed each time round.
+
+## Pressure slows senders first, and counts shared bytes once
+
+In a rush of downloads, hundreds of ordinary phones that held under 8 KB were closed, and readers on slow links were
+reset, while far less than the budget was resident. Four things changed.
+
+| Change | Before it, in `tests/streams/memory.rs` |
+|---|---|
+| A floor of 16 KiB | A phone with 7 KB behind a gap was closed |
+| Bulk senders share nine sixteenths of the budget | Downloads on deep queues were reset after 308 of 800 KB |
+| A reader has stopped only if it moves under 1,200 bytes in four probe timeouts | A steady reader lost 360 of 920 KB |
+| The overlap of shared chunks is measured | Each holder was charged in full |
+
+`Bytes` does not name its allocation. Leaving out any that is not unique would let two connections hold any amount
+uncounted. A table of pages would cost every send, and make seeds depend on addresses. So the overlap is measured only
+once the plain sum reaches half of the budget, from a sample of 256 holders that is weighted by size. It is taken at one
+instant, since freed addresses are used again.
+
+`patch-rush` beside `commuters`, on one worker, closed and reset nobody in two runs, against 211 closed before. Downloads
+ran at 492 and 399 MB/s, in 117 and 164 MiB, before and after the scheduler came. The commuters' p99 was 1.4 and 1.3 s,
+where the prototype had 0.68 s.
+
+Long room messages now wait unread in the transport, so the gateway's second budget is gone and streams get all of
+`--memory-budget`. `non-readers.toml` therefore peaks at 1,204 MiB, where it took 981. That is 43 MiB more than the budget
+and the 137 MiB of its connections together. Whether it is returned afterwards was not measured.
