@@ -5,16 +5,19 @@
 //! - [`grid`] sends bulk and ticks through a shared bottleneck, to judge congestion control.
 //! - [`run_seed`] fills a world with random applications (`app`) and faults (`run`), and has a checker (`check`)
 //!   judge what they saw against the five promises.
+//! - [`run_crowd`] overloads one gateway with hundreds of phones, and judges their delays.
 
 #![forbid(unsafe_code)]
 #![warn(missing_docs)]
 
 mod app;
 mod check;
+mod crowd;
 pub mod grid;
 mod run;
 pub mod script;
 pub mod world;
 
 pub use check::Violation;
+pub use crowd::run_crowd;
 pub use run::{Report, run_seed};

@@ -1,7 +1,7 @@
 //! `moorline-sim`: runs seeds, and replays one with its trace.
 
 use clap::{ArgGroup, Parser};
-use moorline_sim::run_seed;
+use moorline_sim::{Report, run_crowd, run_seed};
 use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::io::{self, Write};
@@ -21,10 +21,16 @@ struct Arguments {
     /// Runs the seeds from A up to but not including B, on all cores
     #[arg(long, group = "what", value_name = "A..B", value_parser = parse_range)]
     seeds: Option<Range<u64>>,
+    /// Plays crowds: hundreds of phones that overload one gateway. Each seed takes seconds
+    #[arg(long)]
+    crowd: bool,
     /// Starts no more seeds once this many have failed
     #[arg(long, value_name = "N", default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
     failures_max: u32,
 }
+
+/// Plays a seed, with or without a trace.
+type Run = fn(u64, bool) -> Report;
 
 fn parse_range(text: &str) -> Result<Range<u64>, String> {
     let range = text.split_once("..").and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?));
@@ -34,16 +40,17 @@ fn parse_range(text: &str) -> Result<Range<u64>, String> {
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let mut out = io::stdout().lock();
+    let run: Run = if arguments.crowd { |seed, _| run_crowd(seed) } else { run_seed };
     let passed = match (arguments.seed, arguments.seeds) {
-        (Some(seed), _) => replay(&mut out, seed),
-        (None, seeds) => sweep(&mut out, seeds.unwrap_or_default(), arguments.failures_max as usize),
+        (Some(seed), _) => replay(&mut out, run, seed),
+        (None, seeds) => sweep(&mut out, run, seeds.unwrap_or_default(), arguments.failures_max as usize),
     };
     // The only error is a closed standard output, whose reader has seen enough.
     if passed.unwrap_or(false) { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn replay(out: &mut impl Write, seed: u64) -> io::Result<bool> {
-    let report = run_seed(seed, true);
+fn replay(out: &mut impl Write, run: Run, seed: u64) -> io::Result<bool> {
+    let report = run(seed, true);
     out.write_all(report.trace.as_bytes())?;
     match &report.violation {
         Some(violation) => writeln!(out, "seed {seed} failed: {violation}")?,
@@ -61,12 +68,12 @@ struct Tally {
     reached: BTreeMap<&'static str, (u64, u64)>,
 }
 
-fn sweep(out: &mut impl Write, seeds: Range<u64>, failures_max: usize) -> io::Result<bool> {
+fn sweep(out: &mut impl Write, run: Run, seeds: Range<u64>, failures_max: usize) -> io::Result<bool> {
     let (started, failed, tally) = (Instant::now(), AtomicUsize::new(0), Mutex::new(Tally::default()));
     // Seeds start in order, so the lowest that fails is always among those reported.
     seeds.take_while(|_| failed.load(Relaxed) < failures_max).par_bridge().for_each(|seed| {
         let began = Instant::now();
-        let report = run_seed(seed, false);
+        let report = run(seed, false);
         let (took, mut tally) = (began.elapsed(), tally.lock().unwrap());
         tally.slowest = tally.slowest.max((took, seed));
         for (event, times) in report.reached {

@@ -1,6 +1,6 @@
 //! The seeds that every change must pass.
 
-use moorline_sim::{Report, run_seed};
+use moorline_sim::{Report, run_crowd, run_seed};
 use rayon::prelude::*;
 use std::process::Command;
 
@@ -44,6 +44,22 @@ fn a_fixed_set_of_seeds_keeps_every_promise_and_reaches_the_rare_events() {
     for event in events {
         let is_reached = reports.iter().any(|report| report.reached.get(event).is_some_and(|&times| times > 0));
         assert!(is_reached, "no seed reached {event:?}");
+    }
+}
+
+#[test]
+fn crowds_of_each_kind_keep_the_bounds_on_overload() {
+    let reports: Vec<_> = (0..11).into_par_iter().map(run_crowd).collect();
+    for (seed, report) in reports.iter().enumerate() {
+        assert_eq!(report.violation, None, "replay with `moorline-sim --crowd --seed {seed}`:\n{}", report.trace);
+    }
+    for event in [
+        "judged: a download beside its equals",
+        "judged: a member's FIN",
+        "judged: a recovery",
+        "datagrams_dropped_total{cause=\"overload\"}",
+    ] {
+        assert!(reports.iter().any(|report| report.reached.get(event) > Some(&0)), "no crowd reached {event:?}");
     }
 }
 

@@ -11,6 +11,7 @@ use std::net::IpAddr;
 
 /// About 90 KB.
 const DATAGRAM_BURST: u64 = 200;
+const STRAGGLERS: usize = 12;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Action {
@@ -143,7 +144,15 @@ impl State {
                     None => _ = handle.move_to(partition),
                 }
             }
-            (Action::Close, ..) => self.close(turn),
+            (Action::Close, ..) => {
+                self.close(turn);
+                // Another thread has not heard, and its writes queue behind the close.
+                if let Some(stream) =
+                    sending.filter(|stream| self.sendings.get(stream).is_some_and(|it| it.has_writer()))
+                {
+                    (1..=STRAGGLERS).for_each(|size| self.send(None, stream, size));
+                }
+            }
             (Action::Abort, ..) => {
                 self.note(Call::Closing { code: CLOSE_CODE });
                 match turn {

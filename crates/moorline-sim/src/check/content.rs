@@ -22,7 +22,7 @@ pub(crate) fn stream_bytes(sender: End, stream: StreamId, offset: u64, length: u
     &NOISE[start as usize % PERIOD..][..length.min(PERIOD)]
 }
 
-pub(super) fn is_stream_content(sender: End, stream: StreamId, offset: u64, data: &[u8]) -> bool {
+pub(crate) fn is_stream_content(sender: End, stream: StreamId, offset: u64, data: &[u8]) -> bool {
     let offsets = (offset..).step_by(PERIOD);
     data.chunks(PERIOD).zip(offsets).all(|(piece, offset)| piece == stream_bytes(sender, stream, offset, piece.len()))
 }

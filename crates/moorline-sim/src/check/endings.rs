@@ -1,7 +1,7 @@
 //! Every connection that fails or ends must have a cause of its own (P2, P4, P5).
 
 use super::ledger::{Flow, Life, ReadEnd};
-use super::{Checker, DRAIN_CODE, End, Intent, SLACK, Verdict, demand};
+use super::{Checker, DRAIN_CODE, End, HEAVY_WAIT_MAX, Intent, SLACK, Verdict, demand};
 use moorline_core::{Code, ConnectionError, Direction, Instant, Micros, Side, StreamId};
 
 /// The first two probe timeouts, with no round trip measured (RFC 9002 6.2.2), and a third at the other end.
@@ -122,7 +122,10 @@ impl Checker {
         // So short a timeout lasts just three probe timeouts, which one late packet or a queue can use up.
         let is_hasty =
             idle_timeout < 3 * (self.pair(end).round_trip_since(wire.last_received_at) + wire.longest_ack_delay);
-        let has_cause = is_hasty || self.party(end.peer()).is_over() || were_probes_lost || is_truly_idle;
+        // Overload may keep a connection waiting this long, so it can outlast a shorter timeout.
+        let is_outwaited = idle_timeout < HEAVY_WAIT_MAX && self.dropped_until(end) >= wire.last_received_at;
+        let has_cause =
+            is_hasty || is_outwaited || self.party(end.peer()).is_over() || were_probes_lost || is_truly_idle;
         demand!(has_cause, "P5 needless end", "{end} timed out on a path that works");
         self.reach("ended by timeout");
         Ok(())

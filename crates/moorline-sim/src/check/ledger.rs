@@ -97,6 +97,9 @@ pub(super) struct Party {
     /// The ID of its last packet on another route than the data's.
     pub lent: Option<ConnectionId>,
     pub has_true_reset: bool,
+    /// When the last one reached its socket, and the last time that it found that socket full.
+    pub reset_came_at: Option<Instant>,
+    pub reset_dropped_at: Instant,
     pub was_asked_for_reset: bool,
     /// Its process's, once that is killed. An ID that it minted may be seen only later.
     pub last_secrets: Option<Vec<Secret>>,

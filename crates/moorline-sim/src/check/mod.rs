@@ -14,7 +14,7 @@ mod resends;
 mod resets;
 mod trace;
 
-pub(crate) use content::{datagram_bytes, stream_bytes};
+pub(crate) use content::{datagram_bytes, is_stream_content, stream_bytes};
 pub(crate) use observation::{Call, End, Fate, HostEvent, Intent, Observation, Payload, Taken};
 pub(crate) use recorder::{PANICKING_ID, Recorder};
 
@@ -30,6 +30,8 @@ use std::fmt;
 
 /// P1's allowance on top of a round trip. Whatever needs no round trip must be done within it.
 const SLACK: Micros = 50 * MS;
+/// P5's bound on any stream's wait under overload.
+pub(crate) const HEAVY_WAIT_MAX: Micros = 3_000 * MS;
 
 /// The close code of a drain.
 pub(crate) const DRAIN_CODE: u64 = 7;
@@ -159,6 +161,12 @@ impl Checker {
                     self.excuse_packets(End::client(dial), Instant::default());
                     self.excuse_packets(End::server(dial), Instant::default());
                 }
+            }
+            Observation::SocketFull { dial } => {
+                let now = self.now;
+                let ends = &mut self.pair_mut(End::client(dial)).ends;
+                ends.iter_mut().filter(|it| it.reset_came_at == Some(now)).for_each(|it| it.reset_dropped_at = now);
+                self.observe(Observation::Disturbed { dial, fate: Fate::Harmed })?;
             }
             Observation::Rebound { dial } => {
                 self.pair_mut(End::client(dial)).rebound_at = self.now;

@@ -213,6 +213,10 @@ pub(crate) enum Observation<'a> {
         dial: u16,
         fate: Fate,
     },
+    /// A datagram that has just arrived found its socket full or closed.
+    SocketFull {
+        dial: u16,
+    },
     /// The phone's address has changed under it.
     Rebound {
         dial: u16,

@@ -33,10 +33,6 @@ pub(super) struct Resends {
 }
 
 impl Resends {
-    fn bytes_in_flight(&self) -> u64 {
-        self.in_flight.values().sum()
-    }
-
     fn bytes_to_probe_with(&self) -> u64 {
         let add = |sum: u64, bytes| Some(sum + bytes).filter(|&sum| sum < PROBE_BYTES_MAX);
         self.in_flight.values().try_fold(0, add).unwrap_or(PROBE_BYTES_MAX)
@@ -72,7 +68,7 @@ impl Resends {
 
     /// What is in flight may have gone where nobody listens any more.
     pub fn on_path_left(&mut self) {
-        self.warranted += self.bytes_in_flight();
+        self.warranted += self.in_flight.values().chain(self.passed.values()).sum::<u64>();
         self.path_began = self.in_flight.last_key_value().map_or(0, |(&number, _)| number + 1);
     }
 }

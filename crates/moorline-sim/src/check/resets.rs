@@ -93,9 +93,9 @@ impl Checker {
                 self.wire(receiver).and_then(|wire| wire.route).is_some_and(|r| r.remote == datagram.from);
             // A reset names no gateway, so one that a balancer gives to a sibling cannot be forwarded.
             let is_at_owner = datagram.receiver() == self.host_of(receiver);
-            let party = self.party_mut(receiver);
+            let (now, party) = (self.now, self.party_mut(receiver));
             if !party.retired.contains(&issued.sequence) {
-                party.has_true_reset = true;
+                (party.has_true_reset, party.reset_came_at) = (true, Some(now));
                 if party.is_open() && party.sends_to(issued) && is_from_peer && is_at_owner {
                     self.expect(receiver, SLACK, Deadline::HeedsReset(issued.id));
                 }
@@ -126,7 +126,8 @@ impl Checker {
 
     pub(super) fn judge_reset_heeded(&mut self, end: End, since: Instant, id: ConnectionId) -> Verdict {
         let party = self.party(end);
-        let is_excused = self.dropped_until(end) >= since || !party.sends_to(self.issued[&id]);
+        let is_excused =
+            self.dropped_until(end).max(party.reset_dropped_at) >= since || !party.sends_to(self.issued[&id]);
         demand!(!party.is_open() || is_excused, "P2 ignored reset", "{end} ignored a true reset");
         Ok(())
     }

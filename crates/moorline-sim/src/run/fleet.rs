@@ -76,7 +76,7 @@ pub(super) fn server_tls(mix: &Mix) -> ServerTls {
 }
 
 /// A hook of the application's own, which makes handshakes go to the TLS pool.
-fn resolver(credentials: &Credentials) -> Arc<dyn ResolvesServerCert> {
+pub(crate) fn resolver(credentials: &Credentials) -> Arc<dyn ResolvesServerCert> {
     let (chain, key) = (credentials.chain.clone(), credentials.key.clone_key());
     Arc::new(Resolver(CertifiedKey::from_der(chain, key, &crypto_provider()).expect("the key matches").into()))
 }

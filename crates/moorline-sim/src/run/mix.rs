@@ -222,7 +222,7 @@ impl Mix {
 }
 
 /// What Linux gives a socket unless it is told otherwise.
-pub(super) const STOCK_SOCKET_BYTES: usize = 212_992;
+pub(crate) const STOCK_SOCKET_BYTES: usize = 212_992;
 
 /// More connections than any run makes, floods included.
 pub(super) const AMPLE: u32 = 1024;

@@ -7,12 +7,13 @@ mod finale;
 mod fleet;
 mod link;
 mod mix;
-mod panics;
+pub(crate) mod panics;
 mod strangers;
 mod weather;
 
+pub(crate) use fleet::resolver;
 pub(crate) use link::dial_of;
-pub(crate) use mix::{Weighted, pick};
+pub(crate) use mix::{STOCK_SOCKET_BYTES, Weighted, pick};
 
 use crate::app::{App, Surroundings};
 use crate::check::{Intent, Recorder, Verdict, Violation, demand};
@@ -48,7 +49,7 @@ pub struct Report {
 pub fn run_seed(seed: u64, is_traced: bool) -> Report {
     let mut run = Run::new(seed, is_traced);
     let (verdict, panic) = panics::watch(|| run.play());
-    let verdict = panic.map(|detail| Err(Violation { rule: "panic", detail })).or(verdict).unwrap_or(Ok(()));
+    let verdict = panic.map(Err).or(verdict).unwrap_or(Ok(()));
     run.recorder.report(verdict);
     Report {
         violation: run.recorder.verdict().err(),

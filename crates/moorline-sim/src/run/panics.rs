@@ -1,5 +1,6 @@
 //! The worker's loop contains every panic, so a run has to learn of one from the panic hook.
 
+use crate::Violation;
 use std::cell::RefCell;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
@@ -10,7 +11,7 @@ thread_local! {
 
 /// Returns the result of `play` unless that unwinds, and the first panic on this thread, caught or not. An injected
 /// panic does not call the hook, and so does not count.
-pub(super) fn watch<T>(play: impl FnOnce() -> T) -> (Option<T>, Option<String>) {
+pub(crate) fn watch<T>(play: impl FnOnce() -> T) -> (Option<T>, Option<Violation>) {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {
         let print = panic::take_hook();
@@ -22,5 +23,5 @@ pub(super) fn watch<T>(play: impl FnOnce() -> T) -> (Option<T>, Option<String>) 
     FIRST.take();
     let result = panic::catch_unwind(AssertUnwindSafe(play)).ok();
     let escaped = result.is_none().then(|| "an injected panic was not contained".to_owned());
-    (result, FIRST.take().or(escaped))
+    (result, FIRST.take().or(escaped).map(|detail| Violation { rule: "panic", detail }))
 }

@@ -197,7 +197,7 @@ impl Network for Weather {
             (dial, _) => dial..=dial,
         };
         for dial in dials.filter(|&dial| dial != 0) {
-            self.recorder.note(Observation::Disturbed { dial, fate: Fate::Harmed });
+            self.recorder.note(Observation::SocketFull { dial });
             self.recorder.reach("a datagram found its socket full or closed");
         }
     }
