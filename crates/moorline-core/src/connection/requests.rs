@@ -48,7 +48,7 @@ impl Connection {
         if self.is_open() {
             self.streams.reset(stream, code.min(VARINT_MAX), SendError::Reset(code));
         } else {
-            self.streams.leave_group(stream, false);
+            self.streams.abandon_group(stream);
         }
     }
 

@@ -214,6 +214,21 @@ fn under_memory_pressure_publishers_are_slowed_sooner() {
 }
 
 #[test]
+fn a_reset_after_the_close_does_not_cut_what_a_member_that_left_is_owed() {
+    for size in SIZES {
+        let (mut world, group, mut phones) = room(size, |_| {});
+        let (member, stream) = (phones[0].member.take().unwrap(), phones[0].stream);
+        world.turn(&phones[0].server, move |turn| {
+            group.publish(&pattern(200_000)).unwrap();
+            turn.leave(member);
+            turn.close(0, "");
+            turn.reset(stream, 1);
+        });
+        world.expect_whole(SECOND, &phones[0].client, stream, 200_000);
+    }
+}
+
+#[test]
 fn a_close_after_leaving_delivers_all_that_was_published_and_the_fin() {
     for (size, len) in SIZES.into_iter().flat_map(|size| [0, 10, 200_000].map(|len| (size, len))) {
         let (mut world, group, mut phones) = room(size, |_| {});

@@ -126,6 +126,13 @@ impl Streams {
         }
     }
 
+    /// Takes no more from the group. A stream whose member has finished is still owed the rest.
+    pub fn abandon_group(&mut self, id: StreamId) {
+        if self.position_fed(id, |feed| feed == Feed::Group).is_ok() {
+            self.leave_group(id, false);
+        }
+    }
+
     /// The group has no more for the stream.
     pub fn leave_group(&mut self, id: StreamId, fin: bool) {
         if let Ok(position) = self.position_fed(id, Feed::is_group) {
