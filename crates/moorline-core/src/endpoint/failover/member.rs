@@ -201,12 +201,14 @@ impl Application for Member {
             }
             return 0;
         };
+        if let Event::Message(message) = &event
+            && let Some(signal) = message.downcast_ref()
+        {
+            self.on_signal(&mut Turn::new(connection, cx), signal);
+            return 0;
+        }
         let mut ending = None;
         match &event {
-            Event::Message(message) if let Some(signal) = message.downcast_ref() => {
-                self.on_signal(&mut Turn::new(connection, cx), signal);
-                return 0;
-            }
             Event::Silent => self.on_silent(&Turn::new(connection, cx), since),
             Event::Heard => self.on_heard(),
             Event::Closed(error) => ending = Some(*error),
