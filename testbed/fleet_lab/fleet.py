@@ -102,7 +102,7 @@ class Gateway:
             connection.request("GET", "/metrics")
             lines = connection.getresponse().read().decode().splitlines()
         pairs = (line.removeprefix("moorline_").rsplit(" ", 1) for line in lines if not line.startswith("#"))
-        return {name: int(value) for name, value in pairs}
+        return {name: int(float(value)) for name, value in pairs}
 
     def count(self, name: str) -> int:
         return total(self.metrics(), name)

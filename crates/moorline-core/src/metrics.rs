@@ -1,5 +1,6 @@
 //! What each partition counts.
 
+use crate::Micros;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 macro_rules! metrics {
@@ -74,6 +75,10 @@ metrics! {
     HandshakeFailedLocal "handshake_failures_total{cause=\"local\"}" "Handshakes ended by a panic, an abort or a shutdown here.",
     HandshakesRefused "handshakes_refused_total" "Incoming connections refused.",
     HandshakesShed "handshakes_shed_total" "Incoming connections that were refused because their turn came too late.",
+    RefusedDraining "refusals_total{cause=\"draining\"}" "Initials refused after a stop or in a drain.",
+    RefusedForConnections "refusals_total{cause=\"connections\"}" "Initials refused at the most connections allowed.",
+    RefusedForMemory "refusals_total{cause=\"memory\"}" "Initials refused for the memory budget.",
+    RefusedForTime "refusals_total{cause=\"time\"}" "Initials refused because the worker had no time for more handshakes.",
     RetriesSent "retries_sent_total" "Retry packets sent.",
     VersionNegotiationsSent "version_negotiations_sent_total" "Version Negotiation packets sent.",
     EndedByApplication "connections_ended_total{cause=\"application\"}" "Established connections that this end closed.",
@@ -99,15 +104,56 @@ metrics! {
     AuditRepairs "audit_repairs_total" "Disagreements that the auditor found and repaired. Any is a bug.",
 }
 
+/// A time whose distribution is kept, in buckets that double.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[non_exhaustive]
+pub enum Timing {
+    /// Each established connection's smoothed round trip, about every 10 s.
+    RoundTrip,
+    /// [`Metric::QueueDelayMicros`], at each report of a worker's load.
+    QueueDelay,
+    /// From the start of a handshake's work here to its completion.
+    Handshake,
+}
+
+/// The counts of one [`Timing`].
+#[derive(Debug, Default)]
+pub struct Histogram {
+    counts: [AtomicU64; Self::BUCKETS],
+    sum: AtomicU64,
+}
+
+impl Histogram {
+    const BUCKETS: usize = 17;
+    const FIRST_BOUND: Micros = 250;
+
+    /// Each bucket's largest time, from 250 µs to 8.2 s and then `None`, with the count that fell in it.
+    pub fn buckets(&self) -> impl Iterator<Item = (Option<Micros>, u64)> {
+        let bound = |index| (index < Self::BUCKETS - 1).then_some(Self::FIRST_BOUND << index);
+        self.counts.iter().enumerate().map(move |(index, count)| (bound(index), count.load(Relaxed)))
+    }
+
+    /// Of all the times.
+    pub fn sum(&self) -> Micros {
+        self.sum.load(Relaxed)
+    }
+
+    pub(crate) fn observe(&self, time: Micros) {
+        let index = time.div_ceil(Self::FIRST_BOUND).next_power_of_two().ilog2() as usize;
+        self.counts[index.min(Self::BUCKETS - 1)].fetch_add(1, Relaxed);
+        self.sum.fetch_add(time, Relaxed);
+    }
+}
+
 /// One partition's metrics. Only that partition's thread writes them, and any thread may read. They are
 /// outputs: nothing that the endpoint decides depends on them.
 #[derive(Debug)]
 #[repr(align(128))]
-pub struct Metrics([AtomicU64; Metric::ALL.len()]);
+pub struct Metrics([AtomicU64; Metric::ALL.len()], [Histogram; 3]);
 
 impl Default for Metrics {
     fn default() -> Self {
-        Self(std::array::from_fn(|_| AtomicU64::new(0)))
+        Self(std::array::from_fn(|_| AtomicU64::new(0)), Default::default())
     }
 }
 
@@ -115,6 +161,11 @@ impl Metrics {
     /// The current value.
     pub fn get(&self, metric: Metric) -> u64 {
         self.0[metric as usize].load(Relaxed)
+    }
+
+    /// The distribution of a time.
+    pub fn histogram(&self, timing: Timing) -> &Histogram {
+        &self.1[timing as usize]
     }
 
     /// Sets a gauge.
@@ -134,5 +185,18 @@ impl Metrics {
 
     pub(crate) fn count(&self, metric: Metric) {
         self.add(metric, 1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_falls_in_the_first_bucket_that_holds_it() {
+        let histogram = Histogram::default();
+        [0, 250, 251, 500, 501, 8_192_000, 8_192_001, 1 << 40].into_iter().for_each(|time| histogram.observe(time));
+        let filled = Vec::from_iter(histogram.buckets().filter(|bucket| bucket.1 > 0));
+        assert_eq!(filled, [(Some(250), 2), (Some(500), 2), (Some(1000), 1), (Some(8_192_000), 1), (None, 2)]);
     }
 }

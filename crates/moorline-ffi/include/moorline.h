@@ -269,7 +269,7 @@ MoorlineStatus moorline_stream_reset(MoorlineStream stream, uint64_t code);
 MoorlineStatus moorline_stream_stop(MoorlineStream stream, uint64_t code);
 
 // Streams of higher priority are admitted first, and none starves. The default is 0.
-MoorlineStatus moorline_stream_set_priority(MoorlineStream stream, int8_t priority);
+MoorlineStatus moorline_stream_set_priority(MoorlineStream stream, int32_t priority);
 
 // A finished sending half is still delivered, and an unfinished one is reset.
 MoorlineStatus moorline_stream_free(MoorlineStream stream);

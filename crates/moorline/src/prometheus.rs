@@ -1,8 +1,8 @@
 //! An endpoint's metrics in the Prometheus text format.
 
-use moorline_core::{Endpoint, Metric};
-use prometheus_client::encoding::prometheus_text::encode;
-use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge};
+use moorline_core::{Endpoint, Histogram, Metric, Timing};
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet, prometheus_text::encode};
+use prometheus_client::metrics::{MetricType, counter::Counter, family::Family, gauge::Gauge};
 use prometheus_client::registry::Registry;
 
 /// The gauges that are also given for each partition, as `moorline_partition_NAME{partition="0"}`.
@@ -13,9 +13,10 @@ type Labels = Vec<(&'static str, String)>;
 /// Every [`Metric`] of `endpoint`, as a page for Prometheus to scrape.
 ///
 /// Each is the sum over the partitions, except that load is their mean and queue delay their
-/// largest. Those two and the number of connections also appear for each partition.
+/// largest. Those two and the number of connections also appear for each partition. Each [`Timing`] is a histogram.
 pub fn prometheus(endpoint: &Endpoint) -> String {
     page(endpoint.partitions(), |partition, metric| endpoint.metrics(partition).get(metric), |it| endpoint.total(it))
+        + &histograms(endpoint)
 }
 
 fn page(partitions: usize, read: impl Fn(usize, Metric) -> u64, total: impl Fn(Metric) -> u64) -> String {
@@ -36,9 +37,56 @@ fn page(partitions: usize, read: impl Fn(usize, Metric) -> u64, total: impl Fn(M
         let series = (0..partitions).map(|index| (vec![("partition", index.to_string())], read(index, metric)));
         register(&mut registry, &format!("partition_{}", metric.name()), metric.help(), series);
     }
+    text(&registry)
+}
+
+fn text(registry: &Registry) -> String {
     let mut page = String::new();
-    encode(&mut page, &registry).expect("a string takes any text");
+    encode(&mut page, registry).expect("a string takes any text");
     page
+}
+
+fn histograms(endpoint: &Endpoint) -> String {
+    let mut registry = Registry::with_prefix("moorline");
+    for (timing, name, help) in [
+        (Timing::RoundTrip, "round_trip_seconds", "Each connection's smoothed round trip, about every 10 s"),
+        (Timing::QueueDelay, "queue_delay_seconds", "How long work waited for a worker, at each report of its load"),
+        (Timing::Handshake, "handshake_seconds", "From the start of a handshake's work to its completion"),
+    ] {
+        let partitions = (0..endpoint.partitions()).map(|partition| endpoint.metrics(partition).histogram(timing));
+        let mut total = Distribution::default();
+        partitions.for_each(|histogram| total.add(histogram));
+        registry.register(name, help, total);
+    }
+    text(&registry)
+}
+
+/// The partitions' histograms together, in seconds.
+#[derive(Debug, Default)]
+struct Distribution {
+    sum: f64,
+    buckets: Vec<(f64, u64)>,
+}
+
+impl Distribution {
+    fn add(&mut self, histogram: &Histogram) {
+        self.sum += histogram.sum() as f64 / 1e6;
+        self.buckets.resize(histogram.buckets().count(), (0.0, 0));
+        for (total, (bound, count)) in self.buckets.iter_mut().zip(histogram.buckets()) {
+            *total = (bound.map_or(f64::MAX, |bound| bound as f64 / 1e6), total.1 + count);
+        }
+    }
+}
+
+impl EncodeMetric for Distribution {
+    fn encode(&self, mut encoder: MetricEncoder<'_>) -> std::fmt::Result {
+        let count = self.buckets.iter().map(|bucket| bucket.1).sum();
+        encoder.encode_histogram::<NoLabelSet>(self.sum, count, &self.buckets, None)
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
+    }
 }
 
 fn register(registry: &mut Registry, name: &str, help: &str, series: impl Iterator<Item = (Labels, u64)>) {

@@ -3,6 +3,7 @@
 use crate::site::{Gateway, PATIENCE, Site, assert_echoes, block_on};
 use rustix::process::Signal;
 use std::os::unix::net::UnixDatagram;
+use std::time::Duration;
 
 fn status(gateway: &Gateway, path: &str) -> u16 {
     let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build().into();
@@ -35,4 +36,23 @@ fn a_gateway_is_ready_until_it_drains_and_live_throughout() {
         assert_eq!(notification(), "STOPPING=1\n");
         assert_eq!((status(&gateway, "/healthz"), status(&gateway, "/readyz")), (200, 503));
     });
+}
+
+#[test]
+fn times_are_histograms_and_refusals_have_causes() {
+    let site = Site::new();
+    let (gateway, client) = (site.gateway("--max-connections 1"), site.client());
+    block_on(async {
+        let connection = gateway.connect(&client).await;
+        assert_echoes(&connection).await;
+        client.connect(gateway.address, "localhost").await.unwrap_err();
+        while gateway.metric("round_trip_seconds_count") == 0 {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    });
+    let bucket = |name, bound| gateway.metric(&format!("{name}_seconds_bucket{{le=\"{bound}\"}}"));
+    assert_eq!(["8.192", "+Inf"].map(|bound| bucket("handshake", bound)), [1, 1]);
+    assert!(bucket("round_trip", "8.192") > 0 && bucket("queue_delay", "8.192") > 0);
+    assert!(gateway.metric("refusals_total{cause=\"connections\"}") > 0);
+    assert_eq!(gateway.metric("refusals_total{cause=\"time\"}"), 0);
 }

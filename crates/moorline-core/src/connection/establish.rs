@@ -5,7 +5,7 @@ use super::{Connection, Context, Event};
 use crate::keys::LevelKeys;
 use crate::tls::{Output, PeerInfo, Session};
 use crate::wire::{ConnectionId, Level, VERSION_1};
-use crate::{ConnectionError, Instant, Metric, Side, TransportError};
+use crate::{ConnectionError, Instant, Metric, Side, Timing, TransportError, micros};
 
 impl Connection {
     /// A client's session gives its ClientHello, and a server's nothing.
@@ -62,6 +62,10 @@ impl Connection {
     fn establish(&mut self, cx: &mut Context, peer: PeerInfo) {
         let (Some(handshake), Some(post_handshake)) = (&mut self.handshake, &mut self.post_handshake) else { return };
         cx.metrics.count(Metric::HandshakesCompleted);
+        let time_left = handshake.deadline - cx.now;
+        cx.metrics
+            .histogram(Timing::Handshake)
+            .observe(micros(self.config.handshake_timeout).saturating_sub(time_left));
         cx.metrics.add(Metric::HandshakesResumed, peer.resumed.into());
         tracing::debug!(remote = %self.path.route.remote, resumed = peer.resumed, "connection established");
         (self.established, self.peer) = (true, Some(cx.share(peer)));

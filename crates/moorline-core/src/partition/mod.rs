@@ -221,6 +221,7 @@ impl Partition {
         self.cx.metrics.set(Metric::LoadPermille, load.busy_permille.into());
         let delay = load.queue_delay.max(self.connections.scheduler.wait(Class::Heavy));
         self.cx.metrics.set(Metric::QueueDelayMicros, load.queue_delay);
+        self.cx.metrics.histogram(crate::Timing::QueueDelay).observe(load.queue_delay);
         self.balance_load(delay);
     }
 

@@ -180,7 +180,7 @@ namespace Moorline
 
         public Status Stop(ulong code) => Check(moorline_stream_stop(Handle, code));
 
-        public Status SetPriority(sbyte priority) => Check(moorline_stream_set_priority(Handle, priority));
+        public Status SetPriority(int priority) => Check(moorline_stream_set_priority(Handle, priority));
 
         /// <summary>A finished sending half is still delivered, and an unfinished one is reset.</summary>
         public void Dispose() => moorline_stream_free(Handle);

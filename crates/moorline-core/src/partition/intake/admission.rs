@@ -140,8 +140,16 @@ impl Partition {
         swamped || strained || !self.has_room()
     }
 
+    /// What to tell a client that the partition itself refuses. The cause is counted.
     fn refusal(&self) -> TransportError {
-        if self.cx.endpoint.is_accepting() { Refused::Overloaded } else { Refused::Draining }.into()
+        let (refused, cause) = match () {
+            () if !self.cx.endpoint.is_accepting() => (Refused::Draining, Metric::RefusedDraining),
+            () if self.cx.endpoint.directory().is_full() => (Refused::Overloaded, Metric::RefusedForConnections),
+            () if self.memory_is_short() => (Refused::Overloaded, Metric::RefusedForMemory),
+            () => (Refused::Overloaded, Metric::RefusedForTime),
+        };
+        self.cx.metrics.count(cause);
+        refused.into()
     }
 
     fn decide(&self, route: Route, validated: bool) -> Admission {

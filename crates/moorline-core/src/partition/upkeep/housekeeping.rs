@@ -1,7 +1,7 @@
 //! Housekeeping: a slow sweep that replaces outdated IDs and frees memory that is not in use.
 
 use super::retirement::close_holdout;
-use crate::{Micros, Partition, SECOND, micros};
+use crate::{Micros, Partition, SECOND, Timing, micros};
 
 /// A long audit period puts off neither new IDs nor the return of memory.
 const PERIOD_MAX: Micros = 10 * SECOND;
@@ -14,6 +14,9 @@ impl Partition {
             let Some(slot) = self.upkeep.housekeeping.next(&self.connections) else { return };
             self.connections.with(&mut self.cx, slot, |connection, cx| {
                 connection.tidy(cx, period);
+                if connection.is_open() && !connection.is_being_accepted() {
+                    cx.metrics.histogram(Timing::RoundTrip).observe(micros(connection.stats().rtt));
+                }
                 (connection.accounting.work, connection.accounting.work_since) = (0, cx.now);
                 // A holdout that changed partition just as the grace ended may have been missed by both.
                 if cx.keys.stage(connection.config_in_use()).is_none() {
