@@ -155,7 +155,7 @@ pub extern "C" fn moorline_stream_stop(stream: Stream, code: u64) -> Status {
 /// Streams of higher priority are admitted first, and none starves. The default is 0.
 #[unsafe(no_mangle)]
 pub extern "C" fn moorline_stream_set_priority(stream: Stream, priority: i32) -> Status {
-    call(|registry| registry.stream(stream)?.sender().map(|send| send.set_priority(priority)))
+    call(|registry| registry.stream(stream)?.sender().map(|send| send.set_wide_priority(priority)))
 }
 
 /// A finished sending half is still delivered, and an unfinished one is reset.
