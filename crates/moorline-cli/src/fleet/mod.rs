@@ -6,14 +6,13 @@ use crate::phones::conductor::{News, Outage, catch_interrupts};
 use crate::phones::results::{Record, Results};
 use crate::phones::rng::Rng;
 use crate::phones::session::{Opponents, Script, Tuning, log_progress};
-use crate::phones::supervisor::{Gateway, Placement, Supervisor};
+use crate::phones::supervisor::{Placement, Supervisor};
 use crate::phones::workload::{Action, Event, Workload};
 use crate::phones::world::World;
 use anyhow::{Context, Result, ensure};
 use counters::Counters;
 use moorline::Metric;
 use std::ffi::OsString;
-use std::net::TcpListener;
 use std::num::{NonZeroU16, NonZeroUsize};
 use std::process::ExitCode;
 
@@ -142,14 +141,8 @@ impl Fleet {
         let list = supervisor.path("gateways");
         let lines = supervisor.gateways.iter().enumerate().map(|(id, gateway)| format!("{id} {}\n", gateway.address));
         std::fs::write(&list, lines.collect::<String>())?;
-        // All are held at once, so that no two gateways get the same port.
-        let reserve = |gateway: &Gateway| {
-            let port = self.placement.port.map_or(0, |_| gateway.address.port());
-            TcpListener::bind((gateway.address.ip(), port)).with_context(|| format!("TCP port {port} is not free"))
-        };
-        let reservations: Vec<_> = supervisor.gateways.iter().map(reserve).collect::<Result<_>>()?;
-        let addresses: Vec<_> = reservations.iter().map(TcpListener::local_addr).collect::<Result<_, _>>()?;
-        drop(reservations);
+        // Metrics take the same number in TCP. One that the kernel chose could go to a client while its gateway is down.
+        let addresses: Vec<_> = supervisor.gateways.iter().map(|gateway| gateway.address).collect();
         for (id, metrics) in addresses.iter().enumerate() {
             let mut words: Vec<OsString> = vec![program.clone().into()];
             // Pinned, they would all choose the same first CPUs.

@@ -14,7 +14,7 @@ use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use std::ffi::OsString;
 use std::fs::File;
-use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
@@ -81,7 +81,9 @@ impl Supervisor {
                 bind(port).with_context(|| format!("port {port} is not free"))?
             } else {
                 (0..QUIET_PORTS.len())
-                    .find_map(|_| bind(rand::random_range(QUIET_PORTS)).ok())
+                    .map(|_| rand::random_range(QUIET_PORTS))
+                    .filter(|&port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok())
+                    .find_map(|port| bind(port).ok())
                     .context("no port is free")?
             };
             let wire_cpus = placement.wire.as_ref().and(placement.gateway_cpus);
