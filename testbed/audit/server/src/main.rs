@@ -2,8 +2,6 @@
 //! unrecorded, so that it can be loaded like a gateway, and takes the gateway's flags and signals.
 
 mod recorded;
-#[path = "../../../../crates/moorline/examples/harbor_async/rooms.rs"]
-mod rooms;
 #[path = "../../../../crates/moorline/examples/harbor_async/streams.rs"]
 mod streams;
 #[path = "../../../../crates/moorline/examples/harbor_async/ticks.rs"]
@@ -78,13 +76,13 @@ fn number_of(connection: &Connection) -> Option<u32> {
 }
 
 async fn accept(listener: &Listener, log: Log) {
-    let gateway: &Gateway = Box::leak(Box::new(Gateway::start()));
+    let gateway: &Gateway = Box::leak(Box::new(Gateway::start(listener.endpoint().clone())));
     while let Ok(connection) = listener.accept().await {
         match number_of(&connection) {
             Some(number) => tokio::spawn(recorded::attend(connection, log.connection(number))),
             None => tokio::spawn(async move {
                 while let Ok((send, recv)) = connection.accept_bi().await {
-                    tokio::spawn(gateway.serve(send, recv));
+                    gateway.spawn(send, recv);
                 }
             }),
         };
