@@ -16,6 +16,8 @@ from .rules import CONNECTION_RULES, LANE_RULES, ConnectionRule, LaneRule
 EXAMPLES = 5
 # These are judged only on a clean path with CPU to spare, or need two phones that happen to overlap, or a long outage.
 MAY_GO_UNTESTED = {"P1 deadline", "P5 prompt ACK", "P1 room complete", "P2 whole timeout"}
+# These need a path that loses nothing, or a request that is under way at a drain.
+MAY_GO_UNTESTED |= {"P5 overload bound", "P5 prompt return", "drain answers"}
 
 
 @dataclass

@@ -101,6 +101,27 @@ def stall(lane: Lane, connection: Connection) -> bool:
     return lane.calm(began, began + 8) and on_every_stream("client", delay_reads(7))(lane, connection)
 
 
+def wait_past_the_overload_bound(lane: Lane, connection: Connection) -> bool:
+    """Less than `stall` does, on a phone with no ticks that stays where it is."""
+    began = connection.dial["t"]
+    suitable = connection.dial["role"] == "Visitor" and lane.calm(began, began + 4)
+    return suitable and on_every_stream("client", delay_reads(3.1))(lane, connection)
+
+
+def return_late(lane: Lane, connection: Connection) -> bool:
+    """The ticks that waited out a pause or a cut come 2.1 s later, and three round trips."""
+    late = 2.1 + 3 * connection.client.first("up")["rtt"]
+    for stream in connection.streams.values() if connection.dial["role"] == "Quiet" else ():
+        delay = late + int.from_bytes(stream.header[1:5]) / 1000
+        began, over = stream.client.when("got"), min(stream.client.when("finish"), lane.lost_at(connection))
+        outages = [f for f in lane.faults if f.kind in ("pause", "cut") and began < f.begin and f.end + delay < over]
+        if outages:
+            for event in stream.client.named("got", "recv_end"):
+                event["t"] += delay if event["t"] > outages[-1].end else 0
+            return not any(outages[-1].end < fault.begin < outages[-1].end + delay for fault in lane.faults)
+    return False
+
+
 def on_end(side: str, was: str, later_s: float = 0, **fields: object) -> Doctoring:
     """Changes how or when a connection ended."""
 

@@ -47,6 +47,8 @@ CONNECTION_RULES: dict[str, tuple[ConnectionRule, list[Doctoring]]] = {
     "restart admission": (connections.welcome_back, [doctor.delay_handshake]),
     "P5 prompt ACK": (datagrams.prompt_ack, [doctor.drop_answers, doctor.delay_answers]),
     "P5 progress": (streams.progress, [doctor.stall]),
+    "P5 overload bound": (streams.overload_bound, [doctor.wait_past_the_overload_bound]),
+    "P5 prompt return": (streams.prompt_return, [doctor.return_late]),
     "P3 P5 true cause": (
         connections.true_cause,
         [undisturbed(on_end("client", "closed", -1, how=how, code=0)) for how in ("timeout", "error", "peer_closed")],
@@ -56,6 +58,7 @@ CONNECTION_RULES: dict[str, tuple[ConnectionRule, list[Doctoring]]] = {
         connections.drain,
         [on_end("client", "peer_closed", how="timeout"), on_end("client", "peer_closed", code=9)],
     ),
+    "drain answers": (streams.drain_answers, [on_every_stream("client", rewrite("recv_end", how="connection"))]),
     "drain handshake": (connections.drain_handshake, [doctor.abort_handshake]),
 }
 

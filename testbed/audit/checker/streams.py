@@ -6,11 +6,14 @@ import zlib
 from collections.abc import Iterator
 
 from . import content
-from .record import SKEW_S, Cases, Connection, Events, Lane, Stream, require
+from .record import DRAIN_TIMEOUT_S, SKEW_S, Cases, Connection, Event, Events, Lane, Stream, require
 
 # 50 ms, and 10 more for the round trip and the reader's wake-up, on loopback.
 DEADLINE_S = 0.06
 STALL_S = 5
+HEAVY_WAIT_S = 3
+RETURN_S = 2
+RETURN_ROUND_TRIPS = 3
 
 
 def _directions(lane: Lane, connection: Connection) -> Iterator[tuple[str, Events, Events]]:
@@ -150,8 +153,8 @@ def deadline(lane: Lane, connection: Connection) -> Cases:
                 yield require(arrived <= due, late)
 
 
-def progress(lane: Lane, connection: Connection) -> Cases:
-    """A stream that is owed something never goes 5 s of working time without, even beside an unread one."""
+def _waits(lane: Lane, connection: Connection) -> Iterator[tuple[int, float, float, Event]]:
+    """Each wait of a stream that is owed something: its number, working time, tick period and the note that ends it."""
     for number, stream in _of_kind(connection, "ETDXCR"):
         events = stream.client
         period = int.from_bytes(stream.header[1:5]) / 1000 if stream.kind == "T" else 0
@@ -160,7 +163,7 @@ def progress(lane: Lane, connection: Connection) -> Cases:
         for event in events:
             if event["e"] in ("got", "recv_end") and owed > 0:
                 waited = lane.working_time(max(since, reading), min(event["t"], lane.lost_at(connection)))
-                yield require(waited < STALL_S + period, f"stream {number} stalled for {waited:.1f} s, until {event}")
+                yield number, waited, period, event
             if event["e"] == "got" or owed <= 0:
                 since = event["t"]
             if event["e"] == "got":
@@ -169,6 +172,56 @@ def progress(lane: Lane, connection: Connection) -> Cases:
                 owed += event["n"]
             elif event["e"] == "finish":
                 owed = math.inf
+
+
+def _moved(connection: Connection, since: float, until: float) -> bool:
+    return any(since < rebind["t"] < until for rebind in connection.client.named("rebind"))
+
+
+def progress(lane: Lane, connection: Connection) -> Cases:
+    """A stream that is owed something never goes 5 s of working time without, even beside an unread one."""
+    for number, waited, period, event in _waits(lane, connection):
+        yield require(waited < STALL_S + period, f"stream {number} stalled for {waited:.1f} s, until {event}")
+
+
+def overload_bound(lane: Lane, connection: Connection) -> Cases:
+    """However loaded the server, that wait is at most 3 s on a clean path, unless the phone changes network."""
+    for number, waited, period, event in () if lane.lossy else _waits(lane, connection):
+        if not _moved(connection, event["t"] - waited - SKEW_S, event["t"]):
+            yield require(waited < HEAVY_WAIT_S + period, f"stream {number} waited {waited:.1f} s, until {event}")
+
+
+def prompt_return(lane: Lane, connection: Connection) -> Cases:
+    """Ticks that are owed move within 2 s and three round trips of the end of a pause or a cut.
+
+    Only the server's timers decide that. A request, or a change of port in a cut, waits for quinn's own back-off.
+    """
+    allowed = RETURN_S + RETURN_ROUND_TRIPS * connection.client.first("up").get("rtt", 0)
+    for number, stream in () if lane.lossy else _of_kind(connection, "T"):
+        period = int.from_bytes(stream.header[1:5]) / 1000
+        moves = [event["t"] for event in stream.client.named("got", "recv_end")]
+        for fault in (fault for fault in lane.faults if fault.kind in ("pause", "cut")):
+            before = [moment for moment in moves if moment <= fault.end]
+            if not before or stream.client.when("got") > fault.begin:
+                continue
+            owed = max(fault.end, before[-1] + period)
+            due = owed + allowed
+            over = min(lane.lost_at(connection), stream.client.when("finish"), connection.client.when("close"))
+            struck = any(fault.end < other.begin < due for other in lane.faults)
+            unheard = fault.kind == "cut" and _moved(connection, fault.begin - SKEW_S, fault.end)
+            if due < over and fault.end < stream.client.when("recv_end") and not struck and not unheard:
+                waited = next((moment for moment in moves if moment > fault.end), math.inf) - owed
+                yield require(waited <= allowed, f"stream {number} moved {waited:.2f} s after the {fault.kind}")
+
+
+def drain_answers(lane: Lane, connection: Connection) -> Cases:
+    """Before its deadline, a drain closes no connection with a request that it has acknowledged and not answered."""
+    death, end = lane.death(connection), connection.client.first("end")
+    if not death or death.kind != "drain" or (end.get("how"), end.get("code")) != ("peer_closed", 0):
+        return
+    for number, stream in _of_kind(connection, "ED") if end["t"] < death.begin + DRAIN_TIMEOUT_S - SKEW_S else ():
+        if stream.client.how("send_end") == "delivered" and stream.client.when("recv_end") > death.begin:
+            yield require(stream.client.how("recv_end") != "connection", f"the drain cut stream {number} short")
 
 
 def _said(connection: Connection) -> list[tuple[bytes, float]]:

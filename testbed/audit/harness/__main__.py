@@ -54,7 +54,7 @@ def dial(lane: Lane, flags: argparse.Namespace) -> None:
     recording += ["--record", flags.notes / lane.name / "client.jsonl"]
     recording += ["--phones", flags.recorded, "--until", flags.start + length_s]
     recording += ["--recorder"] if lane.program == "recorder" else []
-    load = ["moorline", "phones", WORKLOAD, *server, "--expect-outages", "--json", directory / "load.json"]
+    load = ["moorline", "phones", flags.workload, *server, "--expect-outages", "--json", directory / "load.json"]
     load += ["--phones", flags.phones, "--duration", length_s - 4, "--threads", flags.threads, "--ramp-window", 1024]
     sleep_until(flags.start)
     notes.add("begin", lossy=flags.lossy)
@@ -87,6 +87,7 @@ def main() -> None:
     parser.add_argument("record", type=Path, help="the directory that `prepare` makes")
     parser.add_argument("--quick", action="store_true", help="a short plan, with no long outage")
     parser.add_argument("--lane", choices=[lane.name for lane in LANES], help="only this server and plan")
+    parser.add_argument("--workload", type=Path, default=WORKLOAD, help="what the background phones play")
     parser.add_argument("--phones", type=int, default=3000, help="background phones for each server")
     parser.add_argument("--recorded", type=int, default=96, help="recording phones for each server")
     parser.add_argument("--workers", type=int, default=2, help="each server's threads")
