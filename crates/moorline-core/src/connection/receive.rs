@@ -7,10 +7,15 @@ use super::recovery::AckPolicy;
 use super::{Connection, Context, Event};
 use crate::keys::{IdContents, Opened};
 use crate::wire::{DATAGRAM_SIZE_MIN, Header, LOCAL_ID_LEN, Level, LongType, ResetToken};
-use crate::{Code, ConnectionError, Ecn, Incoming, Metric, Route, Side, TapEvent, TapPacket, TransportError};
+use crate::{
+    Code, ConnectionError, Ecn, Incoming, Metric, Micros, Route, SECOND, Side, TapEvent, TapPacket, TransportError,
+};
 
 /// Where a short header's packet number begins.
 const SHORT_NUMBER_OFFSET: usize = 1 + LOCAL_ID_LEN;
+
+/// What lay in the socket through a pause has been read after this long, even if the socket never empties.
+const CATCHING_UP: Micros = SECOND;
 
 /// What a datagram's packets have in common.
 #[derive(Clone, Copy)]
@@ -238,6 +243,10 @@ impl Connection {
         let policy = if content.wants_immediate_ack { AckPolicy::AT_ONCE } else { policy };
         if let Some(space) = self.space_mut(level).filter(|_| !content.unfinished) {
             space.received.record(cx.now, number, size, arrival.ecn, content.ack_eliciting, policy);
+        }
+        if self.handshake.is_none() && !self.has_ended() {
+            let pause = if cx.now - cx.resumed_at < CATCHING_UP { cx.own_delay } else { 0 };
+            self.owes_ping |= self.space.received.hold_if_stale(cx.now, pause);
         }
         if level == Level::Initial && content.ack_eliciting && !self.has_ended() {
             self.repeat_first_flight(cx.now);

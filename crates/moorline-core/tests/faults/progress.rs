@@ -128,3 +128,36 @@ fn one_late_acknowledgement_does_not_put_off_the_repair_of_a_later_loss() {
     world.heal();
     world.expect_whole(BOUND, &client, stream, 5_000);
 }
+
+/// Other stacks take the time since their largest acknowledged packet left for the round trip.
+#[test]
+fn after_our_pause_the_first_ack_covers_a_fresh_packet_or_waits_as_long_again() {
+    for answers in [true, false] {
+        let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
+        let due = world.now + 100 * MS;
+        world.turn(&server, move |turn| turn.set_timer(Some(due)));
+        world[raw].acks = answers;
+        let stale = *world[raw].next_number();
+        pause(&mut world, SERVER, 8 * SECOND, 2, |world| (0..5).for_each(|_| world[raw].send(&[Frame::Ping])));
+        world[raw].received.clear();
+        let limit = if answers { 2 * RTT } else { 8 * SECOND + RTT };
+        world.expect(limit, |world| world[raw].has_received(|frame| matches!(frame, Frame::Ack(_))));
+        let largest =
+            world[raw].frames().find_map(|it| if let Frame::Ack(ack) = it { Some(ack.largest) } else { None });
+        assert_eq!(largest, Some(stale + if answers { 5 } else { 1 }));
+    }
+}
+
+#[test]
+fn acks_that_wait_for_a_busy_worker_are_not_taken_for_the_paths_delay() {
+    let (mut world, _, server) = World::connected(|_| {});
+    let (stream, threads) = (world.open(&server), world.threads().clone());
+    for _ in 0..20 {
+        world.write(&server, stream, pattern(100), false);
+        let threads = threads.clone();
+        server.connection.run(move |_| threads.spend(200_000_000)).unwrap();
+        world.run_for(300 * MS);
+    }
+    let rtt = world.stats(&server).rtt.as_micros() as Micros;
+    assert!(rtt < 2 * RTT, "{rtt} µs");
+}

@@ -122,3 +122,18 @@ fn a_black_hole_is_left_within_two_seconds_whatever_the_peers_ack_delay() {
     world.write(&server, stream, pattern(100_000), false);
     world.expect(2 * SECOND, |_| client.read_len(stream) > 10_000);
 }
+
+#[test]
+fn a_thin_connection_shrinks_its_window_under_heavy_loss_but_not_under_light() {
+    for (loss, window) in [(0.03, 12_000..12_001), (0.4, 0..6_000)] {
+        let (mut world, _, server) = World::connected(|_| {});
+        let stream = world.open(&server);
+        world.treat_at_random(loss, Fate::Lose);
+        for _ in 0..500 {
+            world.turn(&server, move |turn| turn.post(stream, &[0; 64])).unwrap();
+            world.run_for(10 * MS);
+        }
+        let stats = world.stats(&server);
+        assert!(window.contains(&stats.congestion_window), "{stats:?}");
+    }
+}

@@ -383,6 +383,8 @@ impl Checker {
     pub(super) fn judge_acknowledgement(&mut self, end: End, since: Instant, number: u64) -> Verdict {
         let is_acknowledged = self.wire(end).is_some_and(|wire| wire.acknowledged_until > number);
         let is_excused = !self.party(end).is_open() || self.troubled_until(end) >= since;
+        // What lay in the socket through a pause is read just after it, and its ACK waits for a fresh packet.
+        let is_excused = is_excused || self.down_until(end) + 50 * MS >= since;
         demand!(is_acknowledged || is_excused, "P5 late ACK", "{end} has not acknowledged packet {number}");
         Ok(())
     }

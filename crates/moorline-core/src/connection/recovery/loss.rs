@@ -167,7 +167,7 @@ impl Recovery {
             self.lateness -= self.lateness.div_ceil(LATENESS_DECAY);
             let runs = congested.clone().zip(congested.clone().skip(1)).filter(|(a, b)| a.number + 1 != b.number);
             let news = Lost { now, sent: newest.time, runs: 1 + runs.count() as u32, datagram_size: self.mtu.size };
-            self.congestion.on_lost(&news, congested.clone().filter(|_| level == Level::OneRtt));
+            self.congestion.on_lost(&news, congested.clone().filter(|_| level == Level::OneRtt), &self.rtt);
         }
         let mut unbroken = congested.filter(|packet| silence.contains(&packet.number));
         if let (Some(first), Some(last)) = (unbroken.next(), unbroken.next_back())

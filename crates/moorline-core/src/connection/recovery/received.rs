@@ -3,7 +3,7 @@
 use super::gaps::{Gap, Gaps};
 use crate::range_set::RangeSet;
 use crate::wire::{self, EcnCounts, Writer};
-use crate::{Ecn, Instant, MILLISECOND, Micros};
+use crate::{Ecn, Instant, MILLISECOND, Micros, SECOND};
 use std::cmp::Ordering;
 
 /// The RFC's defaults.
@@ -17,6 +17,8 @@ const RANGES_MAX: usize = 32;
 /// How far behind a packet may arrive and still be taken, once the peer has seen it missing.
 const REORDERING_KEPT: u64 = 64;
 
+/// A packet that may have waited this long to be read is stale.
+const STALE: Micros = SECOND;
 /// A packet of this size is taken for bulk.
 const BULK_SIZE_MIN: usize = 1000;
 
@@ -42,6 +44,8 @@ pub(crate) struct ReceivedPackets {
     largest_time: Instant,
     /// When an ACK must leave.
     pub deadline: Instant,
+    /// No ACK leaves before the deadline, since all that has lately come is stale.
+    is_held: bool,
     ecn: Option<Box<EcnCounts>>,
     /// `None` unless the path has lately reordered bulk.
     gaps: Option<Box<Gaps>>,
@@ -56,6 +60,7 @@ impl Default for ReceivedPackets {
             floor: 0,
             largest_time: Instant::default(),
             deadline: Instant::NEVER,
+            is_held: false,
             ecn: None,
             gaps: None,
             eliciting_unacked: 0,
@@ -132,6 +137,22 @@ impl ReceivedPackets {
         }
     }
 
+    /// Follows [`Self::record`], for a packet that may have lain in the socket through a `pause` of ours. Returns
+    /// whether to ask the peer for a fresh one.
+    ///
+    /// A peer would take an ACK of its oldest packets for a round trip of seconds, and wait longer than the pause again
+    /// to repair the later ones, which our full socket dropped. Left alone, it probes sooner than that. An ACK that
+    /// covers a fresh packet gives it the true round trip, and shows it those losses at once.
+    #[inline]
+    pub fn hold_if_stale(&mut self, now: Instant, pause: Micros) -> bool {
+        let (is_stale, is_owed) = (pause >= STALE, self.deadline != Instant::NEVER);
+        if is_owed && (is_stale || self.is_held) {
+            self.deadline = if is_stale { now + pause } else { now };
+        }
+        self.is_held = is_stale;
+        is_stale && is_owed
+    }
+
     /// The gap short of which an ACK stops now, if any.
     #[inline]
     fn withheld_gap(&self, now: Instant) -> Option<&Gap> {
@@ -139,8 +160,8 @@ impl ReceivedPackets {
     }
 
     /// The next ACK is the last, and must cover all that has arrived.
-    pub fn report_gaps(&mut self) {
-        self.gaps = None;
+    pub fn withhold_nothing(&mut self) {
+        (self.gaps, self.is_held) = (None, false);
     }
 
     fn forget_lowest(&mut self) {
@@ -162,10 +183,14 @@ impl ReceivedPackets {
         };
         let withheld = self.ranges.iter().rev().take_while(|range| range.end > below).count();
         let (ranges, ecn) = (self.ranges.iter().rev().skip(withheld), self.ecn.as_deref().copied());
-        if ranges.len() == 0 || !wire::write_ack(writer, ranges, age >> ACK_DELAY_EXPONENT, ecn) {
+        if ranges.len() == 0
+            || (self.is_held && now < self.deadline)
+            || !wire::write_ack(writer, ranges, age >> ACK_DELAY_EXPONENT, ecn)
+        {
             return 0;
         }
         (self.deadline, self.eliciting_unacked, self.has_news) = (deadline, 0, false);
+        self.is_held = false;
         below
     }
 

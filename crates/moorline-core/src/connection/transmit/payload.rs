@@ -61,7 +61,7 @@ impl Connection {
 
     #[cold]
     fn write_close(&mut self, now: Instant, level: Level, sink: &mut FrameSink<'_>) -> u64 {
-        self.space.received.report_gaps();
+        self.space.received.withhold_nothing();
         // The peer learns what arrived, so that its streams end as delivered.
         let with_ack = level == Level::OneRtt && self.path.budget() >= CLOSE_PACKET_SIZE;
         let space = self.space_mut(level).filter(|_| with_ack);

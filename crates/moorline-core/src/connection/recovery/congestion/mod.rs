@@ -22,6 +22,8 @@ const WINDOW_MAX: f32 = (32 << 20) as f32;
 const CONTROLLER_KEPT: Micros = 10 * SECOND;
 /// The packets over which a thin connection remembers its losses.
 const THIN_HISTORY: u16 = 1000;
+/// A thin connection's loss is congestion once it exceeds one packet in this many, by this many packets.
+const THIN_LOSS_SHARE: u8 = 8;
 
 /// One ACK frame's news.
 pub(super) struct Acked {
@@ -117,12 +119,14 @@ pub(super) struct Congestion {
     /// Packets acknowledged, and runs of them lost, lately and with no controller.
     packets: u16,
     losses: u16,
+    /// Lost packets in eighths, less those that were acknowledged since.
+    strain: u8,
     algorithm: CongestionControl,
 }
 
 impl Congestion {
     pub fn new(algorithm: CongestionControl) -> Self {
-        Self { bulk: None, packets: 0, losses: 0, algorithm }
+        Self { bulk: None, packets: 0, losses: 0, strain: 0, algorithm }
     }
 
     pub fn on_new_path(&mut self) {
@@ -168,18 +172,24 @@ impl Congestion {
             return bulk.tell(|controller| controller.on_acked(&ack()));
         }
         self.packets = self.packets.saturating_add(packets as u16);
+        self.strain = self.strain.saturating_sub(packets.try_into().unwrap_or(u8::MAX));
         if self.packets > THIN_HISTORY {
             (self.packets, self.losses) = (self.packets / 2, self.losses / 2);
         }
     }
 
-    /// A thin connection's loss cuts nothing: it is using under half of the smallest window that any flow starts with.
+    /// A thin connection's light loss cuts nothing: it uses under half of the smallest window that any flow starts with.
     /// `packets` are those that may yet turn out to have arrived.
-    pub fn on_lost<'a>(&mut self, lost: &Lost, packets: impl Iterator<Item = &'a SentPacket>) {
-        let Some(bulk) = &mut self.bulk else {
+    pub fn on_lost<'a>(&mut self, lost: &Lost, packets: impl Iterator<Item = &'a SentPacket> + Clone, rtt: &Rtt) {
+        if self.bulk.is_none() {
             self.losses = self.losses.saturating_add(lost.runs as u16);
-            return;
-        };
+            self.strain = packets.clone().fold(self.strain, |strain, _| strain.saturating_add(THIN_LOSS_SHARE));
+            if self.strain <= THIN_LOSS_SHARE * THIN_LOSS_SHARE {
+                return;
+            }
+            self.strain = 0;
+        }
+        let bulk = self.bulk(lost.now, rtt);
         let begins_cut = bulk.tell(|controller| controller.on_lost(lost));
         bulk.declared.record(packets, begins_cut);
     }
