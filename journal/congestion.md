@@ -36,7 +36,7 @@ versions written for that. [The prototypes](prototypes.md) names the commit.
 ## The grid runs the real transport
 
 The prototype's grid modelled loss detection, admission and ACK thinning. Ours runs real connections in the simulator's
-world, at about 5 µs a packet, and so also judges uploads, the MTU and the receiver. The prototype's rules gave nearly
+world, and so also judges uploads, the MTU and the receiver. The prototype's rules gave nearly
 the same figures on it, and three weaknesses were left. Tuning used the 48 paths up to 20 Mbit/s, or the part named.
 
 ### Lossy paths
@@ -96,6 +96,80 @@ The prototype's 0.9 for those dips left four flows' median tick at 48 ms, and 0.
 | MsQuic sent 10 lone messages 40 times | It adopts the ACK delay that we ask for, asks the same of us, and probes by our transport parameter. A request that looks like that echo keeps our delay. |
 | A 100 ms cut cost 508 ms | The PTO allowed for a thinned ACK although a packet in flight had asked for one at once. |
 | A narrowed path went unnoticed | Any packet over 1,200 bytes cleared the suspicion. Now only one as large as the lost one does. |
+
+## Results
+
+On the referee, with one worker, on a busy 32-core machine. Each range is two runs, and `cellular` is one run of 20 s.
+
+| | Before | Aim | Now |
+|---|---|---|---|
+| Deep buffer: tick p50 / p99, download | 425 / 495 ms, 6.37 s | 20 / 70 ms, 7.0 s | 14 to 15 / 53 to 55 ms, 6.69 to 6.70 s |
+| Reordering: median download | 5.4 s | 1.2 | 1.15 to 1.16 |
+| Radio loss: median download | 9.2 s | 1.6 | 1.47 to 1.49 |
+| Large messages: p99 | 1,400 ms | 250 | 159 to 165 |
+| `cellular`, 3,000 phones: tick p99 / p99.9, packets out a second | 14 / 84 ms | 60 / 120 | 52 / 77, 14,500. quinn: 116 / 714, 15,400. MsQuic: 73 / 641, 15,300. |
+| The same with eager repeats | | 15 | 13 / 58, 24,200 |
+
+On a path drawn afterwards (5.9 Mbit/s, 168 ms, a 60 ms buffer, 4 ms of jitter) the median download took 3.61 s against
+the best peer's 3.44, and tick p99 was 75 ms against 63. On a second (16.3 Mbit/s, 142 ms, 800 ms, 9 ms) it was 1.89 s
+against 1.82, and 57 ms against quinn's 39, which misses the aim of a quarter. On a third (12 Mbit/s, 164 ms, 800 ms, 9 ms) Keel
+took 2.35 s and 73 ms. The referee called the peers' runs there invalid, and their best were 2.10 s and 55 ms.
+
+The whole grid, with a seed that tuning never used. The figure is a lone flow's use of the link, the share beside CUBIC,
+or Jain's index. A path is missed below .6, outside .2 to .75, or below .9.
+
+| Keel | least | median | most | paths missed | median loss % | paths over 3% | tick p50 | tick p99 |
+|---|---|---|---|---|---|---|---|---|
+| Clean | 0.73 | 0.95 | 1.00 | 0 | 0.0 | 2 | 15 | 52 |
+| Upload | 0.71 | 0.94 | 1.00 | 0 | 0.0 | 2 | 15 | 49 |
+| Jitter10 | 0.75 | 0.91 | 0.99 | 0 | 0.0 | 2 | 37 | 73 |
+| Jitter40 | 0.42 | 0.87 | 0.92 | 3 | 0.0 | 2 | 93 | 160 |
+| Aggregation | 0.70 | 0.92 | 0.99 | 0 | 0.0 | 2 | 28 | 88 |
+| Loss1 | 0.62 | 0.95 | 1.00 | 0 | 0.0 | 5 | 14 | 100 |
+| Loss3 | 0.52 | 0.93 | 1.00 | 2 | 0.0 | 8 | 15 | 128 |
+| Loss5 | 0.23 | 0.92 | 0.99 | 3 | 0.0 | 7 | 16 | 136 |
+| Bursts | 0.68 | 0.93 | 0.99 | 0 | 0.0 | 2 | 12 | 110 |
+| LossAndJitter | 0.32 | 0.91 | 0.97 | 5 | 0.0 | 5 | 33 | 129 |
+| Reordering | 0.71 | 0.94 | 0.99 | 0 | 0.0 | 2 | 17 | 58 |
+| Policer | 0.70 | 0.99 | 1.06 | 0 | 6.1 | 46 | 2 | 71 |
+| Steps | 0.56 | 0.92 | 1.00 | 1 | 0.0 | 3 | 17 | 119 |
+| Fading | 0.43 | 0.83 | 0.99 | 12 | 0.0 | 3 | 14 | 125 |
+| Detour | 0.65 | 0.92 | 0.96 | 0 | 0.0 | 2 | 70 | 115 |
+| CubicLeaves | 0.56 | 0.95 | 1.00 | 1 | 0.2 | 2 | 15 | 185 |
+| Cubic | 0.17 | 0.38 | 0.83 | 8 | 0.5 | 8 | 386 | 500 |
+| CubicFirst | 0.04 | 0.34 | 0.70 | 14 | 0.5 | 11 | 393 | 531 |
+| CubicLater | 0.15 | 0.40 | 0.77 | 7 | 0.5 | 6 | 386 | 501 |
+| CubicJitter | 0.17 | 0.39 | 0.82 | 4 | 0.5 | 10 | 388 | 507 |
+| CubicCodel | 0.37 | 0.52 | 0.81 | 3 | 0.8 | 21 | 14 | 87 |
+| Own2 | 0.69 | 1.00 | 1.00 | 4 | 0.0 | 5 | 20 | 77 |
+| Own4 | 0.74 | 0.99 | 1.00 | 4 | 0.0 | 8 | 28 | 131 |
+| OwnClocks | 0.77 | 0.99 | 1.00 | 3 | 0.0 | 9 | 29 | 131 |
+| OwnRtts | 0.63 | 0.98 | 1.00 | 15 | 0.0 | 4 | 22 | 107 |
+
+| CUBIC | least | median | most | paths missed | median loss % | paths over 3% | tick p50 | tick p99 |
+|---|---|---|---|---|---|---|---|---|
+| Clean | 0.63 | 0.98 | 1.00 | 0 | 1.4 | 21 | 416 | 498 |
+| Jitter40 | 0.23 | 0.97 | 1.00 | 8 | 1.9 | 26 | 416 | 531 |
+| Aggregation | 0.41 | 0.98 | 1.00 | 3 | 1.6 | 23 | 415 | 508 |
+| Loss1 | 0.00 | 0.29 | 0.99 | 41 | 0.0 | 4 | 18 | 120 |
+| Loss3 | 0.00 | 0.18 | 0.98 | 49 | 0.0 | 1 | 23 | 171 |
+| Loss5 | 0.00 | 0.12 | 0.99 | 52 | 0.0 | 1 | 31 | 194 |
+| Bursts | 0.01 | 0.59 | 1.00 | 33 | 0.0 | 7 | 13 | 197 |
+| Reordering | 0.45 | 0.97 | 1.00 | 2 | 2.0 | 24 | 104 | 495 |
+| Policer | 0.18 | 0.98 | 1.06 | 3 | 7.6 | 42 | 4 | 66 |
+| Steps | 0.57 | 0.97 | 1.00 | 1 | 2.5 | 26 | 427 | 933 |
+| Fading | 0.43 | 0.98 | 1.00 | 7 | 2.1 | 23 | 263 | 612 |
+| CubicFirst | 0.20 | 0.44 | 0.58 | 1 | 0.8 | 13 | 402 | 500 |
+| Own4 | 0.53 | 0.97 | 1.00 | 20 | 2.0 | 27 | 390 | 517 |
+
+The late starter still misses on 14 paths of 64, against the prototype's 15. Twelve have a 2 s buffer, and there most now get
+.14 to .20 where they got .03 to .19. The other two, at 300 ms with a 100 ms buffer, got .26 under the prototype's rules, so
+tuning for Keel's own flows cost them their fifth. Giving up a fifth of the window only while no loss binds it did not win
+that back. The depth of dips by the clock is the next suspect.
+
+Seeds then found that small bursts hold accepted bytes past P1's deadline on round trips of a second. What may wait
+beyond the window is now bounded by the pacer, and what was accepted in slow start leaves unpaced. A flood of datagrams
+passed the dips, and took a 20 ms round trip to 193 ms. ECN counts ran ahead of an ACK that stopped at a gap.
 
 ## Loss detection as a type
 

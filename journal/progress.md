@@ -39,6 +39,22 @@ The interval is 1.5 s, not 2: after the probe, one round trip finds the loss, an
 It is lengthened for a peer that advertises an ACK delay of over a second, or an idle connection to one would draw 33
 PINGs where it drew 5.
 
+## quinn's phones
+
+After an 8 s pause at 15,000 phones, quinn's messages came in a wave 8 s after the gateway resumed. It too takes the pause
+for a round trip. And while its window is full it sends nothing at all, not even an ACK, so nothing that we send
+can draw a fresh packet. Only its PTO ends that, and our ACK of its oldest packets sets that to 9/8 of the pause.
+
+| The ACK of packets that lay through the pause | p99 of all messages | Stalled streams |
+|---|---|---|
+| At once | 15.2 to 15.4 s, and 27.9 s in one run of four | 0, and 338 in that run |
+| Held for a PING's answer, for a second at most | 16.3 s | 0 |
+| Held as long as the pause, if read within 250 ms of its end | 15.6 to 15.7 s: catching up took up to 600 ms | 0 |
+| **The same, if read within a second** | 10.2 s, in one run | 0 |
+
+We had expected the PING's answer to do it, and a trace showed that none came. Left alone, the phone's backed-off
+PTO fires within the length of the pause. That is all that a gateway can do, so such a phone can still take longer than 2 s.
+
 ## Skipped packet numbers
 
 After a skip at s none came before 2s, so a peer that had seen one could hide its losses for s packets: 3,213 after
