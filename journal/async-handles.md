@@ -14,7 +14,7 @@ One handler, the bridge, files what arrives. Handles answer through the connecti
 |---|---|---|
 | Where do unread bytes wait? | In an inbox for each stream, with credit deferred until they are read | Leaving them in the core would make each read a round trip to the worker, and lose them at a close. |
 | How are they stored? | Joined into chunks of up to 32 KiB, and nothing when empty | A message costs one allocation. A million bytes in 10-byte messages hold under 1.4 MB. |
-| Who returns credit? | The worker, at the next arrival. The reader only past 1 KiB when drained, or a quarter of the window | A small message then needs no operation. Waiting for a quarter alone would leave up to 8 KiB a stream counted against the memory budget: 3 GB at 400,000 streams. |
+| Who returns credit? | The worker, at once for a small message whose reader waits. Otherwise the reader, when drained or at a quarter of the window | A small message then needs no operation. Leaving up to 1 KiB for the next arrival, as at first, let idle streams fill the budget until connections were refused. Waiting for a quarter alone would leave up to 8 KiB a stream counted against the memory budget: 3 GB at 400,000 streams. |
 | How do callers wait for a stream slot? | A ticket in an ordered map, removed on drop | First come, first served, and a cancelled call leaves nothing behind and names no stream. |
 | What bounds unaccepted streams? | The peer's stream limit, since a stream keeps its slot until its reader is done | No second limit to tune. |
 | What bounds unaccepted connections? | Refusal in `admit` past the backlog | It is soft by the handshakes under way. A hard bound would end connections that the client already counts as established. |
@@ -22,7 +22,8 @@ One handler, the bridge, files what arrives. Handles answer through the connecti
 These were reasoned, and tested for behaviour; their alternatives were not built.
 
 One fault was found by reading and then by a test: a worker can refill an inbox as fast as a slow task
-reads it, so that task never yielded. Reads now spend tokio's cooperative budget.
+reads it, so that task never yielded. Reads then spent tokio's cooperative budget, which hung under
+another executor's `block_on`, where nothing refills it. They now count their own streak, and yield after 128.
 
 ## Which threads run the tasks
 
