@@ -191,11 +191,14 @@ impl Run {
 
     fn enter_tunnel(&mut self, phone: HostId) {
         let [dial] = self.process(phone).dials[..] else { return };
-        let (now, length) = (self.world.now(), self.extra.random_range(3 * SECOND..25 * SECOND));
+        // A phone that is still there in the second half of its idle timeout has few IDs and little time left.
+        let idle = self.mix.phone_transport.idle_timeout.as_micros().clamp(4_000_000, 30_000_000) as Micros;
+        let lengths = pick(&mut self.extra, &[3 * SECOND..25 * SECOND, idle * 6 / 10..idle * 8 / 10]);
+        let (now, length) = (self.world.now(), self.extra.random_range(lengths));
         self.weather.borrow_mut().cut(dial, &[Side::Client, Side::Server], now + length);
         self.faults_end = self.faults_end.max(now + length);
         let first = self.extra.random_range(0..length);
-        for _ in 0..self.extra.random_range(0..8) {
+        for _ in 0..self.extra.random_range(0..16) {
             let delay = self.extra.random_range(first..length);
             self.schedule(delay, Step::ChangeNetwork(phone));
         }
