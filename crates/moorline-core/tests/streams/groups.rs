@@ -229,6 +229,23 @@ fn a_reset_after_the_close_does_not_cut_what_a_member_that_left_is_owed() {
 }
 
 #[test]
+fn a_close_does_not_confirm_what_a_stopped_member_left_in_its_group() {
+    for size in SIZES {
+        let (mut world, group, mut phones) = room(size, |_| {});
+        let (member, Phone { client, server, stream, .. }) = (phones[0].member.take().unwrap(), &phones[0]);
+        client.log().paused = true;
+        group.publish(&pattern(100_000)).unwrap();
+        member.finish();
+        world.run_for(10 * RTT);
+        client.connection.stop(*stream, 5).unwrap();
+        world.run_for(10 * RTT);
+        server.connection.close(0, "").unwrap();
+        world.run_for(SECOND);
+        assert_eq!(server.error(), Some(ConnectionError::Closed { delivered: false }), "in a group of {size}");
+    }
+}
+
+#[test]
 fn a_close_after_leaving_delivers_all_that_was_published_and_the_fin() {
     for (size, len) in SIZES.into_iter().flat_map(|size| [0, 10, 200_000].map(|len| (size, len))) {
         let (mut world, group, mut phones) = room(size, |_| {});

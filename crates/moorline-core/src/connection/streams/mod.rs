@@ -253,7 +253,7 @@ impl Streams {
             // A peer that stops a stream has no use for its FIN.
             let discards = match cause {
                 SendError::Reset(_) => false,
-                SendError::Stopped(_) => send.held() > 0,
+                SendError::Stopped(_) => send.owes_bytes(),
                 _ => true,
             };
             (send.reset(code, cause), discards)

@@ -232,14 +232,15 @@ impl SendHalf {
         self.buffer.next_lost().is_some()
     }
 
+    /// Whether any bytes are unacknowledged, or may still wait for it in a group.
+    pub fn owes_bytes(&self) -> bool {
+        self.held() > 0 || self.feed == Feed::LeavingGroup || (self.feed == Feed::Group && self.feed_waits.is_some())
+    }
+
     /// Whether the peer has yet to acknowledge data, a FIN or a reset.
     pub fn is_undelivered(&self) -> bool {
         match self.state {
-            State::Open => {
-                self.held() > 0
-                    || self.feed == Feed::LeavingGroup
-                    || (self.feed == Feed::Group && self.feed_waits.is_some())
-            }
+            State::Open => self.owes_bytes(),
             State::Finished(_) | State::Reset(_) => true,
             State::Done => false,
         }
