@@ -1,32 +1,59 @@
 #!/usr/bin/env bash
 # Plants each bug in turn in a scratch copy of the source, and prints after how many seeds the simulator catches it.
-# Usage: run.sh [PATCH...]. Exits with 1 if a bug survives SEEDS seeds (default 20000) or a patch does not apply.
+# Those in crowd/ are looked for with crowds.
+#
+# Usage: run.sh [--check] [PATCH...]. Exits with 1 if a patch does not apply, or a bug survives SEEDS seeds (default
+# 20000) or CROWDS crowds (default 44). With --check it only tries whether the patches apply.
 set -euo pipefail
 
 here=$(cd "$(dirname "$0")" && pwd)
 root=$(cd "$here/../../.." && pwd)
-seeds=${SEEDS:-20000}
+is_check=
+if [[ ${1:-} == --check ]]; then is_check=1 && shift; fi
 patches=("$@")
-if ((${#patches[@]} == 0)); then patches=("$here"/*.patch); fi
+if ((${#patches[@]} == 0)); then mapfile -t patches < <(find "$here" -name '*.patch' | sort); fi
+
+# The patches have no context, so that only a change to the very lines that they replace breaks them.
+apply() { patch --strip 1 --quiet --force --no-backup-if-mismatch "$@"; }
+
+status=0
+for patch in "${patches[@]}"; do
+    apply --directory "$root" --dry-run <"$patch" || { echo "$patch does not apply" && status=1; }
+done
+if [[ $is_check ]] || ((status)); then exit $status; fi
 
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 cp -R "$root/Cargo.toml" "$root/Cargo.lock" "$root/crates" "$scratch"
-export CARGO_TARGET_DIR="$root/target/planted" RUSTFLAGS="--cap-lints allow"
+export CARGO_TARGET_DIR="${CARGO_TARGET_DIR:-$root/target}/planted" RUSTFLAGS="--cap-lints allow"
 
-status=0
+build() { cargo build --quiet --manifest-path "$scratch/Cargo.toml" --package moorline-sim --profile quick; }
+
+# Prints the first failure, as "SEED RULE", of the seeds that are meant for this patch.
+first_failure() {
+    local options=(--seeds "0..${SEEDS:-20000}")
+    if [[ $1 == *crowd/* ]]; then options=(--crowd --seeds "0..${CROWDS:-44}"); fi
+    ("$CARGO_TARGET_DIR/quick/moorline-sim" "${options[@]}" --failures-max 1 2>/dev/null || true) |
+        sed -nE 's/^seed ([0-9]+) failed: ([^:]+):.*/\1 \2/p' | sed -n 1p
+}
+
+# A seed that fails anyway would be taken for a catch.
+build
+failure=$(first_failure seeds/)$(first_failure crowd/)
+if [[ $failure ]]; then echo "seed $failure fails with nothing planted" && exit 1; fi
+
 echo "| Planted bug | Seeds to catch it | Caught by |"
 echo "|---|---|---|"
 for patch in "${patches[@]}"; do
-    patch --directory "$scratch" --strip 1 --quiet --forward <"$patch"
-    cargo build --quiet --manifest-path "$scratch/Cargo.toml" --package moorline-sim --profile quick
-    output=$("$CARGO_TARGET_DIR/quick/moorline-sim" --seeds "0..$seeds" --failures-max 1 2>/dev/null) || true
-    if [[ $output =~ seed\ ([0-9]+)\ failed:\ ([^:]+): ]]; then
-        echo "| $(head -n 1 "$patch") | $((BASH_REMATCH[1] + 1)) | ${BASH_REMATCH[2]} |"
+    rm -rf "$scratch/crates/moorline-core"
+    cp -R "$root/crates/moorline-core" "$scratch/crates"
+    apply --directory "$scratch" <"$patch"
+    build
+    if read -r seed rule < <(first_failure "$patch"); then
+        echo "| $(head -n 1 "$patch") | $((seed + 1)) | $rule |"
     else
-        echo "| $(head -n 1 "$patch") | not caught in $seeds | |"
+        echo "| $(head -n 1 "$patch") | not caught | |"
         status=1
     fi
-    patch --directory "$scratch" --strip 1 --quiet --reverse <"$patch"
 done
 exit $status
