@@ -1,6 +1,7 @@
 //! Unreliable datagrams and streams that each want the whole path.
 
 use crate::harness::*;
+use moorline_core::CongestionControl;
 use moorline_core::DatagramError::Full;
 
 /// Offers far more datagrams than the path carries.
@@ -15,15 +16,20 @@ fn flood(world: &mut World, sender: &App, span: Micros) {
 
 #[test]
 fn neither_a_flood_of_datagrams_nor_an_upload_starves_the_other() {
-    let (mut world, client, server) =
-        World::connected(|config| config.transport.congestion_control = moorline_core::CongestionControl::Cubic);
+    expect_a_lossy_path_shared(CongestionControl::Cubic, 10_000_000);
+    // Keel bears this loss, and would finish the shorter upload early.
+    expect_a_lossy_path_shared(CongestionControl::Keel, 60_000_000);
+}
+
+fn expect_a_lossy_path_shared(controller: CongestionControl, upload: usize) {
+    let (mut world, client, server) = World::connected(|config| config.transport.congestion_control = controller);
     world.recording = false;
     // This keeps CUBIC's window small.
     world.treat_at_random(0.01, Fate::Lose);
     flood(&mut world, &client, SECOND);
     server.log().datagrams.clear();
 
-    let stream = world.upload(&client, 10_000_000);
+    let stream = world.upload(&client, upload);
     flood(&mut world, &client, 4 * SECOND);
 
     let datagrams = server.log().datagrams.len() * 1000;

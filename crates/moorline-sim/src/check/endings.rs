@@ -112,7 +112,7 @@ impl Checker {
         demand!(silence >= idle_timeout, "P5 needless end", "{end} timed out after only {silence} us");
         // Long round trips stretch the timeout (RFC 9000 10.1), and a host that is down tells nobody.
         let stretched = 40 * wire.longest_rtt + 4 * wire.longest_ack_delay;
-        let is_judged = stretched < idle_timeout && self.dropped_until(end) < wire.last_received_at;
+        let is_judged = stretched < idle_timeout && self.down_until(end) < wire.last_received_at;
         let bound = idle_timeout + idle_timeout / 3 + 2 * SLACK;
         demand!(silence <= bound || !is_judged, "P2 late timeout", "{end} timed out only after {silence} us");
         // Probes back off, so the last ones fall in the later part of the silence.

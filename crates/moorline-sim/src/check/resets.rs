@@ -126,8 +126,7 @@ impl Checker {
 
     pub(super) fn judge_reset_heeded(&mut self, end: End, since: Instant, id: ConnectionId) -> Verdict {
         let party = self.party(end);
-        let is_excused =
-            self.dropped_until(end).max(party.reset_dropped_at) >= since || !party.sends_to(self.issued[&id]);
+        let is_excused = self.down_until(end).max(party.reset_dropped_at) >= since || !party.sends_to(self.issued[&id]);
         demand!(!party.is_open() || is_excused, "P2 ignored reset", "{end} ignored a true reset");
         Ok(())
     }
