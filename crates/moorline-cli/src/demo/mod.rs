@@ -55,8 +55,8 @@ fn show_progress(news: News<'_>, world: &World, record: &Record, counters: &mut 
         );
     };
     let mut second = Second::default();
-    for crew in &world.crews {
-        crew.stats.lock().seconds().get(index).inspect(|part| second.add(part));
+    for shard in &world.shards {
+        shard.stats.lock().seconds().get(index).inspect(|part| second.add(part));
     }
     for gateway in 0..GATEWAYS {
         // One that is down keeps its last figures.

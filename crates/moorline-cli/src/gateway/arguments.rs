@@ -66,7 +66,7 @@ pub struct Arguments {
     /// The most memory that all phones' streams and unfinished messages may take
     #[arg(long, value_name = "SIZE", default_value = "1GiB", value_parser = parse_budget, help_heading = "Limits")]
     memory_budget: ByteSize,
-    /// Refuse newcomers past this many connections
+    /// Refuse new connections past this many connections
     #[arg(long, value_name = "COUNT", default_value_t = EndpointConfig::default().connections_max, help_heading = "Limits")]
     max_connections: u32,
     /// The longest that an ACK waits for a packet to ride on. A phone takes that long more to repeat a lost packet

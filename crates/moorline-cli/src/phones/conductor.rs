@@ -84,7 +84,7 @@ pub fn conduct(
     let any_ipv6 = world.targets.iter().any(|target| target.address.is_ipv6());
     let wildcard: IpAddr = if any_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
     let client = Client::builder(greetings.tls(Greeting::Full))
-        .workers(world.crews.len())
+        .workers(world.shards.len())
         .pin(world.setting.pin)
         .config(endpoint_config())
         .source_addresses(world.addresses.is_some())
@@ -163,9 +163,9 @@ impl Conductor<'_> {
         let start = clock::now() + SECOND;
         let window = start..start + from_secs(self.world.workload.duration_s);
         self.world.window.get_or_init(|| window.clone());
-        for crew in &self.world.crews {
-            crew.stats.lock().window = window.clone();
-            crew.agenda.lock().push(start, Task::Start);
+        for shard in &self.world.shards {
+            shard.stats.lock().window = window.clone();
+            shard.agenda.lock().push(start, Task::Start);
         }
         self.measure(&window, &plan.outages)?;
         self.drain(&window, plan)
@@ -242,11 +242,11 @@ impl Conductor<'_> {
 
     /// Has every phone review its standing, each thread's `gap` apart. Returns when the last will.
     fn sweep(&self, gap: Micros) -> Micros {
-        let (crews, now) = (&self.world.crews, clock::now());
-        for (role, crew) in crews.iter().enumerate() {
-            crew.agenda.lock().push(now, Task::Sweep { role, gap, order: Order::Review, share_of: None });
+        let (shards, now) = (&self.world.shards, clock::now());
+        for (role, shard) in shards.iter().enumerate() {
+            shard.agenda.lock().push(now, Task::Sweep { role, gap, order: Order::Review, share_of: None });
         }
-        now + gap * self.world.roles.len().div_ceil(crews.len()) as Micros
+        now + gap * self.world.roles.len().div_ceil(shards.len()) as Micros
     }
 
     fn drain(&mut self, window: &Range<Micros>, plan: &Plan) -> Result<()> {
@@ -277,7 +277,7 @@ impl Conductor<'_> {
         self.record.drain = clock::now() - window.end;
 
         world.farewell_limit.get_or_init(|| limit);
-        let gap = FAREWELL_GAP_AT_GATEWAY * world.crews.len() as Micros / world.targets.len() as Micros;
+        let gap = FAREWELL_GAP_AT_GATEWAY * world.shards.len() as Micros / world.targets.len() as Micros;
         let swept = self.sweep(gap.max(FAREWELL_GAP_AT_THREAD));
         // Each phone ends within `limit` of its turn. Only a thread that is far behind makes that late.
         self.wait(swept + 2 * limit + 10 * SECOND, |world| world.live.load(SeqCst) == 0)?;

@@ -12,7 +12,7 @@ use super::phone::{Order, Phone};
 use super::results::stats::Group;
 use super::rng::{Rng, derive};
 use super::workload::Action;
-use super::world::{Crew, World};
+use super::world::{Shard, World};
 use moorline::{Instant, Link, Route, Way};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -48,7 +48,7 @@ pub enum Task {
     Flood {
         event: usize,
     },
-    /// Gives an order to `role`, and every `gap` to the crew's next.
+    /// Gives an order to `role`, and every `gap` to the shard's next.
     Sweep {
         role: usize,
         gap: Micros,
@@ -80,7 +80,7 @@ impl Agenda {
 pub struct Director {
     world: &'static World,
     index: usize,
-    crew: &'static Crew,
+    shard: &'static Shard,
     network: Network,
     rng: Rng,
     /// The next role that the ramp connects.
@@ -104,7 +104,7 @@ impl Director {
         Self {
             world,
             index,
-            crew: &world.crews[index],
+            shard: &world.shards[index],
             network: Network::new(world, rng(0)),
             rng: rng(1),
             ramped: index,
@@ -115,7 +115,7 @@ impl Director {
     fn work(&mut self, now: Micros, pass: Pass<'_>) -> Micros {
         let (Some(dialer), Some(_)) = (self.world.dialer.get(), self.world.ramp_began.get()) else { return now + POLL };
         for _ in 0..TASKS_PER_TURN {
-            let next = self.crew.agenda.lock().pop(now);
+            let next = self.shard.agenda.lock().pop(now);
             match next {
                 Ok((at, task)) => self.perform(dialer, at, task, pass),
                 Err(_) if self.ramp(dialer, now) => {}
@@ -134,11 +134,11 @@ impl Director {
         // More for those that the simulated network holds up, at 10,000 handshakes a second.
         let network = world.roles[self.ramped].part.network;
         let held_up_s = clock::to_secs(4 * (network.delay() + network.jitter())) + 4.0 * network.loss;
-        let limit = (world.setting.ramp_window + (10_000.0 * held_up_s) as usize).div_ceil(world.crews.len());
-        let has_room = self.crew.dialling.load(Relaxed) < limit;
+        let limit = (world.setting.ramp_window + (10_000.0 * held_up_s) as usize).div_ceil(world.shards.len());
+        let has_room = self.shard.dialling.load(Relaxed) < limit;
         if has_room {
             self.connect(dialer, self.ramped);
-            self.ramped += world.crews.len();
+            self.ramped += world.shards.len();
         }
         has_room
     }
@@ -151,7 +151,7 @@ impl Director {
                     self.repeat(at, task);
                 }
                 for (index, event) in workload.events.iter().enumerate() {
-                    self.crew.agenda.lock().push(event.span(at).start, Task::Begin { event: index });
+                    self.shard.agenda.lock().push(event.span(at).start, Task::Begin { event: index });
                 }
             }
             Task::Connect { role } => self.connect(dialer, role),
@@ -172,8 +172,8 @@ impl Director {
                 if share_of.is_none_or(|event| self.rng.chance(workload.events[event].share)) {
                     self.order(role, order);
                 }
-                let next = Task::Sweep { role: role + self.world.crews.len(), gap, order, share_of };
-                self.crew.agenda.lock().push(at + gap, next);
+                let next = Task::Sweep { role: role + self.world.shards.len(), gap, order, share_of };
+                self.shard.agenda.lock().push(at + gap, next);
             }
             Task::Sweep { .. } => {}
         }
@@ -184,7 +184,7 @@ impl Director {
         self.world.workload.events[event].span(self.world.window.get().map_or(0, |window| window.start))
     }
 
-    /// If the task recurs, schedules this crew's next arrival of a Poisson process that all crews share.
+    /// If the task recurs, schedules this shard's next arrival of a Poisson process that all shards share.
     fn repeat(&mut self, after: Micros, task: Task) {
         let (world, churn) = (self.world, &self.world.workload.churn);
         let per_gateway = match task {
@@ -196,24 +196,25 @@ impl Director {
             _ => 0.0,
         };
         if per_gateway > 0.0 {
-            let at = after + self.rng.poisson_wait(per_gateway * world.targets.len() as f64 / world.crews.len() as f64);
+            let at =
+                after + self.rng.poisson_wait(per_gateway * world.targets.len() as f64 / world.shards.len() as f64);
             if at < world.cutoff() {
-                self.crew.agenda.lock().push(at, task);
+                self.shard.agenda.lock().push(at, task);
             }
         }
     }
 
     fn begin(&mut self, at: Micros, index: usize) {
         let (world, event, span) = (self.world, &self.world.workload.events[index], self.span_of(index));
-        let gap = EVENT_SPREAD * world.crews.len() as Micros / world.roles.len() as Micros;
+        let gap = EVENT_SPREAD * world.shards.len() as Micros / world.roles.len() as Micros;
         let sweep =
-            |order, share_of| self.crew.agenda.lock().push(at, Task::Sweep { role: self.index, gap, order, share_of });
+            |order, share_of| self.shard.agenda.lock().push(at, Task::Sweep { role: self.index, gap, order, share_of });
         match event.action {
             Action::Blackout if world.addresses.is_some() => sweep(Order::Blackout { event: index }, Some(index)),
             Action::Blackout => {
                 // Phones that share a socket go dark together, and any phone may be on a dark one.
                 sweep(Order::Blackout { event: index }, None);
-                if (self.index as f64) < event.share * world.crews.len() as f64 {
+                if (self.index as f64) < event.share * world.shards.len() as f64 {
                     self.network.dark_until = self.network.dark_until.max(span.end);
                 }
             }
@@ -241,8 +242,8 @@ impl Director {
 
     fn order_any_of(&mut self, order: Order, is_eligible: fn(&Part) -> bool) {
         for _ in 0..DRAWS {
-            let own = (self.world.roles.len() - self.index).div_ceil(self.world.crews.len());
-            let role = self.index + self.rng.index(own) * self.world.crews.len();
+            let own = (self.world.roles.len() - self.index).div_ceil(self.world.shards.len());
+            let role = self.index + self.rng.index(own) * self.world.shards.len();
             if is_eligible(&self.world.roles[role].part) && self.order(role, order) {
                 return;
             }
@@ -251,7 +252,7 @@ impl Director {
 
     /// Counts a good handshake that is about to begin.
     fn attempt(&mut self, gateway: usize, dark_until: Micros) -> (Attempt, Greeting) {
-        let (started, mut stats) = (clock::now(), self.crew.stats.lock());
+        let (started, mut stats) = (clock::now(), self.shard.stats.lock());
         stats.count(Group::Handshake, "started");
         if stats.window.contains(&started) && started >= dark_until {
             stats.attempts.push((gateway, started));
@@ -280,8 +281,8 @@ impl Director {
             connection.map(|connection| state.connection = Some(connection))
         };
         if dialled.is_err() {
-            self.crew.stats.lock().count(Group::Activity, "dials_not_made");
-            self.crew.agenda.lock().push(attempt.started + SECOND, Task::Connect { role });
+            self.shard.stats.lock().count(Group::Activity, "dials_not_made");
+            self.shard.agenda.lock().push(attempt.started + SECOND, Task::Connect { role });
         }
     }
 
@@ -302,7 +303,7 @@ impl Director {
         };
         let route = Route { remote: world.targets[gateway].address, local };
         if dialer.dial((greeting, manner), route, self.index, Visitor { world, purpose, source }).is_err() {
-            self.crew.stats.lock().count(Group::Activity, "dials_not_made");
+            self.shard.stats.lock().count(Group::Activity, "dials_not_made");
         }
     }
 
@@ -331,6 +332,6 @@ impl Director {
                 "truncated_initial"
             }
         };
-        self.crew.stats.lock().count(Group::BadHandshake, kind);
+        self.shard.stats.lock().count(Group::BadHandshake, kind);
     }
 }

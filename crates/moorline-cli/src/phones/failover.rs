@@ -52,7 +52,7 @@ fn dials(
 ) -> Vec<Dial> {
     let part = &world.roles[role].part;
     let route = |gateway: usize| Route { remote: world.targets[gateway].address, local: world.ip(source) };
-    let dial = |gateway| dialer.prepare((greeting, Manner::of(part)), route(gateway), role % world.crews.len());
+    let dial = |gateway| dialer.prepare((greeting, Manner::of(part)), route(gateway), role % world.shards.len());
     list(world, part, first).into_iter().map(dial).collect()
 }
 
@@ -68,7 +68,7 @@ pub fn connect(
     let player = Player { world, role, dialled: Mutex::new(Some(clock::now())), rng: Mutex::new(rng) };
     let dials = dials(world, dialer, role, first, greeting, source);
     let failover = dialer.endpoint.dial_any(dials, FailoverConfig::default(), Arc::new(player))?;
-    world.crew_of(role).dialling.fetch_add(1, Relaxed);
+    world.shard_of(role).dialling.fetch_add(1, Relaxed);
     state.roaming = Some(Roaming { failover, greeting, source });
     Ok(())
 }
@@ -94,7 +94,7 @@ struct Player {
 
 impl Player {
     fn take_dialled(&self) -> Option<Micros> {
-        self.dialled.lock().take().inspect(|_| _ = self.world.crew_of(self.role).dialling.fetch_sub(1, Relaxed))
+        self.dialled.lock().take().inspect(|_| _ = self.world.shard_of(self.role).dialling.fetch_sub(1, Relaxed))
     }
 }
 
@@ -116,7 +116,7 @@ impl Service for Player {
     }
 
     fn on_handshake_failed(&self, _: SocketAddr, error: &ConnectionError) {
-        let mut stats = self.world.crew_of(self.role).stats.lock();
+        let mut stats = self.world.shard_of(self.role).stats.lock();
         let outcome = match (error.refused(), error) {
             (Some(Refused::Draining), _) => "dials_refused_by_drain",
             (Some(_), _) => "dials_refused",
@@ -133,7 +133,7 @@ impl Service for Player {
         let roaming = self.world.roles[self.role].state.lock().roaming.take();
         self.world.free(&mut roaming.and_then(|roaming| roaming.source));
         let wait = if self.take_dialled().is_some() { SECOND } else { 0 };
-        self.world.crew_of(self.role).agenda.lock().push(clock::now() + wait, Task::Connect { role: self.role });
+        self.world.shard_of(self.role).agenda.lock().push(clock::now() + wait, Task::Connect { role: self.role });
     }
 }
 

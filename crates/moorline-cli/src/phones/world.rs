@@ -42,9 +42,9 @@ pub struct World {
     pub workload: &'static Workload,
     pub setting: Setting,
     pub targets: Vec<Target>,
-    /// Role `n` belongs to crew `n % threads`.
+    /// Role `n` belongs to shard `n % threads`.
     pub roles: Vec<Role>,
-    pub crews: Vec<Crew>,
+    pub shards: Vec<Shard>,
     pub addresses: Option<Addresses>,
     /// Kept only with failover.
     pub matches: Option<Mutex<Matches>>,
@@ -93,7 +93,7 @@ pub struct RoleState {
 /// What belongs to one worker thread. Others seldom take these locks.
 #[derive(Default)]
 #[repr(align(128))]
-pub struct Crew {
+pub struct Shard {
     pub stats: Mutex<Stats>,
     pub agenda: Mutex<Agenda>,
     pub dialling: AtomicUsize,
@@ -115,7 +115,7 @@ impl World {
             targets: setting.gateways.iter().copied().map(Target::new).collect(),
             matches: setting.failover.then(|| Mutex::new(Matches::new(roles.iter().map(|role| &role.part)))),
             roles,
-            crews: (0..setting.threads).map(|_| Crew::default()).collect(),
+            shards: (0..setting.threads).map(|_| Shard::default()).collect(),
             addresses,
             setting,
             unix_origin: unix_ns() / 1_000 - clock::now(),
@@ -130,13 +130,13 @@ impl World {
         })))
     }
 
-    pub fn crew_of(&self, role: usize) -> &Crew {
-        &self.crews[role % self.crews.len()]
+    pub fn shard_of(&self, role: usize) -> &Shard {
+        &self.shards[role % self.shards.len()]
     }
 
     /// The figures of the thread that a connection is on.
     pub fn stats(&self, connection: &Turn<'_>) -> MutexGuard<'_, Stats> {
-        self.crews[connection.partition()].stats.lock()
+        self.shards[connection.partition()].stats.lock()
     }
 
     pub fn restart(&self, gateway: usize, now: Micros) {

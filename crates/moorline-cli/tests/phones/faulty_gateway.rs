@@ -28,7 +28,7 @@ pub enum Fault {
     SwallowDatagrams,
     Close,
     AcceptAnyProtocol,
-    /// Refuses everybody after this many newcomers.
+    /// Refuses everybody after this many connections.
     StopAccepting(usize),
 }
 
@@ -42,13 +42,13 @@ type Rooms = Arc<Mutex<HashMap<Vec<u8>, Vec<(ConnectionRef, StreamId)>>>>;
 struct Gateway {
     fault: Fault,
     rooms: Rooms,
-    newcomers: Mutex<usize>,
+    arrivals: Mutex<usize>,
 }
 
 pub fn start(folder: &Folder, fault: Fault) -> Server {
     let protocols = if fault == Fault::AcceptAnyProtocol { &["harbor/1", "not-harbor"][..] } else { &["harbor/1"] };
     let tls = ServerTls::from_pem(&folder.read("cert.pem"), &folder.read("key.pem")).unwrap().alpn(protocols);
-    let gateway = Gateway { fault, rooms: Rooms::default(), newcomers: Mutex::new(0) };
+    let gateway = Gateway { fault, rooms: Rooms::default(), arrivals: Mutex::new(0) };
     Server::builder(tls.build().unwrap()).workers(1).serve("127.0.0.1:0".parse().unwrap(), gateway).unwrap()
 }
 
@@ -67,9 +67,9 @@ impl Service for Gateway {
     }
 
     fn admit(&self, _: SocketAddr, _: bool) -> Admission {
-        let mut newcomers = self.newcomers.lock().unwrap();
-        *newcomers += 1;
-        if matches!(self.fault, Fault::StopAccepting(most) if *newcomers > most) {
+        let mut arrivals = self.arrivals.lock().unwrap();
+        *arrivals += 1;
+        if matches!(self.fault, Fault::StopAccepting(most) if *arrivals > most) {
             Admission::Refuse
         } else {
             Admission::Accept

@@ -96,7 +96,7 @@ impl Phone {
         let sources = part.population.streams.len();
         world.live.fetch_add(1, SeqCst);
         world.unsettled.fetch_add(1, SeqCst);
-        world.crew_of(role).dialling.fetch_add(1, Relaxed);
+        world.shard_of(role).dialling.fetch_add(1, Relaxed);
         Self {
             world,
             role,
@@ -213,7 +213,7 @@ impl Phone {
     fn retire(&mut self) {
         match std::mem::replace(&mut self.stage, Stage::Over) {
             Stage::Over => return,
-            Stage::Handshaking | Stage::Connected => _ = self.world.crew_of(self.role).dialling.fetch_sub(1, Relaxed),
+            Stage::Handshaking | Stage::Connected => _ = self.world.shard_of(self.role).dialling.fetch_sub(1, Relaxed),
             Stage::Confirmed => {}
             Stage::Serving => {
                 let mut history = self.target().history.lock();
@@ -238,7 +238,7 @@ impl Phone {
         self.retire();
         self.world.roles[self.role].state.lock().connection = None;
         if !self.world.setting.failover {
-            self.world.crew_of(self.role).agenda.lock().push(next, Task::Connect { role: self.role });
+            self.world.shard_of(self.role).agenda.lock().push(next, Task::Connect { role: self.role });
         }
     }
 
@@ -248,7 +248,7 @@ impl Phone {
         let stuck = self.reads() && self.streams.iter().any(|stream| stream.looks_stuck(cutoff));
         if draws_left > 0 && (stuck || !self.is_confirmed()) {
             let another = Task::Replace { draws_left: draws_left - 1 };
-            return self.world.crew_of(self.role).agenda.lock().push(now, another);
+            return self.world.shard_of(self.role).agenda.lock().push(now, another);
         }
         if !self.is_confirmed() {
             return;
@@ -272,7 +272,7 @@ impl Phone {
         self.moved = Some(connection.now().0);
         let changes_socket = world.addresses.is_none();
         if changes_socket {
-            connection.move_to((connection.partition() + 1) % world.crews.len());
+            connection.move_to((connection.partition() + 1) % world.shards.len());
         }
         if self.rng.chance(0.5) {
             self.count(connection, Group::Activity, "nat_rebinds");
@@ -331,7 +331,7 @@ impl Handler for Phone {
     fn on_confirmed(&mut self, connection: &mut Turn<'_>) {
         if self.stage == Stage::Connected {
             self.stage = Stage::Confirmed;
-            self.world.crew_of(self.role).dialling.fetch_sub(1, Relaxed);
+            self.world.shard_of(self.role).dialling.fetch_sub(1, Relaxed);
             self.attempt().confirmed(self.world, connection);
             self.advance(connection);
             self.review(connection);

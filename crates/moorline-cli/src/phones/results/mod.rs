@@ -54,7 +54,7 @@ pub struct Results {
 impl Results {
     pub fn new(world: &'static World, record: Record) -> Self {
         let mut stats = Stats::default();
-        world.crews.iter().for_each(|crew| stats.add(&crew.stats.lock()));
+        world.shards.iter().for_each(|shard| stats.add(&shard.stats.lock()));
         let verdict = Verdict::new(world, &record, &stats);
         Self { world, record, stats, verdict }
     }

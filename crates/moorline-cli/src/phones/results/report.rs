@@ -64,7 +64,7 @@ impl Results {
             "bad": self.causes(Group::BadHandshake),
         });
         let generator = json!({
-            "threads": world.crews.len(),
+            "threads": world.shards.len(),
             "cores": ends.map(|(first, last)| round(cores(first, last, |sample| sample.own).iter().sum())),
             "rss": ends.map(|(_, last)| last.own.rss),
             "send_lag_ms": percentiles(&stats.send_lag),

@@ -102,7 +102,7 @@ impl LocalIds {
     }
 
     /// Whether the peer is a client that is given no more spares than the server holds.
-    pub fn is_rationed(&self) -> bool {
+    pub fn has_few_spares(&self) -> bool {
         u64::from(self.wanted) <= SERVER_ISSUES
     }
 

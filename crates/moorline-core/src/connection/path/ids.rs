@@ -40,7 +40,7 @@ impl PathManager {
     #[inline(always)]
     pub fn may_mint_ids(&self, ids: &ConnectionIds, side: Side) -> bool {
         let is_unanswered = || self.validation().is_some_and(|validation| validation.previous.is_some());
-        ids.local.wants_minting() && !(side == Side::Server && ids.local.is_rationed() && is_unanswered())
+        ids.local.wants_minting() && !(side == Side::Server && ids.local.has_few_spares() && is_unanswered())
     }
 
     /// Assigns the route an ID if it has none. That releases earlier ones, or probes could hold every spare.
