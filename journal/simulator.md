@@ -8,15 +8,17 @@ interleavings, and a judge that does not believe the transport.
 
 ## Design
 
-- **The real partitions, stepped.** A worker's loop is cut into receive, run, handshake and `prepare_to_sleep`, and any
-  other thread may go between them. It sleeps until its waker, a datagram or its own deadline. Polling it on a tick
+- **The real loop, stepped.** The world calls the same `Worker::step` as a real worker's thread, through a datapath of
+  sockets with a size. Any other thread may go between its stages. It sleeps until its waker, a datagram or its own deadline. Polling it on a tick
   would hide every lost wake-up. Applications likewise repeat a blocked call only when woken.
+- **One world.** Seeds, crowds, the grid of controllers and the core's scripted tests share it, and differ in who drives it.
+  Packets, handshakes and handlers spend virtual CPU, so overload arises by itself.
 - **Each seed leaves most things out.** It keeps a random subset of the calls and faults, and 45% make under 60 calls in
   5 to 20 s with no keep-alive. Many steps are placed within microseconds of another.
 - **One record.** Applications, taps and the network report to a checker that knows nothing else. It shares only the
   frame parser with the transport. The gauges for leaks and the auditor's count are read on top of that.
   [The promises](../docs/promises.md) has its rules.
-- **A connection is named by its address.** The third byte of a phone's address is the number of its dial, through the
+- **A connection is named by its address.** A phone's address holds the number of its dial, through the
   NAT too. So a handler, a tap and the network agree on whose packet it is, with no hook in the core.
 - **Exact replay with real TLS.** The ciphertext differs from run to run, so nothing may depend on it. The certificate
   is Ed25519, whose signatures have one length, and corruption spares the bits that set a header's layout. A test
@@ -31,6 +33,53 @@ cores. They held 860,016 handshake completions, 1,971,132 moves, 1,748,541 key u
 Each of the five earlier sweeps of 100,000 or 200,000 fresh seeds had exactly one failure: three faults of the
 transport and two of the checker. A later one of 200,000 showed one more of the checker. So rarer faults probably
 remain, and longer sweeps are worth their time.
+
+The last sweep, just before `18ac1ab`, passed seeds 900,000 to 924,999 with debug assertions on. The wider simulator has not had a
+longer clean one. Its sweeps of 10,000 to 40,000 found a fault of the transport or the checker more often than not.
+
+## Why 250,000 seeds missed the reviewers' faults
+
+Most were out of the seeds' reach, and the rest were excused.
+
+| Out of reach | Now |
+|---|---|
+| The loop was an imitation, with sockets of 4,096 datagrams and free CPU. | The real loop. Sockets hold from 4 KB to 8 MB. |
+| Every fault was healed at the end of the run's span, at most 6 s in busy runs. | Some seeds let faults last: pauses, and tunnels of up to 25 s with changes of network inside. |
+| One short certificate, so a first flight never filled the window. | Three sizes of chain, post-quantum keys, and every pattern of eight first losses. |
+| Both ends had the same mild settings. The secret's grace was steered clear of the audit period. | Each end draws from all that `validate` accepts, edges most often. |
+| Every peer was an honest Moorline. | Tokens of zeros, zero padding, windows of a few bytes. |
+| One way to write to each stream, and at most 5 dials. | Mixed feeds, groups, and crowds. |
+
+| Excused | Now |
+|---|---|
+| Any harm since the dial excused any failed handshake. | Losses in the first quarter of its time excuse nothing. |
+| A probe counted as progress, and the sender's own RTT estimate set the deadline. | `P5 progress` is judged at the receiver, by the true round trip. |
+| A host 10 ms behind with its sockets counted as down. | Only an overload that the seed imposed, and for 2 s after it. |
+| Tight memory excused every reset. | Not of a connection that held little. |
+| A close answered only for streams that had not failed. | For all but those that its own application had reset. |
+
+With the first of these changes, 110 of 6,000 seeds failed on the code that the reviewers had seen.
+
+**Old seeds.** A seed is no regression test: any change to the draws or the transport makes it another run. New draws come from a
+second generator to disturb less, but the seeds in `failed_seeds.txt` are now just 500 more seeds. What keeps a fault found is
+its scripted test. What shows that the seeds can still find it is its planted bug.
+
+## Crowds
+
+A crowd has 200 to 2,500 phones on clean paths and a slowed CPU, so any delay is the gateway's. Seeds take eleven kinds of trouble
+in turn. The scheduler before allowances failed 14 of the first 24 crowds. With allowances 399 of 400 passed.
+
+- **The one miss** was 544 talkers with whom the worker just coped, by batching. They formed a habit and became light, and the
+  quiet phones' p99 went from 2 to 10.2 ms against a bound of 10.
+- **A quota with a stock socket** cannot meet the 3 s bound: the socket holds 270 of the 1,900 datagrams that come while the
+  process is throttled. There the rules demand only that nothing ends, and that all recovers.
+- **A wrong model.** A quota as an evenly slower CPU is not what cgroups do. Real throttling, 92 ms in each 100, starved
+  streams in 12 of 16 crowds.
+- **Slow readers** under CUBIC take a small budget past three quarters now and then, so 12 to 18% of new phones are refused. No reader is reset.
+
+**Idle connections.** `cargo bench -p moorline-sim --bench idle_neighbours` times a message, both ends and the world included. On a
+busy machine, with the auditor on, it took 3.5 µs for one busy connection and 4.6 for 200. Beside 50,000 idle ones it took 5.4 and 7.2. In those
+runs the auditor and housekeeping visit about one idle connection for each message, which probably explains the 2 µs. That is not proven.
 
 ## What it found in the transport
 
@@ -62,6 +111,17 @@ remain, and longer sweeps are worth their time.
 | With thinned ACKs, one packet could fill the smallest window without asking for an ACK (seed 37420783). | P1 deadline | `e6d52e3` |
 | A client ignored a reset for the ID under which it had just answered its old path (seed 38207906). | P2 ignored reset | The commit that adds that seed |
 | A client's packets came from a second port, a third and the second again. The server had forgotten its challenge of the second, ignored the answer, and stayed at its amplification limit (seed 70101675). | P1 deadline | `0b3a7b1` |
+| Forwarded envelopes kept their room in the outbox, so **a worker that only forwarded spun for good**. | panic | `a553e6a` |
+| A close, a post by the handle and a writer's send, queued in that order, left **a hole in the stream**. | P1 order | `5aab9bd` |
+| A claim of priority waited for a delayed ACK. | P1 deadline | `5aab9bd` |
+| A probe on a path that had come back sent acknowledged bytes again. | P5 waste | `7db4e23` |
+| A probe for an MTU of 9,000 took the window from accepted bytes. | P1 deadline | With the controllers' work |
+| Sends beyond the window waited for the pacer, on round trips near a second. | P1 deadline | `09d094b` |
+| A message accepted during recovery waited behind the repairs. | P1 deadline | `d8089e4` |
+| A forged address and a lost challenge of the old path left 3 s of silence. | P5 progress | `39813e0` |
+| A connection window of 2 GiB was accepted, and ended in FLOW_CONTROL_ERROR. | P5 needless end | `daf5940` |
+| A reset after a close cut a group's departed member short, and **the close confirmed it**. | P1 false confirmation | `7479d4c` |
+| A peer stopped a member whose tail was still in its group, and **the close confirmed it**. | P1 false confirmation | With `owes_bytes` |
 
 A seed stops showing its fault as the transport changes, so the first four are also scripted in
 `crates/moorline-sim/tests/found.rs`.
@@ -98,6 +158,9 @@ Where the checker was wrong, and what it says now:
 | Only unharmed packets pass another. | One that left beside a lost packet had no record, and passes others just the same. | Any that arrives within 50 ms. |
 | Any ack-eliciting packet restarts the probe timer. | An answer on another path does not (RFC 9000 9.4). | Only those on the path in use. |
 | A probe is due by the world's clock. | A packet that was built just after a pause bears the time from before it. | By the worker's own reading. |
+| A reset that reaches the host is heeded. | A full socket may drop it. | Unless it did. |
+| No timeout under overload. | The setting may be 93 ms, and overload's bound is 3 s. | Only for timeouts of at least that. |
+| Only the newest packets are in flight when a path is left. | A sender that has seen reordering still waits for older ones. | All count. |
 | Everything settles in a fixed time. | A 2,000-byte window at 240 ms is slow, not stuck. | The time counts from the last byte read. |
 
 ## Wasted retransmission
@@ -112,40 +175,78 @@ probe timeout, a thin stream's repeat and a change of path each warrant some byt
   without stream data do not stop a stream from being thin.
 - **It is loose in one way:** unused warrants add up, so a small steady excess on a long connection can hide.
 
-| Planted bug | Seeds to catch it |
-|---|---|
-| The window is sent again whenever a packet comes from a new address | 81 |
-| A probe timeout has everything in flight sent again | 1,538 |
-| A thin stream's packet is repeated until it is acknowledged | 3 |
-
 ## Planted bugs
 
-`crates/moorline-sim/planted/run.sh` applies each patch to a scratch copy and runs seeds from 0 until one fails.
-These counts are from `acc48b9`, and move with any change to the transport.
+`crates/moorline-sim/planted/run.sh` applies each patch to a scratch copy and runs seeds from 0 until one fails. CI checks
+that each still applies. These counts are from around `7479d4c`, and move with any change to the transport.
 
 | Planted bug | Seeds to catch it | Caught by |
 |---|---|---|
 | A delayed ACK waits for other traffic | 1 | P5 late ACK |
-| A reset stream's unsent bytes are never given back to the allowance | 31 | P5 stall |
-| A close claims delivery of bytes that are not acknowledged | 20 | P1 false confirmation |
-| Every packet sent restarts the idle timer | 5 | P1 hang |
-| Duplicate packets are processed again | 24 | P3 once |
+| A reset stream's unsent bytes are never given back to the allowance | 100 | P5 stall |
+| A close claims delivery of bytes that are not acknowledged | 5 | audit |
+| A close confirms data that was thrown away | 30 | P1 false confirmation |
+| An application is given new data after its own close | 139 | P1 closing |
+| Datagrams beyond 64 KiB in the queue vanish uncounted | 328 | P3 vanished |
+| Every packet sent restarts the idle timer | 1 | P5 leak |
+| A drain closes at once, with requests under way | 317 | P5 needless end |
+| Duplicate packets are processed again | 2 | P3 once |
 | An empty send leaves a stream that later bytes never wake | 1 | P1 deadline |
-| A handshake that TLS rejects stops the listener | 28 | P4 listener |
-| A moved connection's bytes stay counted against its old partition | 4 | P5 leak |
-| A lost FIN with no data is never sent again | 2 | P1 hang |
-| A connection gets no turn when it arrives in a partition | 5 | P5 late ACK |
-| Old packet keys are dropped as soon as the new ones are seen | 75 | P3 decrypt |
-| A connection between two partitions counts as dead, and is reset | 63 | P2 live reset |
-| A reset is accepted with a token that is one bit off | 3 | P2 false reset |
-| A send accepts eight windows more than can leave | 22 | P1 deadline |
+| A handshake that TLS rejects stops the listener | 68 | P4 good handshake |
+| A moved connection's bytes stay counted against its old partition | 1 | P5 leak |
+| A writer's bytes follow a post that a close refused | 1,549 | P1 order |
+| One large post resets the stream of an eager reader | 2 | P1 false outcome |
+| Late changes of network spend the last IDs with no answer | not caught |  |
+| A late first send restarts the idle timer in full | 16,681 | P2 late timeout |
+| A lost FIN with no data is never sent again | 20 | P5 progress |
+| A lost ServerHello waits for a window that unreadable packets fill | 138 | P4 good handshake |
+| A connection gets no turn when it arrives in a partition | 2 | audit |
+| Old packet keys are dropped as soon as the new ones are seen | 307 | P3 decrypt |
+| Envelopes that were forwarded keep their room in the outbox | 250 | panic |
+| A host's own pause is taken for the path's round trip | 513 | P5 progress |
+| A writer's credit leaves out what was posted to its stream | 18 | P1 deadline |
+| A probe timeout has everything in flight sent again | 674 | P5 waste |
+| Probes back off without a bound, so streams stall on a path that is back | 150 | P5 progress |
+| Posts that wait for a stalled worker are not in the budget | 796 | P5 memory |
+| A thin stream's packet is repeated until it is acknowledged | 12 | P5 waste |
+| A connection between two partitions counts as dead, and is reset | 69 | P2 live reset |
+| A reset is accepted with a token that is one bit off | 15 | P2 false reset |
+| resume_reading does nothing inside on_data | 6 | P1 wake-up |
+| A secret is retired before its connections have had new IDs | 192 | P5 needless end |
+| A send accepts eight windows more than can leave | 30 | P1 deadline |
+| A server never heeds a stateless reset | 645 | P2 ignored reset |
+| A shutdown replaces the code of a close that has begun | 175 | P5 needless end |
 | A worker goes to sleep with a wake-up already in its inbox | 1 | P1 wake-up |
+| Connections that hold next to nothing are reset for memory | 156 | P1 false error |
+| All of a small connection window is kept back for messages | 123 | P5 progress |
 | A sender whose window is full spins on the pacer's past deadline | 2 | panic |
-| A lost MAX_STREAM_DATA is never sent again | 18 | P1 hang |
-| A lost MAX_STREAMS is never sent again | 61 | P1 hang |
-| The application's timer is lost in a move | 10 | P5 timer |
-| An ID minted just after a rotation gets its token from the old key | 251 | P2 owed reset |
+| A lost MAX_STREAM_DATA is never sent again | 67 | P5 progress |
+| A lost MAX_STREAMS is never sent again | 51 | P1 hang |
+| A panic in a tap's factory is not caught | 56 | P5 leak |
+| The application's timer is lost in a move | 43 | P5 timer |
+| A datagram that ends in one peer's reset token reaches nobody else | 885 | P4 good handshake |
+| An ID minted just after a rotation gets its token from the old key | 262 | P2 owed reset |
+| A dial that cannot be sent waits for its timeout | 1 | P4 good handshake |
+| The window is sent again whenever a packet comes from a new address | 313 | P5 waste |
 | A writer on another thread is not woken when its stream ends | 1 | P1 hang |
 
-The wrong token is by far the hardest to catch. It needs an ID minted between a rotation and the next reissue, the
-phone on that very ID, and then a restart.
+| Planted bug | Crowds to catch it | Caught by |
+|---|---|---|
+| Envelopes for a dead sibling wait on the phones' socket | 8 | P5 quiet delay |
+| New handshakes wait until no heavy flow does | 1 | P5 locked out |
+| Heavy flows are served newest first | 1 | P5 starved |
+| A flow that was heavy is given a turn only now and then, for good | 1 | P5 recovery |
+| A heavy flow waits in the same queue as the quiet ones | 1 | P5 quiet delay |
+| A sender that polls never gets room, whatever its priority | 4 | P5 outranked |
+| A worker that is behind reads one batch in each round | 10 | P5 starved |
+| A peer that keeps reading is reset for memory | 5 | P5 needless end |
+| A large group's sweep is not queued again after its first few members | 6 | P5 starved |
+| A slow TLS pool takes on handshakes that it cannot finish in time | 7 | P5 locked out |
+
+**One plant survives**, so a full run exits with 1. The last IDs spent blindly passed 60,000 seeds, and keeping no ID back at all passed
+8,000, although tunnels hold up to 15 changes of network. The cause is not known. One suspect is that any loss after the first eighth of a
+silence excuses its timeout. Only scripted tests guard that fault. Of the others the rarest, the late first send, is near the default of 20,000 seeds.
+
+Two plants changed nothing that a rule could see, and were replaced: handshakes with no guaranteed share still come before heavy
+flows, and a group's sweep that is served as light still alternates with the connections. A catch must be read, too: one plant made
+seed 7734 another run, which failed for the last fault in the table of finds.
