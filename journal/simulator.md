@@ -34,8 +34,14 @@ Each of the five earlier sweeps of 100,000 or 200,000 fresh seeds had exactly on
 transport and two of the checker. A later one of 200,000 showed one more of the checker. So rarer faults probably
 remain, and longer sweeps are worth their time.
 
-The last sweep, just before `18ac1ab`, passed seeds 900,000 to 924,999 with debug assertions on. The wider simulator has not had a
-longer clean one. Its sweeps of 10,000 to 40,000 found a fault of the transport or the checker more often than not.
+The last sweep, at `6004ef7`, ran seeds 81,000,000 to 81,099,999 in 129 s. **Four failed, and are open.**
+
+| Seed | Rule | First look |
+|---|---|---|
+| 81075342 | P5 stall | A group's member sends nothing, with some 9 KB of a small connection window left. It may be a true fault. |
+| 81094572 | P4 good handshake | A client with a day to connect repeats only the second half of its ClientHello. The gateway has probably given up the first. |
+| 81056200 | P5 memory | A paused host counts none of 3 KB of posts. Not traced. |
+| 81008187 | P5 livelock | Probes every 1.5 s through an idle timeout of a day pass the simulator's cap on events. |
 
 ## Why 250,000 seeds missed the reviewers' faults
 
