@@ -42,6 +42,12 @@ struct Queue {
     since: Instant,
     /// The oldest had already waited out a stall of the worker.
     is_stale: bool,
+    /// The newest found no room, and stays only until the next comes.
+    is_last_spare: bool,
+    /// The size of the largest that has found room since the last turn.
+    largest: usize,
+    /// The last turn in a long round left some.
+    is_left_over: bool,
 }
 
 /// How much of a flow's demand may wait. There is always room for two datagrams.
@@ -80,10 +86,15 @@ impl Deferred {
     /// that earlier ones did, and the oldest data leaves no gap.
     pub(super) fn push(&mut self, cx: &Context, datagram: &Incoming<'_>, id: IdContents, room: Room) -> bool {
         let new = || Box::new(Queue { since: cx.now, is_stale: cx.own_delay > HEAVY_ROUND / 2, ..Queue::default() });
-        let Queue { records, last, count, runs, since, .. } = &mut **self.0.get_or_insert_with(new);
-        let has_room = *count < 2 || (*count < room.datagrams && cx.now - *since < room.span && runs.len() < RUNS_MAX);
-        *count += usize::from(has_room);
-        if let Some(run) = runs.last_mut().filter(|_| !has_room) {
+        let Queue { records, last, count, runs, since, largest, is_last_spare, .. } =
+            &mut **self.0.get_or_insert_with(new);
+        let has_room = *count == 0 || (*count < room.datagrams && cx.now - *since < room.span && runs.len() < RUNS_MAX);
+        // A peer that paces sends its repairs late in a long round. They gather many messages, which shows in their size.
+        let stays = has_room || datagram.bytes.len() > 2 * *largest;
+        *largest = if stays { datagram.bytes.len().max(*largest) } else { *largest };
+        let replaces = std::mem::replace(is_last_spare, !stays) && !has_room;
+        *count += usize::from(!replaces);
+        if let Some(run) = runs.last_mut().filter(|_| replaces) {
             records.truncate(*last);
             run.count -= 1;
             runs.retain(|run| run.count > 0);
@@ -98,14 +109,19 @@ impl Deferred {
         records.reserve(HEADER + datagram.bytes.len());
         records.extend_from_slice(header.as_flattened());
         records.extend_from_slice(datagram.bytes);
-        has_room
+        !replaces
     }
 
-    /// Returns how many it dropped.
-    pub(super) fn keep_newest(&mut self, now: Instant) -> u64 {
+    /// Makes room for new ones after a turn that left some. They are kept once, since dropping them makes a gap that
+    /// takes a round to repair. The second time only the newest is. Returns how many were dropped.
+    pub(super) fn reopen(&mut self, now: Instant) -> u64 {
         let Some(queue) = self.0.as_deref_mut() else { return 0 };
+        (queue.since, queue.is_left_over) = (now, !queue.is_left_over);
+        if queue.is_left_over {
+            return 0;
+        }
         queue.runs.drain(..queue.runs.len() - 1);
-        (queue.first, queue.runs[0].count, queue.since) = (queue.last, 1, now);
+        (queue.first, queue.runs[0].count) = (queue.last, 1);
         std::mem::replace(&mut queue.count, 1) as u64 - 1
     }
 
@@ -138,7 +154,7 @@ impl Deferred {
         let delivered = count - queue.count;
         if queue.count > 0 {
             let arrived = Instant(cx.now.0.saturating_sub(age(&queue.records[queue.first..], cx.now)));
-            (queue.since, queue.is_stale) = (queue.since.max(arrived), false);
+            (queue.since, queue.is_stale, queue.largest) = (queue.since.max(arrived), false, 0);
             if 2 * queue.first > queue.records.len() {
                 queue.records.drain(..queue.first);
                 (queue.first, queue.last) = (0, queue.last - queue.first);

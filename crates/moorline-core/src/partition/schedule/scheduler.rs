@@ -53,7 +53,7 @@ impl Scheduler {
         self.terms.heavy_wait = heavy;
         self.terms.pressure = match () {
             _ if light > OVERDUE => Pressure::Overloaded,
-            _ if light > LATE / 2 || rising > LATE => Pressure::Pressed,
+            _ if light.max(rising) > LATE / 2 => Pressure::Pressed,
             _ if heavy <= PATIENCE => Pressure::Calm,
             _ if heavy > LATE && self.favoured_permille >= BUSY_PERMILLE => Pressure::Pressed,
             _ => Pressure::Backlogged,
@@ -181,9 +181,10 @@ impl Scheduler {
     }
 
     /// Takes a flow that was first in the queue of `class`. If it went on asking while it waited, it joins the queue
-    /// that it now belongs in. Otherwise it has its turn.
+    /// that it now belongs in. Otherwise it has its turn, and so it does after a long wait, lest it wait out
+    /// every queue in succession (P5).
     pub(super) fn demote(&mut self, class: Class, position: Position, flow: &Flow) -> Option<Ticket> {
-        (flow.class > class && self.wait(class) > PATIENCE).then(|| self.push(position, flow))
+        (flow.class > class && (PATIENCE..HEAVY_ROUND).contains(&self.wait(class))).then(|| self.push(position, flow))
     }
 
     /// The flow that is `ahead` places from the front of a queue.

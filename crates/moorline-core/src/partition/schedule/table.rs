@@ -340,9 +340,9 @@ impl ConnectionTable {
         self.scheduler.done += u64::from(opened * MESSAGE);
         let entry = &mut self.entries[position as usize];
         entry.rtt_ms = rtt_ms.unwrap_or(entry.rtt_ms);
-        // What is left would keep out the repair of the oldest gap, which the peer sends in answer to this turn.
+        // What is left must not keep out the repair of the oldest gap, which the peer sends in answer to this turn.
         if !deferred.is_empty() && self.scheduler.is_round_long(entry.flow.class) {
-            self.count_drops(cx, deferred.keep_newest(cx.now));
+            self.count_drops(cx, deferred.reopen(cx.now));
         }
         self.put_deferred(position, deferred);
         self.file(cx, position, next);
