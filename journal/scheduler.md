@@ -52,14 +52,14 @@ loads on the machine's other cores:
 ## Neighbours
 
 The bystanders' p99 / p99.9 in ms, with the referee, one run each unless more are given. Runs marked * were invalid, because the
-referee itself lagged on a saturated machine.
+referee itself lagged on a saturated machine. The valid ones predate the keeping of late repairs, and the lower threshold for rising flows.
 
 | heavy load | 1 worker | 4 workers |
 |---|---|---|
-| `hall` | 1.7 / 7.0 | 8.0 / 23; 37 / 81 on a host short of CPU; 278 / 701* |
+| `hall` | 1.7 / 7.0 | 8.0 / 23; 37 / 81 on a host short of CPU; 278 / 701*; 60 / 251* |
 | `uploaders` | 2.1 / 4.3 | 1.8 / 2.9 |
 | `tick-hogs` | 2.7 / 4.0 | 0.9 / 1.1 |
-| `talkers` | 5.0 / 26; 3.7 / 144; 172 / 245* | 5.3 / 7.8 |
+| `talkers` | 5.0 / 26; 3.7 / 144; 172 / 245*; 57 / 211* | 5.3 / 7.8 |
 | `patch-rush`, beside commuters on a lossy path: none closed or reset | 700 / 1,583 | 578 / 1,304 |
 | `beside-mixed-hogs`, written afterwards | 2.6 / 4.6, with 1,716 refusals; 111 / 186* | 1.5 / 1.9 |
 | `beside-quiz`, written afterwards | **109 / 355**; 942 / 1,581* | 1.7 / 2.2 |
@@ -95,5 +95,6 @@ A move costs about 35 µs, so 125,000 take over 4 s of the core, and the phones'
 - **Keeping only the first 250 ms of a flow's datagrams.** A peer that paces over its stretched round trip sends its repairs later than
   that, so they were dropped in every round, for up to 6 s. A datagram twice as large as the rest is now kept too.
 - **Never dropping what a turn left over** made a standing queue: 8 s of delay two seconds after a surge.
+- **A share that grows with a class's wait** did nothing for those stalls, and left a phone of a mass move unserved for just over 3 s.
 - **Tuning the onset by thresholds.** Seven variants of the reading time, the shares and the debt all left light flows waiting 40 to 320 ms.
   A waiting flow's replies and relays never happen, so half of its demand was hidden. A deferred message is now charged double.

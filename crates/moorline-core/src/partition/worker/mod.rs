@@ -314,7 +314,7 @@ impl Worker {
             // A short queue must not be a quicker way than the light one.
             Tier::Flows(class) if wait(class) < wait(Class::Light) => 0,
             // That no stream stalls matters more than anybody's delay (P5).
-            Tier::Flows(class) if wait(class) > HEAVY_ROUND => (others * wait(class) / HEAVY_ROUND).min(OVERDUE),
+            Tier::Flows(class) if wait(class) > 2 * HEAVY_ROUND => others,
             Tier::Flows(_) => others * SLICE / PATIENCE,
         }
     }
