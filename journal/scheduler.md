@@ -52,14 +52,14 @@ loads on the machine's other cores:
 ## Neighbours
 
 The bystanders' p99 / p99.9 in ms, with the referee, one run each unless more are given. Runs marked * were invalid, because the
-referee itself lagged on a saturated machine. The valid ones predate the keeping of late repairs, and the lower threshold for rising flows.
+referee itself lagged on a saturated machine. The other valid ones predate the keeping of late repairs, and the lower threshold for rising flows.
 
 | heavy load | 1 worker | 4 workers |
 |---|---|---|
 | `hall` | 1.7 / 7.0 | 8.0 / 23; 37 / 81 on a host short of CPU; 278 / 701*; 60 / 251* |
 | `uploaders` | 2.1 / 4.3 | 1.8 / 2.9 |
 | `tick-hogs` | 2.7 / 4.0 | 0.9 / 1.1 |
-| `talkers` | 5.0 / 26; 3.7 / 144; 172 / 245*; 57 / 211* | 5.3 / 7.8 |
+| `talkers` | 10.3 / 63 on the final code; 5.0 / 26; 3.7 / 144; 172 / 245*; 57 / 211* | 5.3 / 7.8 |
 | `patch-rush`, beside commuters on a lossy path: none closed or reset | 700 / 1,583 | 578 / 1,304 |
 | `beside-mixed-hogs`, written afterwards | 2.6 / 4.6, with 1,716 refusals; 111 / 186* | 1.5 / 1.9 |
 | `beside-quiz`, written afterwards | **109 / 355**; 942 / 1,581* | 1.7 / 2.2 |
@@ -69,7 +69,8 @@ referee itself lagged on a saturated machine. The valid ones predate the keeping
 
 The loud rooms are the weak case. They fill slowly, so their rate becomes a habit, and their members get as many messages as the players
 do. Light flows then wait 30 to 40 ms, where habits neither form nor fade. Only a stated allowance tells them apart. The quiz's miss has
-not been traced.
+not been traced. A phone that connects beside such rooms has only an even share, about four packets a second. The audit saw one with
+three ticks a second served up to 240 ms late, which that would explain.
 
 ## Disturbances, at 125,000 phones on one worker
 
