@@ -23,10 +23,19 @@ types that cannot name the connection.
 A part returns what happened, such as `Validated`, and `migration.rs` or `close.rs` tells the others. What a connection promised its
 peer is stored in it, and not read again from the endpoint's settings, so that it could be carried to a process with other ones.
 
+## Cutting it loose from the endpoint
+
+A handler's `Turn` is made of the connection and its context, and needs the endpoint. So the context held the endpoint.
+
+| Option | Outcome |
+|---|---|
+| A type parameter on `Context` | Not built. It would reach `Connection` too, through the application that it holds, and so nearly every signature. |
+| A second context beside the first | Not built. Every path that may run a handler would pass on an argument that it cannot use. |
+| A `Host` trait for the twelve things that a connection asks for (kept) | None is on an ordinary packet's way. The layers above get the endpoint back by a downcast, which is the wart: one checked cast for each use. |
+
+A moving connection's scheduling state is opaque to the endpoint in the same way.
+
 ## Showing that nothing changed
 
 Seeds 1 to 1,500 of the simulator gave the same traces, byte for byte, before and after paths, IDs and closing became types.
-
-## Not done
-
-`connection/` still imports `Endpoint`, `Service`, `Usage` and `Accounting` from the layers above it.
+Seeds 1 to 500 did so for the cut.

@@ -6,6 +6,7 @@
 
 #[doc(hidden)]
 pub mod bottleneck;
+mod charge;
 mod config;
 mod connection;
 mod datapath;
@@ -19,6 +20,7 @@ mod partition;
 mod prefetch;
 mod range_set;
 mod spares;
+mod status;
 mod stream_id;
 mod sync;
 #[cfg(test)]
@@ -28,16 +30,18 @@ pub mod tls;
 mod usual;
 pub mod wire;
 
+pub use charge::Charge;
 pub use config::*;
-pub use connection::{BlockReason, Blocked, DatagramOptions, DatagramOutcome, Stats};
+pub use connection::{DatagramOptions, DatagramOutcome, Dial};
 pub use endpoint::{
-    Admission, Charge, ConnectionRef, Delivered, Dial, Endpoint, FailoverConfig, FailoverRef, Group, Handler, Member,
-    Poster, Service, StreamOpener, StreamWriter, Turn,
+    Admission, ConnectionRef, Delivered, Endpoint, FailoverConfig, FailoverRef, Group, Handler, Member, Poster,
+    Service, StreamOpener, StreamWriter, Turn,
 };
 pub use error::*;
 pub use hooks::*;
 pub use io::{Ecn, Incoming, Route, Transmit};
 pub use metrics::*;
+pub use status::*;
 pub use stream_id::*;
 pub use time::*;
 

@@ -1,13 +1,12 @@
 //! What a connection borrows from its partition for the length of a turn.
 
-use super::FormerSocket;
 use super::ids::{Key, Minter, Stamp};
 use super::recovery::SentPacket;
-use crate::endpoint::Usage;
-use crate::keys::FleetKeys;
+use super::{FormerSocket, Host};
+use crate::keys::{FleetKeys, Steering};
 use crate::tls::PeerInfo;
 use crate::wire::ConnectionId;
-use crate::{Endpoint, Instant, Metrics, Micros, Outbox, Route, Service};
+use crate::{EndpointConfig, Instant, Metrics, Micros, Outbox, Route, TransportConfig};
 use rand::rngs::StdRng;
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -26,8 +25,12 @@ pub(crate) struct Context {
     /// The wall clock in microseconds, less `now`.
     pub unix_offset: Micros,
     pub partition: usize,
-    pub endpoint: Endpoint,
-    pub service: Option<Arc<dyn Service>>,
+    pub partitions: usize,
+    pub host: Arc<dyn Host>,
+    pub config: EndpointConfig,
+    /// The same as in `config`, for connections to share.
+    pub transport: Arc<TransportConfig>,
+    pub steering: Steering,
     pub metrics: Arc<Metrics>,
     pub keys: Arc<FleetKeys>,
     pub siblings: Arc<HashMap<u16, SocketAddr>>,
@@ -55,11 +58,7 @@ impl Context {
     }
 
     pub(super) fn minter(&self, key: Key) -> Minter<'_> {
-        Minter { key, keys: &self.keys, stamp: self.stamp(), steering: self.endpoint.steering() }
-    }
-
-    pub fn usage(&self) -> &Usage {
-        self.endpoint.usage(self.partition)
+        Minter { key, keys: &self.keys, stamp: self.stamp(), steering: self.steering }
     }
 
     /// Most of a server's peers are alike, and then need only one copy.
@@ -72,7 +71,7 @@ impl Context {
     }
 
     pub fn hint(&self, key: Key, route: Route, id: &[u8]) {
-        if let Some(hints) = self.endpoint.hints() {
+        if let Some(hints) = self.host.hints() {
             hints.record(key.slot, route, id);
         }
     }

@@ -329,7 +329,7 @@ impl super::Connection {
         self.check_open().map_err(|_| DatagramError::Closed)?;
         let (size_max, rtt_min) = (self.datagram_size_max(), self.recovery.rtt.min());
         let limits = DatagramLimits { size_max, rtt_min, is_short_of_memory: !cx.windows_may_grow };
-        self.datagrams.push(cx.now, (data, options), limits, &cx.metrics, |size| cx.endpoint.charge(size))
+        self.datagrams.push(cx.now, (data, options), limits, &cx.metrics, |size| cx.host.charge(size))
     }
 
     /// The same for a sender that cannot be given an error.

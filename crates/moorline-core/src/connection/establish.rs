@@ -17,16 +17,16 @@ impl Connection {
     pub(super) fn drive_tls(&mut self, cx: &mut Context) -> Result<(), TransportError> {
         let Some(handshake) = &mut self.handshake else { return Ok(()) };
         let Some(mut job) = handshake.next_tls_job() else { return Ok(()) };
-        if !(job.may_block() && cx.endpoint.has_tls_pool()) {
+        if !(job.may_block() && cx.host.has_tls_pool()) {
             return self.on_tls_step(cx, job.run()?);
         }
         let is_first = handshake.tls.leave_for_pool(&mut job) && self.side == Side::Server;
-        cx.endpoint.queue_tls_job(cx.now, self.key, job, is_first);
+        cx.host.queue_tls_job(cx.now, self.key, job, is_first);
         Ok(())
     }
 
     pub fn on_pool_result(&mut self, cx: &mut Context, result: Result<TlsStep, TransportError>) {
-        cx.endpoint.shed_tls_jobs(cx.now);
+        cx.host.shed_tls_jobs(cx.now);
         match result.and_then(|step| self.on_tls_step(cx, step)) {
             Ok(()) => self.continue_handshake(cx),
             Err(error) => self.fail(cx, error),
@@ -75,10 +75,10 @@ impl Connection {
         match &mut **post_handshake {
             PostHandshake::Client(client) => client.on_established(session),
             PostHandshake::Server(frames) => {
-                let (issue, client) = (cx.endpoint.config().issue_address_tokens, self.path.route.remote.ip());
+                let (issue, client) = (cx.config.issue_address_tokens, self.path.route.remote.ip());
                 frames.announce(issue.then(|| cx.keys.address_token(&mut cx.rng, cx.unix_s, client)));
-                let service = cx.service.clone().expect("only a server accepts connections");
-                self.handler = self.guarded(cx, |connection, cx| service.application_for(connection, cx));
+                let host = cx.host.clone();
+                self.handler = self.guarded(cx, |connection, cx| host.accept(connection, cx));
             }
         }
         self.notify(cx, Event::Established);

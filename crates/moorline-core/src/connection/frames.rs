@@ -1,20 +1,10 @@
 //! What each received frame does (RFC 9000 19).
 
-use super::path::PathManager;
+use super::path::{Origin, PathManager};
 use super::{Connection, Context, Event, TOKEN_LEN_MAX};
 use crate::tls::unexpected_message;
 use crate::wire::{Frame, Level, Reader};
-use crate::{Code, Route, Side, StreamId, TransportError};
-
-/// Where a packet came from.
-#[derive(Clone, Copy)]
-pub(super) struct Origin {
-    pub level: Level,
-    pub route: Route,
-    pub datagram_size: usize,
-    /// It was sent to the ID that the peer has been using.
-    pub kept_id: bool,
-}
+use crate::{Code, Side, StreamId, TransportError};
 
 /// What kinds of frame a packet held.
 #[derive(Default)]
@@ -105,7 +95,7 @@ impl Connection {
             }
             Frame::NewToken(token) => {
                 if let Some(client) = self.client_state().filter(|_| token.len() <= TOKEN_LEN_MAX) {
-                    cx.endpoint.keep_address_token(&client.server_name, token);
+                    cx.host.keep_address_token(&client.server_name, token);
                 }
             }
             Frame::HandshakeDone => self.confirm(cx),

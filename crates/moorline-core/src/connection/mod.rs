@@ -4,14 +4,17 @@
 //! `next` says what the connection wants, `step` takes its turn, and `transmit` builds its datagrams.
 //! Each other concern has a small type of its own.
 
+mod accounting;
 mod application;
 mod close;
 mod context;
 mod datagrams;
+mod dial;
 mod establish;
 mod feedback;
 mod frames;
 mod handshake;
+mod host;
 mod idle;
 mod ids;
 mod lifecycle;
@@ -24,28 +27,28 @@ mod receive;
 mod recovery;
 mod requests;
 mod silence;
-mod status;
 mod step;
 mod streams;
 mod transmit;
 
+pub(crate) use accounting::Accounting;
 pub(crate) use application::{Application, Event};
 pub(crate) use context::Context;
 pub use datagrams::{DatagramOptions, DatagramOutcome};
+pub use dial::Dial;
 pub(crate) use handshake::{OwnedDatagram, TlsJob, TlsStep};
+pub(crate) use host::Host;
 pub(crate) use ids::Key;
 pub(crate) use next::Next;
 pub(crate) use open::IncomingConnection;
 pub use path::FormerSocket;
 pub(crate) use prefetch::Use;
-pub use status::{BlockReason, Blocked, Stats};
 pub(crate) use streams::{Blueprint, Held, Link, Post, Retry, Source, Supplier, WriterHold};
 
 use crate::keys::OneRttKeys;
-use crate::partition::Accounting;
 use crate::tls::PeerInfo;
 use crate::wire::{Level, ResetToken};
-use crate::{Instant, MILLISECOND, Metric, Micros, Side, Tap, TapEvent, TransportConfig};
+use crate::{Instant, MILLISECOND, Metric, Micros, Side, Stats, Tap, TapEvent, TransportConfig};
 use datagrams::Datagrams;
 use handshake::{CryptoStream, EarlyLevel, Handshake, PostHandshake};
 use idle::Idle;
@@ -105,11 +108,7 @@ impl Connection {
         self.streams.keeps_buffers = self.is_busy();
         self.streams.enter(
             Growth {
-                window_max: if cx.windows_may_grow {
-                    self.config.window_ceiling(cx.endpoint.config().memory_budget)
-                } else {
-                    0
-                },
+                window_max: if cx.windows_may_grow { self.config.window_ceiling(cx.config.memory_budget) } else { 0 },
                 within_ms: (2 * self.recovery.rtt.smoothed() / MILLISECOND) as u32 + 2,
                 now_ms: (cx.now.0 / MILLISECOND) as u32,
             },
@@ -180,7 +179,7 @@ impl Connection {
     }
 
     fn replace_reset_tokens(&self, cx: &Context, before: &[ResetToken]) {
-        cx.endpoint.reset_tokens().replace(self.key, self.path.route.remote, before, &self.ids.peer.tokens());
+        cx.host.replace_reset_tokens(self.key, self.path.route.remote, before, &self.ids.peer.tokens());
     }
 
     #[inline]
@@ -230,7 +229,7 @@ impl Connection {
     }
 
     pub fn move_to(&mut self, cx: &Context, partition: usize) {
-        let partition = partition % cx.endpoint.partitions();
+        let partition = partition % cx.partitions;
         self.destination = (partition != cx.partition).then_some(partition as u16);
     }
 
@@ -281,8 +280,8 @@ impl Connection {
     /// Takes the connection out of the endpoint's tables.
     pub fn release(&mut self, cx: &mut Context) {
         let remote = self.path.route.remote;
-        cx.endpoint.reset_tokens().replace(self.key, remote, &self.ids.peer.tokens(), &[]);
-        match (&self.handshake, self.side, cx.endpoint.hints()) {
+        cx.host.replace_reset_tokens(self.key, remote, &self.ids.peer.tokens(), &[]);
+        match (&self.handshake, self.side, cx.host.hints()) {
             (Some(handshake), Side::Server, _) => _ = cx.handshakes.remove(&(remote, *handshake.ids.initial())),
             (None, Side::Server, Some(hints)) => hints.forget(self.key.slot),
             _ => {}

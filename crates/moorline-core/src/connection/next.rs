@@ -2,15 +2,14 @@
 //!
 //! Nothing here changes anything, and no other code says when a connection should run.
 
-use super::path::PathPacket;
+use super::path::{ACK_PACKET_SIZE, PathPacket};
 use super::{Connection, LEVELS};
 use crate::usual::specialised;
 use crate::wire::Level;
 use crate::{BlockReason, Blocked, Instant, StreamId};
 use std::time::Duration;
 
-/// The amplification budget that surely covers a packet with an ACK or a close.
-pub(super) const ACK_PACKET_SIZE: u16 = 128;
+/// The amplification budget that surely covers a packet with a close.
 pub(super) const CLOSE_PACKET_SIZE: u64 = 400;
 /// The same for a 1-RTT close with no ACK or reason, which the smallest packet of a moved peer pays for.
 const BARE_CLOSE_PACKET_SIZE: u64 = 64;

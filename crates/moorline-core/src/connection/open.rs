@@ -7,12 +7,11 @@ use super::lifecycle::Lifecycle;
 use super::path::PathManager;
 use super::recovery::{Recovery, Rtt, Space};
 use super::streams::Streams;
-use super::{Application, Connection, Context, Key};
+use super::{Accounting, Application, Connection, Context, Dial, Key};
 use crate::keys::LevelKeys;
-use crate::partition::Accounting;
 use crate::tls::{ServerTls, Session};
 use crate::wire::{ConnectionId, PreferredAddress, TransportParameters};
-use crate::{Dial, Instant, Route, Side, TransportConfig, TransportError};
+use crate::{Instant, Route, Side, TransportConfig, TransportError};
 use rand::{Rng, RngCore};
 use std::sync::Arc;
 
@@ -66,10 +65,10 @@ impl Connection {
 
     pub fn accept(cx: &mut Context, key: Key, tls: &ServerTls, incoming: IncomingConnection) -> Box<Self> {
         let IncomingConnection { route, destination, source, before_retry, validated, keys } = incoming;
-        let config = cx.endpoint.transport();
+        let config = cx.transport.clone();
         let mut connection = Self::new(cx, key, Side::Server, config, PathManager::new(route, validated), source);
         let first = connection.ids.local.mint(cx.minter(key));
-        let (v4, v6) = (cx.endpoint.config().preferred_address_v4, cx.endpoint.config().preferred_address_v6);
+        let (v4, v6) = (cx.config.preferred_address_v4, cx.config.preferred_address_v6);
         let preferred_address = (v4.is_some() || v6.is_some()).then(|| {
             let issued = connection.ids.local.mint(cx.minter(key));
             PreferredAddress { v4, v6, id: issued.id, token: issued.token }
@@ -95,7 +94,7 @@ impl Connection {
     pub fn dial(cx: &mut Context, key: Key, dial: Dial, handler: Box<dyn Application>) -> Box<Self> {
         let start = cx.now + dial.delay;
         let original_id = ConnectionId::new(&cx.rng.random::<[u8; 16]>()).unwrap_or_default();
-        let config = dial.transport.unwrap_or_else(|| cx.endpoint.transport());
+        let config = dial.transport.unwrap_or_else(|| cx.transport.clone());
         let mut connection = Self::new(cx, key, Side::Client, config, PathManager::new(dial.route, true), original_id);
         let local_id = connection.ids.local.mint(cx.minter(key)).id;
         let parameters = TransportParameters {
@@ -103,7 +102,7 @@ impl Connection {
             ..parameters::ours(Side::Client, &connection.config, false)
         };
         let keys = LevelKeys::initial(Side::Client, &original_id);
-        let token = cx.endpoint.take_address_token(&dial.server_name).unwrap_or_default();
+        let token = cx.host.take_address_token(&dial.server_name).unwrap_or_default();
         let ids = HandshakeIds { local: local_id, peer: None, original: original_id, retry: None, token };
         let handshake = Handshake::new(start, &connection.config, ids, keys);
         (connection.handler, connection.post_handshake) =
@@ -125,7 +124,7 @@ impl Connection {
     ) {
         let original_id = self.handshake.insert(handshake).ids.original;
         self.guarded(cx, |connection, cx| {
-            connection.tap = cx.endpoint.taps().and_then(|taps| taps.open(connection.side, &original_id)).map(Box::new);
+            connection.tap = cx.host.taps().and_then(|taps| taps.open(connection.side, &original_id)).map(Box::new);
             if let Err(error) = session().and_then(|session| connection.start_tls(cx, session)) {
                 connection.fail(cx, error);
             }

@@ -1,8 +1,7 @@
 //! A datagram's way in: its packets are opened, checked and recorded.
 
-use super::frames::Origin;
 use super::ids::IdInUse;
-use super::path::PathManager;
+use super::path::{Origin, PathManager};
 use super::recovery::AckPolicy;
 use super::{Connection, Context, Event};
 use crate::keys::{IdContents, Opened};

@@ -154,14 +154,14 @@ impl Connection {
         let Some(error) = self.lifecycle.take_untold_error() else { return };
         self.dispatch_remaining(cx);
         self.streams.fail_writers(&error);
-        let (held_data, abandoned) = cx.endpoint.close_queue(self.key, &error, &cx.metrics);
+        let (held_data, abandoned) = cx.host.close_queue(self.key, &error, &cx.metrics);
         if held_data {
             self.on_data_forgone();
         }
         let error = self.lifecycle.error().cloned().unwrap_or(error);
         self.notify(cx, Event::Closed(&error));
-        if let Some(service) = cx.service.clone().filter(|_| self.is_being_accepted()) {
-            self.guarded(cx, |connection, _| service.on_handshake_failed(connection.path.route.remote, &error));
+        if self.is_being_accepted() {
+            self.guarded(cx, |connection, cx| cx.host.on_handshake_failed(connection.path.route.remote, &error));
         }
         self.guarded(cx, |connection, _| drop((connection.handler.take(), abandoned)));
         self.streams.clear();

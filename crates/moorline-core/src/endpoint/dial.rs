@@ -3,53 +3,18 @@
 use super::{Endpoint, Key, Mail, lock};
 use crate::connection::Application;
 use crate::driver::canonical;
-use crate::tls::ClientTls;
-use crate::{Code, ConnectionRef, DialError, Handler, Micros, Route, TransportConfig};
+use crate::{Code, ConnectionRef, Dial, DialError, Handler, Route, TransportConfig};
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 use rustls::pki_types::ServerName;
 use std::collections::HashMap;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Acquire;
 
 /// Servers for which a client keeps an address token.
 const ADDRESS_TOKENS_MAX: usize = 1024;
 
-/// Where and how to connect.
-#[derive(Clone)]
-#[non_exhaustive]
-pub struct Dial {
-    /// Whom to trust, and what to offer.
-    pub tls: ClientTls,
-    /// The server's address, and ours if it matters.
-    pub route: Route,
-    /// The name that the server's certificate must bear.
-    pub server_name: String,
-    /// The partition that will own it. By default they take turns.
-    pub partition: Option<usize>,
-    /// Settings other than the endpoint's.
-    pub transport: Option<Arc<TransportConfig>>,
-    /// How long its first packet waits. Its deadlines count from then.
-    pub(crate) delay: Micros,
-    /// The round trip to assume until one is measured.
-    pub(crate) initial_rtt: Option<Micros>,
-}
-
 impl Dial {
-    /// A dial with the endpoint's settings.
-    pub fn new(tls: ClientTls, route: impl Into<Route>, server_name: &str) -> Self {
-        Self {
-            tls,
-            route: route.into(),
-            server_name: server_name.to_owned(),
-            partition: None,
-            transport: None,
-            delay: 0,
-            initial_rtt: None,
-        }
-    }
-
     pub(super) fn check(&self) -> Result<(), DialError> {
         self.transport.as_deref().map_or(Ok(()), TransportConfig::validate)?;
         if ServerName::try_from(self.server_name.as_str()).is_err() {

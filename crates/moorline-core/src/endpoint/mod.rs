@@ -2,13 +2,13 @@
 //!
 //! Any thread may use what is in this folder, except a [`Turn`]. A partition and its connections belong to one thread.
 
-mod charge;
 mod dial;
 mod directory;
 mod failover;
 mod group;
 mod handle;
 mod handler;
+mod host;
 mod opener;
 mod operation;
 mod queue;
@@ -20,14 +20,13 @@ mod usage;
 mod writer;
 
 pub(crate) use crate::connection::Key;
-pub use charge::Charge;
-pub use dial::Dial;
 pub(crate) use directory::{Delivery, Refusal};
 pub use failover::{FailoverConfig, FailoverRef};
 pub use group::{Group, Member};
 pub(crate) use group::{REVIEW_EVERY as GROUP_REVIEW_EVERY, SlowMembers, Subscription};
 pub use handle::ConnectionRef;
 pub use handler::{Admission, Handler, Service};
+pub(crate) use host::EndpointHost;
 pub use opener::StreamOpener;
 pub(crate) use operation::Operation;
 use queue::{Cost, Queued};
@@ -39,16 +38,16 @@ pub use writer::{Delivered, Poster, StreamWriter};
 use crate::config::require;
 use crate::connection::{Application, Connection};
 use crate::keys::{FleetKeys, Identity, Keyring, Steering};
-use crate::partition::Standing;
 use crate::tls::ServerTls;
 use crate::{
-    ConfigError, EndpointConfig, Metric, Metrics, Partition, RestartHints, TapFactory, TlsPool, TransportConfig,
+    Charge, ConfigError, Dial, EndpointConfig, Metric, Metrics, RestartHints, TapFactory, TlsPool, TransportConfig,
 };
 use dial::Dialling;
 use directory::Directory;
 use rand::rngs::StdRng;
 use rand::{Rng, RngCore, SeedableRng};
 use reset_tokens::ResetTokens;
+use std::any::Any;
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -104,7 +103,8 @@ impl EndpointSetup {
 
 /// What a partition can be sent.
 pub(crate) enum Mail {
-    Arrival(Box<Connection>, Standing),
+    /// With what the last partition knew of it, which only partitions can read.
+    Arrival(Box<Connection>, Box<dyn Any + Send>),
     Dial(Box<(Key, Dial, Box<dyn Application>)>),
     Drain {
         per_second: u32,
@@ -163,8 +163,8 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl Endpoint {
-    /// Makes an endpoint and its partitions, each of which one thread must drive.
-    pub fn new(setup: EndpointSetup) -> Result<(Self, Vec<Partition>), ConfigError> {
+    /// Also gives back the generator, from which those of the partitions are seeded.
+    pub(crate) fn without_partitions(setup: EndpointSetup) -> Result<(Self, StdRng), ConfigError> {
         setup.config.validate()?;
         require((1..=PARTITIONS_MAX).contains(&setup.partitions), "there must be from 1 to 1,024 workers")?;
         require(setup.wakers.len() == setup.partitions, "each partition needs a waker")?;
@@ -196,13 +196,7 @@ impl Endpoint {
             taps: setup.taps,
         }));
         lock(&endpoint.0.settings).update_retirements(setup.partitions);
-        let first_epoch = rng.random();
-        let partition = |index: usize| {
-            let metrics = endpoint.0.metrics[index].clone();
-            Partition::new(&endpoint, index, service.clone(), metrics, first_epoch, StdRng::from_rng(&mut rng))
-        };
-        let partitions = (0..setup.partitions).map(partition).collect();
-        Ok((endpoint, partitions))
+        Ok((endpoint, rng))
     }
 
     /// Refuses new connections from now on. Established ones carry on.
@@ -239,8 +233,7 @@ impl Endpoint {
         self.tell_all(|| Mail::ShutDown);
     }
 
-    /// Says that a client's network has changed, so that every connection migrates as soon as it may. Where that
-    /// means a new socket, [`Partition::replace_socket`](super::Partition::replace_socket) keeps the others on the old.
+    /// Says that a client's network has changed, so that every connection migrates as soon as it may.
     pub fn network_changed(&self) {
         self.tell_all(|| Mail::NetworkChanged);
     }
@@ -315,6 +308,10 @@ impl Endpoint {
     /// [`Self::held`], with shared bytes counted for each holder.
     pub(crate) fn held_by_each(&self) -> u64 {
         self.0.usage.iter().map(|usage| usage.held.get()).fold(self.charged(), u64::saturating_add)
+    }
+
+    pub(crate) fn shared_metrics(&self, partition: usize) -> Arc<Metrics> {
+        self.0.metrics[partition].clone()
     }
 
     pub(crate) fn usage(&self, partition: usize) -> &Usage {

@@ -135,7 +135,7 @@ impl<'a> Turn<'a> {
     /// Counts `bytes` against the memory budget for as long as the result is kept: for unread bytes that
     /// outlive the connection. They cannot be evicted, so they leave less for live connections.
     pub fn charge(&self, bytes: usize) -> crate::Charge {
-        self.cx.endpoint.charge(bytes)
+        self.cx.endpoint().charge(bytes)
     }
 
     /// Says that `bytes` more have been read. Calls may be batched, but the peer slows once a quarter
@@ -155,14 +155,14 @@ impl<'a> Turn<'a> {
 
     /// The endpoint's group with this name. See [`Endpoint::group`](crate::Endpoint::group).
     pub fn group(&self, name: u64) -> Group {
-        self.cx.endpoint.group(name)
+        self.cx.endpoint().group(name)
     }
 
     /// Hands the stream's sending half to a group. After what it has taken so far, it carries every message that is
     /// published from now on. Any other write to it then gives [`SendError::NotOpen`], or if queued, resets it.
     pub fn join(&mut self, stream: StreamId, group: &Group) -> Result<Member, SendError> {
         self.connection.check_open()?;
-        group.check_belongs_to(&self.cx.endpoint)?;
+        group.check_belongs_to(self.cx.endpoint())?;
         self.connection.streams.join_group(stream, false)?;
         let (member, subscription) = Member::join(group, self.connection.key, stream);
         subscription.supply(self.connection, self.cx);
@@ -341,6 +341,6 @@ impl<'a> Turn<'a> {
 
     /// A handle through which any thread can reach the connection.
     pub fn handle(&self) -> ConnectionRef {
-        self.cx.endpoint.connection(self.connection.key)
+        self.cx.endpoint().connection(self.connection.key)
     }
 }

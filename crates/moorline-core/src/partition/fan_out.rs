@@ -106,7 +106,7 @@ impl Partition {
 
     /// Audits the groups that have come due since the last call. The partitions share them out.
     pub(super) fn continue_group_audit(&mut self) {
-        let (parts, period) = (Endpoint::GROUP_PARTS as u64, micros(self.cx.endpoint.config().audit_period));
+        let (parts, period) = (Endpoint::GROUP_PARTS as u64, micros(self.endpoint.config().audit_period));
         let due = self.cx.now.0 / period.div_ceil(parts);
         let audited = std::mem::replace(&mut self.fan_out.audited, due).max(due.saturating_sub(parts));
         self.audit_groups((audited..due).map(|part| (part % parts) as usize));
@@ -114,7 +114,7 @@ impl Partition {
 
     /// Returns how many needed repair.
     pub(super) fn audit_groups(&self, parts: impl Iterator<Item = usize>) -> usize {
-        let (endpoint, partition) = (&self.cx.endpoint, self.cx.partition);
+        let (endpoint, partition) = (&self.endpoint, self.cx.partition);
         let groups =
             parts.filter(|part| part % endpoint.partitions() == partition).flat_map(|part| endpoint.groups_in(part));
         let repaired = groups.filter(|group| !group.audit()).inspect(|group| {

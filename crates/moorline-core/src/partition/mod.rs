@@ -11,17 +11,15 @@ mod tuning;
 mod upkeep;
 pub(crate) mod worker;
 
-pub(crate) use schedule::{Accounting, Standing};
-
 use crate::connection::{Connection, Context};
 use crate::driver::Clock;
-use crate::endpoint::{Delivery, Mail};
+use crate::endpoint::{Delivery, EndpointHost, EndpointSetup, Mail};
 use crate::tls::ServerTls;
-use crate::{Endpoint, Instant, Metric, Metrics, Micros, Outbox, Service};
+use crate::{ConfigError, Endpoint, Instant, Metric, Metrics, Micros, Outbox, Service};
 use intake::Intake;
-use rand::RngCore;
 use rand::rngs::StdRng;
-use schedule::{Class, ConnectionTable};
+use rand::{Rng, RngCore, SeedableRng};
+use schedule::{Class, ConnectionTable, Standing};
 use std::collections::HashMap;
 use std::sync::Arc;
 use upkeep::Upkeep;
@@ -42,6 +40,7 @@ pub struct Load {
 
 /// One core's share of an endpoint. Dropping it ends its connections without telling their peers.
 pub struct Partition {
+    endpoint: Endpoint,
     cx: Context,
     connections: ConnectionTable,
     /// Empty between calls, and kept for its capacity.
@@ -55,18 +54,31 @@ pub struct Partition {
     stopped: bool,
 }
 
+impl Endpoint {
+    /// Makes an endpoint and its partitions, each of which one thread must drive.
+    pub fn new(setup: EndpointSetup) -> Result<(Self, Vec<Partition>), ConfigError> {
+        let service = setup.server.as_ref().map(|(_, service)| service.clone());
+        let (endpoint, mut rng) = Self::without_partitions(setup)?;
+        let first_epoch = rng.random();
+        let partition =
+            |index| Partition::new(&endpoint, index, service.clone(), first_epoch, StdRng::from_rng(&mut rng));
+        let partitions = (0..endpoint.partitions()).map(partition).collect();
+        Ok((endpoint, partitions))
+    }
+}
+
 impl Partition {
-    pub(crate) fn new(
+    fn new(
         endpoint: &Endpoint,
         index: usize,
         service: Option<Arc<dyn Service>>,
-        metrics: Arc<Metrics>,
         first_epoch: u16,
         mut rng: StdRng,
     ) -> Self {
         let settings = endpoint.settings();
         Self {
             intake: Intake::new(rng.next_u64()),
+            endpoint: endpoint.clone(),
             cx: Context {
                 now: Instant::default(),
                 resumed_at: Instant::default(),
@@ -75,9 +87,12 @@ impl Partition {
                 unix_s: 0,
                 unix_offset: 0,
                 partition: index,
-                endpoint: endpoint.clone(),
-                service,
-                metrics,
+                partitions: endpoint.partitions(),
+                host: Arc::new(EndpointHost { endpoint: endpoint.clone(), service }),
+                config: endpoint.config().clone(),
+                transport: endpoint.transport(),
+                steering: endpoint.steering(),
+                metrics: endpoint.shared_metrics(index),
                 keys: settings.keys,
                 siblings: settings.siblings,
                 epoch: first_epoch,
@@ -152,7 +167,7 @@ impl Partition {
 
     fn collect_mail(&mut self) {
         let mut delivery = std::mem::take(&mut self.delivery);
-        self.cx.endpoint.directory().collect(self.cx.partition, &mut delivery);
+        self.endpoint.directory().collect(self.cx.partition, &mut delivery);
         delivery.mail.drain(..).for_each(|mail| self.on_mail(mail));
         // A wake-up for a connection that has moved on is not needed: it got a turn when it arrived.
         delivery.wakes.iter().for_each(|&slot| self.connections.prefetch_position(slot));
@@ -163,7 +178,7 @@ impl Partition {
 
     fn on_mail(&mut self, mail: Mail) {
         let (mut connection, standing) = match mail {
-            Mail::Arrival(connection, standing) => (connection, standing),
+            Mail::Arrival(connection, standing) => (connection, Standing::from_mail(standing)),
             Mail::Dial(dial) => (Connection::dial(&mut self.cx, dial.0, dial.1, dial.2), Standing::default()),
             Mail::Drain { per_second, deadline, code } => return self.begin_drain(per_second, deadline, code),
             Mail::Sweep(group) => return self.fan_out.queue_sweep(self.cx.now, group, 0),
@@ -206,7 +221,7 @@ impl Partition {
     /// mail will call its waker. A thread that only pauses should not call this, and is then not woken.
     pub fn prepare_to_sleep(&mut self) -> bool {
         let idle = !self.has_turns_to_give() && self.handshakes_waiting() == 0;
-        idle && self.cx.endpoint.directory().prepare_to_sleep(self.cx.partition)
+        idle && self.endpoint.directory().prepare_to_sleep(self.cx.partition)
     }
 
     /// Says what the wall clock read at `now`. Once a second is enough.
@@ -242,7 +257,7 @@ impl Partition {
 
     /// The endpoint that it is part of.
     pub fn endpoint(&self) -> &Endpoint {
-        &self.cx.endpoint
+        &self.endpoint
     }
 
     /// Its metrics.

@@ -14,6 +14,7 @@ pub(super) use validation::{PathPacket, Validated};
 
 use super::ids::ConnectionIds;
 use super::recovery::{Recovery, Space};
+use crate::wire::Level;
 use crate::{Instant, Metric, Metrics, Route, Side};
 use client::PendingMigration;
 use ids::PathId;
@@ -24,6 +25,18 @@ use validation::{PathFrame, Validation};
 const AMPLIFICATION: u32 = 3;
 /// Budget that other packets leave for repeating a challenge.
 const KEPT_FOR_CHALLENGES: u64 = 200;
+/// The budget that surely covers a packet with an ACK.
+pub(super) const ACK_PACKET_SIZE: u16 = 128;
+
+/// Where a packet came from.
+#[derive(Clone, Copy)]
+pub(super) struct Origin {
+    pub level: Level,
+    pub route: Route,
+    pub datagram_size: usize,
+    /// It was sent to the ID that the peer has been using.
+    pub kept_id: bool,
+}
 
 /// All of it but `former_socket` is protocol state.
 pub(super) struct PathManager {

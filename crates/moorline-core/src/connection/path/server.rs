@@ -1,7 +1,6 @@
 //! How a server follows its client to another address (RFC 9000 9.3 and 9.6.2).
 
-use super::{AmplificationBudget, PathContext, PathManager, changes_local};
-use crate::connection::frames::Origin;
+use super::{AmplificationBudget, Origin, PathContext, PathManager, changes_local};
 use crate::{Instant, Route, Side};
 
 impl PathManager {

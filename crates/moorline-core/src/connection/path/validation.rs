@@ -1,8 +1,9 @@
 //! Path validation: PATH_CHALLENGE and PATH_RESPONSE (RFC 9000 8.2).
 
-use super::{AMPLIFICATION, AmplificationBudget, PathContext, PathManager, PathView, changes_local, same_hosts};
-use crate::connection::frames::Origin;
-use crate::connection::next::ACK_PACKET_SIZE;
+use super::{
+    ACK_PACKET_SIZE, AMPLIFICATION, AmplificationBudget, Origin, PathContext, PathManager, PathView, changes_local,
+    same_hosts,
+};
 use crate::connection::recovery::{FrameSink, INITIAL_WINDOW, MAX_ACK_DELAY, Rtt, SentFrame};
 use crate::wire::{self, ConnectionId, DATAGRAM_SIZE_MIN, Frame, TAG_LEN};
 use crate::{Instant, Micros, Route, SECOND, Side};

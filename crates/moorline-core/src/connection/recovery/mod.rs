@@ -10,6 +10,7 @@ mod pacer;
 mod pto;
 mod received;
 mod repeat;
+mod room;
 mod rtt;
 mod sent;
 
@@ -17,7 +18,6 @@ pub(crate) use loss::AckContext;
 pub(crate) use received::{AckPolicy, MAX_ACK_DELAY, MIN_ACK_DELAY, ReceivedPackets};
 pub(crate) use sent::{Delivery, FrameSink, SentFrame, SentFrames, SentPacket, SentPackets};
 
-use super::streams::Room;
 use crate::wire::DATAGRAM_SIZE_MIN;
 use crate::{Instant, MILLISECOND, Micros, TransportConfig};
 use ack_frequency::AckFrequency;
@@ -26,6 +26,7 @@ pub(crate) use congestion::INITIAL_WINDOW;
 use ecn::EcnValidator;
 pub(crate) use mtu::Mtu;
 use pacer::Pacer;
+pub(crate) use room::Room;
 pub(crate) use rtt::Rtt;
 
 /// Bytes that are accepted beyond the window wait a round trip, an ACK delay and then this long for the pacer (P1).

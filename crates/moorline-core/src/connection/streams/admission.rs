@@ -6,6 +6,7 @@ use super::priority::Retry;
 use super::send::{SendHalf, Size};
 use super::table::Interest;
 use super::{Source, Streams};
+use crate::connection::recovery::Room;
 use crate::{SendError, StreamId};
 
 /// Connection credit that bulk streams leave to messages while anything is on its way.
@@ -15,18 +16,6 @@ const CREDIT_KEPT_BACK_MAX: u64 = 4096;
 const ACKED_AT_ONCE: u64 = 4800;
 /// Headers and tags are less than one byte in this many of a full packet.
 const HEADER_SHARE: u64 = 16;
-
-/// What the path can carry soon.
-#[derive(Clone, Copy)]
-pub(crate) struct Room {
-    /// The unused congestion window.
-    pub free: u64,
-    /// What may wait beyond that, and still leave when the next acknowledgements come.
-    pub beyond: u64,
-    /// The most that may wait unsent when bulk data is accepted. Messages ignore it.
-    pub bulk: u64,
-    pub in_flight: u64,
-}
 
 /// A whole message for a stream's backlog.
 pub(crate) struct Post<'a> {

@@ -25,7 +25,8 @@ mod stream;
 mod table;
 mod update;
 
-pub(crate) use admission::{Admitted, Post, Room};
+pub(crate) use super::recovery::Room;
+pub(crate) use admission::{Admitted, Post};
 pub(crate) use assembler::Assembler;
 pub(crate) use closing::Requests;
 pub(crate) use events::StreamEvent;

@@ -4,7 +4,7 @@ use crate::Partition;
 use crate::connection::{Connection, IncomingConnection, OwnedDatagram};
 use crate::endpoint::Key;
 use crate::keys::{self, AddressToken, LevelKeys};
-use crate::partition::Standing;
+use crate::partition::schedule::Standing;
 use crate::partition::tuning::{CROWDED_PATIENCE, HANDSHAKE, REFUSE_AFTER, RETRY_AFTER, RUSH};
 use crate::wire::{self, ConnectionId, DATAGRAM_SIZE_MIN, Frame, Header, LongType, TAG_LEN, Writer};
 use crate::{Admission, Code, Ecn, Incoming, Instant, Metric, Micros, Outbox, Refused, Route, Side, TransportError};
@@ -99,7 +99,7 @@ impl Partition {
 
     /// This partition's share of the endpoint's unfinished handshakes.
     fn handshakes_max(&self) -> usize {
-        (self.cx.endpoint.config().handshakes_max as usize).div_ceil(self.cx.endpoint.partitions())
+        (self.endpoint.config().handshakes_max as usize).div_ceil(self.endpoint.partitions())
     }
 
     fn is_crowded(&self) -> bool {
@@ -123,7 +123,7 @@ impl Partition {
     }
 
     fn has_room(&self) -> bool {
-        self.cx.endpoint.is_accepting() && self.cx.handshakes.len() < self.handshakes_max()
+        self.endpoint.is_accepting() && self.cx.handshakes.len() < self.handshakes_max()
     }
 
     /// How long an incoming connection can expect to wait for [`Self::start_handshake`].
@@ -136,15 +136,15 @@ impl Partition {
         let patience = self.patience();
         let swamped = self.expected_wait() > patience.refuse_after || self.intake.waiting.len() >= patience.waiting_max;
         let strained =
-            self.connections.scheduler.is_full() || self.memory_is_short() || self.cx.endpoint.directory().is_full();
+            self.connections.scheduler.is_full() || self.memory_is_short() || self.endpoint.directory().is_full();
         swamped || strained || !self.has_room()
     }
 
     /// What to tell a client that the partition itself refuses. The cause is counted.
     fn refusal(&self) -> TransportError {
         let (refused, cause) = match () {
-            () if !self.cx.endpoint.is_accepting() => (Refused::Draining, Metric::RefusedDraining),
-            () if self.cx.endpoint.directory().is_full() => (Refused::Overloaded, Metric::RefusedForConnections),
+            () if !self.endpoint.is_accepting() => (Refused::Draining, Metric::RefusedDraining),
+            () if self.endpoint.directory().is_full() => (Refused::Overloaded, Metric::RefusedForConnections),
             () if self.memory_is_short() => (Refused::Overloaded, Metric::RefusedForMemory),
             () => (Refused::Overloaded, Metric::RefusedForTime),
         };
@@ -159,7 +159,7 @@ impl Partition {
         let (waited, patience) = (self.expected_wait(), self.patience());
         let ask =
             |service: &dyn crate::Service| catch_unwind(AssertUnwindSafe(|| service.admit(route.remote, validated)));
-        match self.cx.service.as_deref().map(ask) {
+        match self.cx.service().map(ask) {
             Some(Ok(Admission::Accept)) => {
                 if waited > patience.retry_after || self.is_crowded() {
                     Admission::Retry
@@ -210,7 +210,7 @@ impl Partition {
             return None;
         }
         let (has_room, cx) = (self.has_room(), &mut self.cx);
-        let key = has_room.then(|| cx.endpoint.directory().register(cx.rng.next_u64(), cx.partition)).flatten();
+        let key = has_room.then(|| self.endpoint.directory().register(cx.rng.next_u64(), cx.partition)).flatten();
         let (Some(key), Some(tls)) = (key, &self.tls) else {
             self.turn_away(route, initial, self.refusal(), out);
             return None;
@@ -228,7 +228,7 @@ impl Partition {
         let cx = &mut self.cx;
         // It names no connection, but a QUIC-LB balancer must bring the answer back to this gateway.
         let (slot, tag, mut counter) = (cx.rng.next_u32() >> 8, cx.rng.next_u64() >> 24, cx.rng.next_u32());
-        let retry_id = cx.keys.mint(cx.epoch, slot, tag, &mut counter, &cx.endpoint.steering(), cx.partition).id;
+        let retry_id = cx.keys.mint(cx.epoch, slot, tag, &mut counter, &cx.endpoint().steering(), cx.partition).id;
         let token = cx.keys.retry_token(&mut cx.rng, cx.unix_s, route.remote, &initial.destination, &retry_id);
         let packet = out.space(ANSWER_SIZE_MAX);
         let mut writer = Writer::new(packet);

@@ -68,7 +68,7 @@ impl Partition {
     fn send_reset(&mut self, route: Route, id: &[u8], size: usize, out: &mut Outbox) -> bool {
         let cx = &mut self.cx;
         let key = cx.keys.decode(id).map(|contents| Key { slot: contents.slot, tag: contents.tag });
-        let is_dead = key.is_some_and(|key| cx.endpoint.directory().owner(key).is_none());
+        let is_dead = key.is_some_and(|key| cx.endpoint().directory().owner(key).is_none());
         let Some(token) = cx.keys.reset_token(id).filter(|_| is_dead) else { return false };
         let (noise, tail) = out.space(size).split_at_mut(size - token.0.len());
         cx.rng.fill_bytes(noise);

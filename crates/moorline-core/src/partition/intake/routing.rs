@@ -115,7 +115,7 @@ impl Partition {
         if self.connections.receive(&mut self.cx, key, datagram, id) {
             return true;
         }
-        let directory = self.cx.endpoint.directory();
+        let directory = self.endpoint.directory();
         if directory.owner(key).is_none() {
             return false;
         }
@@ -131,7 +131,7 @@ impl Partition {
     /// Passes on a datagram that ends in a token in use, whatever it looks like (RFC 9000 10.3.1).
     /// A peer chose that token, and may have chosen the padding of others' Initials. So the datagram goes on its way too.
     fn offer_as_reset(&mut self, datagram: &Incoming<'_>) -> bool {
-        let endpoint = &self.cx.endpoint;
+        let endpoint = &self.endpoint;
         let Some(token) = ResetToken::tail_of(datagram.bytes) else { return false };
         let Some(key) = endpoint.reset_tokens().find(token, datagram.route.remote) else { return false };
         endpoint.directory().push(key, Operation::Reset(Box::new((token, datagram.route)))).is_ok()

@@ -11,5 +11,4 @@ mod table;
 mod wheel;
 
 pub(crate) use flow::Class;
-pub(crate) use table::{Accounting, Standing};
-pub(super) use table::{ConnectionTable, Position};
+pub(super) use table::{ConnectionTable, Position, Standing};

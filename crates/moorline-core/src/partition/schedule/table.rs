@@ -13,7 +13,7 @@ use crate::partition::tuning::*;
 use crate::prefetch::{Reach, prefetch, prefetch_from_afar};
 use crate::wire::DATAGRAM_SIZE_MIN;
 use crate::{Code, Endpoint, Incoming, Instant, MILLISECOND, Metric, Micros, Outbox};
-use std::num::NonZeroU16;
+use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
@@ -25,30 +25,17 @@ const BUFFERS_AHEAD: usize = 1;
 /// One batch of datagrams.
 const PAGES_AHEAD: usize = 64;
 
-/// What the partition notes about a connection. It travels with it.
-pub(crate) struct Accounting {
-    /// The bytes that are counted against the budget.
-    held: u64,
-    /// Datagrams sent and received since `work_since`.
-    pub work: u32,
-    pub work_since: Instant,
-    /// The application has chosen its partition.
-    pub is_placed: bool,
-    /// The most bytes that it may have accepted and unsent, while its turns are far apart.
-    pub admit_max: Option<NonZeroU16>,
-}
-
-impl Accounting {
-    pub fn new(now: Instant) -> Self {
-        Self { held: 0, work: 0, work_since: now, is_placed: false, admit_max: None }
-    }
-}
-
 /// What the scheduler knows of a connection, which goes with it to another partition.
 #[derive(Default)]
 pub(crate) struct Standing {
     flow: Flow,
     deferred: Deferred,
+}
+
+impl Standing {
+    pub fn from_mail(standing: Box<dyn Any + Send>) -> Self {
+        *standing.downcast().expect("only `hand_over` sends one")
+    }
 }
 
 /// An entry's place in its partition's table.
@@ -435,9 +422,9 @@ impl ConnectionTable {
         connection.accounting.admit_max = self.scheduler.admit_max(entry.flow.class);
         let next = catch_unwind(AssertUnwindSafe(|| {
             connection.enter(cx);
-            if cx.endpoint.directory().is_scheduled(connection.key) {
+            if cx.endpoint().directory().is_scheduled(connection.key) {
                 connection.check_idle(cx);
-                for operation in cx.endpoint.directory().take(connection.key) {
+                for operation in cx.endpoint().directory().take(connection.key) {
                     messages += 1;
                     connection.apply(cx, operation);
                 }
@@ -485,10 +472,14 @@ impl ConnectionTable {
     fn hand_over(&mut self, cx: &mut Context, position: Position, partition: usize) {
         let Some((connection, standing)) = self.take_out(cx, position) else { return };
         tracing::trace!(slot = connection.key.slot, from = cx.partition, to = partition, "moving a connection");
-        match cx.endpoint.directory().hand_over(connection.key, partition, Mail::Arrival(connection, standing)) {
+        match cx.endpoint().directory().hand_over(
+            connection.key,
+            partition,
+            Mail::Arrival(connection, Box::new(standing)),
+        ) {
             Err(Mail::Arrival(mut connection, standing)) => {
                 connection.on_arrival(cx);
-                self.insert(cx, connection, standing);
+                self.insert(cx, connection, Standing::from_mail(standing));
             }
             _ => cx.metrics.count(Metric::PartitionMoves),
         }
@@ -500,7 +491,7 @@ impl ConnectionTable {
         if catch_unwind(AssertUnwindSafe(|| connection.release(cx))).is_err() {
             cx.metrics.count(Metric::Panics);
         }
-        let abandoned = cx.endpoint.directory().release(connection.key);
+        let abandoned = cx.endpoint().directory().release(connection.key);
         _ = catch_unwind(AssertUnwindSafe(|| drop((connection, abandoned))));
     }
 

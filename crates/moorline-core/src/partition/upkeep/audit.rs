@@ -4,7 +4,7 @@ use crate::{Instant, Metric, Partition, micros};
 
 impl Partition {
     pub(super) fn continue_audit(&mut self) {
-        let period = micros(self.cx.endpoint.config().audit_period);
+        let period = micros(self.endpoint.config().audit_period);
         for _ in 0..self.upkeep.audit.visits_due(self.cx.now, period, self.connections.len()) {
             if let Some(slot) = self.upkeep.audit.next(&self.connections) {
                 self.audit(slot);
@@ -23,7 +23,7 @@ impl Partition {
     fn audit(&mut self, slot: u32) -> bool {
         let Some(key) = self.connections.get(slot).map(|connection| connection.key) else { return true };
         // Whoever queued an operation has told this partition by now, so the inbox must show it.
-        let mut woken = self.connections.is_queued(slot) || !self.cx.endpoint.directory().has_operations(key);
+        let mut woken = self.connections.is_queued(slot) || !self.endpoint.directory().has_operations(key);
         if !woken {
             self.collect_mail();
             woken = self.connections.is_queued(slot) || !self.connections.holds(key);
@@ -32,7 +32,7 @@ impl Partition {
         let mut sound = true;
         self.connections.with(&mut self.cx, slot, |connection, cx| {
             if !woken {
-                cx.endpoint.directory().take(key).into_iter().for_each(|operation| connection.apply(cx, operation));
+                cx.endpoint().directory().take(key).into_iter().for_each(|operation| connection.apply(cx, operation));
             }
             sound = connection.audit();
         });

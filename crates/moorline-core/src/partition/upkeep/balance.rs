@@ -20,7 +20,7 @@ pub(super) struct Balance {
 impl Partition {
     /// A client's partitions have sockets of their own, so its connections stay put.
     fn may_move(&self) -> bool {
-        self.cx.endpoint.partitions() > 1 && self.cx.endpoint.is_accepting() && self.connections.len() > 0
+        self.endpoint.partitions() > 1 && self.endpoint.is_accepting() && self.connections.len() > 0
     }
 
     fn random_connection(&mut self) -> Option<u32> {
@@ -29,9 +29,9 @@ impl Partition {
     }
 
     fn shuffle_interval(&self) -> Option<Micros> {
-        let rate = u64::from(self.cx.endpoint.config().shuffle_per_s);
+        let rate = u64::from(self.endpoint.config().shuffle_per_s);
         // Each connection is as likely to move as any other, or the partitions' shares would drift without bound.
-        let (ours, all) = (self.connections.len() as u64, || self.cx.endpoint.connections());
+        let (ours, all) = (self.connections.len() as u64, || self.endpoint.connections());
         (rate > 0 && self.may_move()).then(|| (SECOND * all().max(ours) / (rate * ours)).max(1))
     }
 
@@ -50,7 +50,7 @@ impl Partition {
         while last + interval <= now {
             last = last + interval;
             let Some(slot) = self.random_connection() else { break };
-            let destination = self.cx.partition + self.cx.rng.random_range(1..self.cx.endpoint.partitions());
+            let destination = self.cx.partition + self.cx.rng.random_range(1..self.endpoint.partitions());
             self.connections.with(&mut self.cx, slot, |connection, cx| connection.move_to(cx, destination));
         }
         self.upkeep.balance.last_shuffle = Some(last);
@@ -63,7 +63,7 @@ impl Partition {
         let behind = WIDE_IMBALANCE_PERMILLE * delay.min(LATE) / LATE
             + WIDE_IMBALANCE_PERMILLE * delay.min(HEAVY_ROUND) / HEAVY_ROUND;
         self.cx.usage().load_permille.set(u64::from(self.load.busy_permille) + behind);
-        let (now, endpoint) = (self.cx.now, self.cx.endpoint.clone());
+        let (now, endpoint) = (self.cx.now, self.endpoint.clone());
         self.upkeep.balance.loads.resize(endpoint.partitions(), 0.0);
         for (index, smoothed) in self.upkeep.balance.loads.iter_mut().enumerate() {
             *smoothed += (endpoint.usage(index).load_permille.get() as f64 - *smoothed) * OVERDUE as f64

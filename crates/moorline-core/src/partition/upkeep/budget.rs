@@ -59,16 +59,16 @@ struct Watch {
 
 impl Partition {
     fn level(&self, mark: Mark) -> u64 {
-        self.cx.endpoint.config().memory_budget / 16 * mark as u64
+        self.endpoint.config().memory_budget / 16 * mark as u64
     }
 
     fn excess_over(&self, mark: Mark) -> u64 {
-        self.cx.endpoint.held().saturating_sub(self.level(mark))
+        self.endpoint.held().saturating_sub(self.level(mark))
     }
 
     /// What this partition may hold whatever the others do. Charges cannot be evicted, so they come off the top.
     fn share(&self, mark: Mark) -> u64 {
-        self.level(mark).saturating_sub(self.cx.endpoint.charged()) / self.cx.endpoint.partitions() as u64
+        self.level(mark).saturating_sub(self.endpoint.charged()) / self.endpoint.partitions() as u64
     }
 
     fn held_here(&self) -> u64 {
@@ -86,7 +86,7 @@ impl Partition {
         }
         self.upkeep.budget.next_check = self.cx.now + CHECK_EVERY;
         let last = self.upkeep.budget.watch.take();
-        if self.cx.endpoint.held_by_each() > self.level(Mark::Pressure) {
+        if self.endpoint.held_by_each() > self.level(Mark::Pressure) {
             self.upkeep.budget.watch_until = self.cx.now + WATCH_AFTER_PRESSURE;
         } else if self.cx.now >= self.upkeep.budget.watch_until {
             self.cx.usage().set_overlap(0);
@@ -135,7 +135,7 @@ impl Partition {
 
     /// Bytes that are shared cost each of their holders less, so each may have more of them.
     fn senders_share(&self, holders: usize) -> NonZeroU16 {
-        let elsewhere = self.cx.endpoint.held().saturating_sub(self.held_here());
+        let elsewhere = self.endpoint.held().saturating_sub(self.held_here());
         let share = self.share(Mark::Senders).max(self.level(Mark::Senders).saturating_sub(elsewhere));
         let each = share / holders.max(1) as u64 * (self.cx.usage().held.get() / self.held_here().max(1)).max(1);
         NonZeroU16::new((each.max(FLOOR) >> 10).try_into().unwrap_or(u16::MAX)).unwrap_or(NonZeroU16::MIN)

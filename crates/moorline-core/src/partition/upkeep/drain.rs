@@ -35,7 +35,7 @@ impl Partition {
         let count = self.connections.len().max(1) as u64;
         // The last quarter of the time is left for requests to finish, and for the last closes to be acknowledged.
         let needed = (count, (period / 4 * 3).max(1));
-        let asked = (u64::from(per_second), SECOND * self.cx.endpoint.partitions() as u64);
+        let asked = (u64::from(per_second), SECOND * self.endpoint.partitions() as u64);
         let spread = count.saturating_mul(asked.1).checked_div(asked.0).unwrap_or(Micros::MAX);
         let rate = if spread < needed.1 { asked } else { needed };
         let patience = (period / 8 * 7).saturating_sub(spread.min(needed.1));
@@ -91,7 +91,7 @@ impl Partition {
 impl Drop for Partition {
     /// No connection is left without an answer, not even one that was on its way here.
     fn drop(&mut self) {
-        self.cx.endpoint.directory().shut(self.cx.partition);
+        self.endpoint.directory().shut(self.cx.partition);
         self.collect_mail();
         self.stop();
         let mut unsent = crate::Outbox::default();

@@ -65,10 +65,10 @@ impl Partition {
                 _ if !unvisited.is_empty() => cx.now + MILLISECOND,
                 Pass::Reissuing => {
                     *pass = Pass::AwaitingGrace;
-                    cx.now + micros(cx.endpoint.config().retired_secret_grace)
+                    cx.now + micros(cx.endpoint().config().retired_secret_grace)
                 }
                 _ => {
-                    cx.endpoint.finish_retirement(retirement);
+                    cx.endpoint().finish_retirement(retirement);
                     Instant::NEVER
                 }
             };

@@ -22,7 +22,7 @@ impl Partition {
     pub(in crate::partition) fn advance_to(&mut self, now: Instant) {
         self.note_stall(now);
         self.cx.now = self.cx.now.max(now);
-        if self.upkeep.rotation.settings_version != self.cx.endpoint.settings_version() {
+        if self.upkeep.rotation.settings_version != self.endpoint.settings_version() {
             self.adopt_settings();
         }
         if self.cx.now >= self.upkeep.rotation.next_epoch {
@@ -31,8 +31,8 @@ impl Partition {
     }
 
     fn adopt_settings(&mut self) {
-        self.upkeep.rotation.settings_version = self.cx.endpoint.settings_version();
-        let settings = self.cx.endpoint.settings();
+        self.upkeep.rotation.settings_version = self.endpoint.settings_version();
+        let settings = self.endpoint.settings();
         (self.cx.keys, self.cx.siblings, self.tls) = (settings.keys, settings.siblings, settings.tls);
         self.follow_retirements(&settings.retirements);
         // A gauge is summed over the partitions.
@@ -41,7 +41,7 @@ impl Partition {
     }
 
     fn begin_epoch(&mut self) {
-        let length = micros(self.cx.endpoint.config().rotate_reset_key_every);
+        let length = micros(self.endpoint.config().rotate_reset_key_every);
         let passed = self.cx.now.0 / length;
         if let (Some(before), 0) = (self.upkeep.rotation.epochs_passed.replace(passed), self.cx.partition) {
             self.cx.metrics.add(Metric::ResetKeyRotations, passed - before);

@@ -11,12 +11,12 @@ pub struct Charge {
 }
 
 impl Charge {
-    pub(super) fn new(total: &Arc<AtomicU64>, bytes: u64) -> Self {
+    pub(crate) fn new(total: &Arc<AtomicU64>, bytes: u64) -> Self {
         total.fetch_add(bytes, Relaxed);
         Self { bytes, total: total.clone() }
     }
 
-    pub(super) fn resize(&mut self, bytes: usize) {
+    pub(crate) fn resize(&mut self, bytes: usize) {
         self.total.fetch_add((bytes as u64).wrapping_sub(std::mem::replace(&mut self.bytes, bytes as u64)), Relaxed);
     }
 

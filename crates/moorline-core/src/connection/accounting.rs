@@ -1,0 +1,22 @@
+//! What a partition notes in each of its connections, so that the notes travel with a move.
+
+use crate::Instant;
+use std::num::NonZeroU16;
+
+pub(crate) struct Accounting {
+    /// The bytes that are counted against the budget.
+    pub held: u64,
+    /// Datagrams sent and received since `work_since`.
+    pub work: u32,
+    pub work_since: Instant,
+    /// The application has chosen its partition.
+    pub is_placed: bool,
+    /// The most bytes that it may have accepted and unsent, while its turns are far apart.
+    pub admit_max: Option<NonZeroU16>,
+}
+
+impl Accounting {
+    pub fn new(now: Instant) -> Self {
+        Self { held: 0, work: 0, work_since: now, is_placed: false, admit_max: None }
+    }
+}

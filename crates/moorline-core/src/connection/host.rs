@@ -1,0 +1,31 @@
+//! What a connection needs of the endpoint that it lives in.
+
+use super::{Application, Connection, Context, Key, TlsJob};
+use crate::wire::ResetToken;
+use crate::{Charge, ConnectionError, Instant, Metrics, RestartHints, TapFactory};
+use std::any::Any;
+use std::net::SocketAddr;
+
+/// None of these is called for an ordinary packet.
+pub(crate) trait Host: Any + Send + Sync {
+    /// Gives an established connection to the server's service.
+    fn accept(&self, connection: &mut Connection, cx: &mut Context) -> Box<dyn Application>;
+    fn on_handshake_failed(&self, remote: SocketAddr, error: &ConnectionError);
+    /// Closes an ended connection's queue. Returns whether stream data was still in it, and what it held, whose drop
+    /// may run the application's code.
+    fn close_queue(&self, key: Key, error: &ConnectionError, metrics: &Metrics) -> (bool, Box<dyn Any>);
+
+    /// The connection with the peer at `remote` could be reset by the `old` tokens, and now can by the `new`.
+    fn replace_reset_tokens(&self, key: Key, remote: SocketAddr, old: &[ResetToken], new: &[ResetToken]);
+    fn take_address_token(&self, server_name: &str) -> Option<Vec<u8>>;
+    fn keep_address_token(&self, server_name: &str, token: &[u8]);
+
+    fn has_tls_pool(&self) -> bool;
+    /// The result, or a refusal, comes to [`Connection::on_pool_result`].
+    fn queue_tls_job(&self, now: Instant, key: Key, job: TlsJob, is_first: bool);
+    fn shed_tls_jobs(&self, now: Instant);
+
+    fn charge(&self, bytes: usize) -> Charge;
+    fn hints(&self) -> Option<&dyn RestartHints>;
+    fn taps(&self) -> Option<&dyn TapFactory>;
+}

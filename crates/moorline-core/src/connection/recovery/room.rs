@@ -1,0 +1,13 @@
+//! What congestion control offers to streams (Rule 3).
+
+/// What the path can carry soon.
+#[derive(Clone, Copy)]
+pub(crate) struct Room {
+    /// The unused congestion window.
+    pub free: u64,
+    /// What may wait beyond that, and still leave when the next acknowledgements come.
+    pub beyond: u64,
+    /// The most that may wait unsent when bulk data is accepted. Messages ignore it.
+    pub bulk: u64,
+    pub in_flight: u64,
+}

@@ -1,0 +1,87 @@
+//! The endpoint as a connection's [`Host`], and the way back from a connection's context to the endpoint.
+
+use super::{Endpoint, Key, Service, Usage};
+use crate::connection::{Application, Connection, Context, Host, TlsJob};
+use crate::wire::ResetToken;
+use crate::{Charge, ConnectionError, Instant, Metrics, RestartHints, TapFactory};
+use std::any::Any;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+/// Each partition has its own.
+pub(crate) struct EndpointHost {
+    pub endpoint: Endpoint,
+    /// `None` on a client.
+    pub service: Option<Arc<dyn Service>>,
+}
+
+impl Context {
+    #[inline]
+    fn endpoint_host(&self) -> &EndpointHost {
+        (&*self.host as &dyn Any).downcast_ref().expect("there is one kind of host")
+    }
+
+    #[inline]
+    pub fn endpoint(&self) -> &Endpoint {
+        &self.endpoint_host().endpoint
+    }
+
+    pub fn service(&self) -> Option<&dyn Service> {
+        self.endpoint_host().service.as_deref()
+    }
+
+    pub fn usage(&self) -> &Usage {
+        self.endpoint().usage(self.partition)
+    }
+}
+
+impl Host for EndpointHost {
+    fn accept(&self, connection: &mut Connection, cx: &mut Context) -> Box<dyn Application> {
+        self.service.as_ref().expect("only a server accepts connections").application_for(connection, cx)
+    }
+
+    fn on_handshake_failed(&self, remote: SocketAddr, error: &ConnectionError) {
+        self.service.iter().for_each(|service| service.on_handshake_failed(remote, error));
+    }
+
+    fn close_queue(&self, key: Key, error: &ConnectionError, metrics: &Metrics) -> (bool, Box<dyn Any>) {
+        let (held_data, abandoned) = self.endpoint.close_queue(key, error, metrics);
+        (held_data, Box::new(abandoned))
+    }
+
+    fn replace_reset_tokens(&self, key: Key, remote: SocketAddr, old: &[ResetToken], new: &[ResetToken]) {
+        self.endpoint.reset_tokens().replace(key, remote, old, new);
+    }
+
+    fn take_address_token(&self, server_name: &str) -> Option<Vec<u8>> {
+        self.endpoint.take_address_token(server_name)
+    }
+
+    fn keep_address_token(&self, server_name: &str, token: &[u8]) {
+        self.endpoint.keep_address_token(server_name, token);
+    }
+
+    fn has_tls_pool(&self) -> bool {
+        self.endpoint.has_tls_pool()
+    }
+
+    fn queue_tls_job(&self, now: Instant, key: Key, job: TlsJob, is_first: bool) {
+        self.endpoint.queue_tls_job(now, key, job, is_first);
+    }
+
+    fn shed_tls_jobs(&self, now: Instant) {
+        self.endpoint.shed_tls_jobs(now);
+    }
+
+    fn charge(&self, bytes: usize) -> Charge {
+        self.endpoint.charge(bytes)
+    }
+
+    fn hints(&self) -> Option<&dyn RestartHints> {
+        self.endpoint.hints()
+    }
+
+    fn taps(&self) -> Option<&dyn TapFactory> {
+        self.endpoint.taps()
+    }
+}
