@@ -66,3 +66,17 @@ A rate of 0 was rounded up to one a second, with the first at once. The interval
 
 RFC 9000 has one code for a refusal, and other stacks would not know a private one. So the reason phrase says `draining` or
 `overloaded`, and `ConnectionError::refused` reads it.
+
+## Two faults of drains under overload
+
+A record of real gateways found both. Each has a test in `faults/drained_requests.rs` that failed first.
+
+**Room streams seemed to be reset with `dropped_code`**, 0.8 to 1.1 s into a drain. Members that trail their group were a wrong
+guess: the phones count a STOP_SENDING as a reset. A flush that overload stretched past half a second stopped each stream that
+was still talking, as above. A reader that was dropped, because its sends had begun to fail, did the same. A drain's flush now sends
+neither, and leaves the data of such a stream unacknowledged. It can do without them: a connection that needs credit counts as under way
+and is not flushed yet, a peer that closes at the same time sends its own stops, and `close_timeout` bounds the rest.
+
+**A request was cut off at 3.33 s of 4.** Equal patience ended the first connections' service early by the whole spread of the closes. All now
+have until 200 ms before the deadline, in place of the patience above. Three probe timeouts would suit each path better, but overload stretches them
+to seconds, just when answers are late. The price: connections that are stuck close together, and a close that is then lost may not be repeated.

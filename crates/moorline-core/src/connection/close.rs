@@ -5,7 +5,8 @@ use super::path::PathManager;
 use super::{Connection, Context};
 use crate::wire::Level;
 use crate::{
-    Code, ConnectionError, Instant, MILLISECOND, Metric, Micros, SendError, Side, TapEvent, TransportError, micros,
+    Code, ConnectionError, Instant, MILLISECOND, Metric, Micros, SendError, Side, StreamId, TapEvent, TransportError,
+    micros,
 };
 
 const NO_APPLICATION_PROTOCOL: Code = Code::from_tls_alert(120);
@@ -51,7 +52,7 @@ impl Connection {
     }
 
     pub fn abort(&mut self, cx: &mut Context, code: u64, reason: &str) {
-        if self.lifecycle.flushing().is_none_or(|(_, manner)| manner == Manner::Graceful) {
+        if self.lifecycle.flushing().is_none_or(|(_, manner)| matches!(manner, Manner::Graceful | Manner::Drain)) {
             self.close_hastily(cx, CloseFrame::application(code, reason), Manner::Abort);
         }
     }
@@ -63,17 +64,21 @@ impl Connection {
         self.close_hastily(cx, frame, Manner::Stop);
     }
 
-    /// Closes once no request is under way, or after `patience`.
-    pub fn wind_down(&mut self, cx: &mut Context, code: u64, reason: &str, patience: Micros) {
+    /// Closes once no request is under way, or at `serves_until`.
+    pub fn wind_down(&mut self, cx: &mut Context, code: u64, reason: &str, serves_until: Instant) {
         // An operation that was queued may have closed it since the drain chose it.
         if self.awaits_drain() {
-            self.lifecycle.wind_down(cx.now, CloseFrame::application(code, reason), patience);
+            self.lifecycle.wind_down(cx.now, CloseFrame::application(code, reason), serves_until);
         }
     }
 
     fn flush(&mut self, now: Instant, frame: CloseFrame, manner: Manner, limit: Micros) {
         self.lifecycle.flush(now, frame, manner, limit, self.closing_period());
         self.streams.publish(None);
+    }
+
+    pub(super) fn is_repeat(&mut self, stream: StreamId, end: u64, fin: bool) -> bool {
+        self.streams.is_repeat(stream, end, fin, self.lifecycle.is_flushing_for_drain())
     }
 
     /// A server that lacks its client's Finished cannot read the application's code, and counts a failed handshake.
@@ -94,7 +99,7 @@ impl Connection {
     pub(super) fn is_flushed(&self) -> bool {
         match self.lifecycle.flushing() {
             None => false,
-            Some((_, Manner::Graceful)) => {
+            Some((_, Manner::Graceful | Manner::Drain)) => {
                 self.streams.is_delivered() && !self.datagrams.has_frames() && self.handshake.is_none()
             }
             Some((_, Manner::Abort | Manner::Stop)) => !self.owes_finished(),
@@ -108,10 +113,10 @@ impl Connection {
         }
         match self.lifecycle.check_requests(cx.now, || self.streams.requests((ANSWER_TIME / MILLISECOND) as u32)) {
             Some((Verdict::Close, frame)) => {
-                self.flush(cx.now, frame, Manner::Graceful, micros(self.config.close_timeout))
+                self.flush(cx.now, frame, Manner::Drain, micros(self.config.close_timeout))
             }
             // The peer is not served meanwhile, so a stream that is stuck must not hold the close up.
-            Some((Verdict::CutShort, frame)) => self.flush(cx.now, frame, Manner::Graceful, self.closing_period()),
+            Some((Verdict::CutShort, frame)) => self.flush(cx.now, frame, Manner::Drain, self.closing_period()),
             Some((Verdict::Serve, _)) | None => {}
         }
     }

@@ -63,7 +63,7 @@ impl Connection {
             Frame::Ack(ack) => self.on_ack(cx, origin.level, &ack, self.path.is_timed_by(origin.route))?,
             Frame::Stream { stream, offset, data, fin } => {
                 self.open_implied(cx, stream, peer)?;
-                if !self.is_open() && !self.streams.is_repeat(stream, offset + data.len() as u64, fin) {
+                if !self.is_open() && !self.is_repeat(stream, offset + data.len() as u64, fin) {
                     content.unfinished = true;
                     self.lifecycle.on_data_refused(cx.now, stream);
                 } else if let Some((data, fin)) = self.streams.on_data(stream, offset, data, fin)? {

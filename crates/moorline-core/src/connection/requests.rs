@@ -64,8 +64,13 @@ impl Connection {
         cx.metrics.add(Metric::StreamOverflows, was_live.into());
     }
 
+    /// A reader is often dropped once a drain refuses its sends. The peer is to hear only the close.
     pub fn stop_stream(&mut self, stream: StreamId, code: u64) {
-        self.streams.stop(stream, code.min(VARINT_MAX));
+        if self.lifecycle.is_flushing_for_drain() {
+            self.streams.stop_silently(stream);
+        } else {
+            self.streams.stop(stream, code.min(VARINT_MAX));
+        }
     }
 
     /// A move that the application chose, which balancing then avoids undoing.

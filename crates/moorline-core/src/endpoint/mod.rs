@@ -215,7 +215,8 @@ impl Endpoint {
 
     /// Stops accepting, and closes connections gracefully with `code`: `per_second` of them, or more if
     /// the deadline needs it. Handshakes and requests that are under way finish first, and a connection is served as usual
-    /// until it is closed. What is left at the deadline is aborted.
+    /// until it is closed. Requests have until 200 ms before the deadline, or an eighth of it if that is less. What is left
+    /// at the deadline is aborted.
     pub fn drain(&self, per_second: u32, deadline: Duration, code: u64) {
         self.stop_accepting();
         self.tell_all(|| Mail::Drain { per_second, deadline, code });

@@ -51,7 +51,7 @@ fn an_upload_that_is_under_way_finishes() {
 }
 
 #[test]
-fn a_stream_that_the_phone_does_not_read_silences_no_other_and_ends_before_the_deadline() {
+fn a_stream_that_the_phone_does_not_read_silences_no_other_and_ends_by_the_deadline() {
     let (mut world, client, server) = World::connected(|_| {});
     let unread = world.open(&server);
     client.log().paused = true;
@@ -59,11 +59,12 @@ fn a_stream_that_the_phone_does_not_read_silences_no_other_and_ends_before_the_d
     world.quieten();
     client.log().paused = false;
     drain(&mut world, 1000, 16);
-    for _ in 0..12 {
+    let deadline = world.now + 16 * SECOND;
+    while world.now + 1500 * MS < deadline {
         world.run_for(SECOND);
         world.expect_working(&client, &server);
     }
-    world.expect(3 * SECOND, |_| is_told(&client));
+    world.expect(deadline - world.now + RTT, |_| is_told(&client));
     assert_eq!(server.error(), Some(ConnectionError::Closed { delivered: false }));
 }
 
@@ -112,4 +113,53 @@ fn a_refusal_says_whether_it_is_a_drain_or_an_overload() {
     assert_eq!([refusal(&mut world), refusal(&mut world)], [None, Some(Refused::Overloaded)]);
     drain(&mut world, 0, 600);
     assert_eq!(refusal(&mut world), Some(Refused::Draining));
+}
+
+#[test]
+fn a_phone_that_talks_during_a_slow_flush_hears_the_close_and_no_stop() {
+    // An application whose send has failed drops its reader too.
+    for drops_reader in [false, true] {
+        let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
+        let stream = client_stream(0);
+        let line = |index: u64| Frame::Stream { stream, offset: 2 * index, data: b"ab", fin: false };
+        world[raw].send(&[line(0)]);
+        world.run_for(2 * SECOND);
+        world[raw].acks = false;
+        world.upload(&server, 100);
+        drain(&mut world, 1000, 25);
+        world.run_for(1200 * MS);
+        assert!(world.turn(&server, |turn| turn.is_closing()));
+        if drops_reader {
+            server.connection.stop(stream, 0).unwrap();
+        } else {
+            world.run_for(SECOND);
+        }
+        world[raw].send(&[line(1)]);
+        world.run_for(RTT);
+        assert!(!world.frames().any(|it| matches!(it, Frame::StopSending { .. } | Frame::ResetStream { .. })));
+        world[raw].acks = true;
+        world.expect(8 * SECOND, |_| server.error().is_some());
+        assert_eq!(server.read(stream), Reading { data: b"ab".into(), end: None });
+        assert_eq!(server.error(), Some(ConnectionError::Closed { delivered: true }));
+    }
+}
+
+#[test]
+fn the_first_phone_of_a_drain_has_until_just_before_the_deadline_for_its_answer() {
+    let mut world = World::new();
+    world.add_server(|setup| setup.partitions = 1);
+    world.add_client(|_| {});
+    let phones = [(); 3].map(|()| world.connect());
+    let streams = phones.each_ref().map(|(client, _)| request(&mut world, client, true));
+    drain(&mut world, 0, 4);
+    world.run_for(3790 * MS);
+    for ((_, server), stream) in phones.iter().zip(streams) {
+        server.connection.post(stream, pattern(100).into()).and(server.connection.finish(stream)).unwrap();
+    }
+    world.run_for(200 * MS);
+    for ((client, server), stream) in phones.iter().zip(streams) {
+        world.expect_whole(0, client, stream, 100);
+        assert_eq!(server.error(), Some(ConnectionError::Closed { delivered: true }));
+    }
+    world.expect(RTT, |_| phones.iter().all(|(client, _)| is_told(client)));
 }

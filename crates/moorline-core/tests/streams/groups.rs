@@ -368,3 +368,18 @@ fn messages_that_wait_for_a_stream_slot_stay_with_the_application() {
     world.expect_whole(RTT, &client, urgent, 20);
     assert_eq!(client.log().opened, [first, urgent]);
 }
+
+#[test]
+fn a_drain_resets_no_member_that_trails_its_group() {
+    for size in SIZES {
+        let (mut world, group, phones) = room(size, |_| {});
+        group.publish(&pattern(200_000)).unwrap();
+        world[SERVER].endpoint.drain(5000, std::time::Duration::from_secs(4), 7);
+        world.run_for(3 * SECOND);
+        for Phone { client, server, stream, .. } in &phones {
+            assert_eq!(client.read(*stream), Reading { data: pattern(200_000), end: None }, "in a group of {size}");
+            assert!(matches!(client.error(), Some(ConnectionError::PeerClosed { code: 7, .. })));
+            assert_eq!(server.error(), Some(ConnectionError::Closed { delivered: true }));
+        }
+    }
+}

@@ -38,6 +38,8 @@ enum Phase {
 pub(super) enum Manner {
     /// Every accepted byte's acknowledgement.
     Graceful,
+    /// The same, for a drain. The peer's streams are never stopped, since it is to hear only the close.
+    Drain,
     /// Only a client's Finished leaving.
     Abort,
     /// The same, and nothing lingers afterwards, since the endpoint is going away.
@@ -98,9 +100,9 @@ impl Lifecycle {
         }
     }
 
-    pub fn wind_down(&mut self, now: Instant, frame: CloseFrame, patience: Micros) {
+    pub fn wind_down(&mut self, now: Instant, frame: CloseFrame, serves_until: Instant) {
         debug_assert!(matches!(self.0, Phase::Open));
-        self.0 = Phase::WindingDown(Box::new((WindDown::new(now, patience), frame)));
+        self.0 = Phase::WindingDown(Box::new((WindDown::new(now, serves_until), frame)));
     }
 
     /// `None` unless it is winding down.
@@ -126,6 +128,10 @@ impl Lifecycle {
         if let Phase::Flushing(flushing) = &self.0 { Some((&flushing.frame, flushing.manner)) } else { None }
     }
 
+    pub fn is_flushing_for_drain(&self) -> bool {
+        matches!(self.flushing(), Some((_, Manner::Drain)))
+    }
+
     /// When a connection that has not ended next takes a step towards that.
     #[inline]
     pub fn deadline(&self) -> Instant {
@@ -139,6 +145,7 @@ impl Lifecycle {
     /// A closing application would never read the stream's new data, so its packet is not acknowledged (P1).
     pub fn on_data_refused(&mut self, now: Instant, stream: StreamId) {
         if let Phase::Flushing(flushing) = &mut self.0
+            && flushing.manner != Manner::Drain
             && now >= flushing.stops_from
             && flushing.stops.len() < STOPS_MAX
             && !flushing.stops.contains(&stream)

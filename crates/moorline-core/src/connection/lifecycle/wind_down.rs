@@ -22,8 +22,8 @@ pub(in crate::connection) enum Verdict {
 }
 
 impl WindDown {
-    pub fn new(now: Instant, patience: Micros) -> Self {
-        Self { began: now, deadline: now + patience, next_check: now }
+    pub fn new(now: Instant, deadline: Instant) -> Self {
+        Self { began: now, deadline, next_check: now }
     }
 
     pub fn check(&mut self, now: Instant, requests: Requests) -> Verdict {

@@ -13,15 +13,20 @@ pub(crate) enum Requests {
 }
 
 impl Streams {
-    /// Whether a STREAM frame that ends at `end` holds only what the application has had, or has refused.
-    pub fn is_repeat(&mut self, id: StreamId, end: u64, fin: bool) -> bool {
+    /// Whether a STREAM frame that ends at `end` holds only what the application has had, or the peer knows to be
+    /// refused. A drain's flush stops streams without telling the peer.
+    pub fn is_repeat(&mut self, id: StreamId, end: u64, fin: bool, is_drain: bool) -> bool {
         let direction = id.direction() as usize;
         let opened =
             if id.initiator() == self.side { self.ours[direction].opened } else { self.theirs[direction].opened };
         let is_old = |Stream { receive, .. }: &mut Stream| {
-            !receive.is_reading() || (end <= receive.consumed() && (!fin || receive.size_is_final()))
+            (!is_drain && !receive.is_reading()) || (end <= receive.consumed() && (!fin || receive.size_is_final()))
         };
         id.index() < opened && self.update(id, is_old).unwrap_or(true)
+    }
+
+    pub fn stop_silently(&mut self, id: StreamId) {
+        self.update(id, |stream| stream.receive.stop_silently());
     }
 
     /// An upload counts as under way until it has paused for `pause_ms`.

@@ -392,6 +392,14 @@ impl ReceiveHalf {
             self.owes_stop = true;
             self.rare = (!self.size_is_final).then(|| Box::new(Rare { stop_code: code, ..Rare::default() }));
         }
+        self.stop_silently();
+    }
+
+    /// Discards what is unread, and asks nothing of the peer.
+    pub fn stop_silently(&mut self) {
+        if self.is_reading() && !self.owes_stop {
+            self.rare = None;
+        }
         (self.reader, self.withheld) = (Reader::Gone, 0);
     }
 

@@ -7,6 +7,8 @@ use crate::{Instant, MILLISECOND, Micros, SECOND, micros};
 use std::time::Duration;
 
 const STEP: Micros = 10 * MILLISECOND;
+/// The end of a drain, in which connections that still have requests under way are flushed.
+const LAST_FLUSH: Micros = 200 * MILLISECOND;
 const REASON: &str = "the server is draining";
 
 pub(super) struct Drain {
@@ -14,8 +16,8 @@ pub(super) struct Drain {
     deadline: Instant,
     /// This many connections are taken in hand in each such span.
     rate: (u64, Micros),
-    /// How long each is then served while it has requests under way.
-    patience: Micros,
+    /// Each is then served until this time while it has requests under way.
+    serves_until: Instant,
     code: u64,
     taken: u64,
     cursor: u32,
@@ -38,16 +40,16 @@ impl Partition {
         let asked = (u64::from(per_second), SECOND * self.endpoint.partitions() as u64);
         let spread = count.saturating_mul(asked.1).checked_div(asked.0).unwrap_or(Micros::MAX);
         let rate = if spread < needed.1 { asked } else { needed };
-        let patience = (period / 8 * 7).saturating_sub(spread.min(needed.1));
+        let serves_until = now + (period - LAST_FLUSH.min(period / 8));
         let deadline = now + period;
         self.upkeep.drain =
-            Some(Drain { began: now, deadline, rate, patience, code, taken: 0, cursor: 0, next_step: now });
+            Some(Drain { began: now, deadline, rate, serves_until, code, taken: 0, cursor: 0, next_step: now });
     }
 
     pub(super) fn continue_drain(&mut self) {
         let now = self.cx.now;
         let Some(drain) = self.upkeep.drain.as_mut().filter(|drain| drain.next_step <= now) else { return };
-        let (code, patience) = (drain.code, drain.patience);
+        let (code, serves_until) = (drain.code, drain.serves_until);
         if now >= drain.deadline {
             drain.next_step = Instant::NEVER;
             self.for_all(|connection, cx| cut_off(connection, cx, code));
@@ -61,7 +63,7 @@ impl Partition {
             if self.connections.get(slot).is_some_and(|it| it.awaits_drain()) {
                 drain.taken += 1;
                 self.connections
-                    .with(&mut self.cx, slot, |connection, cx| connection.wind_down(cx, code, REASON, patience));
+                    .with(&mut self.cx, slot, |connection, cx| connection.wind_down(cx, code, REASON, serves_until));
             }
         }
     }
