@@ -153,8 +153,8 @@ def deadline(lane: Lane, connection: Connection) -> Cases:
                 yield require(arrived <= due, late)
 
 
-def _waits(lane: Lane, connection: Connection) -> Iterator[tuple[int, float, float, Event]]:
-    """Each wait of a stream that is owed something: its number, working time, tick period and the note that ends it."""
+def _waits(lane: Lane, connection: Connection) -> Iterator[tuple[int, float, float, float, Event]]:
+    """Each wait of a stream that is owed something: its number, tick period, start, end and the note that ends it."""
     for number, stream in _of_kind(connection, "ETDXCR"):
         events = stream.client
         period = int.from_bytes(stream.header[1:5]) / 1000 if stream.kind == "T" else 0
@@ -162,8 +162,7 @@ def _waits(lane: Lane, connection: Connection) -> Iterator[tuple[int, float, flo
         since = reading = events.when("reading")
         for event in events:
             if event["e"] in ("got", "recv_end") and owed > 0:
-                waited = lane.working_time(max(since, reading), min(event["t"], lane.lost_at(connection)))
-                yield number, waited, period, event
+                yield number, period, max(since, reading), min(event["t"], lane.lost_at(connection)), event
             if event["e"] == "got" or owed <= 0:
                 since = event["t"]
             if event["e"] == "got":
@@ -180,14 +179,16 @@ def _moved(connection: Connection, since: float, until: float) -> bool:
 
 def progress(lane: Lane, connection: Connection) -> Cases:
     """A stream that is owed something never goes 5 s of working time without, even beside an unread one."""
-    for number, waited, period, event in _waits(lane, connection):
+    for number, period, since, until, event in _waits(lane, connection):
+        waited = lane.working_time(since, until)
         yield require(waited < STALL_S + period, f"stream {number} stalled for {waited:.1f} s, until {event}")
 
 
 def overload_bound(lane: Lane, connection: Connection) -> Cases:
     """However loaded the server, that wait is at most 3 s on a clean path, unless the phone changes network."""
-    for number, waited, period, event in () if lane.lossy else _waits(lane, connection):
-        if not _moved(connection, event["t"] - waited - SKEW_S, event["t"]):
+    for number, period, since, until, event in () if lane.lossy else _waits(lane, connection):
+        if not _moved(connection, since - SKEW_S, until):
+            waited = lane.working_time(since, until)
             yield require(waited < HEAVY_WAIT_S + period, f"stream {number} waited {waited:.1f} s, until {event}")
 
 
