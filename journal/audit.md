@@ -355,3 +355,112 @@ Five of the simulator's patches were each given one `--quick` run with 96 phones
   11,611 times now. All 26 of its planted bugs are caught, the rarest after 3,213 seeds.
 - **Seven scripted tests no longer reach thinned ACKs**: three in `deaf_peers`, two in `lost_responses` and two in `wakeups`.
   They still pass with a probation of 48. The one of a blocked writer now also runs between busy ends, which thin.
+
+## After the new event loop, scheduler, groups and drain
+
+The recording server no longer built, since the example that it borrows had lost a file. Three rules were added: `overload bound`,
+`prompt return` and `drain answers`. The harness got `--workload`, because Harbor's own load no longer overloads a server.
+All runs shared 32 cores with compilers and simulators, at the load average given. None was repeated to make it pass.
+
+| run | commit | host load | result |
+|---|---|---|---|
+| `--quick --phones 100 --recorded 48` | `a8e3ccd` | 35 | All kept. The first doctoring for `prompt return` delayed an outage that the rule does not judge, and was mended. |
+| Full | `a8e3ccd` | 60 to 190 | **quinn panicked** in one lane's phones, which broke 4 rules there. The other three lanes kept all. |
+| Full | `b46dbd9` | 120 | All kept, with no deadline or ACK judged. |
+| 8,000 in loud rooms, 1 worker | `b46dbd9` | 80 to 110 | **`deadline` 4 of 677, `progress` 2, `drain` 1, `drain answers` 1 of 6, and 107 stopped room streams.** One worker also forces no moves. |
+| 20,000 | `b46dbd9` | 50 to 80 | **`overload bound` 1, `drain answers` 1 of 19.** |
+| Full | `370c0f1` | 25 to 45 | All 33 kept. |
+| 12,000 in loud rooms | `370c0f1` | 40 to 55 | **`deadline` 23 of 262, `overload bound` 2, `prompt return` 1 of 83, `drain answers` 1 of 13, and 1 stopped room stream.** |
+| 20,000 | `370c0f1` | 40 to 55 | **`deadline` 14 of 448, and `overload bound` 1.** |
+
+No run had a wrong byte or a false confirmation.
+
+- **quinn's panic.** A reset arrived, and 3 ms later the phone rebound, before quinn's starved task had seen either. It then gave a new
+  reset token to an endpoint that had forgotten the connection (quinn-proto 0.11.19, `endpoint.rs:117`).
+- **A drain cuts requests short before its deadline.** A connection's patience is seven eighths of the deadline less the time over which
+  the closes are spread. With 22,000 phones and 4 s that is 0.5 s, and a moving download was closed after 2.07 s.
+- **Stopped room streams** came about a second into a drain. By reading, they are the STOP_SENDING with which a close that has lasted
+  500 ms refuses new data. `moorline phones` counts that as a fault. Drains of 2,000 and 7,000 loud phones by themselves did not show it.
+- **A small echo starves beside a bulk one.** After a cut, a heavy connection of the handles delivered 2.8 KB of its bulk stream every
+  second, and nothing of the other for 5 to 8 s, when the next cut began. In one case the server's send had accepted the bytes.
+- **Late ticks** were on phones with 2 or 3 ticks a second and nothing else, most of which had connected just after a restart. No thread
+  waited for a CPU. In the one that was traced, the light queue's delay was 1 to 2 ms, so the phone was probably not served as light.
+- **`progress`** was broken by a phone that changed port every second, and got nothing for 10 s across a cut of 2 s. Each step of a change took
+  a turn of about a second, and the gateway lacked a CPU in 169 of 200 samples.
+- **`drain`**: a phone changed port twice in silence, missed the close at the deadline, and got a true reset.
+- **The first `overload bound` was wrong.** It dated a wait from its working time, and so missed changes of port early in it. That blamed 3
+  waits in the run with 1 worker. It now looks over the whole wait, and the later misses stand.
+
+Our own phones were played through a kill and a pause of 15 s. Nothing was wrong, stalled or hung in any run.
+
+| load | commit | host load | longest wait, pause included |
+|---|---|---|---|
+| 20,000 of Harbor, 2 workers | `a8e3ccd` | 60 to 145 | 19.3 s, with the phones' own sends up to 0.9 s late |
+| The same | `b46dbd9` | 30 to 50 | 16.5 s |
+| 3,000 players beside a loud room of 3,000, 1 worker | `b46dbd9` | 75 to 115 | 18.2 s, with 38 members reset for falling behind, and the phones' sockets overflowing |
+| The same | `370c0f1` | 45 | 16.4 s |
+
+The fleet lab's `kill` held with `--xdp` and with `--stock` at `b46dbd9`, and `deploy` at `370c0f1`, each with 4,000 phones.
+
+## What left the manual
+
+The results of release 0.1.0:
+
+Single runs on AMD EPYC virtual machines. The figures count only the recording phones, over all servers.
+
+| where | commit | background phones a server | connections | streams | read | result |
+|---|---|---|---|---|---|---|
+| `testbed/audit/run`, on 16 shared cores | `cc59f5b` | 3,000 | 9,753 | 12,774 | 908 MB | All 30 rules kept. All 53 doctored records caught. Threads often waited for a CPU, so only 956 deadlines and 354 ACKs were judged. |
+| Peak load, on 16 shared cores | `cc59f5b` | 36,000 a gateway, 12,000 a recording server | 7,966 | 10,607 | 728 MB | All 30 rules kept, with 609 deadlines and 178 ACKs judged. Busy servers refused 697 of 6,154 good handshakes. |
+| 8 machines | `cc59f5b` | 20,000 | 10,168 | 12,133 | 416 MB | All 28 rules kept that a lossy path allows. Of 6,515 good handshakes, 110 took over 0.9 s, and the slowest 3.2 s. |
+
+The peak run gives each server 2 workers: `python3 -m harness both record --lane LANE --phones N` for all four lanes at once,
+with `--threads 4` for a gateway.
+
+The 8 machines had 8 cores each, and each server had 4 workers and 160 recording phones. The round trip was 40 ms with
+5 ms of jitter, 1% loss, 0.5% reordering and 0.2% duplication, and the MTU was 1,500 bytes. `deadline` and `prompt ACK` are
+not judged on such a path. The network could not carry 20,000 phones' bursts: the servers' interfaces dropped up to 39% in a
+second. The machines' tunnels share their cores, and their speed varies between runs.
+
+| rule | seen at | what happened |
+|---|---|---|
+| `good handshake`, `restart admission`, `progress`, `owed reset` | `552c0cb`, 8 machines | **7 good handshakes took 5.1 to 7.1 s and one timed out, 4 streams stalled for 5.3 to 7.6 s, and a reset came 8.4 s after a restart.** For half a minute, 30 to 44% of their gateway's datagrams never reached the phones' machine. The rules make no allowance for that, and P4 does not cover a handshake whose own datagrams are lost. |
+| `prompt ACK` | `552c0cb`, `testbed/audit/run` | **An ACK came after 53 ms**, and the rule allows 50. The phones' whole process noted nothing for the 26 ms before it, and an unrelated process fell silent too. The host had probably stopped their CPUs, which the record cannot prove. Arrivals are now timed by the kernel, so a stop of the phones alone no longer counts. |
+| `true cause`, `progress` | `552c0cb`, behind a proxy | **A cut of 1 to 4 s that takes all of a phone's first data can cost its connection.** With only the Finished let through, 51 of 947 phones were lost on loopback, and 1 of 238 with a 40 ms round trip. 23 others stalled for 5 to 16 s. With the Finished cut too, 15 of 498 were lost on loopback, and none of 597 at 40 or 100 ms. 8 stalled for 5 to 14 s. The server has nothing to acknowledge, and quinn stays silent while its window is full. |
+| `true cause`, `progress` | `552c0cb`, behind a proxy | **1 of 2,512 phones was lost**, and 2 stalled for up to 7.6 s, where some data had reached the server or only one direction was cut. The lost one changed its port and ID together, and was never answered there. The cut had probably taken its spare IDs, so that the server had none to follow it with. |
+| `progress` | `b7ca05e`, peak load | **2 streams stalled for 5 and 6 s**, on cores that compilers also used, while a third of the arriving datagrams were dropped. Shedding was changed for one of them, but the runs since that change had freer cores. |
+| `true cause` | `462b9e8`, 8 machines | **A phone timed out** after its Finished waited out a 2 s pause, which the server took for its first round trip. The next flight was lost, and the probe timeout was about 7 s. A server now leaves out a pause that makes it miss a timer by 250 ms. A Finished that the network holds for 2 s has the same effect still: behind a proxy that did so, and then dropped 0.6 s of answers and cut the path for 2 s, the first byte took 12.9 s. |
+
+Where the promises that a record cannot show were tested then. A name is the start of a test's.
+
+| promise | where it is tested |
+|---|---|
+| P1's deadline on paths with delay and loss; P3 for single packets; forged resets; needless resends; leaks | [The simulator](../docs/promises.md#the-simulator) |
+| P5 under floods and surges | [Load testing](../docs/load-testing.md), `three_times_too_many_handshakes` |
+| Shedding spares quiet and moving phones, and ends with the overload | `a_worker_that_sheds_all_it_may`, `shedding_grows_while`, `a_client_whose_acks_keep_coming` |
+| Posts wait 40 ms at most, and hold up no send | `posts_on_a_worker_that_is_behind`, `accepted_bytes_do_not_wait_with_a_post` |
+| Workers send for each other, once and in order, and connections move for load | `every_datagram_leaves_once_and_in_order`, `busy_connections_leave_a_partition` |
+| Fewer ACKs on a clean path, early repeats, and longer batches only for handshakes | `a_clean_path_is_asked_for_few_acks`, `a_busy_partition_asks`, `a_lone_message_that_is_lost`, `the_pause_is_long_only` |
+| Fewer ACKs only after 192 clean packets, or sooner on a short path or a busy worker | `only_a_busy_partition_or_a_short_path`, `a_new_path_is_on_probation` |
+| Handshakes gather only on a busy worker and until a lull, and a burst never gives way to posts | `only_a_busy_worker_gathers`, `a_lull_ends_the_gathering`, `a_burst_of_incoming_connections` |
+| How long incoming connections wait, and what a repeat costs them | `incoming_connections_may_wait_longer_only`, `incoming_connections_give_way_only`, `a_waiting_incoming_connection_that_repeats`, `one_caller_cannot_fill`, `an_incoming_connection_whose_turn_comes_too_late` |
+| A restart in mid-handshake is a reset too | `a_client_whose_server_restarted_before_confirming` |
+| What the memory budget counts | `the_budget_counts_the_memory`, `charges_keep_incoming_connections_out`, `unread_bytes_of_an_ended_connection`, `a_backlog_takes_memory_once`, `posts_to_a_stalled_worker`, `phones_that_leave_long_messages_unfinished` |
+| Peers that hold memory up cannot have incoming connections refused, and others are spared | `deaf_peers` |
+| Either end with no unused ID, and connections that may not move | `linkability`, `scarce_ids`, `rebinding` |
+| P2's bounds on a timeout at a client, and the NO_ERROR close | `lost_peers` |
+| A drain's deadline in mid-handshake, and a second SIGTERM | `drains`, `a_second_sigterm_ends_a_drain` |
+| 1,000 resets a second for each address | `an_address_draws_a_thousand_resets` |
+| ACKs are repeated in probes and on a new path, and IDs withheld until it answers | `probes_repeat_an_ack`, `every_packet_repeats_the_ack`, `every_packet_to_an_address_that_has_not_answered`, `a_server_gives_no_ids` |
+| A lost Finished is asked for again, and only the server's own ID proves an address | `lost_finished` |
+| A pause stretches no round trip, at either end | `a_worker_that_was_stalled`, `a_pause_that_holds_up_the_finished` |
+| Idle streams are compacted, and go on where they were | `a_compacted_stream` |
+| A challenge outlasts a detour, and validates only its own address | `an_answer_that_a_detour_overtakes`, `only_the_newest_challenges` |
+| Lost answers to path challenges, and floods of datagrams | `lost_responses`, `datagram_floods` |
+| A disk that hangs, or a log that nobody reads, stalls no phone | `a_disk_that_hangs`, `a_log_that_nobody_reads` |
+| A panic in the transport is a close, and portable sockets set DF | `a_panic_in_the_transport`, `both_back_ends_forbid_fragmentation` |
+| Forwarding, preferred addresses, and no reset for a sibling's connection | [The fleet lab](../docs/operations.md#the-fleet-lab), `a_handshake_that_a_rehash_splits`, `a_sibling_with_the_same_secret` |
+| The [limits](../docs/limits.md) on what a peer can make us hold | `each_documented_bound_is_exact`, and the rest of `cargo test -p moorline-core` |
+| Cancel-safety, `post` and its overflow, datagrams, resumption, certificates, slow hooks, socket errors, corrupt hints, the address lock, and Moorline as the client | `cargo test -p moorline` |
+| Refused reloads, private key files, one-line errors, and slow room members | `cargo test -p moorline-cli` |
+| Working with other stacks | [Interoperability](../docs/interop.md) |
