@@ -1,8 +1,8 @@
 //! A group's published bytes, from the slowest cursor to the head. Each byte is stored once.
 
+use crate::connection::Source;
 use crate::spares::Spares;
 use bytes::Bytes;
-use smallvec::SmallVec;
 use std::collections::VecDeque;
 
 /// Send buffers share full segments, and copy from the last. A smaller size would mean more reference counting for
@@ -21,14 +21,19 @@ struct Segment {
     cursors: u32,
 }
 
-/// Where a reader has the tail copied to. A short message needs no allocation.
-pub(super) type TailCopy = SmallVec<[u8; SPARE_TAIL]>;
-
-/// Bytes read from the log, which stay valid once its lock is released.
-pub(super) enum Piece {
+/// Bytes read from the log.
+pub(super) enum Piece<'a> {
     Shared(Bytes),
-    /// They are in the reader's [`TailCopy`].
-    Copied,
+    Tail(&'a [u8]),
+}
+
+impl Piece<'_> {
+    pub fn source(&self) -> Source<'_> {
+        match self {
+            Self::Shared(bytes) => Source::Shared(bytes),
+            Self::Tail(bytes) => Source::Borrowed(bytes),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -118,16 +123,12 @@ impl Log {
     }
 
     /// The first bytes of `from..to`: those that lie in one segment.
-    pub fn read(&self, from: u64, to: u64, copy: &mut TailCopy) -> Piece {
+    pub fn read(&self, from: u64, to: u64) -> Piece<'_> {
         let (index, skipped) = ((from - self.start) as usize / SEGMENT_LEN, (from - self.start) as usize % SEGMENT_LEN);
         let range = skipped..SEGMENT_LEN.min(skipped + (to - from) as usize);
         match self.segments.as_ref().and_then(|segments| segments.get(index)) {
             Some(segment) => Piece::Shared(segment.bytes.slice(range)),
-            None => {
-                copy.clear();
-                copy.extend_from_slice(&self.tail[range]);
-                Piece::Copied
-            }
+            None => Piece::Tail(&self.tail[range]),
         }
     }
 }
@@ -151,11 +152,7 @@ mod tests {
                     log.append(&written[written.len() - len..]);
                     continue;
                 }
-                let mut copy = TailCopy::new();
-                let bytes = match log.read(*cursor, log.head(), &mut copy) {
-                    Piece::Shared(bytes) => bytes.to_vec(),
-                    Piece::Copied => copy.to_vec(),
-                };
+                let bytes = log.read(*cursor, log.head()).source().as_slice().to_vec();
                 assert!(!bytes.is_empty() && written[*cursor as usize..].starts_with(&bytes));
                 let to = *cursor + if rng.random() { bytes.len() } else { rng.random_range(0..bytes.len()) } as u64;
                 log.move_cursor(std::mem::replace(cursor, to), to);

@@ -2,7 +2,7 @@
 //!
 //! Nothing here reaches a connection. What must be done once the lock is released is returned as [`Effects`].
 
-use super::log::{Log, Piece, TailCopy};
+use super::log::{Log, Piece};
 use crate::endpoint::Key;
 use crate::prefetch::prefetch;
 use crate::{Charge, StreamId};
@@ -123,8 +123,8 @@ impl Effects {
 }
 
 /// What a subscription finds at its cursor.
-pub(super) enum Found {
-    Bytes(Piece),
+pub(super) enum Found<'a> {
+    Bytes(Piece<'a>),
     Nothing,
     End { fin: bool },
 }
@@ -255,12 +255,12 @@ impl Roster {
         self.log.move_cursor(from, to);
     }
 
-    pub fn read(&self, index: Index, copy: &mut TailCopy) -> Found {
+    pub fn read(&self, index: Index) -> Found<'_> {
         let seat = &self.seats[index as usize];
         let Some(cursor) = seat.cursor else { return Found::End { fin: false } };
         let own = seat.rare.as_ref().and_then(|rare| rare.own.front()).map_or(u64::MAX, |own| own.start);
         match (own.min(seat.end().map_or(self.log.head(), |(end, _)| end)), seat.end()) {
-            (to, _) if cursor < to => Found::Bytes(self.log.read(cursor, to, copy)),
+            (to, _) if cursor < to => Found::Bytes(self.log.read(cursor, to)),
             (_, Some((_, fin))) => Found::End { fin },
             (_, None) => Found::Nothing,
         }

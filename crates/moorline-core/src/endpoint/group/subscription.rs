@@ -5,10 +5,8 @@
 //! memberships along without telling any group.
 
 use super::Group;
-use super::log::{Piece, TailCopy};
 use super::roster::{Found, Index, Place};
-use crate::StreamId;
-use crate::connection::{Connection, Context, Source, Supplier};
+use crate::connection::{Connection, Context, Supplier};
 
 /// What a large group's member is given in one visit: about one segmented send, so that a sweep soon comes round.
 const VISIT_LEN_MAX: usize = 32 << 10;
@@ -22,10 +20,12 @@ pub(crate) struct Subscription {
 
 /// What a subscription does next.
 enum Next {
-    Send(Piece),
+    Send,
     Block,
     Park,
     End { fin: bool },
+    /// The stream has failed.
+    Fail,
 }
 
 impl Subscription {
@@ -44,56 +44,54 @@ impl Subscription {
         self.supply_up_to(VISIT_LEN_MAX, connection, cx);
     }
 
-    /// `len_max` binds only in a large group.
+    /// `len_max` binds only in a large group. The lock is held for one piece at a time, so a short message takes it once.
     fn supply_up_to(mut self, len_max: usize, connection: &mut Connection, cx: &Context) {
         let Some(group) = self.group.as_ref().filter(|_| !connection.has_ended()) else { return };
         let (index, partition, is_closing) = (self.index, cx.partition as u16, !connection.is_open());
-        let (mut total, mut taken, mut is_blocked) = (0, 0, false);
-        let mut copy = TailCopy::new();
+        let mut total = 0;
         loop {
-            let (stream, is_ending, next) = group.change(|roster, effects| {
-                roster.advance(index, taken);
+            let (stream, next) = group.change(|roster, effects| {
                 if is_closing {
                     roster.end_at_head(index, false, effects);
                 }
-                let (stream, is_ending) = (roster.seat(index).stream, roster.is_ending(index));
-                let next = match roster.read(index, &mut copy) {
+                let (stream, is_small) = (roster.seat(index).stream, roster.is_small());
+                if roster.is_ending(index) {
+                    connection.streams.begin_leaving_group(stream);
+                }
+                roster.seat(index).place = Place::Active;
+                let (may_send, mut is_blocked) = (|total| total < len_max || is_small, false);
+                if may_send(total)
+                    && let Found::Bytes(piece) = roster.read(index)
+                {
+                    let source = piece.source();
+                    let Ok(taken) = connection.streams.send_from_group(stream, &source, connection.room()) else {
+                        return (stream, Next::Fail);
+                    };
+                    (total, is_blocked) = (total + taken, taken < source.as_slice().len());
+                    roster.advance(index, taken);
+                }
+                let next = match roster.read(index) {
                     Found::End { fin } => Next::End { fin },
                     Found::Bytes(_) if is_blocked => Next::Block,
-                    Found::Bytes(piece) if total < len_max || roster.is_small() => Next::Send(piece),
+                    Found::Bytes(_) if may_send(total) => Next::Send,
                     Found::Bytes(_) | Found::Nothing => Next::Park,
                 };
                 match next {
                     Next::Block => roster.block(index, partition, connection.streams.has_credit(stream)),
                     Next::Park => roster.park(index, partition, effects),
-                    Next::Send(_) | Next::End { .. } => roster.seat(index).place = Place::Active,
+                    Next::Send | Next::End { .. } | Next::Fail => {}
                 }
-                (stream, is_ending, next)
+                (stream, next)
             });
-            if is_ending {
-                connection.streams.begin_leaving_group(stream);
-            }
             match next {
-                Next::Send(piece) => match send(connection, stream, &piece, &copy) {
-                    Some((len, is_all)) => (total, taken, is_blocked) = (total + len, len, !is_all),
-                    None => return,
-                },
+                Next::Send => {}
                 Next::Block => return connection.streams.block_supplier(stream, Box::new(self)),
                 Next::Park => return self.group = None,
                 Next::End { fin } => return connection.streams.leave_group(stream, fin),
+                Next::Fail => return,
             }
         }
     }
-}
-
-/// How much the stream took, and whether that was all. `None` if the stream has failed.
-fn send(connection: &mut Connection, stream: StreamId, piece: &Piece, copy: &[u8]) -> Option<(usize, bool)> {
-    let source = match piece {
-        Piece::Shared(bytes) => Source::Shared(bytes),
-        Piece::Copied => Source::Borrowed(copy),
-    };
-    let taken = connection.streams.send_from_group(stream, &source, connection.room()).ok()?;
-    Some((taken, taken == source.as_slice().len()))
 }
 
 impl Supplier for Subscription {
