@@ -36,7 +36,8 @@ pub(crate) trait Application: Send {
 
 impl Connection {
     /// Tells the application, if there is one. Returns how many bytes it took.
-    #[inline]
+    // A call would copy the event, and that copy stalls until all of the turn's stores to cold memory are done.
+    #[inline(always)]
     pub fn notify(&mut self, cx: &mut Context, event: Event<'_>) -> usize {
         let Some(mut handler) = self.handler.take() else { return 0 };
         let taken = self.guarded(cx, |connection, cx| handler.on_event(connection, cx, event));
@@ -48,7 +49,7 @@ impl Connection {
     }
 
     /// Runs the application's code. If it panics, this connection ends, and says so to the peer.
-    #[inline]
+    #[inline(always)]
     pub fn guarded<R>(&mut self, cx: &mut Context, code: impl FnOnce(&mut Self, &mut Context) -> R) -> Option<R> {
         let result = catch_unwind(AssertUnwindSafe(|| code(self, cx))).ok();
         if result.is_none() {

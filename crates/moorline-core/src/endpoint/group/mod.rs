@@ -134,9 +134,11 @@ impl Group {
         if roster.log.footprint() != footprint {
             roster.charge(|| self.0.endpoint.charge(0));
         }
-        if roster.log.len() < len {
+        // Publishers wait only while the log is over the bound, and their list is cold memory.
+        if roster.log.len() < len && len > self.bound() {
             self.wake_publishers(&mut roster, &mut effects);
         }
+        debug_assert!(roster.log.len() > self.bound() || !roster.has_waiting_publishers(), "nothing would wake them");
         drop(roster);
         if !effects.activated.is_empty() || effects.rare.is_some() {
             self.apply(&mut effects);
