@@ -192,9 +192,14 @@ impl Connection {
         }
     }
 
+    pub fn rtt(&self) -> Micros {
+        self.recovery.rtt.smoothed()
+    }
+
+    /// It reads every stream, so it is not for each turn.
     pub fn stats(&self) -> Stats {
         Stats {
-            rtt: Duration::from_micros(self.recovery.rtt.smoothed()),
+            rtt: Duration::from_micros(self.rtt()),
             rtt_min: Duration::from_micros(self.recovery.rtt.min()),
             congestion_window: self.recovery.window(),
             bytes_in_flight: self.recovery.in_flight,

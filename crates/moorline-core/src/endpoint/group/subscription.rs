@@ -23,7 +23,9 @@ enum Next {
     Send,
     Block,
     Park,
-    End { fin: bool },
+    End {
+        fin: bool,
+    },
     /// The stream has failed.
     Fail,
 }

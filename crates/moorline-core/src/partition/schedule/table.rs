@@ -321,7 +321,7 @@ impl ConnectionTable {
             opened = deferred.deliver(connection, cx, &mut has_time);
             connection.step(cx, out, &mut has_time);
             if opened > 0 {
-                rtt_ms = Some(connection.stats().rtt.as_millis().min(1000) as u16);
+                rtt_ms = Some((connection.rtt() / MILLISECOND).min(1000) as u16);
             }
         });
         self.scheduler.done += u64::from(opened * MESSAGE);
