@@ -36,22 +36,6 @@ pub(crate) fn prefetch_to_write<T>(value: &T) {
     }
 }
 
-/// Where an array was last seen. It is only ever prefetched, so the array may have moved or gone.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Hint(usize);
-
-impl Hint {
-    pub fn of<T>(items: &[T]) -> Self {
-        Self(items.as_ptr().addr())
-    }
-
-    /// Starts to load `len` bytes from `offset`.
-    #[inline(always)]
-    pub fn prefetch(self, offset: usize, len: usize) {
-        load::<FIRST_LEVEL>(std::ptr::without_provenance(self.0.wrapping_add(offset)), len);
-    }
-}
-
 /// How much of a value to load.
 #[derive(Clone, Copy)]
 pub(crate) enum Reach {

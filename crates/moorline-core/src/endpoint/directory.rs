@@ -223,17 +223,6 @@ impl<O: Queued, M> Directory<O, M> {
         self.lock(key).is_some_and(|(_, _, queue)| !queue.operations().is_empty())
     }
 
-    /// Shows the first operation that waits, if any does.
-    #[inline]
-    pub fn peek(&self, key: Key, look: impl FnOnce(&O)) {
-        if self.is_scheduled(key)
-            && let Some((_, _, queue)) = self.lock(key)
-            && let Some(first) = queue.operations().first()
-        {
-            look(first);
-        }
-    }
-
     /// Queues an operation, and makes sure that the owner will take it.
     pub fn push(&self, key: Key, operation: O) -> Result<(), Refusal> {
         // A refused operation may run the application's code when dropped, which is after the unlock.

@@ -4,7 +4,6 @@ use super::group::Subscription;
 use super::{Cost, Endpoint, Key, Queued, Refusal};
 use crate::connection::{Connection, Context, Event, OwnedDatagram, Post, Retry, Source, TlsStep, WriterHold};
 use crate::keys::IdContents;
-use crate::prefetch::prefetch;
 use crate::wire::ResetToken;
 use crate::{
     Code, ConnectionError, DatagramOptions, Direction, Gone, Incoming, Metric, Metrics, Route, SendError, StreamId,
@@ -12,9 +11,6 @@ use crate::{
 };
 use bytes::Bytes;
 use std::any::Any;
-
-/// Most posts fit this, and the processor finds the rest of a longer one by itself.
-const PREFETCHED_MAX: usize = 256;
 
 type Job = Box<dyn FnOnce(&mut Turn<'_>) + Send>;
 
@@ -72,16 +68,6 @@ pub(crate) enum Operation {
 }
 
 impl Operation {
-    /// Starts to load what applying it will read.
-    #[inline]
-    pub fn prefetch(&self) {
-        match self {
-            Self::Supply(subscription) => subscription.prefetch(),
-            Self::Post { data, .. } => prefetch(&data[..data.len().min(PREFETCHED_MAX)]),
-            _ => {}
-        }
-    }
-
     /// Whether a close that drops it can no longer claim that all was delivered.
     fn holds_stream_data(&self) -> bool {
         match self {

@@ -62,10 +62,6 @@ impl Log {
         self.start + self.len()
     }
 
-    pub fn tail(&self) -> &[u8] {
-        &self.tail
-    }
-
     pub fn cursors(&self) -> u32 {
         self.cursors
     }

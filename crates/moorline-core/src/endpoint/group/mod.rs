@@ -19,7 +19,7 @@ use super::{Key, Mail, Operation};
 use crate::sync::{Mutex, lock};
 use crate::{Endpoint, Full, SendError};
 use log::SEGMENT_LEN;
-use roster::{Effects, Hints, Index, Publisher, RareEffects, Roster};
+use roster::{Effects, Index, Publisher, RareEffects, Roster};
 use std::fmt;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -139,10 +139,9 @@ impl Group {
             self.wake_publishers(&mut roster, &mut effects);
         }
         debug_assert!(roster.log.len() > self.bound() || !roster.has_waiting_publishers(), "nothing would wake them");
-        let hints = roster.hints();
         drop(roster);
         if !effects.activated.is_empty() || effects.rare.is_some() {
-            self.apply(&mut effects, hints);
+            self.apply(&mut effects);
         }
         result
     }
@@ -159,11 +158,11 @@ impl Group {
         }
     }
 
-    fn apply(&self, Effects { activated, rare }: &mut Effects, hints: Hints) {
+    fn apply(&self, Effects { activated, rare }: &mut Effects) {
         // Looking at every slot first lets their cache misses overlap.
         activated.iter().skip(1).for_each(|(connection, _)| self.0.endpoint.directory().prefetch(connection.slot));
         for &(connection, index) in &*activated {
-            self.tell(connection, Operation::Supply(Subscription::new(self.clone(), index).with_hints(hints)));
+            self.tell(connection, Operation::Supply(Subscription::new(self.clone(), index)));
         }
         if let Some(rare) = rare.take() {
             self.apply_rare(*rare);

@@ -4,7 +4,7 @@
 
 use super::log::{Log, Piece};
 use crate::endpoint::Key;
-use crate::prefetch::{Hint, prefetch};
+use crate::prefetch::prefetch;
 use crate::{Charge, StreamId};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
@@ -16,8 +16,6 @@ use std::task::Waker;
 pub(super) const SMALL_GROUP_MAX: usize = if cfg!(loom) { 1 } else { 64 };
 /// Seats examined under one hold of the lock, which keeps that to a few microseconds.
 const SEATS_PER_SEARCH: usize = 1024;
-/// About one message, which is all that a small group usually holds.
-const TAIL_PREFETCHED: usize = 128;
 
 /// A member's place in the roster.
 pub(super) type Index = u32;
@@ -124,21 +122,6 @@ impl Effects {
     }
 }
 
-/// Where the seats and the log's tail were, so that a member's can be loaded without the lock.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Hints {
-    seats: Hint,
-    tail: Hint,
-}
-
-impl Hints {
-    #[inline]
-    pub fn prefetch(self, index: Index) {
-        self.seats.prefetch(index as usize * size_of::<Seat>(), size_of::<Seat>());
-        self.tail.prefetch(0, TAIL_PREFETCHED);
-    }
-}
-
 /// What a subscription finds at its cursor.
 pub(super) enum Found<'a> {
     Bytes(Piece<'a>),
@@ -158,10 +141,6 @@ pub(super) struct Roster {
 impl Roster {
     pub fn seat(&mut self, index: Index) -> &mut Seat {
         &mut self.seats[index as usize]
-    }
-
-    pub fn hints(&self) -> Hints {
-        Hints { seats: Hint::of(&self.seats), tail: Hint::of(self.log.tail()) }
     }
 
     pub fn is_small(&self) -> bool {

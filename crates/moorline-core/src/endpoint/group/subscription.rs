@@ -5,9 +5,8 @@
 //! memberships along without telling any group.
 
 use super::Group;
-use super::roster::{Found, Hints, Index, Place};
+use super::roster::{Found, Index, Place};
 use crate::connection::{Connection, Context, Supplier};
-use crate::prefetch::prefetch;
 
 /// What a large group's member is given in one visit: about one segmented send, so that a sweep soon comes round.
 const VISIT_LEN_MAX: usize = 32 << 10;
@@ -17,7 +16,6 @@ pub(crate) struct Subscription {
     /// `None` once the roster has it back.
     group: Option<Group>,
     index: Index,
-    hints: Hints,
 }
 
 /// What a subscription does next.
@@ -35,19 +33,7 @@ enum Next {
 impl Subscription {
     /// The roster has just marked the seat as active.
     pub(super) fn new(group: Group, index: Index) -> Self {
-        Self { group: Some(group), index, hints: Hints::default() }
-    }
-
-    pub(super) fn with_hints(mut self, hints: Hints) -> Self {
-        self.hints = hints;
-        self
-    }
-
-    /// The sends of the turns before its own have pushed the group out of the cache.
-    #[inline]
-    pub fn prefetch(&self) {
-        self.group.iter().for_each(|group| prefetch(&*group.0));
-        self.hints.prefetch(self.index);
+        Self { group: Some(group), index }
     }
 
     /// Whether the member has left, and is still owed its last messages or its FIN.

@@ -6,7 +6,8 @@ use super::scheduler::{Scheduler, Ticket};
 use super::wheel::Wheel;
 use crate::connection::{Connection, Context, Next, Use};
 use crate::driver::Clock;
-use crate::endpoint::{Key, Mail, Operation};
+use crate::endpoint::Key;
+use crate::endpoint::Mail;
 use crate::keys::IdContents;
 use crate::partition::tuning::*;
 use crate::prefetch::{Reach, prefetch, prefetch_from_afar};
@@ -238,12 +239,6 @@ impl ConnectionTable {
         newly_within(PARTS_AHEAD)
             .filter_map(|position| self.at(position))
             .for_each(|connection| connection.prefetch_parts(next_use, Reach::Whole));
-        if let Use::Turn = next_use {
-            for position in newly_within(BUFFERS_AHEAD) {
-                let Entry { slot, tag, .. } = self.entries[position as usize];
-                self.endpoint.directory().peek(Key { slot, tag }, Operation::prefetch);
-            }
-        }
         newly_within(BUFFERS_AHEAD)
             .filter_map(|position| self.at(position))
             .for_each(|connection| connection.prefetch_buffers(next_use, Reach::Whole));
