@@ -22,7 +22,6 @@ pub(crate) enum Event<'a> {
     Heard,
     Timer,
     Message(Box<dyn Any + Send>),
-    TurnEnd,
     Closed(&'a ConnectionError),
 }
 
@@ -31,25 +30,38 @@ pub(crate) trait Application: Send {
     /// Returns how many bytes it took, for [`Event::Data`].
     fn on_event(&mut self, connection: &mut Connection, cx: &mut Context, event: Event<'_>) -> usize;
 
+    /// Every use of a connection ends with this, so it is no [`Event`]. Passing one copies it, and that copy stalls
+    /// until all of the turn's stores to cold memory are done.
+    fn end_turn(&mut self, connection: &mut Connection, cx: &mut Context);
+
     fn prefetch_state(&self);
 }
 
 impl Connection {
     /// Tells the application, if there is one. Returns how many bytes it took.
-    // A call would copy the event, and that copy stalls until all of the turn's stores to cold memory are done.
-    #[inline(always)]
+    #[inline]
     pub fn notify(&mut self, cx: &mut Context, event: Event<'_>) -> usize {
-        let Some(mut handler) = self.handler.take() else { return 0 };
-        let taken = self.guarded(cx, |connection, cx| handler.on_event(connection, cx, event));
-        match taken {
+        self.call_handler(cx, |handler, connection, cx| handler.on_event(connection, cx, event)).unwrap_or(0)
+    }
+
+    /// `None` if there is no handler, or if it panicked.
+    #[inline]
+    pub(super) fn call_handler<R>(
+        &mut self,
+        cx: &mut Context,
+        call: impl FnOnce(&mut dyn Application, &mut Self, &mut Context) -> R,
+    ) -> Option<R> {
+        let mut handler = self.handler.take()?;
+        let result = self.guarded(cx, |connection, cx| call(&mut *handler, connection, cx));
+        match result {
             Some(_) => self.handler = Some(handler),
             None => _ = self.guarded(cx, |_, _| drop(handler)),
         }
-        taken.unwrap_or(0)
+        result
     }
 
     /// Runs the application's code. If it panics, this connection ends, and says so to the peer.
-    #[inline(always)]
+    #[inline]
     pub fn guarded<R>(&mut self, cx: &mut Context, code: impl FnOnce(&mut Self, &mut Context) -> R) -> Option<R> {
         let result = catch_unwind(AssertUnwindSafe(|| code(self, cx))).ok();
         if result.is_none() {

@@ -119,7 +119,7 @@ impl Connection {
     /// The guard calls this when it takes the connection back.
     pub fn leave(&mut self, cx: &mut Context) {
         self.publish();
-        self.notify(cx, Event::TurnEnd);
+        self.call_handler(cx, |handler, connection, cx| handler.end_turn(connection, cx));
         if self.established && self.server_frames().is_some_and(|frames| frames.is_acknowledged()) {
             self.post_handshake = None;
             // A client has opened its first streams by now. After a restart, thousands do within one audit period.

@@ -138,10 +138,13 @@ impl<H: Handler> Application for H {
             Event::Heard => self.on_heard(turn),
             Event::Timer => self.on_timer(turn),
             Event::Message(message) => self.on_message(turn, message),
-            Event::TurnEnd => self.on_turn_end(turn),
             Event::Closed(error) => self.on_closed(turn, error),
         }
         0
+    }
+
+    fn end_turn(&mut self, connection: &mut Connection, cx: &mut Context) {
+        self.on_turn_end(&Turn::new(connection, cx));
     }
 
     fn prefetch_state(&self) {

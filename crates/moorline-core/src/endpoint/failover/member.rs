@@ -222,6 +222,12 @@ impl Application for Member {
         taken
     }
 
+    fn end_turn(&mut self, connection: &mut Connection, cx: &mut Context) {
+        if let Role::InUse { application: Some(application), .. } = &mut self.role {
+            application.end_turn(connection, cx);
+        }
+    }
+
     fn prefetch_state(&self) {
         if let Role::InUse { application: Some(application), .. } = &self.role {
             application.prefetch_state();
