@@ -52,6 +52,7 @@ impl Subscription {
         let (index, partition, is_closing) = (self.index, cx.partition as u16, !connection.is_open());
         let mut total = 0;
         loop {
+            let room = connection.room();
             let (stream, next) = group.change(|roster, effects| {
                 if is_closing {
                     roster.end_at_head(index, false, effects);
@@ -66,7 +67,7 @@ impl Subscription {
                     && let Found::Bytes(piece) = roster.read(index)
                 {
                     let source = piece.source();
-                    let Ok(taken) = connection.streams.send_from_group(stream, &source, connection.room()) else {
+                    let Ok(taken) = connection.streams.send_from_group(stream, &source, room) else {
                         return (stream, Next::Fail);
                     };
                     (total, is_blocked) = (total + taken, taken < source.as_slice().len());
