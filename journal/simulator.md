@@ -43,6 +43,27 @@ The last sweep, at `6004ef7`, ran seeds 81,000,000 to 81,099,999 in 129 s. **Fou
 | 81056200 | P5 memory | A paused host counts none of 3 KB of posts. Not traced. |
 | 81008187 | P5 livelock | Probes every 1.5 s through an idle timeout of a day pass the simulator's cap on events. |
 
+### Two of them were faults of the rules
+
+**81094572, `P4 good handshake`.** The gateway acknowledged half a ClientHello and was then paused for 12 s, past its own 10 s
+`handshake_timeout`. The client had 120 s, and the rule measured its "quarter of the time" against that, so it demanded a
+handshake that the gateway had rightly given up. Repeating the whole ClientHello would not help: the client already addresses the
+gateway's ID, from which no Initial keys follow. Only a new dial could, and the application has that choice.
+
+The quarter is now measured to the gateway's timeout, and only if the client had an answer, every connection that a gateway made for
+the dial has timed out, and the last did so no sooner than the settings allow. Losses must still go on past that quarter. Simply taking
+the shorter setting would have excused clients whose first flights were lost before any gateway knew of them.
+What remains: such a client learns of the failure only from its own timeout.
+
+**81008187, `P5 livelock`.** Nine connections probed dead peers every 1.5 s through an idle timeout of a day, as the bound on progress
+demands. A count of the steps in 86 s of it showed no spin: a timer costs two wakes of four steps. The cap of 5,000,000 events
+dated from probes that backed off without end. It stands, but no longer counts what such probes cost: 8 steps for each instant at which
+some leave, and one arrival each. A packet counts only if its connection has packets outstanding, has sent nothing for 1.4 s and has
+heard nothing since. Ends that answer each other, and timers that fire faster, earn nothing.
+
+The run takes 6,334,941 events, of which 1.9 million are probes. The rest is new IDs for five live connections at each of 10,000
+audits, so a sound run can come within about a tenth of the cap, and a larger one of this kind could still pass it.
+
 ## Why 250,000 seeds missed the reviewers' faults
 
 Most were out of the seeds' reach, and the rest were excused.

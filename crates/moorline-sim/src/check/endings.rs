@@ -191,7 +191,8 @@ impl Checker {
         match error {
             ConnectionError::HandshakeTimedOut | ConnectionError::TimedOut => {
                 // Probes back off, so losses in the first quarter of the time leave room for one that gets through.
-                let were_probes_lost = self.works_since(end) >= pair.dialed_at + (self.now - pair.dialed_at) / 4;
+                let time = self.forgotten_at(end).unwrap_or(self.now) - pair.dialed_at;
+                let were_probes_lost = self.works_since(end) >= pair.dialed_at + time / 4;
                 let is_hasty = was_harmed && self.handshake_time(end) < self.handshake_length(end) + RETRY_TIME;
                 // A handshake needs its addresses and its gateway to last (RFC 9000 9).
                 let is_doomed = pair.rebound_at.max(self.latest(end, |machine| machine.killed_at)) >= pair.dialed_at;
@@ -213,6 +214,18 @@ impl Checker {
             }
             _ => self.explains_failure(end, error),
         }
+    }
+
+    /// When a gateway that had answered this client used up its own time for the handshake. The client cannot go on
+    /// after that, however long it waits, since it never repeats what was acknowledged (RFC 9000 13.3).
+    fn forgotten_at(&self, end: End) -> Option<Instant> {
+        let dialed_at = self.pair(end).dialed_at;
+        self.wire(end).filter(|wire| end.side == Side::Client && wire.last_received_at >= dialed_at)?;
+        let mut servers = self.wires.iter().filter(|wire| wire.first_dial == Some(end.dial));
+        let last = servers.try_fold(None, |last: Option<Instant>, wire| {
+            (wire.has_handshake_expired || wire.has_timed_out).then(|| last.max(Some(wire.ended_at)))
+        })?;
+        last.filter(|&at| at - dialed_at >= self.handshake_time(end))
     }
 
     /// The time that the settings give a handshake.

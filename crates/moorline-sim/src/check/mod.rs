@@ -100,6 +100,9 @@ pub(crate) struct Checker {
     deadlines_set: u64,
     /// When any application last read stream bytes.
     pub last_read_at: Instant,
+    /// The events that went into probing silent peers at the longest interval, which P5 demands until the idle timeout.
+    pub slow_probe_events: u64,
+    last_slow_probe_at: Instant,
     /// How often each rule was put to the test, and each rare event reached.
     pub reached: BTreeMap<&'static str, u64>,
 }
@@ -118,6 +121,8 @@ impl Checker {
             deadlines: BTreeMap::new(),
             deadlines_set: 0,
             last_read_at: Instant::default(),
+            slow_probe_events: 0,
+            last_slow_probe_at: Instant::default(),
             reached: BTreeMap::new(),
         }
     }

@@ -16,6 +16,10 @@ const HOLD_UP_MAX: Micros = SECOND;
 const REORDERING_MAX: u64 = 60;
 /// The full-size packets that surely fit in a connection's queue, which takes 256 KiB from other partitions.
 const QUEUED_PACKETS_MAX: usize = 150;
+/// Just under the interval at which a silent peer is probed once the backoff has reached its bound.
+const SLOW_PROBE_GAP: Micros = 1400 * MS;
+/// A worker wakes twice for a timer that is so far off, and takes four steps each time.
+const STEPS_PER_TIMER: u64 = 8;
 /// For a worker to wake, and for its timers' granularity.
 const ACK_SLACK: Micros = 15 * MS;
 
@@ -28,6 +32,9 @@ pub(super) struct Wire {
     pub is_confirmed: bool,
     has_ended: bool,
     pub has_timed_out: bool,
+    pub has_handshake_expired: bool,
+    /// The dial that a server's first packet came from.
+    pub first_dial: Option<u16>,
     pub last_received_at: Instant,
     /// A worker may send in a later step than it seals in.
     pub last_sealed_at: Instant,
@@ -67,6 +74,8 @@ impl Wire {
             is_confirmed: false,
             has_ended: false,
             has_timed_out: false,
+            has_handshake_expired: false,
+            first_dial: None,
             last_received_at: Instant::default(),
             last_sealed_at: Instant::default(),
             ended_at: Instant::default(),
@@ -146,6 +155,7 @@ impl Checker {
             TapEvent::Closed(error) => {
                 (self.wires[tap].has_ended, self.wires[tap].ended_at) = (true, reading);
                 self.wires[tap].has_timed_out = **error == ConnectionError::TimedOut;
+                self.wires[tap].has_handshake_expired = **error == ConnectionError::HandshakeTimedOut;
                 self.note_failed_handshake(tap);
             }
             TapEvent::Recovery(_) => {}
@@ -176,6 +186,11 @@ impl Checker {
             self.bind(tap, End::client(packet.route.local.map_or_else(only, dial_of)));
         }
         let (now, wire) = (self.now, &mut self.wires[tap]);
+        let is_unanswered = !wire.outstanding.is_empty() && wire.last_received_at < wire.last_sealed_at;
+        if is_unanswered && now - wire.last_sealed_at >= SLOW_PROBE_GAP {
+            let shares_wake = std::mem::replace(&mut self.last_slow_probe_at, now) == now;
+            self.slow_probe_events += 1 + if shares_wake { 0 } else { STEPS_PER_TIMER };
+        }
         wire.last_sealed_at = now;
         if frames(packet).any(|frame| frame.is_ack_eliciting()) {
             wire.outstanding.insert((packet.level, packet.number), now);
@@ -257,6 +272,9 @@ impl Checker {
             self.bind(tap, End::server(dial_of(packet.route.remote.ip())));
         }
         let (now, wire) = (self.now, &mut self.wires[tap]);
+        if wire.side == Side::Server {
+            wire.first_dial.get_or_insert_with(|| dial_of(packet.route.remote.ip()));
+        }
         wire.last_received_at = if wire.has_ended { wire.last_received_at } else { reading };
         for frame in frames(packet) {
             if let Frame::Ack(ack) = frame {

@@ -31,7 +31,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use weather::Weather;
 
-/// Many times what the busiest sound run takes. Two ends that answer each other for ever reach it.
+/// More than the busiest sound run takes, apart from its slow probes. Two ends that answer each other for ever reach it.
 const EVENTS_MAX: u64 = 5_000_000;
 
 /// How one seed's run went.
@@ -236,9 +236,10 @@ impl Run {
     }
 
     fn pass(&mut self, span: Micros) -> Verdict {
-        let is_endless = self.world.run_until(span, |world| world.events() > EVENTS_MAX);
+        let events_max = EVENTS_MAX + self.recorder.with_checker(|checker| checker.slow_probe_events);
+        let is_endless = self.world.run_until(span, |world| world.events() > events_max);
         self.recorder.verdict()?;
-        demand!(!is_endless, "P5 livelock", "the run has taken {EVENTS_MAX} events");
+        demand!(!is_endless, "P5 livelock", "the run has taken {events_max} events");
         Ok(())
     }
 }
