@@ -372,6 +372,7 @@ All runs shared 32 cores with compilers and simulators, at the load average give
 | Full | `370c0f1` | 25 to 45 | All 33 kept. |
 | 12,000 in loud rooms | `370c0f1` | 40 to 55 | **`deadline` 23 of 262, `overload bound` 2, `prompt return` 1 of 83, `drain answers` 1 of 13, and 1 stopped room stream.** |
 | 20,000 | `370c0f1` | 40 to 55 | **`deadline` 14 of 448, and `overload bound` 1.** |
+| 12,000 in loud rooms, after the drain's two faults were mended | `afb5c2f` | 30 to 45 | **`overload bound` 4, `progress` 1 at 5.4 s, and `prompt return` 1 of 86.** Every rule on drains was kept, and no stream was stopped. |
 
 No run had a wrong byte or a false confirmation.
 
