@@ -154,3 +154,24 @@ fn priorities_that_need_more_than_a_byte_keep_their_order() {
         assert!(read[0] > 0 && read[1] > 3 * read[0], "{read:?} bytes at {low} and {high}");
     }
 }
+
+#[test]
+fn a_download_that_a_claim_holds_back_never_waits_for_a_thinned_ack() {
+    for first in (100..1500).step_by(100) {
+        let (mut world, client, server) = World::connected(|config| config.transport.connection_window = 16 << 10);
+        // A long clean run thins the client's ACKs.
+        let warm_up = world.upload(&server, 500_000);
+        world.expect_whole(5 * SECOND, &client, warm_up, 500_000);
+        let (download, urgent) = (world.open(&server), world.open(&server));
+        world.turn(&server, move |turn| turn.set_priority(urgent, 10));
+        let mut poller = writer(&mut world, &server, urgent);
+        poller.try_send(&vec![0; 1 << 20]).unwrap();
+        world.run_for(500 * MS);
+        // The sizes decide whether the last packet that the claim lets through asks for an ACK.
+        world.turn(&server, move |turn| turn.post(download, &vec![0; first])).unwrap();
+        world.run_for(MS);
+        world.turn(&server, move |turn| turn.post(download, &vec![0; 20_000])).unwrap();
+        world.run_for(10 * RTT);
+        assert_eq!(client.read_len(download), first + 20_000);
+    }
+}

@@ -122,12 +122,13 @@ impl Recovery {
         let window = self.usable_window();
         let paced = self.pacer.bytes_within(PACED_WAIT_MAX, self.congestion.limits().pace, self.mtu.size);
         // One more packet asks for the ACK that a dip would otherwise wait 250 ms for.
-        let bulk_min = if self.ack_frequency.may_hold(self.in_flight) { self.mtu.size / 2 } else { 0 };
+        let to_prompt = if self.ack_frequency.may_hold(self.in_flight) { u64::from(self.mtu.size / 2) } else { 0 };
         Room {
-            bulk: self.congestion.limits().bulk_in_flight.saturating_sub(self.in_flight).max(bulk_min.into()),
+            bulk: self.congestion.limits().bulk_in_flight.saturating_sub(self.in_flight).max(to_prompt),
             free: window.saturating_sub(self.in_flight),
             beyond: INITIAL_WINDOW.min(window / 2).min(paced),
             in_flight: self.in_flight,
+            to_prompt,
         }
     }
 

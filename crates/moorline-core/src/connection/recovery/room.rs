@@ -10,4 +10,6 @@ pub(crate) struct Room {
     /// The most that may wait unsent when bulk data is accepted. Messages ignore it.
     pub bulk: u64,
     pub in_flight: u64,
+    /// What no limit of our own may hold back, because nothing in flight has asked for an ACK and one more packet would.
+    pub to_prompt: u64,
 }

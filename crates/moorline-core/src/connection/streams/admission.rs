@@ -11,8 +11,8 @@ use crate::{SendError, StreamId};
 
 /// Connection credit that bulk streams leave to messages while anything is on its way.
 const CREDIT_KEPT_BACK_MAX: u64 = 4096;
-/// This much in flight is acknowledged without delay, even where ACKs are thinned. A claim always leaves it to the
-/// lower streams, or they would wait out the peer's ACK delay with the window open.
+/// A claim always leaves this much in flight to the lower streams, or they would wait out the peer's ACK delay with the
+/// window open. Where ACKs are thinned, its last packet or the next one asks for an ACK.
 const ACKED_AT_ONCE: u64 = 4800;
 /// Headers and tags are less than one byte in this many of a full packet.
 const HEADER_SHARE: u64 = 16;
@@ -52,11 +52,11 @@ impl Streams {
         let for_messages = (free + room.beyond).saturating_sub(lost).max(passing);
         let in_budget =
             self.send_max_kib.map_or(u64::MAX, |kib| (u64::from(kib.get()) << 10).saturating_sub(room.in_flight));
-        let for_bulk = room.bulk.min(free + room.beyond / 2).min(in_budget).saturating_sub(lost);
+        let for_bulk = room.bulk.min(free + room.beyond / 2).min(in_budget.max(room.to_prompt)).saturating_sub(lost);
         let kept_back = if is_idle { 0 } else { self.credit_kept_back.into() };
         let bulk = self.send_limit.saturating_sub(kept_back).min(self.sent + for_bulk);
         let (claimed, claim_priority) = self.priorities.claimed();
-        let unclaimable = bulk.min(self.sent + ACKED_AT_ONCE.saturating_sub(room.in_flight));
+        let unclaimable = bulk.min(self.sent + ACKED_AT_ONCE.saturating_sub(room.in_flight).max(room.to_prompt));
         let message = self.send_limit.min(self.sent + for_messages);
         Ceiling {
             message,

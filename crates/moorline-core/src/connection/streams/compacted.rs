@@ -117,7 +117,7 @@ mod tests {
     use crate::wire::TransportParameters;
     use crate::{Code, ConnectionError, Side, TransportConfig};
 
-    const ROOM: Room = Room { free: 10_000, beyond: 0, bulk: u64::MAX, in_flight: 0 };
+    const ROOM: Room = Room { free: 10_000, beyond: 0, bulk: u64::MAX, in_flight: 0, to_prompt: 0 };
     const IDLE_MS: u32 = 100;
     const IDS: [StreamId; 3] = [StreamId(0), StreamId(4), StreamId(8)];
 
