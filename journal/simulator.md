@@ -34,13 +34,13 @@ Each of the five earlier sweeps of 100,000 or 200,000 fresh seeds had exactly on
 transport and two of the checker. A later one of 200,000 showed one more of the checker. So rarer faults probably
 remain, and longer sweeps are worth their time.
 
-The last sweep, at `6004ef7`, ran seeds 81,000,000 to 81,099,999 in 129 s. **Four failed, and are open.**
+The last sweep, at `6004ef7`, ran seeds 81,000,000 to 81,099,999 in 129 s. **Four failed.**
 
 | Seed | Rule | First look |
 |---|---|---|
-| 81075342 | P5 stall | A group's member sends nothing, with some 9 KB of a small connection window left. It may be a true fault. |
+| 81075342 | P5 stall | Fixed: a claim made a stream wait for a thinned ACK. See below. |
 | 81094572 | P4 good handshake | A client with a day to connect repeats only the second half of its ClientHello. The gateway has probably given up the first. |
-| 81056200 | P5 memory | A paused host counts none of 3 KB of posts. Not traced. |
+| 81056200 | P5 memory | Fixed: the checker took a restarted host for a paused one. See below. |
 | 81008187 | P5 livelock | Probes every 1.5 s through an idle timeout of a day pass the simulator's cap on events. |
 
 ### Two of them were faults of the rules
@@ -201,6 +201,22 @@ probe timeout, a thin stream's repeat and a change of path each warrant some byt
 - **It was wrong twice.** Probe timeouts have no ACK delay during the handshake, so they can be 3 ms apart. And packets
   without stream data do not stop a stream from being thin.
 - **It is loose in one way:** unused warrants add up, so a small steady excess on a long connection can hide.
+
+## A claim's stall, and two faults of the checker
+
+- **81075342 was the transport's, and neither the group nor the connection window was its cause.** A claim leaves 4,800 bytes
+  in flight to lower streams, on the belief that so much always asks for an ACK. But a burst asks only once 4,096 bytes have gone
+  *before* its last packet. Packets of 1,127, 1,472, 1,472 and 867 bytes did not, so the stream waited 250 ms for the thinned ACK, with the window open.
+  Counting the last packet too would have made every burst of three ask, and would still miss a last packet with no room for the
+  frame. Instead the half packet that already passes the controller's limit while nothing in flight has asked now passes a claim too.
+  It also passes the memory budget's limit on bytes in flight, which had the second gap; that one is from reading, and has no test.
+  `a_download_that_a_claim_holds_back_never_waits_for_a_thinned_ack` failed before.
+- **81056200 was the checker's.** A dead gateway was paused, then restarted. The new process ran, but the checker was never told that
+  the pause was over, so it expected 7,310 bytes, long since sent, to be in the queues at the next pause. A restart now ends the pause for the
+  checker too. The rule is unchanged.
+- **52543 (`P3 decrypt`) was the checker's.** The network lost all 52 packets of one send batch, which had been sealed at two instants 3 µs apart.
+  A loss excused only packets sealed at the last instant, so the first 44 counted as delivered. A lost datagram now also excuses its own
+  packet, found by order and size in the batch, and no other. The seed failed on a commit that was later rebased, and there it passes with this change alone.
 
 ## Planted bugs
 

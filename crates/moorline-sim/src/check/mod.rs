@@ -153,6 +153,8 @@ impl Checker {
                     self.disturb(sender, fate);
                     if datagram.is_long() {
                         self.note_reachability_probe(sender, &datagram.bytes);
+                    } else {
+                        self.on_left_batch(sender, datagram.bytes.len(), fate >= Fate::TooBig);
                     }
                     if fate >= Fate::TooBig {
                         self.excuse_packets(sender, self.wire(sender).map_or(now, |wire| wire.last_sealed_at));

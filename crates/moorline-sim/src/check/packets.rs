@@ -8,7 +8,7 @@ use crate::run::dial_of;
 use crate::world::{HostId, MS, SECOND};
 use moorline_core::wire::{Ack, Frame, Level, Reader, reachability_probe};
 use moorline_core::{ConnectionError, Instant, Micros, Route, Side, TapEvent, TapPacket};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// Longer than anything but its path holds up a datagram that the network does not count as harmed.
 const HOLD_UP_MAX: Micros = SECOND;
@@ -46,6 +46,8 @@ pub(super) struct Wire {
     outstanding: BTreeMap<(Level, u64), Instant>,
     /// 1-RTT packets that the network has spared and the peer has not yet decrypted.
     undecrypted: BTreeMap<u64, Instant>,
+    /// The numbers and sizes of those that are still in their host's send batch.
+    batched: VecDeque<(u64, usize)>,
     /// Packets numbered below this were part of a flight so large that a gateway may have dropped some.
     excused_below: u64,
     received: BTreeSet<u64>,
@@ -83,6 +85,7 @@ impl Wire {
             received_route: None,
             outstanding: BTreeMap::new(),
             undecrypted: BTreeMap::new(),
+            batched: VecDeque::new(),
             excused_below: 0,
             received: BTreeSet::new(),
             acknowledged_until: 0,
@@ -198,6 +201,7 @@ impl Checker {
         let Some(end) = wire.end.filter(|_| packet.level == Level::OneRtt) else { return Ok(()) };
         if wire.is_confirmed && !wire.has_ended {
             wire.undecrypted.insert(packet.number, now);
+            wire.batched.push_back((packet.number, packet.size));
             if wire.outstanding.len() > QUEUED_PACKETS_MAX {
                 wire.excused_below = packet.number + 1;
             }
@@ -373,6 +377,17 @@ impl Checker {
             self.disturb(sender, Fate::Jostled);
             self.reach("probed before spending an ID");
         }
+    }
+
+    /// A batch leaves in order, but may have been sealed over several turns.
+    pub(super) fn on_left_batch(&mut self, sender: End, size: usize, is_lost: bool) {
+        let Some(tap) = self.party(sender).tap else { return };
+        let wire = &mut self.wires[tap];
+        let Some(position) = wire.batched.iter().position(|&(_, it)| it == size) else { return };
+        if is_lost {
+            wire.undecrypted.remove(&wire.batched[position].0);
+        }
+        wire.batched.drain(..=position);
     }
 
     /// The network has lost some of what `sender` sent from `since` on.

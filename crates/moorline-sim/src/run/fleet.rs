@@ -179,6 +179,10 @@ impl Run {
 
     pub(super) fn restart(&mut self, host: HostId, disk: Disk) {
         self.kill(host);
+        // A host can be paused while it is dead, and the new process is not.
+        if self.process(host).is_paused {
+            self.note_host(host, HostEvent::Paused(false));
+        }
         let setup = self.setup(host, disk);
         self.world.restart(host, setup);
         self.equip(host);
