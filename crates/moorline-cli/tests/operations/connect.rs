@@ -12,6 +12,7 @@ fn standard_input_comes_back_from_an_echo() {
     for trust in ["--ca cert.pem", "--pin cert.pem --server-name anything"] {
         let output = site.run(&format!("connect {} {trust}", gateway.address), &[b"E", &data[..]].concat());
         assert!(output.status.success() && output.stdout == data, "{}", String::from_utf8_lossy(&output.stderr));
+        assert!(!String::from_utf8_lossy(&output.stderr).contains("panicked"));
     }
 }
 

@@ -154,7 +154,7 @@ impl Drop for Gateway {
 
 /// Runs a test's body, and fails it if it hangs.
 pub fn block_on(body: impl Future<Output = ()>) {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(async { tokio::time::timeout(2 * PATIENCE, body).await.expect("the test hung") });
 }
 
