@@ -64,6 +64,10 @@ heard nothing since. Ends that answer each other, and timers that fire faster, e
 The run takes 6,334,941 events, of which 1.9 million are probes. The rest is new IDs for five live connections at each of 10,000
 audits, so a sound run can come within about a tenth of the cap, and a larger one of this kind could still pass it.
 
+Seeds 83,000,000 to 83,004,999 then had **one failure, which is open: 83000036, `P1 deadline`.** Bytes were accepted 0.4 ms before an
+earlier packet was declared lost, and the window then shrank. The checker takes a packet for lost once three have passed it, which was
+sooner than the transport did, so it judged a path that the promise does not yet count as working. That is a first look only.
+
 ## Why 250,000 seeds missed the reviewers' faults
 
 Most were out of the seeds' reach, and the rest were excused.
@@ -287,8 +291,17 @@ that each still applies. These counts are from around `7479d4c`, and move with a
 | A slow TLS pool takes on handshakes that it cannot finish in time | 7 | P5 locked out |
 
 **One plant survives**, so a full run exits with 1. The last IDs spent blindly passed 60,000 seeds, and keeping no ID back at all passed
-8,000, although tunnels hold up to 15 changes of network. The cause is not known. One suspect is that any loss after the first eighth of a
-silence excuses its timeout. Only scripted tests guard that fault. Of the others the rarest, the late first send, is near the default of 20,000 seeds.
+8,000, although tunnels hold up to 15 changes of network. Seeds do reach the planted line: 10,000 spent their last ID blindly 108 times.
+But the fault needs a client that is bound to an address which then goes away, and tunnels never make one:
+
+- Their changes of network call `rebind` or `network_changed`, which leave the local address to the socket. A client with no ID left then
+  sends from its new address all the same, and so is not stranded.
+- A link drops an old address only once the phone has sent from a newer one, which a stranded client never does.
+- Were it dropped, each probe lost there would count as harm, and excuse both the stall and the timeout.
+
+To catch it, tunnels must call `migrate` with an address, the old one must die at once, and losses at an address that the client was
+told to leave must not be an excuse. That is not built.
+Only scripted tests guard that fault. Of the others the rarest, the late first send, is near the default of 20,000 seeds.
 
 Two plants changed nothing that a rule could see, and were replaced: handshakes with no guaranteed share still come before heavy
 flows, and a group's sweep that is served as light still alternates with the connections. A catch must be read, too: one plant made
