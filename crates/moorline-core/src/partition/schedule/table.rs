@@ -239,9 +239,11 @@ impl ConnectionTable {
         newly_within(PARTS_AHEAD)
             .filter_map(|position| self.at(position))
             .for_each(|connection| connection.prefetch_parts(next_use, Reach::Whole));
-        newly_within(BUFFERS_AHEAD)
-            .filter_map(|position| self.at(position))
-            .for_each(|connection| connection.prefetch_buffers(next_use, Reach::Whole));
+        for connection in newly_within(BUFFERS_AHEAD).filter_map(|position| self.at(position)) {
+            // So far it has only come as far as the second-level cache.
+            prefetch(connection);
+            connection.prefetch_buffers(next_use, Reach::Whole);
+        }
     }
 
     /// Sets a datagram aside for its connection's turn, if the connection is here and its class is behind. It reads
