@@ -2,6 +2,7 @@
 
 The aim was 7 to 12% less CPU for a message of `harbor.toml` than c359ef6 took, with the scheduler and groups included.
 **It is missed.** The default build took 1.07, 1.05 and 1.06 times as much with the changes up to 0b8b217, on a machine that was also compiling.
+[About 2% has since come off](#where-the-6-went).
 The guided build takes 3 to 6% off, as measured on an earlier commit.
 
 ## How it was measured
@@ -29,10 +30,42 @@ its own. Here one test says that a connection is in its usual state, and the sam
 assumption, so the rare branches fold away. The simulator's traces were identical on 400 seeds, and on 600 for the one builder.
 That did not show everything: a guard skipped the outcomes of datagrams, and only the tests of the handles saw it.
 
-**Where the 6% went** is not settled. Groups without the scheduler, and without the savings above, took 1.05 of c359ef6's in one run.
-A relayed message now takes the roster's lock once, and twice more for each member, and each use of a connection charges its flow.
-
 **A wrong guess.** We expected 12% fewer instructions to be 4% less CPU, and it was at most 1 or 2. What is left waits for memory.
+
+## Where the 6% went
+
+**It is all user time, and has no one cause.** In release builds, new beside old: 1.05 to 1.06 packets out a message and 0.5 in for both,
+the worker slept 4,115 times in 8 s against 3,985, and the kernel's samples were within 2%. User samples were 0.69 to 0.74 of the kernel's,
+against about 0.62. Functions were inlined differently, so these shares of all CPU are rough:
+
+| what is new | share |
+|---|---|
+| Groups, beyond the posts that they replaced. Most is not the lock: a member's turn finds the group, its seat and the message cold again | 1 to 1.5% |
+| Telling the handler that a turn has ended. The event was written as 2 bytes and copied as 16, which waits for all earlier stores | 0.6% |
+| Charging flows, and choosing among their queues | under 1% |
+| `stats()` for one round trip after deferred datagrams, which walks every stream | 0.1%, and 0.5% on a worker that is behind |
+| The rest, spread over the turn, the timers and the loop | about 3% |
+
+Each figure below is one pair on one core, at a load average of 30 to 120. The referee found most runs invalid for its own lag.
+
+| change | commit | CPU, of that without it |
+|---|---|---|
+| A member's stream copies straight from the log, under one hold of the lock | ee3a1a4 | 0.990, 1.002, 0.993, 0.999. Its function's samples fell by a fifth |
+| Inlining the call to the handler | 7aa7651 | Nothing: the copy stayed, and so did the stall |
+| Ending a turn by a call with no event | dd55979 | Not timed alone. The call fell from 0.8% of the samples to 0.2%, of which about a third came back in the next function |
+| Looking for waiting publishers only when the log was over its bound | 7aa7651 | Not timed alone. 0.2% of the samples went |
+| Reading only the round trip | e8229c8 | Not timed alone. 0.1% of the samples went |
+| **Those together** | 9b9b00e | 1.003, 0.983, 1.002, 0.985, 0.989, 0.984: **0.99** |
+| Prefetching the group, seat and bytes of the first queued operation | 935a89e | 0.995, 0.989, 1.005, 1.004, 0.994, 0.987. Removed: too little for one more lock a turn |
+| **The next connection is prefetched again, into the first-level cache** | the one after 9b9b00e | 0.998, 1.002, 0.980, 0.985, 0.975, 0.989, 0.973, 1.005, 0.986, 0.978: **0.987** |
+| `aes` 0.9.2, which does not broadcast its round keys | not committed | 3.6 ns a packet in a loop. The 1% that it seemed to cost is only in the `quick` profile, which has no LTO |
+
+Before the last gain the gateway took 1.04, 1.06, 1.06 and 1.07 of c359ef6's CPU, so **about 1.05 is left**, by multiplication. Removing a
+stall mostly moves it to the next load or lock. Posting directly to small groups was not tried, since it could save 1.5% at most.
+Growing the two timer wheels' buckets takes 0.5%, and is untouched.
+
+One invalid run of these changes ended with 570 FINs still owed, where the wait had been cut from the referee's 10 s to 2. Its cause was
+not found. With a starved referee, c359ef6 stalled ticks twice, and the build before these changes was once over a second late.
 
 ## The roofline
 
