@@ -35,8 +35,8 @@ That did not show everything: a guard skipped the outcomes of datagrams, and onl
 ## Where the 6% went
 
 **It is all user time, and has no one cause.** In release builds, new beside old: 1.05 to 1.06 packets out a message and 0.5 in for both,
-the worker slept 4,115 times in 8 s against 3,985, and the kernel's samples were within 2%. User samples were 0.69 to 0.74 of the kernel's,
-against about 0.62. Functions were inlined differently, so these shares of all CPU are rough:
+the worker slept 4,115 times in 8 s against 3,985, and the kernel's samples were within 2% short of overload. User samples were 0.68 to 0.78 of the kernel's,
+against 0.60 to 0.66. Functions were inlined differently, so these shares of all CPU are rough:
 
 | what is new | share |
 |---|---|
@@ -57,7 +57,7 @@ Each figure below is one pair on one core, at a load average of 30 to 120. The r
 | Reading only the round trip | e8229c8 | Not timed alone. 0.1% of the samples went |
 | **Those together** | 9b9b00e | 1.003, 0.983, 1.002, 0.985, 0.989, 0.984: **0.99** |
 | Prefetching the group, seat and bytes of the first queued operation | 935a89e | 0.995, 0.989, 1.005, 1.004, 0.994, 0.987. Removed: too little for one more lock a turn |
-| **The next connection is prefetched again, into the first-level cache** | the one after 9b9b00e | 0.998, 1.002, 0.980, 0.985, 0.975, 0.989, 0.973, 1.005, 0.986, 0.978: **0.987** |
+| **The next connection is prefetched again, into the first-level cache** | 0c9a563 | 0.998, 1.002, 0.980, 0.985, 0.975, 0.989, 0.973, 1.005, 0.986, 0.978: **0.987** |
 | `aes` 0.9.2, which does not broadcast its round keys | not committed | 3.6 ns a packet in a loop. The 1% that it seemed to cost is only in the `quick` profile, which has no LTO |
 
 Before the last gain the gateway took 1.04, 1.06, 1.06 and 1.07 of c359ef6's CPU, so **about 1.05 is left**, by multiplication. Removing a
