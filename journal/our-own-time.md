@@ -60,7 +60,8 @@ Each figure below is one pair on one core, at a load average of 30 to 120. The r
 | **The next connection is prefetched again, into the first-level cache** | 0c9a563 | 0.998, 1.002, 0.980, 0.985, 0.975, 0.989, 0.973, 1.005, 0.986, 0.978: **0.987** |
 | `aes` 0.9.2, which does not broadcast its round keys | not committed | 3.6 ns a packet in a loop. The 1% that it seemed to cost is only in the `quick` profile, which has no LTO |
 
-Before the last gain the gateway took 1.04, 1.06, 1.06 and 1.07 of c359ef6's CPU, so **about 1.05 is left**, by multiplication. Removing a
+Before the last gain the gateway took 1.04, 1.06, 1.06 and 1.07 of c359ef6's CPU, and with it **1.07, 1.05, 1.05 and 1.04**. In those last four, on a quieter machine,
+it also sent 1% more packets, and its median delay was 16% lower, so there a part may be the price of batching less. Removing a
 stall mostly moves it to the next load or lock. Posting directly to small groups was not tried, since it could save 1.5% at most.
 Growing the two timer wheels' buckets takes 0.5%, and is untouched.
 
