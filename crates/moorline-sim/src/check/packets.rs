@@ -295,7 +295,10 @@ impl Checker {
         if !self.party(end).close_codes.is_empty() && frames(packet).any(|frame| matches!(frame, Frame::Stream { .. }))
         {
             self.wires[tap].received.remove(&packet.number);
-            self.disturb(end, Fate::Jostled);
+            // A drain serves its connections until it closes them, so it excuses no delay.
+            if self.party(end).close_codes.iter().any(|&code| code != super::DRAIN_CODE) {
+                self.disturb(end, Fate::Jostled);
+            }
         }
         let (wire, number) = (&mut self.wires[tap], packet.number);
         // A connection that has ended looks only for a close, and keeps no record.
