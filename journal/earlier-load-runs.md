@@ -17,7 +17,7 @@ taskset -c 14-31 moorline phones workloads/quiet.toml --duration 15 --threads 10
 | `quiet` | 500,000 | 3.1 | 3.5 GB | 4.1 ms, so not `valid` |
 
 These are of release 0.1.0. Connecting the 500,000 took 35 s.
-[Performance](../docs/performance.md) has the gateway's delay and cost on these workloads.
+[Earlier figures](earlier-figures.md) has the gateway's delay and cost on these workloads.
 
 ## 40 gateways
 
@@ -69,7 +69,7 @@ cargo bench -p moorline --bench features --profile quick
 
 It times one connection over loopback, through the async handles at both ends, with one worker each. These are the
 medians of two runs, built without link-time optimisation, on 14 cores of an AMD EPYC virtual machine that were busy with
-other work. So compare the rows with each other. [Performance](../docs/performance.md) has the figures under load.
+other work. So compare the rows with each other. [Earlier figures](earlier-figures.md) has the figures under load.
 
 | Datagrams echoed | 16 bytes | 1,100 bytes |
 |---|---|---|
