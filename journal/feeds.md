@@ -68,3 +68,20 @@ of the receive path.
   takes the feed from the writer.
 - A message that was accepted during recovery had no room behind the repairs, and yet did not pass them if its priority
   was lower. Whatever is accepted that way now passes.
+
+## Siblings on a heavy connection
+
+A record of a real overloaded server showed an echo stream waiting 4.7 s while its bulk sibling moved every second. With
+turns a second apart, every order that is harmless within a round trip becomes a stall. We found three:
+
+- Waking a writer gives it nothing, so the first to run took the whole offer, and its unsent bytes then used up the room.
+- The send queue is first come, first served, and the pacer let 13 KB of an accepted 52 KB out in a turn.
+- Repairs always began at the first stream. A lost tick left behind 61 of a download's packets, on any connection.
+
+Repairs of one priority now take turns, a packet each. While turns are far apart, the streams that are owed something
+each get an even share of the room, and each turn begins with a little of every one. Shares alone, our first guess, changed
+nothing in `tests/load/siblings.rs`. The shares ignore priority, which costs an urgent stream its advantage during an
+overload. An ordinary turn pays a store and a few branches, which we did not time.
+
+At 6.4 times a worker's capacity, a whole connection once had no turn for 4.4 s after a cut. That is beyond P5's four times,
+and was not traced.

@@ -17,6 +17,7 @@ impl Connection {
             self.fire_timers(cx, out);
         }
         self.datagrams.expire(cx.now, &cx.metrics);
+        self.streams.begin_turn(self.accounting.admit_max.is_some());
         if self.may_dispatch() {
             self.dispatch(cx, EVENTS_PER_TURN, has_time);
         }

@@ -1,7 +1,7 @@
 //! One slow worker that echoes, and crowds of phones that time their echoes.
 
 use crate::harness::*;
-use moorline_core::{Dial, Handler, Turn};
+use moorline_core::{Dial, Handler, StreamWriter, Turn};
 use moorline_sim::world::{Costs, Threads};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -21,7 +21,10 @@ pub enum Request {
     Allowance(u16),
 }
 
-struct Echo(Threads);
+/// Request 3 opens two streams and leaves their writers here. Request 4 wants no echo.
+type Writers = Arc<Mutex<Vec<StreamWriter>>>;
+
+struct Echo(Threads, Writers);
 
 impl Handler for Echo {
     fn on_data(&mut self, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], _: bool) -> usize {
@@ -33,7 +36,13 @@ impl Handler for Echo {
             if request == 2 {
                 turn.set_allowance(Some(argument as u16));
             }
-            _ = turn.post(stream, message);
+            if request == 3 {
+                let streams = [(); 2].map(|()| turn.open_stream(Bidirectional).unwrap());
+                self.1.lock().unwrap().extend(streams.map(|stream| turn.writer(stream).unwrap()));
+            }
+            if request < 3 {
+                _ = turn.post(stream, message);
+            }
         }
         messages.as_flattened().len()
     }
@@ -124,11 +133,15 @@ impl Handler for Phone {
 
 /// [`SERVER`] has one worker, `slowdown` times slower than a real one. A real one echoes 100,000 messages a second.
 pub fn gateway(slowdown: u64) -> World {
+    gateway_with_writers(slowdown, Writers::default())
+}
+
+pub fn gateway_with_writers(slowdown: u64, writers: Writers) -> World {
     let mut world = World::new();
     let (tls, threads) = (world.credentials.server().build().unwrap(), world.threads().clone());
     world.add_server(|setup| {
         setup.partitions = 1;
-        setup.server = Some((tls, Arc::new(move |_: &mut Turn<'_>| Echo(threads.clone()))));
+        setup.server = Some((tls, Arc::new(move |_: &mut Turn<'_>| Echo(threads.clone(), writers.clone()))));
     });
     world.add_client(|_| {});
     (world[SERVER].costs, world[SERVER].slowdown) = (Costs { receive_ns: 1_000, ..Costs::GATEWAY }, slowdown);

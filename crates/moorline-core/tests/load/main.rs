@@ -6,3 +6,4 @@ mod harness;
 mod crowd;
 mod neighbours;
 mod overload;
+mod siblings;

@@ -175,3 +175,21 @@ fn a_download_that_a_claim_holds_back_never_waits_for_a_thinned_ack() {
         assert_eq!(client.read_len(download), first + 20_000);
     }
 }
+
+#[test]
+fn a_lost_tick_is_repaired_among_a_downloads_repairs_and_not_after_them() {
+    let (mut world, client, server) = World::connected(|config| config.transport.stream_window = 8 << 20);
+    let (download, ticks) = (world.upload(&server, 8 << 20), world.open(&server));
+    world.expect(SECOND, |_| client.read_len(download) > 500_000);
+    let address = world[SERVER].address;
+    world.treat(200, Fate::Lose, move |datagram| datagram.from == address);
+    world.turn(&server, move |turn| turn.post(ticks, &[0; 89])).unwrap();
+    while world.stats(&server).packets_lost < 100 {
+        world.run_for(MS);
+    }
+    world.wire.clear();
+    world.expect(SECOND, |_| client.read_len(ticks) == 89);
+    let is_tick = |frame: Frame<'_>| matches!(frame, Frame::Stream { stream, .. } if stream == ticks);
+    let ahead = world.sent_by(SERVER).filter(|it| it.has(is_data)).position(|it| it.has(is_tick));
+    assert!(ahead.is_none_or(|ahead| ahead < 3), "behind {ahead:?} packets");
+}

@@ -5,7 +5,7 @@ use super::feed::{Feed, Supplier};
 use super::priority::Retry;
 use super::send::{SendHalf, Size};
 use super::table::Interest;
-use super::{Source, Streams};
+use super::{SMALL_WRITE_MAX, Source, Streams};
 use crate::connection::recovery::Room;
 use crate::{SendError, StreamId};
 
@@ -16,6 +16,8 @@ const CREDIT_KEPT_BACK_MAX: u64 = 4096;
 const ACKED_AT_ONCE: u64 = 4800;
 /// Headers and tags are less than one byte in this many of a full packet.
 const HEADER_SHARE: u64 = 16;
+/// A smaller share of a turn would be mostly frame headers.
+const SHARE_MIN: u64 = 32;
 
 /// A whole message for a stream's backlog.
 pub(crate) struct Post<'a> {
@@ -58,13 +60,56 @@ impl Streams {
         let (claimed, claim_priority) = self.priorities.claimed();
         let unclaimable = bulk.min(self.sent + ACKED_AT_ONCE.saturating_sub(room.in_flight).max(room.to_prompt));
         let message = self.send_limit.min(self.sent + for_messages);
-        Ceiling {
+        let ceiling = Ceiling {
             message,
             // A claimant shares the messages' room, which is all there is just after the window has shrunk.
             bulk: bulk + claimed.min((message - bulk).min(room.beyond) / 2),
             outranked: bulk.saturating_sub(claimed).max(unclaimable),
             claim_priority,
             lowest_priority: self.priorities.lowest(),
+            share: u64::MAX,
+        };
+        if self.priorities.sharers() > 1 { self.shared_out(ceiling) } else { ceiling }
+    }
+
+    /// Gives each stream an even share of the room, whatever the others have unsent. If that is small, or
+    /// retransmissions leave none for bulk, it is a share of the room for messages.
+    #[cold]
+    fn shared_out(&self, ceiling: Ceiling) -> Ceiling {
+        let share_of = |ceiling: u64| ceiling.saturating_sub(self.sent) / self.priorities.sharers();
+        let share = match (share_of(ceiling.outranked), share_of(ceiling.message)) {
+            (_, 0) => return ceiling,
+            (bulk, _) if bulk > SMALL_WRITE_MAX => bulk,
+            (_, message) => message.clamp(SHARE_MIN, SMALL_WRITE_MAX),
+        };
+        let all = self.send_limit.min(ceiling.message + self.totals.unsent);
+        Ceiling { message: all, bulk: all, outranked: all, share, ..ceiling }
+    }
+
+    /// While turns are `far_apart`, the streams that are owed something as one begins share it. Otherwise whichever
+    /// came first would take all, turn after turn.
+    #[inline]
+    pub fn begin_turn(&mut self, far_apart: bool) {
+        self.priorities.set_sharers(0);
+        if far_apart {
+            self.share_turn();
+        }
+    }
+
+    #[inline(never)]
+    fn share_turn(&mut self) {
+        let is_owed = |send: &SendHalf| {
+            send.unsent() > 0 || send.has_lost_data() || (send.wants_admission() && send.credit() > 0)
+        };
+        let sharers = self.table.streams().iter().filter(|stream| is_owed(&stream.send)).count();
+        self.priorities.set_sharers(sharers);
+        if sharers > 1 {
+            // The window and the pacer may let no more than two packets out. Retransmissions move their own streams.
+            let room = if self.totals.lost > 0 { self.send_queue.passing_left() } else { 2 * SMALL_WRITE_MAX };
+            let lead = (room / sharers as u64).clamp(SHARE_MIN, SMALL_WRITE_MAX) as usize;
+            let table = &self.table;
+            let is_repairing = |id| table.position(id).is_some_and(|at| table.streams()[at].send.has_lost_data());
+            self.send_queue.lead_with_each(lead, is_repairing);
         }
     }
 
@@ -79,8 +124,8 @@ impl Streams {
         if send.backlog() > 0 || len == 0 {
             return 0;
         }
-        let size = self.size_of(send, len);
-        self.allowance.take(len.min(send.credit()), self.ceiling(room).for_write(size, send.priority()))
+        let (size, ceiling) = (self.size_of(send, len), self.ceiling(room));
+        self.allowance.take(len.min(ceiling.most_for(send)), ceiling.for_write(size, send.priority()))
     }
 
     /// During loss recovery, a write that outranks others and can pass their retransmissions is a message too.
@@ -183,6 +228,10 @@ impl Streams {
 
     #[inline(never)]
     fn has_admissible(&self, ceiling: Ceiling, taken: u64) -> bool {
+        if self.priorities.sharers() > 1 {
+            let mut waiting = self.table.filed_under(Interest::Admission, 0);
+            return waiting.any(|position| ceiling.admits(&self.table.streams()[position].send, taken));
+        }
         let has_claimant = || {
             let mut waiting = self.table.filed_under(Interest::Admission, 0);
             waiting.any(|position| self.table.streams()[position].send.priority() >= ceiling.claim_priority)
@@ -198,12 +247,10 @@ impl Streams {
             return None;
         }
         let (ceiling, taken) = (self.ceiling(room), self.allowance.taken());
-        let ceiling_of =
-            |send: &SendHalf| ceiling.for_write(send.waiting_size().unwrap_or(Size::Bulk), send.priority());
-        let position = self.priorities.next_to_admit(&self.table, |send| taken < ceiling_of(send))?;
+        let position = self.priorities.next_to_admit(&self.table, |send| ceiling.admits(send, taken))?;
         let send = &self.table.streams()[position].send;
         if send.backlog() > 0 {
-            let taken = self.allowance.take(send.backlog().min(send.credit()), ceiling_of(send));
+            let taken = self.allowance.take(send.backlog().min(ceiling.most_for(send)), ceiling.for_waiting(send));
             self.update_at(position, |stream| stream.send.accept(taken));
             return Some(Admitted::Served);
         }

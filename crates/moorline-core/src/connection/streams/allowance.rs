@@ -1,6 +1,6 @@
 //! Rule 3: how many more bytes a connection may accept, shared with writers on other threads.
 
-use super::send::Size;
+use super::send::{SendHalf, Size};
 use crate::sync::AtomicU64;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,6 +16,8 @@ pub(super) struct Ceiling {
     pub claim_priority: i32,
     /// A stream of this priority outranks no other.
     pub lowest_priority: i32,
+    /// The most that one stream may have accepted and unsent.
+    pub share: u64,
 }
 
 impl Ceiling {
@@ -26,6 +28,20 @@ impl Ceiling {
             Size::Bulk => self.bulk,
         }
     }
+
+    pub fn for_waiting(self, send: &SendHalf) -> u64 {
+        self.for_write(send.waiting_size().unwrap_or(Size::Bulk), send.priority())
+    }
+
+    /// What the stream's credit and share let it accept.
+    pub fn most_for(self, send: &SendHalf) -> u64 {
+        send.credit().min(self.share.saturating_sub(send.unsent()))
+    }
+
+    /// Whether a waiting stream could accept anything, once the connection has `taken` so much.
+    pub fn admits(self, send: &SendHalf, taken: u64) -> bool {
+        taken < self.for_waiting(send) && send.unsent() < self.share
+    }
 }
 
 /// Bytes on offer to other threads. The numbers carry no other data, so they need no ordering.
@@ -34,10 +50,11 @@ pub(super) struct Offer {
     available: AtomicU64,
     /// The part that only messages may take.
     kept_from_bulk: AtomicU64,
-    /// The claim's priority, and below it the further bytes that are claimed. This and the next only order streams,
+    /// The claim's priority, and below it the further bytes that are claimed. This and the rest only order streams,
     /// and so are left out of the model checks.
     claim: std::sync::atomic::AtomicU64,
     lowest_priority: std::sync::atomic::AtomicI32,
+    share: std::sync::atomic::AtomicU32,
 }
 
 impl Offer {
@@ -57,11 +74,16 @@ impl Offer {
         self.lowest_priority.load(Relaxed)
     }
 
+    pub fn share(&self) -> u64 {
+        self.share.load(Relaxed).into()
+    }
+
     fn set_shares(&self, ceiling: Ceiling) {
         let claimed = (ceiling.bulk - ceiling.outranked).min(u32::MAX.into());
         self.kept_from_bulk.store(ceiling.message - ceiling.bulk, Relaxed);
         self.claim.store((ceiling.claim_priority as u64) << 32 | claimed, Relaxed);
         self.lowest_priority.store(ceiling.lowest_priority, Relaxed);
+        self.share.store(ceiling.share.try_into().unwrap_or(u32::MAX), Relaxed);
     }
 }
 
@@ -77,7 +99,13 @@ impl Allowance {
     pub fn share(&mut self) -> Arc<Offer> {
         let zero = || AtomicU64::new(0);
         let new = || {
-            Arc::new(Offer { available: zero(), kept_from_bulk: zero(), claim: 0.into(), lowest_priority: 0.into() })
+            Arc::new(Offer {
+                available: zero(),
+                kept_from_bulk: zero(),
+                claim: 0.into(),
+                lowest_priority: 0.into(),
+                share: u32::MAX.into(),
+            })
         };
         self.offer.get_or_insert_with(new).clone()
     }

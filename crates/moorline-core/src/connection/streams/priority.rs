@@ -35,6 +35,9 @@ pub(super) struct Priorities {
     claim: Option<Box<Claim>>,
     next_by_priority: u32,
     next_in_fairness: u32,
+    next_to_repair: u32,
+    /// How many streams share the room of a turn. It is zero unless turns are far apart.
+    sharers: u16,
     turns: u8,
     /// No stream's priority is outside these.
     lowest: i32,
@@ -48,6 +51,14 @@ impl Priorities {
 
     pub fn lowest(&self) -> i32 {
         self.lowest
+    }
+
+    pub fn sharers(&self) -> u64 {
+        self.sharers.into()
+    }
+
+    pub fn set_sharers(&mut self, sharers: usize) {
+        self.sharers = sharers.try_into().unwrap_or(u16::MAX);
     }
 
     /// The bytes that are claimed, and the least priority that may take them.
@@ -110,8 +121,17 @@ impl Priorities {
         Some(position)
     }
 
+    /// The position of the stream whose lost bytes leave next. Those of one priority take turns, a packet each.
+    pub fn next_to_repair(&self, table: &Table) -> Option<usize> {
+        self.first_by_priority(table, table.filed_under(Interest::Retransmission, self.next_to_repair as usize))
+    }
+
+    pub fn on_repaired(&mut self, position: usize) {
+        self.next_to_repair = position as u32 + 1;
+    }
+
     /// The first of the `positions` that has their highest priority.
-    pub fn first_by_priority(&self, table: &Table, positions: impl Iterator<Item = usize>) -> Option<usize> {
+    fn first_by_priority(&self, table: &Table, positions: impl Iterator<Item = usize>) -> Option<usize> {
         let mut best: Option<(usize, i32)> = None;
         for position in positions {
             let priority = table.streams()[position].send.priority();

@@ -2,10 +2,12 @@
 //!
 //! First come, first served, because that is what bounds every accepted byte's wait (P1). A small
 //! message may pass a bulk transfer and its retransmissions, but such passing takes at most a ninth of the path.
+//! While a connection's turns are far apart, each begins with a little of every stream.
 
 use super::table::Tagged;
 use crate::StreamId;
 use smallvec::SmallVec;
+use std::collections::BTreeSet;
 
 /// What may pass at once.
 const PASSING_MAX: u16 = 4096;
@@ -49,6 +51,19 @@ impl SendQueue {
             self.runs.push(Tagged::new(stream, run));
             len -= run;
         }
+    }
+
+    /// Moves up to `len` bytes of each stream that is not `left_out` ahead of the rest, behind the passers.
+    pub fn lead_with_each(&mut self, len: usize, left_out: impl Fn(StreamId) -> bool) {
+        let (waiting, mut seen): (Vec<_>, _) =
+            (self.runs.drain(usize::from(self.passers)..).collect(), BTreeSet::new());
+        let mut rest = Vec::new();
+        for run in waiting {
+            let lead = if seen.insert(run.id()) && !left_out(run.id()) { len.min(run.value()) } else { 0 };
+            self.runs.extend((lead > 0).then(|| Tagged::new(run.id(), lead)));
+            rest.extend((lead < run.value()).then(|| Tagged::new(run.id(), run.value() - lead)));
+        }
+        self.runs.extend(rest);
     }
 
     pub fn front(&self) -> Option<(StreamId, usize)> {
