@@ -37,6 +37,10 @@ impl Pacer {
         if pace.burst_time == u32::MAX {
             return INITIAL_WINDOW;
         }
+        // A new path has no rate until its first packet, and its controller may leave slow start before that.
+        if self.ns_per_byte == 0.0 {
+            return u64::from(datagram_size);
+        }
         u64::from(datagram_size) + ((span + Micros::from(pace.burst_time)) as f32 * 1e3 / self.ns_per_byte) as u64
     }
 
@@ -83,5 +87,11 @@ mod tests {
         assert!(pacer.release > now + SECOND / 3);
         pacer.update(now, 0, INITIAL_WINDOW - 1200, &limits, SECOND, 1200);
         assert!(pacer.release <= now);
+    }
+
+    #[test]
+    fn a_pacer_with_no_rate_yet_promises_one_datagram() {
+        let pace = Pace { gain: 1.25, burst_time: 1000 };
+        assert_eq!(Pacer::default().bytes_within(1000, pace, 1200), 1200);
     }
 }
