@@ -34,7 +34,7 @@ Each of the five earlier sweeps of 100,000 or 200,000 fresh seeds had exactly on
 transport and two of the checker. A later one of 200,000 showed one more of the checker. So rarer faults probably
 remain, and longer sweeps are worth their time.
 
-The last sweep, at `6004ef7`, ran seeds 81,000,000 to 81,099,999 in 129 s. **Four failed.**
+A sweep at `6004ef7` ran seeds 81,000,000 to 81,099,999 in 129 s. **Four failed.**
 
 | Seed | Rule | First look |
 |---|---|---|
@@ -67,6 +67,43 @@ audits, so a sound run can come within about a tenth of the cap, and a larger on
 Seeds 83,000,000 to 83,004,999 then had **one failure, which is open: 83000036, `P1 deadline`.** Bytes were accepted 0.4 ms before an
 earlier packet was declared lost, and the window then shrank. The checker takes a packet for lost once three have passed it, which was
 sooner than the transport did, so it judged a path that the promise does not yet count as working. That is a first look only.
+
+## The last sweep
+
+Of seeds 91,000,000 to 91,099,999 at `461cdc1`, **five failed. One is fixed, and four are open.** No rule was changed, since no
+independent reader was left to judge a change. The open ones were read from their traces and the code, and no remedy was tried.
+
+| Seed | Rule | At fault |
+|---|---|---|
+| 91030599 | P2 live reset | The transport. Fixed. |
+| 91003519 | P2 ignored reset | The transport, by the promise as it is written. Open. |
+| 91013594 | P5 memory | Probably the rule. Open. |
+| 91073928 | P4 good handshake | Undecided. Open. |
+| 91097194 | P5 livelock | Not examined: 5,158,426 events, against a cap of 5,000,000. Open. |
+
+**91030599 was a panic.** A new path resets the pacer, which has no rate until a packet is sent or acknowledged. Losses took the new
+controller out of slow start before that, so `bytes_within` divided by zero and its sum overflowed. The close panicked on the same line, so
+the state was dropped, and the next packet drew a reset. Without overflow checks the sum wraps to one byte short of a datagram, and nothing
+panics. A pacer with no rate now promises one datagram. `a_pacer_with_no_rate_yet_promises_one_datagram` failed before.
+
+**91003519: a reset waits for a heavy connection's turn.** The gateway was overloaded, and the connection's last two turns were 1.8 s apart.
+`offer_as_reset` puts a reset in the connection's queue like any packet, so the 50 ms pass. The promise says that this rule holds under
+overload. To keep it, `Operation::Reset` must be compared at once, without giving the connection a turn: a peer chooses its tokens, and must not buy
+turns with them. The alternative is to weaken the promise and the rule to a heavy phone's 3 s under overload.
+
+**91013594: the rule counts posts that the queue refuses.** A gateway with a budget of 200,000 bytes was paused for over 1.7 s, while 768,104
+bytes were posted to two streams. It counted 370,322, and the rule wants half of all. But under memory pressure a queue refuses posts past
+`POSTED_MAX_UNDER_PRESSURE` and keeps only an `Overflow`, so it does not hold them. The rule should expect of each connection no more than
+that limit where memory is tight, and must then still catch the planted posts that are not in the budget.
+
+**91073928: a small socket on a slow path.** After all faults had ended, a probe dialled over a round trip of 1.8 s, with a socket of 4,000
+bytes and a Handshake flight of over 12,000. The socket dropped 12 datagrams, the tail of each burst, and the 10 s ran out. Either the rule must count a
+full socket as harm to a probe, or a server must pace its repairs of a handshake.
+
+Seeds 92,000,000 to 92,004,999, run after the fix, had **one more failure, which is open: 92002278, `P5 needless end`.** It fails at `461cdc1` too.
+A client went through some 60 addresses in 120 ms, and closed with CONNECTION_ID_LIMIT_ERROR. It held five IDs of eight and had retired 76 with no
+hole, so by elimination over `RETIRING_MAX` retirements were unacknowledged, although the server had seen them all. The client's own changes of
+ID count against a limit that is meant for its peer. It should probably stop changing IDs near that limit.
 
 ## Why 250,000 seeds missed the reviewers' faults
 
