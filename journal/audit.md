@@ -403,6 +403,35 @@ Our own phones were played through a kill and a pause of 15 s. Nothing was wrong
 
 The fleet lab's `kill` held with `--xdp` and with `--stock` at `b46dbd9`, and `deploy` at `370c0f1`, each with 4,000 phones.
 
+## After a heavy connection's streams began to share its turns
+
+One run each at `735aa20`, which has that fix (`7ce81bb`) and the pacer's. Other tests shared the 32 cores.
+
+| run | host load | connections | result |
+|---|---|---|---|
+| 12,000 in loud rooms | 6 to 47 | 7,424 | **`deadline` 60 of 1,269.** `prompt ACK` was not judged. The rest were kept, `overload bound` in 70,947 waits and `prompt return` in 89. |
+| Full | 35 to 73 | 10,023 | All 33 kept, with 703 deadlines and 160 ACKs judged. |
+
+The late ticks took up to 595 ms, on 27 connections, and all were among a stream's first 24. The handles had 57 and the gateway 3.
+They were not traced. The host was quieter than in the run that starved a stream, so the two do not compare exactly.
+
+A review of the fix used a copy of `tests/load/siblings.rs` that times each stream's longest wait, to 50 ms, over 12 s:
+
+| times capacity | no cut | after a cut of 2 s |
+|---|---|---|
+| 4 | 1.95 s | 2.65 s |
+| 6.4 | 4.15 s | 6.3 s |
+
+- **The test with a cut was lowered from 6.4 to 4 times capacity after it failed.** P5 gives its 3 s only for four times, and it holds
+  there. But the new test is less strict than the one that failed, and the wait that it found is unexplained.
+- **Both tests are looser than P5.** They ask for progress in each of four fixed periods of 3 s, so a wait of nearly 6 s can pass.
+  The one without a cut passes with its 4.15 s. They should bound the longest wait.
+- **Shared turns have no ceiling for the connection.** `shared_out` adds all unsent bytes to the ceiling at every send, and counts only the
+  streams that were owed something as the turn began. A handler that then sent on 40 new streams had 24,375 bytes accepted on each,
+  975,000 in all. With one busy stream in place of two it had 48,750. What remains is half a turn for each stream, and the peer's credit.
+  By reading, the sender's part of the memory budget is passed over too. P1 under overload, the architecture's third rule and its
+  "only what leaves in one turn", and the even shares in `docs/limits.md` do not hold then. Nor does `docs/library.md` say that shares ignore priority.
+
 ## What left the manual
 
 The results of release 0.1.0:
