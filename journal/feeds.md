@@ -85,3 +85,7 @@ overload. An ordinary turn pays a store and a few branches, which we did not tim
 
 At 6.4 times a worker's capacity, a whole connection once had no turn for 4.4 s after a cut. That is beyond P5's four times,
 and was not traced.
+
+**Open: shared turns admit too much.** The shared ceiling is the room plus what is unsent, so it rises with each byte that is accepted, and
+only a stream's own share bounds it. Streams that begin during a turn are not counted among the sharers. Forty of them took 975,000 bytes,
+against 48,750 unshared. Taking the unsent bytes as of the turn's start should bound it, and was not tried.
