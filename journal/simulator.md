@@ -343,3 +343,5 @@ Only scripted tests guard that fault. Of the others the rarest, the late first s
 Two plants changed nothing that a rule could see, and were replaced: handshakes with no guaranteed share still come before heavy
 flows, and a group's sweep that is served as light still alternates with the connections. A catch must be read, too: one plant made
 seed 7734 another run, which failed for the last fault in the table of finds.
+
+The last sweep, of seeds 95,000,000 to 95,099,999 at 735aa20, failed two, and neither was traced: 95048037 (`P1 deadline`) and 95049035 (`P5 livelock`).
