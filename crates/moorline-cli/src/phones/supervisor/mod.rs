@@ -2,6 +2,7 @@
 //! None outlives this process, however it ends.
 
 mod cpus;
+mod port;
 mod usage;
 
 pub use cpus::Cpus;
@@ -10,19 +11,17 @@ pub use usage::Usage;
 use crate::cert::write_self_signed;
 use anyhow::{Context, Result};
 use ipnet::Ipv4Net;
+use port::Port;
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use std::ffi::OsString;
 use std::fs::File;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use tempfile::TempDir;
-
-/// Below the range that the kernel hands out, so that no client's socket takes a gateway's port while it is down.
-const QUIET_PORTS: std::ops::Range<u16> = 10_000..32_768;
 
 /// The two ends of the wire that `testbed/bench/comparison/wire.py` lays.
 const WIRE_GATEWAY: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
@@ -55,9 +54,7 @@ pub struct Supervisor {
 
 pub struct Gateway {
     pub address: SocketAddr,
-    /// Holds the port until the first start. Without this check, a gateway that shares ports could
-    /// split the load with a stranger.
-    reservation: Option<UdpSocket>,
+    port: Port,
     command: Option<Command>,
     child: Option<Child>,
     /// Up to the last kill.
@@ -75,28 +72,16 @@ impl Supervisor {
         let secret = format!("{:032x}{:032x}\n", rand::random::<u128>(), rand::random::<u128>());
         crate::cert::create(&path("secret"), 0o600, &secret)?;
         let reserve = |index: usize| {
-            let bind = |port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port));
-            let socket = if let Some(first) = placement.port {
+            let port = if let Some(first) = placement.port {
                 let port = u16::try_from(usize::from(first) + index).context("the gateways' ports would pass 65535")?;
-                bind(port).with_context(|| format!("port {port} is not free"))?
+                Port::given(port).with_context(|| format!("port {port} is not free"))?
             } else {
-                (0..QUIET_PORTS.len())
-                    .map(|_| rand::random_range(QUIET_PORTS))
-                    .filter(|&port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok())
-                    .find_map(|port| bind(port).ok())
-                    .context("no port is free")?
+                Port::any().context("no port is free")?
             };
             let wire_cpus = placement.wire.as_ref().and(placement.gateway_cpus);
             let ip = if wire_cpus.is_some() { WIRE_GATEWAY } else { Ipv4Addr::LOCALHOST };
-            let address = (ip, socket.local_addr()?.port()).into();
-            Ok(Gateway {
-                address,
-                reservation: Some(socket),
-                command: None,
-                child: None,
-                earlier: Usage::default(),
-                wire_cpus,
-            })
+            let address = (ip, port.number).into();
+            Ok(Gateway { address, port, command: None, child: None, earlier: Usage::default(), wire_cpus })
         };
         Ok(Self {
             gateways: (0..count).map(reserve).collect::<Result<_>>()?,
@@ -151,7 +136,7 @@ impl Gateway {
     /// Call it on the main thread: a child is killed when the thread that started it ends.
     pub fn start(&mut self) -> Result<()> {
         let command = self.command.as_mut().context("the gateway was never launched")?;
-        self.reservation = None;
+        self.port.open_to_gateway();
         self.child = Some(command.spawn().with_context(|| format!("cannot start {:?}", command.get_program()))?);
         Ok(())
     }
