@@ -38,7 +38,10 @@ impl EcnValidator {
     }
 
     pub fn on_silence(&mut self) {
-        self.silent_rounds = self.silent_rounds.saturating_add(1);
+        // A silence with no mark outstanding, as in a slow handshake, says nothing about marks.
+        if self.marked > self.reported.ect0 + self.reported.ce {
+            self.silent_rounds = self.silent_rounds.saturating_add(1);
+        }
     }
 
     /// Takes an ACK that raised the largest acknowledged. Returns whether it reports new congestion.
@@ -62,6 +65,13 @@ impl EcnValidator {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn timeouts_before_the_first_mark_do_not_prevent_it() {
+        let mut validator = EcnValidator::default();
+        (0..SILENT_ROUNDS_MAX).for_each(|_| validator.on_silence());
+        assert!(validator.marks());
+    }
 
     #[test]
     fn marking_resumes_after_a_delay_but_not_after_a_wrong_report() {
