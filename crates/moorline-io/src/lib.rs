@@ -27,11 +27,13 @@ pub use bindings::{Bindings, Local};
 pub use clock::Timer;
 pub use clock::{SystemClock, now};
 pub use host::*;
+#[cfg(target_os = "linux")]
+pub use linux::{Line, LineListener, Message, Port, WorkerSockets};
 pub use receive_batch::ReceiveBatch;
 pub use socket::{SocketOptions, bind, bind_server, local_addr, send_error};
 pub use udp::{Steer, open_client, open_server, open_supplied};
 #[cfg(target_os = "linux")]
-pub use xdp::send_by_xdp;
+pub use {udp::await_sockets, xdp::send_by_xdp};
 
 use moorline_core::Instant;
 use moorline_core::driver::{Datapath, Interest};
@@ -51,6 +53,10 @@ pub trait Io: Datapath + Send {
     fn prepare_to_sleep(&mut self) -> Instant {
         Instant::NEVER
     }
+
+    /// Gives a datapath from [`await_sockets`] its sockets.
+    #[cfg(target_os = "linux")]
+    fn adopt(&mut self, _sockets: WorkerSockets) {}
 
     /// A socket's descriptor, for a host that does its own waiting.
     #[cfg(unix)]

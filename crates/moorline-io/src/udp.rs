@@ -42,6 +42,13 @@ pub(crate) struct Entry<B: Backend> {
     truncated: u32,
 }
 
+impl<B: Backend> Entry<B> {
+    fn new(id: SocketId, socket: Socket, is_v6: bool) -> Self {
+        let interest = Interest { socket: id, read: false, write: false };
+        Self { socket: B::adopt(socket), interest, is_known_empty: false, is_v6, truncated: 0 }
+    }
+}
+
 struct Udp<B: Backend> {
     backend: B,
     entries: Vec<Entry<B>>,
@@ -58,7 +65,13 @@ struct Udp<B: Backend> {
 
 impl<B: Backend> Udp<B> {
     fn new(established: Socket, options: SocketOptions) -> io::Result<Self> {
-        let mut udp = Self {
+        let mut udp = Self::without_sockets(local_addr(&established)?, options)?;
+        udp.insert_first(established, None);
+        Ok(udp)
+    }
+
+    fn without_sockets(first_address: SocketAddr, options: SocketOptions) -> io::Result<Self> {
+        Ok(Self {
             backend: B::new(options)?,
             entries: Vec::new(),
             batch: match options.coalesces && !options.is_portable() {
@@ -66,20 +79,25 @@ impl<B: Backend> Udp<B> {
                 false => ReceiveBatch::new(options.receive_size_max),
             },
             options,
-            first_address: local_addr(&established)?,
+            first_address,
             can_segment: false,
             receives: true,
             bindings: None,
             last_id: SocketId::FIRST_FREE,
-        };
-        udp.insert(SocketId::ESTABLISHED, established)?;
-        udp.can_segment = B::can_segment(&udp.entries[0].socket);
-        Ok(udp)
+        })
+    }
+
+    /// Both are bound to the first address.
+    fn insert_first(&mut self, established: Socket, handshake: Option<Socket>) {
+        let is_v6 = self.first_address.is_ipv6();
+        self.entries.push(Entry::new(SocketId::ESTABLISHED, established, is_v6));
+        self.entries.extend(handshake.map(|socket| Entry::new(SocketId::HANDSHAKE, socket, is_v6)));
+        self.can_segment = B::can_segment(&self.entries[0].socket);
     }
 
     fn insert(&mut self, id: SocketId, socket: Socket) -> io::Result<SocketId> {
-        let (is_v6, interest) = (local_addr(&socket)?.is_ipv6(), Interest { socket: id, read: false, write: false });
-        self.entries.push(Entry { socket: B::adopt(socket), interest, is_known_empty: false, is_v6, truncated: 0 });
+        let is_v6 = local_addr(&socket)?.is_ipv6();
+        self.entries.push(Entry::new(id, socket, is_v6));
         Ok(id)
     }
 
@@ -186,6 +204,11 @@ impl<B: Backend> Io for Udp<B> {
         self.backend.waker()
     }
 
+    #[cfg(target_os = "linux")]
+    fn adopt(&mut self, crate::WorkerSockets(established, handshake): crate::WorkerSockets) {
+        self.insert_first(established, handshake);
+    }
+
     #[cfg(unix)]
     fn descriptor(&self, socket: SocketId) -> Option<std::os::fd::BorrowedFd<'_>> {
         self.entry(socket).map(|entry| std::os::fd::AsFd::as_fd(&entry.socket))
@@ -233,7 +256,14 @@ pub fn open_server(socket: Socket, workers: usize, options: SocketOptions) -> io
     }
 }
 
-/// The same on a socket that the host has bound, and that so cannot be replaced by a group.
+/// The datapaths of a server that is taking over. They can neither send nor receive until they [adopt](Io::adopt) its
+/// predecessor's sockets.
+#[cfg(target_os = "linux")]
+pub fn await_sockets(address: SocketAddr, workers: usize, options: SocketOptions) -> io::Result<Vec<Box<dyn Io>>> {
+    (0..workers).map(|_| Ok(Box::new(Udp::<crate::linux::Linux>::without_sockets(address, options)?) as _)).collect()
+}
+
+/// [`open_server`] on a socket that the host has bound, and that so cannot be replaced by a group.
 pub fn open_supplied(socket: Socket, workers: usize, options: SocketOptions) -> io::Result<(Vec<Box<dyn Io>>, Steer)> {
     crate::socket::prepare(&socket, local_addr(&socket)?, options)?;
     match options.is_portable() {

@@ -40,13 +40,7 @@ fn warn_unsteered(error: &io::Error) {
 /// Fails with `AddrInUse` if a server that started at the same moment has joined too. Whichever of the two looks later
 /// sees the other's sockets, so both never go on.
 fn bind_members(address: SocketAddr, count: usize, options: SocketOptions) -> io::Result<Vec<Socket>> {
-    let bind_member = |_| {
-        let socket = unbound(address, options)?;
-        // socket(7) wants it on every member before it is bound.
-        socket.set_reuse_port(true)?;
-        bind_when_released(&socket, address).map(|()| socket)
-    };
-    let sockets = (0..count).map(bind_member).collect::<io::Result<Vec<_>>>()?;
+    let sockets = (0..count).map(|_| bind_member(address, options)).collect::<io::Result<Vec<_>>>()?;
     match has_strangers(&sockets, address) {
         Ok(true) => return Err(io::ErrorKind::AddrInUse.into()),
         Ok(false) => {}
@@ -55,8 +49,15 @@ fn bind_members(address: SocketAddr, count: usize, options: SocketOptions) -> io
     Ok(sockets)
 }
 
+pub(super) fn bind_member(address: SocketAddr, options: SocketOptions) -> io::Result<Socket> {
+    let socket = unbound(address, options)?;
+    // socket(7) wants it on every member before it is bound.
+    socket.set_reuse_port(true)?;
+    bind_when_released(&socket, address).map(|()| socket)
+}
+
 /// Whether the kernel lists other sockets than ours at their address (proc_net(5)).
-fn has_strangers(sockets: &[Socket], address: SocketAddr) -> io::Result<bool> {
+pub(super) fn has_strangers(sockets: &[Socket], address: SocketAddr) -> io::Result<bool> {
     let inodes = sockets.iter().map(|socket| Ok(rustix::fs::fstat(socket)?.st_ino.to_string()));
     let inodes = inodes.collect::<io::Result<Vec<_>>>()?;
     let table = fs::read_to_string(format!("/proc/thread-self/net/udp{}", if address.is_ipv6() { "6" } else { "" }))?;

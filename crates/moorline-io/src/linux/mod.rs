@@ -5,11 +5,15 @@
 mod batch;
 mod control;
 mod group;
+mod line;
 mod options;
+mod port;
 mod steering;
 
 pub(crate) use group::open_group;
+pub use line::{Line, LineListener, Message};
 pub(crate) use options::{configure, set as set_option};
+pub use port::{Port, WorkerSockets};
 
 use crate::ReceiveBatch;
 use crate::socket::SocketOptions;

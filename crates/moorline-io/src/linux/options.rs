@@ -45,7 +45,7 @@ pub(crate) fn set<T>(socket: &Socket, level: c_int, name: c_int, value: &T) -> i
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
-fn get<const WORDS: usize>(socket: &Socket, level: c_int, name: c_int) -> Option<[u32; WORDS]> {
+pub(super) fn get<const WORDS: usize>(socket: &impl AsRawFd, level: c_int, name: c_int) -> Option<[u32; WORDS]> {
     let mut words = [0; WORDS];
     let mut size = size_of_val(&words) as libc::socklen_t;
     // SAFETY: the kernel writes at most `size` bytes, and any bytes make valid words.

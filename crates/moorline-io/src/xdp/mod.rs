@@ -38,9 +38,12 @@ const ON_SOCKET_MAX: Micros = 500_000;
 const FULL_RETRY: Micros = 100;
 
 /// Has the datapaths of a server at `address` send by AF_XDP. The error names the missing privilege or queue.
+///
+/// A predecessor holds the queues as long as it holds the sockets, so datapaths that await those send by UDP at first.
 pub fn send_by_xdp(datapaths: Vec<Box<dyn Io>>, address: SocketAddr) -> io::Result<Vec<Box<dyn Io>>> {
     let address = canonical(address);
-    let monitor = Arc::new(Monitor::start(address, datapaths.len())?);
+    let is_taking_over = datapaths.iter().any(|udp| udp.descriptor(SocketId::ESTABLISHED).is_none());
+    let monitor = Arc::new(Monitor::start(address, datapaths.len(), is_taking_over)?);
     let wrap = |(worker, udp)| {
         Box::new(Xdp {
             view: monitor.view(),
@@ -226,6 +229,11 @@ impl Io for Xdp {
 
     fn prepare_to_sleep(&mut self) -> Instant {
         if self.is_waiting { now() + FULL_RETRY } else { self.udp.prepare_to_sleep() }
+    }
+
+    fn adopt(&mut self, sockets: crate::WorkerSockets) {
+        self.udp.adopt(sockets);
+        self.monitor.take_queues();
     }
 
     fn descriptor(&self, socket: SocketId) -> Option<BorrowedFd<'_>> {

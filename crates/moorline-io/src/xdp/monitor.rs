@@ -48,6 +48,8 @@ struct Shared {
     /// Only compared, so that a worker can see without the lock that its view is current.
     newest: AtomicPtr<View>,
     stop: OwnedFd,
+    /// Readable once no predecessor has a claim to the queues.
+    released: OwnedFd,
 }
 
 impl Shared {
@@ -63,8 +65,9 @@ pub(super) struct Monitor {
 }
 
 impl Monitor {
-    /// Fails unless the device that reaches the most addresses has a ring.
-    pub fn start(address: SocketAddr, workers: usize) -> io::Result<Self> {
+    /// Fails unless the device that reaches the most addresses has a ring. For a server that is taking over, it
+    /// fails only without the right to one, and the rings wait for [`Self::take_queues`].
+    pub fn start(address: SocketAddr, workers: usize, is_taking_over: bool) -> io::Result<Self> {
         let (notices, routes) = (netlink::subscribe()?, Routes::read(address)?);
         let device = routes.devices.first().ok_or_else(|| {
             io::Error::new(
@@ -72,14 +75,22 @@ impl Monitor {
                 "AF_XDP needs an Ethernet device that is up, and has a route from this address",
             )
         })?;
-        let queues = HashMap::from([(device.index, open_queues(device, workers, RELEASE_WAIT)?)]);
+        let queues = match is_taking_over {
+            true => XdpSocket::unbound(device, 0).map(|_| HashMap::new())?,
+            false => HashMap::from([(device.index, open_queues(device, workers, RELEASE_WAIT)?)]),
+        };
+        let released = eventfd(u32::from(!is_taking_over), EventfdFlags::CLOEXEC)?;
         let stop = eventfd(0, EventfdFlags::CLOEXEC)?;
-        let shared = Arc::new(Shared { view: Mutex::default(), newest: AtomicPtr::default(), stop });
+        let shared = Arc::new(Shared { view: Mutex::default(), newest: AtomicPtr::default(), stop, released });
         let mut follower =
             Follower { shared: shared.clone(), address, workers, queues, complaints: HashMap::new(), reviews: 0 };
         follower.publish(routes);
         let thread = thread::Builder::new().name("xdp-routes".into()).spawn(move || follower.run(&notices))?;
         Ok(Self { shared, thread: Some(thread) })
+    }
+
+    pub fn take_queues(&self) {
+        rustix::io::write(&self.shared.released, &1u64.to_ne_bytes()).ok();
     }
 
     pub fn view(&self) -> Arc<View> {
@@ -114,6 +125,7 @@ struct Follower {
 
 impl Follower {
     fn run(mut self, notices: &OwnedFd) {
+        self.wait(Some(&self.shared.released), Duration::MAX);
         let mut next_review = Instant::now();
         while self.wait(Some(notices), next_review.saturating_duration_since(Instant::now())) {
             netlink::discard_notices(notices);
@@ -152,6 +164,8 @@ impl Follower {
         let unused = self.queues.extract_if(|&index, _| view.routes.devices.iter().all(|device| device.index != index));
         unused.for_each(|(_, queues)| queues.iter().for_each(|queue| queue.replace(None)));
         let before = self.queues.len();
+        // The first review follows a take-over at once, while the predecessor is still closing its rings.
+        let patience = if self.queues.is_empty() && self.reviews == 0 { RELEASE_WAIT } else { Duration::ZERO };
         self.reviews += 1;
         for device in &view.routes.devices {
             let result = match self.queues.get(&device.index) {
@@ -159,7 +173,7 @@ impl Follower {
                 Some(queues) => (queues.iter().cycle().skip(self.reviews % queues.len()).take(queues.len()))
                     .filter(|queue| !queue.is_working())
                     .try_for_each(|queue| reopen(device, queue)),
-                None => open_queues(device, self.workers, Duration::ZERO)
+                None => open_queues(device, self.workers, patience)
                     .map(|queues| _ = self.queues.insert(device.index, queues)),
             };
             match result {

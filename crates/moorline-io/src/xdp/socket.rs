@@ -45,14 +45,9 @@ pub(super) struct XdpSocket {
 }
 
 impl XdpSocket {
-    /// Binds the queue, and proves that a frame leaves by it.
-    pub fn open(device: &Device, queue: u32) -> Result<Self, Refusal> {
-        let explain = |what: &str, error: io::Error| {
-            Refusal::Other(io::Error::new(
-                error.kind(),
-                format!("AF_XDP on queue {queue} of {}: {what}: {error}", device.name),
-            ))
-        };
+    /// Does all that needs a privilege, and takes no queue.
+    pub fn unbound(device: &Device, queue: u32) -> io::Result<Self> {
+        let explain = |what, error| explain(device, queue, what, error);
         let socket = rustix::net::socket_with(AddressFamily::XDP, SocketType::RAW, SocketFlags::CLOEXEC, None);
         let socket = Socket::from(socket.map_err(|error| match error {
             Errno::PERM | Errno::ACCESS => explain("the process needs CAP_NET_RAW", error.into()),
@@ -62,13 +57,19 @@ impl XdpSocket {
             Some(Errno::NOBUFS) => explain("each queue needs 1 MiB of RLIMIT_MEMLOCK, or CAP_IPC_LOCK", error),
             _ => explain("cannot set up its rings", error),
         })?;
+        Ok(Self { socket, ring, stuck_since: Instant::NEVER, drops_in_a_row: 0 })
+    }
+
+    /// Binds the queue, and proves that a frame leaves by it.
+    pub fn open(device: &Device, queue: u32) -> Result<Self, Refusal> {
+        let explain = |what, error| Refusal::Other(explain(device, queue, what, error));
+        let mut opened = Self::unbound(device, queue).map_err(Refusal::Other)?;
         let address = SocketAddrXdp::new(SocketAddrXdpFlags::XDP_COPY, device.index, queue);
-        rustix::net::bind(&socket, &address).map_err(|error| match error {
+        rustix::net::bind(&opened.socket, &address).map_err(|error| match error {
             Errno::BUSY => Refusal::Busy,
             Errno::INVAL if queue > 0 => Refusal::NoSuchQueue,
             _ => explain("cannot bind", error.into()),
         })?;
-        let mut opened = Self { socket, ring, stuck_since: Instant::NEVER, drops_in_a_row: 0 };
         opened.prove(device).map_err(|error| explain("it binds, but a frame does not leave", error))?;
         Ok(opened)
     }
@@ -136,6 +137,10 @@ impl XdpSocket {
             Ok(is_waiting)
         }
     }
+}
+
+fn explain(device: &Device, queue: u32, what: &str, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("AF_XDP on queue {queue} of {}: {what}: {error}", device.name))
 }
 
 fn set_up_rings(socket: &Socket) -> io::Result<SendRing> {
