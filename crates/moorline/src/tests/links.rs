@@ -46,7 +46,10 @@ struct Brittle(u32);
 impl Link for Brittle {
     fn carry(&mut self, _: Instant, way: Way, route: Route, datagram: &[u8], pass: &mut dyn FnMut(Way, Route, &[u8])) {
         self.0 += 1;
-        assert_ne!(self.0, 4);
+        if self.0 == 4 {
+            // This skips the panic hook, whose backtrace can outlast a handshake on a busy machine.
+            std::panic::resume_unwind(Box::new(()));
+        }
         pass(way, route, datagram);
     }
 

@@ -47,10 +47,12 @@ fn a_blocked_socket_is_not_spun_on_and_sending_resumes_with_it() {
 /// Fault: a deadline that cannot be served.
 #[test]
 fn the_idle_timer_runs_while_the_socket_is_blocked() {
-    let server = server().serve(ANY_PORT, echo).unwrap();
+    let (server, servers_faults) = faulty_server(EndpointConfig::default());
     let (client, faults) =
         faulty_client(client().config(configured(|config| config.transport.idle_timeout = HALF_SECOND)));
     let phone = Phone::connect(&client, server.local_addr());
+    // The server's own timeout, which it announces, must not stand in for the client's.
+    servers_faults.change(|plan| plan.black_hole = true);
     faults.change(|plan| plan.blocked = true);
     phone.ask(10);
     assert_eq!(phone.ending(), ConnectionError::TimedOut);
