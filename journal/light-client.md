@@ -16,3 +16,17 @@ The aim of 2.4 MB is met when optimising for size, as a phone's build would, and
 a fifth larger than quinn. Of the 2.91 MB, our connection was 0.30 and the partition 0.15, ML-KEM 0.07, rustls 0.38 and ring 0.45.
 
 ring reads no SEC1 keys, so those are wrapped as PKCS#8. The TLS tests run on both libraries, against rustls's own provider.
+
+## After a suspend
+
+The clock counted suspend from the start, but a worker slept in `poll` or `epoll_wait`, whose timeouts do not. A phone that
+woke after ten minutes slept out the rest of its timeout, up to a keep-alive of 10 s, before it saw that its connection was over.
+
+| Option | Outcome |
+|---|---|
+| Cap every sleep | Not built. It wakes an idle phone for nothing. |
+| A timerfd on the wall clock with `TFD_TIMER_CANCEL_ON_SET`, never re-armed | Not built. Linux cancels it at a resume, but the manual does not say so. |
+| Time every wait by a timerfd on `CLOCK_BOOTTIME` | **Chosen**, for Linux and Android. One more system call for each sleep. |
+
+No real suspend was run: the test asks the kernel which clock the armed timer has. Apple's systems and Windows have no such
+timer here, since none could be run.

@@ -24,12 +24,13 @@ pub fn now() -> Instant {
     Instant(microseconds())
 }
 
-/// A descriptor that becomes readable at a time on that clock, for a host that waits with epoll.
-#[cfg(target_os = "linux")]
+/// A descriptor that becomes readable at a time on that clock. The timeouts of `poll` and `epoll_wait` stand still
+/// through a suspend, so with them alone a phone would sleep on after it woke.
+#[cfg(any(target_os = "linux", target_os = "android"))]
 #[derive(Debug)]
 pub struct Timer(std::os::fd::OwnedFd);
 
-#[cfg(target_os = "linux")]
+#[cfg(any(target_os = "linux", target_os = "android"))]
 impl Timer {
     /// One that is not set.
     pub fn new() -> std::io::Result<Self> {
@@ -50,9 +51,20 @@ impl Timer {
         )?;
         Ok(())
     }
+
+    pub(crate) fn set_after(&self, timeout: Option<std::time::Duration>) -> std::io::Result<()> {
+        self.set(timeout.map_or(Instant::NEVER, |timeout| now() + timeout))
+    }
 }
 
-#[cfg(target_os = "linux")]
+#[cfg(any(target_os = "linux", target_os = "android"))]
+impl std::os::fd::AsFd for Timer {
+    fn as_fd(&self) -> std::os::fd::BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+#[cfg(any(target_os = "linux", target_os = "android"))]
 impl std::os::fd::AsRawFd for Timer {
     fn as_raw_fd(&self) -> std::os::fd::RawFd {
         self.0.as_raw_fd()

@@ -40,6 +40,8 @@ pub(crate) struct Portable {
     poll: Poll,
     events: Events,
     waker: Arc<PollWaker>,
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    timer: crate::clock::Timer,
 }
 
 impl Portable {
@@ -62,7 +64,19 @@ impl Backend for Portable {
     fn new(_: SocketOptions) -> io::Result<Self> {
         let poll = Poll::new()?;
         let waker = Arc::new(PollWaker(mio::Waker::new(poll.registry(), Token(0))?));
-        Ok(Self { poll, events: Events::with_capacity(4), waker })
+        let portable = Self {
+            poll,
+            events: Events::with_capacity(4),
+            waker,
+            #[cfg(any(target_os = "linux", target_os = "android"))]
+            timer: crate::clock::Timer::new()?,
+        };
+        #[cfg(any(target_os = "linux", target_os = "android"))]
+        {
+            let timer = std::os::fd::AsRawFd::as_raw_fd(&portable.timer);
+            portable.poll.registry().register(&mut mio::unix::SourceFd(&timer), Token(2), Interest::READABLE)?;
+        }
+        Ok(portable)
     }
 
     fn adopt(socket: Socket) -> Registered {
@@ -91,6 +105,8 @@ impl Backend for Portable {
                 (interest.read.then_some(Interest::READABLE), interest.write.then_some(Interest::WRITABLE));
             self.register(socket, read.into_iter().chain(write).reduce(Interest::add))?;
         }
+        #[cfg(any(target_os = "linux", target_os = "android"))]
+        let timeout = self.timer.set_after(timeout).map(|()| None)?;
         self.poll.poll(&mut self.events, timeout)
     }
 

@@ -185,3 +185,22 @@ fn a_group_is_bound_afresh_once_the_socket_that_held_its_port_is_closed() {
     assert_eq!(open_server(first, 2, OPTIONS).unwrap().0.len(), 2);
     assert!(!child.join().unwrap(), "the option was set on a bound socket");
 }
+
+/// A test cannot suspend its machine, so this asks the kernel which clock will end the wait.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_wait_is_timed_by_the_clock_that_counts_suspend() {
+    let is_timed_for_hours = |entry: std::fs::DirEntry| {
+        let info = std::fs::read_to_string(entry.path()).unwrap_or_default();
+        info.contains(&format!("clockid: {}\n", libc::CLOCK_BOOTTIME)) && info.contains("it_value: (39")
+    };
+    for options in both_back_ends() {
+        let (mut backend, _) = backend("127.0.0.1:0", options);
+        let before = now();
+        backend.wait(&[], Some(Duration::from_millis(20))).unwrap();
+        assert!(now() - before >= 20_000);
+        backend.waker().wake();
+        backend.wait(&[], Some(Duration::from_secs(39_999))).unwrap();
+        assert!(std::fs::read_dir("/proc/self/fdinfo").unwrap().flatten().any(is_timed_for_hours));
+    }
+}

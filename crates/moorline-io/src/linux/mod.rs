@@ -15,20 +15,20 @@ pub use line::{Line, LineListener, Message};
 pub(crate) use options::{configure, set as set_option};
 pub use port::{Port, WorkerSockets};
 
-use crate::ReceiveBatch;
 use crate::socket::SocketOptions;
 use crate::udp::{Backend, Entry};
+use crate::{ReceiveBatch, Timer};
 use batch::Batch;
 use moorline_core::Transmit;
 use moorline_core::driver::SocketStats;
-use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
+use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 use smallvec::SmallVec;
 use socket2::Socket;
+use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::task::{Wake, Waker};
 use std::time::Duration;
-use std::{io, iter};
 
 struct EventWaker(OwnedFd);
 
@@ -46,6 +46,7 @@ impl Wake for EventWaker {
 pub(crate) struct Linux {
     reads_control: bool,
     waker: Arc<EventWaker>,
+    timer: Timer,
     batch: Batch,
 }
 
@@ -56,6 +57,7 @@ impl Backend for Linux {
         Ok(Self {
             reads_control: options.local_addresses || options.ecn || options.coalesces,
             waker: Arc::new(EventWaker(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?)),
+            timer: Timer::new()?,
             batch: Batch::new(),
         })
     }
@@ -78,11 +80,12 @@ impl Backend for Linux {
         let wanted = |it: &Entry<Self>| flag(PollFlags::IN, it.interest.read) | flag(PollFlags::OUT, it.interest.write);
         // A socket is reported for its errors even with no flags, so an unwanted one is left out.
         let sockets = entries.iter().filter(|it| !wanted(it).is_empty()).map(|it| PollFd::new(&it.socket, wanted(it)));
-        let mut watched: SmallVec<[_; 4]> =
-            iter::once(PollFd::new(&self.waker.0, PollFlags::IN)).chain(sockets).collect();
-        poll(&mut watched, timeout.and_then(|timeout| Timespec::try_from(timeout).ok()).as_ref())?;
-        let found: SmallVec<[_; 4]> = watched.into_iter().map(|watched| watched.revents()).collect();
-        for (entry, found) in entries.iter_mut().filter(|it| !wanted(it).is_empty()).zip(&found[1..]) {
+        let own = [PollFd::new(&self.waker.0, PollFlags::IN), PollFd::new(&self.timer, PollFlags::IN)];
+        let mut watched: SmallVec<[_; 6]> = own.into_iter().chain(sockets).collect();
+        self.timer.set_after(timeout)?;
+        poll(&mut watched, None)?;
+        let found: SmallVec<[_; 6]> = watched.into_iter().map(|watched| watched.revents()).collect();
+        for (entry, found) in entries.iter_mut().filter(|it| !wanted(it).is_empty()).zip(&found[2..]) {
             entry.is_known_empty = entry.interest.read && found.difference(PollFlags::OUT).is_empty();
         }
         if !found[0].is_empty() {
