@@ -19,6 +19,7 @@ mod metrics;
 mod partition;
 mod prefetch;
 mod range_set;
+pub mod snapshot;
 mod spares;
 mod status;
 mod stream_id;

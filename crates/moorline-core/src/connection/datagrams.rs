@@ -5,6 +5,7 @@
 
 use super::recovery::{FrameSink, SentFrame};
 use super::streams::Room;
+use crate::snapshot::{Saved, load, saved};
 use crate::wire::{Frame, TAG_LEN};
 use crate::{Charge, DatagramError, Instant, Metric, Metrics, Micros, SECOND, micros};
 use bytes::Bytes;
@@ -187,11 +188,18 @@ impl Datagrams {
             }
             None => state.queue.push_back(new),
         }
-        if state.size > state.charge.as_ref().map_or(QUEUE_STEP, |charge| charge.0) {
+        self.count_memory(charge);
+        Ok(())
+    }
+
+    /// Raises the queue's charge against the memory budget, if it has outgrown that.
+    pub fn count_memory(&mut self, charge: impl FnOnce(usize) -> Charge) {
+        if let Some(state) = &mut self.0
+            && state.size > state.charge.as_ref().map_or(QUEUE_STEP, |charge| charge.0)
+        {
             let size = state.size.next_multiple_of(QUEUE_STEP);
             state.charge = Some((size, charge(size)));
         }
-        Ok(())
     }
 
     /// A datagram from another thread was refused, and that thread has moved on.
@@ -351,3 +359,19 @@ impl super::Connection {
         }
     }
 }
+
+impl Saved for Datagrams {
+    fn save(&self, out: &mut Vec<u8>) {
+        self.0.save(out);
+    }
+
+    fn load(from: &mut crate::wire::Reader<'_>) -> Option<Self> {
+        let mut state: Option<Box<State>> = load(from)?;
+        state.iter_mut().for_each(|state| state.size = state.queue.iter().map(Waiting::size).sum());
+        Some(Self(state))
+    }
+}
+
+saved!(enum DatagramOutcome { 0 => Acknowledged, 1 => Lost, 2 => Expired, 3 => Replaced, 4 => Dropped });
+saved!(Waiting { data, expiry, key, id });
+saved!(State { queue, expiry, lead, outcomes } afresh { size: 0, charge: None });

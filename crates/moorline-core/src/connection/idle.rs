@@ -1,5 +1,6 @@
 //! Keep-alives, and how long a silent peer is waited for (RFC 9000 10.1).
 
+use crate::snapshot::saved;
 use crate::{Instant, MILLISECOND, Micros, SECOND, Side, TransportConfig, micros};
 
 /// A client's keep-alive may leave this late, and still have the whole idle timeout.
@@ -141,3 +142,5 @@ impl Idle {
         has_asked_again
     }
 }
+
+saved!(Idle { last_received, restarted, timeout_ms, is_unanswered } afresh { suspicion_time: Instant::default(), is_silence_told: false });

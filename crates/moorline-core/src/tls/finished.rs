@@ -7,6 +7,7 @@ use super::session::wrong_level;
 use super::{Output, PeerInfo};
 use crate::keys::kdf::{HASH_LEN_MAX, Kdf};
 use crate::keys::{OneRttKeys, Suite, TrafficSecret};
+use crate::snapshot::saved;
 use crate::wire::Level;
 use crate::{Code, TransportError};
 use rustls::{AlertDescription, HandshakeType};
@@ -77,3 +78,5 @@ impl AwaitingFinished {
         out.push(Output::Complete(self.peer));
     }
 }
+
+saved!(AwaitingFinished { expected, received, keys, tickets, peer } if |it| it.expected.len() >= it.received.len().max(HEADER_LEN));

@@ -28,6 +28,8 @@ pub(super) struct Negotiation {
     slow_hooks: [bool; 2],
     /// Every message so far, while the client's Finished can be foreseen from them.
     transcript: Option<Vec<u8>>,
+    /// A server's own transport parameters.
+    parameters: Vec<u8>,
     message: MessageBounds,
     reading: Level,
     writing: Level,
@@ -51,11 +53,17 @@ impl Negotiation {
     pub fn server(tls: &ServerTls, parameters: Vec<u8>) -> Result<Box<Self>, TransportError> {
         let mut config = ServerConfig::clone(&tls.config);
         let secrets = Collector::install(&mut config.key_log);
-        let session = Self::new((tls.accept)(config, parameters).map_err(internal)?, &tls.protocols, secrets);
+        let session = Self::new((tls.accept)(config, parameters.clone()).map_err(internal)?, &tls.protocols, secrets);
         let slow_hooks = [tls.has_slow_hooks(), tls.has_slow_verifier];
         let transcript =
             (tls.client_verifier.is_none() && !tls.has_slow_verifier).then(|| Vec::with_capacity(TRANSCRIPT_LEN_USUAL));
-        Ok(Box::new(Self { client_verifier: tls.client_verifier.clone(), slow_hooks, transcript, ..session }))
+        Ok(Box::new(Self {
+            client_verifier: tls.client_verifier.clone(),
+            slow_hooks,
+            transcript,
+            parameters,
+            ..session
+        }))
     }
 
     fn new(tls: Connection, protocols: &Protocols, secrets: Arc<Collector>) -> Self {
@@ -67,6 +75,7 @@ impl Negotiation {
             client_verifier: None,
             slow_hooks: [false; 2],
             transcript: None,
+            parameters: Vec::new(),
             message: MessageBounds::default(),
             reading: Level::Initial,
             writing: Level::Initial,
@@ -102,6 +111,11 @@ impl Negotiation {
         let (expected, mut outputs) = (finished(self.suite()?, &secret, &transcript), Vec::with_capacity(3));
         self.advance(Level::Handshake, &expected, &mut outputs)?;
         AwaitingFinished::new(expected, outputs).map(Some).ok_or_else(|| internal("TLS did not finish"))
+    }
+
+    /// While a server has said nothing: its parameters and the ClientHello so far, from which it can begin again.
+    pub fn beginning(&self) -> Option<(&[u8], &[u8])> {
+        Some((&self.parameters, self.transcript.as_ref().filter(|_| self.writing == Level::Initial)?))
     }
 
     pub fn keys_ahead(&self) -> Option<OneRttKeys> {

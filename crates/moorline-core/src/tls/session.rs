@@ -4,6 +4,7 @@ use super::finished::AwaitingFinished;
 use super::negotiation::Negotiation;
 use super::{ClientTls, ServerTls};
 use crate::keys::{LevelKeys, OneRttKeys};
+use crate::snapshot::{Saved, load, load_bytes, load_record, save_bytes, save_list, save_record};
 use crate::wire::Level;
 use crate::{Code, TransportError};
 use rustls::pki_types::CertificateDer;
@@ -44,6 +45,11 @@ enum Phase {
     Negotiating(Box<Negotiation>),
     /// A server knows all that its client has yet to say, and no longer needs rustls.
     AwaitingFinished(Box<AwaitingFinished>),
+    /// From a snapshot, until [`Session::resume`].
+    Carried {
+        parameters: Vec<u8>,
+        hello: Vec<u8>,
+    },
     Over,
 }
 
@@ -121,4 +127,65 @@ pub(super) fn wrong_level() -> TransportError {
 pub(crate) fn unexpected_message() -> TransportError {
     let code = Code::from_tls_alert(rustls::AlertDescription::UnexpectedMessage.into());
     code.because("a TLS message that may not follow the handshake")
+}
+
+impl Session {
+    /// rustls's own state cannot be saved.
+    pub(crate) fn is_portable(&self) -> bool {
+        !matches!(&self.0, Phase::Negotiating(negotiation) if negotiation.beginning().is_none())
+    }
+
+    /// Gives rustls a ClientHello that began in another process.
+    pub(crate) fn resume(&mut self, tls: &ServerTls) -> Result<(), TransportError> {
+        if let Phase::Carried { parameters, hello } = &mut self.0 {
+            let hello = std::mem::take(hello);
+            *self = Self::server(tls, std::mem::take(parameters))?;
+            self.advance(Level::Initial, &hello, &mut Vec::new())?;
+        }
+        Ok(())
+    }
+}
+
+impl Saved for Session {
+    fn save(&self, out: &mut Vec<u8>) {
+        let (beginning, awaiting) = match &self.0 {
+            Phase::Negotiating(negotiation) => (Some(negotiation.beginning().expect("it is portable")), None),
+            Phase::Carried { parameters, hello } => (Some((&parameters[..], &hello[..])), None),
+            Phase::AwaitingFinished(awaiting) => (None, Some(awaiting)),
+            Phase::Over => (None, None),
+        };
+        beginning.map(|(parameters, hello)| (parameters.to_vec(), hello.to_vec())).save(out);
+        save_list(awaiting.into_iter(), out);
+    }
+
+    fn load(from: &mut crate::wire::Reader<'_>) -> Option<Self> {
+        let (beginning, mut awaiting): (Option<_>, Vec<_>) = load(from)?;
+        let carried = beginning.map(|(parameters, hello)| Phase::Carried { parameters, hello });
+        Some(Self(carried.or(awaiting.pop().map(Phase::AwaitingFinished)).unwrap_or(Phase::Over)))
+    }
+}
+
+impl Saved for PeerInfo {
+    fn save(&self, out: &mut Vec<u8>) {
+        let Self { alpn, server_name, certificates, resumed } = self;
+        save_record(out, |out| {
+            save_bytes(alpn.as_deref().unwrap_or_default(), out);
+            save_bytes(server_name.as_deref().unwrap_or_default().as_bytes(), out);
+            save_record(out, |out| certificates.iter().flat_map(|chain| &**chain).for_each(|it| save_bytes(it, out)));
+            resumed.save(out);
+        });
+    }
+
+    /// TLS allows no empty protocol, name or chain, so those stand for none.
+    fn load(from: &mut crate::wire::Reader<'_>) -> Option<Self> {
+        let from = &mut load_record(from)?;
+        let (alpn, server_name) = (load_bytes(from)?, str::from_utf8(load_bytes(from)?).ok()?);
+        let chain: Vec<bytes::Bytes> = load(from)?;
+        Some(Self {
+            alpn: (!alpn.is_empty()).then(|| alpn.into()),
+            server_name: (!server_name.is_empty()).then(|| server_name.into()),
+            certificates: (!chain.is_empty()).then(|| chain.iter().map(|it| it.to_vec().into()).collect()),
+            resumed: load(from)?,
+        })
+    }
 }

@@ -2,6 +2,7 @@
 
 use crate::connection::recovery::{FrameSink, SentFrame};
 use crate::connection::streams::{Assembler, SendBuffer, Source};
+use crate::snapshot::saved;
 use crate::{Code, TransportError, wire};
 use std::ops::Range;
 
@@ -83,3 +84,5 @@ impl CryptoStream {
         if acked { self.outgoing.on_acked(range) } else { self.outgoing.on_lost(range) }
     }
 }
+
+saved!(CryptoStream { outgoing, sent, incoming, finished } if |it| it.sent <= it.outgoing.end());

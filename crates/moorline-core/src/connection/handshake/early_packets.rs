@@ -1,5 +1,6 @@
 //! Packets that overtook their keys.
 
+use crate::snapshot::saved;
 use crate::{Ecn, Route};
 
 /// A client's whole first window, which it sends with its Finished.
@@ -41,3 +42,6 @@ impl EarlyPackets {
         self.packets = Vec::new();
     }
 }
+
+saved!(OwnedDatagram { bytes, route, ecn });
+saved!(EarlyPackets { packets, has_new_keys });

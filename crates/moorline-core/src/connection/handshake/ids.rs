@@ -1,6 +1,7 @@
 //! The connection IDs and the token in a handshake's long headers (RFC 9000 7.2).
 
 use crate::connection::TOKEN_LEN_MAX;
+use crate::snapshot::saved;
 use crate::wire::{ConnectionId, TAG_LEN, TransportParameters};
 use crate::{Code, Side, TransportError, keys};
 use rand::RngCore;
@@ -60,3 +61,5 @@ impl HandshakeIds {
         Ok(())
     }
 }
+
+saved!(HandshakeIds { local, peer, original, retry } afresh { token: Vec::new() });

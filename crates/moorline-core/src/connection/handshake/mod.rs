@@ -18,6 +18,7 @@ pub(crate) use tls::{TlsJob, TlsStep};
 
 use super::recovery::Space;
 use crate::keys::LevelKeys;
+use crate::snapshot::{Saved, load, saved};
 use crate::wire::Level;
 use crate::{Instant, TransportConfig, micros};
 use early_packets::EarlyPackets;
@@ -103,3 +104,29 @@ impl Handshake {
         self.levels.iter_mut().flatten().for_each(|level| level.crypto = CryptoStream::default());
     }
 }
+
+impl Saved for [Option<Box<EarlyLevel>>; 2] {
+    fn save(&self, out: &mut Vec<u8>) {
+        self.iter().for_each(|level| level.save(out));
+    }
+
+    fn load(from: &mut crate::wire::Reader<'_>) -> Option<Self> {
+        Some([load(from)?, load(from)?])
+    }
+}
+
+saved!(EarlyLevel { keys, space, crypto });
+saved!(Deferred { key_update } afresh { migration: None, preferred_address: None });
+saved!(Handshake {
+    levels,
+    tls,
+    ids,
+    early_packets,
+    deferred,
+    deadline,
+    last_sent,
+    early_repeats,
+    peer_has_validated_us,
+    peer_id_limit,
+    forgeries,
+});

@@ -2,6 +2,7 @@
 
 use super::CryptoStream;
 use crate::connection::recovery::{Delivery, FrameSink, SentFrame};
+use crate::snapshot::{Saved, load, saved};
 use crate::tls::{Session, unexpected_message};
 use crate::wire::{Frame, Level, Reader};
 use crate::{Code, TransportError};
@@ -144,5 +145,19 @@ fn early_data_max(ticket: &[u8]) -> Option<&[u8]> {
         if kind == EARLY_DATA {
             return Some(content);
         }
+    }
+}
+
+saved!(ServerFrames { tickets, done, token, token_state });
+
+/// Only a server's is ever saved.
+impl Saved for PostHandshake {
+    fn save(&self, out: &mut Vec<u8>) {
+        let Self::Server(frames) = self else { unreachable!("a client is not portable") };
+        frames.save(out);
+    }
+
+    fn load(from: &mut crate::wire::Reader<'_>) -> Option<Self> {
+        load(from).map(Self::Server)
     }
 }

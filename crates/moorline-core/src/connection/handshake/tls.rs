@@ -1,6 +1,7 @@
 //! Where a handshake's TLS session is: with its connection, or at the pool because a hook may be slow.
 
 use crate::keys::OneRttKeys;
+use crate::snapshot::{Saved, load, save_list};
 use crate::tls::{Output, Session};
 use crate::wire::Level;
 use crate::{Code, TransportError};
@@ -84,5 +85,30 @@ impl TlsJob {
         let result = catch_unwind(AssertUnwindSafe(|| session.advance(level, &bytes, &mut outputs)));
         result.unwrap_or_else(|_| Err(Code::INTERNAL_ERROR.because("a TLS hook panicked")))?;
         Ok(TlsStep { session, outputs })
+    }
+}
+
+impl Tls {
+    pub fn is_portable(&self) -> bool {
+        match &self.place {
+            Place::Here(session) => session.is_portable(),
+            Place::AtPool(_) => false,
+            Place::Nowhere => true,
+        }
+    }
+
+    pub fn resume(&mut self, tls: &crate::tls::ServerTls) -> Result<(), TransportError> {
+        if let Place::Here(session) = &mut self.place { session.resume(tls) } else { Ok(()) }
+    }
+}
+
+impl Saved for Tls {
+    fn save(&self, out: &mut Vec<u8>) {
+        let session = if let Place::Here(session) = &self.place { Some(session) } else { None };
+        save_list(session.into_iter(), out);
+    }
+
+    fn load(from: &mut crate::wire::Reader<'_>) -> Option<Self> {
+        Some(Self { place: load::<Vec<_>>(from)?.pop().map_or(Place::Nowhere, Place::Here), has_been_at_pool: false })
     }
 }

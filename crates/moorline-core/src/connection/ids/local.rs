@@ -4,6 +4,7 @@ use super::pending::Pending;
 use super::{Key, PeerIds};
 use crate::connection::recovery::{FrameSink, SentFrame};
 use crate::keys::{FleetKeys, IssuedId, Steering};
+use crate::snapshot::saved;
 use crate::wire::Frame;
 use crate::{Code, Side, TransportError};
 use smallvec::SmallVec;
@@ -160,3 +161,8 @@ impl LocalIds {
         });
     }
 }
+
+saved!(IssuedId { id, token });
+saved!(Stamp { config_id, epoch, partition });
+saved!(Announcement { sequence, retire_prior_to, issued, unsent });
+saved!(LocalIds { unacknowledged, active, next_sequence, retire_prior_to, counter, stamp, stale, wanted });

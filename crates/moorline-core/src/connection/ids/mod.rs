@@ -8,6 +8,7 @@ pub(super) use local::{LocalIds, Minter, Stamp};
 pub(super) use peer::PeerIds;
 
 use crate::keys::IdContents;
+use crate::snapshot::saved;
 use crate::wire::ConnectionId;
 
 /// Names one connection for good: a slot is reused, but with another random tag. Each of our IDs holds it, encrypted.
@@ -50,3 +51,6 @@ impl ConnectionIds {
         self.local.has_frames() || self.peer.has_frames()
     }
 }
+
+saved!(IdInUse { config_id, epoch, counter });
+saved!(ConnectionIds { local, peer, in_use });

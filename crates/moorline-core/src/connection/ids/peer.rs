@@ -3,6 +3,7 @@
 use super::pending::Pending;
 use crate::connection::recovery::{FrameSink, SentFrame};
 use crate::range_set::RangeSet;
+use crate::snapshot::saved;
 use crate::wire::{ConnectionId, Frame, ResetToken};
 use crate::{Code, Side, TransportError};
 use smallvec::SmallVec;
@@ -225,3 +226,8 @@ impl PeerIds {
         });
     }
 }
+
+saved!(PeerId { sequence, id, token, is_taken, is_used });
+saved!(Retirement { sequence, unsent, held });
+saved!(Others { spare, retire_prior_to, retired });
+saved!(PeerIds { current, retiring, others });

@@ -1,5 +1,7 @@
 //! A list that is nearly always empty, and then takes one word.
 
+use crate::snapshot::{Saved, load, save_list};
+
 #[expect(clippy::box_collection, reason = "every connection has two, and a `Vec` takes three words")]
 pub(super) struct Pending<T>(Option<Box<Vec<T>>>);
 
@@ -33,5 +35,15 @@ impl<T> std::ops::Deref for Pending<T> {
 impl<T> std::ops::DerefMut for Pending<T> {
     fn deref_mut(&mut self) -> &mut [T] {
         self.0.as_deref_mut().map_or(&mut [], Vec::as_mut_slice)
+    }
+}
+
+impl<T: Saved> Saved for Pending<T> {
+    fn save(&self, out: &mut Vec<u8>) {
+        save_list(self.iter(), out);
+    }
+
+    fn load(from: &mut crate::wire::Reader<'_>) -> Option<Self> {
+        Some(Self(Some(load::<Vec<T>>(from)?).filter(|items| !items.is_empty()).map(Box::new)))
     }
 }

@@ -2,6 +2,7 @@
 
 use crate::Code;
 use crate::connection::recovery::FrameSink;
+use crate::snapshot::saved;
 use crate::wire::{Frame, Level, VARINT_MAX};
 
 /// Short enough for the close to fit three times in the smallest datagram.
@@ -36,3 +37,5 @@ impl CloseFrame {
         }
     }
 }
+
+saved!(CloseFrame { is_applications, code, reason } if |it| it.reason.len() <= REASON_LEN_MAX);

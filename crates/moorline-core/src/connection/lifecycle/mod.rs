@@ -8,6 +8,7 @@ pub(super) use wind_down::{ANSWER_TIME, Verdict};
 
 use super::recovery::FrameSink;
 use super::streams::Requests;
+use crate::snapshot::{Saved, load, saved};
 use crate::wire::{Frame, Level};
 use crate::{ConnectionError, Instant, MILLISECOND, Micros, SendError, StreamId};
 use wind_down::WindDown;
@@ -274,3 +275,27 @@ impl Lifecycle {
         self.ended().filter(|ended| ended.is_application_told).map(|ended| ended.until)
     }
 }
+
+impl Saved for Lifecycle {
+    fn save(&self, out: &mut Vec<u8>) {
+        self.0.save(out);
+    }
+
+    fn load(from: &mut crate::wire::Reader<'_>) -> Option<Self> {
+        load(from).map(Self)
+    }
+}
+
+saved!(enum Phase { 0 => Open, 1 => WindingDown(winding), 2 => Flushing(flushing), 3 => Ended(ended) });
+saved!(enum Manner { 0 => Graceful, 1 => Drain, 2 => Abort, 3 => Stop });
+saved!(Flushing { frame, manner, deadline, stops_from, stops });
+saved!(Ended {
+    error,
+    frame,
+    owes_close,
+    has_sent_ahead,
+    until,
+    is_until_final,
+    datagrams_received,
+    is_application_told
+});

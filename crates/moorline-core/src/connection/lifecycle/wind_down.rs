@@ -1,6 +1,7 @@
 //! A drain's hold on one connection, which is served as usual until its requests have finished.
 
 use crate::connection::streams::Requests;
+use crate::snapshot::saved;
 use crate::{Instant, MILLISECOND, Micros, SECOND};
 
 /// How long a message on a lasting stream has for its answer, and how long an upload may pause.
@@ -40,3 +41,5 @@ impl WindDown {
         }
     }
 }
+
+saved!(WindDown { began, deadline, next_check });

@@ -4,6 +4,7 @@
 
 use super::{PathContext, PathManager, changes_local, covers};
 use crate::connection::ids::{ConnectionIds, PeerIds};
+use crate::snapshot::saved;
 use crate::wire::ConnectionId;
 use crate::{Route, Side};
 
@@ -113,3 +114,5 @@ impl PathManager {
         self.free_finished_change();
     }
 }
+
+saved!(PathId { route, sequence });

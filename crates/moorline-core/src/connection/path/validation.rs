@@ -5,6 +5,7 @@ use super::{
     same_hosts,
 };
 use crate::connection::recovery::{FrameSink, INITIAL_WINDOW, MAX_ACK_DELAY, Rtt, SentFrame};
+use crate::snapshot::{Saved, load, load_record, save_record, saved};
 use crate::wire::{self, ConnectionId, DATAGRAM_SIZE_MIN, Frame, TAG_LEN};
 use crate::{Instant, Micros, Route, SECOND, Side};
 use rand::RngCore;
@@ -315,6 +316,38 @@ impl PathManager {
         challenges || self.affords(ACK_PACKET_SIZE)
     }
 }
+
+impl Saved for PathFrame {
+    fn save(&self, out: &mut Vec<u8>) {
+        let Self { route, id, frame, budget } = self;
+        let (Frame::PathChallenge(token) | Frame::PathResponse(token)) = frame else {
+            unreachable!("no other is queued")
+        };
+        let is_response = matches!(frame, Frame::PathResponse(_));
+        save_record(out, |out| ((*route, *id), ((is_response, *token), *budget)).save(out));
+    }
+
+    fn load(from: &mut crate::wire::Reader<'_>) -> Option<Self> {
+        let ((route, id), ((is_response, token), budget)) = load(&mut load_record(from)?)?;
+        let frame = if is_response { Frame::PathResponse(token) } else { Frame::PathChallenge(token) };
+        Some(Self { route, id, frame, budget })
+    }
+}
+
+saved!(Challenge { route, token, sent, packet_number, padded });
+saved!(Validation {
+    route,
+    budget,
+    previous,
+    shares_id,
+    challenges,
+    displaced,
+    next_challenge,
+    next_old_challenge,
+    attempts,
+    deadline,
+    in_flight_max,
+});
 
 #[cfg(test)]
 mod tests {

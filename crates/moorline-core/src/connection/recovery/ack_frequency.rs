@@ -4,6 +4,7 @@
 use super::received::{AckPolicy, MIN_ACK_DELAY};
 use super::repeat::LONG_PATH;
 use super::sent::{Delivery, FrameSink, SentFrame};
+use crate::snapshot::saved;
 use crate::wire::{Frame, TransportParameters};
 use crate::{Code, MILLISECOND, Micros, TransportError};
 
@@ -203,6 +204,21 @@ impl AckFrequency {
         }
     }
 }
+
+saved!(AckFrequency {
+    ours,
+    next_peer_sequence,
+    peer_delay,
+    peer_default_delay,
+    requested,
+    sequence,
+    unprompted_bytes,
+    is_prompting,
+    probation,
+    has_lost,
+    request,
+    supported,
+});
 
 #[cfg(test)]
 mod tests {

@@ -1,5 +1,6 @@
 //! Checks that the path and the peer carry our ECN marks faithfully (RFC 9000 13.4.2).
 
+use crate::snapshot::saved;
 use crate::wire::EcnCounts;
 
 /// If this many rounds of marked packets vanish before any is acknowledged, the marks may be why.
@@ -61,6 +62,8 @@ impl EcnValidator {
         counts.ce > before.ce
     }
 }
+
+saved!(EcnValidator { marked, reported, validated, silent_rounds, failed });
 
 #[cfg(test)]
 mod tests {

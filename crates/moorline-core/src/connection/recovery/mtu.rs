@@ -1,6 +1,7 @@
 //! Path MTU discovery, and recovery from a black hole (RFC 9000 14.3, RFC 8899).
 
 use super::sent::SentPacket;
+use crate::snapshot::saved;
 use crate::wire::DATAGRAM_SIZE_MIN;
 use crate::{Instant, Micros, SECOND};
 
@@ -113,3 +114,5 @@ impl Mtu {
         }
     }
 }
+
+saved!(Mtu { size, ceiling, failed, attempts, full_packets, suspicious_rounds, next_probe, suspect_size, full_acked_below } if |it| it.size >= BASE);

@@ -2,6 +2,7 @@
 
 use super::gaps::{Gap, Gaps};
 use crate::range_set::RangeSet;
+use crate::snapshot::saved;
 use crate::wire::{self, EcnCounts, Writer};
 use crate::{Ecn, Instant, MILLISECOND, Micros, SECOND};
 use std::cmp::Ordering;
@@ -199,3 +200,6 @@ impl ReceivedPackets {
         self.ranges.shrink();
     }
 }
+
+saved!(AckPolicy { threshold, delay, reports_reordering });
+saved!(ReceivedPackets { ranges, floor, largest_time, deadline, is_held, ecn, eliciting_unacked, has_news } afresh { gaps: None });

@@ -1,5 +1,6 @@
 //! The round-trip time estimate (RFC 9002 5).
 
+use crate::snapshot::saved;
 use crate::{MILLISECOND, Micros, SECOND};
 
 const INITIAL: Micros = 333 * MILLISECOND;
@@ -94,6 +95,8 @@ impl Rtt {
         GRANULARITY.max(Micros::from(self.smoothed.max(self.latest)) * 9 / 8)
     }
 }
+
+saved!(Rtt { smoothed, variance, latest, min } if |it| Micros::from(it.smoothed.max(it.variance).max(it.latest)) <= SAMPLE_MAX);
 
 #[cfg(test)]
 mod tests {

@@ -4,6 +4,7 @@ use super::repeat::IN_FLIGHT_MAX;
 use super::rtt::Rtt;
 use crate::connection::Use;
 use crate::prefetch::Reach;
+use crate::snapshot::saved;
 use crate::spares::Spares;
 use crate::wire::{Frame, Writer};
 use crate::{Code, Direction, Instant, MILLISECOND, Micros, StreamId, TransportError};
@@ -335,3 +336,23 @@ impl SentPackets {
         earlier
     }
 }
+
+saved!(enum Delivery { 0 => Unsent, 1 => Sent, 2 => Acked });
+saved!(enum SentFrame {
+    0 => Stream { stream, offset, len, fin }, 1 => Crypto { offset, len }, 2 => Reset(stream), 3 => Stop(stream),
+    4 => MaxData, 5 => MaxStreamData(stream), 6 => MaxStreams(direction), 7 => DataBlocked, 8 => StreamDataBlocked(stream),
+    9 => StreamsBlocked(direction), 10 => NewId(sequence), 11 => RetireId(sequence), 12 => HandshakeDone, 13 => NewToken,
+    14 => AckFrequency(sequence), 15 => Datagram(id), 16 => MtuProbe, 17 => PathProbe,
+});
+saved!(SentPacket { number, time, acknowledged_below, size, repeat_after_ms, ecn_marked, frames });
+saved!(SentPackets {
+    in_flight,
+    next,
+    acked_below,
+    skipped,
+    until_skip,
+    last_eliciting,
+    loss_time,
+    repeat_time,
+    probes
+});

@@ -2,6 +2,7 @@
 
 use super::fragments::Fragments;
 use crate::range_set::RangeSet;
+use crate::snapshot::{Saved, load, load_bytes, load_record, save_bytes, save_record};
 use crate::{Code, TransportError};
 
 /// More holes than an honest peer can leave in the largest window.
@@ -125,6 +126,33 @@ impl Assembler {
 
     fn bookkeeping(&self) -> u64 {
         self.beyond.footprint() + self.fragments.as_ref().map_or(0, |fragments| fragments.footprint())
+    }
+}
+
+/// The offset that has been read, and then the pieces that are held.
+impl Saved for Assembler {
+    fn save(&self, out: &mut Vec<u8>) {
+        let in_buffer = |offset: u64| (offset - self.base) as usize;
+        let placed = std::iter::once(self.read..self.contiguous).chain(self.beyond.iter());
+        let placed = placed.map(|range| (range.start, &self.buffer[in_buffer(range.start)..in_buffer(range.end)]));
+        save_record(out, |out| {
+            self.read.save(out);
+            for (offset, data) in placed.chain(self.fragments.iter().flat_map(|fragments| fragments.iter())) {
+                offset.save(out);
+                save_bytes(data, out);
+            }
+        });
+    }
+
+    fn load(from: &mut crate::wire::Reader<'_>) -> Option<Self> {
+        let from = &mut load_record(from)?;
+        let load_offset =
+            |from: &mut crate::wire::Reader<'_>| load(from).filter(|&offset| offset <= crate::wire::VARINT_MAX);
+        let mut assembler = Self::starting_at(load_offset(from)?);
+        while !from.is_empty() {
+            assembler.insert(load_offset(from)?, load_bytes(from)?).ok()?;
+        }
+        Some(assembler)
     }
 }
 

@@ -7,6 +7,7 @@
 use super::receive::{CompactReceive, ReceiveHalf};
 use super::send::{CompactSend, SendHalf};
 use super::{Stream, Streams, WriterHold};
+use crate::snapshot::{Saved, load, save_list, saved};
 use crate::{Direction, SendError, StreamId};
 
 /// A stream that has once come back must be idle this many times as long, so that a slow heartbeat never pays.
@@ -46,6 +47,14 @@ impl Writers {
 impl Compacted {
     pub fn len(&self) -> usize {
         self.streams.iter().filter(|compacted| compacted.halves.is_some()).count()
+    }
+
+    pub fn feeds(&self) -> impl Iterator<Item = super::feed::Feed> {
+        self.streams.iter().flat_map(|compacted| &compacted.halves).map(|(send, _)| send.feed)
+    }
+
+    pub fn priorities(&self) -> impl Iterator<Item = i32> {
+        self.streams.iter().flat_map(|compacted| &compacted.halves).map(|(send, _)| send.priority.into())
     }
 
     /// Whether the peer has finished a stream on which this end has yet to.
@@ -108,6 +117,20 @@ impl Streams {
 }
 
 const _: () = assert!(size_of::<CompactStream>() == 32);
+
+impl Saved for Compacted {
+    fn save(&self, out: &mut Vec<u8>) {
+        save_list(self.streams.iter().filter(|compacted| compacted.halves.is_some()), out);
+    }
+
+    fn load(from: &mut crate::wire::Reader<'_>) -> Option<Self> {
+        let mut compacted = Self::default();
+        compacted.add(load(from)?, Vec::new());
+        Some(compacted)
+    }
+}
+
+saved!(CompactStream { id, halves });
 
 #[cfg(test)]
 mod tests {

@@ -2,6 +2,7 @@
 
 use super::table::Tagged;
 use crate::connection::recovery::{Delivery, FrameSink, SentFrame};
+use crate::snapshot::{Saved, load, load_record, save_record, saved};
 use crate::wire::Frame;
 use crate::{Direction, TransportConfig};
 
@@ -133,5 +134,20 @@ impl Theirs {
             let frame = Frame::MaxStreams { direction, limit: self.limit() };
             self.owes_limit = !sink.put(frame, SentFrame::MaxStreams(direction));
         }
+    }
+}
+
+saved!(Ours { opened, limit, live, waits, asks, blocked_frame } afresh { has_opener: false }
+    if |it| it.opened <= it.limit && it.limit <= Tagged::INDEX_MAX && it.live <= TransportConfig::STREAMS_MAX);
+
+impl Saved for Theirs {
+    fn save(&self, out: &mut Vec<u8>) {
+        let Self { opened, available, freed, step, owes_limit } = *self;
+        save_record(out, |out| ((opened, available), ((freed, step), owes_limit)).save(out));
+    }
+
+    fn load(from: &mut crate::wire::Reader<'_>) -> Option<Self> {
+        let ((opened, available), ((freed, step), owes_limit)) = load(&mut load_record(from)?)?;
+        Some(Self { opened, available, freed, step, owes_limit })
     }
 }

@@ -4,6 +4,7 @@
 //! windows and the endpoint's budget then bound the memory. With a `receive_limit`, it is returned on reading.
 
 use crate::connection::recovery::{FrameSink, SentFrame};
+use crate::snapshot::saved;
 use crate::wire::Frame;
 use crate::{Code, TransportConfig, TransportError};
 
@@ -52,3 +53,5 @@ impl Credit {
         }
     }
 }
+
+saved!(Credit { received, left, unread, window, limits_unread, owes_limit });

@@ -28,6 +28,10 @@ impl Fragments {
         self.end = self.end.max(offset + data.len() as u64);
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (u64, &[u8])> {
+        self.heap.iter().map(|Reverse((offset, data))| (*offset, &**data))
+    }
+
     /// Takes the first fragment, if it is `wanted`.
     pub fn pop_if(&mut self, wanted: impl FnOnce(u64, &[u8]) -> bool) -> Option<Fragment> {
         self.heap.peek().filter(|Reverse((offset, data))| wanted(*offset, data))?;

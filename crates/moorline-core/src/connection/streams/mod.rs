@@ -18,6 +18,7 @@ mod holdings;
 mod link;
 mod priority;
 mod receive;
+mod saved;
 mod send;
 mod send_buffer;
 mod send_queue;

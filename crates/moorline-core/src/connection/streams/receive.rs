@@ -2,6 +2,7 @@
 
 use super::assembler::Assembler;
 use crate::connection::recovery::{FrameSink, SentFrame};
+use crate::snapshot::saved;
 use crate::wire::Frame;
 use crate::{Code, ReadError, StreamId, TransportError};
 
@@ -434,3 +435,11 @@ impl ReceiveHalf {
         self.owes_limit = true;
     }
 }
+
+saved!(enum Reader { 0 => Current, 1 => Reading, 2 => Behind, 3 => Reset, 4 => Overflowed, 5 => Lingering, 6 => Gone });
+saved!(Rare { assembler, reset_code, stop_code, unannounced_overflow });
+saved!(CompactReceive { consumed, limit, window, probation, is_open, defers_credit });
+saved!(ReceiveHalf {
+    consumed, highest, limit, rare, window, withheld, raised_at, progressed_at, probation, reader, size_is_final,
+    owes_limit, owes_stop, defers_credit,
+} if |it| [it.withheld(), it.consumed, it.highest, it.limit, crate::wire::VARINT_MAX].is_sorted());

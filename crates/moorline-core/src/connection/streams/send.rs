@@ -10,6 +10,7 @@ use super::send_buffer::{SendBuffer, Source};
 use super::stream::Totals;
 use crate::connection::recovery::{Delivery, FrameSink, SentFrame};
 use crate::prefetch::Reach;
+use crate::snapshot::saved;
 use crate::wire::{self, Frame};
 use crate::{SendError, StreamId};
 use std::ops::Range;
@@ -84,9 +85,9 @@ pub(super) struct SendHalf {
 pub(super) struct CompactSend {
     sent: u32,
     limit: u32,
-    priority: i8,
+    pub priority: i8,
     early_repeat: u8,
-    feed: Feed,
+    pub feed: Feed,
     pub is_open: bool,
 }
 
@@ -489,3 +490,11 @@ impl SendHalf {
         }
     }
 }
+
+saved!(enum State { 0 => Open, 1 => Finished(delivery), 2 => Reset(delivery), 3 => Done });
+saved!(enum Size { 0 => Message, 1 => Bulk });
+saved!(Rare { reset, priority, largest_post } afresh { writer: None, supplier: None });
+saved!(CompactSend { sent, limit, priority, early_repeat, is_open } afresh { feed: Feed::Handler });
+saved!(SendHalf {
+    buffer, sent, accepted, limit, rare, state, blocked_frame, outcome_told, feed_waits, priority, early_repeat,
+} afresh { feed: Feed::Handler } if |it| it.accepted <= it.limit.min(it.written()) && it.accepted.checked_sub(it.sent).is_some_and(|unsent| unsent <= it.held()));

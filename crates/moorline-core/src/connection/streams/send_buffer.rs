@@ -2,6 +2,7 @@
 
 use crate::prefetch::Reach;
 use crate::range_set::RangeSet;
+use crate::snapshot::{Saved, load, load_record, save_record};
 use crate::spares::Spares;
 use bytes::Bytes;
 use std::collections::VecDeque;
@@ -219,6 +220,34 @@ impl SendBuffer {
     pub fn discard(&mut self) {
         let Self { tail, .. } = std::mem::replace(self, Self::starting_at(self.end));
         Spares::keep(&SPARE_TAILS, tail);
+    }
+}
+
+impl Saved for SendBuffer {
+    fn save(&self, out: &mut Vec<u8>) {
+        save_record(out, |out| {
+            (self.start..self.end).save(out);
+            let at = out.len();
+            out.resize(at + self.len() as usize, 0);
+            self.copy(self.start, &mut out[at..]);
+            let none = RangeSet::default();
+            let sets = self.bulk.as_ref().map_or([&none; 2], |bulk| [&bulk.acked, &bulk.lost]);
+            sets.iter().for_each(|set| set.save(out));
+        });
+    }
+
+    fn load(from: &mut crate::wire::Reader<'_>) -> Option<Self> {
+        let from = &mut load_record(from)?;
+        let Range { start, end }: Range<u64> = load(from)?;
+        let bytes = from.bytes((end - start).try_into().ok()?)?;
+        let (acked, lost): (RangeSet, RangeSet) = load(from)?;
+        acked.iter().chain(lost.iter()).all(|range| range.end <= end).then(|| {
+            let mut buffer = Self::starting_at(start);
+            buffer.push(&Source::Borrowed(bytes), bytes.len());
+            acked.iter().for_each(|range| buffer.on_acked(range));
+            lost.iter().for_each(|range| buffer.on_lost(range));
+            buffer
+        })
     }
 }
 

@@ -6,6 +6,7 @@
 
 use super::table::Tagged;
 use crate::StreamId;
+use crate::snapshot::saved;
 use smallvec::SmallVec;
 use std::collections::BTreeSet;
 
@@ -117,3 +118,5 @@ impl SendQueue {
         self.runs.retain(|run| run.id() != stream);
     }
 }
+
+saved!(SendQueue { runs, passers, passing_left } if |it| usize::from(it.passers) <= it.runs.len());

@@ -4,6 +4,7 @@ use super::receive::ReceiveHalf;
 use super::send::SendHalf;
 use super::table::Interests;
 use crate::StreamId;
+use crate::snapshot::saved;
 
 pub(super) struct Stream {
     pub id: StreamId,
@@ -67,3 +68,5 @@ impl Totals {
         self.undelivered = self.undelivered + after.undelivered - before.undelivered;
     }
 }
+
+saved!(Stream { id, send, receive, waiting_since, was_compacted });

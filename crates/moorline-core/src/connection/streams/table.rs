@@ -2,6 +2,7 @@
 
 use super::Stream;
 use crate::StreamId;
+use crate::snapshot::{Saved, load};
 use smallvec::{SmallVec, smallvec};
 
 /// Why a stream needs attention.
@@ -153,5 +154,30 @@ impl Table {
         self.streams.shrink_to(self.streams.len() + self.streams.len() / 8);
         self.index.shrink_to_fit();
         self.marks.shrink_to_fit();
+    }
+}
+
+impl Saved for Tagged {
+    fn save(&self, out: &mut Vec<u8>) {
+        (self.id(), self.value()).save(out);
+    }
+
+    fn load(from: &mut crate::wire::Reader<'_>) -> Option<Self> {
+        let (id, value) = load(from)?;
+        (value <= Self::VALUE_MAX).then(|| Self::new(id, value))
+    }
+}
+
+/// The streams come back unfiled.
+impl Saved for Table {
+    fn save(&self, out: &mut Vec<u8>) {
+        self.streams.save(out);
+    }
+
+    fn load(from: &mut crate::wire::Reader<'_>) -> Option<Self> {
+        let (mut table, streams): (_, Vec<Stream>) = (Self::default(), load(from)?);
+        table.streams.reserve_exact(streams.len());
+        streams.into_iter().for_each(|stream| _ = table.insert(stream));
+        Some(table)
     }
 }

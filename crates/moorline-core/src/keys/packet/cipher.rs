@@ -2,6 +2,7 @@
 
 use super::kdf::Kdf;
 use super::suite::Suite;
+use crate::snapshot::{Saved, load, saved};
 use crate::wire::TAG_LEN;
 use aes::cipher::{BlockCipherEncrypt, KeyInit};
 use ring::aead::{self, Aad, LessSafeKey, Nonce, UnboundKey, quic};
@@ -99,3 +100,15 @@ impl PacketCipher {
         Nonce::assume_unique_for_key(nonce)
     }
 }
+
+impl Saved for HeaderKey {
+    fn save(&self, out: &mut Vec<u8>) {
+        self.0.save(out);
+    }
+
+    fn load(from: &mut crate::wire::Reader<'_>) -> Option<Self> {
+        load(from).map(Self)
+    }
+}
+
+saved!(PacketKey { key, iv });

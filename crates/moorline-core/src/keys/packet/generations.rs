@@ -5,6 +5,7 @@ use super::exporter::Exporter;
 use super::protection::{self, Opened, Unmasked};
 use super::suite::{DirectionKeys, Suite, TrafficSecret, TrafficSecrets};
 use crate::prefetch::Reach;
+use crate::snapshot::saved;
 use crate::{Code, Instant, MILLISECOND, TransportError};
 use std::hint::black_box;
 
@@ -211,6 +212,9 @@ impl Generations {
         }
     }
 }
+
+saved!(Raw { sending, receiving, previous, next, sending_secret, receiving_secret, exporter_secret });
+saved!(Generations { suite, raw, failures_left } afresh { schedules: None, counting_since_ms: 0, packets: 0, was_busy: false });
 
 #[cfg(test)]
 mod tests {

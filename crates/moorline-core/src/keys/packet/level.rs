@@ -4,6 +4,7 @@ use super::kdf::{Hash, Kdf};
 use super::protection::{self, Opened, Unmasked};
 use super::suite::{DirectionKeys, Suite, TrafficSecret, TrafficSecrets};
 use crate::Side;
+use crate::snapshot::saved;
 use std::sync::LazyLock;
 
 /// RFC 9001 5.2.
@@ -54,3 +55,5 @@ impl LevelKeys {
             .open(&self.peer.packet.expand(self.suite))
     }
 }
+
+saved!(LevelKeys { suite, local, peer });

@@ -8,6 +8,7 @@ use super::generations::{Generation, Generations};
 use super::protection::{KEY_PHASE_BIT, Opened};
 use super::suite::{Suite, TrafficSecret, TrafficSecrets};
 use crate::prefetch::Reach;
+use crate::snapshot::saved;
 use crate::{Code, Instant, Micros, TransportError};
 
 /// The first update comes this early, so that a peer that cannot follow one is found at once.
@@ -256,3 +257,18 @@ impl OneRttKeys {
         self.keys.lower_failure_limit(failures);
     }
 }
+
+saved!(OneRttKeys {
+    keys,
+    generation,
+    sealed,
+    sealed_max,
+    first_sealed,
+    update_allowed_at,
+    opened_min,
+    opened_end,
+    older_end,
+    previous_expire_at,
+    update_due,
+    peer_is_behind,
+});

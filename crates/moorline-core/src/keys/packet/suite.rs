@@ -2,6 +2,7 @@
 
 use super::cipher::{HeaderKey, KEY_LEN_MAX, PacketKey};
 use super::kdf::{HASH_LEN_MAX, Hash, Kdf};
+use crate::snapshot::{Saved, saved};
 use zeroize::Zeroizing;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,3 +92,16 @@ pub(super) struct DirectionKeys {
     pub(super) header: HeaderKey,
     pub(super) packet: PacketKey,
 }
+
+impl Saved for TrafficSecret {
+    fn save(&self, out: &mut Vec<u8>) {
+        self.0.save(out);
+    }
+
+    fn load(from: &mut crate::wire::Reader<'_>) -> Option<Self> {
+        from.bytes(HASH_LEN_MAX).map(Self::new)
+    }
+}
+
+saved!(enum Suite { 1 => Aes128, 2 => Aes256, 3 => ChaCha20 });
+saved!(DirectionKeys { header, packet });

@@ -5,6 +5,7 @@ mod balance;
 mod budget;
 mod drain;
 mod housekeeping;
+mod reload;
 mod retirement;
 mod rotation;
 mod sharing;

@@ -92,6 +92,14 @@ pub(super) struct Cubic {
 }
 
 impl Controller for Cubic {
+    fn resume(&mut self, window: f32, is_slow_start: bool) {
+        self.curve.window = window.into();
+        if !is_slow_start {
+            let curve = &mut self.curve;
+            (curve.slow_start_threshold, curve.window_before_loss, curve.reno_window) = (window, window, window);
+        }
+    }
+
     fn limits(&self) -> Limits {
         let pace = if self.curve.in_slow_start() { Pace::SLOW_START } else { Pace { gain: 1.25, ..Pace::SLOW_START } };
         Limits { window: self.curve.window as u64, pace, ..Limits::INITIAL }

@@ -8,6 +8,7 @@ mod spurious;
 
 use super::pacer::Pace;
 use super::{Rtt, SentPacket};
+use crate::snapshot::{Saved, load};
 use crate::wire::Ack;
 use crate::{CongestionControl, Instant, MILLISECOND, Micros, SECOND};
 use cubic::Cubic;
@@ -93,6 +94,8 @@ trait Controller: std::fmt::Debug + Send {
     fn on_spurious_loss(&mut self, undoes: bool);
     /// RFC 9002 7.6.
     fn on_persistent_congestion(&mut self, datagram_size: u16);
+    /// A new controller goes on from the window of one in another process.
+    fn resume(&mut self, window: f32, is_slow_start: bool);
 }
 
 /// What only a sender of bulk needs.
@@ -222,5 +225,29 @@ impl Congestion {
 
     pub fn shrink(&mut self, now: Instant, in_flight: u64) {
         self.bulk.take_if(|bulk| 2 * in_flight < INITIAL_WINDOW && now - bulk.used_at > CONTROLLER_KEPT);
+    }
+}
+
+impl Congestion {
+    /// Of a controller only its window passes, so that the next release may have another.
+    pub fn save(&self, out: &mut Vec<u8>) {
+        let Self { bulk, packets, losses, strain: _, algorithm: _ } = self;
+        let window = bulk.as_ref().map(|bulk| (bulk.limits.window, bulk.limits.pace.gain >= Pace::SLOW_START.gain));
+        ((*packets, *losses), window).save(out);
+    }
+
+    pub fn load(
+        from: &mut crate::wire::Reader<'_>,
+        algorithm: CongestionControl,
+        now: Instant,
+        rtt: &Rtt,
+    ) -> Option<Self> {
+        let ((packets, losses), window): (_, Option<(u64, bool)>) = load(from)?;
+        let mut congestion = Self { packets, losses, ..Self::new(algorithm) };
+        if let Some((window, is_slow_start)) = window {
+            let window = (window as f32).clamp(2.0 * crate::wire::DATAGRAM_SIZE_MIN as f32, WINDOW_MAX);
+            congestion.bulk(now, rtt).tell(|controller| controller.resume(window, is_slow_start));
+        }
+        Some(congestion)
     }
 }

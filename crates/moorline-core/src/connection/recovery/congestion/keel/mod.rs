@@ -238,6 +238,14 @@ impl Keel {
 }
 
 impl Controller for Keel {
+    fn resume(&mut self, window: f32, is_slow_start: bool) {
+        (self.delay_window, self.rate) = (window, window / self.delays.latest);
+        if !is_slow_start {
+            // The round trip that passed includes our own queue.
+            (self.phase, self.peak, self.is_in_doubt) = (Phase::Grow, window, true);
+        }
+    }
+
     fn limits(&self) -> Limits {
         Limits {
             window: self.window() as u64,
