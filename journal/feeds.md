@@ -80,12 +80,21 @@ turns a second apart, every order that is harmless within a round trip becomes a
 
 Repairs of one priority now take turns, a packet each. While turns are far apart, the streams that are owed something
 each get an even share of the room, and each turn begins with a little of every one. Shares alone, our first guess, changed
-nothing in `tests/load/siblings.rs`. The shares ignore priority, which costs an urgent stream its advantage during an
-overload. An ordinary turn pays a store and a few branches, which we did not time.
+nothing in `tests/load/siblings.rs`. An ordinary turn pays a store and a few branches, which we did not time.
 
-At 6.4 times a worker's capacity, a whole connection once had no turn for 4.4 s after a cut. That is beyond P5's four times,
-and was not traced.
+**Shared turns first admitted too much.** The shared ceiling was the room plus what is unsent, so it rose with each byte that was accepted.
+Forty streams that began during a turn took 975,000 bytes, against 48,750 unshared. It now counts only what was unsent when the turn began,
+and bulk data only as far as the sender's share of memory. The forty take 48,750.
 
-**Open: shared turns admit too much.** The shared ceiling is the room plus what is unsent, so it rises with each byte that is accepted, and
-only a stream's own share bounds it. Streams that begin during a turn are not counted among the sharers. Forty of them took 975,000 bytes,
-against 48,750 unshared. Taking the unsent bytes as of the turn's start should bound it, and was not tried.
+| Option | Verdict |
+|---|---|
+| At most twice the room | A stream that accepted a large window before it became heavy would starve its siblings until that had drained. |
+| The room, plus what each stream holds beyond its share | Exact and stateless, but every send would walk all streams. |
+| **The room, plus what is left of the bytes accepted before the turn** | Kept. `Connection` had no four bytes to spare, so this shares the claim's box. |
+
+Even shares also ignored priority. The streams of the highest priority that is owed something now have seven shares each, as they have
+seven turns in eight otherwise. A stream that polls counts among the sharers while its claim lasts.
+
+**The wait of 4.4 s after a cut, at 6.4 times capacity, is the length of one heavy round.** The stream had used its credit, and the
+MAX_STREAM_DATA lay unopened. After the cut each of 400 talkers' turns opened a repair of 50 messages or more, and gave the handler all
+of them in one call. The gateway's output fell from 550 to 65 datagrams in 250 ms. See [the scheduler](scheduler.md).

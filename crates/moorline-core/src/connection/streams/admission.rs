@@ -2,7 +2,7 @@
 
 use super::allowance::Ceiling;
 use super::feed::{Feed, Supplier};
-use super::priority::Retry;
+use super::priority::{Retry, Sharing};
 use super::send::{SendHalf, Size};
 use super::table::Interest;
 use super::{SMALL_WRITE_MAX, Source, Streams};
@@ -68,29 +68,34 @@ impl Streams {
             claim_priority,
             lowest_priority: self.priorities.lowest(),
             share: u64::MAX,
+            claimant_share: u64::MAX,
         };
-        if self.priorities.sharers() > 1 { self.shared_out(ceiling) } else { ceiling }
+        self.priorities.sharing().map_or(ceiling, |sharing| self.shared_out(ceiling, sharing, in_budget))
     }
 
-    /// Gives each stream an even share of the room, whatever the others have unsent. If that is small, or
-    /// retransmissions leave none for bulk, it is a share of the room for messages.
+    /// Gives each stream its share of the room, whatever earlier turns have left unsent. If that is small, or
+    /// retransmissions leave none for bulk, it is a share of the room for messages that is `in_budget`.
     #[cold]
-    fn shared_out(&self, ceiling: Ceiling) -> Ceiling {
-        let share_of = |ceiling: u64| ceiling.saturating_sub(self.sent) / self.priorities.sharers();
-        let share = match (share_of(ceiling.outranked), share_of(ceiling.message)) {
+    fn shared_out(&self, ceiling: Ceiling, sharing: &Sharing, in_budget: u64) -> Ceiling {
+        let share_of = |ceiling: u64| ceiling.saturating_sub(self.sent) / sharing.shares;
+        let share = match (share_of(ceiling.bulk).min(in_budget / sharing.shares), share_of(ceiling.message)) {
             (_, 0) => return ceiling,
             (bulk, _) if bulk > SMALL_WRITE_MAX => bulk,
-            (_, message) => message.clamp(SHARE_MIN, SMALL_WRITE_MAX),
+            (_, message) => message.min(in_budget / sharing.shares).clamp(SHARE_MIN, SMALL_WRITE_MAX),
         };
-        let all = self.send_limit.min(ceiling.message + self.totals.unsent);
-        Ceiling { message: all, bulk: all, outranked: all, share, ..ceiling }
+        // Streams that begin during the turn take from the same room, and add none.
+        let left_over = sharing.accepted_before.saturating_sub(self.sent).min(self.totals.unsent);
+        let message = self.send_limit.min(ceiling.message + left_over);
+        let bulk = message.min(self.sent + left_over + share * sharing.shares);
+        let (claim_priority, claimant_share) = (sharing.top_priority, share * sharing.top_shares);
+        Ceiling { message, bulk, outranked: bulk, claim_priority, share, claimant_share, ..ceiling }
     }
 
     /// While turns are `far_apart`, the streams that are owed something as one begins share it. Otherwise whichever
     /// came first would take all, turn after turn.
     #[inline]
     pub fn begin_turn(&mut self, far_apart: bool) {
-        self.priorities.set_sharers(0);
+        self.priorities.end_sharing();
         if far_apart {
             self.share_turn();
         }
@@ -101,12 +106,14 @@ impl Streams {
         let is_owed = |send: &SendHalf| {
             send.unsent() > 0 || send.has_lost_data() || (send.wants_admission() && send.credit() > 0)
         };
-        let sharers = self.table.streams().iter().filter(|stream| is_owed(&stream.send)).count();
-        self.priorities.set_sharers(sharers);
-        if sharers > 1 {
+        let claimant = self.priorities.claimant();
+        let sharers = self.table.streams().iter().filter(|stream| is_owed(&stream.send) || Some(stream.id) == claimant);
+        let priorities: Vec<_> = sharers.map(|stream| stream.send.priority()).collect();
+        if let Some(sharing) = Sharing::among(&priorities, self.sent + self.totals.unsent) {
+            self.priorities.begin_sharing(sharing);
             // The window and the pacer may let no more than two packets out. Retransmissions move their own streams.
             let room = if self.totals.lost > 0 { self.send_queue.passing_left() } else { 2 * SMALL_WRITE_MAX };
-            let lead = (room / sharers as u64).clamp(SHARE_MIN, SMALL_WRITE_MAX) as usize;
+            let lead = (room / priorities.len() as u64).clamp(SHARE_MIN, SMALL_WRITE_MAX) as usize;
             let table = &self.table;
             let is_repairing = |id| table.position(id).is_some_and(|at| table.streams()[at].send.has_lost_data());
             self.send_queue.lead_with_each(lead, is_repairing);
@@ -228,7 +235,7 @@ impl Streams {
 
     #[inline(never)]
     fn has_admissible(&self, ceiling: Ceiling, taken: u64) -> bool {
-        if self.priorities.sharers() > 1 {
+        if self.priorities.sharing().is_some() {
             let mut waiting = self.table.filed_under(Interest::Admission, 0);
             return waiting.any(|position| ceiling.admits(&self.table.streams()[position].send, taken));
         }
@@ -267,5 +274,71 @@ impl Streams {
             }
             Admitted::Served
         }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::connection::streams::Growth;
+    use crate::wire::TransportParameters;
+    use crate::{Direction, Side, TransportConfig};
+    use std::num::NonZeroU16;
+
+    const ROOM: Room = Room { free: 52_000, beyond: 0, bulk: u64::MAX, in_flight: 0, to_prompt: 0 };
+    /// What is left of it after headers.
+    const TURN: usize = 48_750;
+
+    fn streams(send_max_kib: u16) -> Streams {
+        let mut streams = Streams::new(Side::Server, &TransportConfig::default());
+        streams.set_peer_limits(&TransportParameters {
+            initial_max_data: 1 << 30,
+            initial_max_streams_uni: 100,
+            initial_max_stream_data_uni: 1 << 30,
+            ..TransportParameters::default()
+        });
+        streams.enter(Growth::default(), NonZeroU16::new(send_max_kib));
+        streams
+    }
+
+    /// What `count` new streams accept of `len` bytes each.
+    fn send_on_new(streams: &mut Streams, count: usize, len: usize) -> usize {
+        let send = |_| {
+            let id = streams.open(Direction::Unidirectional).unwrap();
+            streams.send(id, &Source::Borrowed(&vec![0; len]), ROOM).unwrap()
+        };
+        (0..count).map(send).sum()
+    }
+
+    #[test]
+    fn streams_that_begin_during_a_shared_turn_accept_one_turns_room_between_them() {
+        let mut streams = streams(0);
+        assert_eq!(send_on_new(&mut streams, 2, 100_000), TURN);
+        streams.begin_turn(true);
+        assert_eq!(send_on_new(&mut streams, 40, 100_000), TURN);
+    }
+
+    #[test]
+    fn a_higher_priority_has_most_of_a_shared_turn_even_if_it_comes_last() {
+        let mut streams = streams(0);
+        let ids = [0, 1].map(|priority| {
+            let id = streams.open(Direction::Unidirectional).unwrap();
+            streams.set_priority(id, priority);
+            assert_eq!(streams.send(id, &Source::Borrowed(&[0]), ROOM), Ok(1));
+            id
+        });
+        streams.begin_turn(true);
+        let held = ids.map(|id| 1 + streams.send(id, &Source::Borrowed(&[0; 100_000]), ROOM).unwrap());
+        assert_eq!(held, [TURN / 8, TURN / 8 * 7]);
+    }
+
+    #[test]
+    fn a_shared_turn_keeps_bulk_data_within_the_senders_share_of_memory() {
+        for (kib, sharers) in [(16, 2), (4, 8)] {
+            let mut streams = streams(kib);
+            assert_eq!(send_on_new(&mut streams, sharers, 1), sharers);
+            streams.begin_turn(true);
+            assert_eq!(send_on_new(&mut streams, 40, 100_000), usize::from(kib) << 10);
+        }
     }
 }

@@ -16,8 +16,9 @@ pub(super) struct Ceiling {
     pub claim_priority: i32,
     /// A stream of this priority outranks no other.
     pub lowest_priority: i32,
-    /// The most that one stream may have accepted and unsent.
+    /// The most that one stream may have accepted and unsent: below `claim_priority`, and from there up.
     pub share: u64,
+    pub claimant_share: u64,
 }
 
 impl Ceiling {
@@ -33,14 +34,18 @@ impl Ceiling {
         self.for_write(send.waiting_size().unwrap_or(Size::Bulk), send.priority())
     }
 
+    fn share_of(self, send: &SendHalf) -> u64 {
+        if send.priority() < self.claim_priority { self.share } else { self.claimant_share }
+    }
+
     /// What the stream's credit and share let it accept.
     pub fn most_for(self, send: &SendHalf) -> u64 {
-        send.credit().min(self.share.saturating_sub(send.unsent()))
+        send.credit().min(self.share_of(send).saturating_sub(send.unsent()))
     }
 
     /// Whether a waiting stream could accept anything, once the connection has `taken` so much.
     pub fn admits(self, send: &SendHalf, taken: u64) -> bool {
-        taken < self.for_waiting(send) && send.unsent() < self.share
+        taken < self.for_waiting(send) && send.unsent() < self.share_of(send)
     }
 }
 
@@ -55,6 +60,7 @@ pub(super) struct Offer {
     claim: std::sync::atomic::AtomicU64,
     lowest_priority: std::sync::atomic::AtomicI32,
     share: std::sync::atomic::AtomicU32,
+    claimant_share: std::sync::atomic::AtomicU32,
 }
 
 impl Offer {
@@ -74,8 +80,9 @@ impl Offer {
         self.lowest_priority.load(Relaxed)
     }
 
-    pub fn share(&self) -> u64 {
-        self.share.load(Relaxed).into()
+    pub fn share(&self, priority: i32) -> u64 {
+        let is_outranked = priority < (self.claim.load(Relaxed) >> 32) as i32;
+        if is_outranked { &self.share } else { &self.claimant_share }.load(Relaxed).into()
     }
 
     fn set_shares(&self, ceiling: Ceiling) {
@@ -84,6 +91,7 @@ impl Offer {
         self.claim.store((ceiling.claim_priority as u64) << 32 | claimed, Relaxed);
         self.lowest_priority.store(ceiling.lowest_priority, Relaxed);
         self.share.store(ceiling.share.try_into().unwrap_or(u32::MAX), Relaxed);
+        self.claimant_share.store(ceiling.claimant_share.try_into().unwrap_or(u32::MAX), Relaxed);
     }
 }
 
@@ -105,6 +113,7 @@ impl Allowance {
                 claim: 0.into(),
                 lowest_priority: 0.into(),
                 share: u32::MAX.into(),
+                claimant_share: u32::MAX.into(),
             })
         };
         self.offer.get_or_insert_with(new).clone()

@@ -82,7 +82,7 @@ impl Link {
         let written = self.written.load(Relaxed);
         let credit = self.limit.load(Acquire).saturating_sub(written);
         let unsent = written.saturating_sub(self.sent.load(Relaxed));
-        let (size, share) = (Size::of(len + unsent), self.offer.share().saturating_sub(unsent));
+        let (size, share) = (Size::of(len + unsent), self.offer.share(self.priority()).saturating_sub(unsent));
         let taken = self.offer.take(credit.min(len).min(share), size, self.priority());
         self.written.fetch_add(taken, Relaxed);
         taken

@@ -30,14 +30,45 @@ struct Claim {
     lifetime_ms: u32,
 }
 
+/// What only streams that contend for the room need.
+#[derive(Default)]
+struct Contention {
+    claim: Option<Claim>,
+    sharing: Option<Sharing>,
+}
+
+/// How the room of a turn is divided, while turns are far apart.
+#[derive(Clone, Copy)]
+pub(super) struct Sharing {
+    pub shares: u64,
+    /// A stream of at least this priority has `top_shares` of them, and any other has one.
+    pub top_priority: i32,
+    pub top_shares: u64,
+    /// The bytes that the connection had accepted when the turn began.
+    pub accepted_before: u64,
+}
+
+impl Sharing {
+    /// Among streams of these `priorities`, if there are several.
+    pub fn among(priorities: &[i32], accepted_before: u64) -> Option<Self> {
+        let top_priority = *priorities.iter().max()?;
+        let (all, lower) = (priorities.len() as u64, priorities.iter().filter(|&&it| it < top_priority).count() as u64);
+        let top_shares = if lower > 0 { u64::from(FAIR_SHARE - 1) } else { 1 };
+        (all > 1).then_some(Self {
+            shares: lower + (all - lower) * top_shares,
+            top_priority,
+            top_shares,
+            accepted_before,
+        })
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Priorities {
-    claim: Option<Box<Claim>>,
+    contention: Option<Box<Contention>>,
     next_by_priority: u32,
     next_in_fairness: u32,
     next_to_repair: u32,
-    /// How many streams share the room of a turn. It is zero unless turns are far apart.
-    sharers: u16,
     turns: u8,
     /// No stream's priority is outside these.
     lowest: i32,
@@ -53,19 +84,41 @@ impl Priorities {
         self.lowest
     }
 
-    pub fn sharers(&self) -> u64 {
-        self.sharers.into()
+    #[inline]
+    pub fn sharing(&self) -> Option<&Sharing> {
+        self.contention.as_ref()?.sharing.as_ref()
     }
 
-    pub fn set_sharers(&mut self, sharers: usize) {
-        self.sharers = sharers.try_into().unwrap_or(u16::MAX);
+    pub fn begin_sharing(&mut self, sharing: Sharing) {
+        self.contention.get_or_insert_default().sharing = Some(sharing);
+    }
+
+    pub fn claimant(&self) -> Option<StreamId> {
+        self.current_claim().map(|claim| claim.stream)
+    }
+
+    #[inline]
+    pub fn end_sharing(&mut self) {
+        self.lessen_contention(|contention| contention.sharing = None);
+    }
+
+    #[inline]
+    fn lessen_contention(&mut self, change: impl FnOnce(&mut Contention)) {
+        self.contention.take_if(|contention| {
+            change(contention);
+            contention.claim.is_none() && contention.sharing.is_none()
+        });
+    }
+
+    #[inline]
+    fn current_claim(&self) -> Option<&Claim> {
+        self.contention.as_ref()?.claim.as_ref()
     }
 
     /// The bytes that are claimed, and the least priority that may take them.
     #[inline]
     pub fn claimed(&self) -> (u64, i32) {
-        self.claim
-            .as_ref()
+        self.current_claim()
             .map_or((0, i32::MIN), |claim| (claim.len.saturating_sub(claim.waived).into(), claim.priority))
     }
 
@@ -73,16 +126,17 @@ impl Priorities {
     pub fn claim(&mut self, stream: StreamId, priority: i32, len: u64, window: u64, retry: Retry, now_ms: u32) {
         let len = len.min(window - window / u64::from(FAIR_SHARE)).try_into().unwrap_or(u32::MAX);
         let lifetime_ms = if let Retry::ByPolling = retry { POLLER_CLAIM_MS } else { WAITER_CLAIM_MS };
-        if priority <= self.lowest || self.claim.as_ref().is_some_and(|claim| claim.priority > priority) {
+        if priority <= self.lowest || self.current_claim().is_some_and(|claim| claim.priority > priority) {
             return;
         }
-        let (len, waived) = self.claim.as_ref().map_or((len, 0), |claim| (claim.len.max(len), claim.waived));
-        self.claim = Some(Box::new(Claim { stream, priority, len, waived, renewed_ms: now_ms, lifetime_ms }));
+        let (len, waived) = self.current_claim().map_or((len, 0), |claim| (claim.len.max(len), claim.waived));
+        self.contention.get_or_insert_default().claim =
+            Some(Claim { stream, priority, len, waived, renewed_ms: now_ms, lifetime_ms });
     }
 
     #[inline]
     pub fn on_accepted(&mut self, stream: StreamId, priority: i32, len: u64, now_ms: u32) {
-        let Some(claim) = &mut self.claim else { return };
+        let Some(claim) = self.contention.as_mut().and_then(|contention| contention.claim.as_mut()) else { return };
         let len = len.try_into().unwrap_or(u32::MAX);
         // The claim shrinks below, and grows back when it is renewed. What was waived must not shrink with it.
         let waived_max = claim.len.max(claim.waived);
@@ -96,13 +150,14 @@ impl Priorities {
     }
 
     pub fn release_claim_of(&mut self, stream: StreamId) {
-        self.claim.take_if(|claim| claim.stream == stream);
+        self.lessen_contention(|contention| _ = contention.claim.take_if(|claim| claim.stream == stream));
     }
 
     /// This needs no timer: a stream that a claim holds back is waiting for an acknowledgement that is not delayed.
     #[inline]
     pub fn expire_claim(&mut self, now_ms: u32) {
-        self.claim.take_if(|claim| now_ms.wrapping_sub(claim.renewed_ms) > claim.lifetime_ms);
+        let has_expired = |claim: &mut Claim| now_ms.wrapping_sub(claim.renewed_ms) > claim.lifetime_ms;
+        self.lessen_contention(|contention| _ = contention.claim.take_if(has_expired));
     }
 
     /// The position of the waiting stream whose turn it is, of those that are `eligible`.
