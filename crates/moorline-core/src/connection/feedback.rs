@@ -229,7 +229,10 @@ impl Connection {
         if let Some((recovery, space)) = self.recovery_of(level) {
             let probe = recovery.probe(now, &mut space.sent, level, count);
             self.give_up_on(level, &probe.abandoned);
-            self.repeat(level, &probe.repeats);
+            // The ACKs may only be late. Repeats in every probe would then take the window from accepted bytes (P1).
+            if level != Level::OneRtt || count == 1 || self.streams.unsent() == 0 {
+                self.repeat(level, &probe.repeats);
+            }
         }
     }
 

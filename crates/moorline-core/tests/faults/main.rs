@@ -35,6 +35,7 @@ mod reordering;
 mod resets;
 mod resumed_reading;
 mod strangers;
+mod sudden_queue;
 mod tables;
 mod thin_streams;
 mod wakeups;

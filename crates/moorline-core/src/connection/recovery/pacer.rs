@@ -1,10 +1,13 @@
 //! Spreads a window of packets over the round trip (RFC 9002 7.7).
 
+use super::PACED_WAIT_MAX;
 use super::congestion::{INITIAL_WINDOW, Limits};
 use crate::{Instant, Micros};
 
 /// Timers are coarser than fast paths' packet spacing, so this much may always leave together.
 const BURST_NS_MIN: f32 = 2e6;
+/// A fall in the rate may add this much to the wait of accepted bytes, so that its usual swings earn no bursts.
+const ADDED_WAIT_NS_MAX: f32 = 5e6;
 
 /// How a controller wants its window spread.
 #[derive(Clone, Copy, Debug)]
@@ -26,7 +29,7 @@ pub(crate) struct Pacer {
     /// When the next packet may leave.
     pub release: Instant,
     ns_per_byte: f32,
-    /// Bytes that were accepted when bursts were large, and so still leave unpaced once they are small (P1).
+    /// Bytes that were accepted when bursts were large or the rate was high, and so must not wait for a slower pace (P1).
     owed: u16,
 }
 
@@ -60,13 +63,24 @@ impl Pacer {
         datagram_size: u16,
     ) {
         let (now_ns, Limits { window, pace, .. }) = (now.0.saturating_mul(1000), *limits);
-        let unpaced = if pace.burst_time == u32::MAX { 0 } else { size.min(self.owed) };
-        self.owed = if pace.burst_time == u32::MAX { INITIAL_WINDOW as u16 } else { self.owed - unpaced };
+        let promised = |pacer: &Self| pacer.bytes_within(PACED_WAIT_MAX, pace, datagram_size).min(INITIAL_WINDOW);
+        let promised_before = promised(self);
         // The debt is in bytes. Kept as time, a flight paced by the initial guess of 333 ms would hold up a fast path.
         let debt = if self.drained_ns > now_ns { (self.drained_ns - now_ns) as f32 / self.ns_per_byte } else { 0.0 };
         self.ns_per_byte = rtt as f32 * 1e3 / (window as f32 * pace.gain);
+        let unpaced = if pace.burst_time == u32::MAX {
+            self.owed = INITIAL_WINDOW as u16;
+            0.0
+        } else {
+            let owed =
+                (u64::from(self.owed) + promised_before).saturating_sub(promised(self)).min(INITIAL_WINDOW) as f32;
+            let unpaced = (owed - ADDED_WAIT_NS_MAX / self.ns_per_byte).clamp(0.0, debt + f32::from(size));
+            // A probe that passes the window brings the bytes that wait for the window no nearer.
+            self.owed = (owed - if in_flight > window { 0.0 } else { unpaced.max(size.into()) }) as u16;
+            unpaced
+        };
         // What is no longer in flight has left the path, however long a stale round trip says that it should take.
-        let debt = (debt + f32::from(size - unpaced)).min(in_flight as f32);
+        let debt = (debt + f32::from(size) - unpaced).min(in_flight as f32);
         self.drained_ns = now_ns + (debt * self.ns_per_byte) as u64;
         let burst_ns = (pace.burst_time as f32 * 1e3).max(f32::from(datagram_size) * self.ns_per_byte);
         let burst_ns = burst_ns.min(INITIAL_WINDOW as f32 * self.ns_per_byte).max(BURST_NS_MIN) as u64;
