@@ -59,3 +59,54 @@ fn a_client_tries_no_preferred_address_that_is_nearer_to_it_than_its_server() {
         assert_eq!(world.bytes_sent_to(address.into()) > 0, is_tried, "{address}");
     }
 }
+
+/// A connection whose client is still reached at every address that it has had.
+fn roaming(one_way: Micros) -> (World, App, App) {
+    let mut world = World::pair(|_| {});
+    world.one_way = one_way;
+    let (client, server) = world.connect();
+    let (home, gateway) = (world[CLIENT].address, world[SERVER].address);
+    world.set_link(move |datagram| {
+        datagram.to = if datagram.from == gateway { home } else { datagram.to };
+        Fate::Pass
+    });
+    (world, client, server)
+}
+
+fn roam(world: &mut World, client: &App, migrations: usize, gap: Micros) {
+    for _ in 0..migrations {
+        let address = world.new_address().ip();
+        world.turn(client, move |turn| turn.migrate(Some(address)));
+        world.run_for(gap);
+    }
+}
+
+/// Each migration gives up the packets in flight, before their retirements can be acknowledged.
+#[test]
+fn a_client_may_migrate_several_times_in_every_round_trip() {
+    for gap in [5 * MS, 7 * MS, 12 * MS, 18 * MS] {
+        let (mut world, client, server) = roaming(RTT / 2);
+        roam(&mut world, &client, 300, gap);
+        world.expect_working(&client, &server);
+    }
+}
+
+/// A closing end acts on the retirements in a packet with new stream data, but does not acknowledge the packet.
+#[test]
+fn a_close_survives_any_number_of_migrations_while_its_peer_sends_data() {
+    for is_server_closing in [true, false] {
+        let (mut world, client, server) = roaming(100);
+        let (closer, peer) = if is_server_closing { (&server, &client) } else { (&client, &server) };
+        peer.log().paused = true;
+        let stream = world.open(closer);
+        world
+            .turn(closer, move |turn| turn.post(stream, &pattern(100_000)).and_then(|()| turn.finish(stream)))
+            .unwrap();
+        world.quieten();
+        world.turn(closer, |turn| turn.close(7, ""));
+        world.upload(peer, 20_000);
+        roam(&mut world, &client, 200, MS);
+        world.resume(peer, stream);
+        world.expect_whole(SECOND, peer, stream, 100_000);
+    }
+}

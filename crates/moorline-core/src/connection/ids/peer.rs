@@ -207,6 +207,12 @@ impl PeerIds {
         self.retiring.len()
     }
 
+    /// Whether they must leave in packets of their own. A closing peer acts on those that come with new stream data,
+    /// and issues more IDs, but never acknowledges the packet.
+    pub fn are_retirements_backed_up(&self) -> bool {
+        self.retiring.len() > RETIRING_MAX / 4
+    }
+
     pub fn has_frames(&self) -> bool {
         self.retiring.iter().any(|it| it.unsent)
     }

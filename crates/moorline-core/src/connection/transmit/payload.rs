@@ -85,6 +85,9 @@ impl Connection {
         self.ids.local.write_frames(sink);
         if self.ids.peer.has_frames() {
             self.change_peer_id(cx, |ids| ids.write_frames(sink));
+            if sink.ack_eliciting && self.ids.peer.are_retirements_backed_up() {
+                return;
+            }
         }
         self.recovery.ack_frequency.write(sink);
         let announces_keys = self.owes_ping && self.keys.as_ref().is_some_and(|keys| keys.peer_is_behind());
