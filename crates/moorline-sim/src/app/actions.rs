@@ -206,10 +206,12 @@ impl State {
             (Action::UpdateKeys, ..) => turn.update_keys(),
             (Action::Migrate, ..) if self.end.side == Side::Client => {
                 let address = self.next_address(turn);
+                self.note(Call::Migrating(address));
                 turn.migrate(address);
             }
             (Action::RebindSilently, ..) if self.end.side == Side::Client => {
                 let address = self.next_address(turn);
+                self.note(Call::Migrating(None));
                 turn.rebind_silently(address);
                 // A handshake needs its addresses to hold still (RFC 9000 9).
                 if !self.is_confirmed {

@@ -152,6 +152,14 @@ impl App {
         }
     }
 
+    /// Has a client go on to its next address.
+    pub fn migrate(&self) {
+        let mut state = self.state();
+        if state.stage == Stage::Random && !state.is_closed {
+            state.perform(Action::Migrate, None);
+        }
+    }
+
     /// Makes the same kind of call from inside a turn of `other`'s connection, as a relay does.
     pub fn act_from(&self, other: &Self) {
         let (handle, this) = (other.state().handle.clone(), self.clone());

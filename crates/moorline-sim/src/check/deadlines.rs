@@ -25,6 +25,8 @@ pub(super) enum Deadline {
         stream: StreamId,
         offers: u64,
     },
+    /// A client has sent something from this address.
+    SendsFrom(std::net::IpAddr),
     Mail(u64),
     Timer(Instant),
     /// The restarted host of this end has sent a reset for this ID.
@@ -69,6 +71,7 @@ impl Checker {
                 demand!(is_done || is_excused(since), "P1 wake-up", "{end} was not offered stream {stream} again");
                 self.reach("judged: a reader that asked for more");
             }
+            Deadline::SendsFrom(address) => self.judge_migration(end, since, address)?,
             Deadline::Mail(number) => {
                 let has_come = party.mail_received >= number;
                 demand!(has_come || is_excused(since), "P1 wake-up", "{end} has not run operation {number}");
@@ -129,6 +132,7 @@ impl Checker {
         self.party(sender).life == Life::Established
             && !self.party(sender.peer()).is_over()
             && self.troubled_until(sender) < since
+            && self.wire(sender).is_some_and(|wire| wire.last_late_loss_at <= since)
     }
 
     /// One round trip and 50 ms.

@@ -104,15 +104,17 @@ impl Checker {
         Ok(())
     }
 
+    pub(super) fn idle_timeout(&self, end: End) -> Micros {
+        self.terms.of(end).idle_timeout.min(self.terms.of(end.peer()).idle_timeout).as_micros() as Micros
+    }
+
     fn judge_timeout(&mut self, end: End) -> Verdict {
         let wire = self.wire(end).expect("an established connection has sent packets");
         let silence = wire.ended_at - wire.last_received_at;
-        let idle_timeout =
-            self.terms.of(end).idle_timeout.min(self.terms.of(end.peer()).idle_timeout).as_micros() as u64;
+        let idle_timeout = self.idle_timeout(end);
         demand!(silence >= idle_timeout, "P5 needless end", "{end} timed out after only {silence} us");
-        // Long round trips stretch the timeout (RFC 9000 10.1), and a host that is down tells nobody.
-        let stretched = 40 * wire.longest_rtt + 4 * wire.longest_ack_delay;
-        let is_judged = stretched < idle_timeout && self.down_until(end) < wire.last_received_at;
+        // A host that is down tells nobody.
+        let is_judged = wire.stretched_timeout() < idle_timeout && self.down_until(end) < wire.last_received_at;
         let bound = idle_timeout + idle_timeout / 3 + 2 * SLACK;
         demand!(silence <= bound || !is_judged, "P2 late timeout", "{end} timed out only after {silence} us");
         // Probes back off, so the last ones fall in the later part of the silence.
@@ -181,7 +183,13 @@ impl Checker {
                 return true;
             }
             Intent::Good => {}
-            Intent::Probe => return false,
+            // A tiny socket outlasts the faults. On a path of seconds, its losses can use up the handshake's time.
+            Intent::Probe => {
+                let time = self.handshake_time(end);
+                return *error == ConnectionError::HandshakeTimedOut
+                    && pair.overflowed_at >= pair.dialed_at + time / 4
+                    && time < self.handshake_length(end) + RETRY_TIME;
+            }
             _ => return true,
         }
         let is_strained = self.terms.is_admission_tight

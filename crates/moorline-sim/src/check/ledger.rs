@@ -19,6 +19,8 @@ pub(super) struct Pair {
     pub troubled_at: Instant,
     /// The last time that it lost one, other than for its size.
     pub harmed_at: Instant,
+    /// The last time that a socket had no room for one.
+    pub overflowed_at: Instant,
     /// The last time that the phone's address changed with no migration.
     pub rebound_at: Instant,
     /// The end of its last outage, which may come long after the last datagram that it lost.
@@ -96,6 +98,8 @@ pub(super) struct Party {
     pub destination: Option<ConnectionId>,
     /// The ID of its last packet on another route than the data's.
     pub lent: Option<ConnectionId>,
+    /// The address that a client was told to go to, until it has sent from there.
+    pub awaited_address: Option<std::net::IpAddr>,
     pub has_true_reset: bool,
     /// When the last one reached its socket, and the last time that it found that socket full.
     pub reset_came_at: Option<Instant>,

@@ -7,6 +7,8 @@ use moorline_core::{Side, StreamId};
 /// A quarter of what a connection may hold and be spared, since buffers take more than their bytes.
 const LITTLE: u64 = 4 << 10;
 const STREAM_OVERHEAD: u64 = 128;
+/// What a connection's queue takes before it refuses posts, while the queues hold half of the budget.
+const POSTED_UNDER_PRESSURE: u64 = 256 << 10;
 
 impl Checker {
     /// Follows a post of `length` bytes, whether it was taken or refused.
@@ -36,9 +38,11 @@ impl Checker {
     }
 
     /// What other threads have posted to a paused host waits in its queues, and must count against its budget.
-    pub fn judge_queues(&self, host: HostId, held: u64) -> Verdict {
+    pub fn judge_queues(&self, host: HostId, held: u64, budget: u64) -> Verdict {
         let residents = self.ends().filter(|&end| self.host_of(end) == Some(host) && self.party(end).is_open());
-        let queued: u64 = residents.map(|end| self.party(end).posted_in_pause.saturating_sub(LITTLE)).sum();
+        let taken_max = if held >= budget / 2 { POSTED_UNDER_PRESSURE } else { u64::MAX };
+        let queued: u64 =
+            residents.map(|end| self.party(end).posted_in_pause.saturating_sub(LITTLE).min(taken_max)).sum();
         demand!(held >= queued / 2, "P5 memory", "{host:?} counts {held} bytes, with {queued} in its queues");
         Ok(())
     }

@@ -6,6 +6,7 @@ mod delivery;
 mod endings;
 mod ledger;
 mod memory;
+mod migrations;
 mod observation;
 mod packets;
 mod progress;
@@ -138,6 +139,7 @@ impl Checker {
                     ends: Default::default(),
                     troubled_at: Instant::default(),
                     harmed_at: Instant::default(),
+                    overflowed_at: Instant::default(),
                     rebound_at: Instant::default(),
                     cut_until: Instant::default(),
                     transits: Default::default(),
@@ -151,6 +153,7 @@ impl Checker {
                     let now = self.now;
                     self.pair_mut(sender).transits[sender.side as usize].add(now, transit);
                     self.disturb(sender, fate);
+                    self.party_mut(sender).awaited_address.take_if(|address| *address == datagram.from.ip());
                     if datagram.is_long() {
                         self.note_reachability_probe(sender, &datagram.bytes);
                     } else {
@@ -171,7 +174,8 @@ impl Checker {
             }
             Observation::SocketFull { dial } => {
                 let now = self.now;
-                let ends = &mut self.pair_mut(End::client(dial)).ends;
+                let Pair { ends, overflowed_at, .. } = self.pair_mut(End::client(dial));
+                *overflowed_at = now;
                 ends.iter_mut().filter(|it| it.reset_came_at == Some(now)).for_each(|it| it.reset_dropped_at = now);
                 self.observe(Observation::Disturbed { dial, fate: Fate::Harmed })?;
             }
@@ -196,6 +200,7 @@ impl Checker {
         let subject = call.flow_at(end);
         match call {
             Call::Established => self.on_established(end)?,
+            Call::Migrating(address) => self.on_migrating(end, address),
             Call::Accepted { stream, length, taken } => self.on_accepted(end, stream, length as u64, taken),
             Call::Overflowed { stream, length } => {
                 self.on_posted(end, stream, length as u64);

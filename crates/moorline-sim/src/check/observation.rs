@@ -78,6 +78,8 @@ pub(crate) enum Taken {
 #[derive(Debug)]
 pub(crate) enum Call<'a> {
     Established,
+    /// A client is told to leave its address: for this one, or with none that it must be seen to use.
+    Migrating(Option<std::net::IpAddr>),
     Accepted {
         stream: StreamId,
         length: usize,

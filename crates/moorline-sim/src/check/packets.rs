@@ -16,8 +16,10 @@ const HOLD_UP_MAX: Micros = SECOND;
 const REORDERING_MAX: u64 = 60;
 /// The full-size packets that surely fit in a connection's queue, which takes 256 KiB from other partitions.
 const QUEUED_PACKETS_MAX: usize = 150;
-/// Just under the interval at which a silent peer is probed once the backoff has reached its bound.
-const SLOW_PROBE_GAP: Micros = 1400 * MS;
+/// Just under the shortest interval at which a silent peer is probed once the backoff has reached its bound, by side.
+const SLOW_PROBE_GAPS: [Micros; 2] = [990 * MS, 1400 * MS];
+/// A sender that has seen reordering waits up to two round trips and this long before it takes a packet for lost.
+const LOSS_WAIT_EXTRA: Micros = 25 * MS;
 /// A worker wakes twice for a timer that is so far off, and takes four steps each time.
 const STEPS_PER_TIMER: u64 = 8;
 /// For a worker to wake, and for its timers' granularity.
@@ -44,6 +46,14 @@ pub(super) struct Wire {
     received_route: Option<Route>,
     /// Ack-eliciting packets that are neither acknowledged nor given up.
     outstanding: BTreeMap<(Level, u64), Instant>,
+    /// Those that three later ones have passed, and until when their sender may still wait for them.
+    passed: BTreeMap<(Level, u64), Instant>,
+    /// When it last gave one of those up in time. Until then it had not got over the trouble.
+    pub last_late_loss_at: Instant,
+    /// When the first ack-eliciting packet left, of those since the last receipt.
+    pub unanswered_since: Option<Instant>,
+    /// One of those packets retired an ID.
+    pub has_retired_unanswered: bool,
     /// 1-RTT packets that the network has spared and the peer has not yet decrypted.
     undecrypted: BTreeMap<u64, Instant>,
     /// The numbers and sizes of those that are still in their host's send batch.
@@ -84,6 +94,10 @@ impl Wire {
             route: None,
             received_route: None,
             outstanding: BTreeMap::new(),
+            passed: BTreeMap::new(),
+            last_late_loss_at: Instant::default(),
+            unanswered_since: None,
+            has_retired_unanswered: false,
             undecrypted: BTreeMap::new(),
             batched: VecDeque::new(),
             excused_below: 0,
@@ -106,6 +120,11 @@ impl Wire {
         self.latest_rtt.max(self.smoothed_rtt.unwrap_or(0))
     }
 
+    /// More than long round trips can have made of the idle timeout (RFC 9000 10.1).
+    pub fn stretched_timeout(&self) -> Micros {
+        40 * self.longest_rtt + 4 * self.longest_ack_delay
+    }
+
     fn is_validating(&self) -> bool {
         self.is_probing_reachability || self.challenges.iter().any(|(route, ..)| Some(*route) == self.route)
     }
@@ -124,11 +143,16 @@ impl Wire {
         if level == Level::OneRtt {
             self.resends.on_ack(ack);
         }
-        let mut newest = None;
+        let (mut newest, wait_max) = (None, 2 * self.round_trip() + LOSS_WAIT_EXTRA + ACK_SLACK);
+        self.passed.retain(|_, until| *until >= now);
         self.outstanding.retain(|&(sent_level, number), sent_at| {
             let is_acked = sent_level == level && ack.ranges().any(|range| range.contains(&number));
             newest = if is_acked { Some(*sent_at) } else { newest };
-            !is_acked && (sent_level != level || number + 3 > ack.largest)
+            let is_passed = !is_acked && sent_level == level && number + 3 <= ack.largest;
+            if is_passed {
+                self.passed.insert((level, number), *sent_at + wait_max);
+            }
+            !is_acked && !is_passed
         });
         if let Some(sent_at) = newest {
             let delay = if self.smoothed_rtt.is_some() { (ack.delay << 3).min(self.peer_ack_delay) } else { 0 };
@@ -150,7 +174,11 @@ impl Checker {
             TapEvent::Sent(packet) => self.on_packet_sent(tap, reading, packet)?,
             TapEvent::Received(packet) => self.on_packet_received(tap, reading, packet)?,
             TapEvent::Lost { level, number } => {
-                self.wires[tap].outstanding.remove(&(*level, *number));
+                let wire = &mut self.wires[tap];
+                wire.outstanding.remove(&(*level, *number));
+                if wire.passed.remove(&(*level, *number)).is_some_and(|until| self.now <= until) {
+                    wire.last_late_loss_at = self.now;
+                }
                 if *level == Level::OneRtt {
                     self.wires[tap].resends.on_lost(*number);
                 }
@@ -190,13 +218,14 @@ impl Checker {
         }
         let (now, wire) = (self.now, &mut self.wires[tap]);
         let is_unanswered = !wire.outstanding.is_empty() && wire.last_received_at < wire.last_sealed_at;
-        if is_unanswered && now - wire.last_sealed_at >= SLOW_PROBE_GAP {
+        if is_unanswered && now - wire.last_sealed_at >= SLOW_PROBE_GAPS[wire.side as usize] {
             let shares_wake = std::mem::replace(&mut self.last_slow_probe_at, now) == now;
             self.slow_probe_events += 1 + if shares_wake { 0 } else { STEPS_PER_TIMER };
         }
         wire.last_sealed_at = now;
         if frames(packet).any(|frame| frame.is_ack_eliciting()) {
             wire.outstanding.insert((packet.level, packet.number), now);
+            wire.unanswered_since.get_or_insert(now);
         }
         let Some(end) = wire.end.filter(|_| packet.level == Level::OneRtt) else { return Ok(()) };
         if wire.is_confirmed && !wire.has_ended {
@@ -261,7 +290,9 @@ impl Checker {
                 self.disturb(end, Fate::Jostled);
             }
             Frame::NewConnectionId { sequence, id, token, .. } => self.on_id_issued(end, sequence, id, token)?,
-            Frame::RetireConnectionId(sequence) => _ = self.party_mut(end).retired.insert(sequence),
+            Frame::RetireConnectionId(sequence) => {
+                self.wires[tap].has_retired_unanswered |= self.party_mut(end).retired.insert(sequence);
+            }
             Frame::StreamDataBlocked { .. } => self.reach("blocked on stream credit"),
             Frame::DataBlocked(_) => self.reach("blocked on connection credit"),
             Frame::StreamsBlocked { .. } => self.reach("blocked on stream slots"),
@@ -279,6 +310,7 @@ impl Checker {
         if wire.side == Side::Server {
             wire.first_dial.get_or_insert_with(|| dial_of(packet.route.remote.ip()));
         }
+        (wire.unanswered_since, wire.has_retired_unanswered) = (None, false);
         wire.last_received_at = if wire.has_ended { wire.last_received_at } else { reading };
         for frame in frames(packet) {
             if let Frame::Ack(ack) = frame {

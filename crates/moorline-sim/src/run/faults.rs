@@ -190,7 +190,11 @@ impl Run {
     }
 
     fn enter_tunnel(&mut self, phone: HostId) {
-        let [dial] = self.process(phone).dials[..] else { return };
+        let dials = self.process(phone).dials.clone();
+        let Some(&dial) = dials.choose(&mut self.extra) else { return };
+        // A connection that is bound to an address is told of the next one, and cannot go back.
+        let change = if self.mix.has_real_phones { Step::ChangeNetwork(phone) } else { Step::Migrate(dial) };
+        self.weather.borrow_mut().link(dial).loses_old_address |= !self.mix.has_real_phones;
         // A phone that is still there in the second half of its idle timeout has few IDs and little time left.
         let idle = self.mix.phone_transport.idle_timeout.as_micros().clamp(4_000_000, 30_000_000) as Micros;
         let lengths = pick(&mut self.extra, &[3 * SECOND..25 * SECOND, idle * 6 / 10..idle * 8 / 10]);
@@ -200,7 +204,7 @@ impl Run {
         let first = self.extra.random_range(0..length);
         for _ in 0..self.extra.random_range(0..16) {
             let delay = self.extra.random_range(first..length);
-            self.schedule(delay, Step::ChangeNetwork(phone));
+            self.schedule(delay, change);
         }
     }
 
@@ -243,8 +247,9 @@ impl Run {
 
     pub(super) fn resume(&mut self, host: HostId) {
         if std::mem::take(&mut self.process(host).is_paused) {
-            let held = self.world[host].count(Metric::HeldBytes);
-            self.recorder.report(self.recorder.with_checker(|checker| checker.judge_queues(host, held)));
+            let (held, budget) =
+                (self.world[host].count(Metric::HeldBytes), self.world.endpoint(host).config().memory_budget);
+            self.recorder.report(self.recorder.with_checker(|checker| checker.judge_queues(host, held, budget)));
             self.note_host(host, HostEvent::Paused(false));
             self.world[host].paused = false;
             self.announce_if_up(host);

@@ -202,6 +202,10 @@ impl Mix {
             extremes::apply_one(rng, self);
         }
         extremes::bound_the_work(self);
+        if !self.has_real_phones && rng.random_bool(0.05) {
+            self.faults.0.push((Fault::Tunnel, 6));
+            self.lets_faults_last = true;
+        }
     }
 
     /// The longest that the settings let a connection wait for a peer that has gone.

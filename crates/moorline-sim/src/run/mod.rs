@@ -17,7 +17,7 @@ pub(crate) use mix::{STOCK_SOCKET_BYTES, Weighted, pick};
 
 use crate::app::{App, Surroundings};
 use crate::check::{Intent, Recorder, Verdict, Violation, demand};
-use crate::world::{HostId, MS, RawId, World};
+use crate::world::{HostId, MS, RawId, SECOND, World};
 use dials::Dials;
 use fleet::{Disk, Process};
 use mix::Mix;
@@ -33,6 +33,10 @@ use weather::Weather;
 
 /// More than the busiest sound run takes, apart from its slow probes. Two ends that answer each other for ever reach it.
 const EVENTS_MAX: u64 = 5_000_000;
+/// A run that lasts longer, as under a window of one byte, is not charged for the moves that its settings go on forcing.
+const USUAL_LENGTH_MAX: Micros = 300 * SECOND;
+/// A move between partitions, and the exchange of IDs that follows it.
+const EVENTS_PER_MOVE: u64 = 60;
 
 /// How one seed's run went.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,6 +72,8 @@ enum Step {
     Squat(RawId),
     Resume(HostId),
     ChangeNetwork(HostId),
+    /// This dial's client is given another address to send from.
+    Migrate(u16),
     RestoreCpu(HostId),
     Relieve(HostId),
     Restart(HostId, Disk),
@@ -200,6 +206,7 @@ impl Run {
             Step::Audit => self.audit(),
             Step::Resume(host) => self.resume(host),
             Step::ChangeNetwork(phone) => self.change_network(phone),
+            Step::Migrate(dial) => self.apps()[2 * usize::from(dial - 1)].migrate(),
             Step::RestoreCpu(host) => self.world[host].slowdown = 1,
             Step::Relieve(host) => self.relieve(host),
             Step::Restart(host, disk) => self.restart(host, disk),
@@ -236,7 +243,10 @@ impl Run {
     }
 
     fn pass(&mut self, span: Micros) -> Verdict {
-        let events_max = EVENTS_MAX + self.recorder.with_checker(|checker| checker.slow_probe_events);
+        let overtime_s = self.world.now().0.saturating_sub(USUAL_LENGTH_MAX) / SECOND;
+        let forced_moves = overtime_s * u64::from(self.mix.config.shuffle_per_s) * self.mix.gateways as u64;
+        let probe_events = self.recorder.with_checker(|checker| checker.slow_probe_events);
+        let events_max = EVENTS_MAX + probe_events + forced_moves * EVENTS_PER_MOVE;
         let is_endless = self.world.run_until(span, |world| world.events() > events_max);
         self.recorder.verdict()?;
         demand!(!is_endless, "P5 livelock", "the run has taken {events_max} events");

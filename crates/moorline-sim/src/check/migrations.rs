@@ -1,0 +1,29 @@
+//! P5: a client whose network changes late in an outage tries its new address, or is told at once that it cannot.
+
+use super::deadlines::Deadline;
+use super::{Checker, End, SLACK, Verdict, demand};
+use moorline_core::Instant;
+use std::net::IpAddr;
+
+impl Checker {
+    /// Earlier in a silence, or with no ID spent in it, a client may wait where it is for an ID to come.
+    pub(super) fn on_migrating(&mut self, client: End, address: Option<IpAddr>) {
+        let idle_timeout = self.idle_timeout(client);
+        let is_late = self.wire(client).is_some_and(|wire| {
+            let is_halfway = wire.unanswered_since.is_some_and(|since| self.now - since > idle_timeout / 2);
+            wire.is_confirmed && wire.has_retired_unanswered && is_halfway && wire.stretched_timeout() < idle_timeout
+        });
+        self.party_mut(client).awaited_address = address.filter(|_| is_late);
+        if let Some(address) = self.party(client).awaited_address {
+            self.expect(client, SLACK, Deadline::SendsFrom(address));
+        }
+    }
+
+    pub(super) fn judge_migration(&mut self, client: End, since: Instant, address: IpAddr) -> Verdict {
+        let party = self.party(client);
+        let is_excused = !party.is_open() || self.dropped_until(client).max(self.pair(client).rebound_at) >= since;
+        demand!(party.awaited_address != Some(address) || is_excused, "P5 stranded", "{client} never tried {address}");
+        self.reach("judged: a change of network late in an outage");
+        Ok(())
+    }
+}
