@@ -80,7 +80,8 @@ Sweeps at `461cdc1` and `735aa20` failed 2 to 5 seeds in 100,000. These were the
 - **The pacer** already let bytes go unpaced that were accepted in slow start. The same account now gains whatever a fall in the rate takes
   from the 15 ms that acceptance counted on, and loses what a rise gives back. Only what would add over 5 ms goes unpaced, or
   the jitter of every ACK would earn a burst.
-- **The first PTO still repeats**, since that mends a lost tail a round trip sooner. Later ones carry accepted bytes while there are any.
+- **Of a PTO's two probes, one carries accepted bytes** while there are any. We first gave them both, and a phone of an overloaded
+  gateway then stalled for 3.6 s: a repeat is what fills its stream's gap.
 - **Our first guess at 92002278 was wrong:** that each migration gave up its packets before their ACKs came, so that a client should stop
   changing IDs near the limit. A script of 300 such migrations passed, and that cure would not have touched the real cause. Beyond 16,
   retirements now leave in packets of their own, from either end.

@@ -226,13 +226,12 @@ impl Connection {
     }
 
     fn probe(&mut self, now: Instant, level: Level, count: u8) {
+        // The ACKs may only be late. Repeats in every probe would then take the window from accepted bytes (P1).
+        let repeats = if self.streams.unsent() > 0 { 1 } else { count };
         if let Some((recovery, space)) = self.recovery_of(level) {
-            let probe = recovery.probe(now, &mut space.sent, level, count);
+            let probe = recovery.probe(now, &mut space.sent, level, count, repeats);
             self.give_up_on(level, &probe.abandoned);
-            // The ACKs may only be late. Repeats in every probe would then take the window from accepted bytes (P1).
-            if level != Level::OneRtt || count == 1 || self.streams.unsent() == 0 {
-                self.repeat(level, &probe.repeats);
-            }
+            self.repeat(level, &probe.repeats);
         }
     }
 

@@ -125,12 +125,12 @@ impl Recovery {
         abandoned
     }
 
-    /// Lets `count` packets past the congestion window, to be filled with the oldest unacknowledged frames.
-    pub fn probe(&mut self, now: Instant, sent: &mut SentPackets, level: Level, count: u8) -> Probe {
-        let budget = match level {
-            Level::OneRtt => u64::from(count) * u64::from(self.mtu.size),
+    /// Lets `count` packets past the congestion window, and finds the oldest unacknowledged frames for `repeats` of them.
+    pub fn probe(&mut self, now: Instant, sent: &mut SentPackets, level: Level, count: u8, repeats: u8) -> Probe {
+        let [budget, repeat_budget] = [count, repeats].map(|packets| match level {
+            Level::OneRtt => u64::from(packets) * u64::from(self.mtu.size),
             _ => u64::MAX,
-        };
+        });
         // A peer that talks but never acknowledges would make probes pile up for ever. So far beyond the
         // window, each takes the place of the last (RFC 9002 6.2.4). The oldest stay, to be timed if they
         // are only late.
@@ -144,7 +144,7 @@ impl Recovery {
         let mut size = 0;
         let is_repeatable = |frame: &SentFrame| !matches!(frame, SentFrame::Datagram(_));
         let oldest = sent.iter().filter(|packet| packet.frames.iter().any(is_repeatable)).take_while(|packet| {
-            let fits = size < budget;
+            let fits = size < repeat_budget;
             size += u64::from(packet.size);
             fits && now - packet.time >= age_min
         });
