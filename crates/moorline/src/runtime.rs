@@ -27,7 +27,7 @@ const WATCH_MAX: Duration = Duration::from_millis(250);
 /// A task that waits this long for its turns, on average, is better off on its thread.
 const LATENESS_MAX: Micros = 2_000;
 /// How long a worker stays on its thread after the runtime has failed it, or after it has served a crowd.
-const RETRIAL_DELAY: Micros = 2_000_000;
+const ATTEMPT_INTERVAL: Micros = 2_000_000;
 
 /// What a worker's thread and its task share.
 #[derive(Default)]
@@ -40,7 +40,7 @@ pub(crate) struct Handover {
 
 #[derive(Default)]
 struct State {
-    loan: Option<Loan>,
+    delegation: Option<Delegation>,
     task: Option<Waker>,
     polls: u64,
     /// The task has run since the thread last woke it.
@@ -50,7 +50,7 @@ struct State {
 }
 
 /// A driver, and what its task waits on. All of it can be dropped by the thread.
-struct Loan {
+struct Delegation {
     driver: Driver,
     wake_up: Arc<WakeUp>,
     sockets: Vec<(SocketId, AsyncFd<OwnedFd>)>,
@@ -105,28 +105,28 @@ impl Handover {
 
     /// [`Driver::run`], for the worker's thread.
     pub fn run(&self, mut driver: Driver) -> Driver {
-        let (mut traffic, mut next_trial, mut watch) = (driver.traffic(), Instant::default(), WATCH_MIN);
+        let (mut traffic, mut next_attempt, mut watch) = (driver.traffic(), Instant::default(), WATCH_MIN);
         let mut is_taken_back = false;
         loop {
             let next = driver.step();
             match next {
                 Next::Stopped => return driver,
-                Next::Pause(until) => next_trial = until + RETRIAL_DELAY,
+                Next::Pause(until) => next_attempt = until + ATTEMPT_INTERVAL,
                 Next::Sleep(_) if self.has_task.load(Relaxed) => {
                     let was_busy = std::mem::replace(&mut traffic, driver.traffic()) != traffic;
                     if std::mem::take(&mut is_taken_back) && was_busy {
                         tracing::debug!("the runtime left a worker waiting, so that is back on its thread");
-                        (next_trial, watch) = (now() + RETRIAL_DELAY, WATCH_MIN);
+                        (next_attempt, watch) = (now() + ATTEMPT_INTERVAL, WATCH_MIN);
                     } else if was_busy
-                        && now() >= next_trial
+                        && now() >= next_attempt
                         && let Some(task) = self.responsive_task()
                     {
-                        let loan = self.lend(driver, task, &mut watch);
-                        if loan.is_given_back {
-                            next_trial = now() + RETRIAL_DELAY;
+                        let delegation = self.lend(driver, task, &mut watch);
+                        if delegation.is_given_back {
+                            next_attempt = now() + ATTEMPT_INTERVAL;
                         }
-                        (traffic, is_taken_back) = (loan.driver.traffic(), !loan.is_given_back);
-                        driver = loan.driver;
+                        (traffic, is_taken_back) = (delegation.driver.traffic(), !delegation.is_given_back);
+                        driver = delegation.driver;
                         driver.reset_waker();
                         continue;
                     }
@@ -149,22 +149,22 @@ impl Handover {
     }
 
     /// Blocks until the task has given the driver back, or has not run for a while.
-    fn lend(&self, mut driver: Driver, task: Waker, watch: &mut Duration) -> Loan {
+    fn lend(&self, mut driver: Driver, task: Waker, watch: &mut Duration) -> Delegation {
         let wake_up = Arc::new(WakeUp { task, since: AtomicU64::new(0) });
         driver.set_waker(&wake_up.clone().into());
-        lock(&self.state).loan = Some(Loan::new(driver, wake_up.clone()));
+        lock(&self.state).delegation = Some(Delegation::new(driver, wake_up.clone()));
         wake_up.task.wake_by_ref();
         let mut state = lock(&self.state);
         loop {
             let polls = state.polls;
             let is_running =
-                |state: &mut State| state.task.is_some() && !state.loan.as_ref().is_some_and(Loan::is_over);
+                |state: &mut State| state.task.is_some() && !state.delegation.as_ref().is_some_and(Delegation::is_over);
             let woken = self.returned.wait_timeout_while(state, *watch, is_running);
             let waited;
             (state, waited) = woken.unwrap_or_else(PoisonError::into_inner);
             *watch = WATCH_MAX.min(*watch * 2);
             if !waited.timed_out() || state.polls == polls {
-                return state.loan.take().expect("only the thread ends a loan");
+                return state.delegation.take().expect("only the thread ends a delegation");
             }
         }
     }
@@ -191,15 +191,15 @@ impl Task {
         }
         state.task.get_or_insert_with(|| context.waker().clone());
         state.polls += 1;
-        let Some(loan) = state.loan.as_mut().filter(|loan| !loan.is_over()) else {
+        let Some(delegation) = state.delegation.as_mut().filter(|delegation| !delegation.is_over()) else {
             state.has_answered = true;
             return Poll::Pending;
         };
-        let outcome = loan.poll(context).unwrap_or_else(|error| {
+        let outcome = delegation.poll(context).unwrap_or_else(|error| {
             tracing::debug!(%error, "the runtime cannot watch a worker's sockets");
-            loan.give_back()
+            delegation.give_back()
         });
-        if loan.is_over() {
+        if delegation.is_over() {
             self.0.returned.notify_one();
         }
         outcome.map(|()| true)
@@ -216,7 +216,7 @@ impl Drop for Task {
     }
 }
 
-impl Loan {
+impl Delegation {
     fn new(driver: Driver, wake_up: Arc<WakeUp>) -> Self {
         let (sockets, timer, last_sleep, lateness, is_given_back) = Default::default();
         Self { driver, wake_up, sockets, timer, timer_deadline: Instant::NEVER, last_sleep, lateness, is_given_back }

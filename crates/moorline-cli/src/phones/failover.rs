@@ -33,7 +33,7 @@ pub struct Roaming {
 /// The role's own gateway, then others in an order that its match shares and other matches do not. So a dead gateway's
 /// phones spread over the fleet, and partners stay together. The list is turned to begin at `first`.
 fn list(world: &World, part: &Part, first: usize) -> Vec<usize> {
-    let key = part.first_seat().map_or(part.number as u64, |seat| seat.room.id);
+    let key = part.first_slot().map_or(part.number as u64, |slot| slot.room.id);
     let mut gateways: Vec<_> = (0..world.targets.len()).collect();
     gateways.sort_by_key(|&gateway| (gateway != part.gateway, derive(&[key, gateway as u64])));
     gateways.truncate(LIST_LEN);
@@ -147,7 +147,7 @@ pub struct Matches {
 
 #[derive(Default)]
 struct Match {
-    /// For each seat, the gateway that serves it.
+    /// For each slot, the gateway that serves it.
     gateways: Vec<Option<usize>>,
     /// The last that any member heard from a gateway which it then lost.
     apart_since: Option<Micros>,
@@ -156,8 +156,8 @@ struct Match {
 impl Matches {
     pub fn new<'a>(parts: impl Iterator<Item = &'a Part>) -> Self {
         let mut matches = HashMap::<_, Match>::new();
-        for seat in parts.filter(|part| part.population.plays_matches()).filter_map(Part::first_seat) {
-            matches.entry(seat.room.id).or_default().gateways.push(None);
+        for slot in parts.filter(|part| part.population.plays_matches()).filter_map(Part::first_slot) {
+            matches.entry(slot.room.id).or_default().gateways.push(None);
         }
         matches.retain(|_, members| members.gateways.len() > 1);
         Self { matches, apart: Timings::default() }
@@ -165,15 +165,15 @@ impl Matches {
 
     /// `heard` is when it last heard from its gateway, unless it has left by choice.
     pub fn on_left(&mut self, part: &Part, heard: Option<Micros>) {
-        if let Some((seat, members)) = part.first_seat().and_then(|it| Some((it, self.matches.get_mut(&it.room.id)?))) {
-            (members.gateways[seat.index], members.apart_since) = (None, members.apart_since.max(heard));
+        if let Some((slot, members)) = part.first_slot().and_then(|it| Some((it, self.matches.get_mut(&it.room.id)?))) {
+            (members.gateways[slot.index], members.apart_since) = (None, members.apart_since.max(heard));
         }
     }
 
     pub fn on_served(&mut self, part: &Part, gateway: usize, now: Micros) {
-        let Some(seat) = part.first_seat() else { return };
-        let Some(members) = self.matches.get_mut(&seat.room.id) else { return };
-        members.gateways[seat.index] = Some(gateway);
+        let Some(slot) = part.first_slot() else { return };
+        let Some(members) = self.matches.get_mut(&slot.room.id) else { return };
+        members.gateways[slot.index] = Some(gateway);
         let is_together = members.gateways.iter().all(|other| *other == Some(gateway));
         if let Some(since) = members.apart_since.take_if(|_| is_together) {
             self.apart.record(now.saturating_sub(since));

@@ -2,7 +2,7 @@
 
 use super::check::download::DownloadCheck;
 use super::check::echo::EchoCheck;
-use super::check::room::{RoomCheck, Seat};
+use super::check::room::{RoomCheck, RoomSlot};
 use super::check::tick::TickCheck;
 use super::check::{Checked, Finding, Wrong};
 use super::clock::{MS, Micros};
@@ -49,10 +49,10 @@ impl Stream {
         Self::new(Check::Echo(EchoCheck::new(key)), Header::Echo, now)
     }
 
-    pub fn room(seat: Seat, gateway: usize, accountable: bool, now: Micros) -> Self {
+    pub fn room(slot: RoomSlot, gateway: usize, accountable: bool, now: Micros) -> Self {
         Self::new(
-            Check::Room(Box::new(RoomCheck::new(seat, accountable).on(gateway))),
-            Header::Room { room: seat.room.id },
+            Check::Room(Box::new(RoomCheck::new(slot, accountable).on(gateway))),
+            Header::Room { room: slot.room.id },
             now,
         )
     }

@@ -8,9 +8,9 @@ fn running_out_of_credit_is_reported_in_the_last_packet_of_data() {
     client.log().paused = true;
     world.upload(&server, 100_000);
     world.run_for(10 * RTT);
-    let is_notice = |frame: Frame<'_>| matches!(frame, Frame::StreamDataBlocked { .. });
-    let notices: Vec<_> = world.sent_by(SERVER).filter(|datagram| datagram.has(is_notice)).collect();
-    assert!(matches!(notices[..], [notice] if notice.has(is_data)), "{} notices", notices.len());
+    let is_blocked_frame = |frame: Frame<'_>| matches!(frame, Frame::StreamDataBlocked { .. });
+    let blocked: Vec<_> = world.sent_by(SERVER).filter(|datagram| datagram.has(is_blocked_frame)).collect();
+    assert!(matches!(blocked[..], [only] if only.has(is_data)), "{} STREAM_DATA_BLOCKED frames", blocked.len());
 }
 
 #[test]

@@ -43,9 +43,9 @@ fn both_ends_may_update_at_once_while_packets_are_reordered() {
     }
     world.expect_whole(SECOND, &server, stream, 600);
     world.run_for(SECOND);
-    let settled = generation(&mut world, &client);
-    assert!(settled >= 4, "{settled}");
-    assert_eq!((generation(&mut world, &server), undecryptable(&world)), (settled, 0));
+    let agreed = generation(&mut world, &client);
+    assert!(agreed >= 4, "{agreed}");
+    assert_eq!((generation(&mut world, &server), undecryptable(&world)), (agreed, 0));
 }
 
 /// Fault: first packet of the next generation (RFC 9001 6.3, 6.5).

@@ -374,8 +374,8 @@ fn a_writer_blocked_for_three_idle_timeouts_keeps_the_connection_open() {
         reader.log().paused = true;
         let stream = world.upload(&writer, 100_000);
         world.run_for(90 * SECOND);
-        let notices = world.frames().filter(|frame| matches!(frame, Frame::StreamDataBlocked { .. })).count();
-        assert!((4..20).contains(&notices), "{notices}");
+        let blocked = world.frames().filter(|frame| matches!(frame, Frame::StreamDataBlocked { .. })).count();
+        assert!((4..20).contains(&blocked), "{blocked}");
         assert!(busy_permille == 0 || world.frames().any(|frame| matches!(frame, Frame::AckFrequency { .. })));
 
         world.resume(&reader, stream);

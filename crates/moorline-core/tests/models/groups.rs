@@ -22,12 +22,12 @@ fn scene(window: u32, is_large: bool) -> (Scene, Group, Member, Option<Member>) 
             member
         })
     });
-    scene.settle();
+    scene.quiesce();
     (scene, group, member, other)
 }
 
 fn finish_and_read(mut scene: Scene) -> Vec<u8> {
-    scene.settle();
+    scene.quiesce();
     scene.owner.audit();
     scene.other.audit();
     std::mem::take(&mut scene.at_client.lock().unwrap().bytes)
@@ -59,7 +59,7 @@ fn leave_races_publisher(is_large: bool) {
     let leaver = spawn(move || member.finish());
     scene.owner.run();
     [publisher, leaver].into_iter().for_each(|thread| thread.join().unwrap());
-    scene.settle();
+    scene.quiesce();
     assert_eq!((group.members(), scene.at_client.lock().unwrap().fins), (0, 1));
     let read = finish_and_read(scene);
     assert!([&b"aa"[..], b"aabb", b"bbaa"].contains(&&read[..]), "{read:?}");

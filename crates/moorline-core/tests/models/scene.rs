@@ -156,13 +156,13 @@ impl Scene {
         let dial = Dial::new(TLS.1.clone(), address(SERVER), "server");
         let connection = client.partition.endpoint().dial(dial, Box::new(Witness(at_client.clone()))).unwrap();
         let mut scene = Self { owner, other, client, connection, at_server, at_client };
-        scene.settle();
+        scene.quiesce();
         scene.connection = scene.at_server.lock().unwrap().connection.take().unwrap();
         scene
     }
 
     /// Lets both ends talk until neither has more to say.
-    pub fn settle(&mut self) {
+    pub fn quiesce(&mut self) {
         loop {
             self.client.run();
             let spoke = self.client.send_to(&mut self.owner);

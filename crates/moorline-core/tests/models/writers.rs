@@ -98,7 +98,7 @@ fn a_close_that_races_a_send_delivers_whatever_was_taken() {
         let caller = spawn(move || (writer.try_send(&BULK[..2400]).unwrap_or(0), writer));
         scene.owner.run();
         let (taken, _writer) = caller.join().unwrap();
-        scene.settle();
+        scene.quiesce();
         assert_eq!(scene.at_server.lock().unwrap().end, Some(ConnectionError::Closed { delivered: true }));
         assert_eq!(scene.at_client.lock().unwrap().bytes.len(), taken);
     });

@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-/// How often everything is read without a notice, since the kernel drops some routes in silence. Stalled rings are
+/// How often everything is read without a notification, since the kernel drops some routes in silence. Stalled rings are
 /// replaced, and devices that refused are tried again, no more often than this.
 const REVIEW: Duration = Duration::from_secs(1);
 /// However often the kernel's tables change, reading them takes only this share of a core: one part in so many.
@@ -68,7 +68,7 @@ impl Monitor {
     /// Fails unless the device that reaches the most addresses has a ring. For a server that is taking over, it
     /// fails only without the right to one, and the rings wait for [`Self::take_queues`].
     pub fn start(address: SocketAddr, workers: usize, is_taking_over: bool) -> io::Result<Self> {
-        let (notices, routes) = (netlink::subscribe()?, Routes::read(address)?);
+        let (notifications, routes) = (netlink::subscribe()?, Routes::read(address)?);
         let device = routes.devices.first().ok_or_else(|| {
             io::Error::new(
                 io::ErrorKind::NotFound,
@@ -85,7 +85,7 @@ impl Monitor {
         let mut follower =
             Follower { shared: shared.clone(), address, workers, queues, complaints: HashMap::new(), reviews: 0 };
         follower.publish(routes);
-        let thread = thread::Builder::new().name("xdp-routes".into()).spawn(move || follower.run(&notices))?;
+        let thread = thread::Builder::new().name("xdp-routes".into()).spawn(move || follower.run(&notifications))?;
         Ok(Self { shared, thread: Some(thread) })
     }
 
@@ -124,11 +124,11 @@ struct Follower {
 }
 
 impl Follower {
-    fn run(mut self, notices: &OwnedFd) {
+    fn run(mut self, notifications: &OwnedFd) {
         self.wait(Some(&self.shared.released), Duration::MAX);
         let mut next_review = Instant::now();
-        while self.wait(Some(notices), next_review.saturating_duration_since(Instant::now())) {
-            netlink::discard_notices(notices);
+        while self.wait(Some(notifications), next_review.saturating_duration_since(Instant::now())) {
+            netlink::discard_notifications(notifications);
             let (began, cpu_before) = (Instant::now(), cpu_time());
             let routes = Routes::read(self.address).inspect_err(|error| self.complain(0, error));
             let rest = (cpu_time() - cpu_before) * REST_RATIO;
@@ -143,8 +143,8 @@ impl Follower {
     }
 
     /// Returns whether to go on.
-    fn wait(&self, notices: Option<&OwnedFd>, time: Duration) -> bool {
-        let sources = [&self.shared.stop].into_iter().chain(notices);
+    fn wait(&self, notifications: Option<&OwnedFd>, time: Duration) -> bool {
+        let sources = [&self.shared.stop].into_iter().chain(notifications);
         let mut watched = Vec::from_iter(sources.map(|source| PollFd::new(source, PollFlags::IN)));
         poll(&mut watched, Timespec::try_from(time).ok().as_ref()).ok();
         watched[0].revents().is_empty()

@@ -34,8 +34,8 @@ pub(super) fn subscribe() -> io::Result<OwnedFd> {
     )
 }
 
-/// Discards the notices that wait. That some were lost to an overflow is one more notice.
-pub(super) fn discard_notices(socket: &OwnedFd) {
+/// Discards the notifications that wait. That some were lost to an overflow is one more notification.
+pub(super) fn discard_notifications(socket: &OwnedFd) {
     while matches!(rustix::net::recv(socket, &mut [0; 1], RecvFlags::DONTWAIT), Ok(_) | Err(rustix::io::Errno::NOBUFS))
     {
     }

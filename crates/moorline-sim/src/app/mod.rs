@@ -41,7 +41,7 @@ pub(crate) struct Habits {
 pub(crate) enum Stage {
     Random,
     /// Nothing new is begun, and everything is read.
-    Settling,
+    Quiescing,
     /// Every stream is finished.
     Finishing,
     Closing,
@@ -173,10 +173,10 @@ impl App {
         let is_behind =
             state.readings.values().any(|reading| reading.has_unread || reading.owed.is_some_and(|n| n > 0));
         match stage {
-            Stage::Settling if is_behind => state.perform(Action::CatchUp, None),
+            Stage::Quiescing if is_behind => state.perform(Action::CatchUp, None),
             Stage::Finishing => state.perform(Action::FinishAll, None),
             Stage::Closing => state.close(None),
-            Stage::Random | Stage::Settling => {}
+            Stage::Random | Stage::Quiescing => {}
         }
     }
 

@@ -60,7 +60,7 @@ impl Checker {
         let party = self.party(end);
         let is_excused = |from: Instant| !party.is_open() || self.dropped_until(end) >= from;
         match deadline {
-            Deadline::Leaves { stream, until, fin } => self.judge_departure(end, since, stream, until, fin)?,
+            Deadline::Leaves { stream, until, fin } => self.judge_sent(end, since, stream, until, fin)?,
             Deadline::Advances(witness) => self.judge_progress(end, since, witness)?,
             Deadline::Moves(stream) => self.judge_movement(end, stream)?,
             Deadline::Acknowledges(number) => self.judge_acknowledgement(end, since, number)?,
@@ -141,7 +141,7 @@ impl Checker {
         measured.max(self.pair(sender).round_trip_since(since)) + SLACK
     }
 
-    fn judge_departure(&mut self, sender: End, since: Instant, stream: StreamId, until: u64, fin: bool) -> Verdict {
+    fn judge_sent(&mut self, sender: End, since: Instant, stream: StreamId, until: u64, fin: bool) -> Verdict {
         if !self.has_worked_since(sender, since) || self.flow(sender, stream).is_cancelled() {
             return Ok(());
         }

@@ -124,7 +124,7 @@ impl Checker {
     }
 
     /// Something that has yet to happen, given that the network works and every reader reads.
-    pub fn unsettled(&self) -> Option<String> {
+    pub fn outstanding(&self) -> Option<String> {
         self.ends().find_map(|end| {
             let (party, peer) = (self.party(end), self.party(end.peer()));
             match party.life {
@@ -134,7 +134,7 @@ impl Checker {
                 Life::Established if !party.close_codes.is_empty() => Some(format!("{end} is still closing")),
                 Life::Established if party.timer.is_some() => Some(format!("{end}'s timer has not fired")),
                 Life::Established => {
-                    let (stream, flow) = party.flows.iter().find(|(_, flow)| !flow.is_settled())?;
+                    let (stream, flow) = party.flows.iter().find(|(_, flow)| !flow.is_concluded())?;
                     Some(format!("stream {stream} from {end} is stuck: {flow:?}"))
                 }
             }

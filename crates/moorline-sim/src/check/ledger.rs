@@ -179,7 +179,7 @@ impl Flow {
     }
 
     /// Whether all that has been asked of it so far is done.
-    pub fn is_settled(&self) -> bool {
+    pub fn is_concluded(&self) -> bool {
         if self.is_finished || self.is_cancelled() || self.is_abandoned_by_reader() {
             self.has_outcome && (self.read_end.is_some() || self.is_abandoned_by_reader())
         } else {
@@ -190,7 +190,7 @@ impl Flow {
     /// Whether its sender has no reason to speak, although a reader may be behind.
     pub fn needs_no_packet(&self) -> bool {
         let has_all_arrived = self.arrivals.until == self.accepted && !self.is_writer_waiting;
-        self.is_settled() || if self.is_finished || self.is_cancelled() { self.has_outcome } else { has_all_arrived }
+        self.is_concluded() || if self.is_finished || self.is_cancelled() { self.has_outcome } else { has_all_arrived }
     }
 
     fn is_abandoned_by_reader(&self) -> bool {

@@ -39,10 +39,9 @@ impl Checker {
 
     /// What other threads have posted to a paused host waits in its queues, and must count against its budget.
     pub fn judge_queues(&self, host: HostId, held: u64, budget: u64) -> Verdict {
-        let residents = self.ends().filter(|&end| self.host_of(end) == Some(host) && self.party(end).is_open());
+        let hosted = self.ends().filter(|&end| self.host_of(end) == Some(host) && self.party(end).is_open());
         let taken_max = if held >= budget / 2 { POSTED_UNDER_PRESSURE } else { u64::MAX };
-        let queued: u64 =
-            residents.map(|end| self.party(end).posted_in_pause.saturating_sub(LITTLE).min(taken_max)).sum();
+        let queued: u64 = hosted.map(|end| self.party(end).posted_in_pause.saturating_sub(LITTLE).min(taken_max)).sum();
         demand!(held >= queued / 2, "P5 memory", "{host:?} counts {held} bytes, with {queued} in its queues");
         Ok(())
     }

@@ -258,7 +258,7 @@ impl Checker {
     }
 
     fn on_host(&mut self, host: HostId, event: HostEvent<'_>) {
-        let residents: Vec<_> = self.ends().filter(|&end| self.host_of(end) == Some(host)).collect();
+        let hosted: Vec<_> = self.ends().filter(|&end| self.host_of(end) == Some(host)).collect();
         let (now, machine) = (self.now, self.machines.entry(host).or_default());
         match event {
             HostEvent::Keyed(keyring) => {
@@ -276,19 +276,19 @@ impl Checker {
             HostEvent::ShuttingDown => (machine.shut_down_at, machine.down_until) = (Instant::NEVER, Instant::NEVER),
             HostEvent::Paused(is_paused) => {
                 if std::mem::replace(&mut machine.is_paused, is_paused) != is_paused {
-                    residents.into_iter().for_each(|end| self.party_mut(end).posted_in_pause = 0);
+                    hosted.into_iter().for_each(|end| self.party_mut(end).posted_in_pause = 0);
                 }
             }
             HostEvent::Draining(span) => {
                 (machine.drained_until, machine.drain_began, machine.drain_span) = (Instant::NEVER, now, span);
-                residents.into_iter().for_each(|end| self.on_closing(end, DRAIN_CODE));
+                hosted.into_iter().for_each(|end| self.on_closing(end, DRAIN_CODE));
             }
             HostEvent::Killed => {
                 (machine.killed_at, machine.is_paused) = (now, false);
                 machine.drained_until = machine.drained_until.min(now);
                 machine.shut_down_at = machine.shut_down_at.min(now);
                 let secrets = machine.secrets.clone();
-                for end in residents {
+                for end in hosted {
                     self.party_mut(end).last_secrets.get_or_insert_with(|| secrets.clone());
                     if !self.party(end).is_over() {
                         self.party_mut(end).life = Life::Lost;

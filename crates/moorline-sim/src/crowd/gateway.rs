@@ -1,6 +1,6 @@
 //! The application of a crowd's gateway.
 
-use super::hall::Seat;
+use super::hall::HallMember;
 use super::record::{DOWNLOAD_LEN, MESSAGE_LEN, Role, Shared};
 use crate::check::{End, stream_bytes};
 use crate::world::{Costs, HostId};
@@ -44,9 +44,9 @@ impl Service for Gateway {
         }
         match role {
             Role::Downloader | Role::PlayerWhoDownloads => Box::new(Download { number, sent: 0 }),
-            Role::Member => Box::new(Seat { record: self.0.clone(), number: number.into(), member: None }),
+            Role::Member => Box::new(HallMember { record: self.0.clone(), number: number.into(), member: None }),
             Role::Talker { work_ns, .. } => Box::new(Echo { record: self.0.clone(), work_ns }),
-            Role::Quiet { .. } | Role::Newcomer => Box::new(Echo { record: self.0.clone(), work_ns: 0 }),
+            Role::Quiet { .. } | Role::Incoming => Box::new(Echo { record: self.0.clone(), work_ns: 0 }),
         }
     }
 }

@@ -20,13 +20,13 @@ pub(super) fn publish(group: &Group, record: &mut Record) {
 pub(super) type Owed = Range<u64>;
 
 /// The gateway's side of a member. A new stream joins, and its FIN leaves.
-pub(super) struct Seat {
+pub(super) struct HallMember {
     pub record: Shared,
     pub number: usize,
     pub member: Option<Member>,
 }
 
-impl Handler for Seat {
+impl Handler for HallMember {
     fn on_stream_opened(&mut self, turn: &mut Turn<'_>, stream: StreamId) {
         self.member = turn.join(stream, &turn.group(GROUP)).ok();
         let record = &mut *self.record.lock();

@@ -46,7 +46,7 @@ const CALM: Micros = 4 * SECOND;
 const QUOTA_PERIOD: Micros = 100 * MS;
 const QUOTA: Micros = QUOTA_PERIOD / 12;
 const DIALS_PER_BEAT: usize = 25;
-const NEWCOMER_INTERVAL: Micros = 100 * MS;
+const DIAL_INTERVAL: Micros = 100 * MS;
 
 /// Runs one seed of a crowd. The same seed always gives the same report, whose trace has a line for each second.
 pub fn run_crowd(seed: u64) -> Report {
@@ -182,9 +182,9 @@ impl Crowd {
     fn play_neighbours(&mut self, neighbours: Neighbours, elapsed: Micros) {
         let dials = match neighbours {
             Neighbours::SlowHandshakes => 3 * BEAT / HOOK_TIME,
-            _ => elapsed.is_multiple_of(NEWCOMER_INTERVAL).into(),
+            _ => elapsed.is_multiple_of(DIAL_INTERVAL).into(),
         };
-        (0..dials).for_each(|_| self.dial(Role::Newcomer));
+        (0..dials).for_each(|_| self.dial(Role::Incoming));
         if neighbours == Neighbours::Hall {
             let (group, record) = (self.world.endpoint(GATEWAY).group(hall::GROUP), &mut *self.record.lock());
             (0..self.scene.hall_lines_per_s() * BEAT / SECOND).for_each(|_| hall::publish(&group, record));

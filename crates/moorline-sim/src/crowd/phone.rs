@@ -139,8 +139,8 @@ impl Handler for Phone {
     fn on_closed(&mut self, _: &mut Turn<'_>, error: &ConnectionError) {
         let mut record = self.record.lock();
         let phone = &mut record.phones[usize::from(self.number)];
-        // Whether enough newcomers got in is judged of them all.
-        phone.is_refused = self.role == Role::Newcomer && !phone.is_established && error.refused().is_some();
+        // Whether enough new connections got in is judged of them all.
+        phone.is_refused = self.role == Role::Incoming && !phone.is_established && error.refused().is_some();
         if !phone.is_refused {
             drop(record);
             self.fail(error);

@@ -28,12 +28,12 @@ pub(super) enum Role {
     /// Of the hall.
     Member,
     /// It dials during a surge, and does nothing.
-    Newcomer,
+    Incoming,
 }
 
 impl Role {
     pub fn is_heavy(self) -> bool {
-        !matches!(self, Self::Quiet { .. } | Self::Newcomer)
+        !matches!(self, Self::Quiet { .. } | Self::Incoming)
     }
 }
 

@@ -42,7 +42,7 @@ pub(super) fn judge(scene: &Scene, record: &mut Record, trouble: Range<Instant>,
             Neighbours::SlowReaders => 50,
             _ => 90,
         };
-        judge_newcomers(record, percent)?;
+        judge_incoming(record, percent)?;
         let (offered, taken) = record.game_bytes;
         demand!(taken * 4 >= offered * 3, "P5 outranked", "a game loop got {taken} of {offered} bytes past a download");
         if neighbours == Neighbours::Downloaders {
@@ -64,10 +64,10 @@ fn judge_quiet_phones(record: &mut Record, surge: Range<Instant>) -> Verdict {
 }
 
 /// Each has been let in or refused by now, and `percent` let in.
-fn judge_newcomers(record: &Record, percent: usize) -> Verdict {
-    let newcomers = || record.phones.iter().filter(|phone| phone.role == Role::Newcomer);
-    let (dialled, admitted) = (newcomers().count(), newcomers().filter(|phone| phone.is_established).count());
-    let waiting = newcomers().filter(|phone| !phone.is_established && !phone.is_refused).count();
+fn judge_incoming(record: &Record, percent: usize) -> Verdict {
+    let incoming = || record.phones.iter().filter(|phone| phone.role == Role::Incoming);
+    let (dialled, admitted) = (incoming().count(), incoming().filter(|phone| phone.is_established).count());
+    let waiting = incoming().filter(|phone| !phone.is_established && !phone.is_refused).count();
     demand!(waiting == 0, "P5 locked out", "{waiting} of {dialled} new phones have had no answer");
     demand!(admitted * 100 >= dialled * percent, "P5 locked out", "{admitted} of {dialled} new phones got in");
     Ok(())

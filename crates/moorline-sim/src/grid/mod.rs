@@ -86,7 +86,7 @@ pub fn run(path: Path, flows: &[Flow], seconds: u64, seed: u64) -> Run {
         let [gateway, phone] = [true, false].map(|is_gateway| {
             let mut setup = EndpointSetup::new(1);
             let transport = &mut setup.config.transport;
-            // Flow control is not on trial.
+            // Flow control is not under test.
             (transport.stream_window, transport.stream_window_max) = (1 << 20, 32 << 20);
             transport.congestion_control = flow.control;
             let tls = credentials.server().build().expect("the certificate is valid");

@@ -232,11 +232,11 @@ impl Run {
     /// Gives a gateway reason to turn incoming connections away, for `span`.
     pub(super) fn strain(&mut self, gateway: HostId, span: Micros) {
         self.note_host(gateway, HostEvent::Strained(true));
-        self.schedule(span, Step::Relieve(gateway));
+        self.schedule(span, Step::EndStrain(gateway));
     }
 
-    pub(super) fn relieve(&mut self, gateway: HostId) {
-        let is_last = !self.timeline.values().any(|step| matches!(step, Step::Relieve(other) if *other == gateway));
+    pub(super) fn end_strain(&mut self, gateway: HostId) {
+        let is_last = !self.timeline.values().any(|step| matches!(step, Step::EndStrain(other) if *other == gateway));
         if is_last {
             self.note_host(gateway, HostEvent::Overloaded(false));
             if !self.process(gateway).is_draining {

@@ -11,7 +11,7 @@ use moorline_core::{Metric, Micros};
 impl Run {
     pub(super) fn finale(&mut self) -> Verdict {
         self.heal()?;
-        self.reach_stage(Stage::Settling)?;
+        self.reach_stage(Stage::Quiescing)?;
         self.reach_stage(Stage::Finishing)?;
         self.await_zero(Metric::HeldBytes)?;
         for host in self.hosts() {
@@ -28,7 +28,7 @@ impl Run {
             demand!(is_accepting, "P4 listener", "{gateway:?} has stopped accepting");
             self.dial(Intent::Probe, gateway);
         }
-        self.settle()?;
+        self.quiesce()?;
         self.reach_stage(Stage::Closing)?;
         [Metric::Connections, Metric::Handshakes, Metric::HeldBytes]
             .into_iter()
@@ -39,7 +39,7 @@ impl Run {
 
     fn heal(&mut self) -> Verdict {
         self.recorder.remark(format_args!("every fault ends"));
-        let is_strained = std::mem::take(&mut self.timeline).values().any(|step| matches!(step, Step::Relieve(_)));
+        let is_strained = std::mem::take(&mut self.timeline).values().any(|step| matches!(step, Step::EndStrain(_)));
         self.weather.borrow_mut().heal();
         self.world.peers.clear();
         for host in self.hosts() {
@@ -51,23 +51,23 @@ impl Run {
             self.world[host].slowdown = 1;
         }
         self.pass(if is_strained { RECOVERY } else { 0 })?;
-        self.hosts().for_each(|host| self.relieve(host));
+        self.hosts().for_each(|host| self.end_strain(host));
         Ok(())
     }
 
     fn reach_stage(&mut self, stage: Stage) -> Verdict {
         self.recorder.remark(format_args!("stage: {stage:?}"));
         self.apps().iter().for_each(|app| app.advance(stage));
-        self.settle()
+        self.quiesce()
     }
 
-    fn settle(&mut self) -> Verdict {
-        let unsettled = |run: &Self| {
+    fn quiesce(&mut self) -> Verdict {
+        let outstanding = |run: &Self| {
             run.recorder
-                .with_checker(|checker| checker.unsettled())
+                .with_checker(|checker| checker.outstanding())
                 .or_else(|| run.apps().iter().find_map(|app| app.unmet()))
         };
-        let stuck = self.wait(unsettled)?;
+        let stuck = self.wait(outstanding)?;
         demand!(stuck.is_none(), "P1 hang", "{}", stuck.unwrap_or_default());
         Ok(())
     }

@@ -188,7 +188,7 @@ impl Run {
         self.equip(host);
         let is_estranged = disk == Disk::Empty || disk == Disk::Old && self.roll_steps > 0;
         *self.process(host) = Process { is_estranged, hints: self.process(host).hints.clone(), ..Process::default() };
-        self.relieve(host);
+        self.end_strain(host);
         self.announce_if_up(host);
         self.reset_from_hints(host);
     }

@@ -75,7 +75,7 @@ enum Step {
     /// This dial's client is given another address to send from.
     Migrate(u16),
     RestoreCpu(HostId),
-    Relieve(HostId),
+    EndStrain(HostId),
     Restart(HostId, Disk),
 }
 
@@ -208,7 +208,7 @@ impl Run {
             Step::ChangeNetwork(phone) => self.change_network(phone),
             Step::Migrate(dial) => self.apps()[2 * usize::from(dial - 1)].migrate(),
             Step::RestoreCpu(host) => self.world[host].slowdown = 1,
-            Step::Relieve(host) => self.relieve(host),
+            Step::EndStrain(host) => self.end_strain(host),
             Step::Restart(host, disk) => self.restart(host, disk),
         }
     }

@@ -172,7 +172,7 @@ impl<H: BorrowMut<Host>> World<H> {
     /// Lets `span` pass.
     ///
     /// # Panics
-    /// If a worker spins: it goes round its loop again and again without resting, receiving or sending.
+    /// If a worker spins: it goes round its loop again and again without sleeping, receiving or sending.
     pub fn run_for(&mut self, span: Micros) {
         self.run_until(span, |_| false);
     }

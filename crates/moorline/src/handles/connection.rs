@@ -81,7 +81,7 @@ impl Connection {
         Ok(accepted.map(|mut halves| self.receiving_half(&mut halves)))
     }
 
-    /// What the handshake settled: protocol, server name, certificates and resumption.
+    /// What the handshake negotiated: protocol, server name, certificates and resumption.
     pub fn peer(&self) -> &PeerInfo {
         &self.hold.established().peer
     }

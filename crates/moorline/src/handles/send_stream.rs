@@ -78,7 +78,7 @@ impl SendStream {
         context: &mut Context<'_>,
         pieces: &[IoSlice<'_>],
     ) -> Poll<Result<usize, SendError>> {
-        self.poll_send_buf(context, &mut Pieces { first: &[], rest: pieces }.settled())
+        self.poll_send_buf(context, &mut Pieces { first: &[], rest: pieces }.skip_empty())
     }
 
     /// [`Self::poll_send`] for any buffer, which it advances by what it takes. [`Bytes`] are not copied.
@@ -175,7 +175,7 @@ struct Pieces<'a> {
 }
 
 impl Pieces<'_> {
-    fn settled(mut self) -> Self {
+    fn skip_empty(mut self) -> Self {
         self.advance(0);
         self
     }

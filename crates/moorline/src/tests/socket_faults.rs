@@ -62,9 +62,9 @@ fn the_idle_timer_runs_while_the_socket_is_blocked() {
 #[cfg(target_os = "linux")]
 #[test]
 fn a_refused_option_is_given_up_once_with_nothing_lost() {
-    let is_train: fn(&Transmit<'_>) -> bool = |transmit| transmit.datagrams().count() > 1;
+    let is_gso_batch: fn(&Transmit<'_>) -> bool = |transmit| transmit.datagrams().count() > 1;
     let is_marked: fn(&Transmit<'_>) -> bool = |transmit| transmit.ecn != Ecn::NotEct;
-    for (is_refused, code) in [(is_train, libc::EIO), (is_train, libc::EINVAL), (is_marked, libc::EINVAL)] {
+    for (is_refused, code) in [(is_gso_batch, libc::EIO), (is_gso_batch, libc::EINVAL), (is_marked, libc::EINVAL)] {
         let config = configured(|config| config.transport.ecn = true);
         let (server, faults) = faulty_server(config.clone());
         let client = client().config(config).bind(ANY_PORT).unwrap();
@@ -235,8 +235,8 @@ fn a_sibling_whose_envelopes_fill_a_socket_holds_up_no_phone() {
         }
     }
     let route = healthy.local_addr().into();
-    let stray = client().link(move |_| Box::new(Misroute(route))).bind(ANY_PORT).unwrap();
-    Phone::connect(&stray, sibling.local_addr()).expect_echo(10);
+    let misrouted = client().link(move |_| Box::new(Misroute(route))).bind(ANY_PORT).unwrap();
+    Phone::connect(&misrouted, sibling.local_addr()).expect_echo(10);
     eventually(|| healthy.endpoint().total(Metric::Forwarded) > 0);
 
     Phone::connect(&client().bind(ANY_PORT).unwrap(), healthy.local_addr()).expect_echo(5_000);

@@ -57,13 +57,13 @@ impl<S: SendHalf> Gateway<S> {
             }
             Header::Room(room) => {
                 let outbox = Outbox::new(send).await;
-                let seat = self.rooms.join(room, outbox.clone(), |member| {
+                let membership = self.rooms.join(room, outbox.clone(), |member| {
                     member.send(Bytes::from_static(wire::JOINED));
                 });
                 let mut framer = Framer::default();
                 let mut relay = move |data: Bytes| {
                     if let Some(messages) = framer.feed(&data) {
-                        seat.for_each_other(|member| _ = member.send(messages.clone()));
+                        membership.for_each_other(|member| _ = member.send(messages.clone()));
                     }
                 };
                 relay(rest);

@@ -2,7 +2,7 @@
 
 use crate::{SUCCESS, call, check, set_param};
 use bytes::Bytes;
-use harbor_common::rooms::{Rooms, Seat};
+use harbor_common::rooms::{Membership, Rooms};
 use harbor_common::ticker::{Sink, Ticker};
 use harbor_common::wire::{self, Framer, Header, HeaderParser};
 use msquic::ffi::*;
@@ -92,7 +92,7 @@ impl Sink for Member {
 enum Role {
     Header(HeaderParser),
     Echo,
-    Room(Seat<Member>, Framer),
+    Room(Membership<Member>, Framer),
     Tick,
     /// Whatever else the phone sends is discarded.
     Deaf,
@@ -184,9 +184,9 @@ impl Stream {
                     *role = Role::Deaf;
                 }
             }
-            Role::Room(seat, framer) => {
+            Role::Room(membership, framer) => {
                 if let Some(messages) = framer.feed(data) {
-                    seat.for_each_other(|member| _ = member.send(messages.clone()));
+                    membership.for_each_other(|member| _ = member.send(messages.clone()));
                 }
             }
             _ => {}

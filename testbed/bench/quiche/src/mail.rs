@@ -37,7 +37,7 @@ pub type Letter = (Address, Bytes);
 #[repr(align(128))]
 pub struct Mailbox {
     state: Mutex<State>,
-    bell: OwnedFd,
+    waker: OwnedFd,
 }
 
 #[derive(Default)]
@@ -52,7 +52,7 @@ impl Mailbox {
         match unsafe { libc::eventfd(0, libc::EFD_NONBLOCK) } {
             -1 => Err(io::Error::last_os_error()),
             // SAFETY: the descriptor is new, and nothing else owns it.
-            fd => Ok(Self { state: Mutex::default(), bell: unsafe { OwnedFd::from_raw_fd(fd) } }),
+            fd => Ok(Self { state: Mutex::default(), waker: unsafe { OwnedFd::from_raw_fd(fd) } }),
         }
     }
 
@@ -62,7 +62,7 @@ impl Mailbox {
         if std::mem::take(&mut state.asleep) {
             drop(state);
             // SAFETY: the descriptor is open.
-            unsafe { libc::eventfd_write(self.bell.as_raw_fd(), 1) };
+            unsafe { libc::eventfd_write(self.waker.as_raw_fd(), 1) };
         }
     }
 
@@ -83,12 +83,12 @@ impl Mailbox {
             state.asleep = true;
         }
         let watch = |fd| libc::pollfd { fd, events: libc::POLLIN, revents: 0 };
-        let mut fds = [watch(socket.as_raw_fd()), watch(self.bell.as_raw_fd())];
+        let mut fds = [watch(socket.as_raw_fd()), watch(self.waker.as_raw_fd())];
         // SAFETY: both descriptors are open, and the count is the array's.
         unsafe {
             libc::poll(fds.as_mut_ptr(), 2, millis as i32);
             if fds[1].revents != 0 {
-                libc::eventfd_read(self.bell.as_raw_fd(), &mut 0);
+                libc::eventfd_read(self.waker.as_raw_fd(), &mut 0);
             }
         }
     }

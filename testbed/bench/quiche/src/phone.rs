@@ -2,7 +2,7 @@
 
 use crate::mail::{Address, Hub, Letter, TickSink};
 use bytes::{Buf, Bytes};
-use harbor_common::rooms::Seat;
+use harbor_common::rooms::Membership;
 use harbor_common::wire::{self, Framer, Header, HeaderParser};
 use quiche::{Connection, Shutdown};
 use std::collections::VecDeque;
@@ -19,7 +19,7 @@ pub struct Context {
 enum Role {
     Header(HeaderParser),
     Echo,
-    Room(Seat<Address>, Framer),
+    Room(Membership<Address>, Framer),
     Tick {
         _lease: Arc<()>,
     },
@@ -86,7 +86,7 @@ impl Streams {
             } else {
                 activity = Activity::Answered;
             }
-            self.settle(quic, i, outcome);
+            self.on_outcome(quic, i, outcome);
         }
         if std::mem::take(&mut self.blocked) {
             activity = Activity::Answered;
@@ -96,7 +96,7 @@ impl Streams {
                     let stream = &mut self.streams[i];
                     if stream.is_blocked() && matches!(stream.role, Role::Download { .. }) == downloads {
                         let outcome = stream.resume(quic, self.home, cx);
-                        self.settle(quic, i, outcome);
+                        self.on_outcome(quic, i, outcome);
                     }
                 }
             }
@@ -113,7 +113,7 @@ impl Streams {
             if stream.backlog.len() > wire::MAX_BACKLOG {
                 outcome = Err(Abort(wire::TOO_SLOW));
             }
-            self.settle(quic, i, outcome);
+            self.on_outcome(quic, i, outcome);
         }
     }
 
@@ -121,7 +121,7 @@ impl Streams {
         self.streams.iter().position(|stream| stream.id == id)
     }
 
-    fn settle(&mut self, quic: &mut Connection, i: usize, outcome: Result<(), Abort>) {
+    fn on_outcome(&mut self, quic: &mut Connection, i: usize, outcome: Result<(), Abort>) {
         let stream = &self.streams[i];
         if let Err(Abort(code)) = outcome {
             _ = quic.stream_shutdown(stream.id, Shutdown::Write, code.into());
@@ -155,9 +155,9 @@ impl Stream {
             }
             match &mut self.role {
                 Role::Echo if !data.is_empty() => self.write(quic, data)?,
-                Role::Room(seat, framer) => {
+                Role::Room(membership, framer) => {
                     if let Some(messages) = framer.feed(data) {
-                        seat.for_each_other(|to| cx.outgoing[to.worker].push((*to, messages.clone())));
+                        membership.for_each_other(|to| cx.outgoing[to.worker].push((*to, messages.clone())));
                     }
                 }
                 _ => {}
@@ -182,9 +182,9 @@ impl Stream {
             Header::Echo => Role::Echo,
             Header::Room(room) => {
                 // Relays come through this worker's mailbox, so none can overtake the greeting.
-                let seat = hub.rooms.join(room, to, |_| ());
+                let membership = hub.rooms.join(room, to, |_| ());
                 self.write(quic, wire::JOINED)?;
-                Role::Room(seat, Framer::default())
+                Role::Room(membership, Framer::default())
             }
             Header::Tick { period, size } => {
                 let lease = Arc::new(());

@@ -1,11 +1,11 @@
 //! Each member of a room must get every other member's messages once, in order and with no gap.
 //!
-//! A room has fixed seats, and each stream that takes a seat begins a new *epoch* of it. A speaker
+//! A room has fixed slots, and each stream that takes a slot begins a new *epoch* of it. A speaker
 //! publishes how far it has got before each message leaves. When a member hears that it has joined,
 //! it notes every speaker's position: messages from there on are owed to it, and earlier ones may or
 //! may not come. Members can be on any thread.
 //!
-//! A message is its scheduled time `u64`, seat `u32`, epoch `u32` and sequence `u32`, then content
+//! A message is its scheduled time `u64`, slot `u32`, epoch `u32` and sequence `u32`, then content
 //! keyed by the seed, the room, all those fields and the length.
 
 use super::{Checked, Finding, Splitter, Wrong, be_u64, content, require};
@@ -21,7 +21,7 @@ pub const MIN_MESSAGE: usize = HEADER + 4;
 pub struct Room {
     pub id: u64,
     key: u64,
-    /// The first seats of the room; the others only listen.
+    /// The first slots of the room; the others only listen.
     speakers: Box<[Speaker]>,
 }
 
@@ -63,18 +63,18 @@ impl Room {
         Self { id, key: derive(&[seed, id]), speakers: (0..speakers).map(|_| Speaker::default()).collect() }
     }
 
-    fn content_key(&self, seat: usize, position: Position, scheduled: Micros, len: usize) -> u64 {
-        derive(&[self.key, seat as u64, position.packed(), scheduled, len as u64])
+    fn content_key(&self, slot: usize, position: Position, scheduled: Micros, len: usize) -> u64 {
+        derive(&[self.key, slot as u64, position.packed(), scheduled, len as u64])
     }
 }
 
 #[derive(Clone, Copy)]
-pub struct Seat {
+pub struct RoomSlot {
     pub room: &'static Room,
     pub index: usize,
 }
 
-impl Seat {
+impl RoomSlot {
     pub fn speaks(self) -> bool {
         self.speaker().is_some()
     }
@@ -129,7 +129,7 @@ impl Track {
 
 /// One stream's membership of a room. Dropping it releases the others from waiting for its messages.
 pub struct RoomCheck {
-    seat: Seat,
+    slot: RoomSlot,
     gateway: usize,
     own: Position,
     joined: bool,
@@ -142,17 +142,17 @@ pub struct RoomCheck {
 }
 
 impl RoomCheck {
-    /// Takes the seat. The others wait at the drain for the last messages of an `accountable` member.
-    pub fn new(seat: Seat, accountable: bool) -> Self {
+    /// Takes the slot. The others wait at the drain for the last messages of an `accountable` member.
+    pub fn new(slot: RoomSlot, accountable: bool) -> Self {
         let mut own = Position::default();
-        if let Some(speaker) = seat.speaker() {
+        if let Some(speaker) = slot.speaker() {
             own.epoch = Position::load(&speaker.sent).epoch + 1;
             speaker.sent.store(own.packed(), SeqCst);
             speaker.accountable.store(if accountable { own.epoch } else { 0 }, SeqCst);
         }
-        let tracks = vec![Track::default(); seat.room.speakers.len()].into();
+        let tracks = vec![Track::default(); slot.room.speakers.len()].into();
         Self {
-            seat,
+            slot,
             gateway: 0,
             own,
             joined: false,
@@ -165,7 +165,7 @@ impl RoomCheck {
 
     /// Says which gateway the member is on, before it sends.
     pub fn on(mut self, gateway: usize) -> Self {
-        self.seat.speaker().into_iter().for_each(|speaker| speaker.gateway.store(gateway, SeqCst));
+        self.slot.speaker().into_iter().for_each(|speaker| speaker.gateway.store(gateway, SeqCst));
         self.gateway = gateway;
         self
     }
@@ -175,12 +175,12 @@ impl RoomCheck {
     }
 
     pub fn compose(&mut self, len: usize, scheduled: Micros, out: &mut Vec<u8>) {
-        let Some(speaker) = self.seat.speaker() else { return };
+        let Some(speaker) = self.slot.speaker() else { return };
         out.extend((len as u16).to_be_bytes());
         out.extend(scheduled.to_be_bytes());
-        out.extend((self.seat.index as u32).to_be_bytes());
+        out.extend((self.slot.index as u32).to_be_bytes());
         out.extend(self.own.packed().to_be_bytes());
-        content::append(self.seat.room.content_key(self.seat.index, self.own, scheduled, len), 0, len - HEADER, out);
+        content::append(self.slot.room.content_key(self.slot.index, self.own, scheduled, len), 0, len - HEADER, out);
         if self.unheard_since().is_none() {
             self.unheard = Some((self.own, scheduled));
         }
@@ -196,7 +196,7 @@ impl RoomCheck {
     }
 
     fn message(&mut self, message: &[u8], findings: &mut Vec<Finding>) -> Checked {
-        let room = self.seat.room;
+        let room = self.slot.room;
         if message.is_empty() {
             require(!self.joined, Wrong::Duplicate)?;
             self.joined = true;
@@ -207,14 +207,14 @@ impl RoomCheck {
             return Ok(());
         }
         require(message.len() >= MIN_MESSAGE, Wrong::BadBytes)?;
-        let (scheduled, seat) = (be_u64(&message[..8]), be_u64(&message[8..12]) as usize);
+        let (scheduled, slot) = (be_u64(&message[..8]), be_u64(&message[8..12]) as usize);
         let got = Position { epoch: be_u64(&message[12..16]) as u32, sequence: be_u64(&message[16..20]) as u32 };
-        let key = room.content_key(seat, got, scheduled, message.len());
-        require(seat < self.tracks.len() && content::matches(key, 0, &message[HEADER..]), Wrong::BadBytes)?;
-        let is_own = seat == self.seat.index && got.epoch == self.own.epoch;
-        let order = require(!is_own, Wrong::Duplicate).and_then(|()| self.tracks[seat].advance(got, self.joined));
+        let key = room.content_key(slot, got, scheduled, message.len());
+        require(slot < self.tracks.len() && content::matches(key, 0, &message[HEADER..]), Wrong::BadBytes)?;
+        let is_own = slot == self.slot.index && got.epoch == self.own.epoch;
+        let order = require(!is_own, Wrong::Duplicate).and_then(|()| self.tracks[slot].advance(got, self.joined));
         findings.push(order.map_or_else(Finding::Wrong, |()| Finding::Delivered(scheduled)));
-        let heard = &room.speakers[seat].heard;
+        let heard = &room.speakers[slot].heard;
         if heard.load(Relaxed) < got.next().packed() {
             heard.fetch_max(got.next().packed(), Relaxed);
         }
@@ -227,7 +227,7 @@ impl RoomCheck {
             true => Position::load(&speaker.heard),
             false => Position::default(),
         };
-        self.heard_at_leave = Some(self.seat.room.speakers.iter().map(heard).collect());
+        self.heard_at_leave = Some(self.slot.room.speakers.iter().map(heard).collect());
     }
 
     pub fn is_leaving(&self) -> bool {
@@ -240,7 +240,7 @@ impl RoomCheck {
             .iter()
             .zip(self.heard_at_leave.iter().flatten())
             .enumerate()
-            .filter(|(seat, _)| *seat != self.seat.index);
+            .filter(|(slot, _)| *slot != self.slot.index);
         require(others.all(|(_, (track, &heard))| heard.epoch == 0 || track.has_reached(heard)), Wrong::Gap)?;
         self.splitter.finish()
     }
@@ -251,22 +251,22 @@ impl RoomCheck {
             let sent = Position::load(&speaker.sent);
             let is_present =
                 speaker.accountable.load(SeqCst) == sent.epoch && speaker.gateway.load(SeqCst) == self.gateway;
-            let counts = self.joined && index != self.seat.index && is_present;
+            let counts = self.joined && index != self.slot.index && is_present;
             if counts { u64::from(track.missing(sent)) } else { 0 }
         };
-        self.tracks.iter().zip(&self.seat.room.speakers).enumerate().map(owed).sum()
+        self.tracks.iter().zip(&self.slot.room.speakers).enumerate().map(owed).sum()
     }
 
     /// When an own message that nobody has heard yet was scheduled.
     pub fn unheard_since(&self) -> Option<Micros> {
         let (position, scheduled) = self.unheard?;
-        (Position::load(&self.seat.speaker()?.heard) <= position).then_some(scheduled)
+        (Position::load(&self.slot.speaker()?.heard) <= position).then_some(scheduled)
     }
 }
 
 impl Drop for RoomCheck {
     fn drop(&mut self) {
-        if let Some(speaker) = self.seat.speaker() {
+        if let Some(speaker) = self.slot.speaker() {
             let _ = speaker.accountable.compare_exchange(self.own.epoch, 0, SeqCst, SeqCst);
         }
     }
@@ -282,7 +282,7 @@ mod tests {
     }
 
     fn join(room: &'static Room, index: usize) -> RoomCheck {
-        let mut member = RoomCheck::new(Seat { room, index }, true);
+        let mut member = RoomCheck::new(RoomSlot { room, index }, true);
         assert_eq!(hear(&mut member, &[0, 0]), [Finding::Joined]);
         member
     }

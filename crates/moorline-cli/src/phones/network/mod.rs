@@ -2,15 +2,15 @@
 
 pub mod addresses;
 mod cells;
+mod impairment;
 pub mod junk;
-mod lane;
 
 use super::clock::{Micros, NEVER};
 use super::rng::Rng;
 use super::workload;
 use super::world::World;
 use cells::Cells;
-use lane::Lane;
+use impairment::Impairment;
 use moorline::{Instant, Route, Way};
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -25,7 +25,7 @@ pub const VOID: IpAddr = IpAddr::V4(Ipv4Addr::new(0, 0, 0, 1));
 pub const ABANDONING: IpAddr = IpAddr::V4(Ipv4Addr::new(0, 0, 0, 2));
 
 /// Phones whose addresses are this far apart share their bursts of loss and their order of packets.
-const LANES: usize = 1 << 16;
+const IMPAIRMENTS: usize = 1 << 16;
 /// IPv4 and UDP.
 const HEADERS_LEN: usize = 28;
 
@@ -33,7 +33,7 @@ pub struct Network {
     world: &'static World,
     rng: Rng,
     /// Out and in. Empty if all the workload's networks are perfect.
-    lanes: Vec<[Lane; 2]>,
+    impairments: Vec<[Impairment; 2]>,
     cells: Cells,
     /// By when they are due, then by arrival.
     held: BTreeMap<(Micros, u64), (Way, Route, Vec<u8>)>,
@@ -46,14 +46,15 @@ pub struct Network {
 
 impl Network {
     pub fn new(world: &'static World, rng: Rng) -> Self {
-        let lanes = vec![
-            Default::default();
-            if world.workload.networks().all(workload::Network::is_perfect) { 0 } else { LANES }
-        ];
+        let impairments =
+            vec![
+                Default::default();
+                if world.workload.networks().all(workload::Network::is_perfect) { 0 } else { IMPAIRMENTS }
+            ];
         Self {
             world,
             rng,
-            lanes,
+            impairments,
             cells: Cells::default(),
             held: BTreeMap::new(),
             held_ever: 0,
@@ -73,7 +74,7 @@ impl Network {
             }
             Some(VOID | ABANDONING) => {}
             _ if self.is_cut(now, way, route) => {}
-            _ if self.lanes.is_empty() => pass(way, route, datagram),
+            _ if self.impairments.is_empty() => pass(way, route, datagram),
             local => {
                 let address = if let Some(IpAddr::V4(address)) = local { address } else { Ipv4Addr::UNSPECIFIED };
                 let role = self.world.addresses.as_ref().and_then(|addresses| addresses.role_at(address));
@@ -84,8 +85,8 @@ impl Network {
                 else {
                     return;
                 };
-                let lane = &mut self.lanes[address.to_bits() as usize % LANES][direction];
-                for due in lane.carry(network, now + wait, &mut self.rng).into_iter().flatten() {
+                let impairment = &mut self.impairments[address.to_bits() as usize % IMPAIRMENTS][direction];
+                for due in impairment.carry(network, now + wait, &mut self.rng).into_iter().flatten() {
                     if due <= now {
                         pass(way, route, datagram);
                     } else {

@@ -19,7 +19,7 @@ impl Phone {
 
     fn speaks(&self, source: usize) -> bool {
         match self.spec(source).kind {
-            Kind::Room => self.part.seat(source).speaks(),
+            Kind::Room => self.part.slot(source).speaks(),
             kind => kind != Kind::Tick,
         }
     }
@@ -161,7 +161,7 @@ impl Phone {
         self.streams.push(match spec.kind {
             Kind::Echo => Stream::echo(self.rng.bits(), at),
             // Flow control may rightly hold back the last messages of a phone that does not read.
-            Kind::Room => Stream::room(self.part.seat(source), self.gateway, self.reads(), at),
+            Kind::Room => Stream::room(self.part.slot(source), self.gateway, self.reads(), at),
             Kind::Tick => Stream::tick(spec.period_ms, self.rng.log_uniform(spec.bytes) as u16, at),
             Kind::Datagram => unreachable!("datagrams have no stream"),
             Kind::Download => Stream::download(self.rng.log_uniform(spec.bytes), at),

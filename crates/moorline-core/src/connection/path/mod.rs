@@ -190,14 +190,14 @@ impl PathManager {
 
     /// The same, and the path does not wait for its first answer.
     #[inline]
-    pub fn is_settled_on(&self, route: Route) -> bool {
+    pub fn is_stable_on(&self, route: Route) -> bool {
         self.is_on(route) && (!self.is_changing() || self.last_validated() == self.route)
     }
 
     /// Whether an ACK by `route` can time the path. Our own address may differ, as while a preferred one is validated.
     #[inline]
     pub fn is_timed_by(&self, route: Route) -> bool {
-        self.is_settled_on(Route { local: self.route.local, ..route })
+        self.is_stable_on(Route { local: self.route.local, ..route })
     }
 
     pub fn sends_to(&self, remote: SocketAddr) -> bool {

@@ -14,7 +14,7 @@ const HALVES_AFTER_LAG: u8 = 4;
 enum Reader {
     /// It has been offered all there is.
     Current,
-    /// Its `on_data` is running, and has the unread bytes on loan.
+    /// Its `on_data` is running, and borrows the unread bytes.
     Reading,
     /// There is something to offer it.
     Behind,

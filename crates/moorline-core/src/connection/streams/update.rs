@@ -48,15 +48,15 @@ impl Streams {
         let stream = self.lend(position);
         let (send, receive) = (SendAccount::of(&stream.send), ReceiveAccount::of(&stream.receive));
         let result = change(stream);
-        self.settle_both(position, send, receive);
+        self.account_both(position, send, receive);
         result
     }
 
     /// A call, since most changes that may touch both halves are rare.
     #[inline(never)]
-    fn settle_both(&mut self, position: usize, send: SendAccount, receive: ReceiveAccount) {
-        self.settle_receive(position, receive);
-        self.settle_send(position, send);
+    fn account_both(&mut self, position: usize, send: SendAccount, receive: ReceiveAccount) {
+        self.account_receive(position, receive);
+        self.account_send(position, send);
         self.file(position);
     }
 
@@ -65,7 +65,7 @@ impl Streams {
         let send = &mut self.lend(position).send;
         let before = SendAccount::of(send);
         let result = change(send);
-        self.settle_send(position, before);
+        self.account_send(position, before);
         self.file(position);
         result
     }
@@ -79,7 +79,7 @@ impl Streams {
         }
         let before = ReceiveAccount::of(&stream.receive);
         let result = change(&mut stream.receive);
-        self.settle_receive(position, before);
+        self.account_receive(position, before);
         self.file(position);
         result
     }
@@ -93,7 +93,7 @@ impl Streams {
     }
 
     #[inline(always)]
-    fn settle_send(&mut self, position: usize, before: SendAccount) {
+    fn account_send(&mut self, position: usize, before: SendAccount) {
         let streams = self.table.streams().len();
         let Stream { id, send, receive, waiting_since, .. } = self.table.stream_mut(position);
         if !before.is_waiting || send.sent() > before.sent {
@@ -119,7 +119,7 @@ impl Streams {
     }
 
     #[inline(always)]
-    fn settle_receive(&mut self, position: usize, before: ReceiveAccount) {
+    fn account_receive(&mut self, position: usize, before: ReceiveAccount) {
         let receive = &mut self.table.stream_mut(position).receive;
         receive.return_credit(self.growth, &mut self.learned_window);
         self.credit.update(receive.highest() - before.highest, before.outstanding, receive.outstanding());

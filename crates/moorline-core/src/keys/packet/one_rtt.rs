@@ -16,7 +16,7 @@ const FIRST_UPDATE_PACKETS: u64 = 100;
 /// What is kept back from a key's limit for CONNECTION_CLOSE.
 const CLOSING_PACKETS: u64 = 16;
 /// How long old keys are kept, and the pause between updates (RFC 9001 6.5).
-const SETTLING_PTOS: u64 = 3;
+const KEY_PHASE_PTOS: u64 = 3;
 
 /// A connection's 1-RTT keys and their phases. They need nothing more from TLS.
 pub struct OneRttKeys {
@@ -125,7 +125,7 @@ impl OneRttKeys {
     #[cold]
     fn follow_peer(&mut self, now: Instant, pto: Micros) -> bool {
         self.keys.advance_receiving();
-        self.previous_expire_at = now + SETTLING_PTOS * pto;
+        self.previous_expire_at = now + KEY_PHASE_PTOS * pto;
         self.older_end = self.opened_end;
         self.opened_min = u64::MAX;
         let started_by_peer = !std::mem::take(&mut self.peer_is_behind);
@@ -158,7 +158,7 @@ impl OneRttKeys {
         // An ACK under the old keys does not show that the peer has moved on.
         if !self.is_acknowledged() && largest_acked >= self.first_sealed && !self.peer_is_behind {
             // The pause lets the peer drop its previous keys, and at first it has none.
-            self.update_allowed_at = if self.generation == 0 { now } else { now + SETTLING_PTOS * pto };
+            self.update_allowed_at = if self.generation == 0 { now } else { now + KEY_PHASE_PTOS * pto };
         }
     }
 

@@ -172,7 +172,7 @@ fn reserved_bits_are_reported() {
 }
 
 #[test]
-fn simultaneous_updates_settle_on_one_generation_despite_reordering() {
+fn simultaneous_updates_agree_on_one_generation_despite_reordering() {
     let [mut a, mut b] = ends(Suite::Aes128);
     a.exchange(&mut b);
     b.exchange(&mut a);

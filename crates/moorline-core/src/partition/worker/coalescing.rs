@@ -19,8 +19,8 @@ pub(super) enum Rest {
 #[derive(Debug, Default)]
 pub(super) struct Coalescing {
     pausing: bool,
-    on_trial: bool,
-    next_trial: Instant,
+    is_tentative: bool,
+    next_attempt: Instant,
     window_start: Instant,
     last_rest: Instant,
     rests: u64,
@@ -50,15 +50,15 @@ impl Coalescing {
     fn choose(&mut self, now: Instant, connections: u64) {
         if self.pausing {
             self.pausing = connections >= PAUSE_SAMPLE && self.gathered >= PAUSE_SAMPLE * 3 / 2;
-            if !self.pausing && self.on_trial {
-                // This keeps the trials below 1% of a lone peer's round trips.
-                self.next_trial = now + HEAVY_ROUND / 2;
+            if !self.pausing && self.is_tentative {
+                // This keeps the attempts below 1% of a lone peer's round trips.
+                self.next_attempt = now + HEAVY_ROUND / 2;
             }
-            self.on_trial = false;
+            self.is_tentative = false;
         } else {
             let wakes_often = now - self.window_start < PAUSE_SAMPLE * SLICE * 3 / 4;
-            self.pausing = wakes_often && connections >= PAUSE_SAMPLE && now >= self.next_trial;
-            self.on_trial = true;
+            self.pausing = wakes_often && connections >= PAUSE_SAMPLE && now >= self.next_attempt;
+            self.is_tentative = true;
         }
     }
 }

@@ -7,7 +7,7 @@ use crate::{Instant, Load, Micros};
 pub(super) struct LoadMeter {
     period_start: Instant,
     /// Rest, or new handshakes done instead. If those counted as load, a rush of them would make all
-    /// workers look alike, and none would relieve the one that is behind.
+    /// workers look alike, and none would steal sends from the one that is behind.
     pub spare: Micros,
     /// Time in the turns of heavy flows.
     pub heavy: Micros,

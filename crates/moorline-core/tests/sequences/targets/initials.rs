@@ -14,7 +14,7 @@ const HANDSHAKES_MAX: u32 = 8;
 /// Addresses that never answer, so the server must treat them as forged.
 const GHOSTS: [([u8; 4], u16); 3] = [([10, 6, 6, 1], 1), ([10, 6, 6, 1], 2), ([10, 6, 6, 2], 1)];
 /// The longest that a partition may have to wait for its next handshake.
-const SLOWEST_RATION: Micros = 3 * SECOND;
+const HANDSHAKE_INTERVAL_MAX: Micros = 3 * SECOND;
 const SOURCE_ID: [u8; 20] = [9; 20];
 
 /// Returns how many handshakes began and failed.
@@ -54,7 +54,7 @@ pub fn initials(bytes: &[u8]) -> u64 {
             }
             9 => {
                 world[SERVER].set_admission(script.pick(&[Admission::Accept, Admission::Retry, Admission::Refuse]));
-                world[SERVER].handshake_interval = script.pick(&[0, 0, 150 * MS, SLOWEST_RATION]);
+                world[SERVER].handshake_interval = script.pick(&[0, 0, 150 * MS, HANDSHAKE_INTERVAL_MAX]);
             }
             10 => world.run_for(script.span()),
             _ => world.run_for(world.one_way),
@@ -65,7 +65,7 @@ pub fn initials(bytes: &[u8]) -> u64 {
     raws.into_iter().for_each(|raw| world[raw].deaf = true);
     world[SERVER].set_admission(Admission::Accept);
     world[SERVER].handshake_interval = 0;
-    world.run_for(SLOWEST_RATION + SECOND);
+    world.run_for(HANDSHAKE_INTERVAL_MAX + SECOND);
     assert!((0..2).all(|index| world[SERVER].partition(index).handshakes_waiting() == 0));
     world.expect(3600 * SECOND, |world| world[SERVER].count(Metric::Connections) == 1);
     assert_eq!(world[SERVER].count(Metric::Handshakes), 0);

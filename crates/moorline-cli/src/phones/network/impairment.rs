@@ -9,13 +9,13 @@ use crate::phones::workload::Network;
 const LONGEST_BURST: Micros = SECOND;
 
 #[derive(Clone, Default)]
-pub struct Lane {
+pub struct Impairment {
     burst_until: Micros,
     /// Jitter keeps packets in order; only `reorder` lets one pass another.
     last_out: Micros,
 }
 
-impl Lane {
+impl Impairment {
     /// When each copy of a packet that enters at `now` comes out.
     pub fn carry(&mut self, network: &Network, now: Micros, rng: &mut Rng) -> [Option<Micros>; 2] {
         if self.loses(network, now, rng) {
@@ -54,8 +54,8 @@ mod tests {
     #[test]
     fn loss_has_the_configured_rate_and_burst() {
         let network = Network { loss: 0.05, burst: 4.0, ..Network::default() };
-        let (mut lane, mut rng) = (Lane::default(), Rng::new(1));
-        let lost: Vec<_> = (0..400_000).map(|i| lane.carry(&network, i * MS, &mut rng)[0].is_none()).collect();
+        let (mut impairment, mut rng) = (Impairment::default(), Rng::new(1));
+        let lost: Vec<_> = (0..400_000).map(|i| impairment.carry(&network, i * MS, &mut rng)[0].is_none()).collect();
         let packets = lost.iter().filter(|&&lost| lost).count() as f64;
         let bursts = lost.windows(2).filter(|pair| !pair[0] && pair[1]).count() as f64;
         assert!((packets / 400_000.0 - 0.05).abs() < 0.004);
