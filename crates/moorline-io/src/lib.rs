@@ -7,6 +7,7 @@
 #![deny(unsafe_code)]
 #![warn(missing_docs)]
 
+mod backend;
 mod bindings;
 mod clock;
 mod fragments;
@@ -22,6 +23,7 @@ mod udp;
 #[cfg(target_os = "linux")]
 mod xdp;
 
+pub use backend::Steer;
 pub use bindings::{Bindings, Local};
 #[cfg(target_os = "linux")]
 pub use clock::Timer;
@@ -31,7 +33,7 @@ pub use host::*;
 pub use linux::{Line, LineListener, Message, Port, WorkerSockets};
 pub use receive_batch::ReceiveBatch;
 pub use socket::{SocketOptions, bind, bind_server, local_addr, send_error};
-pub use udp::{Steer, open_client, open_server, open_supplied};
+pub use udp::{open_client, open_server, open_supplied};
 #[cfg(target_os = "linux")]
 pub use {udp::await_sockets, xdp::send_by_xdp};
 

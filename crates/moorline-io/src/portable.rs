@@ -1,8 +1,8 @@
 //! The back end for every platform: one datagram a call.
 
 use crate::ReceiveBatch;
+use crate::backend::{Backend, Entry};
 use crate::socket::{SocketOptions, for_socket};
-use crate::udp::{Backend, Entry};
 use mio::net::UdpSocket;
 use mio::{Events, Interest, Poll, Token};
 use moorline_core::driver::{BATCH, SocketStats, canonical};

@@ -1,10 +1,10 @@
 //! The datapath on the kernel's UDP sockets: a worker's table of them, over a back end that makes the calls.
 
+use crate::backend::{Backend, Entry, Steer};
 use crate::portable::Portable;
 use crate::socket::{SOCKET_BUFFER, SocketOptions, any_port, bind, local_addr, send_error};
 use crate::{Bindings, Io, ReceiveBatch};
 use moorline_core::driver::{Datapath, Interest, SocketId, SocketStats};
-use moorline_core::keys::Steering;
 use moorline_core::{Incoming, Transmit};
 use socket2::Socket;
 use std::io::ErrorKind::{NotConnected, WouldBlock};
@@ -13,41 +13,6 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 use std::{io, mem};
-
-/// One platform's calls. None but `wait` blocks.
-pub(crate) trait Backend: Send + Sized + 'static {
-    #[cfg(unix)]
-    type Socket: Send + std::os::fd::AsFd;
-    #[cfg(not(unix))]
-    type Socket: Send;
-
-    fn new(options: SocketOptions) -> io::Result<Self>;
-    fn adopt(socket: Socket) -> Self::Socket;
-    /// Fills the empty batch, or else no more datagrams wait.
-    fn receive(&mut self, socket: &Self::Socket, batch: &mut ReceiveBatch) -> io::Result<()>;
-    fn send(&mut self, socket: &Self::Socket, is_v6: bool, transmits: &[Transmit<'_>]) -> io::Result<usize>;
-    /// Watches each entry as its `interest` says.
-    fn wait(&mut self, entries: &mut [Entry<Self>], timeout: Option<Duration>) -> io::Result<()>;
-    fn waker(&self) -> Waker;
-    fn can_segment(socket: &Self::Socket) -> bool;
-    fn stats(socket: &Self::Socket) -> SocketStats;
-}
-
-pub(crate) struct Entry<B: Backend> {
-    pub socket: B::Socket,
-    pub interest: Interest,
-    /// The last wait found nothing to read, which saves the next receive its call.
-    pub is_known_empty: bool,
-    is_v6: bool,
-    truncated: u32,
-}
-
-impl<B: Backend> Entry<B> {
-    fn new(id: SocketId, socket: Socket, is_v6: bool) -> Self {
-        let interest = Interest { socket: id, read: false, write: false };
-        Self { socket: B::adopt(socket), interest, is_known_empty: false, is_v6, truncated: 0 }
-    }
-}
 
 struct Udp<B: Backend> {
     backend: B,
@@ -224,9 +189,6 @@ pub fn open_client(socket: Socket, bindings: Arc<Bindings>, worker: usize) -> io
         _ => Box::new(Udp::<Portable> { bindings, ..Udp::new(socket, options)? }),
     })
 }
-
-/// Makes the kernel deliver each datagram to the worker that its connection ID names.
-pub type Steer = Box<dyn FnOnce(&Steering)>;
 
 /// The datapaths of a server's workers, which share the address of `socket`. While any is open, no other server can
 /// have that address.

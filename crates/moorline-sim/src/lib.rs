@@ -10,10 +10,13 @@
 #![forbid(unsafe_code)]
 #![warn(missing_docs)]
 
+mod addresses;
 mod app;
 mod check;
+mod choice;
 mod crowd;
 pub mod grid;
+mod panics;
 mod run;
 pub mod script;
 pub mod world;

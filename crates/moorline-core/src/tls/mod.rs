@@ -5,6 +5,7 @@ mod chain;
 mod client;
 mod finished;
 mod identity;
+mod job;
 mod negotiation;
 mod provider;
 mod secrets;
@@ -14,6 +15,7 @@ mod tickets;
 
 pub use client::{ClientTls, ClientTlsBuilder};
 pub use identity::{certificates_from_pem, private_key_from_pem};
+pub(crate) use job::{TlsJob, TlsStep};
 pub use provider::crypto_provider;
 pub use server::{ServerTls, ServerTlsBuilder};
 pub(crate) use session::unexpected_message;

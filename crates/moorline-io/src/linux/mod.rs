@@ -6,17 +6,15 @@ mod batch;
 mod control;
 mod group;
 mod line;
-mod options;
 mod port;
 mod steering;
 
 pub(crate) use group::open_group;
 pub use line::{Line, LineListener, Message};
-pub(crate) use options::{configure, set as set_option};
 pub use port::{Port, WorkerSockets};
 
-use crate::socket::SocketOptions;
-use crate::udp::{Backend, Entry};
+use crate::backend::{Backend, Entry};
+use crate::socket::{SocketOptions, linux as options};
 use crate::{ReceiveBatch, Timer};
 use batch::Batch;
 use moorline_core::Transmit;

@@ -155,7 +155,7 @@ fn set_up_rings(socket: &Socket) -> io::Result<SendRing> {
     sockopt::set_xdp_tx_ring_size(socket, FRAMES)?;
     // Without these two, the kernel only takes fewer frames at a time.
     socket.set_send_buffer_size(SOCKET_BUFFER).ok();
-    crate::linux::set_option(socket, libc::SOL_XDP, XDP_MAX_TX_SKB_BUDGET, &FRAMES).ok();
+    crate::socket::linux::set(socket, libc::SOL_XDP, XDP_MAX_TX_SKB_BUDGET, &FRAMES).ok();
     let offsets = sockopt::xdp_mmap_offsets(socket)?;
     let send = Ring::map(socket.as_fd(), XDP_PGOFF_TX_RING, offsets.tx)?;
     Ok(SendRing::new(frames, send, Ring::map(socket.as_fd(), XDP_UMEM_PGOFF_COMPLETION_RING, offsets.cr)?))

@@ -2,7 +2,8 @@
 
 use super::{CLOSE_CODE, STOP_CODE, Stage, State};
 use crate::check::{Call, Observation, datagram_bytes};
-use crate::run::pick;
+use crate::choice::pick;
+use crate::panics::inject_panic;
 use crate::world::{HostId, MS};
 use moorline_core::{Direction, Side, StreamId, Turn};
 use rand::Rng;
@@ -221,7 +222,7 @@ impl State {
             (Action::Panic, ..) => {
                 self.note(Call::Panicking);
                 self.on_connection_gone();
-                super::inject_panic();
+                inject_panic();
             }
             (Action::MatchTick, ..) => match self.match_stream {
                 Some(stream) => self.send(Some(turn), stream, 24),

@@ -7,11 +7,6 @@ use moorline_core::{ConnectionError, Direction, Handler, ReadError, SendError, S
 use rand::Rng;
 use std::any::Any;
 
-/// Unwinds without the message that a real panic prints.
-pub(crate) fn inject_panic() -> ! {
-    std::panic::resume_unwind(Box::new("an injected panic"))
-}
-
 pub(crate) struct AppHandler(pub App);
 
 impl State {

@@ -7,10 +7,10 @@ mod handler;
 mod sending;
 
 pub(crate) use actions::Action;
-pub(crate) use handler::{AppHandler, inject_panic};
+pub(crate) use handler::AppHandler;
 
 use crate::check::{Call, End, Recorder};
-use crate::run::Weighted;
+use crate::choice::Weighted;
 use crate::world::Threads;
 use moorline_core::{ConnectionRef, Direction, StreamId, TransportConfig, Turn};
 use rand::Rng;

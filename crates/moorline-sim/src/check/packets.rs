@@ -4,7 +4,7 @@ use super::deadlines::Deadline;
 use super::ledger::Life;
 use super::resends::{Cargo, Resends};
 use super::{Checker, End, Fate, SLACK, Terms, Verdict, demand};
-use crate::run::dial_of;
+use crate::addresses::dial_of;
 use crate::world::{HostId, MS, SECOND};
 use moorline_core::wire::{Ack, Frame, Level, Reader, reachability_probe};
 use moorline_core::{ConnectionError, Instant, Micros, Route, Side, TapEvent, TapPacket};

@@ -100,7 +100,7 @@ struct Taps(Recorder, HostId);
 impl TapFactory for Taps {
     fn open(&self, side: Side, original_id: &[u8]) -> Option<Box<dyn Tap>> {
         if original_id == PANICKING_ID {
-            crate::app::inject_panic();
+            crate::panics::inject_panic();
         }
         let tap = self.0.with_checker(|checker| {
             checker.wires.push(Wire::new(self.1, side, &checker.terms));

@@ -2,7 +2,8 @@
 
 use super::gateway::ECHO_NS;
 use super::record::Role;
-use crate::run::{STOCK_SOCKET_BYTES, pick};
+use crate::choice::pick;
+use crate::run::STOCK_SOCKET_BYTES;
 use crate::world::{MS, SECOND};
 use moorline_core::Micros;
 use rand::Rng;

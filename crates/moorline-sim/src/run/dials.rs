@@ -1,13 +1,15 @@
 //! The dials of a run: good phones and bad ones.
 
 use super::fleet::credentials;
-use super::link::{Link, dial_of};
-use super::mix::pick;
+use super::link::Link;
 use super::strangers::StrangersHandler;
 use super::weather::FLEET_ADDRESS;
 use super::{Run, fork};
-use crate::app::{App, AppHandler, Stage, inject_panic};
+use crate::addresses::dial_of;
+use crate::app::{App, AppHandler, Stage};
 use crate::check::{Call, End, Fate, Intent, Observation, Recorder};
+use crate::choice::pick;
+use crate::panics::inject_panic;
 use crate::world::{Credentials, HostId, MS};
 use moorline_core::{Admission, Dial, Handler, Route, Service, Side, Turn};
 use rand::Rng;

@@ -1,6 +1,7 @@
 //! Settings from anywhere in the range that `validate` accepts, its edges most of all.
 
-use super::mix::{Mix, pick};
+use super::mix::Mix;
+use crate::choice::pick;
 use moorline_core::{EndpointConfig, TransportConfig};
 use rand::Rng;
 use rand::rngs::StdRng;

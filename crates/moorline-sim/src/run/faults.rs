@@ -1,10 +1,11 @@
 //! Everything that goes wrong in a run, and its undoing.
 
 use super::fleet::Disk;
-use super::mix::{STOCK_SOCKET_BYTES, pick};
+use super::mix::STOCK_SOCKET_BYTES;
 use super::weather::Storm;
 use super::{Run, Step};
 use crate::check::{DRAIN_CODE, End, HostEvent, Intent, Observation};
+use crate::choice::pick;
 use crate::world::{Datagram, Host, HostId, MS, SECOND};
 use moorline_core::{Metric, Micros, Side};
 use rand::seq::IndexedRandom;

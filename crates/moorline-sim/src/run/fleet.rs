@@ -3,8 +3,8 @@
 use super::Run;
 use super::dials::{GatewayService, PANICKING_NAME};
 use super::mix::{AMPLE, Mix};
-use crate::app::inject_panic;
 use crate::check::{HostEvent, Observation};
+use crate::panics::inject_panic;
 use crate::world::{Credentials, HostId};
 use moorline_core::driver::{EndpointSetup, Replay};
 use moorline_core::keys::{Identity, Keyring, Secret, Stage};

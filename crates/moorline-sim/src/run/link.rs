@@ -1,35 +1,17 @@
 //! The path of one dial: its delay, its bottlenecks, its NAT, and what it is about to lose.
 
-use super::mix::pick;
+use crate::addresses::{PUBLIC_PREFIX, parse_public};
+use crate::choice::pick;
 use crate::world::{Bottleneck, Datagram, HostId, MS, SECOND};
 use moorline_core::wire::{Header, LongType};
 use moorline_core::{Instant, Micros};
 use rand::Rng;
 use rand::rngs::StdRng;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr};
 
-/// A public address is `PUBLIC_PREFIX + high, changes of address, low, number`, where the dial has those two bytes.
-const PUBLIC_PREFIX: u8 = 100;
 const QUEUE_MAX: Micros = 200 * MS;
 /// The least rate of a narrow link once the faults have ended.
 const HEALED_BYTES_PER_S: u64 = 500_000;
-
-/// The dial and number of an address that a NAT has given out.
-fn parse_public(ip: IpAddr) -> Option<(u16, u8)> {
-    let IpAddr::V4(ip) = ip else { return None };
-    let [first, _, low, number] = ip.octets();
-    Some((u16::from_be_bytes([first.checked_sub(PUBLIC_PREFIX)?, low]), number))
-        .filter(|(dial, _)| *dial < HostId::SUBNETS)
-}
-
-pub(super) fn is_public(address: SocketAddr) -> bool {
-    parse_public(address.ip()).is_some()
-}
-
-/// The dial that a phone's private or public address belongs to. 0 for a stranger's or a gateway's.
-pub(crate) fn dial_of(ip: IpAddr) -> u16 {
-    HostId::parse(ip).map(|(_, dial, number)| (dial, number)).or(parse_public(ip)).map_or(0, |(dial, _)| dial)
-}
 
 /// What the paths of a run may be like.
 #[derive(Clone, Debug)]

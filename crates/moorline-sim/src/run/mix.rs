@@ -7,11 +7,11 @@ use super::faults::Fault;
 use super::link::Terrain;
 use crate::app::{Action, Habits};
 use crate::check::Terms;
+use crate::choice::{Weighted, pick};
 use crate::world::{Costs, MS, SECOND, Scheduling};
 use moorline_core::{CongestionControl, EarlyRepeat, EndpointConfig, Micros, TransportConfig};
 use rand::Rng;
 use rand::rngs::StdRng;
-use rand::seq::IndexedRandom;
 use rustls::CipherSuite;
 use std::time::Duration;
 
@@ -55,27 +55,6 @@ pub(super) struct Mix {
     pub terrain: Terrain,
     /// Whether the auditor is asked at random moments too.
     pub is_audited_often: bool,
-}
-
-pub(crate) fn pick<T: Clone>(rng: &mut StdRng, choices: &[T]) -> T {
-    choices.choose(rng).expect("there is a choice").clone()
-}
-
-/// Choices, each with its weight.
-#[derive(Clone, Debug)]
-pub(crate) struct Weighted<T>(Vec<(T, usize)>);
-
-impl<T: Copy> Weighted<T> {
-    /// Keeps each of `all` with probability `share`, and varies its weight.
-    fn subset(rng: &mut StdRng, share: f64, all: &[(T, usize)]) -> Self {
-        let keep = |&(choice, weight)| rng.random_bool(share).then(|| (choice, weight * rng.random_range(1..=3)));
-        Self(all.iter().filter_map(keep).collect())
-    }
-
-    /// `None` if there is no choice.
-    pub fn draw(&self, rng: &mut StdRng) -> Option<T> {
-        self.0.choose_weighted(rng, |&(_, weight)| weight).ok().map(|&(choice, _)| choice)
-    }
 }
 
 impl Mix {

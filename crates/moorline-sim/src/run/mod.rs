@@ -12,11 +12,11 @@ mod strangers;
 mod weather;
 
 pub(crate) use fleet::resolver;
-pub(crate) use link::dial_of;
-pub(crate) use mix::{STOCK_SOCKET_BYTES, Weighted, pick};
+pub(crate) use mix::STOCK_SOCKET_BYTES;
 
 use crate::app::{App, Surroundings};
 use crate::check::{Intent, Recorder, Verdict, Violation, demand};
+use crate::choice::pick;
 use crate::world::{HostId, MS, RawId, SECOND, World};
 use dials::Dials;
 use fleet::{Disk, Process};

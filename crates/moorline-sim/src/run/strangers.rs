@@ -1,9 +1,9 @@
 //! Those who reach a gateway and belong to no dial. Whatever they do must cost the dials nothing.
 
 use super::fleet::credentials;
-use super::mix::pick;
 use super::{Run, Step};
 use crate::check::PANICKING_ID;
+use crate::choice::pick;
 use crate::world::{Datagram, HostId, MS, RawId, RawPeer, RawSetup};
 use moorline_core::keys::LevelKeys;
 use moorline_core::wire::{self, Frame, LongType, ResetToken, Writer};

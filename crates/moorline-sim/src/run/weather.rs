@@ -1,8 +1,9 @@
 //! The network of a seeded run: a link and a NAT for each dial, a balancer, and whatever storm is on.
 
-use super::link::{Link, dial_of, is_public, may_be_padded};
-use super::mix::pick;
+use super::link::{Link, may_be_padded};
+use crate::addresses::{dial_of, is_public};
 use crate::check::{End, Fate, Observation, Recorder};
+use crate::choice::pick;
 use crate::world::{Bottleneck, Datagram, HostId, MS, Network, SECOND};
 use moorline_core::wire::LOCAL_ID_LEN;
 use moorline_core::{Ecn, Instant, Micros, Side};

@@ -10,11 +10,11 @@ pub(super) mod parameters;
 mod post_handshake;
 mod tls;
 
+pub(crate) use crate::tls::{TlsJob, TlsStep};
 pub(super) use crypto_stream::CryptoStream;
 pub(crate) use early_packets::OwnedDatagram;
 pub(super) use ids::HandshakeIds;
 pub(super) use post_handshake::{ClientState, PostHandshake, ServerFrames};
-pub(crate) use tls::{TlsJob, TlsStep};
 
 use super::recovery::Space;
 use crate::keys::LevelKeys;

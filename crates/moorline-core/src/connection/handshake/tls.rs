@@ -1,11 +1,9 @@
 //! Where a handshake's TLS session is: with its connection, or at the pool because a hook may be slow.
 
+use crate::TransportError;
 use crate::keys::OneRttKeys;
 use crate::snapshot::{Saved, load, save_list};
-use crate::tls::{Output, Session};
-use crate::wire::Level;
-use crate::{Code, TransportError};
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use crate::tls::{Output, ServerTls, Session, TlsJob, TlsStep};
 
 #[derive(Default)]
 enum Place {
@@ -55,40 +53,7 @@ impl Tls {
             Place::Nowhere => None,
         }
     }
-}
 
-/// One call of the session.
-pub(crate) struct TlsJob {
-    session: Session,
-    level: Level,
-    bytes: Vec<u8>,
-}
-
-/// What that call gave.
-pub(crate) struct TlsStep {
-    session: Session,
-    outputs: Vec<Output>,
-}
-
-impl TlsJob {
-    pub(in crate::connection) fn new(session: Session, level: Level, bytes: Vec<u8>) -> Self {
-        Self { session, level, bytes }
-    }
-
-    pub fn may_block(&self) -> bool {
-        self.session.may_block(self.level, &self.bytes)
-    }
-
-    /// A panic in a certificate hook fails this handshake alone (Rule 5).
-    pub fn run(self) -> Result<TlsStep, TransportError> {
-        let (Self { mut session, level, bytes }, mut outputs) = (self, Vec::new());
-        let result = catch_unwind(AssertUnwindSafe(|| session.advance(level, &bytes, &mut outputs)));
-        result.unwrap_or_else(|_| Err(Code::INTERNAL_ERROR.because("a TLS hook panicked")))?;
-        Ok(TlsStep { session, outputs })
-    }
-}
-
-impl Tls {
     pub fn is_portable(&self) -> bool {
         match &self.place {
             Place::Here(session) => session.is_portable(),
@@ -97,7 +62,7 @@ impl Tls {
         }
     }
 
-    pub fn resume(&mut self, tls: &crate::tls::ServerTls) -> Result<(), TransportError> {
+    pub fn resume(&mut self, tls: &ServerTls) -> Result<(), TransportError> {
         if let Place::Here(session) = &mut self.place { session.resume(tls) } else { Ok(()) }
     }
 }

@@ -1,7 +1,6 @@
 //! Spreads a window of packets over the round trip (RFC 9002 7.7).
 
-use super::PACED_WAIT_MAX;
-use super::congestion::{INITIAL_WINDOW, Limits};
+use super::{INITIAL_WINDOW, PACED_WAIT_MAX};
 use crate::{Instant, Micros};
 
 /// Timers are coarser than fast paths' packet spacing, so this much may always leave together.
@@ -58,11 +57,11 @@ impl Pacer {
         now: Instant,
         size: u16,
         in_flight: u64,
-        limits: &Limits,
+        (window, pace): (u64, Pace),
         rtt: Micros,
         datagram_size: u16,
     ) {
-        let (now_ns, Limits { window, pace, .. }) = (now.0.saturating_mul(1000), *limits);
+        let now_ns = now.0.saturating_mul(1000);
         let promised = |pacer: &Self| pacer.bytes_within(PACED_WAIT_MAX, pace, datagram_size).min(INITIAL_WINDOW);
         let promised_before = promised(self);
         // The debt is in bytes. Kept as time, a flight paced by the initial guess of 333 ms would hold up a fast path.
@@ -96,10 +95,10 @@ mod tests {
     #[test]
     fn only_bytes_that_are_still_in_flight_hold_back_the_next() {
         let (mut pacer, now) = (Pacer::default(), Instant(10 * SECOND));
-        let limits = Limits { window: 24_000, pace: Pace { gain: 1.25, ..Pace::SLOW_START }, ..Limits::INITIAL };
-        (1..=20).for_each(|sent| pacer.update(now, 1200, sent * 1200, &limits, SECOND, 1200));
+        let limits = (24_000, Pace { gain: 1.25, ..Pace::SLOW_START });
+        (1..=20).for_each(|sent| pacer.update(now, 1200, sent * 1200, limits, SECOND, 1200));
         assert!(pacer.release > now + SECOND / 3);
-        pacer.update(now, 0, INITIAL_WINDOW - 1200, &limits, SECOND, 1200);
+        pacer.update(now, 0, INITIAL_WINDOW - 1200, limits, SECOND, 1200);
         assert!(pacer.release <= now);
     }
 

@@ -7,7 +7,7 @@ mod keel;
 mod spurious;
 
 use super::pacer::Pace;
-use super::{Rtt, SentPacket};
+use super::{INITIAL_WINDOW, Rtt, SentPacket};
 use crate::snapshot::{Saved, load};
 use crate::wire::Ack;
 use crate::{CongestionControl, Instant, MILLISECOND, Micros, SECOND};
@@ -15,8 +15,6 @@ use cubic::Cubic;
 use keel::Keel;
 use spurious::DeclaredLosses;
 
-/// Ten of the smallest datagrams (RFC 9002 7.2).
-pub(crate) const INITIAL_WINDOW: u64 = 12_000;
 /// Enough for 1 Gbit/s at 250 ms, and a bound on what one connection keeps in flight.
 const WINDOW_MAX: f32 = (32 << 20) as f32;
 /// A controller goes after this long without bulk, and the window starts afresh (RFC 9002 7.8).

@@ -1,6 +1,8 @@
-//! Socket options that `socket2` does not offer.
+//! Linux's socket options that `socket2` does not offer.
 
-use crate::socket::{SOCKET_BUFFER, SocketOptions};
+#![allow(unsafe_code)]
+
+use super::{SOCKET_BUFFER, SocketOptions};
 use libc::{IPPROTO_IP, IPPROTO_IPV6, SOL_SOCKET, c_int};
 use moorline_core::driver::SocketStats;
 use socket2::Socket;
@@ -24,11 +26,11 @@ pub(crate) fn configure(socket: &Socket, address: SocketAddr, options: SocketOpt
     switch(IPPROTO_IPV6, libc::IPV6_RECVPKTINFO, options.local_addresses)
 }
 
-pub(super) fn can_segment(socket: &Socket) -> bool {
+pub(crate) fn can_segment(socket: &Socket) -> bool {
     get::<1>(socket, libc::SOL_UDP, libc::UDP_SEGMENT).is_some()
 }
 
-pub(super) fn stats(socket: &Socket) -> Option<SocketStats> {
+pub(crate) fn stats(socket: &Socket) -> Option<SocketStats> {
     let memory = get::<{ libc::SK_MEMINFO_DROPS as usize + 1 }>(socket, SOL_SOCKET, libc::SO_MEMINFO)?;
     Some(SocketStats {
         capacity_bytes: memory[libc::SK_MEMINFO_RCVBUF as usize],
@@ -45,7 +47,7 @@ pub(crate) fn set<T>(socket: &Socket, level: c_int, name: c_int, value: &T) -> i
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
-pub(super) fn get<const WORDS: usize>(socket: &impl AsRawFd, level: c_int, name: c_int) -> Option<[u32; WORDS]> {
+pub(crate) fn get<const WORDS: usize>(socket: &impl AsRawFd, level: c_int, name: c_int) -> Option<[u32; WORDS]> {
     let mut words = [0; WORDS];
     let mut size = size_of_val(&words) as libc::socklen_t;
     // SAFETY: the kernel writes at most `size` bytes, and any bytes make valid words.

@@ -1,5 +1,8 @@
 //! Making UDP sockets, and the forms that their addresses and errors take.
 
+#[cfg(target_os = "linux")]
+pub(crate) mod linux;
+
 use crate::fragments;
 use socket2::{Domain, Protocol, Socket, Type};
 use std::io;
@@ -77,7 +80,7 @@ pub(crate) fn prepare(socket: &Socket, address: SocketAddr, options: SocketOptio
     socket.set_send_buffer_size(SOCKET_BUFFER).ok();
     match options.is_portable() {
         #[cfg(target_os = "linux")]
-        false => crate::linux::configure(socket, address, options),
+        false => linux::configure(socket, address, options),
         _ => Ok(()),
     }
 }
