@@ -142,6 +142,11 @@ impl Datagrams {
         self.with_queue().map_or(Instant::NEVER, |state| state.expiry)
     }
 
+    /// Whether more than two packets' worth wait.
+    pub fn is_backlog(&self, datagram_size: u16) -> bool {
+        self.with_queue().is_some_and(|state| state.size > 2 * usize::from(datagram_size))
+    }
+
     pub fn room(&self, is_short_of_memory: bool) -> usize {
         let limit = if is_short_of_memory { QUEUE_STEP } else { QUEUE_SIZE_MAX };
         limit.saturating_sub(self.0.as_ref().map_or(0, |state| state.size))
@@ -304,59 +309,6 @@ impl State {
             }
         }
         has_dropped
-    }
-}
-
-impl super::Connection {
-    #[inline]
-    pub fn room(&self) -> Room {
-        let mut room = self.recovery.room();
-        if let Some(most) = self.accounting.admit_max {
-            room.free = room.free.min(most.get().into());
-            room.beyond = room.beyond.min(u64::from(most.get()) - room.free);
-        }
-        self.datagrams.room_for_streams(room, self.recovery.usable_window())
-    }
-
-    /// A backlog of datagrams is bulk too, and waits while the controller drains the bottleneck's queue.
-    pub(super) fn may_send_datagrams(&self) -> bool {
-        let is_backlog = |state: &State| state.size > 2 * usize::from(self.recovery.mtu.size);
-        self.recovery.room().bulk > 0 || !self.datagrams.with_queue().is_some_and(is_backlog)
-    }
-
-    pub(crate) fn datagram_size_max(&self) -> Option<usize> {
-        size_max(self.peer_datagram_frame_max, self.recovery.mtu.size)
-    }
-
-    pub(crate) fn queue_datagram(
-        &mut self,
-        cx: &super::Context,
-        data: Bytes,
-        options: DatagramOptions,
-    ) -> Result<(), DatagramError> {
-        self.check_open().map_err(|_| DatagramError::Closed)?;
-        let (size_max, rtt_min) = (self.datagram_size_max(), self.recovery.rtt.min());
-        let limits = DatagramLimits { size_max, rtt_min, is_short_of_memory: !cx.windows_may_grow };
-        self.datagrams.push(cx.now, (data, options), limits, &cx.metrics, |size| cx.host.charge(size))
-    }
-
-    /// The same for a sender that cannot be given an error.
-    pub(crate) fn offer_datagram(&mut self, cx: &super::Context, data: Bytes, options: DatagramOptions) {
-        if let Err(error) = self.queue_datagram(cx, data, options) {
-            self.datagrams.on_refused(options, &error, &cx.metrics);
-        }
-    }
-
-    pub(crate) fn datagram_room(&self, cx: &super::Context) -> usize {
-        self.datagrams.room(!cx.windows_may_grow)
-    }
-
-    pub(super) fn write_datagrams(&mut self, metrics: &Metrics, sink: &mut FrameSink<'_>) {
-        if self.datagrams.has_frames() {
-            let size_max = self.datagram_size_max().unwrap_or(0);
-            // The packet that was planned for a dropped datagram still needs a frame.
-            self.owes_ping |= self.datagrams.write_frames(sink, size_max, metrics);
-        }
     }
 }
 

@@ -1,10 +1,9 @@
 //! Drives the handshake, and applies what TLS gives: keys, the peer's parameters, establishment and confirmation.
 
-use super::handshake::{ClientState, CryptoStream, Handshake, PostHandshake, ServerFrames, TlsJob, TlsStep};
+use super::handshake::{ClientState, PostHandshake, ServerFrames, parameters};
 use super::{Connection, Context, Event};
-use crate::keys::LevelKeys;
-use crate::tls::{Output, PeerInfo, Session};
-use crate::wire::{ConnectionId, Level, VERSION_1};
+use crate::tls::{Output, PeerInfo, Session, TlsJob, TlsStep};
+use crate::wire::{ConnectionId, Level, TransportParameters};
 use crate::{ConnectionError, Instant, Metric, Side, Timing, TransportError, micros};
 
 impl Connection {
@@ -44,11 +43,11 @@ impl Connection {
                 }
                 (Output::HandshakeKeys(keys), Some(handshake)) => {
                     handshake.install_handshake_keys(keys);
-                    self.crypto_mut(Level::Initial).map_or(Ok(()), CryptoStream::finish_reading)?;
+                    handshake.finish_reading(Level::Initial)?;
                 }
                 (Output::HandshakeKeys(_), None) => {}
-                (Output::OneRttKeys(keys), _) => {
-                    self.crypto_mut(Level::Handshake).map_or(Ok(()), CryptoStream::finish_reading)?;
+                (Output::OneRttKeys(keys), handshake) => {
+                    handshake.as_mut().map_or(Ok(()), |handshake| handshake.finish_reading(Level::Handshake))?;
                     self.keys = Some(keys);
                     self.count_early_forgeries(0)?;
                 }
@@ -57,6 +56,27 @@ impl Connection {
             }
         }
         self.drive_tls(cx)
+    }
+
+    fn take_peer_parameters(&mut self, cx: &mut Context, bytes: &[u8]) -> Result<(), TransportError> {
+        let peer = TransportParameters::decode(self.side.peer(), bytes)?;
+        let Some(handshake) = &mut self.handshake else { return Ok(()) };
+        let remote = self.path.route.remote;
+        handshake.on_peer_parameters(self.side, &peer, remote.is_ipv6())?;
+        if let Some(client) = self.client_state_mut().filter(|_| peer.disable_active_migration) {
+            client.no_migration_at = Some(Box::new(remote));
+        }
+        self.idle.set_peer_timeout(peer.max_idle_timeout_ms);
+        self.peer_datagram_frame_max = parameters::datagram_frame_max(&peer);
+        self.streams.set_peer_limits(&peer);
+        self.recovery.mtu = parameters::mtu(&self.config, &peer, remote.is_ipv6());
+        self.recovery.ack_frequency.set_peer(&peer);
+        self.recovery.peer_ack_delay_exponent = peer.ack_delay_exponent as u8;
+        self.change_peer_id(cx, |ids| {
+            ids.set_handshake_token(peer.stateless_reset_token);
+            peer.preferred_address
+                .map_or(Ok(()), |preferred| ids.on_new_id(Side::Client, 1, 0, preferred.id, preferred.token))
+        })
     }
 
     fn establish(&mut self, cx: &mut Context, peer: PeerInfo) {
@@ -127,11 +147,8 @@ impl Connection {
         }
     }
 
-    /// Failures count across all keys, against the limit of the cipher that is chosen (RFC 9001 6.6).
     pub(super) fn count_early_forgeries(&mut self, more: u64) -> Result<(), TransportError> {
-        let Some(handshake) = &mut self.handshake else { return Ok(()) };
-        handshake.forgeries += more;
-        self.keys.as_mut().map_or(Ok(()), |keys| keys.count_forgeries(std::mem::take(&mut handshake.forgeries)))
+        self.handshake.as_mut().map_or(Ok(()), |handshake| handshake.count_forgeries(more, self.keys.as_mut()))
     }
 
     /// Whether this is a client to which nothing has come from the server yet.
@@ -139,36 +156,26 @@ impl Connection {
         self.handshake.as_ref().is_some_and(|handshake| handshake.ids.is_unanswered())
     }
 
-    fn unanswered(&mut self) -> Option<&mut Handshake> {
-        self.handshake.as_deref_mut().filter(|handshake| handshake.ids.is_unanswered())
-    }
-
     /// An unanswered client starts afresh from another socket. To the server it is a new connection.
     pub(super) fn dial_again(&mut self, cx: &mut Context) {
-        let Some(handshake) = self.unanswered() else { return };
-        handshake.ids.redraw(&mut cx.rng);
-        let id = handshake.ids.original;
-        self.aim_initials_at(cx.now, id);
-    }
-
-    fn aim_initials_at(&mut self, now: Instant, id: ConnectionId) {
-        if let Some(initial) = self.early_level_mut(Level::Initial) {
-            initial.keys = LevelKeys::initial(Side::Client, &id);
+        if let Some(id) = self.handshake.as_mut().and_then(|handshake| handshake.redial(&mut cx.rng)) {
+            self.resend_initials_to(cx.now, id);
         }
-        self.ids.peer.set_handshake_id(id);
-        self.abandon_in_flight(now, Level::Initial);
     }
 
     pub(super) fn on_retry(&mut self, now: Instant, packet: &[u8], source: ConnectionId, token: &[u8]) {
-        if self.unanswered().is_some_and(|handshake| handshake.ids.on_retry(packet, source, token)) {
-            self.aim_initials_at(now, source);
+        if let Some(id) = self.handshake.as_mut().and_then(|handshake| handshake.on_retry(packet, source, token)) {
+            self.resend_initials_to(now, id);
         }
     }
 
-    /// RFC 9000 6.2.
+    fn resend_initials_to(&mut self, now: Instant, id: ConnectionId) {
+        self.ids.peer.set_handshake_id(id);
+        self.retransmission().abandon_in_flight(now, Level::Initial);
+    }
+
     pub(super) fn on_version_negotiation(&mut self, cx: &mut Context, source: &[u8], versions: &[u8]) {
-        let offers_ours = versions.chunks(4).any(|version| version == VERSION_1.to_be_bytes());
-        if !offers_ours && self.unanswered().is_some_and(|handshake| *handshake.ids.original == *source) {
+        if self.handshake.as_ref().is_some_and(|handshake| handshake.is_version_refused(source, versions)) {
             self.end_silently(cx, ConnectionError::VersionMismatch);
         }
     }
@@ -180,7 +187,7 @@ impl Connection {
 
     #[inline]
     pub(super) fn server_frames_mut(&mut self) -> Option<&mut ServerFrames> {
-        if let PostHandshake::Server(frames) = self.post_handshake.as_deref_mut()? { Some(frames) } else { None }
+        self.post_handshake.as_mut()?.server_frames_mut()
     }
 
     pub(super) fn client_state(&self) -> Option<&ClientState> {

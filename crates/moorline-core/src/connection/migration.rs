@@ -13,7 +13,7 @@ impl Connection {
             side: self.side,
             may_migrate: self.may_migrate(),
             is_unanswered: self.idle.is_unanswered(),
-            idle_halfway: self.part_of_idle_timeout(2),
+            idle_halfway: self.idle.part_of_timeout(self.idle_context(), 2),
             idle_deadline: self.idle_deadline(),
         };
         PathView { terms, ids: &self.ids, recovery: &self.recovery, space: &self.space }
@@ -120,7 +120,7 @@ impl Connection {
 
     pub(super) fn on_validation_deadline(&mut self, cx: &mut Context) {
         if self.with_path(cx, PathManager::on_validation_deadline) {
-            self.abandon_in_flight(cx.now, Level::OneRtt);
+            self.retransmission().abandon_in_flight(cx.now, Level::OneRtt);
         }
     }
 
@@ -130,7 +130,7 @@ impl Connection {
         // Only now is it certain that nobody listens at the old address. If a mere copy from another
         // address had the window sent again, a run of copies would outrun congestion control.
         if previous.remote != route.remote {
-            self.abandon_before(cx.now, Level::OneRtt, in_use_from.unwrap_or(u64::MAX));
+            self.retransmission().abandon_before(cx.now, Level::OneRtt, in_use_from.unwrap_or(u64::MAX));
         }
         if in_use_from.is_none() {
             self.with_path(cx, |path, cx| path.switch_to(cx, route));
@@ -149,7 +149,7 @@ impl Connection {
     pub(super) fn write_path_frames(&mut self, cx: &mut Context, packet: PathPacket, sink: &mut FrameSink<'_>) -> bool {
         // A client has left its old path. It gives up what was in flight only now, for ACKs that had already arrived.
         if self.side == Side::Client && self.path.opens_route(packet) {
-            self.abandon_in_flight(cx.now, Level::OneRtt);
+            self.retransmission().abandon_in_flight(cx.now, Level::OneRtt);
         }
         self.with_path(cx, |path, cx| path.write_frames(cx, packet, sink))
     }

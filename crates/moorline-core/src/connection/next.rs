@@ -134,8 +134,8 @@ impl Connection {
             (recovery, Timer::Recovery(level)),
             (self.space.sent.repeat_time, Timer::Repeat),
             (self.keep_alive_deadline(), Timer::KeepAlive),
-            (self.silence_deadline(), Timer::Silence),
-            (self.telling_deadline(), Timer::TellSilence),
+            (self.idle.silence_deadline(self.idle_context()), Timer::Silence),
+            (self.idle.telling_deadline(self.idle_context()), Timer::TellSilence),
             (self.application_timer, Timer::Application),
         ];
         let earlier = |best: (Instant, Timer), timer: (Instant, Timer)| if timer.0 < best.0 { timer } else { best };
@@ -217,6 +217,11 @@ impl Connection {
             || self.lifecycle.owes_stops()
             || self.ids.has_frames()
             || self.server_frames().is_some_and(|frames| frames.has_frames())
+    }
+
+    /// A backlog of datagrams is bulk too, and waits while the controller drains the bottleneck's queue.
+    pub(super) fn may_send_datagrams(&self) -> bool {
+        self.recovery.room().bulk > 0 || !self.datagrams.is_backlog(self.recovery.mtu.size)
     }
 
     /// Why a stream's bytes are not leaving, if they are not.

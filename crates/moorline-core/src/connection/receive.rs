@@ -235,8 +235,8 @@ impl Connection {
 
         let content = self.receive_frames(cx, frames, origin)?;
 
-        if was_silent {
-            self.probe_returned_path(cx.now);
+        if was_silent && !self.has_ended() {
+            self.retransmission().probe_returned_path(cx.now);
         }
         let policy = if level == Level::OneRtt { self.recovery.ack_frequency.ours } else { AckPolicy::AT_ONCE };
         let policy = if content.wants_immediate_ack { AckPolicy::AT_ONCE } else { policy };
@@ -247,11 +247,12 @@ impl Connection {
             let pause = if cx.now - cx.resumed_at < CATCHING_UP { cx.own_delay } else { 0 };
             self.owes_ping |= self.space.received.hold_if_stale(cx.now, pause);
         }
-        if level == Level::Initial && content.ack_eliciting && !self.has_ended() {
-            self.repeat_first_flight(cx.now);
-        }
-        if level == Level::Handshake && follows_gap && !content.ack_eliciting && !self.has_ended() {
-            self.report_missing_finished(cx.now);
+        if level != Level::OneRtt && self.side == Side::Server && !self.has_ended() {
+            if level == Level::Initial && content.ack_eliciting {
+                self.retransmission().repeat_first_flight(cx.now);
+            } else if level == Level::Handshake && follows_gap && !content.ack_eliciting {
+                self.retransmission().report_missing_finished(cx.now);
+            }
         }
         if level == Level::OneRtt && is_newest && content.non_probing && !self.has_ended() {
             self.on_newest_packet(cx, packet, origin, id);

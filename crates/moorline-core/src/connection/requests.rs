@@ -1,13 +1,25 @@
 //! What an application asks of a connection, in a turn or through the connection's queue.
 
-use super::streams::{Post, Retry, Source};
+use super::datagrams::{DatagramLimits, size_max};
+use super::streams::{Post, Retry, Room, Source};
 use super::{Connection, Context};
 use crate::keys::{Exporter, OneRttKeys};
 use crate::wire::VARINT_MAX;
-use crate::{Metric, Route, SendError, Side, StreamId};
+use crate::{DatagramError, DatagramOptions, Metric, Route, SendError, Side, StreamId};
+use bytes::Bytes;
 use std::net::IpAddr;
 
 impl Connection {
+    #[inline]
+    pub fn room(&self) -> Room {
+        let mut room = self.recovery.room();
+        if let Some(most) = self.accounting.admit_max {
+            room.free = room.free.min(most.get().into());
+            room.beyond = room.beyond.min(u64::from(most.get()) - room.free);
+        }
+        self.datagrams.room_for_streams(room, self.recovery.usable_window())
+    }
+
     /// Checks that the connection takes data. If it does not, its close can no longer claim delivery.
     fn check_takes_data(&mut self) -> Result<(), SendError> {
         self.streams.has_discarded |= !self.is_open();
@@ -71,6 +83,28 @@ impl Connection {
         } else {
             self.streams.stop(stream, code.min(VARINT_MAX));
         }
+    }
+
+    pub fn datagram_size_max(&self) -> Option<usize> {
+        size_max(self.peer_datagram_frame_max, self.recovery.mtu.size)
+    }
+
+    pub fn queue_datagram(&mut self, cx: &Context, data: Bytes, options: DatagramOptions) -> Result<(), DatagramError> {
+        self.check_open().map_err(|_| DatagramError::Closed)?;
+        let (size_max, rtt_min) = (self.datagram_size_max(), self.recovery.rtt.min());
+        let limits = DatagramLimits { size_max, rtt_min, is_short_of_memory: !cx.windows_may_grow };
+        self.datagrams.push(cx.now, (data, options), limits, &cx.metrics, |size| cx.host.charge(size))
+    }
+
+    /// The same for a sender that cannot be given an error.
+    pub fn offer_datagram(&mut self, cx: &Context, data: Bytes, options: DatagramOptions) {
+        if let Err(error) = self.queue_datagram(cx, data, options) {
+            self.datagrams.on_refused(options, &error, &cx.metrics);
+        }
+    }
+
+    pub fn datagram_room(&self, cx: &Context) -> usize {
+        self.datagrams.room(!cx.windows_may_grow)
     }
 
     /// A move that the application chose, which balancing then avoids undoing.

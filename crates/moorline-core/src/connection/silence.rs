@@ -1,6 +1,6 @@
-//! What a connection does when [`Idle`]'s timers fire.
+//! What a connection does when [`Idle`](super::Idle)'s timers fire.
 
-use super::idle::{Idle, IdleContext};
+use super::idle::IdleContext;
 use super::{Connection, Context, Event};
 use crate::{ConfigError, ConnectionError, Instant, TransportConfig};
 use std::sync::Arc;
@@ -8,26 +8,23 @@ use std::time::Duration;
 
 impl Connection {
     #[inline]
-    fn idle(&self) -> (&Idle, IdleContext<'_>) {
-        let (config, pto) = (&*self.config, self.recovery.pto());
-        (&self.idle, IdleContext { config, side: self.side, is_established: self.established, pto })
+    pub(super) fn idle_context(&self) -> IdleContext<'_> {
+        IdleContext {
+            config: &self.config,
+            side: self.side,
+            is_established: self.established,
+            pto: self.recovery.pto(),
+        }
     }
 
     #[inline(always)]
     pub(super) fn idle_deadline(&self) -> Instant {
-        let (idle, context) = self.idle();
-        idle.deadline(context)
-    }
-
-    /// When one part in `divisor` of the idle timeout has passed.
-    pub(super) fn part_of_idle_timeout(&self, divisor: u64) -> Instant {
-        let (idle, context) = self.idle();
-        idle.part_of_timeout(context, divisor)
+        self.idle.deadline(self.idle_context())
     }
 
     /// An end that gives up before the whole timeout has passed must say so (RFC 9000 10.1).
     pub(super) fn on_idle_deadline(&mut self, cx: &mut Context) {
-        if cx.now < self.part_of_idle_timeout(1) {
+        if cx.now < self.idle.part_of_timeout(self.idle_context(), 1) {
             self.abandon_peer(cx);
         } else {
             self.end_silently(cx, ConnectionError::TimedOut);
@@ -37,7 +34,7 @@ impl Connection {
     /// Without keep-alives, a sender that waits for credit must still show that it is there.
     #[inline(always)]
     pub(super) fn keep_alive_deadline(&self) -> Instant {
-        let (sent, (idle, context)) = (&self.space.sent, self.idle());
+        let (sent, idle, context) = (&self.space.sent, &self.idle, self.idle_context());
         let may_send = self.handshake.is_none() && sent.probes == 0 && self.recovery.may_probe_within_window();
         let is_wanted = || self.config.keep_alive.is_some() || self.streams.is_blocked_by_peer();
         if may_send && is_wanted() { idle.keep_alive_deadline(context, sent.last_eliciting) } else { Instant::NEVER }
@@ -57,12 +54,6 @@ impl Connection {
         self.idle.last_received()
     }
 
-    #[inline]
-    pub(super) fn telling_deadline(&self) -> Instant {
-        let (idle, context) = self.idle();
-        idle.telling_deadline(context)
-    }
-
     pub(super) fn tell_silence(&mut self, cx: &mut Context) {
         self.idle.set_silence_told(true);
         self.notify(cx, Event::Silent);
@@ -71,13 +62,7 @@ impl Connection {
     /// Asks a silent peer for an answer now, however far the PTO has backed off.
     pub fn probe_silent_peer(&mut self, now: Instant) {
         self.path.hurry_migration(now);
-        self.probe_within_window(now, 2);
-    }
-
-    #[inline(always)]
-    pub(super) fn silence_deadline(&self) -> Instant {
-        let (idle, context) = self.idle();
-        idle.silence_deadline(context)
+        self.retransmission().probe_within_window(now, 2);
     }
 
     /// Most silences are outages, which end by themselves. A migration then only costs: a balancer may send the
@@ -93,7 +78,7 @@ impl Connection {
             cx.silent_server = Some(self.path.route.remote);
             // What has only just left must not be sent again, or count as lost.
             if self.recovery.is_overdue(cx.now, &self.space.sent) {
-                self.probe_within_window(cx.now, 2);
+                self.retransmission().probe_within_window(cx.now, 2);
             } else {
                 self.owes_ping = true;
             }

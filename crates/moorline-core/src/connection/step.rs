@@ -76,7 +76,7 @@ impl Connection {
                 Timer::Repeat => self.repeat_overdue(cx.now),
                 Timer::KeepAlive => {
                     self.streams.repeat_blocked();
-                    self.probe_within_window(cx.now, 1);
+                    self.retransmission().probe_within_window(cx.now, 1);
                 }
                 Timer::Silence => self.on_silence(cx),
                 Timer::TellSilence => self.tell_silence(cx),

@@ -17,13 +17,16 @@ pub(super) use ids::HandshakeIds;
 pub(super) use post_handshake::{ClientState, PostHandshake, ServerFrames};
 
 use super::recovery::Space;
-use crate::keys::LevelKeys;
+use crate::keys::{LevelKeys, OneRttKeys};
 use crate::snapshot::{Saved, load, saved};
-use crate::wire::Level;
-use crate::{Instant, TransportConfig, micros};
+use crate::wire::{ConnectionId, Level, TransportParameters, VERSION_1};
+use crate::{Instant, Side, TransportConfig, TransportError, micros};
 use early_packets::EarlyPackets;
+use rand::RngCore;
 use std::net::{IpAddr, SocketAddr};
 use tls::Tls;
+
+const EARLY_REPEATS_MAX: u8 = 4;
 
 /// The Initial or the Handshake level, until its keys are dropped.
 pub(super) struct EarlyLevel {
@@ -58,11 +61,11 @@ pub(super) struct Handshake {
     pub deadline: Instant,
     pub last_sent: Instant,
     /// Times that a server has repeated its flight or reported a missing Finished, ahead of the probe timeout.
-    pub early_repeats: u8,
+    early_repeats: u8,
     pub peer_has_validated_us: bool,
     pub peer_id_limit: u64,
     /// Packets that failed to decrypt before there were 1-RTT keys to count them.
-    pub forgeries: u64,
+    forgeries: u64,
 }
 
 impl Handshake {
@@ -80,6 +83,72 @@ impl Handshake {
             peer_id_limit: 0,
             forgeries: 0,
         })
+    }
+
+    #[inline]
+    pub fn level_mut(&mut self, level: Level) -> Option<&mut EarlyLevel> {
+        self.levels.get_mut(level as usize)?.as_deref_mut()
+    }
+
+    /// TLS has given the next level's keys, so this level may hold no unread bytes (RFC 9001 4.1.3).
+    pub fn finish_reading(&mut self, level: Level) -> Result<(), TransportError> {
+        self.level_mut(level).map_or(Ok(()), |early| early.crypto.finish_reading())
+    }
+
+    /// Returns whether a server may send one more probe ahead of the probe timeout, and counts it.
+    pub fn take_early_repeat(&mut self) -> bool {
+        let is_allowed = self.early_repeats < EARLY_REPEATS_MAX;
+        self.early_repeats += u8::from(is_allowed);
+        is_allowed
+    }
+
+    /// Failures count across all keys, against the limit of the cipher that is chosen (RFC 9001 6.6).
+    pub fn count_forgeries(&mut self, more: u64, keys: Option<&mut OneRttKeys>) -> Result<(), TransportError> {
+        self.forgeries += more;
+        keys.map_or(Ok(()), |keys| keys.count_forgeries(std::mem::take(&mut self.forgeries)))
+    }
+
+    /// An unanswered client makes up another destination ID for its Initials. Returns that ID.
+    pub fn redial(&mut self, rng: &mut impl RngCore) -> Option<ConnectionId> {
+        self.ids.is_unanswered().then(|| {
+            self.ids.redraw(rng);
+            self.rekey_initials()
+        })
+    }
+
+    /// Returns the new destination ID of a client's Initials, if it takes this Retry.
+    pub fn on_retry(&mut self, packet: &[u8], source: ConnectionId, token: &[u8]) -> Option<ConnectionId> {
+        (self.ids.is_unanswered() && self.ids.on_retry(packet, source, token)).then(|| self.rekey_initials())
+    }
+
+    /// Initial keys are derived from the destination ID (RFC 9001 5.2).
+    fn rekey_initials(&mut self) -> ConnectionId {
+        let id = *self.ids.initial();
+        if let Some(initial) = self.level_mut(Level::Initial) {
+            initial.keys = LevelKeys::initial(Side::Client, &id);
+        }
+        id
+    }
+
+    /// Whether a client must give up on this Version Negotiation packet (RFC 9000 6.2).
+    pub fn is_version_refused(&self, source: &[u8], versions: &[u8]) -> bool {
+        let offers_ours = versions.chunks(4).any(|version| version == VERSION_1.to_be_bytes());
+        !offers_ours && self.ids.is_unanswered() && *self.ids.original == *source
+    }
+
+    /// Authenticates the peer's transport parameters, and keeps those that apply only later.
+    pub fn on_peer_parameters(
+        &mut self,
+        side: Side,
+        peer: &TransportParameters,
+        over_ipv6: bool,
+    ) -> Result<(), TransportError> {
+        self.ids.authenticate(side, peer)?;
+        self.peer_id_limit = peer.active_connection_id_limit;
+        self.deferred.preferred_address = peer.preferred_address.as_ref().and_then(|preferred| {
+            if over_ipv6 { preferred.v6.map(SocketAddr::V6) } else { preferred.v4.map(SocketAddr::V4) }
+        });
+        Ok(())
     }
 
     pub fn install_handshake_keys(&mut self, keys: LevelKeys) {

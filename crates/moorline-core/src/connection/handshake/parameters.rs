@@ -2,11 +2,9 @@
 
 use crate::connection::ids::PeerIds;
 use crate::connection::recovery::{MIN_ACK_DELAY, Mtu};
-use crate::connection::{Connection, Context};
 use crate::keys::ENVELOPE_OVERHEAD_V6;
 use crate::wire::{DATAGRAM_SIZE_MIN, TransportParameters};
-use crate::{MILLISECOND, Side, TransportConfig, TransportError, micros};
-use std::net::SocketAddr;
+use crate::{MILLISECOND, Side, TransportConfig, micros};
 
 /// How much longer an IPv6 header is than an IPv4 one.
 const IPV6_EXTRA: u16 = 20;
@@ -32,36 +30,12 @@ pub(in crate::connection) fn ours(side: Side, config: &TransportConfig, forwarde
     }
 }
 
-impl Connection {
-    pub(in crate::connection) fn take_peer_parameters(
-        &mut self,
-        cx: &mut Context,
-        bytes: &[u8],
-    ) -> Result<(), TransportError> {
-        let peer = TransportParameters::decode(self.side.peer(), bytes)?;
-        let Some(handshake) = &mut self.handshake else { return Ok(()) };
-        handshake.ids.authenticate(self.side, &peer)?;
+/// The largest datagram that both ends allow.
+pub(in crate::connection) fn mtu(config: &TransportConfig, peer: &TransportParameters, over_ipv6: bool) -> Mtu {
+    let our_size_max = config.datagram_size_max - if over_ipv6 { IPV6_EXTRA } else { 0 };
+    Mtu::new(peer.max_udp_payload_size.min(our_size_max.into()) as u16)
+}
 
-        let over_ipv6 = self.path.route.remote.is_ipv6();
-        handshake.peer_id_limit = peer.active_connection_id_limit;
-        handshake.deferred.preferred_address = peer.preferred_address.as_ref().and_then(|preferred| {
-            if over_ipv6 { preferred.v6.map(SocketAddr::V6) } else { preferred.v4.map(SocketAddr::V4) }
-        });
-        let remote = self.path.route.remote;
-        if let Some(client) = self.client_state_mut().filter(|_| peer.disable_active_migration) {
-            client.no_migration_at = Some(Box::new(remote));
-        }
-        self.idle.set_peer_timeout(peer.max_idle_timeout_ms);
-        self.peer_datagram_frame_max = peer.max_datagram_frame_size.min(DATAGRAM_FRAME_SIZE_MAX) as u16;
-        self.streams.set_peer_limits(&peer);
-        let our_size_max = self.config.datagram_size_max - if over_ipv6 { IPV6_EXTRA } else { 0 };
-        self.recovery.mtu = Mtu::new(peer.max_udp_payload_size.min(our_size_max.into()) as u16);
-        self.recovery.ack_frequency.set_peer(&peer);
-        self.recovery.peer_ack_delay_exponent = peer.ack_delay_exponent as u8;
-        self.change_peer_id(cx, |ids| {
-            ids.set_handshake_token(peer.stateless_reset_token);
-            peer.preferred_address
-                .map_or(Ok(()), |preferred| ids.on_new_id(Side::Client, 1, 0, preferred.id, preferred.token))
-        })
-    }
+pub(in crate::connection) fn datagram_frame_max(peer: &TransportParameters) -> u16 {
+    peer.max_datagram_frame_size.min(DATAGRAM_FRAME_SIZE_MAX) as u16
 }

@@ -25,6 +25,11 @@ impl PostHandshake {
         Box::new(Self::Server(ServerFrames { tickets: CryptoStream::default(), done, token: Vec::new(), token_state }))
     }
 
+    #[inline]
+    pub fn server_frames_mut(&mut self) -> Option<&mut ServerFrames> {
+        if let Self::Server(frames) = self { Some(frames) } else { None }
+    }
+
     pub fn client(server_name: &str, resumes: bool) -> Box<Self> {
         Box::new(Self::Client(ClientState {
             crypto: CryptoStream::default(),

@@ -4,7 +4,7 @@ use crate::connection::next::{CLOSE_PACKET_SIZE, Plan};
 use crate::connection::recovery::{FrameSink, SentFrame};
 use crate::connection::{Connection, Context};
 use crate::wire::{Frame, Level};
-use crate::{Instant, SECOND};
+use crate::{Instant, Metrics, SECOND};
 
 impl Connection {
     /// The last ACK may have been lost too, and some peers say nothing while their window is full.
@@ -114,6 +114,14 @@ impl Connection {
         }
         if self.owes_ping && (sink.ack_eliciting || sink.put_once(Frame::Ping)) {
             self.owes_ping = false;
+        }
+    }
+
+    fn write_datagrams(&mut self, metrics: &Metrics, sink: &mut FrameSink<'_>) {
+        if self.datagrams.has_frames() {
+            let size_max = self.datagram_size_max().unwrap_or(0);
+            // The packet that was planned for a dropped datagram still needs a frame.
+            self.owes_ping |= self.datagrams.write_frames(sink, size_max, metrics);
         }
     }
 }

@@ -1,16 +1,30 @@
-//! Joins loss detection to the rest of a connection: it hands [`Recovery`] the packet number spaces, and tells the
-//! owner of each frame what became of it.
+//! Joins loss detection to the rest of a connection: it hands [`Recovery`] the packet number spaces, and has
+//! [`Retransmission`] tell the owner of each frame what became of it.
+
+mod probes;
+mod retransmission;
 
 use super::recovery::{AckContext, FrameSink, HandshakeStatus, Recovery, SentFrame, SentPacket, Space};
 use super::{Connection, Context, LEVELS};
 use crate::wire::{Ack, Level};
-use crate::{DatagramOutcome, EarlyRepeat, Instant, MILLISECOND, Metric, Micros, Side, TapEvent, TransportError};
-
-const EARLY_REPEATS_MAX: u8 = 4;
-/// Initials that come sooner than this after the flight were sent before it could arrive.
-const EARLY_REPEAT_GAP: Micros = 25 * MILLISECOND;
+use crate::{EarlyRepeat, Instant, Metric, Side, TapEvent, TransportError};
+use retransmission::Retransmission;
 
 impl Connection {
+    #[inline]
+    pub(super) fn retransmission(&mut self) -> Retransmission<'_> {
+        Retransmission {
+            recovery: &mut self.recovery,
+            space: &mut self.space,
+            is_established: self.established,
+            handshake: self.handshake.as_deref_mut(),
+            post_handshake: self.post_handshake.as_deref_mut(),
+            streams: &mut self.streams,
+            ids: &mut self.ids,
+            datagrams: &mut self.datagrams,
+        }
+    }
+
     #[inline]
     fn recovery_of(&mut self, level: Level) -> Option<(&mut Recovery, &mut Space)> {
         let space = match level {
@@ -86,7 +100,7 @@ impl Connection {
         let mut frames = acked.iter().rev().flat_map(|packet| &packet.frames).peekable();
         while let Some(&frame) = frames.next() {
             let SentFrame::Stream { stream, offset, len, mut fin } = frame else {
-                self.on_frame_acked_or_lost(level, frame, true);
+                self.retransmission().on_frame_acked_or_lost(level, frame, true);
                 continue;
             };
             let mut end = offset + u64::from(len);
@@ -107,7 +121,7 @@ impl Connection {
         }
         cx.metrics.add(Metric::PacketsLost, lost.len() as u64);
         lost.iter().for_each(|packet| self.tap(cx.now, |_| TapEvent::Lost { level, number: packet.number }));
-        self.give_up_on(level, lost);
+        self.retransmission().give_up_on(level, lost);
         // Later levels may fill the window, and the peer can acknowledge none of that before it has this data.
         // One packet may pass as recovery begins (RFC 9002 7.3.2).
         if level != Level::OneRtt
@@ -116,81 +130,6 @@ impl Connection {
             && let Some(space) = self.space_mut(level)
         {
             space.sent.probes = space.sent.probes.max(1);
-        }
-    }
-
-    /// These packets have left flight unacknowledged.
-    fn give_up_on(&mut self, level: Level, packets: &[SentPacket]) {
-        for &frame in packets.iter().flat_map(|packet| &packet.frames) {
-            match frame {
-                SentFrame::Datagram(id) => self.datagrams.report(id, DatagramOutcome::Lost),
-                _ => self.on_frame_acked_or_lost(level, frame, false),
-            }
-        }
-    }
-
-    /// These frames are still in flight, and are sent again all the same.
-    fn repeat(&mut self, level: Level, frames: &[SentFrame]) {
-        frames.iter().for_each(|&frame| self.on_frame_acked_or_lost(level, frame, false));
-    }
-
-    /// The rule for every frame's acknowledgement and loss (RFC 9000 13.3). A probe repeats frames that
-    /// are still in flight, so each may be reported more than once, in any order.
-    fn on_frame_acked_or_lost(&mut self, level: Level, frame: SentFrame, acked: bool) {
-        let streams = &mut self.streams;
-        match frame {
-            SentFrame::Stream { stream, offset, len, fin } => {
-                streams.on_data_acked_or_lost(stream, offset..offset + u64::from(len), fin, acked)
-            }
-            SentFrame::Crypto { offset, len } => {
-                if let Some(crypto) = self.crypto_mut(level) {
-                    crypto.on_acked_or_lost(offset, len, acked);
-                }
-            }
-            SentFrame::Reset(stream) => streams.on_reset_acked_or_lost(stream, acked),
-            SentFrame::NewId(sequence) => self.ids.local.on_acked_or_lost(sequence, acked),
-            SentFrame::RetireId(sequence) => self.ids.peer.on_retirement_acked_or_lost(sequence, acked),
-            SentFrame::HandshakeDone => {
-                if let Some(frames) = self.server_frames_mut() {
-                    frames.on_done_acked_or_lost(acked);
-                }
-            }
-            SentFrame::NewToken => {
-                if let Some(frames) = self.server_frames_mut() {
-                    frames.on_token_acked_or_lost(acked);
-                }
-            }
-            SentFrame::AckFrequency(sequence) => self.recovery.ack_frequency.on_acked_or_lost(sequence, acked),
-            SentFrame::Stop(stream) => streams.on_stop_acked_or_lost(stream, acked),
-            SentFrame::Datagram(id) if acked => self.datagrams.report(id, DatagramOutcome::Acknowledged),
-            SentFrame::MaxData if !acked => streams.on_max_data_lost(),
-            SentFrame::MaxStreamData(stream) if !acked => streams.on_max_stream_data_lost(stream),
-            SentFrame::MaxStreams(direction) if !acked => streams.on_max_streams_lost(direction),
-            SentFrame::DataBlocked if !acked => streams.on_data_blocked_lost(),
-            SentFrame::StreamDataBlocked(stream) if !acked => streams.on_stream_data_blocked_lost(stream),
-            SentFrame::StreamsBlocked(direction) if !acked => streams.on_streams_blocked_lost(direction),
-            SentFrame::MaxData
-            | SentFrame::MaxStreamData(_)
-            | SentFrame::MaxStreams(_)
-            | SentFrame::DataBlocked
-            | SentFrame::StreamDataBlocked(_)
-            | SentFrame::StreamsBlocked(_)
-            | SentFrame::Datagram(_)
-            | SentFrame::MtuProbe
-            | SentFrame::PathProbe => {}
-        }
-    }
-
-    /// Takes a space's packets out of flight and queues their frames again, with no sign of congestion.
-    pub(super) fn abandon_in_flight(&mut self, now: Instant, level: Level) {
-        self.abandon_before(now, level, u64::MAX);
-    }
-
-    /// The same for those numbered below `number`.
-    pub(super) fn abandon_before(&mut self, now: Instant, level: Level, number: u64) {
-        if let Some((recovery, space)) = self.recovery_of(level) {
-            let abandoned = recovery.abandon_before(now, &mut space.sent, number);
-            self.give_up_on(level, &abandoned);
         }
     }
 
@@ -210,7 +149,7 @@ impl Connection {
             return self.publish();
         }
         if self.recovery.is_between_ptos(self.handshake_status()) {
-            return self.probe_within_window(cx.now, 1);
+            return self.retransmission().probe_within_window(cx.now, 1);
         }
         cx.metrics.count(Metric::ProbeTimeouts);
         let count = self.recovery.on_pto();
@@ -220,76 +159,15 @@ impl Connection {
         for other in LEVELS {
             let waits = self.space(other).is_some_and(|space| !space.sent.is_empty() || self.has_frames(other));
             if other == level || waits || (other == Level::OneRtt && self.established) {
-                self.probe(cx.now, other, count);
+                self.retransmission().probe(cx.now, other, count);
             }
         }
-    }
-
-    fn probe(&mut self, now: Instant, level: Level, count: u8) {
-        // The ACKs may only be late. Repeats in every probe would then take the window from accepted bytes (P1).
-        let repeats = if self.streams.unsent() > 0 { 1 } else { count };
-        if let Some((recovery, space)) = self.recovery_of(level) {
-            let probe = recovery.probe(now, &mut space.sent, level, count, repeats);
-            self.give_up_on(level, &probe.abandoned);
-            self.repeat(level, &probe.repeats);
-        }
-    }
-
-    /// Asks the peer for an answer between PTOs, and leaves their backoff alone.
-    pub(super) fn probe_within_window(&mut self, now: Instant, count: u8) {
-        if self.recovery.may_probe_within_window() {
-            self.probe_in_place_of_overdue(now, if self.recovery.is_backed_off() { count } else { 1 });
-        }
-    }
-
-    /// The window must have room, or a PTO must have found its packets overdue.
-    fn probe_in_place_of_overdue(&mut self, now: Instant, count: u8) {
-        // The server reads no 1-RTT packet before it has the client's Finished.
-        let has_finished = self.space(Level::Handshake).is_some();
-        let abandoned = self.recovery.make_room(now, &mut self.space.sent, count + u8::from(has_finished));
-        self.give_up_on(Level::OneRtt, &abandoned);
-        self.probe(now, Level::Handshake, 1);
-        self.probe(now, Level::OneRtt, count);
     }
 
     /// Whether a packet from the peer now would show that a silent path is back.
     #[inline]
     pub(super) fn is_path_silent(&self, now: Instant) -> bool {
         self.recovery.is_backed_off() && self.handshake.is_none() && self.recovery.is_overdue(now, &self.space.sent)
-    }
-
-    /// What that packet left unacknowledged need not wait for the next probe. If it ended the backoff, the rest may
-    /// only be queued, and is given up only if the ACK was seconds late.
-    pub(super) fn probe_returned_path(&mut self, now: Instant) {
-        let may_probe = self.recovery.may_probe_within_window() || self.recovery.is_pto_capped();
-        if may_probe && !self.space.sent.is_empty() && !self.has_ended() {
-            self.probe_in_place_of_overdue(now, 1);
-        }
-    }
-
-    /// A client that still sends Initials which need an answer has probably missed the server's flight. With no
-    /// round trip measured yet, the probe timeout would take a second or more (RFC 9002 6.2.3).
-    pub(super) fn repeat_first_flight(&mut self, now: Instant) {
-        let is_overdue = |space: &Space| !space.sent.is_empty() && now - space.sent.last_eliciting >= EARLY_REPEAT_GAP;
-        if self.side == Side::Server
-            && self.space(Level::Initial).is_some_and(is_overdue)
-            && let Some(handshake) = self.handshake.as_mut().filter(|it| it.early_repeats < EARLY_REPEATS_MAX)
-        {
-            handshake.early_repeats += 1;
-            [Level::Initial, Level::Handshake].into_iter().for_each(|level| self.probe(now, level, 1));
-        }
-    }
-
-    /// A client whose bare ACK follows a gap has probably lost its Finished, and may have backed off beyond our
-    /// deadline. An ACK shows it the gap, and needs a PING beside it (RFC 9000 13.2.1).
-    pub(super) fn report_missing_finished(&mut self, now: Instant) {
-        if self.side == Side::Server
-            && !self.established
-            && let Some(handshake) = self.handshake.as_mut().filter(|it| it.early_repeats < EARLY_REPEATS_MAX)
-        {
-            handshake.early_repeats += 1;
-            self.probe(now, Level::Handshake, 1);
-        }
     }
 
     /// Takes a packet that holds the last of the new data. Returns the milliseconds after which to repeat
@@ -317,7 +195,7 @@ impl Connection {
         frames.retain(|frame| self.early_repeat_of(frame) != Some(EarlyRepeat::Never));
         // A repeat would go ahead of accepted bytes that wait for the window, and they have a deadline (P1).
         if self.streams.unsent() == 0 || self.recovery.window_is_open() {
-            self.repeat(Level::OneRtt, &frames);
+            self.retransmission().repeat(Level::OneRtt, &frames);
         }
     }
 
