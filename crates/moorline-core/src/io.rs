@@ -171,7 +171,7 @@ impl Outbox {
         }
     }
 
-    /// Adds a datagram that the path may be too narrow for, so that its refusal takes no other with it.
+    /// Adds a datagram that the path may be too narrow for, outside any GSO batch, so that it fails alone.
     pub(crate) fn commit_alone(&mut self, route: Route, ecn: Ecn, size: usize) {
         let range = self.used..self.used + size;
         self.used = range.end;

@@ -24,8 +24,8 @@ impl Connection {
         self.lifecycle.check_open()
     }
 
-    /// Whether a drain has yet to take it in hand. A handshake may finish first: its client may be established
-    /// already, and has then sent data.
+    /// Whether a drain has yet to start closing this connection. A server's handshake may finish first, because the
+    /// client may be established already and have sent data.
     pub fn awaits_drain(&self) -> bool {
         self.is_open() && !self.lifecycle.is_winding_down() && !self.is_being_accepted()
     }
@@ -35,8 +35,8 @@ impl Connection {
         self.side == Side::Server && !self.established
     }
 
-    /// Such a server's client would heed a close at the handshake's levels, which hides the application's code. So the
-    /// client is first sent a close in 1-RTT (RFC 9000 10.2.3).
+    /// A close in Initial or Handshake packets hides the application's code. So a server that is still in its handshake
+    /// first sends a close in 1-RTT (RFC 9000 10.2.3).
     pub(super) fn closes_ahead(&self) -> bool {
         self.lifecycle.may_close_ahead() && self.is_being_accepted() && self.keys.is_some()
     }
@@ -155,7 +155,7 @@ impl Connection {
         self.tell_end(cx);
     }
 
-    /// The system refused one of its Initials. That ends a dial which nothing has answered, as it would TCP's.
+    /// The system refused to send an Initial. An unanswered dial then fails at once, as a TCP connect would.
     pub fn on_initial_refused(&mut self, cx: &mut Context, reason: String) {
         if self.is_unanswered() {
             self.end_silently(cx, ConnectionError::Unreachable { reason });

@@ -37,7 +37,7 @@ pub(crate) struct Context {
     /// The reset-key epoch for new IDs. Each ID bears its own, so partitions need not agree.
     pub epoch: u16,
     pub rng: StdRng,
-    /// This partition's unconfirmed server connections, by their client's address and the ID that it made up.
+    /// This partition's unconfirmed server connections, by client address and the DCID of the client's Initials.
     pub handshakes: HashMap<(SocketAddr, ConnectionId), Key>,
     pub windows_may_grow: bool,
     /// Each sender's share of the memory budget, while that is under pressure.

@@ -66,8 +66,8 @@ impl Connection {
         }
     }
 
-    /// If the change has brought a new socket, the connection keeps to the `former` one until it may migrate, which is
-    /// never if its server forbids that.
+    /// If the change has brought a new socket, the connection stays on the `former` socket until it may migrate: for
+    /// ever, if the server has disabled migration.
     pub fn on_network_changed(&mut self, cx: &mut Context, former: Option<FormerSocket>) {
         if former.is_some() && self.is_unanswered() && !self.has_ended() {
             (self.path.route.local, self.path.former_socket) = (None, None);

@@ -67,8 +67,8 @@ impl Connection {
 
     /// Most silences are outages, which end by themselves. A migration then only costs: a balancer may send the
     /// client to another server, and some servers stall on what they had in flight to the old address. So
-    /// the client waits, asks once more on the old path, and only then suspects its socket. It names the server
-    /// each time that it asks, so that its worker can find out whether another socket would get an answer.
+    /// the client waits, asks once more on the old path, and only then suspects its socket. Each time, the
+    /// worker is given the server's address, so that it can test whether another socket would get an answer.
     pub(super) fn on_silence(&mut self, cx: &mut Context) {
         let (config, pto) = (&*self.config, self.recovery.pto());
         let context = IdleContext { config, side: self.side, is_established: self.established, pto };

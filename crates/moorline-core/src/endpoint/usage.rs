@@ -37,7 +37,7 @@ impl Usage {
         held - ((u128::from(held) * u128::from(self.overlap.get())) >> 32) as u64
     }
 
-    /// It is kept as a fraction, so that it shrinks with `held` until it is measured again.
+    /// The overlap is kept as a fraction of `held`, so that both shrink together until the next measurement.
     pub fn set_overlap(&self, bytes: u64) {
         let held = u128::from(self.held.get().max(1));
         self.overlap.set(((u128::from(bytes).min(held) << 32) / held) as u64);

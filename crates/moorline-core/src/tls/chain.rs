@@ -33,7 +33,7 @@ fn parse<'a>((index, der): (usize, &'a CertificateDer<'_>)) -> Result<X509Certif
     }
 }
 
-/// The longest-lived certificate that signed this one. It is an error if those that bear its issuer's name did not.
+/// The longest-lived certificate that signed `chain[index]`. It is an error if the issuer is named but did not sign.
 fn issuer_of(chain: &[X509Certificate<'_>], index: usize) -> Result<Option<usize>, ConfigError> {
     let certificate = &chain[index];
     let named = || (1..chain.len()).filter(|&other| chain[other].subject() == certificate.issuer());

@@ -57,7 +57,7 @@ impl ServerTls {
         Ok(Self::builder(certificates_from_pem(cert_pem)?, private_key_from_pem(key_pem)?))
     }
 
-    /// Its verifier is unknown, and so is treated as one that is slow and may ask for certificates.
+    /// The user's client verifier is opaque, so it is assumed to be slow and to ask for certificates.
     pub(super) fn adopted(config: ServerConfig, protocols: Protocols) -> Self {
         let (ticket_policy, client_verifier, expiry) = (None, None, None);
         let (config, has_slow_verifier, has_resolver) = (Arc::new(config), true, true);

@@ -83,8 +83,8 @@ impl Connection {
         Ok(())
     }
 
-    /// A window that has shrunk may be full of packets whose ACK the peer still holds back. So the request for
-    /// prompter ACKs passes it, as one packet may when recovery begins (RFC 9002 7.3.2). As a probe it is
+    /// A window that has shrunk may be full of packets whose ACK the peer still holds back. So the ACK_FREQUENCY
+    /// frame passes the window, as one packet may when recovery begins (RFC 9002 7.3.2). As a probe, its packet is
     /// also small enough for a path that may have narrowed.
     pub(super) fn adapt_ack_frequency(&mut self, cx: &Context, acked: usize, any_lost: bool) {
         let recovery = &mut self.recovery;

@@ -97,7 +97,7 @@ pub(in crate::connection) struct ClientState {
     session: Option<Session>,
     /// The name under which it files address tokens.
     pub server_name: Box<str>,
-    /// The address that it dialled and the server's preferred one, if it has tried that.
+    /// The dialled address and the server's preferred address, once the client has tried the latter.
     pub server_addresses: Option<Box<[SocketAddr; 2]>>,
     /// The address that it dialled, if the server there forbids migration.
     pub no_migration_at: Option<Box<SocketAddr>>,

@@ -1,4 +1,4 @@
-//! Connection IDs: those that we issue, and those that the peer does, which are our packets' DCIDs (RFC 9000 5.1).
+//! Connection IDs: the local ones, which we issue, and the peer's, which are our packets' DCIDs (RFC 9000 5.1).
 
 mod local;
 mod peer;

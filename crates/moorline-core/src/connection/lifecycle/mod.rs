@@ -241,7 +241,8 @@ impl Lifecycle {
         }
     }
 
-    /// The closing period counts from the first close that really left. One that `was_ahead` is followed by another.
+    /// The closing period counts from the first close that was sent. A 1-RTT close that `was_ahead` of the
+    /// handshake is followed by a close at the handshake's levels.
     pub fn on_close_sent(&mut self, now: Instant, was_ahead: bool, closing_period: Micros) {
         debug_assert!(self.owes_close());
         if let Some(ended) = self.ended_mut() {

@@ -117,7 +117,7 @@ impl PathManager {
         }
     }
 
-    /// A mute client has no more use for the IDs that it kept back, and needs one to send its close.
+    /// A closing client that cannot send on its old path spends a reserved connection ID, to send the close on the new.
     pub fn migrate_for_close(&mut self, cx: &mut PathContext<'_>) {
         if self.probing_migration(cx.view()).is_some() && self.budget() < u64::MAX {
             self.finish_migration(cx);

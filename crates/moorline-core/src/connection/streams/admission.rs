@@ -185,7 +185,7 @@ impl Streams {
         let len = source.as_slice().len() as u64;
         let mut accepted = 0;
         if let Ok(position) = self.position_fed(id, |feed| feed == Feed::Writer) {
-            // A post from another thread may have overtaken these bytes, and used the credit that they counted on.
+            // A post from another thread may have overtaken this send, and used its credit.
             let send = &self.table.streams()[position].send;
             accepted = if send.backlog() == 0 { len.min(send.credit()) } else { 0 };
             self.append(position, source, accepted);

@@ -1,4 +1,4 @@
-//! What the handler must hear about streams, and the freeing of those that it has heard the last of.
+//! Streams' events for the handler. A stream is freed after its last event.
 
 use super::counts::Ours;
 use super::table::Interest;

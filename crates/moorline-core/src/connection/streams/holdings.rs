@@ -1,4 +1,4 @@
-//! What a connection's streams hold, whose doing that is, and how they give it up.
+//! The memory that streams hold, which end is to blame for it, and eviction.
 
 use super::{Stream, Streams};
 use crate::SendError;

@@ -42,7 +42,7 @@ struct Waiting {
     watchers: Option<Box<Vec<Option<Waker>>>>,
 }
 
-/// What it takes to make the link of a stream that its connection has yet to hear of.
+/// What another thread needs to make a new stream's [`Link`], before the connection knows of that stream.
 #[derive(Debug)]
 pub(crate) struct Blueprint {
     pub(super) offer: Arc<Offer>,

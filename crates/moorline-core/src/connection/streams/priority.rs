@@ -41,7 +41,7 @@ struct Contention {
 #[derive(Clone, Copy)]
 pub(super) struct Sharing {
     pub shares: u64,
-    /// A stream of at least this priority has `top_shares` of them, and any other has one.
+    /// A stream of at least this priority has `top_shares` shares, and any other stream has one.
     pub top_priority: i32,
     pub top_shares: u64,
     /// The bytes that the connection had accepted when the turn began.

@@ -22,7 +22,7 @@ enum Reader {
     Reset,
     /// It has yet to hear that the stream was stopped for holding too much.
     Overflowed,
-    /// It has heard the end, but defers credit, so it keeps the stream until it stops it.
+    /// The handler has heard the end but defers credit, so the stream stays until the handler stops it.
     Lingering,
     Gone,
 }

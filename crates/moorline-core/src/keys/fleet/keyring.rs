@@ -13,7 +13,7 @@ pub enum Stage {
     Accepted,
     /// Used for every new ID and token.
     Minting,
-    /// On its way out: it serves the connections that still have IDs under it, and is forgotten after their grace.
+    /// The secret serves only connections whose IDs were minted under it, and is forgotten after a grace period.
     Retired,
 }
 

@@ -88,7 +88,7 @@ impl Partition {
             let Some(slot) = self.random_connection().filter(|_| moved < gap / 8.0) else { break };
             let Some(accounting) = self.connections.get(slot).map(|connection| &connection.accounting) else { break };
             let work = f64::from(accounting.work) / (now - accounting.work_since).max(HEAVY_ROUND / 2) as f64;
-            // A quiet connection is not worth its move, and one that is most of the gap would only reverse it.
+            // A quiet connection is not worth a move, and a very busy one would only reverse the imbalance.
             let is_worth_it = work >= rate / self.connections.len() as f64 / 2.0 && moved + work <= gap / 2.0;
             if is_worth_it && (moves_placed || !accounting.is_placed) {
                 moved += work;

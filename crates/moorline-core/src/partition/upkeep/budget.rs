@@ -26,7 +26,7 @@ const SEARCHED_PER_CHECK_MIN: usize = 4096;
 #[derive(Clone, Copy)]
 enum Mark {
     Pressure = 8,
-    /// What the senders share. It is above the last, so that a lasting pressure does not switch on and off.
+    /// The memory that senders share. This is above `Pressure`, so that a lasting pressure does not switch on and off.
     Senders = 9,
     EvictStopped = 10,
     Refuse = 12,
@@ -133,7 +133,7 @@ impl Partition {
         }
     }
 
-    /// Bytes that are shared cost each of their holders less, so each may have more of them.
+    /// A buffer that several connections share is counted once, so each connection's share of the budget is larger.
     fn senders_share(&self, holders: usize) -> NonZeroU16 {
         let elsewhere = self.endpoint.held().saturating_sub(self.held_here());
         let share = self.share(Mark::Senders).max(self.level(Mark::Senders).saturating_sub(elsewhere));

@@ -73,7 +73,7 @@ impl Partition {
         self.for_all(Connection::stop);
     }
 
-    /// A connection that was on its way here ends as those did that were here.
+    /// Ends a connection that moved here after the partition stopped, in the same way as the partition's own.
     pub(in crate::partition) fn stop_latecomer(&mut self, slot: u32) {
         let drain = self.upkeep.drain.as_ref().filter(|drain| drain.deadline <= self.cx.now);
         self.connections.with(&mut self.cx, slot, |connection, cx| {

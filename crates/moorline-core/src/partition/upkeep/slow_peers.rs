@@ -32,7 +32,7 @@ fn strikes_max(connection: &Connection, why: Held) -> u8 {
 struct Watch {
     /// What the connection had moved when it last made enough progress.
     moved: u64,
-    /// Reviews since then that found it above the floor, less those that did not.
+    /// Since that progress: one up for each review that found the connection above the floor, one down for any other.
     strikes: u8,
 }
 

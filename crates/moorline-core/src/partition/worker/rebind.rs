@@ -1,4 +1,4 @@
-//! When a client changes socket, and the old sockets that it keeps for connections that may not leave them.
+//! When a client changes socket. It keeps an old socket open for connections that may not migrate.
 
 use super::socket::SocketIo;
 use crate::driver::{Datapath, SocketId};

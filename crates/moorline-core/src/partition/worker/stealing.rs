@@ -15,9 +15,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, TryLockError};
 const OFFER_LASTS: Micros = 3 * SLICE;
 /// A smaller difference between two backlogs is not worth moving datagrams between cores.
 const LEAD_MIN: Micros = 2 * SLICE;
-/// With this many transmits left for others, their owner sends them itself, unless another is at work.
+/// With this many transmits waiting to be stolen, their owner sends them itself, unless a thief is sending.
 const WAITING_ENOUGH: usize = 2 * BATCH;
-/// With this many it waits for that one.
+/// With this many, the owner waits for that thief.
 const WAITING_MAX: usize = 8 * BATCH;
 /// Long transmits count as one for each of this many bytes, since a queue keeps the memory that it has once needed.
 const BYTES_PER_TRANSMIT: usize = 1024;
