@@ -23,14 +23,13 @@ use crate::wire::DATAGRAM_SIZE_MIN;
 use crate::{Instant, MILLISECOND, Micros, TransportConfig};
 use ack_frequency::AckFrequency;
 use congestion::Congestion;
+pub(crate) use congestion::INITIAL_WINDOW;
 use ecn::EcnValidator;
 pub(crate) use mtu::Mtu;
 use pacer::Pacer;
 pub(crate) use room::Room;
 pub(crate) use rtt::Rtt;
 
-/// Ten of the smallest datagrams (RFC 9002 7.2).
-pub(crate) const INITIAL_WINDOW: u64 = 12_000;
 /// Bytes that are accepted beyond the window wait a round trip, an ACK delay and then this long for the pacer (P1).
 const PACED_WAIT_MAX: Micros = 15 * MILLISECOND;
 
@@ -147,15 +146,7 @@ impl Recovery {
     }
 
     fn pace(&mut self, now: Instant, size: u16) {
-        let limits = self.congestion.limits();
-        self.pacer.update(
-            now,
-            size,
-            self.in_flight,
-            (limits.window, limits.pace),
-            self.rtt.for_pacing(),
-            self.mtu.size,
-        );
+        self.pacer.update(now, size, self.in_flight, self.congestion.limits(), self.rtt.for_pacing(), self.mtu.size);
     }
 
     /// Frees the controller of a connection that has become thin.

@@ -1,25 +1,14 @@
 //! Spreads a window of packets over the round trip (RFC 9002 7.7).
 
-use super::{INITIAL_WINDOW, PACED_WAIT_MAX};
+use super::PACED_WAIT_MAX;
+pub(super) use super::congestion::Pace;
+use super::congestion::{INITIAL_WINDOW, Limits};
 use crate::{Instant, Micros};
 
 /// Timers are coarser than fast paths' packet spacing, so this much may always leave together.
 const BURST_NS_MIN: f32 = 2e6;
 /// A fall in the rate may add this much to the wait of accepted bytes, so that its usual swings earn no bursts.
 const ADDED_WAIT_NS_MAX: f32 = 5e6;
-
-/// How a controller wants its window spread.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Pace {
-    /// Windows in a round trip.
-    pub gain: f32,
-    /// The microseconds of data that may leave at once, from two packets up to an initial window, which `u32::MAX` names.
-    pub burst_time: u32,
-}
-
-impl Pace {
-    pub const SLOW_START: Self = Self { gain: 2.0, burst_time: u32::MAX };
-}
 
 #[derive(Debug, Default)]
 pub(crate) struct Pacer {
@@ -57,11 +46,11 @@ impl Pacer {
         now: Instant,
         size: u16,
         in_flight: u64,
-        (window, pace): (u64, Pace),
+        limits: &Limits,
         rtt: Micros,
         datagram_size: u16,
     ) {
-        let now_ns = now.0.saturating_mul(1000);
+        let (now_ns, Limits { window, pace, .. }) = (now.0.saturating_mul(1000), *limits);
         let promised = |pacer: &Self| pacer.bytes_within(PACED_WAIT_MAX, pace, datagram_size).min(INITIAL_WINDOW);
         let promised_before = promised(self);
         // The debt is in bytes. Kept as time, a flight paced by the initial guess of 333 ms would hold up a fast path.
@@ -95,10 +84,10 @@ mod tests {
     #[test]
     fn only_bytes_that_are_still_in_flight_hold_back_the_next() {
         let (mut pacer, now) = (Pacer::default(), Instant(10 * SECOND));
-        let limits = (24_000, Pace { gain: 1.25, ..Pace::SLOW_START });
-        (1..=20).for_each(|sent| pacer.update(now, 1200, sent * 1200, limits, SECOND, 1200));
+        let limits = Limits { window: 24_000, pace: Pace { gain: 1.25, ..Pace::SLOW_START }, ..Limits::INITIAL };
+        (1..=20).for_each(|sent| pacer.update(now, 1200, sent * 1200, &limits, SECOND, 1200));
         assert!(pacer.release > now + SECOND / 3);
-        pacer.update(now, 0, INITIAL_WINDOW - 1200, limits, SECOND, 1200);
+        pacer.update(now, 0, INITIAL_WINDOW - 1200, &limits, SECOND, 1200);
         assert!(pacer.release <= now);
     }
 

@@ -6,7 +6,7 @@
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::{Digest, Sha256, Sha384};
 
-/// The longest output of a [`Hash`].
+/// The longest output of a [`enum@Hash`].
 pub(crate) const HASH_LEN_MAX: usize = 48;
 
 #[derive(Clone, Copy)]

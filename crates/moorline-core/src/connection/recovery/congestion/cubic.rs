@@ -2,7 +2,7 @@
 
 use super::{Acked, Controller, INITIAL_WINDOW, Limits, Lost, WINDOW_MAX};
 use crate::Instant;
-use crate::connection::recovery::pacer::Pace;
+use crate::connection::recovery::congestion::Pace;
 
 const BETA: f32 = 0.7;
 const C: f32 = 0.4;

@@ -6,8 +6,7 @@ mod cubic;
 mod keel;
 mod spurious;
 
-use super::pacer::Pace;
-use super::{INITIAL_WINDOW, Rtt, SentPacket};
+use super::{Rtt, SentPacket};
 use crate::snapshot::{Saved, load};
 use crate::wire::Ack;
 use crate::{CongestionControl, Instant, MILLISECOND, Micros, SECOND};
@@ -15,6 +14,8 @@ use cubic::Cubic;
 use keel::Keel;
 use spurious::DeclaredLosses;
 
+/// Ten of the smallest datagrams (RFC 9002 7.2).
+pub(crate) const INITIAL_WINDOW: u64 = 12_000;
 /// Enough for 1 Gbit/s at 250 ms, and a bound on what one connection keeps in flight.
 const WINDOW_MAX: f32 = (32 << 20) as f32;
 /// A controller goes after this long without bulk, and the window starts afresh (RFC 9002 7.8).
@@ -23,6 +24,19 @@ const CONTROLLER_KEPT: Micros = 10 * SECOND;
 const THIN_HISTORY: u16 = 1000;
 /// A thin connection's loss is congestion once it exceeds one packet in this many, by this many packets.
 const THIN_LOSS_SHARE: u8 = 8;
+
+/// How a controller wants its window spread.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Pace {
+    /// Windows in a round trip.
+    pub gain: f32,
+    /// The microseconds of data that may leave at once, from two packets up to an initial window, which `u32::MAX` names.
+    pub burst_time: u32,
+}
+
+impl Pace {
+    pub const SLOW_START: Self = Self { gain: 2.0, burst_time: u32::MAX };
+}
 
 /// One ACK frame's news.
 pub(super) struct Acked {
