@@ -3,7 +3,8 @@
 ## The problem
 
 Everything else runs on loopback, with one clock and no real link. Harbor's fleet had never run at its own size.
-[The fleet test](../docs/fleet-test.md) has the figures. This is how its shape was chosen.
+[The fleet test](../docs/fleet-test.md) has the outcome and the commands. This is how its shape was chosen, and
+[the last run in full](#the-last-run-in-full).
 
 ## Which message rate
 
@@ -113,3 +114,125 @@ threads, so that the two runs have the same shape. The machines were different o
   dialled the wrong one. Random bytes sometimes decode as a sibling's ID, and 4% of the datagrams at untouched gateways
   were again unroutable. The sibling would then send its reset from the first gateway's address, which it does not
   have here. That fits the counts, but no packet was captured.
+
+## The last run in full
+
+### The machines
+
+| | |
+|---|---|
+| Gateways | 40 virtual machines with 4 AMD EPYC vCPUs, each with one gateway of 2 workers |
+| Phones | 40 more of the same size, each playing 50,000 phones against one gateway on 2 threads |
+| Network | IPv4, a 1,500-byte MTU, a round trip of a few milliseconds |
+| Build | `b61f9b4`, before the scheduler and Keel. The figures are from one run. |
+
+The machines were joined by user-space tunnels that share their cores: about half a core on each. That is slower than
+a real network, and speeds vary between runs, and by up to a factor of 2 between machines. This test shows
+correctness at scale. For speed, see [performance](../docs/performance.md).
+
+### Results
+
+| | all 40 | the 32 untouched |
+|---|---|---|
+| Runs of `moorline phones` that kept every promise | 40 | 32 |
+| Wrong, stalled, unexpected closes, unexpected stream resets, failed good handshakes | 0 | 0 |
+| Audit repairs and panics | 0 | 0 |
+| Connections that phones lost | 247,675 | 0 |
+| Messages delivered and checked | 543.9 million | 442.5 million |
+| Messages delivered a second | 2,266,000 | 1,844,000 |
+| Good handshakes a second | 20,746 | 15,860 |
+| Good handshakes, the ramp's included | 6,979,281 | 5,406,593 |
+| Good handshakes refused | 8,110 | 40, at two gateways |
+| Good handshakes timed out or cut off | 232,308 | 0 |
+| Bad handshakes | 47,277 | 37,687 |
+| Rebinds and migrations | 2,389,397 | 1,924,355 |
+| Reset-key epochs begun | 174 | 144 |
+| Replacements of a connection's IDs | 9,713,825 | 8,162,979 |
+| Key updates | 3,362,419 | 2,838,625 |
+| Moves between workers | 2,136,610 | 1,790,940 |
+| Stateless resets sent | 362,230 | 73 |
+
+The last five rows are the gateways' counters, which start again at a restart. Repairs and panics were also read every
+2 s, so those of the killed processes are covered up to their last reading.
+
+Each gateway's phones connected in 8 to 20 s. 1,999,219 were in service just before the first fault, and 1,999,752
+after the last recovery. The rest were between connections, as the churn requires. An untouched gateway used 0.8 to
+1.2 cores, and at most 258 MB.
+
+#### Delay
+
+The figures are for the 32 untouched gateways, and include the path's own delay. The last column is a plain UDP echo
+between the same machines at the same time, 100 times a second. It shares their tunnels and cores, but none of
+Moorline's code.
+
+| | best | median | worst | the echo's best / median / worst |
+|---|---|---|---|---|
+| p50 | 2.8 ms | 3.7 ms | 6.1 ms | 1.5 / 2.4 / 3.8 ms |
+| p99 | 7.0 ms | 20 ms | 143 ms | 4.4 / 15 / 51 ms |
+| p99.9 | 11 ms | 79 ms | 728 ms | 7.4 / 61 / 111 ms |
+
+**Only 10 of the 32 were within the delay budget** of 10 ms at p99 and 50 ms at p99.9. At 19 of the other 22 the echo
+missed it too. The slow seconds were spread over the whole run, and did not gather around the faults. 470 of 7,680
+seconds had a p99 over 20 ms. The echo took over 15 ms in 91% of them, and in 7% of the others.
+
+At 28 gateways, p99 was within 10 ms of the echo's and p99.9 within 50 ms. The echo does not explain the other four.
+There the phones' own sockets dropped 8,340 to 35,414 packets, for a reason that was not found. Those four had all but
+two of the 13,475 messages that took over 1 s. The slowest message took 2.5 s. `moorline phones` reported
+`valid: false` for those four, and for five more whose send lag was too high.
+
+#### The faults
+
+Each struck one gateway with 50,000 phones. The first seven began within 21 s of each other.
+
+| fault | connections lost | 99% in service, after the gateway was back | incoming connections refused | slowest message | packets that the phones' sockets dropped |
+|---|---|---|---|---|---|
+| Paused for 5 s | 0 | 4 s | 5,077 | 10.5 s | 34,394 |
+| Cut off for 5 s | 0 | 4 s | 2,111 | 8.2 s | 0 |
+| Paused for 45 s | 35,151 by idle timeout | 15 s | 0 | 15.0 s | 185,714 |
+| Cut off for 50 s | 34,886 by idle timeout | 8 s | 0 | 4.1 s | 98,836 |
+| Killed, and restarted after 45 s | 34,988 by idle timeout | 10 s | 882 | 7.3 s | 52,965 |
+| Killed, and restarted after 1.5 s | 48,763 by stateless reset | 11 s | 0 | 1.3 s | 683 |
+| The same, with its restart hints deleted | 47,230 by stateless reset | 16 s | 0 | 3.5 s | 15,635 |
+| Replaced by a new machine with an empty disk, the same number and the same keyring | 46,657 by stateless reset | 15 s | 0 | 0.09 s | 0 |
+
+Fewer than 50,000 are lost because the churn goes on, and 500 phones a second leave before they learn of the fault.
+The replaced gateway was out for about 3 s.
+
+These times are partly the phones' own. In seven of the eight runs the phones' two threads lagged or their sockets
+dropped packets, which `moorline phones` reports as `valid: false`.
+
+#### What it does not show
+
+- Phones dialled each gateway's own address. [The fleet lab](../docs/operations.md#the-fleet-lab) tests a balancer.
+- A machine's phones shared its address and two ports, so a rebind changed only the port, and resets met the limit
+  for one address and port.
+- With `--expect-outages`, which only the eight struck gateways' phones had, nothing times an old connection's end.
+  One that never ended would count as stalled after the run.
+- That flag also turns off the rule that a tick 10 s overdue is a stall. After the 45 s pause the slowest tick took
+  15 s, in a rush that overflowed the phones' sockets. At the other 39 gateways none took over 8.3 s.
+
+### What the network carried
+
+This section's figures are from `c43f614`, and were not measured again. Each row is one release run of
+one gateway and 50,000 phones on two such machines. The last column is the plain UDP echo.
+
+| share of `harbor.toml`'s rate | vCPUs, workers | time | packets a second from the gateway | declared lost | delay p50 / p99 | the path's round trip, p50 / p99 |
+|---|---|---|---|---|---|---|
+| a quarter | 4, 2 | 40 s | 70,000 | none | 2.7 / 7.5 ms | 1.6 / 5.1 ms |
+| a half | 4, 2 | 40 s | 126,000 | 3% | 6.9 / 685 ms | 4.4 / 350 ms |
+| all | 8, 4 | 25 s | 197,000 | 12% | 224 / 1,016 ms | 165 / 313 ms |
+
+All three kept every promise: nothing was wrong or stalled, and no connection was lost. Above a quarter the tunnel's one
+thread fills, and its queue drops packets. At the full rate the slowest message took 9.1 s and the slowest tick 7.8 s,
+where 10 s for a tick counts as a stall, and 1 handshake of 62,498 timed out. At a half the phones' own sockets dropped
+packets too, so that run was not `valid`.
+
+The single gateway at the full rate had `--workers 4`, and these phones:
+
+```sh
+moorline phones workloads/harbor.toml --connect 10.0.0.1:4433 --threads 4 --duration 25
+```
+
+For a half, halve each `hz` and double each `period_ms` and `every_s`, but keep ticks at most 15 s apart.
+
+The faults of the full run began 56 s after its phones had started. They were struck from outside the machines, and links were cut both ways.
