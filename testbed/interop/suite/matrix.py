@@ -23,6 +23,12 @@ it shows that the case really happened, every byte came back intact, neither end
 counted no panic and no audit repair. [interop/README.md](../testbed/interop/README.md) says how to run a part or add a stack.
 """
 
+CASES_INTRODUCTION = """## The cases
+
+Each passes with every peer in both roles, but for its exceptions. The round trip is 10 ms unless the case changes it,
+and the MTU is 1,500 bytes.
+"""
+
 
 def versions() -> dict[str, str]:
     lock = tomllib.loads((Path(__file__).parents[2] / "Cargo.lock").read_text())
@@ -48,18 +54,21 @@ def tally(outcomes: dict[Cell, Outcome]) -> str:
 def page(outcomes: dict[Cell, Outcome]) -> str:
     met = [limit for limit in LIMITS if any(outcome.limit == limit for outcome in outcomes.values())]
 
-    def entry(outcome: Outcome) -> str:
-        if outcome.limit:
-            return f"{outcome.limit.peer}'s limit ({met.index(outcome.limit) + 1})"
-        return "**FAIL**" if outcome.failure else "pass"
+    def exceptions(case: str) -> str:
+        found = []
+        for role in Side:
+            for peer in PEERS:
+                outcome = outcomes[Cell(case, peer, role)]
+                if outcome.limit:
+                    found.append(f"{peer} {role} ({met.index(outcome.limit) + 1})")
+                elif outcome.failure:
+                    found.append(f"{peer} {role} **FAILS**")
+        return ", ".join(found) or "none"
 
-    parts = [INTRODUCTION, tally(outcomes) + "\n"]
-    for role in Side:
-        rows = [[case, *(entry(outcomes[Cell(case, peer, role)]) for peer in PEERS)] for case in CASES]
-        parts += [f"## Their {role}, Moorline's {role.other}\n", table(["case", *PEERS], rows)]
+    rows = [[name, case.summary, exceptions(name)] for name, case in CASES.items()]
     notes = (f"{number}. {limit.peer} {limit.reason}.\n" for number, limit in enumerate(met, 1))
+    parts = [INTRODUCTION, tally(outcomes) + "\n", CASES_INTRODUCTION]
+    parts += [table(["case", "what the record must show", "exceptions"], rows)]
     parts += ["## The peers' limits\n", "".join(notes)]
-    parts += ["## The cases\n", "The round trip is 10 ms unless the case changes it, and the MTU is 1,500 bytes.\n"]
-    parts += [table(["case", "what the record must show"], [[name, case.summary] for name, case in CASES.items()])]
     parts += ["## Versions\n", table(["stack", "version"], [list(item) for item in versions().items()])]
     return "\n".join(parts)
