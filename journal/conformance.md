@@ -86,3 +86,36 @@ quiche's server if the scratch socket is taken as answered. A move that the appl
 | `SO_REUSEPORT` | The socket that proves the port free is closed first. A forked child may hold it for a moment, so the bind is retried. |
 
 Two old tests had a scripted peer that moved, or let the client move, without issuing an ID. Each now issues one.
+
+## Finer choices
+
+The code was read against the MUSTs of the four RFCs and QUIC-LB. [Conformance](../docs/conformance.md) has what a user or a peer needs to
+know. These choices are finer than that.
+
+| Section | Choice |
+|---|---|
+| 9000 8.2 | A packet from an address that has not answered brings the next challenge forward, but to no less than a probe timeout after the last. The last 8 challenges of addresses that a client has passed through still count if it comes back, until a validation ends. |
+| 9000 9 | After reverting, a server goes on challenging the new address, within its amplification limit, until the client is heard at one of the two. A new path's RTT starts from its challenge (9002 6.2.2), and that of a failover's dial from 150 ms in place of 333. |
+| 9000 11 | If sending INTERNAL_ERROR for a panic panics too, the state is dropped, and the peer gets a reset. |
+| 9000 10.2 | At its deadline a drain closes an unfinished handshake in 1-RTT first, so that an established client learns the code. |
+| 9000 13 | Probes, and packets to an address that has not answered, repeat an ACK of up to a second ago. Until HANDSHAKE_DONE is acknowledged, packets repeat it at any age, unless bulk data or an unreliable datagram fills them. The Finished is never acknowledged, since its keys are dropped at once (9001 4.9.2). |
+| 9000 21.4 | With 8 packets or more in flight, a packet number is skipped at random within every three flights, or 128 packets. |
+| 9002 5 | The average restarts from a sample if the probe timeout is over 1 s and over eight times that sample, as after a peer's pause. A sample needs the largest acknowledged packet itself to be ack-eliciting. ACK delay is ignored in the Initial and Handshake spaces. An ACK from another of the peer's addresses, or from one that has not answered its challenge, gives no sample (9000 9.4). One that comes to another of ours does. A packet that was in flight while the worker overslept a timer by 250 ms gives none. A worker with no timer due cannot see its own pause, so on a nearly idle endpoint one of up to 1.25 s still counts. |
+| 9002 6.2 | Besides the probes between timeouts, one leaves when the peer is heard after a timeout. These stay within the window: if it is full, the newest packets that a timeout has already found overdue count as lost (6.2.4), which does not shrink the window. Past 64 KiB of unanswered probes, each new one makes the last count as lost (6.2.4). |
+| 9002 7 | Path frames on the path in use count as in flight, and their loss is no sign of congestion. Until a new path has answered they may pass a window that the old path's packets fill, by one initial window. On another path they do not count (9000 9.4). |
+| 9000 9.5 | Our server gives our client four IDs. A client that holds its last three back asks from each new address with a reserved version (6.3). If the system picks its source address, it sends nothing else meanwhile, and also moves as soon as its server reaches it, or to close. A server holds three of the client's. It gives two, and replaces them only once a new path has answered. It gives four, with no such wait, to a client whose `active_connection_id_limit` is 8 or more. Our client sends new IDs with a third unanswered move. |
+
+## rustls and Linux
+
+| Source | What it asks | What Moorline does |
+|---|---|---|
+| rustls, `read_hs_in_space` | Each level's data in calls of its own | One message a call, and only at the level that TLS is reading |
+| rustls, `alert` | Check it after an error | It becomes the error code, except where RFC 9001 4.6.1 and 8.1 name another. |
+| rustls, `quic_transport_parameters` | Rely on them little before the handshake is complete | A client reads them after it. A server takes limits and timeouts from them earlier, but opens no stream. |
+| socket(7), `SO_REUSEPORT` | Set it on every socket before `bind` | It is. A socket without it is first bound and closed, which proves that nobody else has the port. |
+| socket(7), `SO_ATTACH_REUSEPORT_CBPF` | Sockets are numbered in the order of binding, and closing one renumbers them. | They are opened in order and closed together. |
+| ip(7) and ipv6(7) | `IP_PMTUDISC_PROBE` sets DF and ignores the kernel's path MTU. | It is set for both families, on portable sockets too. |
+| sendmmsg(2) | It may send fewer than asked, and then loses the error. | The rest is sent again, which reports it. |
+| udp(7) | An error may be for an earlier datagram. | A failed send is tried once more. |
+| recvmmsg(2) | Long datagrams are cut short. | One that fills its buffer is dropped and counted. |
+| poll(2) | A signal may end the wait. | The worker goes round its loop again. |
