@@ -5,6 +5,7 @@
 mod admission;
 mod resets;
 mod routing;
+mod unknown_secrets;
 mod waiting;
 
 use crate::Instant;
@@ -17,8 +18,7 @@ pub(super) struct Intake {
     reset_limiter: resets::ResetLimiter,
     /// Until when clients that were reset from hints are expected back.
     rush_until: Instant,
-    /// When an unknown config ID may next be logged.
-    next_warning: Instant,
+    unknown_secrets: unknown_secrets::UnknownSecrets,
 }
 
 impl Intake {
@@ -28,7 +28,7 @@ impl Intake {
             begun: VecDeque::new(),
             reset_limiter: resets::ResetLimiter::new(salt),
             rush_until: Instant::default(),
-            next_warning: Instant::default(),
+            unknown_secrets: Default::default(),
         }
     }
 }

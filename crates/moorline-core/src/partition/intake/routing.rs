@@ -5,15 +5,13 @@ use crate::connection::{OwnedDatagram, Use};
 use crate::endpoint::{Key, Operation, Refusal};
 use crate::keys::{self, ENVELOPE_OVERHEAD_V6, IdContents};
 use crate::wire::{self, DATAGRAM_SIZE_MIN, Header, LOCAL_ID_LEN, LongType, ResetToken, Writer};
-use crate::{Ecn, Incoming, Instant, Metric, Micros, Outbox, Route, SECOND};
+use crate::{Ecn, Incoming, Instant, Metric, Outbox, Route};
 use rand::RngCore;
 
 /// Room for a Version Negotiation packet with the longest IDs that any version allows.
 const NEGOTIATION_SIZE_MAX: usize = 600;
 
 const DECODED_TOGETHER: usize = 64;
-/// Anybody can send what draws a warning.
-const WARNING_INTERVAL: Micros = 60 * SECOND;
 
 /// The destination ID, if it is of the length that we issue.
 fn local_id(datagram: &[u8]) -> Option<&[u8]> {
@@ -137,15 +135,14 @@ impl Partition {
         endpoint.directory().push(key, Operation::Reset(Box::new((token, datagram.route)))).is_ok()
     }
 
-    /// An ID of our form under an unknown config ID means that a sibling has a newer keyring, and its clients are lost.
+    /// IDs of our form under an unknown config ID suggest that a sibling has another keyring, and its clients are lost.
     fn drop_undecodable(&mut self, id: &[u8]) {
-        let Some(config_id) = keys::config_id_of(id) else { return self.cx.metrics.count(Metric::DroppedUnroutable) };
-        self.cx.metrics.count(Metric::DroppedUnknownConfig);
-        if self.cx.now >= self.intake.next_warning {
-            self.intake.next_warning = self.cx.now + WARNING_INTERVAL;
+        let config_id = keys::config_id_of(id);
+        self.cx.metrics.count(config_id.map_or(Metric::DroppedUnroutable, |_| Metric::DroppedUnknownConfig));
+        if self.intake.unknown_secrets.note(self.cx.now, config_id.is_some()) {
             tracing::warn!(
                 config_id,
-                "dropped a packet whose ID names a secret that the keyring lacks; is the keyring out of date?"
+                "dropping packets whose IDs name a secret that the keyring lacks; compare it with the fleet's keyring"
             );
         }
     }
