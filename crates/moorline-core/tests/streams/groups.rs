@@ -214,6 +214,22 @@ fn under_memory_pressure_publishers_are_slowed_sooner() {
 }
 
 #[test]
+fn a_reset_after_the_close_does_not_cut_a_member_that_left_while_it_was_blocked() {
+    for size in SIZES {
+        let (mut world, group, mut phones) = room(size, |_| {});
+        let stream = phones[0].stream;
+        group.publish(&pattern(200_000)).unwrap();
+        world.run_for(RTT / 4);
+        phones[0].member.take().unwrap().finish();
+        world.turn(&phones[0].server, move |turn| {
+            turn.close(0, "");
+            turn.reset(stream, 1);
+        });
+        world.expect_whole(SECOND, &phones[0].client, stream, 200_000);
+    }
+}
+
+#[test]
 fn a_reset_after_the_close_does_not_cut_what_a_member_that_left_is_owed() {
     for size in SIZES {
         let (mut world, group, mut phones) = room(size, |_| {});

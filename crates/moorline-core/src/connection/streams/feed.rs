@@ -30,6 +30,9 @@ impl Feed {
 /// A group's side of a stream that could not take all that it was offered.
 pub(crate) trait Supplier: Send {
     fn on_room(self: Box<Self>, connection: &mut Connection, cx: &Context);
+
+    /// Whether the member has left. Its stream learns that only at the next send.
+    fn has_left(&self) -> bool;
 }
 
 impl Streams {
@@ -128,9 +131,14 @@ impl Streams {
 
     /// Takes no more from the group. A stream whose member has finished is still owed the rest.
     pub fn abandon_group(&mut self, id: StreamId) {
-        if self.position_fed(id, |feed| feed == Feed::Group).is_ok() {
-            self.leave_group(id, false);
-        }
+        let Ok(position) = self.position_fed(id, |feed| feed == Feed::Group) else { return };
+        self.update_at(position, |stream| match stream.send.take_supplier() {
+            Some(supplier) if supplier.has_left() => {
+                stream.send.feed = Feed::LeavingGroup;
+                stream.send.block_supplier(supplier);
+            }
+            _ => stream.send.leave_group(false),
+        });
     }
 
     /// The group has no more for the stream.

@@ -98,6 +98,10 @@ impl Subscription {
 }
 
 impl Supplier for Subscription {
+    fn has_left(&self) -> bool {
+        self.is_ending()
+    }
+
     /// A large group's member waits for the sweep, or each of them would be a flow of its own. But where other
     /// streams compete, they would have taken the room by then.
     fn on_room(self: Box<Self>, connection: &mut Connection, cx: &Context) {
