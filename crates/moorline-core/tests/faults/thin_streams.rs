@@ -124,6 +124,20 @@ fn a_black_hole_is_left_within_two_seconds_whatever_the_peers_ack_delay() {
 }
 
 #[test]
+fn the_first_repairs_after_a_path_has_narrowed_get_through() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let warm_up = world.upload(&server, 50_000);
+    world.expect_whole(5 * SECOND, &client, warm_up, 50_000);
+    world.run_for(3 * SECOND);
+    assert_eq!(world.stats(&server).datagram_size, 1472);
+    world.lose(|datagram| datagram.bytes.len() > 1300);
+    let stream = world.open(&server);
+    world.write(&server, stream, pattern(9_000), false);
+    world.expect(SECOND, |world| world[SERVER].count(Metric::PacketsLost) > 0);
+    world.expect(RTT, |_| client.read_len(stream) == 9_000);
+}
+
+#[test]
 fn a_thin_connection_shrinks_its_window_under_heavy_loss_but_not_under_light() {
     for (loss, window) in [(0.03, 12_000..12_001), (0.4, 0..6_000)] {
         let (mut world, _, server) = World::connected(|_| {});

@@ -128,6 +128,10 @@ impl Streams {
         self.totals.lost > 0 || self.has_control()
     }
 
+    pub fn has_lost_data(&self) -> bool {
+        self.totals.lost > 0
+    }
+
     #[inline(always)]
     fn has_control(&self) -> bool {
         self.table.any(Interest::Control) || self.has_connection_control()

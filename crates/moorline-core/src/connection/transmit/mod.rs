@@ -37,8 +37,7 @@ impl Connection {
         let (route, id, size_max) = match plan {
             Plan::Path(packet) => (packet.route, packet.id, packet.size_max),
             Plan::MtuProbe(size) => on_path(size.into()),
-            // A probe must pass even if the path has narrowed.
-            Plan::Frames { .. } if self.space.sent.probes == 0 => on_path(self.recovery.mtu.size.into()),
+            Plan::Frames { .. } if !self.must_pass_narrowed_path() => on_path(self.recovery.mtu.size.into()),
             _ => on_path(DATAGRAM_SIZE_MIN as u64),
         };
         let datagram = out.space(size_max);
@@ -62,6 +61,12 @@ impl Connection {
             self.lifecycle.on_close_sent(cx.now, self.closes_ahead(), self.closing_period());
         }
         self.count_sent(cx, 1, size);
+    }
+
+    /// A probe must, and so must the repairs of packets that may have been lost for their size. New data tests that.
+    #[inline(always)]
+    fn must_pass_narrowed_path(&self) -> bool {
+        self.space.sent.probes > 0 || (self.recovery.mtu.suspects_black_hole() && self.streams.has_lost_data())
     }
 
     #[inline]
