@@ -193,10 +193,10 @@ impl Connection {
         }
     }
 
-    /// A probe must leave the window open for the data behind it.
+    /// A probe must leave the window open for the data behind it, and for the repairs that go ahead of that data.
     fn may_probe_mtu(&self, size: u16) -> bool {
-        let room =
-            self.recovery.room().free >= u64::from(size) + self.streams.unsent().max(self.recovery.mtu.size.into());
+        let waiting = self.streams.unsent() + self.streams.lost();
+        let room = self.recovery.room().free >= u64::from(size) + waiting.max(self.recovery.mtu.size.into());
         room && self.handshake.is_none() && self.path.budget() == u64::MAX
     }
 

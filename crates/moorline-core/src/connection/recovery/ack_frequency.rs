@@ -174,9 +174,11 @@ impl AckFrequency {
 
     /// The peer counts packets and the window counts bytes, so we ask for an ACK every third of a window.
     /// On a long path we ask sooner, because accepted bytes beyond the window wait for the first of those ACKs (P1).
-    pub fn is_prompt_due(&self, window: u64, datagram_size: u16, rtt: Micros, interval: Micros) -> bool {
+    /// `demand` is what is in flight, with what is accepted and still waits.
+    pub fn is_prompt_due(&self, window: u64, demand: u64, datagram_size: u16, rtt: Micros, interval: Micros) -> bool {
         let unprompted = u64::from(self.unprompted_bytes);
-        let is_overdue = self.unprompted_bytes >= BURST_BYTES && unprompted * rtt >= window * interval;
+        let is_bulk = self.unprompted_bytes >= BURST_BYTES || demand > window;
+        let is_overdue = is_bulk && unprompted * rtt >= window * interval;
         // One packet can fill the smallest window, with nothing in it that asks.
         let may_fill = unprompted + u64::from(datagram_size) >= window;
         self.is_thinned() && (unprompted >= window / 3 || is_overdue || may_fill)
@@ -224,6 +226,15 @@ saved!(AckFrequency {
 mod tests {
     use super::super::MAX_ACK_DELAY;
     use super::*;
+
+    /// At 12,000 bytes in 280 ms, a burst's 4,096 would take longer to pace than P1 allows.
+    #[test]
+    fn bytes_beyond_a_slowly_paced_window_make_its_second_packet_ask_for_an_ack() {
+        let mut frequency = thinned();
+        frequency.on_sent(1200, 1200);
+        let is_due = |demand| frequency.is_prompt_due(12_000, demand, 1200, 280 * MILLISECOND, 8 * MILLISECOND);
+        assert_eq!([2_400, 12_001].map(is_due), [false, true]);
+    }
 
     fn thinned() -> AckFrequency {
         let mut frequency = AckFrequency { supported: true, ..AckFrequency::new(MAX_ACK_DELAY) };

@@ -112,11 +112,17 @@ impl Recovery {
         if self.window() > 64 * DATAGRAM_SIZE_MIN as u64 { 2 } else { 1 }
     }
 
-    /// Whether the next packet should ask for an immediate ACK.
-    pub fn is_prompt_due(&self) -> bool {
+    /// Whether the next packet should ask for an immediate ACK. `unsent` is what is accepted and still waits.
+    pub fn is_prompt_due(&self, unsent: u64) -> bool {
         let limits = self.congestion.limits();
         let window = self.usable_window().min(limits.bulk_in_flight);
-        self.ack_frequency.is_prompt_due(window, self.mtu.size, self.rtt.smoothed(), limits.ack_interval)
+        self.ack_frequency.is_prompt_due(
+            window,
+            self.in_flight + unsent,
+            self.mtu.size,
+            self.rtt.smoothed(),
+            limits.ack_interval,
+        )
     }
 
     pub fn room(&self) -> Room {

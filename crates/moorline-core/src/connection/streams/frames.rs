@@ -128,8 +128,9 @@ impl Streams {
         self.totals.lost > 0 || self.has_control()
     }
 
-    pub fn has_lost_data(&self) -> bool {
-        self.totals.lost > 0
+    /// The bytes that wait to be sent again.
+    pub fn lost(&self) -> u64 {
+        self.totals.lost
     }
 
     #[inline(always)]

@@ -37,8 +37,11 @@ impl Connection {
     fn burst(&mut self, cx: &mut Context, datagrams_max: usize, out: &mut Outbox) -> usize {
         let Some(run) = self.streams.front_run() else { return 0 };
         let (route, id, size) = (self.path.route, *self.ids.peer.current(), usize::from(self.recovery.mtu.size));
-        let (mut datagrams, mut written) = (0, 0);
-        while datagrams < datagrams_max && run.len - written > size && self.may_continue_burst(cx) {
+        let (mut datagrams, mut written, unsent) = (0, 0, self.streams.unsent());
+        while datagrams < datagrams_max
+            && run.len - written > size
+            && self.may_continue_burst(cx, unsent - written as u64)
+        {
             let (datagram, offset) = (out.space(size), run.offset + written as u64);
             let draft = self.draft(Level::OneRtt, &id, datagram, 0, |this, sink| {
                 let len = wire::write_stream_header(&mut sink.writer, run.stream, offset, run.len - written, false)
@@ -51,7 +54,7 @@ impl Connection {
             let draft = draft.expect("it has a frame");
             debug_assert_eq!(draft.end(), size, "the run fills the packet");
             let ecn = self.mark(&draft);
-            self.seal(cx, draft, datagram, (route, ecn), self.streams.unsent() - written as u64);
+            self.seal(cx, draft, datagram, (route, ecn), unsent - written as u64);
             out.commit(route, ecn, size);
             datagrams += 1;
         }
@@ -63,12 +66,12 @@ impl Connection {
 
     /// Whether the next packet may leave now, and would hold only data.
     #[inline]
-    fn may_continue_burst(&mut self, cx: &mut Context) -> bool {
+    fn may_continue_burst(&mut self, cx: &mut Context, unsent: u64) -> bool {
         let recovery = &self.recovery;
         recovery.window_is_open()
             && recovery.pacer.release <= cx.now
             && recovery.mtu.probe_due(cx.now).is_none()
-            && !recovery.is_prompt_due()
+            && !recovery.is_prompt_due(unsent)
             && self.maintain_keys(cx)
             && !self.owes_ping
     }

@@ -66,7 +66,7 @@ impl Connection {
     /// A probe must, and so must the repairs of packets that may have been lost for their size. New data tests that.
     #[inline(always)]
     fn must_pass_narrowed_path(&self) -> bool {
-        self.space.sent.probes > 0 || (self.recovery.mtu.suspects_black_hole() && self.streams.has_lost_data())
+        self.space.sent.probes > 0 || (self.recovery.mtu.suspects_black_hole() && self.streams.lost() > 0)
     }
 
     #[inline]

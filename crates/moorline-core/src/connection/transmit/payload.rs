@@ -91,7 +91,7 @@ impl Connection {
         }
         self.recovery.ack_frequency.write(sink);
         let announces_keys = self.owes_ping && self.keys.as_ref().is_some_and(|keys| keys.peer_is_behind());
-        let prompts = is_probe || announces_keys || self.recovery.is_prompt_due();
+        let prompts = is_probe || announces_keys || self.recovery.is_prompt_due(self.streams.unsent());
         if prompts {
             self.recovery.ack_frequency.prompt(sink);
         }
