@@ -33,10 +33,10 @@ use weather::Weather;
 
 /// More than the busiest sound run takes, apart from its slow probes. Two ends that answer each other for ever reach it.
 const EVENTS_MAX: u64 = 5_000_000;
-/// A run that lasts longer, as under a window of one byte, is not charged for the moves that its settings go on forcing.
+/// A run that lasts longer, as under a window of one byte, is not charged for the moves and new IDs that its settings force.
 const USUAL_LENGTH_MAX: Micros = 300 * SECOND;
-/// A move between partitions, and the exchange of IDs that follows it.
-const EVENTS_PER_MOVE: u64 = 60;
+/// An exchange of IDs, with the move between partitions that may have caused it.
+const EVENTS_PER_REISSUE: u64 = 60;
 
 /// How one seed's run went.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -245,8 +245,11 @@ impl Run {
     fn pass(&mut self, span: Micros) -> Verdict {
         let overtime_s = self.world.now().0.saturating_sub(USUAL_LENGTH_MAX) / SECOND;
         let forced_moves = overtime_s * u64::from(self.mix.config.shuffle_per_s) * self.mix.gateways as u64;
+        // After a rotation, each end of every connection gets new IDs at its next audit.
+        let reissue_gap = self.mix.config.audit_period.max(self.mix.config.rotate_reset_key_every);
+        let forced_reissues = (overtime_s as f64 / reissue_gap.as_secs_f64()) as u64 * 2 * self.mix.dials as u64;
         let probe_events = self.recorder.with_checker(|checker| checker.slow_probe_events);
-        let events_max = EVENTS_MAX + probe_events + forced_moves * EVENTS_PER_MOVE;
+        let events_max = EVENTS_MAX + probe_events + (forced_moves + forced_reissues) * EVENTS_PER_REISSUE;
         let is_endless = self.world.run_until(span, |world| world.events() > events_max);
         self.recorder.verdict()?;
         demand!(!is_endless, "P5 livelock", "the run has taken {events_max} events");
