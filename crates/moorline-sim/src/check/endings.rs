@@ -186,8 +186,10 @@ impl Checker {
             // A tiny socket outlasts the faults. On a path of seconds, its losses can use up the handshake's time.
             Intent::Probe => {
                 let time = self.handshake_time(end);
+                // An earlier loss is as final if the time leaves no room for even one PTO.
+                let grace = if time < self.handshake_length(end) + super::INITIAL_PTO { 0 } else { time / 4 };
                 return *error == ConnectionError::HandshakeTimedOut
-                    && pair.overflowed_at >= pair.dialed_at + time / 4
+                    && pair.overflowed_at >= pair.dialed_at + grace
                     && time < self.handshake_length(end) + RETRY_TIME;
             }
             _ => return true,

@@ -31,6 +31,8 @@ use std::fmt;
 
 /// P1's allowance on top of a round trip. Whatever needs no round trip must be done within it.
 const SLACK: Micros = 50 * MS;
+/// The PTO before a round trip has been measured (RFC 9002 6.2.2).
+const INITIAL_PTO: Micros = 1_000_000;
 /// P5's bound on any stream's wait under overload.
 pub(crate) const HEAVY_WAIT_MAX: Micros = 3_000 * MS;
 

@@ -122,7 +122,9 @@ impl Wire {
 
     /// More than long round trips can have made of the idle timeout (RFC 9000 10.1).
     pub fn stretched_timeout(&self) -> Micros {
-        40 * self.longest_rtt + 4 * self.longest_ack_delay
+        // Until the first sample, three PTOs of the initial estimate count.
+        let unmeasured = if self.longest_rtt == 0 { 3 * super::INITIAL_PTO } else { 0 };
+        unmeasured + 40 * self.longest_rtt + 4 * self.longest_ack_delay
     }
 
     fn is_validating(&self) -> bool {
