@@ -28,6 +28,8 @@ pub(crate) struct Mtu {
     attempts: u8,
     full_packets: u8,
     suspicious_rounds: u8,
+    /// A probe of the present size has left since the first of those rounds.
+    is_confirming: bool,
     /// `NEVER` while a probe is in flight.
     next_probe: Instant,
     /// The smallest packet lost in those rounds. Only one as large shows that the path has not narrowed.
@@ -45,6 +47,7 @@ impl Mtu {
             attempts: 0,
             full_packets: 0,
             suspicious_rounds: 0,
+            is_confirming: false,
             next_probe: Instant::default(),
             suspect_size: u16::MAX,
             full_acked_below: 0,
@@ -57,6 +60,10 @@ impl Mtu {
 
     /// The size of the probe that is due, if any. Most paths carry the ceiling, so that goes first.
     pub fn probe_due(&self, now: Instant) -> Option<u16> {
+        if self.suspects_black_hole() {
+            // Repairs are small meanwhile, and so cannot confirm it.
+            return (!self.is_confirming).then_some(self.size);
+        }
         let due =
             self.full_packets >= FULL_PACKETS_BEFORE_PROBING && self.size < self.ceiling && self.next_probe <= now;
         due.then(|| self.failed.map_or(self.ceiling, |failed| self.size.midpoint(failed)))
@@ -66,9 +73,15 @@ impl Mtu {
         self.suspicious_rounds > 0
     }
 
+    fn is_searching(&self, packet: &SentPacket) -> bool {
+        packet.is_mtu_probe() && packet.size > self.size
+    }
+
     pub fn on_sent(&mut self, packet: &SentPacket) {
-        if packet.is_mtu_probe() {
+        if self.is_searching(packet) {
             self.next_probe = Instant::NEVER;
+        } else if packet.is_mtu_probe() {
+            self.is_confirming = true;
         } else if packet.size >= self.size - self.size / 4 {
             self.full_packets = self.full_packets.saturating_add(1);
         }
@@ -76,27 +89,28 @@ impl Mtu {
 
     pub fn on_acked(&mut self, now: Instant, packet: &SentPacket) {
         if packet.size >= self.suspect_size {
-            (self.suspicious_rounds, self.suspect_size) = (0, u16::MAX);
+            (self.suspicious_rounds, self.is_confirming, self.suspect_size) = (0, false, u16::MAX);
         }
         if packet.size >= self.size {
             self.full_acked_below = self.full_acked_below.max(packet.number + 1);
         }
-        if packet.is_mtu_probe() {
-            (self.size, self.attempts) = (self.size.max(packet.size), 0);
+        if self.is_searching(packet) {
+            (self.size, self.attempts) = (packet.size, 0);
             self.continue_search(now);
         }
     }
 
     /// Takes the packets that one round of loss detection found.
     pub fn on_lost(&mut self, now: Instant, lost: &[SentPacket]) {
-        if let Some(probe) = lost.iter().find(|packet| packet.is_mtu_probe()) {
+        if let Some(probe) = lost.iter().find(|packet| self.is_searching(packet)) {
             self.attempts += 1;
             if self.attempts == PROBE_ATTEMPTS {
                 (self.failed, self.attempts) = (Some(probe.size), 0);
             }
             self.continue_search(now);
         }
-        let suspects = lost.iter().filter(|packet| !packet.is_mtu_probe() && packet.number >= self.full_acked_below);
+        let suspects =
+            lost.iter().filter(|packet| !self.is_searching(packet) && packet.number >= self.full_acked_below);
         let smallest = suspects.map(|packet| packet.size).filter(|&size| size > BASE).min();
         if let Some(size) = smallest.filter(|_| self.size > BASE) {
             (self.suspicious_rounds, self.suspect_size) = (self.suspicious_rounds + 1, self.suspect_size.min(size));
@@ -115,4 +129,4 @@ impl Mtu {
     }
 }
 
-saved!(Mtu { size, ceiling, failed, attempts, full_packets, suspicious_rounds, next_probe, suspect_size, full_acked_below } if |it| it.size >= BASE);
+saved!(Mtu { size, ceiling, failed, attempts, full_packets, suspicious_rounds, next_probe, suspect_size, full_acked_below } afresh { is_confirming: false } if |it| it.size >= BASE);

@@ -63,7 +63,7 @@ impl Connection {
         self.count_sent(cx, 1, size);
     }
 
-    /// A probe must, and so must the repairs of packets that may have been lost for their size. New data tests that.
+    /// A probe must, and so must the repairs of packets that may have been lost for their size.
     #[inline(always)]
     fn must_pass_narrowed_path(&self) -> bool {
         self.space.sent.probes > 0 || (self.recovery.mtu.suspects_black_hole() && self.streams.lost() > 0)
