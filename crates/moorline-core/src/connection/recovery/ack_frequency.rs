@@ -174,10 +174,17 @@ impl AckFrequency {
 
     /// The peer counts packets and the window counts bytes, so we ask for an ACK every third of a window.
     /// On a long path we ask sooner, because accepted bytes beyond the window wait for the first of those ACKs (P1).
-    /// `demand` is what is in flight, with what is accepted and still waits.
-    pub fn is_prompt_due(&self, window: u64, demand: u64, datagram_size: u16, rtt: Micros, interval: Micros) -> bool {
+    /// `is_awaited` says that some do wait, and that nothing in flight has asked yet.
+    pub fn is_prompt_due(
+        &self,
+        window: u64,
+        is_awaited: bool,
+        datagram_size: u16,
+        rtt: Micros,
+        interval: Micros,
+    ) -> bool {
         let unprompted = u64::from(self.unprompted_bytes);
-        let is_bulk = self.unprompted_bytes >= BURST_BYTES || demand > window;
+        let is_bulk = self.unprompted_bytes >= BURST_BYTES || is_awaited;
         let is_overdue = is_bulk && unprompted * rtt >= window * interval;
         // One packet can fill the smallest window, with nothing in it that asks.
         let may_fill = unprompted + u64::from(datagram_size) >= window;
@@ -232,8 +239,8 @@ mod tests {
     fn bytes_beyond_a_slowly_paced_window_make_its_second_packet_ask_for_an_ack() {
         let mut frequency = thinned();
         frequency.on_sent(1200, 1200);
-        let is_due = |demand| frequency.is_prompt_due(12_000, demand, 1200, 280 * MILLISECOND, 8 * MILLISECOND);
-        assert_eq!([2_400, 12_001].map(is_due), [false, true]);
+        let is_due = |is_awaited| frequency.is_prompt_due(12_000, is_awaited, 1200, 280 * MILLISECOND, 8 * MILLISECOND);
+        assert_eq!([false, true].map(is_due), [false, true]);
     }
 
     fn thinned() -> AckFrequency {

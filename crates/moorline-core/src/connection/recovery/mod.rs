@@ -116,13 +116,8 @@ impl Recovery {
     pub fn is_prompt_due(&self, unsent: u64) -> bool {
         let limits = self.congestion.limits();
         let window = self.usable_window().min(limits.bulk_in_flight);
-        self.ack_frequency.is_prompt_due(
-            window,
-            self.in_flight + unsent,
-            self.mtu.size,
-            self.rtt.smoothed(),
-            limits.ack_interval,
-        )
+        let is_awaited = self.in_flight + unsent > self.usable_window() && self.ack_frequency.may_hold(self.in_flight);
+        self.ack_frequency.is_prompt_due(window, is_awaited, self.mtu.size, self.rtt.smoothed(), limits.ack_interval)
     }
 
     pub fn room(&self) -> Room {
