@@ -183,14 +183,16 @@ impl Checker {
                 return true;
             }
             Intent::Good => {}
-            // A tiny socket outlasts the faults. On a path of seconds, its losses can use up the handshake's time.
+            // A tiny socket outlasts the faults. On a path of seconds, its losses can use up the handshake's time. On any
+            // other they can only if that leaves no room for one PTO.
             Intent::Probe => {
-                let time = self.handshake_time(end);
-                // An earlier loss is as final if the time leaves no room for even one PTO.
-                let grace = if time < self.handshake_length(end) + super::INITIAL_PTO { 0 } else { time / 4 };
-                return *error == ConnectionError::HandshakeTimedOut
-                    && pair.overflowed_at >= pair.dialed_at + grace
-                    && time < self.handshake_length(end) + RETRY_TIME;
+                let (time, length) = (self.handshake_time(end), self.handshake_length(end));
+                let is_explained = if pair.round_trip_since(pair.dialed_at) >= crate::world::SECOND {
+                    pair.overflowed_at >= pair.dialed_at + time / 4 && time < length + RETRY_TIME
+                } else {
+                    pair.overflowed_at >= pair.dialed_at && time < length + super::INITIAL_PTO
+                };
+                return *error == ConnectionError::HandshakeTimedOut && is_explained;
             }
             _ => return true,
         }

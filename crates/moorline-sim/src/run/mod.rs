@@ -22,7 +22,7 @@ use dials::Dials;
 use fleet::{Disk, Process};
 use mix::Mix;
 use moorline_core::tls::{ClientTls, ServerTls};
-use moorline_core::{Instant, Micros};
+use moorline_core::{Instant, Metric, Micros};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use std::cell::RefCell;
@@ -249,7 +249,11 @@ impl Run {
         let reissue_gap = self.mix.config.audit_period.max(self.mix.config.rotate_reset_key_every);
         let forced_reissues = (overtime_s as f64 / reissue_gap.as_secs_f64()) as u64 * 2 * self.mix.dials as u64;
         let probe_events = self.recorder.with_checker(|checker| checker.slow_probe_events);
-        let events_max = EVENTS_MAX + probe_events + (forced_moves + forced_reissues) * EVENTS_PER_REISSUE;
+        // Only those count that the settings force, and that have happened.
+        let counted = |metric| self.world.hosts.iter().map(|host| host.count(metric)).sum();
+        let earned =
+            forced_moves.min(counted(Metric::PartitionMoves)) + forced_reissues.min(counted(Metric::IdReissues));
+        let events_max = EVENTS_MAX + probe_events + earned * EVENTS_PER_REISSUE;
         let is_endless = self.world.run_until(span, |world| world.events() > events_max);
         self.recorder.verdict()?;
         demand!(!is_endless, "P5 livelock", "the run has taken {events_max} events");
