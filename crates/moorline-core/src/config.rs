@@ -70,6 +70,7 @@ pub struct TransportConfig {
     /// the memory budget bound them.
     pub receive_limit: Option<u32>,
     /// Posted bytes that may wait unsent on one stream, beside the largest message, before it is reset. 256 KiB.
+    /// While memory is plentiful, up to 16 MiB that pile up because this endpoint is late do not count.
     pub backlog_max: u32,
     /// The code with which a stream is reset or stopped when it holds too much. 1.
     pub overflow_code: u64,

@@ -53,6 +53,11 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    /// Whether the queues that are being served may have filled during a stall.
+    pub(super) fn has_just_resumed(&self) -> bool {
+        self.now - self.resumed_at < 50 * crate::MILLISECOND
+    }
+
     pub(super) fn stamp(&self) -> Stamp {
         Stamp { config_id: self.keys.minting_config(), epoch: self.epoch, partition: self.partition as u16 }
     }

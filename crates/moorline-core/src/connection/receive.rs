@@ -56,10 +56,14 @@ impl Connection {
 
     /// RFC 9000 10.3.1.
     pub fn check_for_reset(&mut self, cx: &mut Context, tail: Option<ResetToken>, route: Route) {
-        let matches = |tail| self.ids.peer.tokens().iter().fold(false, |found, token| found | (*token == tail));
-        if tail.is_some_and(matches) && self.path.sends_to(route.remote) {
+        if tail.is_some_and(|tail| self.is_reset_by(tail, route)) {
             self.end_silently(cx, ConnectionError::Reset);
         }
+    }
+
+    pub fn is_reset_by(&self, tail: ResetToken, route: Route) -> bool {
+        let matches = self.ids.peer.tokens().iter().fold(false, |found, token| found | (*token == tail));
+        matches && self.path.sends_to(route.remote)
     }
 
     /// Tries the packets that overtook their keys. A server's handshake is confirmed once it is complete.

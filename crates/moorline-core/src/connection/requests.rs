@@ -42,6 +42,9 @@ impl Connection {
 
     pub fn post(&mut self, cx: &Context, stream: StreamId, post: &Post<'_>) -> Result<(), SendError> {
         self.check_takes_data()?;
+        if (self.accounting.admit_max.is_some() || cx.has_just_resumed()) && cx.windows_may_grow {
+            self.streams.excuse_post(stream, post.source.as_slice().len() as u64);
+        }
         if self.streams.post(stream, post, self.room(), self.config.backlog_max.into())? {
             return Ok(());
         }

@@ -23,7 +23,7 @@ pub(crate) use crate::connection::Key;
 pub(crate) use directory::{Delivery, Refusal};
 pub use failover::{FailoverConfig, FailoverRef};
 pub use group::{Group, Member};
-pub(crate) use group::{REVIEW_EVERY as GROUP_REVIEW_EVERY, SlowMembers, Subscription};
+pub(crate) use group::{Inspection, REVIEW_EVERY as GROUP_REVIEW_EVERY, SlowMembers, Subscription};
 pub use handle::ConnectionRef;
 pub use handler::{Admission, Handler, Service};
 pub(crate) use host::EndpointHost;
@@ -115,6 +115,10 @@ pub(crate) enum Mail {
     Sweep(Group),
     /// A group has backed up, and this partition is to look for its slow members.
     Watch(Group),
+    /// This partition is to say which of a group's blocked members it keeps waiting.
+    Inspect(Group),
+    /// What may be a stateless reset is in this connection's queue. A true one does not wait for a turn.
+    Reset(Box<(Key, crate::wire::ResetToken, crate::Route)>),
     ShutDown,
     NetworkChanged,
     /// Only wakes it. Partitions compare versions anyway.

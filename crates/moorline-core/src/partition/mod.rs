@@ -183,6 +183,8 @@ impl Partition {
             Mail::Drain { per_second, deadline, code } => return self.begin_drain(per_second, deadline, code),
             Mail::Sweep(group) => return self.fan_out.queue_sweep(self.cx.now, group, 0),
             Mail::Watch(group) => return self.fan_out.watch(self.cx.now, group),
+            Mail::Inspect(group) => return group.inspect(self.cx.partition, |key| self.connections.inspect(key)),
+            Mail::Reset(reset) => return self.heed_reset(reset.0, reset.1, reset.2),
             Mail::ShutDown => return self.stop(),
             Mail::NetworkChanged => return self.for_all(|connection, cx| connection.on_network_changed(cx, None)),
             Mail::Reconfigured => return,

@@ -4,6 +4,7 @@
 mod harness;
 
 mod crowd;
+mod lateness;
 mod neighbours;
 mod overload;
 mod siblings;

@@ -67,6 +67,8 @@ pub struct Host {
     pub slowdown: u64,
     /// The bytes that each socket holds, as Linux counts them.
     pub socket_capacity: usize,
+    /// Its interface takes this long over each datagram, which has room in its socket until then.
+    pub send_interval: Micros,
     /// Machines on its own subnet that are off.
     pub dead_neighbours: Vec<IpAddr>,
     /// The least time between one partition's handshakes, whatever time it has to spare.
@@ -113,6 +115,7 @@ impl Host {
             costs: Costs::FREE,
             slowdown: 1,
             socket_capacity: 8 << 20,
+            send_interval: 0,
             dead_neighbours: Vec::new(),
             handshake_interval: 0,
             unix_origin_s: Self::UNIX_ORIGIN_S,
@@ -218,6 +221,7 @@ impl Host {
             costs: self.costs,
             address: self.address,
             sees_local_address: self.sees_local_address,
+            send_interval: self.send_interval,
             dead_neighbours: &self.dead_neighbours,
             batch_max: scheduling.batch_max,
         };

@@ -12,7 +12,7 @@ const DATAGRAM_OVERHEAD: usize = 768;
 
 const ARP_TIMEOUT: Micros = 3 * SECOND;
 /// The datagrams that fill a stock socket's send buffer.
-const UNRESOLVED_MAX: usize = 100;
+const UNSENT_MAX: usize = 100;
 
 pub(super) struct Socket {
     pub id: SocketId,
@@ -53,8 +53,8 @@ pub(super) struct Sockets {
     pub open: Vec<Socket>,
     /// The socket that a client is to go over to.
     pub replacement: Option<SocketId>,
-    /// The datagrams that wait for ARP: their socket, and until when.
-    unresolved: Vec<(SocketId, Instant)>,
+    /// The datagrams that wait for ARP or for the interface: their socket, and until when.
+    unsent: Vec<(SocketId, Instant)>,
     next_id: u16,
     /// How many workers share its host's ports.
     stride: u16,
@@ -69,13 +69,7 @@ impl Sockets {
             true => vec![Socket::new(SocketId::ESTABLISHED, 0), Socket::new(SocketId::HANDSHAKE, 0)],
             false => vec![Socket::new(SocketId::ESTABLISHED, worker as u16)],
         };
-        Self {
-            open,
-            replacement: None,
-            unresolved: Vec::new(),
-            next_id: SocketId::FIRST_FREE.0,
-            stride: workers as u16,
-        }
+        Self { open, replacement: None, unsent: Vec::new(), next_id: SocketId::FIRST_FREE.0, stride: workers as u16 }
     }
 
     pub fn get(&mut self, id: SocketId) -> Option<&mut Socket> {
@@ -84,8 +78,8 @@ impl Sockets {
 
     /// From when on the socket has room to send.
     pub fn writable_at(&self, id: SocketId) -> Instant {
-        let mut waiting = self.unresolved.iter().rev().filter(|(socket, _)| *socket == id);
-        waiting.nth(UNRESOLVED_MAX - 1).map_or(Instant::default(), |&(_, until)| until)
+        let mut waiting = self.unsent.iter().rev().filter(|(socket, _)| *socket == id);
+        waiting.nth(UNSENT_MAX - 1).map_or(Instant::default(), |&(_, until)| until)
     }
 
     pub fn bind(&mut self, port: u16) -> SocketId {
@@ -122,6 +116,7 @@ pub(super) struct StepIo<'a> {
     pub costs: Costs,
     pub address: SocketAddr,
     pub sees_local_address: bool,
+    pub send_interval: Micros,
     pub dead_neighbours: &'a [IpAddr],
     pub batch_max: usize,
 }
@@ -134,14 +129,18 @@ impl StepIo<'_> {
     /// The world has only IPv4. A datagram for a machine that is off takes room in its socket until ARP gives up.
     fn check_route(&mut self, by: SocketId, transmit: &Transmit<'_>) -> io::Result<()> {
         let (now, remote) = (self.threads.now(), transmit.route.remote);
-        let unresolved = &mut self.sockets.unresolved;
-        unresolved.retain(|&(_, until)| until > now);
+        let unsent = &mut self.sockets.unsent;
+        unsent.retain(|&(_, until)| until > now);
         if remote.is_ipv6() {
             return Err(io::ErrorKind::NetworkUnreachable.into());
         } else if self.sockets.writable_at(by) > now {
             return Err(io::ErrorKind::WouldBlock.into());
         } else if self.dead_neighbours.contains(&remote.ip()) {
-            self.sockets.unresolved.push((by, now + ARP_TIMEOUT));
+            self.sockets.unsent.push((by, now + ARP_TIMEOUT));
+        } else if self.send_interval > 0 {
+            let free_at = self.sockets.unsent.last().map_or(now, |&(_, until)| until);
+            let ends = (1..).zip(transmit.datagrams()).map(|(count, _)| (by, free_at + count * self.send_interval));
+            self.sockets.unsent.extend(ends);
         }
         Ok(())
     }

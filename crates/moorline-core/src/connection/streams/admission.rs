@@ -165,6 +165,12 @@ impl Streams {
         taken as usize
     }
 
+    /// Called before a post of `len` bytes that the reader has no chance to take, because this endpoint is late.
+    #[cold]
+    pub fn excuse_post(&mut self, id: StreamId, len: u64) {
+        self.update(id, |stream| stream.send.excuse(len));
+    }
+
     /// Takes all of a message. Returns false, having taken nothing, if too much would then wait.
     pub fn post(&mut self, id: StreamId, post: &Post<'_>, room: Room, backlog_max: u64) -> Result<bool, SendError> {
         let (position, len) = (self.position_fed(id, |feed| !feed.is_group())?, post.source.as_slice().len() as u64);

@@ -41,6 +41,9 @@ impl Size {
 /// Stands for a priority that takes more than the byte that every stream has for it.
 const WIDE: i8 = i8::MIN;
 
+/// As much as may wait in a connection's queue. Past it a stream is reset whoever is late, since a post cannot wait.
+const EXCUSED_MAX: u64 = 16 << 20;
+
 /// What few streams need.
 #[derive(Default)]
 struct Rare {
@@ -50,6 +53,9 @@ struct Rare {
     supplier: Option<Box<dyn Supplier>>,
     /// Where the largest message in the backlog is.
     largest_post: Range<u64>,
+    /// The part of the backlog that was posted while this endpoint was late. It shrinks with the backlog, so a reader is
+    /// reset once it is `backlog_max` behind the best that it has done.
+    excused: u64,
 }
 
 impl Rare {
@@ -177,9 +183,19 @@ impl SendHalf {
         }
     }
 
-    /// What would wait after a post of `len` bytes, but for the largest message. One message of any size can thus wait.
+    /// What would wait after a post of `len` bytes, but for the largest message or what is excused. One message of
+    /// any size can thus wait.
     pub fn backlog_beside_largest(&self, len: u64) -> u64 {
-        self.backlog() + len - len.max(self.rest_of_largest_post())
+        let excused = self.rare.as_ref().map_or(0, |rare| rare.excused);
+        (self.backlog() + len).saturating_sub(len.max(self.rest_of_largest_post()).max(excused))
+    }
+
+    /// A post of `len` bytes follows, and is not held against the reader. With no backlog it fits in any case.
+    pub fn excuse(&mut self, len: u64) {
+        if self.backlog() > 0 {
+            let rare = self.rare.get_or_insert_default();
+            rare.excused = (rare.excused + len).min(EXCUSED_MAX);
+        }
     }
 
     fn rest_of_largest_post(&self) -> u64 {
@@ -360,7 +376,10 @@ impl SendHalf {
             writer.publish_accepted(self.accepted);
         }
         debug_assert!(self.accepted <= self.limit.min(self.written()), "bytes were accepted without credit");
-        self.rare.take_if(|rare| rare.is_unused() && rare.largest_post.end <= self.accepted);
+        self.rare.take_if(|rare| {
+            rare.excused = rare.excused.min(self.buffer.end().saturating_sub(self.accepted));
+            rare.is_unused() && rare.largest_post.end <= self.accepted && rare.excused == 0
+        });
     }
 
     pub fn finish(&mut self) -> Result<(), SendError> {
@@ -493,7 +512,7 @@ impl SendHalf {
 
 saved!(enum State { 0 => Open, 1 => Finished(delivery), 2 => Reset(delivery), 3 => Done });
 saved!(enum Size { 0 => Message, 1 => Bulk });
-saved!(Rare { reset, priority, largest_post } afresh { writer: None, supplier: None });
+saved!(Rare { reset, priority, largest_post, excused } afresh { writer: None, supplier: None });
 saved!(CompactSend { sent, limit, priority, early_repeat, is_open } afresh { feed: Feed::Handler });
 saved!(SendHalf {
     buffer, sent, accepted, limit, rare, state, blocked_frame, outcome_told, feed_waits, priority, early_repeat,

@@ -12,7 +12,7 @@ mod subscription;
 
 pub use member::Member;
 pub(super) use registry::Registry;
-pub(crate) use slow_members::{REVIEW_EVERY, SlowMembers};
+pub(crate) use slow_members::{Inspection, REVIEW_EVERY, SlowMembers};
 pub(crate) use subscription::Subscription;
 
 use super::{Key, Mail, Operation};
@@ -100,7 +100,7 @@ impl Group {
     ) -> Result<(), Full> {
         self.change(|roster, effects| {
             if roster.log.len() > self.bound() && roster.is_small() {
-                slow_members::reset_those_without_credit(roster, self.bound(), effects);
+                slow_members::suspect_those_without_credit(roster, self.bound(), effects);
             }
             if roster.log.len() > self.bound() && roster.log.len() >= self.log_max() && !message.is_empty() {
                 publisher().into_iter().for_each(|publisher| roster.await_room(publisher, message.len()));
@@ -169,11 +169,12 @@ impl Group {
         }
     }
 
-    fn apply_rare(&self, RareEffects { sweeps, watcher, wakers, resumed, overflowed }: RareEffects) {
+    fn apply_rare(&self, RareEffects { sweeps, watcher, inspectors, wakers, resumed, overflowed }: RareEffects) {
         // A partition that is gone has no members left.
         let directory = self.0.endpoint.directory();
         sweeps.into_iter().for_each(|partition| _ = directory.send(partition, Mail::Sweep(self.clone())));
         watcher.into_iter().for_each(|partition| _ = directory.send(partition, Mail::Watch(self.clone())));
+        inspectors.into_iter().for_each(|partition| _ = directory.send(partition, Mail::Inspect(self.clone())));
         resumed.into_iter().for_each(|(connection, stream)| self.tell(connection, Operation::ResumeReading(stream)));
         overflowed.into_iter().for_each(|(connection, stream)| self.tell(connection, Operation::Overflow(stream)));
         wakers.into_iter().for_each(std::task::Waker::wake);
@@ -199,6 +200,11 @@ impl Group {
             roster.set_watched(is_backed_up);
             is_backed_up
         })
+    }
+
+    /// Notes what `find` says of each of the partition's members that may be slow.
+    pub(crate) fn inspect(&self, partition: usize, find: impl Fn(Key) -> Inspection) {
+        self.change(|roster, effects| slow_members::inspect(roster, partition as u16, self.bound(), find, effects));
     }
 
     /// Returns whether every member that is behind had a turn coming, and repairs that if not.

@@ -3,11 +3,12 @@
 //! Nothing here reaches a connection. What must be done once the lock is released is returned as [`Effects`].
 
 use super::log::{Log, Piece};
+use super::slow_members::Inspection;
 use crate::endpoint::Key;
 use crate::prefetch::prefetch;
 use crate::{Charge, StreamId};
 use smallvec::SmallVec;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::task::Waker;
 
@@ -41,6 +42,10 @@ struct Rare {
     end: Option<(u64, bool)>,
     /// The head when the stream last ran out of credit, until it takes more.
     out_of_credit_at: Option<u64>,
+    /// What its partition has found since the last review.
+    inspection: Option<Inspection>,
+    /// Its partition has been asked to look at once.
+    is_suspected: bool,
 }
 
 pub(super) struct Seat {
@@ -63,6 +68,21 @@ impl Seat {
 
     pub fn out_of_credit_at(&self) -> Option<u64> {
         self.rare.as_ref()?.out_of_credit_at.filter(|_| self.place == Place::Blocked)
+    }
+
+    pub fn note_inspection(&mut self, inspection: Inspection) {
+        self.rare.get_or_insert_default().inspection = Some(inspection);
+    }
+
+    pub fn take_inspection(&mut self) -> Option<Inspection> {
+        let rare = self.rare.as_mut()?;
+        rare.is_suspected = false;
+        rare.inspection.take()
+    }
+
+    /// Returns whether that is new.
+    pub fn suspect(&mut self) -> bool {
+        !std::mem::replace(&mut self.rare.get_or_insert_default().is_suspected, true)
     }
 
     fn end(&self) -> Option<(u64, bool)> {
@@ -110,6 +130,8 @@ pub(super) struct RareEffects {
     pub sweeps: Vec<usize>,
     /// The partition that must watch for slow members.
     pub watcher: Option<usize>,
+    /// Partitions that must inspect their blocked members.
+    pub inspectors: BTreeSet<usize>,
     pub wakers: Vec<Waker>,
     /// Streams whose unread bytes are to be offered again.
     pub resumed: Vec<(Key, StreamId)>,
@@ -119,6 +141,10 @@ pub(super) struct RareEffects {
 impl Effects {
     pub fn rare(&mut self) -> &mut RareEffects {
         self.rare.get_or_insert_default()
+    }
+
+    pub fn ask_to_inspect(&mut self, partition: u16) {
+        self.rare().inspectors.insert(partition.into());
     }
 }
 
@@ -249,7 +275,7 @@ impl Roster {
         seat.rare.take_if(|rare| {
             to = rare.own.pop_front_if(|own| own.start == to).map_or(to, |own| own.end);
             rare.out_of_credit_at = None;
-            rare.own.is_empty() && rare.end.is_none()
+            rare.own.is_empty() && rare.end.is_none() && rare.inspection.is_none()
         });
         seat.cursor = Some(to);
         self.log.move_cursor(from, to);

@@ -1,8 +1,10 @@
 //! Finding the members of a backed-up group that fall behind through their own credit or path.
 //!
-//! A member that waits for our sweep is never at fault, so a lack of CPU here resets nobody.
+//! A member that waits for our sweep is never at fault. Nor is one whose ACKs or credit may be waiting for us, and only
+//! its own partition knows that. So a review asks each partition to *inspect* its blocked members, and the next review
+//! blames only those that were found to wait for nothing here.
 
-use super::roster::{Effects, Index, Place, Roster};
+use super::roster::{Effects, Index, Place, Roster, Seat};
 use crate::endpoint::Key;
 use crate::{MILLISECOND, Micros, StreamId};
 use std::collections::{BTreeMap, HashMap};
@@ -14,10 +16,46 @@ const STRIKES_MAX: u8 = 90;
 const STRIKES_WITHOUT_CREDIT: u8 = 3;
 /// One that would soon fill the log, and so slow the publishers, has 0.3 s.
 const URGENT_STRIKES: u8 = 30;
+/// A wait for us stretches the member's round trip and its probe timeouts, so it excuses this many reviews: a second.
+const REVIEWS_EXCUSED: u8 = 10;
 
-/// What the reviews have seen of each member that was lately blocked far behind: its cursor, and its strikes.
+/// What a partition found of a member's connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Inspection {
+    /// All that its peer sent has been heard.
+    Heard,
+    /// It is kept waiting for a turn. The number changes with each turn.
+    KeptWaiting(u16),
+}
+
+/// What the reviews have seen of a member that was lately blocked far behind.
+#[derive(Clone, Copy, Default)]
+struct Record {
+    cursor: Option<u64>,
+    strikes: u8,
+    reviews_excused: u8,
+    awaited_turn: Option<u16>,
+}
+
+impl Record {
+    /// `weight` is what the member's state deserves if nothing here has delayed it.
+    fn judge(&mut self, inspection: Inspection, has_moved: bool, is_behind: bool, weight: u8) {
+        let (strikes, excused) = (self.strikes, self.reviews_excused);
+        (self.strikes, self.reviews_excused) = match inspection {
+            // A peer cannot hide behind our overload by making itself heavy: each turn in which it takes nothing counts.
+            Inspection::KeptWaiting(turn) => {
+                let has_had_turn = self.awaited_turn.replace(turn).is_some_and(|awaited| awaited != turn);
+                (if has_moved { 0 } else { strikes + u8::from(has_had_turn) }, REVIEWS_EXCUSED)
+            }
+            Inspection::Heard if excused > 0 => (if has_moved { 0 } else { strikes + 1 }, excused - 1),
+            Inspection::Heard if is_behind || !has_moved => (strikes + weight, 0),
+            Inspection::Heard => (strikes.saturating_sub(weight), 0),
+        };
+    }
+}
+
 #[derive(Default)]
-pub(crate) struct SlowMembers(HashMap<(Key, StreamId), (u64, u8)>);
+pub(crate) struct SlowMembers(HashMap<(Key, StreamId), Record>);
 
 impl SlowMembers {
     /// Resets members that stay blocked more than `bound` behind the others, or behind the head without moving.
@@ -25,45 +63,85 @@ impl SlowMembers {
         let (head, leaders) = (roster.log.head(), Leaders::of(roster, bound));
         let before = std::mem::take(&mut self.0);
         let mut overflowed = Vec::new();
-        for (seat, index) in roster.seats.iter().zip(0 as Index..) {
+        for (seat, index) in roster.seats.iter_mut().zip(0 as Index..) {
+            let inspection = seat.take_inspection();
             let Some(cursor) = seat.cursor.filter(|cursor| head - cursor > bound) else { continue };
             let (name, is_blocked) = ((seat.connection, seat.stream), seat.place == Place::Blocked);
             if !is_blocked && before.is_empty() {
                 continue;
             }
-            let (last_cursor, strikes) = before.get(&name).copied().unwrap_or((u64::MAX, 0));
+            let mut record = before.get(&name).copied().unwrap_or_default();
             let lag = leaders.for_member_on(seat.partition) - cursor;
             let weight = match seat.out_of_credit_at() {
                 _ if lag > bound.max(log_max / 4) => URGENT_STRIKES,
                 None if is_blocked => 1,
                 _ => STRIKES_WITHOUT_CREDIT,
             };
-            let is_at_fault = is_blocked && (lag > bound || cursor == last_cursor);
-            let strikes = if is_at_fault { strikes + weight } else { strikes.saturating_sub(weight) };
-            if strikes >= STRIKES_MAX {
+            match inspection {
+                Some(inspection) if is_blocked || inspection != Inspection::Heard => {
+                    let has_moved = record.cursor.replace(cursor) != Some(cursor);
+                    record.judge(inspection, has_moved, lag > bound, weight);
+                }
+                // Its partition has not answered.
+                None if is_blocked => {}
+                _ => record.strikes = record.strikes.saturating_sub(weight),
+            }
+            if record.strikes >= STRIKES_MAX {
                 overflowed.push(index);
                 effects.rare().overflowed.push(name);
-            } else if is_blocked || strikes > 0 {
-                self.0.insert(name, (cursor, strikes));
+            } else if is_blocked || record.strikes > 0 || record.reviews_excused > 0 {
+                self.0.insert(name, record);
+            }
+            if is_blocked {
+                effects.ask_to_inspect(seat.partition);
             }
         }
         overflowed.into_iter().for_each(|index| roster.remove_cursor(index));
     }
 }
 
-/// A small group is judged at each message as well, so that a member which does not read is reset at its bound, as it
-/// would be for posts. It has given no credit while that much was published, and another member is that far ahead.
-pub(super) fn reset_those_without_credit(roster: &mut Roster, bound: u64, effects: &mut Effects) {
-    let (head, leader) = (roster.log.head(), roster.seats.iter().filter_map(|seat| seat.cursor).max().unwrap_or(0));
+/// A small group's member that does not read is reset at its bound, as it would be for posts. It has given no credit
+/// while that much was published, and another member is that far ahead.
+fn without_credit(roster: &Roster, bound: u64) -> impl Fn(&Seat) -> bool + use<> {
+    let seats = if roster.is_small() { &roster.seats[..] } else { &[] };
+    let (head, leader) = (roster.log.head(), seats.iter().filter_map(|seat| seat.cursor).max().unwrap_or(0));
+    move |seat| {
+        let lag = |(since, cursor): (u64, u64)| (head - since).min(leader.saturating_sub(cursor));
+        seat.out_of_credit_at().zip(seat.cursor).map_or(0, lag) > bound
+    }
+}
+
+/// Called at each message to a small group that has backed up. It asks once for each review.
+pub(super) fn suspect_those_without_credit(roster: &mut Roster, bound: u64, effects: &mut Effects) {
+    let is_without_credit = without_credit(roster, bound);
+    for seat in roster.seats.iter_mut().filter(|seat| is_without_credit(seat)) {
+        if seat.suspect() {
+            effects.ask_to_inspect(seat.partition);
+        }
+    }
+}
+
+/// Notes what `find` says of each blocked member of `partition` that is far behind.
+pub(super) fn inspect(
+    roster: &mut Roster,
+    partition: u16,
+    bound: u64,
+    find: impl Fn(Key) -> Inspection,
+    effects: &mut Effects,
+) {
+    let (head, is_without_credit) = (roster.log.head(), without_credit(roster, bound));
     for index in 0..roster.seats.len() as Index {
         let seat = roster.seat(index);
-        if seat
-            .out_of_credit_at()
-            .zip(seat.cursor)
-            .is_some_and(|(since, cursor)| (head - since).min(leader - cursor) > bound)
-        {
-            effects.rare().overflowed.push((seat.connection, seat.stream));
-            roster.remove_cursor(index);
+        let is_behind = seat.cursor.is_some_and(|cursor| head - cursor > bound);
+        if !is_behind || (seat.place, seat.partition) != (Place::Blocked, partition) {
+            continue;
+        }
+        match find(seat.connection) {
+            Inspection::Heard if is_without_credit(seat) => {
+                effects.rare().overflowed.push((seat.connection, seat.stream));
+                roster.remove_cursor(index);
+            }
+            inspection => seat.note_inspection(inspection),
         }
     }
 }

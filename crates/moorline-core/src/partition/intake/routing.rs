@@ -2,7 +2,7 @@
 
 use crate::Partition;
 use crate::connection::{OwnedDatagram, Use};
-use crate::endpoint::{Key, Operation, Refusal};
+use crate::endpoint::{Key, Mail, Operation, Refusal};
 use crate::keys::{self, ENVELOPE_OVERHEAD_V6, IdContents};
 use crate::wire::{self, DATAGRAM_SIZE_MIN, Header, LOCAL_ID_LEN, LongType, ResetToken, Writer};
 use crate::{Ecn, Incoming, Instant, Metric, Outbox, Route};
@@ -132,7 +132,19 @@ impl Partition {
         let endpoint = &self.endpoint;
         let Some(token) = ResetToken::tail_of(datagram.bytes) else { return false };
         let Some(key) = endpoint.reset_tokens().find(token, datagram.route.remote) else { return false };
-        endpoint.directory().push(key, Operation::Reset(Box::new((token, datagram.route)))).is_ok()
+        let directory = endpoint.directory();
+        let is_queued = directory.push(key, Operation::Reset(Box::new((token, datagram.route)))).is_ok();
+        if let Some(owner) = directory.owner(key).filter(|_| is_queued) {
+            _ = directory.send(owner, Mail::Reset(Box::new((key, token, datagram.route))));
+        }
+        is_queued
+    }
+
+    /// Ends a connection without its waiting for a turn (P2). A false reset gets no turn out of this.
+    pub(in crate::partition) fn heed_reset(&mut self, key: Key, token: ResetToken, route: Route) {
+        if self.connections.get(key.slot).is_some_and(|it| it.key == key && it.is_reset_by(token, route)) {
+            self.connections.with(&mut self.cx, key.slot, |connection, cx| connection.tell_end(cx));
+        }
     }
 
     /// IDs of our form under an unknown config ID suggest that a sibling has another keyring, and its clients are lost.

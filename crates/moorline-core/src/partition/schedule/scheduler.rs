@@ -14,7 +14,7 @@ use std::num::NonZeroU16;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Ticket {
     pub class: Class,
-    number: u16,
+    pub number: u16,
 }
 
 #[derive(Default)]

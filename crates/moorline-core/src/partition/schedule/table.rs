@@ -6,8 +6,7 @@ use super::scheduler::{Scheduler, Ticket};
 use super::wheel::Wheel;
 use crate::connection::{Connection, Context, Next, Use};
 use crate::driver::Clock;
-use crate::endpoint::Key;
-use crate::endpoint::Mail;
+use crate::endpoint::{Inspection, Key, Mail};
 use crate::keys::IdContents;
 use crate::partition::tuning::*;
 use crate::prefetch::{Reach, prefetch, prefetch_from_afar};
@@ -513,6 +512,16 @@ impl ConnectionTable {
             connection.audit();
         }));
         if had_ended || ended.is_err() { self.remove(cx, position) } else { self.schedule_at(position) }
+    }
+
+    /// Whether what a connection's peer has sent may be waiting here: unread, unopened, or for the turn that acts on it.
+    pub fn inspect(&self, key: Key) -> Inspection {
+        let Some(position) = self.find(key) else { return Inspection::KeptWaiting(0) };
+        match self.entries[position as usize].queued {
+            Some(ticket) if self.scheduler.defers(ticket.class) => Inspection::KeptWaiting(ticket.number),
+            _ if self.scheduler.socket_wait > LATE => Inspection::KeptWaiting(0),
+            _ => Inspection::Heard,
+        }
     }
 
     pub fn is_queued(&self, slot: u32) -> bool {

@@ -34,6 +34,8 @@ const BATCHES_MAX: usize = 1024;
 const HINTS_INTERVAL: Micros = 4 * MILLISECOND;
 /// How long a stopping worker waits for a blocked socket to take the last closes.
 const LAST_FLUSH: Micros = 250 * MILLISECOND;
+/// A socket that has taken nothing for this long is not merely full. Turns then go on, for their timers' sake.
+const BLOCKED_MAX: Micros = HEAVY_ROUND;
 /// The wait before a broken socket is tried again, or the loop after a panic.
 const RETRY: Micros = 10 * MILLISECOND;
 
@@ -106,6 +108,8 @@ pub struct Worker {
     last_read: Instant,
     /// When the established socket was last known to be empty.
     last_empty: Instant,
+    /// When the established socket last took some of what waited for it, or nothing waited.
+    last_unblocked: Instant,
     hints_flushed: Instant,
     /// The rest that the last step asked for.
     rest: Option<Next>,
@@ -136,6 +140,7 @@ impl Worker {
             now,
             last_read: now,
             last_empty: now,
+            last_unblocked: now,
             hints_flushed: now,
             rest: None,
             awake_since: (now, Traffic::default()),
@@ -240,7 +245,9 @@ impl Worker {
             self.report_load(edge);
         }
         self.change_socket(edge);
-        self.socket.resume(edge.io, self.partition.metrics());
+        if self.socket.resume(edge.io, self.partition.metrics()) {
+            self.last_unblocked = self.now;
+        }
         // First, so that a phone's Finished is read before the data that it sent next.
         self.round.handshakes_drained = self.drain_handshakes(edge);
         self.round.established_drained = self.drain_established(edge);
@@ -293,7 +300,16 @@ impl Worker {
         self.partition.sweep();
     }
 
+    /// A full socket is one more thing for flows to wait their turns for. What they sealed meanwhile would wait in one
+    /// queue for all, or be lost.
+    fn withholds_turns(&self) -> bool {
+        self.socket.is_blocked() && self.now - self.last_unblocked < BLOCKED_MAX && !self.is_stopping
+    }
+
     fn serve(&mut self, class: Class, edge: &mut Edge<'_>) {
+        if self.withholds_turns() {
+            return;
+        }
         self.partition.serve(class, self.now, &mut self.outbox, Some(edge.clock));
         self.flush(edge);
         self.now = edge.clock.now();
@@ -301,6 +317,7 @@ impl Worker {
 
     fn has_work(&self, tier: Tier) -> bool {
         match tier {
+            _ if self.withholds_turns() => false,
             Tier::Flows(class) => self.partition.waiting_since(class).is_some(),
             Tier::Handshakes => self.partition.handshakes_waiting() > 0 && self.now >= self.imposed.next_handshake,
         }
@@ -323,6 +340,9 @@ impl Worker {
     fn serve_tiers(&mut self, edge: &mut Edge<'_>) {
         let mut is_spare = self.round.established_drained && !self.has_work(Tier::Flows(Class::Light));
         for (index, tier) in TIERS.into_iter().enumerate() {
+            if self.withholds_turns() {
+                return;
+            }
             let start = self.now;
             let owed = self.share(tier, (start - self.served[index]).min(OVERDUE));
             if self.has_work(tier) && !is_spare && owed < SLICE {
@@ -385,6 +405,9 @@ impl Worker {
         if self.round.caught_up {
             let rest = self.choose_rest(edge);
             return *self.rest.insert(rest);
+        }
+        if self.withholds_turns() && self.round.established_drained && self.round.handshakes_drained {
+            return *self.rest.insert(Next::Sleep(self.now + PATIENCE));
         }
         if self.partition.waiting_since(Class::Heavy).is_none() {
             self.steal(edge);

@@ -61,6 +61,10 @@ impl SendQueue {
         !self.held.is_empty()
     }
 
+    pub fn held_bytes(&self) -> usize {
+        self.held_bytes
+    }
+
     /// Sends, holds or loses everything in the outbox. Returns the last error that lost a transmit.
     pub fn send(&mut self, io: &mut dyn Datapath, outbox: &Outbox, metrics: &Metrics) -> Option<io::Error> {
         if self.is_blocked() {
@@ -79,7 +83,7 @@ impl SendQueue {
                 Err(error) => (loss, next) = (self.blame(queue[next], error).or(loss), next + 1),
             }
             if self.offloads != offloads {
-                // The trial sent the first piece of the transmit that had failed.
+                // The attempt without GSO or ECN sent the first piece of the transmit that had failed.
                 queue = queue[next - 1..].iter().flat_map(|&transmit| self.offloads.apply(transmit)).collect();
                 next = 1;
             }

@@ -94,12 +94,15 @@ impl SocketIo {
         }
     }
 
-    /// Sends what waited for a blocked socket, if it can.
-    pub fn resume(&mut self, io: &mut dyn Datapath, metrics: &Metrics) {
-        if self.is_blocked() {
-            let loss = self.send_queue.resume(io, metrics);
-            self.after_send(loss);
+    /// Sends what waited for a blocked socket, if it can. Returns false if it took none of that.
+    pub fn resume(&mut self, io: &mut dyn Datapath, metrics: &Metrics) -> bool {
+        if !self.is_blocked() {
+            return true;
         }
+        let held = self.send_queue.held_bytes();
+        let loss = self.send_queue.resume(io, metrics);
+        self.after_send(loss);
+        self.send_queue.held_bytes() < held
     }
 
     /// Ends the dials that cannot be sent. Returns whether there were any.
