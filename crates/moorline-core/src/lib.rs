@@ -24,6 +24,8 @@ mod spares;
 mod status;
 mod stream_id;
 mod sync;
+#[doc(hidden)]
+pub mod take_over;
 #[cfg(test)]
 mod test_vectors;
 mod time;

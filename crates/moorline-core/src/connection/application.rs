@@ -35,6 +35,11 @@ pub(crate) trait Application: Send {
     fn end_turn(&mut self, connection: &mut Connection, cx: &mut Context);
 
     fn prefetch_state(&self);
+
+    /// For a take-over. Returns false if nothing can be saved.
+    fn save_state(&self, _out: &mut Vec<u8>) -> bool {
+        false
+    }
 }
 
 impl Connection {

@@ -10,6 +10,9 @@ use std::net::SocketAddr;
 pub(crate) trait Host: Any + Send + Sync {
     /// Gives an established connection to the server's service.
     fn accept(&self, connection: &mut Connection, cx: &mut Context) -> Box<dyn Application>;
+
+    /// The same for a predecessor's connection, from what its application saved.
+    fn restore(&self, connection: &mut Connection, cx: &mut Context, saved: &[u8]) -> Option<Box<dyn Application>>;
     fn on_handshake_failed(&self, remote: SocketAddr, error: &ConnectionError);
     /// Closes an ended connection's queue. Returns whether stream data was still in it, and what it held, whose drop
     /// may run the application's code.

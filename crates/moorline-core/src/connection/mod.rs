@@ -30,6 +30,7 @@ mod saved;
 mod silence;
 mod step;
 mod streams;
+mod succession;
 mod transmit;
 
 pub(crate) use accounting::Accounting;

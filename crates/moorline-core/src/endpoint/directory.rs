@@ -90,6 +90,8 @@ struct InboxState<M> {
     sleeping: bool,
     /// The partition has been dropped.
     shut: bool,
+    /// Its connections are passing to another process.
+    is_sealed: bool,
 }
 
 #[repr(align(128))]
@@ -123,7 +125,8 @@ pub(crate) struct Directory<O, M> {
 
 impl<O: Queued, M> Directory<O, M> {
     pub fn new(capacity: u32, memory_budget: u64, wakers: Vec<Waker>) -> Self {
-        let contents = || Mutex::new(InboxState { delivery: Delivery::default(), sleeping: false, shut: false });
+        let contents =
+            || Mutex::new(InboxState { delivery: Delivery::default(), sleeping: false, shut: false, is_sealed: false });
         Self {
             chunks: (0..(capacity as usize).div_ceil(SLOTS_PER_CHUNK)).map(|_| OnceLock::new()).collect(),
             free: Mutex::new(FreeSlots::default()),
@@ -172,16 +175,42 @@ impl<O: Queued, M> Directory<O, M> {
             }
             None => return None,
         };
+        let slot = self.allocated(index);
+        drop(free);
+        let key = Key { slot: index, tag: (random >> 24).max(1) };
+        slot.set(State::new(key.tag, owner, 0), &lock(&slot.queue));
+        Some(key)
+    }
+
+    fn allocated(&self, index: u32) -> &Slot<O> {
         let new_slot = |_| Slot { state: AtomicU64::new(0), queue: Mutex::new(Queue::default()) };
         let chunk = self.chunks[index as usize / SLOTS_PER_CHUNK].get_or_init(|| Chunk {
             slots: (0..SLOTS_PER_CHUNK).map(new_slot).collect(),
             positions: (0..SLOTS_PER_CHUNK).map(|_| AtomicU32::new(0)).collect(),
         });
-        let slot = &chunk.slots[index as usize % SLOTS_PER_CHUNK];
-        drop(free);
-        let key = Key { slot: index, tag: (random >> 24).max(1) };
-        slot.set(State::new(key.tag, owner, 0), &lock(&slot.queue));
-        Some(key)
+        &chunk.slots[index as usize % SLOTS_PER_CHUNK]
+    }
+
+    /// Makes a predecessor's connection exist under its own key. None is registered before [`Self::set_free_slots`].
+    pub fn adopt(&self, key: Key, owner: usize, is_closed: bool) {
+        let slot = self.allocated(key.slot);
+        slot.set(State::new(key.tag, owner, if is_closed { State::CLOSED } else { 0 }), &lock(&slot.queue));
+    }
+
+    /// Undoes [`Self::adopt`].
+    pub fn forget(&self, key: Key) -> Operations<O> {
+        self.drain(key, |_| State(0))
+    }
+
+    /// Of the slots below `used`, only those in `returned` were not adopted.
+    pub fn set_free_slots(&self, used: u32, returned: Vec<u32>) {
+        let mut free = lock(&self.free);
+        (free.never_used, free.returned) = (used, returned);
+    }
+
+    /// While it is sealed, a queue that is empty stays so, and the owner of any other has been told.
+    pub fn set_sealed(&self, is_sealed: bool) {
+        self.inboxes.iter().for_each(|inbox| lock(&inbox.contents).is_sealed = is_sealed);
     }
 
     /// The memory that all the connections' queues take.
@@ -237,15 +266,20 @@ impl<O: Queued, M> Directory<O, M> {
         if !queue.make_room(cost, &self.memory) {
             return Err(Refusal::Full);
         }
-        queue.push(operation, &self.memory);
-        let state = if let Cost::Last = cost { State(state.0 | State::CLOSED) } else { state };
-        if !state.has(State::SCHEDULED) || matches!(cost, Cost::Last) {
-            slot.set(State(state.0 | State::SCHEDULED), &queue);
-            let mut contents = lock(&self.inboxes[state.owner()].contents);
-            contents.delivery.wakes.push(key.slot);
-            drop(queue);
-            self.rouse(state.owner(), contents);
+        if state.has(State::SCHEDULED) && !matches!(cost, Cost::Last) {
+            queue.push(operation, &self.memory);
+            return Ok(());
         }
+        let mut contents = lock(&self.inboxes[state.owner()].contents);
+        if contents.is_sealed {
+            return Err(Refusal::Gone);
+        }
+        queue.push(operation, &self.memory);
+        let closed = if let Cost::Last = cost { State::CLOSED } else { 0 };
+        slot.set(State(state.0 | State::SCHEDULED | closed), &queue);
+        contents.delivery.wakes.push(key.slot);
+        drop(queue);
+        self.rouse(state.owner(), contents);
         Ok(())
     }
 

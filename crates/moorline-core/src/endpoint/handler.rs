@@ -31,6 +31,29 @@ pub trait Service: Send + Sync + 'static {
 
     /// Hears once that the endpoint was stopped, drained or shut down, on the thread that did it.
     fn on_stopped(&self) {}
+
+    /// In a take-over's old process, once the workers have stopped. Stop whatever posts or publishes from other threads,
+    /// and return a few bytes for the successor's [`on_taken_over`](Self::on_taken_over). Every peer waits meanwhile.
+    ///
+    /// A connection that is given anything after this is closed by the successor.
+    fn pause(&self) -> Vec<u8> {
+        Vec::new()
+    }
+
+    /// The take-over has failed after [`pause`](Self::pause), and this process serves on.
+    fn resume(&self) {}
+
+    /// In a take-over's new process: makes a connection's handler from what [`Handler::save`] wrote. With `None`, the
+    /// default, the connection is closed.
+    ///
+    /// The connection is still the old process's, so this must have no outside effect, and must send nothing. If the
+    /// connection changes or the take-over fails, the handler is dropped without a call, and another may be made.
+    fn restore(&self, _connection: &mut Turn<'_>, _saved: &[u8]) -> Option<Box<dyn Handler>> {
+        None
+    }
+
+    /// The restored connections are this process's from now on. `saved` is from its predecessor's [`pause`](Self::pause).
+    fn on_taken_over(&self, _saved: &[u8]) {}
 }
 
 impl<H: Handler, F: Fn(&mut Turn<'_>) -> H + Send + Sync + 'static> Service for F {
@@ -107,6 +130,15 @@ pub trait Handler: Application + Send + 'static {
     /// The worker is done with the connection for now. This is the time to publish its state to other threads.
     fn on_turn_end(&mut self, connection: &Turn<'_>) {}
 
+    /// For a take-over: appends what [`Service::restore`] needs to go on, and returns true. By default it returns
+    /// false, and the successor closes the connection.
+    ///
+    /// It is called again only after the handler has had a turn, so the bytes must not depend on anything that changes
+    /// between turns. Streams, their unread and unsent bytes, and the timer pass by themselves.
+    fn save(&self, out: &mut Vec<u8>) -> bool {
+        false
+    }
+
     /// The connection has ended, and with it every stream that had not. This is the last call.
     /// [`Turn::unread`] still gives the bytes that were left.
     fn on_closed(&mut self, connection: &mut Turn<'_>, error: &ConnectionError) {}
@@ -149,5 +181,9 @@ impl<H: Handler> Application for H {
 
     fn prefetch_state(&self) {
         self.prefetch();
+    }
+
+    fn save_state(&self, out: &mut Vec<u8>) -> bool {
+        self.save(out)
     }
 }

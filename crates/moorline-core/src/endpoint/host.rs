@@ -40,6 +40,10 @@ impl Host for EndpointHost {
         self.service.as_ref().expect("only a server accepts connections").application_for(connection, cx)
     }
 
+    fn restore(&self, connection: &mut Connection, cx: &mut Context, saved: &[u8]) -> Option<Box<dyn Application>> {
+        Some(self.service.as_ref()?.restore(&mut super::Turn::new(connection, cx), saved)?)
+    }
+
     fn on_handshake_failed(&self, remote: SocketAddr, error: &ConnectionError) {
         self.service.iter().for_each(|service| service.on_handshake_failed(remote, error));
     }

@@ -38,6 +38,7 @@ pub use writer::{Delivered, Poster, StreamWriter};
 use crate::config::require;
 use crate::connection::{Application, Connection};
 use crate::keys::{FleetKeys, Identity, Keyring, Steering};
+use crate::take_over::Heritage;
 use crate::tls::ServerTls;
 use crate::{
     Charge, ConfigError, Dial, EndpointConfig, Metric, Metrics, RestartHints, TapFactory, TlsPool, TransportConfig,
@@ -81,6 +82,8 @@ pub struct EndpointSetup {
     pub hints: Option<Arc<dyn RestartHints>>,
     /// What watches each connection's packets.
     pub taps: Option<Arc<dyn TapFactory>>,
+    /// A predecessor's. The endpoint then accepts nothing before [`Endpoint::begin_accepting`].
+    pub(crate) heritage: Option<Heritage>,
 }
 
 impl EndpointSetup {
@@ -97,6 +100,7 @@ impl EndpointSetup {
             tls_pool: None,
             hints: None,
             taps: None,
+            heritage: None,
         }
     }
 }
@@ -139,6 +143,8 @@ struct Shared {
     config: EndpointConfig,
     transport: Arc<TransportConfig>,
     steering: Steering,
+    /// The reset-key epoch at the clock's origin.
+    first_epoch: u16,
     metrics: Box<[Arc<Metrics>]>,
     usage: Box<[Usage]>,
     /// The sum of all [`Charge`]s.
@@ -174,11 +180,16 @@ impl Endpoint {
         require(setup.wakers.len() == setup.partitions, "each partition needs a waker")?;
         let mut rng = StdRng::from_seed(setup.seed);
         let (tls, service) = setup.server.unzip();
+        let steering = Steering::new(rng.next_u64(), setup.partitions);
+        let dialling = Mutex::new(Dialling::new(StdRng::from_rng(&mut rng)));
+        let inherited = setup.heritage.as_ref().map(|it| (it.steering.among(setup.partitions), it.first_epoch));
+        let (steering, first_epoch) = inherited.unwrap_or((steering, rng.random()));
         let endpoint = Self(Arc::new(Shared {
             directory: Directory::new(setup.config.connections_max, setup.config.memory_budget, setup.wakers),
             transport: Arc::new(setup.config.transport.clone()),
             config: setup.config,
-            steering: Steering::new(rng.next_u64(), setup.partitions),
+            steering,
+            first_epoch,
             metrics: (0..setup.partitions).map(|_| Arc::default()).collect(),
             usage: (0..setup.partitions).map(|_| Usage::default()).collect(),
             settings: Mutex::new(Settings {
@@ -190,11 +201,11 @@ impl Endpoint {
             charged: Arc::default(),
             groups: group::Registry::default(),
             settings_version: AtomicU64::new(0),
-            accepting: AtomicBool::new(service.is_some()),
+            accepting: AtomicBool::new(service.is_some() && inherited.is_none()),
             service: service.as_ref().map(Arc::downgrade),
             stopped: AtomicBool::new(false),
             reset_tokens: ResetTokens::new(),
-            dialling: Mutex::new(Dialling::new(StdRng::from_rng(&mut rng))),
+            dialling,
             tls_queue: setup.tls_pool.map(TlsQueue::new),
             hints: setup.hints,
             taps: setup.taps,
@@ -210,6 +221,22 @@ impl Endpoint {
         {
             service.on_stopped();
         }
+    }
+
+    /// For a successor, at the commit.
+    #[doc(hidden)]
+    pub fn begin_accepting(&self) {
+        self.0.accepting.store(true, Release);
+    }
+
+    /// Just before a take-over's commit: has every connection's queue refuse operations, or take them again.
+    #[doc(hidden)]
+    pub fn set_sealed(&self, is_sealed: bool) {
+        self.directory().set_sealed(is_sealed);
+    }
+
+    pub(crate) fn first_epoch(&self) -> u16 {
+        self.0.first_epoch
     }
 
     /// Whether this is a server that has not been stopped.

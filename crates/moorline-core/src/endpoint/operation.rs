@@ -46,6 +46,8 @@ pub(crate) enum Operation {
     Dropped(StreamId),
     /// A writer hands its stream to a group.
     Join(StreamId, Subscription),
+    /// A predecessor's member had left its group, and is still owed messages.
+    Rejoin(StreamId, Subscription),
     /// A group has something for its member.
     Supply(Subscription),
     ResumeReading(StreamId),
@@ -71,7 +73,9 @@ impl Operation {
     /// Whether a close that drops it can no longer claim that all was delivered.
     fn holds_stream_data(&self) -> bool {
         match self {
-            Self::Join(_, subscription) | Self::Supply(subscription) => subscription.is_ending(),
+            Self::Join(_, subscription) | Self::Rejoin(_, subscription) | Self::Supply(subscription) => {
+                subscription.is_ending()
+            }
             _ => matches!(self, Self::Post { .. } | Self::Overflow(_) | Self::Finish(_) | Self::Send { fin: true, .. }),
         }
     }
@@ -179,6 +183,11 @@ impl Connection {
             Operation::Dropped(stream) => self.reset(stream, self.config.dropped_code),
             Operation::Join(stream, subscription) => {
                 if self.streams.join_group(stream, true).is_ok() {
+                    subscription.supply(self, cx);
+                }
+            }
+            Operation::Rejoin(stream, subscription) => {
+                if self.streams.join_group(stream, false).is_ok() {
                     subscription.supply(self, cx);
                 }
             }

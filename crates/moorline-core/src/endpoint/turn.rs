@@ -169,6 +169,17 @@ impl<'a> Turn<'a> {
         Ok(member)
     }
 
+    /// In [`Service::restore`](crate::Service::restore): gives back the stream's place in the group that it had joined.
+    /// It goes on from its next message, with none lost. If the stream has failed, the member can still publish.
+    pub fn rejoin(&mut self, stream: StreamId, group_name: u64) -> Member {
+        let (member, subscription) = Member::join(&self.group(group_name), self.connection.key, stream);
+        // A closing connection's member would end before its group's log is restored. The log brings one of its own.
+        if self.connection.is_open() && self.connection.streams.join_group(stream, false).is_ok() {
+            subscription.supply(self.connection, self.cx);
+        }
+        member
+    }
+
     /// [`Member::finish`]. If the member is this connection's, a [`Self::close`] in the same turn waits for its FIN.
     pub fn leave(&mut self, member: Member) {
         let (connection, stream) = member.leave();

@@ -7,6 +7,7 @@ mod fan_out;
 mod intake;
 mod schedule;
 mod sockets;
+mod take_over;
 mod tuning;
 mod upkeep;
 pub(crate) mod worker;
@@ -18,7 +19,7 @@ use crate::tls::ServerTls;
 use crate::{ConfigError, Endpoint, Instant, Metric, Metrics, Micros, Outbox, Service};
 use intake::Intake;
 use rand::rngs::StdRng;
-use rand::{Rng, RngCore, SeedableRng};
+use rand::{RngCore, SeedableRng};
 use schedule::{Class, ConnectionTable, Standing};
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -51,6 +52,10 @@ pub struct Partition {
     fan_out: fan_out::FanOut,
     load: Load,
     upkeep: Upkeep,
+    export: Option<take_over::Export>,
+    import: take_over::Import,
+    /// Its connections are another process's, and it has only copies.
+    is_disowned: bool,
     stopped: bool,
 }
 
@@ -59,7 +64,7 @@ impl Endpoint {
     pub fn new(setup: EndpointSetup) -> Result<(Self, Vec<Partition>), ConfigError> {
         let service = setup.server.as_ref().map(|(_, service)| service.clone());
         let (endpoint, mut rng) = Self::without_partitions(setup)?;
-        let first_epoch = rng.random();
+        let first_epoch = endpoint.first_epoch();
         let partition =
             |index| Partition::new(&endpoint, index, service.clone(), first_epoch, StdRng::from_rng(&mut rng));
         let partitions = (0..endpoint.partitions()).map(partition).collect();
@@ -113,6 +118,9 @@ impl Partition {
             fan_out: Default::default(),
             load: Load::default(),
             upkeep: Upkeep::new(first_epoch),
+            export: None,
+            import: Default::default(),
+            is_disowned: false,
             stopped: false,
         }
     }

@@ -7,6 +7,7 @@ mod log;
 mod member;
 mod registry;
 mod roster;
+mod saved;
 mod slow_members;
 mod subscription;
 

@@ -2,6 +2,10 @@
 //!
 //! Nothing here reaches a connection. What must be done once the lock is released is returned as [`Effects`].
 
+mod saved;
+
+pub(super) use saved::Backlog;
+
 use super::log::{Log, Piece};
 use super::slow_members::Inspection;
 use crate::endpoint::Key;

@@ -160,6 +160,11 @@ impl FleetKeys {
         }
     }
 
+    /// The ID that says this, if we hold its secret.
+    pub(crate) fn encode(&self, contents: &IdContents) -> Option<[u8; LOCAL_ID_LEN]> {
+        Some(self.keys(contents.config_id)?.id.encode(contents))
+    }
+
     /// What `id` says, if it has our form and we hold its secret. It may be a sibling's.
     #[inline]
     pub fn decode(&self, id: &[u8]) -> Option<IdContents> {

@@ -140,6 +140,10 @@ impl FleetKeys {
         &self.keyring
     }
 
+    pub(crate) fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
     /// The number in our IDs: 0 for an unnumbered gateway.
     #[inline]
     pub fn gateway(&self) -> u16 {

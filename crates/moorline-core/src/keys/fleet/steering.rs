@@ -33,6 +33,21 @@ impl Steering {
         Self { constants: [word(0), word(1) | 1, word(2), word(3) | 1], partitions: partitions as u32 }
     }
 
+    pub(crate) fn from_constants(constants: [u32; 4], partitions: usize) -> Self {
+        Self { constants, partitions: partitions as u32 }
+    }
+
+    /// The same hash, for another number of partitions.
+    pub fn among(&self, partitions: usize) -> Self {
+        Self::from_constants(self.constants, partitions)
+    }
+
+    /// That of its destination ID (RFC 9000 17.2, 17.3).
+    pub(crate) fn partition_of_datagram(&self, datagram: &[u8]) -> usize {
+        let is_long = datagram.first().is_some_and(|first| first & 0x80 != 0);
+        self.partition_of(datagram.get(if is_long { 6 } else { 1 }..).unwrap_or_default())
+    }
+
     /// `[a, b, c, d]` of the formula.
     pub fn constants(&self) -> [u32; 4] {
         self.constants

@@ -48,6 +48,10 @@ struct Patience {
 }
 
 impl Partition {
+    pub(in crate::partition) fn expect_rush(&mut self) {
+        self.intake.rush_until = self.cx.now + RUSH;
+    }
+
     fn expects_rush(&self) -> bool {
         self.cx.now < self.intake.rush_until
     }

@@ -9,6 +9,7 @@ mod unknown_secrets;
 mod waiting;
 
 use crate::Instant;
+use crate::connection::OwnedDatagram;
 use std::collections::VecDeque;
 
 pub(super) struct Intake {
@@ -16,7 +17,7 @@ pub(super) struct Intake {
     /// Oldest first.
     begun: VecDeque<admission::Begun>,
     reset_limiter: resets::ResetLimiter,
-    /// Until when clients that were reset from hints are expected back.
+    /// Until when a queue of incoming connections is no overload: after resets from hints, and around a take-over.
     rush_until: Instant,
     unknown_secrets: unknown_secrets::UnknownSecrets,
 }
@@ -30,5 +31,10 @@ impl Intake {
             rush_until: Instant::default(),
             unknown_secrets: Default::default(),
         }
+    }
+
+    /// Takes the datagrams of the incoming connections whose TLS work has not begun.
+    pub fn take_waiting(&mut self, into: &mut Vec<OwnedDatagram>) {
+        into.extend(std::iter::from_fn(|| self.waiting.pop()).flat_map(|(_, flight)| flight).map(|(_, owned)| owned));
     }
 }

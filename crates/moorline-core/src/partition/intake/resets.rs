@@ -2,7 +2,6 @@
 
 use crate::Partition;
 use crate::endpoint::Key;
-use crate::partition::tuning::RUSH;
 use crate::wire::ResetToken;
 use crate::{Ecn, Instant, MILLISECOND, Metric, Micros, Outbox, Route};
 use rand::RngCore;
@@ -59,7 +58,7 @@ impl Partition {
     pub fn reset_from_hint(&mut self, route: Route, id: &[u8], out: &mut Outbox) -> bool {
         let sent = self.send_reset(route, id, SIZE_MAX, out);
         if sent {
-            self.intake.rush_until = self.cx.now + RUSH;
+            self.expect_rush();
         }
         sent
     }

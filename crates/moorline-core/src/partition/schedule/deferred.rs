@@ -3,7 +3,7 @@
 //! A socket is first in, first out, so whoever fills it delays everybody. Copying a datagram aside costs a fraction
 //! of serving it, and unlike dropping it draws no retransmission.
 
-use crate::connection::{Connection, Context};
+use crate::connection::{Connection, Context, OwnedDatagram};
 use crate::keys::IdContents;
 use crate::partition::tuning::{HEAVY_ROUND, OVERDUE, SLICE};
 use crate::{Ecn, Incoming, Instant, Micros, Route};
@@ -123,6 +123,16 @@ impl Deferred {
         queue.runs.drain(..queue.runs.len() - 1);
         (queue.first, queue.runs[0].count) = (queue.last, 1);
         std::mem::replace(&mut queue.count, 1) as u64 - 1
+    }
+
+    pub(super) fn unpack(self, into: &mut Vec<OwnedDatagram>) {
+        let Some(queue) = self.0 else { return };
+        let mut rest = &queue.records[queue.first..];
+        for (route, ecn, _) in queue.runs.iter().flat_map(|run| std::iter::repeat_n(run.origin, run.count)) {
+            let bytes;
+            (bytes, rest) = rest[HEADER..].split_at(field(rest, 0) as usize);
+            into.push(OwnedDatagram { bytes: bytes.to_vec(), route, ecn });
+        }
     }
 
     /// Gives their connection the oldest, and more for as long as it `has_time`. Returns how many. After a

@@ -1,5 +1,7 @@
 //! A partition's connections, and the guard that files each after every use (Rule 2).
 
+mod take_over;
+
 use super::deferred::Deferred;
 use super::flow::{Class, Flow, Pressure};
 use super::scheduler::{Scheduler, Ticket};
@@ -79,6 +81,8 @@ pub(crate) struct ConnectionTable {
     pub scheduler: Scheduler,
     deferred_bytes: usize,
     wheel: Wheel,
+    /// Kept only while a successor copies the connections.
+    changes: Option<Box<take_over::Changes>>,
     /// The sum of the connections' `Accounting::held`.
     held: u64,
     /// All the `Accounting::work` that was ever done here.
@@ -96,6 +100,7 @@ impl ConnectionTable {
             scheduler: Scheduler::default(),
             deferred_bytes: 0,
             wheel: Wheel::new(),
+            changes: None,
             held: 0,
             work: 0,
             dropped: 0,
@@ -166,6 +171,7 @@ impl ConnectionTable {
         (entry.tag, entry.rtt_ms) = (tag, 0);
         self.scheduler.adopt(&mut entry.flow);
         self.put_deferred(position, standing.deferred);
+        self.changes.iter_mut().for_each(|changes| changes.note(position));
         self.publish(cx);
         self.schedule_at(position);
     }
@@ -417,6 +423,7 @@ impl ConnectionTable {
         mut messages: u32,
         work: impl FnOnce(&mut Connection, &mut Context),
     ) -> thread::Result<Next> {
+        self.changes.iter_mut().for_each(|changes| changes.note(position));
         let entry = &mut self.entries[position as usize];
         let connection = entry.connection.as_deref_mut().expect("only a connection is lent or queued");
         let (held_before, work_before) = (self.held, connection.accounting.work);
@@ -492,6 +499,7 @@ impl ConnectionTable {
         if catch_unwind(AssertUnwindSafe(|| connection.release(cx))).is_err() {
             cx.metrics.count(Metric::Panics);
         }
+        self.changes.iter_mut().for_each(|changes| changes.removed.push(connection.key));
         let abandoned = cx.endpoint().directory().release(connection.key);
         _ = catch_unwind(AssertUnwindSafe(|| drop((connection, abandoned))));
     }

@@ -95,6 +95,9 @@ impl Drop for Partition {
     fn drop(&mut self) {
         self.endpoint.directory().shut(self.cx.partition);
         self.collect_mail();
+        if self.is_disowned {
+            return self.discard_all();
+        }
         self.stop();
         let mut unsent = crate::Outbox::default();
         while self.has_turns_to_give() {

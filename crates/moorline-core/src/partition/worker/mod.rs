@@ -12,6 +12,7 @@ mod replay;
 mod send_queue;
 mod socket;
 mod stealing;
+mod take_over;
 
 pub use imposed::Imposed;
 pub use replay::Replay;
@@ -98,6 +99,7 @@ pub struct Worker {
     replay: Option<Replay>,
     rebinder: Option<Rebinder>,
     stealing: Option<SendStealing>,
+    standstill: Option<take_over::Standstill>,
     coalescing: Coalescing,
     meter: LoadMeter,
     /// When each of `TIERS` last had a slice, or needed none.
@@ -132,6 +134,7 @@ impl Worker {
             outbox: Outbox::default(),
             replay: None,
             stealing: None,
+            standstill: None,
             coalescing: Coalescing::default(),
             meter: LoadMeter::new(now),
             served: [now; TIERS.len()],
@@ -178,7 +181,10 @@ impl Worker {
 
     /// The sockets to watch during a [`Next::Sleep`].
     pub fn interests(&self) -> impl Iterator<Item = Interest> {
-        self.sockets().map(SocketIo::interest)
+        self.sockets().map(SocketIo::interest).map(|interest| match &self.standstill {
+            Some(standstill) => Interest { read: interest.read && standstill.reads(), write: false, ..interest },
+            None => interest,
+        })
     }
 
     /// Why calls on its socket keep failing, while they do.
@@ -214,6 +220,9 @@ impl Worker {
     }
 
     fn run_stage(&mut self, edge: &mut Edge<'_>) -> Next {
+        if let Some(standstill) = &mut self.standstill {
+            return standstill.step(edge);
+        }
         let before = std::mem::replace(&mut self.now, edge.clock.now());
         if let Some(rest) = self.rest.take() {
             self.end_rest(rest, before);

@@ -1,0 +1,50 @@
+//! What a take-over needs of a connection besides its snapshot: its application, and its place among other partitions.
+
+use super::ids::IdInUse;
+use super::{Connection, Context, Key};
+use crate::keys::{IdContents, Steering};
+use crate::wire::LOCAL_ID_LEN;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+impl Connection {
+    /// Returns false if there is no handler, or it saves nothing.
+    pub fn save_application(&self, out: &mut Vec<u8>) -> bool {
+        let mut saved = Vec::new();
+        let save = |handler: &dyn super::Application| catch_unwind(AssertUnwindSafe(|| handler.save_state(&mut saved)));
+        let is_saved = self.handler.as_deref().map(save).is_some_and(|outcome| outcome.unwrap_or(false));
+        out.append(&mut saved);
+        is_saved
+    }
+
+    pub fn restore_application(&mut self, cx: &mut Context, saved: &[u8]) {
+        let host = cx.host.clone();
+        self.handler = self.guarded(cx, |connection, cx| host.restore(connection, cx, saved)).flatten();
+    }
+
+    pub fn lacks_application(&self) -> bool {
+        self.established && self.handler.is_none() && !self.has_ended()
+    }
+
+    /// Where a successor that steers so should have it.
+    pub fn partition_under(&self, cx: &Context, steering: &Steering) -> usize {
+        if steering.partitions() == cx.partitions {
+            return cx.partition;
+        }
+        // Only its own partition knows the ID that a client made up.
+        if let Some(handshake) = &self.handshake {
+            return steering.partition_of(handshake.ids.initial());
+        }
+        self.id_in_use(cx).map_or(0, |id| steering.partition_of(&id))
+    }
+
+    pub fn restore_hint(&self, cx: &Context) {
+        if let Some(id) = self.id_in_use(cx).filter(|_| self.handshake.is_none()) {
+            cx.hint(self.key, self.path.route, &id);
+        }
+    }
+
+    fn id_in_use(&self, cx: &Context) -> Option<[u8; LOCAL_ID_LEN]> {
+        let (IdInUse { config_id, epoch, counter }, Key { slot, tag }) = (self.ids.in_use, self.key);
+        cx.keys.encode(&IdContents { config_id, gateway: cx.keys.gateway(), epoch, slot, tag, counter })
+    }
+}

@@ -1,0 +1,158 @@
+//! A worker's steps in a take-over, in their order: the old worker's, and then the new one's.
+
+use super::{Edge, Next, Stage, Worker};
+use crate::connection::OwnedDatagram;
+use crate::driver::{BATCH, Clock, Datapath, SocketId};
+use crate::keys::Steering;
+use crate::take_over::Unfit;
+use crate::{Incoming, Instant};
+
+/// Several times what arrives in the longest freeze. Any more stays in the socket.
+const SPOOL_BYTES_MAX: usize = 32 << 20;
+
+/// While a worker has this, it sends nothing, fires no timer and opens no datagram.
+#[derive(Default)]
+pub(super) struct Standstill {
+    /// What has been read meanwhile. Stock socket buffers fill in about 16 ms.
+    spool: Vec<OwnedDatagram>,
+    spooled_bytes: usize,
+    /// The sockets are left to the other process.
+    is_deaf: bool,
+    has_left: bool,
+}
+
+impl Standstill {
+    pub fn reads(&self) -> bool {
+        !self.is_deaf && self.spooled_bytes < SPOOL_BYTES_MAX
+    }
+
+    fn read(&mut self, io: &mut dyn Datapath) {
+        for socket in [SocketId::HANDSHAKE, SocketId::ESTABLISHED] {
+            while self.reads() && io.receive(socket, &mut |batch| self.keep(batch)).unwrap_or(false) {}
+        }
+    }
+
+    fn keep(&mut self, batch: &[Incoming<'_>]) {
+        self.spooled_bytes += batch.iter().map(|it| it.bytes.len() + size_of::<OwnedDatagram>()).sum::<usize>();
+        self.spool.extend(batch.iter().map(|it| OwnedDatagram {
+            bytes: it.bytes.to_vec(),
+            route: it.route,
+            ecn: it.ecn,
+        }));
+    }
+
+    pub fn step(&mut self, edge: &mut Edge<'_>) -> Next {
+        self.read(edge.io);
+        if self.has_left { Next::Stopped } else { Next::Sleep(Instant::NEVER) }
+    }
+}
+
+impl Worker {
+    /// Starts to note which connections change. `steering` is the successor's.
+    pub fn begin_copying(&mut self, steering: Steering) {
+        self.partition.set_export(Some(steering));
+    }
+
+    /// Begins a round of the connections that have changed since they were copied, and returns how many those are.
+    pub fn begin_round(&mut self) -> usize {
+        self.partition.expect_rush();
+        self.partition.begin_round()
+    }
+
+    /// Appends about `len` bytes of the round's records, and returns whether it has more. They must reach the
+    /// [`Sorter`](crate::take_over::Sorter) before any that another worker writes after this one's next step.
+    pub fn copy(&mut self, len: usize, out: &mut Vec<u8>) -> bool {
+        self.partition.copy(len, out)
+    }
+
+    /// Sends what is sealed, and from now on only reads.
+    pub fn freeze(&mut self, io: &mut dyn Datapath, clock: &mut dyn Clock) {
+        self.flush(&mut Edge { io, clock });
+        if let Some(stealing) = &self.stealing {
+            stealing.finish(|outbox| self.socket.send(io, outbox, self.partition.metrics()));
+        }
+        let mut standstill = Standstill::default();
+        self.partition.take_unopened(&mut standstill.spool);
+        (self.standstill, self.stage) = (Some(standstill), Stage::Receive);
+    }
+
+    /// Once all are frozen: applies the queued operations. Returns whether there were any, which may have queued more.
+    pub fn apply_queues(&mut self, now: Instant) -> bool {
+        self.partition.advance_to(now);
+        self.partition.apply_queues()
+    }
+
+    /// Begins the last round, once no worker applies its queues any more. It appends the worker's share of the groups.
+    pub fn begin_last_round(&mut self, out: &mut Vec<u8>) -> usize {
+        // Connections that were moving arrive.
+        self.partition.collect_mail();
+        self.partition.take_unopened(&mut self.standstill.get_or_insert_default().spool);
+        self.partition.copy_groups(out);
+        self.partition.begin_round()
+    }
+
+    /// Appends the datagrams that wait, once the endpoint is [sealed](crate::Endpoint::set_sealed) and the kernel
+    /// steers for the successor. It reads no more. Returns how many connections could not be saved.
+    pub fn copy_spool(&mut self, io: &mut dyn Datapath, out: &mut Vec<u8>) -> usize {
+        let standstill = self.standstill.get_or_insert_default();
+        standstill.read(io);
+        standstill.is_deaf = true;
+        self.partition.copy_last(&standstill.spool, out);
+        self.partition.left_behind()
+    }
+
+    /// The take-over has failed, at whatever step, and the worker serves on.
+    pub fn resume(&mut self, now: Instant) {
+        self.partition.set_export(None);
+        self.thaw(now);
+    }
+
+    /// Has a successor's worker stand still until [`Self::commit`].
+    pub fn await_commit(&mut self, now: Instant) {
+        self.partition.observe(now);
+        self.partition.connections.schedule_due(now);
+        self.partition.is_disowned = true;
+        self.standstill = Some(Standstill { is_deaf: true, ..Standstill::default() });
+    }
+
+    /// Takes its share of the records. Handlers are restored, and get no call.
+    pub fn import(&mut self, now: Instant, records: &[u8]) -> Result<(), Unfit> {
+        self.partition.observe(now);
+        self.partition.import(records, &mut self.standstill.get_or_insert_default().spool)
+    }
+
+    /// Serves the connections from now on. The predecessor last read a datagram at `frozen_at`.
+    pub fn commit(&mut self, now: Instant, frozen_at: Instant) {
+        (self.last_empty, self.last_read) = (frozen_at, frozen_at);
+        self.meter = super::LoadMeter::new(now);
+        self.partition.observe(now);
+        self.partition.commit();
+        self.thaw(now);
+    }
+
+    /// Ends an old worker after the commit, or a new one for want of it. It never sends again, and dropping it tells
+    /// no peer and no handler.
+    pub fn leave(&mut self) {
+        self.partition.is_disowned = true;
+        self.standstill = Some(Standstill { is_deaf: true, has_left: true, ..Standstill::default() });
+    }
+
+    /// Whether it has been told to [leave](Self::leave).
+    pub fn has_left(&self) -> bool {
+        self.standstill.as_ref().is_some_and(|standstill| standstill.has_left)
+    }
+
+    /// The spool is read before any timer fires, and its wait is not taken for the path's.
+    fn thaw(&mut self, now: Instant) {
+        let Some(Standstill { mut spool, .. }) = self.standstill.take() else { return };
+        (self.now, self.stage, self.rest) = (now, Stage::Receive, None);
+        self.partition.advance_to(now);
+        self.partition.cx.resumed_at = now;
+        self.partition.expect_rush();
+        self.partition.set_socket_wait(self.socket_wait());
+        for batch in spool.chunks_mut(BATCH) {
+            let batch = batch.iter_mut().map(|it| Incoming { bytes: &mut it.bytes, route: it.route, ecn: it.ecn });
+            self.partition.receive(now, &mut Vec::from_iter(batch), &mut self.outbox);
+        }
+    }
+}

@@ -1,0 +1,33 @@
+//! Rule 9: an endpoint's connections pass to another process. These are the steps; a driver orders and carries them.
+//!
+//! The old workers [copy](crate::driver::Worker::copy) their connections as records while they serve, and then again
+//! those that have changed. Only the last changes are copied in a freeze. A [`Sorter`] shares the records out among the
+//! new workers, which stand still until the commit. A later record of a slot replaces an earlier one.
+
+mod heritage;
+pub(crate) mod record;
+mod sorter;
+
+pub use heritage::Heritage;
+pub use record::{put_bytes, take_bytes};
+pub use sorter::Sorter;
+
+use thiserror::Error;
+
+/// Why the new endpoint cannot take what the old one has written.
+#[derive(Clone, Debug, PartialEq, Eq, Error)]
+#[non_exhaustive]
+pub enum Unfit {
+    /// The bytes are not what their version says.
+    #[error("the snapshot cannot be read")]
+    Unreadable,
+    /// The connections would not survive a setting.
+    #[error("{0}")]
+    Setting(String),
+}
+
+impl From<bytes::TryGetError> for Unfit {
+    fn from(_: bytes::TryGetError) -> Self {
+        Self::Unreadable
+    }
+}

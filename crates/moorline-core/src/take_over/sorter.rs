@@ -1,0 +1,101 @@
+//! Shares records out among the new partitions, so that no two ever work on one slot.
+
+use super::Unfit;
+use super::record::{self, Kind, Record};
+use crate::Endpoint;
+use crate::connection::Key;
+use std::collections::BTreeMap;
+
+#[derive(Clone, Copy, Default)]
+struct Slot {
+    /// Of its latest connection, or 0 if that has gone.
+    tag: u64,
+    /// The last one that was given a record of it.
+    partition: Option<u16>,
+}
+
+/// The new endpoint's account of the records so far.
+pub struct Sorter {
+    endpoint: Endpoint,
+    slots: Vec<Slot>,
+    /// Records whose slot has changed partition, since its connection moved or another has taken it.
+    held: BTreeMap<u32, Vec<u8>>,
+    groups: Vec<Vec<u8>>,
+}
+
+impl Sorter {
+    /// For an endpoint that has a [`Heritage`](super::Heritage).
+    pub fn new(endpoint: Endpoint) -> Self {
+        Self { endpoint, slots: Vec::new(), held: BTreeMap::new(), groups: Vec::new() }
+    }
+
+    /// Takes whole records, in the order of their writing. Returns what each worker must [import](crate::driver::Worker::import).
+    pub fn sort(&mut self, mut records: &[u8]) -> Result<Vec<Vec<u8>>, Unfit> {
+        let mut shares = vec![Vec::new(); self.endpoint.partitions()];
+        while !records.is_empty() {
+            let record = record::take(&mut records)?;
+            match record.kind {
+                _ if record.partition >= shares.len() => return Err(Unfit::Unreadable),
+                Kind::Connection | Kind::Gone | Kind::Void => self.sort_by_slot(&record, &mut shares)?,
+                Kind::Datagram => shares[record.partition].extend_from_slice(record.whole),
+                Kind::Group => self.groups.push(record.body.to_vec()),
+            }
+        }
+        Ok(shares)
+    }
+
+    fn sort_by_slot(&mut self, record: &Record<'_>, shares: &mut [Vec<u8>]) -> Result<(), Unfit> {
+        let (key @ Key { slot, tag }, limit) = (record::take_key(&mut &*record.body)?, self.limit());
+        if record.kind == Kind::Connection && slot >= limit {
+            let cause = format!("the running server has had more connections than this one's limit of {limit}");
+            return Err(Unfit::Setting(cause));
+        }
+        self.slots.resize(self.slots.len().max(slot.min(limit) as usize + 1), Slot::default());
+        let known = &mut self.slots[slot.min(limit) as usize];
+        match (record.kind, known.partition.map(usize::from)) {
+            (Kind::Connection, Some(former)) if former != record.partition => {
+                record::put(&mut shares[former], Kind::Gone, former, |out| record::put_key(out, key));
+                self.held.insert(slot, record.whole.to_vec());
+                known.tag = tag;
+            }
+            (Kind::Connection, _) => {
+                self.held.remove(&slot);
+                shares[record.partition].extend_from_slice(record.whole);
+                *known = Slot { tag, partition: Some(record.partition as u16) };
+            }
+            (kind, Some(owner)) if known.tag == tag => {
+                shares[owner].extend_from_slice(record.whole);
+                if kind == Kind::Gone {
+                    self.held.remove(&slot);
+                    known.tag = 0;
+                }
+            }
+            // It was never copied, or the record of its slot's next connection came first.
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn limit(&self) -> u32 {
+        self.endpoint.config().connections_max
+    }
+
+    /// Returns the records that had to wait. Call it when the workers have imported all the others.
+    pub fn release(&mut self) -> Result<Vec<Vec<u8>>, Unfit> {
+        let held = std::mem::take(&mut self.held);
+        held.keys().for_each(|&slot| self.slots[slot as usize].partition = None);
+        self.sort(&Vec::from_iter(held.into_values()).concat())
+    }
+
+    /// Restores the groups and the free slots, when the freeze's records have been imported. Returns how many
+    /// connections there are.
+    pub fn finish(&mut self) -> Result<usize, Unfit> {
+        debug_assert!(self.held.is_empty());
+        self.groups.drain(..).try_for_each(|group| self.endpoint.restore_group(&group))?;
+        let used = self.slots.iter().rposition(|slot| slot.tag != 0).map_or(0, |last| last + 1);
+        let free = Vec::from_iter((0..used as u32).rev().filter(|&slot| self.slots[slot as usize].tag == 0));
+        let connections = used - free.len();
+        self.endpoint.directory().set_free_slots(used as u32, free);
+        Ok(connections)
+    }
+}
