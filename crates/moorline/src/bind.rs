@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use thiserror::Error;
 
-const WORKERS_MAX: usize = 256;
+pub(crate) const WORKERS_MAX: usize = 256;
 /// What Ethernet carries over IPv4. A peer may send this much however little we send.
 const ETHERNET_PAYLOAD: usize = 1472;
 
@@ -29,6 +29,22 @@ pub enum BindError {
         /// The address asked for.
         address: SocketAddr,
         /// What the system said.
+        error: io::Error,
+    },
+    /// A listener from [`ServerBuilder::tcp_listener`](crate::ServerBuilder::tcp_listener) cannot be bound.
+    #[error("cannot listen for TCP on {address}: {error}")]
+    TcpListener {
+        /// The address asked for.
+        address: SocketAddr,
+        /// What the system said.
+        error: io::Error,
+    },
+    /// The server at the address has not handed over, and serves on.
+    #[error("cannot take over {address}: {error}")]
+    TakeOver {
+        /// The address asked for.
+        address: SocketAddr,
+        /// Why not.
         error: io::Error,
     },
     /// A setting is unusable.

@@ -5,6 +5,8 @@ use moorline_core::Instant;
 use moorline_core::driver::{Interest, Next, Worker};
 use moorline_io::{Io, SystemClock, now};
 use smallvec::SmallVec;
+use std::collections::VecDeque;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicBool, Ordering::*};
 use std::sync::{Arc, Mutex};
 use std::task::{Wake, Waker};
@@ -14,6 +16,9 @@ use std::{fmt, io, thread};
 /// How long to rest instead when the system refuses to wait on the sockets.
 const AFTER_FAILED_WAIT: Duration = Duration::from_millis(10);
 
+/// What another thread has a worker do between two rounds.
+pub(crate) type Job = Box<dyn FnOnce(&mut Worker, &mut dyn Io) + Send>;
+
 /// What passes between a worker and its server or client. As a waker, it ends the worker's sleep.
 pub(crate) struct Signals {
     pub is_stopping: AtomicBool,
@@ -21,14 +26,36 @@ pub(crate) struct Signals {
     pub is_finished: AtomicBool,
     /// Set by a check of liveness, and cleared by the next step.
     pub is_probed: AtomicBool,
+    /// Its connections have passed to another process, and it takes no more steps.
+    pub has_left: AtomicBool,
     pub socket_error: Mutex<Option<io::ErrorKind>>,
+    jobs: Mutex<VecDeque<Job>>,
+    /// Spares the worker the lock.
+    has_jobs: AtomicBool,
     waker: Mutex<Waker>,
 }
 
 impl Signals {
     pub fn new(waker: Waker) -> Arc<Self> {
-        let (is_stopping, is_finished, is_probed, socket_error) = Default::default();
-        Arc::new(Self { is_stopping, is_finished, is_probed, socket_error, waker: Mutex::new(waker) })
+        let (is_stopping, is_finished, is_probed, has_left, socket_error, jobs, has_jobs) = Default::default();
+        let waker = Mutex::new(waker);
+        Arc::new(Self { is_stopping, is_finished, is_probed, has_left, socket_error, jobs, has_jobs, waker })
+    }
+
+    /// The worker does its jobs in order, one in each round.
+    #[cfg(target_os = "linux")]
+    pub fn give(self: &Arc<Self>, job: Job) {
+        let mut jobs = lock(&self.jobs);
+        jobs.push_back(job);
+        self.has_jobs.store(true, Release);
+        drop(jobs);
+        self.wake_by_ref();
+    }
+
+    fn take_job(&self) -> Option<Job> {
+        let mut jobs = lock(&self.jobs);
+        self.has_jobs.store(jobs.len() > 1, Release);
+        jobs.pop_front()
     }
 }
 
@@ -71,6 +98,9 @@ impl Driver {
         if self.signals.is_probed.load(Relaxed) {
             self.signals.is_probed.store(false, Relaxed);
         }
+        if self.signals.has_jobs.load(Acquire) && self.worker.is_between_rounds() {
+            self.do_job();
+        }
         let next = self.worker.step(&mut *self.io, &mut SystemClock);
         let is_finished = self.worker.partition().is_finished();
         if self.signals.is_finished.load(Relaxed) != is_finished {
@@ -81,8 +111,18 @@ impl Driver {
             *lock(&self.signals.socket_error) = self.socket_error;
         }
         match next {
+            Next::Sleep(_) if self.signals.has_jobs.load(Acquire) => Next::Again,
             Next::Sleep(until) => Next::Sleep(until.min(self.io.prepare_to_sleep())),
             next => next,
+        }
+    }
+
+    /// Whoever gave a job that panics gets no answer to it.
+    #[cold]
+    fn do_job(&mut self) {
+        if let Some(job) = self.signals.take_job() {
+            _ = catch_unwind(AssertUnwindSafe(|| job(&mut self.worker, &mut *self.io)));
+            self.signals.has_left.store(self.worker.has_left(), Release);
         }
     }
 
@@ -126,9 +166,10 @@ impl Driver {
         self.worker.interests().filter_map(|interest| Some((interest, self.io.descriptor(interest.socket)?)))
     }
 
-    /// Drops the partition, and keeps the sockets open.
-    pub(crate) fn into_sockets(self) -> Box<dyn Io> {
-        self.io
+    /// What a stopped worker keeps until all have stopped: its sockets, since closing one renumbers the rest (Rule 5).
+    /// After a take-over it is its memory instead, since freeing that would take CPU from a successor that is catching up.
+    pub(crate) fn into_remains(self) -> Box<dyn Send> {
+        if self.worker.has_left() { Box::new(self.worker) } else { Box::new(self.io) }
     }
 }
 

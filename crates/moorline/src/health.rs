@@ -20,7 +20,7 @@ pub struct Health {
 impl Health {
     /// Whether every worker takes a step within `patience`. It blocks until they have, or for that long.
     ///
-    /// An overloaded or draining server is live. One whose handler never returns is not.
+    /// An overloaded or draining server is live, and so is one that has handed over. One whose handler never returns is not.
     pub fn is_live(&self, patience: Duration) -> bool {
         let asked = Instant::now();
         for worker in &self.workers {
@@ -28,7 +28,7 @@ impl Health {
             worker.wake_by_ref();
         }
         self.workers.iter().all(|worker| {
-            while worker.is_probed.load(Relaxed) {
+            while worker.is_probed.load(Relaxed) && !worker.has_left.load(Relaxed) {
                 if asked.elapsed() >= patience {
                     return false;
                 }

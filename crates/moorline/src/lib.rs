@@ -29,6 +29,9 @@ mod prometheus;
 mod runtime;
 mod server;
 mod sync;
+#[cfg_attr(not(target_os = "linux"), path = "no_take_over.rs")]
+mod take_over;
+mod tcp_listeners;
 #[cfg(test)]
 mod tests;
 mod tls_pool;
@@ -60,7 +63,7 @@ pub use moorline_io::now;
 #[cfg(feature = "metrics")]
 pub use prometheus::prometheus;
 pub use rustls;
-pub use server::{Datapath, Server, ServerBuilder};
+pub use server::{Datapath, HandedOver, Server, ServerBuilder};
 #[cfg(feature = "platform-trust")]
 pub use trust::platform_trust;
 

@@ -4,14 +4,16 @@ use crate::bind::{BindError, Settings, shared_builder_methods};
 use crate::driver::{Driver, Signals};
 use crate::hints::Hints;
 use crate::sys;
+use crate::take_over::{self, Bequest, Estate};
+use crate::tcp_listeners::TcpListeners;
 use crate::worker_pool::WorkerPool;
-use moorline_core::driver::{Replay, SendStealing, Worker};
+use moorline_core::driver::{EndpointSetup, Replay, SendStealing, Worker};
 use moorline_core::keys::{Identity, Keyring};
 use moorline_core::tls::ServerTls;
 use moorline_core::{ConfigError, Endpoint, Metric, Service};
-use moorline_io::Local;
+use moorline_io::{Io, Local, SocketOptions};
 use std::collections::HashMap;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -37,13 +39,26 @@ pub enum Datapath {
 pub struct ServerBuilder {
     pub(crate) settings: Settings,
     tls: ServerTls,
-    keyring: Option<Keyring>,
-    gateway_id: Option<u16>,
+    pub(crate) keyring: Option<Keyring>,
+    pub(crate) gateway_id: Option<u16>,
     siblings: Option<HashMap<u16, SocketAddr>>,
     datapath: Datapath,
     restart_hints: bool,
     state_dir: Option<PathBuf>,
+    takes_over: bool,
+    pub(crate) on_handed_over: Option<OnHandedOver>,
+    pub(crate) tcp_addresses: Vec<SocketAddr>,
 }
+
+/// What a server knows of the successor that has taken its address and its connections.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct HandedOver {
+    /// Its process ID, unless it is in another PID namespace.
+    pub pid: Option<u32>,
+}
+
+pub(crate) type OnHandedOver = Box<dyn FnOnce(HandedOver) + Send + Sync>;
 
 impl ServerBuilder {
     /// The number of threads, each with its own share of the connections. One for each available CPU.
@@ -95,6 +110,33 @@ impl ServerBuilder {
         self
     }
 
+    /// Whether to take the address and the live connections from a server that runs there and may
+    /// [hand over](Self::hand_over). With none there, this one just starts. Off. It needs Linux.
+    ///
+    /// Starting then blocks until the connections are this server's. After [`BindError::TakeOver`] the other serves
+    /// on. A connection goes on if its handler [saves](crate::Handler::save) and the service
+    /// [restores](Service::restore) it. Any other is closed, and its peer can dial again at once.
+    pub fn take_over(mut self, takes_over: bool) -> Self {
+        self.takes_over = takes_over;
+        self
+    }
+
+    /// Lets a process of the same user [take over](Self::take_over), and hears when one has, on a thread of the
+    /// library's. The server has no address and no connections after that, and its handlers get no more calls.
+    ///
+    /// It does nothing without Linux, with portable sockets, or on a socket that the host has supplied.
+    pub fn hand_over(mut self, on_handed_over: impl FnOnce(HandedOver) + Send + Sync + 'static) -> Self {
+        self.on_handed_over = Some(Box::new(on_handed_over));
+        self
+    }
+
+    /// Binds a TCP listener for [`Server::take_tcp_listeners`], such as that of a metrics page. It passes to a successor
+    /// that asks for the same address, which could not otherwise bind it.
+    pub fn tcp_listener(mut self, address: SocketAddr) -> Self {
+        self.tcp_addresses.push(address);
+        self
+    }
+
     /// Binds the address and starts the workers, which give each established connection to `service`.
     pub fn serve(self, address: SocketAddr, service: impl Service) -> Result<Server, BindError> {
         self.start(Local::Address(address), service)
@@ -106,68 +148,136 @@ impl ServerBuilder {
         self.start(Local::Supplied(socket), service)
     }
 
-    /// Like [`Self::serve`], but starts no worker. The host runs each [`Driver`] on a thread of its own choosing.
-    pub fn serve_hosted(self, address: SocketAddr, service: impl Service) -> Result<(Server, Vec<Driver>), BindError> {
-        self.open(Local::Address(address), service)
+    /// Like [`Self::serve`], but starts no worker. The host runs each [`Driver`] on a thread of its own choosing. Such
+    /// a server can hand over, but not take over.
+    pub fn serve_hosted(
+        mut self,
+        address: SocketAddr,
+        service: impl Service,
+    ) -> Result<(Server, Vec<Driver>), BindError> {
+        if self.takes_over {
+            return Err(ConfigError("a take-over needs the server's own threads".into()).into());
+        }
+        self.open(Local::Address(address), Arc::new(service))
     }
 
-    pub(crate) fn start(self, local: Local, service: impl Service) -> Result<Server, BindError> {
-        let (pin, own_threads) = (self.settings.pins(), self.settings.own_threads);
-        let (mut server, drivers) = self.open(local, service)?;
-        server.pool.spawn(drivers, pin, own_threads).map_err(BindError::at(server.local_addr))?;
+    pub(crate) fn start(mut self, local: Local, service: impl Service) -> Result<Server, BindError> {
+        let (address, service) = (local.address(), Arc::new(service) as Arc<dyn Service>);
+        if self.takes_over && !self.has_port_to_pass(&local)? {
+            return Err(ConfigError("a take-over needs Linux, and not portable or supplied sockets".into()).into());
+        }
+        if self.takes_over
+            && let Some(server) = take_over::succeed(&mut self, address, &service)?
+        {
+            return Ok(server);
+        }
+        let (mut server, drivers) = self.open(local, service).map_err(|error| match error {
+            BindError::InUse(address) if self.takes_over => {
+                BindError::TakeOver { address, error: io::Error::other("the program that has it cannot hand over") }
+            }
+            error => error,
+        })?;
+        self.spawn(&mut server, drivers)?;
         Ok(server)
     }
 
-    fn open(self, local: Local, service: impl Service) -> Result<(Server, Vec<Driver>), BindError> {
-        let address = local.address();
-        let options = self.settings.socket_options(address.ip().is_unspecified())?;
+    pub(crate) fn spawn(&self, server: &mut Server, drivers: Vec<Driver>) -> Result<(), BindError> {
+        let spawned = server.pool.spawn(drivers, self.settings.pins(), self.settings.own_threads);
+        spawned.map_err(BindError::at(server.local_addr))
+    }
+
+    fn has_port_to_pass(&self, local: &Local) -> Result<bool, ConfigError> {
+        Ok(matches!(local, Local::Address(_)) && !self.socket_options(local.address())?.is_portable())
+    }
+
+    /// Checks the settings, and says what they need from the sockets.
+    pub(crate) fn socket_options(&self, address: SocketAddr) -> Result<SocketOptions, ConfigError> {
         if self.siblings.is_some() && (self.keyring.is_none() || self.gateway_id.is_none()) {
-            return Err(ConfigError("forwarding to siblings needs a keyring and a gateway number".into()).into());
+            return Err(ConfigError("forwarding to siblings needs a keyring and a gateway number".into()));
         }
-        let failed = BindError::at(address);
+        self.settings.socket_options(address.ip().is_unspecified())
+    }
+
+    fn open(&mut self, local: Local, service: Arc<dyn Service>) -> Result<(Server, Vec<Driver>), BindError> {
+        let (address, has_port_to_pass) = (local.address(), self.has_port_to_pass(&local)?);
+        let (options, failed) = (self.socket_options(address)?, BindError::at(address));
         let (socket, open): (_, fn(_, _, _) -> _) = match local {
             Local::Address(address) => (sys::bind_server(address, options).map_err(failed)?, sys::open_server),
             Local::Supplied(socket) => (socket.into(), sys::open_supplied),
         };
-        let local_addr = sys::local_addr(&socket).map_err(failed)?;
+        let address = sys::local_addr(&socket).map_err(failed)?;
         let (datapaths, steer) = open(socket, self.settings.workers, options).map_err(failed)?;
+        let tcp_listeners = TcpListeners::bind(&self.tcp_addresses)?;
+        let on_handed_over = self.on_handed_over.take().filter(|_| has_port_to_pass);
+        let estate = on_handed_over.is_some().then(|| Estate::of(&datapaths, address, options));
+        let hints = self.hints_dir().map(|it| Hints::open(&it, address, self.gateway_id, self.settings.workers));
+        let (hints, replays) = hints.transpose().map_err(failed)?.unzip();
+
+        let parts = Parts { address, datapaths, hints, replays: replays.unwrap_or_default(), service: service.clone() };
+        let (mut server, drivers) = self.assemble(parts, |_| Ok(()))?;
+        steer(&server.endpoint().steering());
+        server.tcp_listeners = tcp_listeners;
+        if let Some((estate, on_handed_over)) = estate.transpose().map_err(failed)?.zip(on_handed_over) {
+            server.bequest = Some(Bequest::offer(estate, &server, service, on_handed_over).map_err(failed)?);
+        }
+        Ok((server, drivers))
+    }
+
+    /// Makes the endpoint, as `adjust` leaves its setup, and its workers.
+    pub(crate) fn assemble(
+        &self,
+        Parts { address, datapaths, hints, replays, service }: Parts,
+        adjust: impl FnOnce(&mut EndpointSetup) -> Result<(), BindError>,
+    ) -> Result<(Server, Vec<Driver>), BindError> {
+        let options = self.socket_options(address)?;
         let datapaths = match self.datapath {
             Datapath::Udp => datapaths,
             #[cfg(target_os = "linux")]
-            Datapath::Xdp if !options.is_portable() => sys::send_by_xdp(datapaths, local_addr).map_err(failed)?,
+            Datapath::Xdp if !options.is_portable() => {
+                sys::send_by_xdp(datapaths, address).map_err(BindError::at(address))?
+            }
             Datapath::Xdp => return Err(ConfigError("AF_XDP needs Linux, and not portable sockets".into()).into()),
         };
         let datapaths = Vec::from_iter(datapaths.into_iter().map(&*self.settings.decorate));
         let signals = Vec::from_iter(datapaths.iter().map(|io| Signals::new(io.waker())));
-        let (hints, replays) = self.open_hints(local_addr).transpose().map_err(failed)?.unzip();
 
         let mut setup = self.settings.endpoint_setup(&signals, options)?;
-        setup.server = Some((self.tls, Arc::new(service)));
+        setup.server = Some((self.tls.clone(), service));
         setup.hints = hints.as_ref().map(Hints::recorder);
-        setup.identity = self.gateway_id.map_or_else(|| unnumbered(local_addr), Identity::Numbered);
-        setup.keyring = self.keyring.unwrap_or(setup.keyring);
+        setup.identity = self.gateway_id.map_or_else(|| unnumbered(address), Identity::Numbered);
+        setup.keyring = self.keyring.clone().unwrap_or(setup.keyring);
+        adjust(&mut setup)?;
         let taps = setup.taps.clone();
         let (endpoint, partitions) = Endpoint::new(setup)?;
-        steer(&endpoint.steering());
-        if let Some(siblings) = self.siblings {
-            endpoint.set_siblings(siblings);
+        if let Some(siblings) = &self.siblings {
+            endpoint.set_siblings(siblings.clone());
         }
 
-        let (mut replays, mut stealing) = (replays.into_iter().flatten(), SendStealing::among(self.settings.workers));
+        let (mut replays, mut stealing) = (replays.into_iter(), SendStealing::among(self.settings.workers));
         let drivers = partitions.into_iter().zip(datapaths).zip(&signals).map(|((partition, io), signals)| {
             let worker =
                 Worker::new(partition, sys::now()).with_replay(replays.next()).with_send_stealing(stealing.next());
             Driver::new(worker, io, signals.clone())
         });
-        let drivers = drivers.collect();
-        Ok((Server { pool: WorkerPool::new(endpoint, signals, taps), local_addr, _hints: hints }, drivers))
+        let (drivers, pool) = (drivers.collect(), WorkerPool::new(endpoint, signals.clone(), taps));
+        let (tcp_listeners, hints) = (TcpListeners::default(), hints.map(Box::new));
+        Ok((Server { bequest: None, pool, local_addr: address, tcp_listeners, hints }, drivers))
     }
 
-    fn open_hints(&self, address: SocketAddr) -> Option<io::Result<(Hints, Vec<Replay>)>> {
-        let directory = self.state_dir.clone().unwrap_or_else(sys::default_state_dir);
+    /// Where restart hints are kept, if they are.
+    pub(crate) fn hints_dir(&self) -> Option<PathBuf> {
         let is_useful = self.restart_hints && self.keyring.is_some();
-        is_useful.then(|| Hints::open(&directory, address, self.gateway_id, self.settings.workers))
+        is_useful.then(|| self.state_dir.clone().unwrap_or_else(sys::default_state_dir))
     }
+}
+
+/// What a server is made from, whether it binds its address or takes it over.
+pub(crate) struct Parts {
+    pub address: SocketAddr,
+    pub datapaths: Vec<Box<dyn Io>>,
+    pub hints: Option<Hints>,
+    pub replays: Vec<Replay>,
+    pub service: Arc<dyn Service>,
 }
 
 fn unnumbered(address: SocketAddr) -> Identity {
@@ -177,10 +287,12 @@ fn unnumbered(address: SocketAddr) -> Identity {
 /// A running server. Dropping it ends every connection at once, as [`Server::shut_down`] does.
 #[must_use = "dropping a server shuts it down"]
 pub struct Server {
-    // Dropped in this order: the hints go only once the peers have been told.
+    // Dropped in this order: a take-over is called off first, and the hints go only once the peers have been told.
+    pub(crate) bequest: Option<Bequest>,
     pub(crate) pool: WorkerPool,
     local_addr: SocketAddr,
-    _hints: Option<Hints>,
+    pub(crate) tcp_listeners: TcpListeners,
+    pub(crate) hints: Option<Box<Hints>>,
 }
 
 impl Server {
@@ -195,12 +307,20 @@ impl Server {
             datapath: Datapath::Udp,
             restart_hints: true,
             state_dir: None,
+            takes_over: false,
+            on_handed_over: None,
+            tcp_addresses: Vec::new(),
         }
     }
 
     /// The address that it is bound to.
     pub fn local_addr(&self) -> SocketAddr {
         self.local_addr
+    }
+
+    /// Those of [`ServerBuilder::tcp_listener`], in its order. Stop accepting on them once the server has handed over.
+    pub fn take_tcp_listeners(&mut self) -> Vec<TcpListener> {
+        self.tcp_listeners.take()
     }
 
     /// Its metrics, and the settings that can change while it runs.
@@ -229,7 +349,8 @@ impl Server {
     /// Like [`Self::drain`], with the code that clients hear.
     pub fn drain_with_code(&self, per_second: u32, deadline: Duration, code: u64) {
         self.endpoint().drain(per_second, deadline, code);
-        while !self.pool.is_finished() || self.endpoint().total(Metric::Connections) != 0 {
+        let is_empty = || self.pool.is_finished() && self.endpoint().total(Metric::Connections) == 0;
+        while !is_empty() && !self.pool.has_left() {
             thread::sleep(Duration::from_millis(5));
         }
     }

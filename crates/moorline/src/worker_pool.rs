@@ -5,7 +5,7 @@ use crate::driver::{Driver, Signals};
 use crate::runtime::{self, Handover};
 use crate::sync::lock;
 use moorline_core::{Endpoint, TapFactory};
-use moorline_io::{Cpus, Io};
+use moorline_io::Cpus;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Release};
@@ -19,7 +19,7 @@ pub(crate) struct WorkerPool {
     taps: Option<Arc<dyn TapFactory>>,
     /// One for each worker that may run as a task.
     handovers: Vec<Arc<Handover>>,
-    threads: Vec<JoinHandle<Box<dyn Io>>>,
+    threads: Vec<JoinHandle<Box<dyn Send>>>,
 }
 
 impl WorkerPool {
@@ -36,7 +36,7 @@ impl WorkerPool {
             self.handovers.extend((!pin && !own_threads).then(|| handover.clone()));
             self.threads.push(thread::Builder::new().name(format!("moorline-{index}")).spawn(move || {
                 cpu.inspect(Cpus::confine_this_thread);
-                handover.run(driver).into_sockets()
+                handover.run(driver).into_remains()
             })?);
         }
         Ok(())
@@ -65,6 +65,16 @@ impl WorkerPool {
         self.signals.iter().all(|signals| signals.is_finished.load(Acquire))
     }
 
+    /// Whether its connections have passed to another process.
+    pub fn has_left(&self) -> bool {
+        self.signals.iter().all(|signals| signals.has_left.load(Acquire))
+    }
+
+    #[cfg(target_os = "linux")]
+    pub fn signals(&self) -> &[Arc<Signals>] {
+        &self.signals
+    }
+
     pub fn socket_error(&self) -> Option<io::ErrorKind> {
         self.signals.iter().find_map(|signals| *lock(&signals.socket_error))
     }
@@ -80,7 +90,6 @@ impl Drop for WorkerPool {
         self.leave_runtime();
         // A handler may hold the last reference. Its worker cannot wait for itself, and all end unwatched.
         if !runtime::is_in_task() && self.threads.iter().all(|worker| worker.thread().id() != thread::current().id()) {
-            // The sockets close only together, because closing one renumbers the rest (Rule 5).
             drop(self.threads.drain(..).map(JoinHandle::join).collect::<Vec<_>>());
             self.taps.iter().for_each(|taps| taps.flush());
         }

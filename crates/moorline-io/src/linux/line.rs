@@ -131,6 +131,11 @@ impl Line {
         self.peer_pid
     }
 
+    /// Ends the line for every thread that uses it. What was sent can still be received.
+    pub fn hang_up(&self) {
+        rustix::net::shutdown(&self.socket, Shutdown::Both).ok();
+    }
+
     /// After an error the other end never gets the message, and nothing more may be sent.
     pub fn send(&self, kind: u8, body: &[&[u8]], descriptors: &[BorrowedFd<'_>], deadline: Instant) -> io::Result<()> {
         debug_assert_ne!(kind, DESCRIPTORS);

@@ -5,6 +5,8 @@
 //! server on that address reads the unlocked files, sends their resets, and only then deletes them.
 //! A hint holds no keys. The partition derives the token, and refuses an ID that is live or not
 //! ours, so a wrong hint costs only time.
+//!
+//! A connection keeps its slot in a take-over, so the successor goes on writing the same file.
 
 mod record;
 mod recorder;
@@ -13,16 +15,27 @@ mod store;
 use crate::disk::PATIENCE;
 use moorline_core::RestartHints;
 use moorline_core::driver::Replay;
-use recorder::{Recorder, Task};
+use recorder::{Ending, Recorder, Task};
 use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::mpsc::channel;
+use std::sync::mpsc::{Sender, channel};
 use store::Store;
 
 /// A server that stops in good order has told its peers, so dropping this deletes its file.
-pub(crate) struct Hints(Arc<Recorder>);
+pub(crate) struct Hints {
+    recorder: Arc<Recorder>,
+    file_name: String,
+    /// While a server is taking over, the file is its predecessor's, and the disk thread waits for this.
+    committed: Option<Sender<()>>,
+}
+
+fn store(directory: &Path, address: SocketAddr, gateway: Option<u16>) -> io::Result<Store> {
+    let gateway = gateway.map_or("none".into(), |number| number.to_string());
+    let prefix = format!("{}_{}_{gateway}_", address.ip(), address.port()).replace(':', "-");
+    Ok(Store::new(std::path::absolute(directory)?, prefix))
+}
 
 impl Hints {
     /// Also returns each worker's share of the predecessor's hints. Call it only with the address's lock held.
@@ -34,9 +47,8 @@ impl Hints {
         gateway: Option<u16>,
         workers: usize,
     ) -> io::Result<(Self, Vec<Replay>)> {
-        let gateway = gateway.map_or("none".into(), |number| number.to_string());
-        let prefix = format!("{}_{}_{gateway}_", address.ip(), address.port()).replace(':', "-");
-        let (mut store, (found, inheritance)) = (Store::new(std::path::absolute(directory)?, prefix), channel());
+        let (mut store, (found, inheritance)) = (store(directory, address, gateway)?, channel());
+        let file_name = store.own_name().to_owned();
         let recorder = Arc::new(Recorder::start(directory.into(), move |task| match task {
             Task::Inherit => {
                 let hints = store.inherit();
@@ -53,7 +65,7 @@ impl Hints {
         })?);
         let Ok(hints) = inheritance.recv_timeout(PATIENCE) else {
             recorder.fail(io::Error::new(io::ErrorKind::TimedOut, "the disk does not answer"));
-            return Ok((Self(recorder), Vec::new()));
+            return Ok((Self { recorder, file_name, committed: None }, Vec::new()));
         };
         let replaying = Arc::new(recorder.clone());
         let share = |worker| {
@@ -64,16 +76,51 @@ impl Hints {
             })
         };
         let replays = (0..workers).map(share).collect();
-        Ok((Self(recorder), replays))
+        Ok((Self { recorder, file_name, committed: None }, replays))
     }
 
     pub fn recorder(&self) -> Arc<dyn RestartHints> {
-        self.0.clone()
+        self.recorder.clone()
+    }
+}
+
+#[cfg_attr(not(target_os = "linux"), expect(dead_code, reason = "take-over needs Linux"))]
+impl Hints {
+    /// For a server that is taking over from one with that [`Self::file_name`]. It touches no file before
+    /// [`Self::commit`].
+    pub fn continuing(directory: &Path, address: SocketAddr, gateway: Option<u16>, name: &str) -> io::Result<Self> {
+        let (store, (committed, commit)) = (store(directory, address, gateway)?.continuing(name), channel());
+        let (file_name, mut store) = (store.own_name().to_owned(), Some(store));
+        let recorder = Recorder::start(directory.into(), move |task| {
+            store.take_if(|_| matches!(task, Task::Inherit) && commit.recv().is_err());
+            store.as_mut().map_or(Ok(()), |store| match task {
+                Task::Inherit => store.own_file().map(drop),
+                Task::Write { bytes, offset } => store.write_at(bytes, offset),
+                Task::DeleteInherited => Ok(()),
+                Task::DeleteOwn => store.delete_own(),
+            })
+        })?;
+        Ok(Self { recorder: Arc::new(recorder), file_name, committed: Some(committed) })
+    }
+
+    pub fn commit(&mut self) {
+        self.committed.take().into_iter().for_each(|committed| _ = committed.send(()));
+    }
+
+    pub fn file_name(&self) -> &str {
+        &self.file_name
+    }
+
+    /// What leaves the file to a successor. Dropping the hints then deletes nothing.
+    pub fn leaver(&self) -> impl FnOnce() + Send + use<> {
+        let recorder = self.recorder.clone();
+        move || recorder.close(Ending::Leave)
     }
 }
 
 impl Drop for Hints {
     fn drop(&mut self) {
-        self.0.close();
+        self.committed = None;
+        self.recorder.close(Ending::Delete);
     }
 }

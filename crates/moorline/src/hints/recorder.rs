@@ -24,7 +24,15 @@ type Changes = BTreeMap<u32, [u8; RECORD_LEN]>;
 struct Requests {
     changes: Changes,
     delete_inherited: bool,
-    close: bool,
+    ending: Option<Ending>,
+}
+
+/// What becomes of the file when its recorder closes.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Ending {
+    Delete,
+    /// With every change written, for a successor to go on with.
+    Leave,
 }
 
 /// What the disk thread asks of the store.
@@ -79,9 +87,9 @@ impl Recorder {
         self.wake();
     }
 
-    /// Has the file deleted, and waits a little for that.
-    pub fn close(&self) {
-        lock(&self.requests).close = true;
+    /// Waits a little for the ending. Only the first call counts.
+    pub fn close(&self, ending: Ending) {
+        lock(&self.requests).ending.get_or_insert(ending);
         self.wake();
         self.thread.wait();
     }
@@ -89,12 +97,15 @@ impl Recorder {
 
 /// Returns whether the recorder is closed.
 fn serve(requests: &Mutex<Requests>, store: &mut impl FnMut(Task<'_>) -> io::Result<()>, failure: &Failure) -> bool {
-    let Requests { mut changes, delete_inherited, close } = mem::take(&mut *lock(requests));
+    let mut shared = lock(requests);
+    let (mut changes, delete_inherited) = (mem::take(&mut shared.changes), mem::take(&mut shared.delete_inherited));
+    let ending = shared.ending;
+    drop(shared);
     if delete_inherited {
         failure.note(store(Task::DeleteInherited));
     }
-    if close {
-        failure.note(store(Task::DeleteOwn));
+    if let Some(ending) = ending {
+        failure.note(if ending == Ending::Delete { store(Task::DeleteOwn) } else { write(&changes, store) });
     } else if failure.note(write(&changes, store)).is_none() {
         thread::sleep(RETRY_AFTER);
         // Only the newer changes are copied under the lock, which workers wait for.
@@ -104,7 +115,7 @@ fn serve(requests: &Mutex<Requests>, store: &mut impl FnMut(Task<'_>) -> io::Res
     } else {
         thread::sleep(GATHER_FOR);
     }
-    close
+    ending.is_some()
 }
 
 /// A busy server changes neighbouring slots in quick succession, and they share a write.

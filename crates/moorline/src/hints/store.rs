@@ -18,13 +18,26 @@ pub(super) struct Store {
     directory: PathBuf,
     /// Names the files of one address and gateway number.
     prefix: String,
+    own_name: String,
     inherited: Vec<PathBuf>,
     own: Option<(PathBuf, File)>,
 }
 
 impl Store {
     pub fn new(directory: PathBuf, prefix: String) -> Self {
-        Self { directory, prefix, inherited: Vec::new(), own: None }
+        let started = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
+        let own_name = format!("{prefix}{started}{EXTENSION}");
+        Self { directory, prefix, own_name, inherited: Vec::new(), own: None }
+    }
+
+    /// Goes on with a predecessor's file, once that has let go of it.
+    pub fn continuing(self, name: &str) -> Self {
+        let is_ours = name.starts_with(&self.prefix) && !name.contains('/');
+        if is_ours { Self { own_name: name.into(), ..self } } else { self }
+    }
+
+    pub fn own_name(&self) -> &str {
+        &self.own_name
     }
 
     /// What can be read from the files that dead servers left for this address.
@@ -69,10 +82,9 @@ impl Store {
 
     fn create(&self) -> io::Result<(PathBuf, File)> {
         sys::make_private_dir(&self.directory)?;
-        let started = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
-        let path = self.directory.join(format!("{}{started}{EXTENSION}", self.prefix));
-        let file = sys::private_file().write(true).create_new(true).open(&path)?;
-        file.try_lock()?;
+        let path = self.directory.join(&self.own_name);
+        let file = sys::private_file().write(true).create(true).truncate(false).open(&path)?;
+        file.lock()?;
         Ok((path, file))
     }
 
@@ -128,6 +140,18 @@ mod tests {
         let (mut next, inherited) = open(directory.path(), 1);
         next.delete_inherited();
         assert!(inherited == 0 && lives.exists() && others.exists());
+    }
+
+    #[test]
+    fn a_successor_that_crashes_leaves_its_predecessors_hints_with_its_own_changes() {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut first, _) = open(directory.path(), 1);
+        serve(&mut first);
+        let mut second = Store::new(directory.path().into(), "1_".into()).continuing(first.own_name());
+        drop(first);
+        second.write_at(&[0; RECORD_LEN], 0).unwrap();
+        drop(second);
+        assert_eq!(open(directory.path(), 1).1, 8);
     }
 
     #[test]

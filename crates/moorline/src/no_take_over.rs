@@ -1,0 +1,28 @@
+//! Stands in for `take_over/` where a server has no port to pass, and so never reaches any of this.
+
+use crate::server::OnHandedOver;
+use crate::{BindError, Server, ServerBuilder, Service};
+use moorline_io::{Io, SocketOptions};
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+pub(crate) enum Estate {}
+
+impl Estate {
+    pub fn of(_: &[Box<dyn Io>], _: SocketAddr, _: SocketOptions) -> io::Result<Self> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+}
+
+pub(crate) struct Bequest;
+
+impl Bequest {
+    pub fn offer(estate: Estate, _: &Server, _: Arc<dyn Service>, _: OnHandedOver) -> io::Result<Self> {
+        match estate {}
+    }
+}
+
+pub(crate) fn succeed(_: &mut ServerBuilder, _: SocketAddr, _: &Arc<dyn Service>) -> Result<Option<Server>, BindError> {
+    Ok(None)
+}

@@ -1,0 +1,155 @@
+//! What the two processes say. Integers are big-endian, and *bytes* have their length in 4 bytes before them.
+//!
+//! | from | kind | body |
+//! |---|---|---|
+//! | new | 1, hello | the lowest and highest version that it reads (4 each), its workers (2) |
+//! | old | 2, offer | the version that it will write (4), and as *bytes*: the heritage, the name of its hints' file, and for each TCP listener the address asked for and the one bound, as text |
+//! | new | 3, ready | |
+//! | old | 4, records | whole records, as the core writes them |
+//! | old | 5, end of a round | whether it was the freeze's (1). The answer is *ready*, once all is imported. |
+//! | old | 6, commit | when it froze (8), the application's *bytes*, and the last records. With it go the line's listener, the TCP listeners and the port's sockets. |
+//! | old | 7, ask again | why, as text |
+//! | either | 8, refusal | why, as text |
+//!
+//! The hello and the refusal are the same in every version, and a reader ignores what follows the fields that it knows.
+
+use bytes::{Buf, BufMut};
+use moorline_core::snapshot;
+use moorline_core::take_over::{Heritage, Unfit, put_bytes, take_bytes};
+use moorline_io::{Line, Message};
+use std::io;
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+use std::time::Instant;
+use zeroize::Zeroizing;
+
+/// What this release reads and writes.
+const VERSIONS: RangeInclusive<u32> = 1..=snapshot::VERSION;
+
+pub(super) const HELLO: u8 = 1;
+pub(super) const OFFER: u8 = 2;
+pub(super) const READY: u8 = 3;
+pub(super) const RECORDS: u8 = 4;
+pub(super) const END_OF_ROUND: u8 = 5;
+pub(super) const COMMIT: u8 = 6;
+pub(super) const ASK_AGAIN: u8 = 7;
+pub(super) const REFUSAL: u8 = 8;
+
+/// Tells a failure that another attempt may well not meet.
+pub(super) const PASSING: io::ErrorKind = io::ErrorKind::Interrupted;
+
+pub(super) fn unfit(error: impl Into<Unfit>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, error.into())
+}
+
+/// The next message, unless it ends the take-over.
+pub(super) fn receive(line: &Line, deadline: Instant) -> io::Result<Message> {
+    let message = line.receive(deadline)?;
+    let cause = || String::from_utf8_lossy(&message.body).into_owned();
+    match message.kind {
+        ASK_AGAIN => Err(io::Error::new(PASSING, cause())),
+        REFUSAL => Err(io::Error::other(cause())),
+        _ => Ok(message),
+    }
+}
+
+pub(super) fn expect(line: &Line, kind: u8, deadline: Instant) -> io::Result<Message> {
+    Some(receive(line, deadline)?).filter(|message| message.kind == kind).ok_or_else(|| unfit(Unfit::Unreadable))
+}
+
+/// Tells the other process why, if the line has room, and hangs up.
+pub(super) fn give_up(line: &Line, error: &io::Error) {
+    let kind = if error.kind() == PASSING { ASK_AGAIN } else { REFUSAL };
+    line.send(kind, &[error.to_string().as_bytes()], &[], Instant::now()).ok();
+    line.hang_up();
+}
+
+pub(super) struct Hello {
+    versions: RangeInclusive<u32>,
+    pub workers: usize,
+}
+
+impl Hello {
+    pub fn write(workers: usize) -> Vec<u8> {
+        [&VERSIONS.start().to_be_bytes()[..], &VERSIONS.end().to_be_bytes(), &(workers as u16).to_be_bytes()].concat()
+    }
+
+    pub fn read(mut from: &[u8]) -> Result<Self, Unfit> {
+        Ok(Self { versions: from.try_get_u32()?..=from.try_get_u32()?, workers: from.try_get_u16()?.into() })
+    }
+
+    /// The newest that both know. So an older release can take over from a newer one.
+    pub fn version(&self) -> io::Result<u32> {
+        common_version(&VERSIONS, &self.versions).ok_or_else(|| {
+            let [ours, theirs] = [&VERSIONS, &self.versions].map(|it| format!("{} to {}", it.start(), it.end()));
+            io::Error::other(format!("the running server writes versions {ours}, and its successor reads {theirs}"))
+        })
+    }
+}
+
+fn common_version(one: &RangeInclusive<u32>, other: &RangeInclusive<u32>) -> Option<u32> {
+    Some(*one.end().min(other.end())).filter(|version| one.contains(version) && other.contains(version))
+}
+
+pub(super) struct Offer {
+    pub version: u32,
+    pub heritage: Heritage,
+    pub hints_file: String,
+    /// The address that was asked for, and the one that is bound.
+    pub tcp_listeners: Vec<[SocketAddr; 2]>,
+}
+
+impl Offer {
+    pub fn write(&self) -> Zeroizing<Vec<u8>> {
+        let mut out = Zeroizing::new(Vec::with_capacity(4096));
+        let addresses = Vec::from_iter(self.tcp_listeners.as_flattened().iter().map(SocketAddr::to_string)).join(" ");
+        out.put_u32(self.version);
+        for bytes in [&self.heritage.to_bytes()[..], self.hints_file.as_bytes(), addresses.as_bytes()] {
+            put_bytes(&mut out, |out| out.put_slice(bytes));
+        }
+        out
+    }
+
+    pub fn read(mut from: &[u8]) -> Result<Self, Unfit> {
+        let version = Some(from.try_get_u32()?).filter(|it| VERSIONS.contains(it)).ok_or(Unfit::Unreadable)?;
+        let heritage = Heritage::from_bytes(take_bytes(&mut from)?)?;
+        let mut text = || str::from_utf8(take_bytes(&mut from)?).map_err(|_| Unfit::Unreadable);
+        let hints_file = text()?.into();
+        let addresses: Result<Vec<_>, _> = text()?.split_whitespace().map(str::parse).collect();
+        let tcp_listeners = addresses.map_err(|_| Unfit::Unreadable)?.as_chunks().0.to_vec();
+        Ok(Self { version, heritage, hints_file, tcp_listeners })
+    }
+}
+
+pub(super) struct Commit<'a> {
+    pub frozen_at: moorline_core::Instant,
+    pub application: &'a [u8],
+    pub records: &'a [u8],
+}
+
+impl<'a> Commit<'a> {
+    /// All but the records, which follow it.
+    pub fn head(frozen_at: moorline_core::Instant, application: &[u8]) -> Vec<u8> {
+        let mut out = frozen_at.0.to_be_bytes().to_vec();
+        put_bytes(&mut out, |out| out.put_slice(application));
+        out
+    }
+
+    pub fn read(mut from: &'a [u8]) -> Result<Self, Unfit> {
+        let (frozen_at, application) = (moorline_core::Instant(from.try_get_u64()?), take_bytes(&mut from)?);
+        Ok(Self { frozen_at, application, records: from })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_old_process_writes_the_newest_version_that_the_new_one_reads() {
+        assert_eq!(common_version(&(1..=1), &(1..=3)), Some(1));
+        assert_eq!(common_version(&(1..=3), &(1..=2)), Some(2));
+        assert_eq!(common_version(&(2..=3), &(1..=1)), None);
+        assert_eq!(common_version(&(1..=1), &(2..=3)), None);
+    }
+}
