@@ -60,15 +60,25 @@ class Gateway:
     def file(self, name: str) -> Path:
         return self.fleet.directory / f"{name}-{self.number}"
 
-    def start(self) -> None:
+    def spawn(self, workers: int, more_flags: str = "") -> subprocess.Popen[bytes]:
         words = (
-            f"gateway --listen 0.0.0.0:{PORT} --id {self.number} --workers {self.fleet.options.workers} --no-pin "
+            f"gateway --listen 0.0.0.0:{PORT} --id {self.number} --workers {workers} --no-pin {more_flags} "
             f"--secret-file {self.file('keyring').name} --gateways {self.file('list').name} "
             f"--state-dir {self.file('state').name} --metrics {network.own_ip(self.number)}:{METRICS_PORT} {self.flags}"
         )
         words += " --datapath xdp" if self.fleet.options.xdp else ""
-        self.probes = 0
-        self.process = self.fleet.spawn(f"gateway{self.number}", words, self.file("log"), self.wrapper())
+        return self.fleet.spawn(f"gateway{self.number}", words, self.file("log"), self.wrapper())
+
+    def take_over(self, workers: int) -> int:
+        """Starts a successor, and returns the old process's exit status."""
+        old, self.process, self.probes = self.process, self.spawn(workers, "--take-over"), 0
+        wait_until("one of the two has ended", lambda: old.poll() is not None or self.process.poll() is not None)
+        if old.poll() is None:
+            raise RuntimeError(f"the successor of gateway {self.number} ended with {self.process.returncode}")
+        return old.returncode
+
+    def start(self) -> None:
+        self.process, self.probes = self.spawn(self.fleet.options.workers), 0
         wait_until(f"gateway {self.number} is up", self.is_up)
         if self.fleet.options.stock and self.largest_buffer() != STOCK_BUFFER_BYTES:
             raise RuntimeError(f"gateway {self.number} has a socket buffer of {self.largest_buffer()} bytes")

@@ -206,6 +206,25 @@ def deploy(fleet: Fleet, verdict: Verdict) -> None:
     verdict.finish(fleet, phones, {"gateway_application_close_0": drained})
 
 
+def take_over(fleet: Fleet, verdict: Verdict) -> None:
+    """Each gateway in turn is taken over twice, by one more worker and then one fewer. No connection ends."""
+    fleet.start()
+    phones = Phones(fleet, duration_s=20 + 5 * len(fleet.gateways))
+    time.sleep(10)
+    for workers in (fleet.options.workers + 1, fleet.options.workers):
+        verdict.unharmed(fleet.gateways)
+        for gateway in fleet.gateways:
+            started = time.monotonic()
+            verdict.equal(f"exit status of gateway {gateway.number}", gateway.take_over(workers), 0)
+            verdict.note(f"it was gone after {time.monotonic() - started:.1f} s")
+    time.sleep(2)
+    verdict.unharmed(fleet.gateways)
+    verdict.check(fleet.count("envelopes_opened_total") > 0, "the successors got forwarded packets")
+    if fleet.options.xdp:
+        verdict.check(all(it.count("xdp_datagrams_sent_total") for it in fleet.gateways), "they send by AF_XDP")
+    verdict.finish(fleet, phones, {})
+
+
 def start_echo(fleet: Fleet, owner: Gateway) -> Callable[[int], bool]:
     """Connects one `moorline connect` to `owner`. Returns a function that echoes so many bytes and checks them."""
     network.balance_over([owner.number])
@@ -325,4 +344,5 @@ ALL: list[Callable[[Fleet, Verdict], None]] = [
     roll,
     roll_and_kill,
     deploy,
+    take_over,
 ]

@@ -23,7 +23,7 @@ type Counts = [u64; WATCHED.len()];
 pub struct Counters {
     /// Each gateway's metrics address, and what its present process last reported.
     latest: Vec<(SocketAddr, Counts)>,
-    /// What killed processes last reported.
+    /// What earlier processes last reported.
     past: Vec<Counts>,
 }
 
@@ -39,7 +39,7 @@ impl Counters {
         Ok(())
     }
 
-    /// Keeps the counts of a process that is about to be killed.
+    /// Keeps the counts of a process that is about to be killed or replaced.
     pub fn retire(&mut self, gateway: usize) {
         self.past.push(std::mem::take(&mut self.latest[gateway].1));
     }

@@ -62,7 +62,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     Ok(results.exit_code())
 }
 
-/// The workload's own kills and pauses all strike one gateway. The others each strike one more, at
+/// The workload's own kills, pauses and take-overs all strike one gateway. The others each strike one more, at
 /// even steps through the middle of the run.
 fn plan_outages(
     workload: &Workload,
@@ -115,7 +115,8 @@ impl Fleet {
         let opponents =
             Opponents::Supervised { supervisor: &mut supervisor, outages, cpus: self.placement.gateway_cpus };
         let mut results = self.tuning.play(workload, opponents, &interrupted, &mut |news, world, record| {
-            if let News::Began(&Outage { gateway, event: Event { action: Action::Kill, .. } }) = news {
+            if let News::Began(&Outage { gateway, event: Event { action: Action::Kill | Action::TakeOver, .. } }) = news
+            {
                 unread.extend(counters.refresh(gateway).err());
                 counters.retire(gateway);
             }

@@ -53,6 +53,16 @@ pub struct Arguments {
     #[arg(long, value_name = "DIRECTORY", env = "QLOGDIR")]
     pub qlog_dir: Option<PathBuf>,
 
+    /// Take the address and the live connections of the gateway that runs there, which then exits. With none, just start
+    #[arg(long)]
+    pub take_over: bool,
+    /// Run in the background. This command prints the gateway's process ID once it serves, or fails if that does
+    #[arg(long)]
+    pub detach: bool,
+    /// What --detach starts
+    #[arg(long, hide = true)]
+    pub detached: bool,
+
     /// This gateway's number, unique in its fleet
     #[arg(long, value_name = "NUMBER", help_heading = "Fleet")]
     pub id: Option<u16>,

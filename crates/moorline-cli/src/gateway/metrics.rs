@@ -1,17 +1,19 @@
 //! The operators' port: the metrics page, and the checks of liveness and readiness.
 
 use super::Settings;
-use anyhow::{Context, Result};
 use axum::http::{StatusCode, header::CONTENT_TYPE};
 use axum::routing::get;
-use moorline::{Endpoint, Health, files};
+use axum::serve::Listener;
+use moorline::{Endpoint, HandedOver, Health, files};
 use prometheus_client::encoding::prometheus_text;
 use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge};
 use prometheus_client::registry::Registry;
+use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
 /// Under the 1 s for which Kubernetes waits, so that the answer names the cause.
@@ -74,11 +76,42 @@ impl Report {
     }
 }
 
-pub async fn bind(address: SocketAddr) -> Result<TcpListener> {
-    TcpListener::bind(address).await.with_context(|| format!("cannot serve metrics on {address}"))
+/// A listener that leaves new connections to a successor, while those that it has accepted are still answered.
+pub struct Scrapes {
+    address: SocketAddr,
+    listener: Option<TcpListener>,
+    successor: watch::Receiver<Option<HandedOver>>,
 }
 
-pub async fn serve(listener: TcpListener, endpoint: Endpoint, health: Health, report: Arc<Report>) {
+impl Scrapes {
+    pub fn new(listener: std::net::TcpListener, successor: watch::Receiver<Option<HandedOver>>) -> io::Result<Self> {
+        listener.set_nonblocking(true)?;
+        Ok(Self { address: listener.local_addr()?, listener: Some(TcpListener::from_std(listener)?), successor })
+    }
+}
+
+impl Listener for Scrapes {
+    type Io = TcpStream;
+    type Addr = SocketAddr;
+
+    async fn accept(&mut self) -> (TcpStream, SocketAddr) {
+        if let Some(listener) = &mut self.listener {
+            tokio::select! {
+                biased;
+                _ = self.successor.wait_for(Option::is_some) => {}
+                accepted = Listener::accept(listener) => return accepted,
+            }
+        }
+        self.listener = None;
+        std::future::pending().await
+    }
+
+    fn local_addr(&self) -> io::Result<SocketAddr> {
+        Ok(self.address)
+    }
+}
+
+pub async fn serve(listener: Scrapes, endpoint: Endpoint, health: Health, report: Arc<Report>) {
     let page = get(async move || ([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], report.page(&endpoint)));
     let for_readiness = health.clone();
     let readiness = get(async move || verdict(for_readiness.is_ready(), "draining\n"));

@@ -5,23 +5,32 @@
 
 mod arguments;
 mod blocks;
+mod detach;
 mod gathering;
 mod metrics;
 mod phone;
 mod roles;
+mod service;
 mod settings;
 mod ticker;
 mod wheel;
 
 pub use arguments::Arguments;
 
-use anyhow::{Context, Result};
-use moorline::{ConnectionRef, Endpoint, Metric, Server, StreamId, Turn};
+use anyhow::{Context, Result, anyhow};
+use moorline::{BindError, ConnectionRef, Endpoint, HandedOver, Metric, Server, StreamId};
+use rustix::process::Pid;
 use sd_notify::NotifyState;
 use settings::Settings;
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::watch;
+
+/// How long a gateway stays after it has handed over.
+const LINGER: Duration = Duration::from_secs(1);
+const LOWEST_PRIORITY: i32 = 19;
 
 /// A stream of some phone, as other threads reach it.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -31,33 +40,45 @@ struct Recipient {
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    if arguments.detach {
+        return detach::run();
+    }
     crate::ALLOCATOR.start().context("cannot start the thread that faults memory in")?;
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).thread_name("control").enable_all().build()?;
     let _context = runtime.enter();
     // Before anyone can see the gateway running, since an uncaught SIGHUP would end it.
-    let mut signals = Signals::catch().context("cannot catch signals")?;
+    let (handed_over, successor) = watch::channel(None);
+    let mut signals = Signals::catch(successor.clone()).context("cannot catch signals")?;
 
     let settings = Settings::read(&arguments)?;
     let report = Arc::new(metrics::Report::new(arguments.id, &settings));
-    let scrapes = arguments.metrics.map(|address| runtime.block_on(metrics::bind(address))).transpose()?;
-    let server = start(&arguments, settings)?;
+    let mut server = start(&arguments, settings, handed_over.clone())?;
     let endpoint = server.endpoint().clone();
     if arguments.secret_file.is_none() {
         tracing::warn!("no --secret-file: after a restart, phones will wait out their idle timeout");
     }
-    if let Some(listener) = scrapes {
+    for listener in server.take_tcp_listeners() {
         tracing::info!("metrics at http://{}/metrics", listener.local_addr()?);
+        let listener = metrics::Scrapes::new(listener, successor.clone())?;
         runtime.spawn(metrics::serve(listener, endpoint.clone(), server.health(), report.clone()));
     }
     tracing::info!(workers = endpoint.partitions(), "listening on {}", server.local_addr());
-    tell_systemd(NotifyState::Ready);
+    if arguments.detached {
+        detach::report_serving();
+    } else {
+        tell_systemd(&[NotifyState::Ready]);
+    }
 
-    while runtime.block_on(signals.next()) == Request::Reload {
-        reload(&arguments, &endpoint, &report);
+    loop {
+        match runtime.block_on(signals.next()) {
+            Request::Reload => reload(&arguments, &endpoint, &report),
+            Request::Stop => break,
+            Request::Leave => return Ok(leave(server)),
+        }
     }
     server.stop();
-    tell_systemd(NotifyState::Stopping);
+    tell_systemd(&[NotifyState::Stopping]);
     tracing::info!(connections = endpoint.total(Metric::Connections), "draining; signal again to stop at once");
     runtime.spawn(async move {
         while signals.next().await == Request::Reload {}
@@ -69,7 +90,20 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn start(arguments: &Arguments, settings: Settings) -> Result<Server> {
+/// Ends a gateway that has handed over. Freeing its memory takes CPU that its successor needs for catching up, so it
+/// waits, and then gives way. Meanwhile it answers the scrapes that it had accepted.
+fn leave(server: Server) -> ExitCode {
+    for thread in procfs::process::Process::myself().and_then(|process| process.tasks()).into_iter().flatten().flatten()
+    {
+        rustix::process::setpriority_process(Pid::from_raw(thread.tid), LOWEST_PRIORITY).ok();
+    }
+    std::thread::sleep(LINGER);
+    // The kernel frees it all at once.
+    std::mem::forget(server);
+    ExitCode::SUCCESS
+}
+
+fn start(arguments: &Arguments, settings: Settings, handed_over: watch::Sender<Option<HandedOver>>) -> Result<Server> {
     let config = arguments.config()?;
     let ticker = Arc::new(ticker::Ticker::spawn().context("cannot start the tick thread")?);
     let mut builder = Server::builder(settings.tls).config(config).restart_hints(!arguments.no_restart_hints);
@@ -95,13 +129,24 @@ fn start(arguments: &Arguments, settings: Settings) -> Result<Server> {
     if let Some(directory) = &arguments.qlog_dir {
         builder = builder.qlog_dir(directory);
     }
-    let accept = move |connection: &mut Turn<'_>| phone::Phone::new(connection.handle(), ticker.clone());
-    Ok(builder.serve(arguments.listen, accept)?)
+    if let Some(address) = arguments.metrics {
+        builder = builder.tcp_listener(address);
+    }
+    builder = builder.take_over(arguments.take_over).hand_over(move |successor| {
+        if let Some(pid) = successor.pid {
+            tell_systemd(&[NotifyState::MainPid(pid)]);
+        }
+        handed_over.send_replace(Some(successor));
+    });
+    builder.serve(arguments.listen, service::Harbor { ticker }).map_err(|error| match error {
+        BindError::TcpListener { address, error } => anyhow!("cannot serve metrics on {address}: {error}"),
+        error => error.into(),
+    })
 }
 
 /// It does nothing outside a unit of `Type=notify`.
-fn tell_systemd(state: NotifyState<'_>) {
-    if let Err(error) = sd_notify::notify(&[state]) {
+fn tell_systemd(states: &[NotifyState<'_>]) {
+    if let Err(error) = sd_notify::notify(states) {
         tracing::warn!(%error, "cannot notify systemd");
     }
 }
@@ -123,25 +168,31 @@ fn reload(arguments: &Arguments, endpoint: &Endpoint, report: &metrics::Report) 
 enum Request {
     Reload,
     Stop,
+    /// A successor has taken over.
+    Leave,
 }
 
 struct Signals {
     hangup: Signal,
     terminate: Signal,
     interrupt: Signal,
+    successor: watch::Receiver<Option<HandedOver>>,
 }
 
 impl Signals {
-    fn catch() -> std::io::Result<Self> {
+    fn catch(successor: watch::Receiver<Option<HandedOver>>) -> std::io::Result<Self> {
         Ok(Self {
             hangup: signal(SignalKind::hangup())?,
             terminate: signal(SignalKind::terminate())?,
             interrupt: signal(SignalKind::interrupt())?,
+            successor,
         })
     }
 
     async fn next(&mut self) -> Request {
         tokio::select! {
+            biased;
+            Ok(_) = self.successor.wait_for(Option::is_some) => Request::Leave,
             _ = self.hangup.recv() => Request::Reload,
             _ = self.terminate.recv() => Request::Stop,
             _ = self.interrupt.recv() => Request::Stop,

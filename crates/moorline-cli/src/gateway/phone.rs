@@ -3,8 +3,9 @@
 use super::Recipient;
 use super::gathering::Gathering;
 use super::roles::{Download, Role, Roles};
-use super::ticker::Ticker;
+use super::ticker::{Cadence, Ticker};
 use crate::harbor::{self, Header, HeaderError};
+use bytes::TryGetError;
 use moorline::{Bytes, ConnectionRef, DatagramOptions, Full, Handler, ReadError, SendError, StreamId, Turn};
 use std::sync::Arc;
 
@@ -23,6 +24,13 @@ pub struct Phone {
 impl Phone {
     pub fn new(connection: ConnectionRef, ticker: Arc<Ticker>) -> Self {
         Self { roles: Roles::default(), gathering: Gathering::default(), connection, ticker }
+    }
+
+    /// Takes up the streams of a predecessor's phone.
+    pub fn restored(mut self, connection: &mut Turn<'_>, saved: &[u8]) -> Result<Self, TryGetError> {
+        self.roles.restore(connection, saved)?;
+        self.roles.ticks().for_each(|(stream, cadence)| self.ticker.restore(self.recipient(stream), cadence));
+        Ok(self)
     }
 
     fn recipient(&self, stream: StreamId) -> Recipient {
@@ -61,8 +69,9 @@ impl Phone {
                 }
             }
             Header::Tick { period_ms, size } => {
-                self.ticker.start(self.recipient(stream), period_ms, size);
-                self.roles.add_tick(stream);
+                let cadence = Cadence::starting(connection.now(), period_ms, size);
+                self.ticker.start(self.recipient(stream), cadence);
+                self.roles.add_tick(stream, cadence);
             }
             Header::Download { length } => {
                 connection.set_priority(stream, DOWNLOAD_PRIORITY);
@@ -160,6 +169,11 @@ impl Handler for Phone {
         data.len()
     }
 
+    fn save(&self, out: &mut Vec<u8>) -> bool {
+        self.roles.save(out);
+        true
+    }
+
     fn on_datagram(&mut self, connection: &mut Turn<'_>, data: &[u8]) {
         let options = DatagramOptions::default().replaces(data.first().copied().unwrap_or(0).into());
         connection.offer_datagram(Bytes::copy_from_slice(data), options);
@@ -209,4 +223,4 @@ impl Drop for Phone {
     }
 }
 
-const _: () = assert!(size_of::<Phone>() <= 160, "a phone with 8 streams and 2 rooms should fit a block of 160 bytes");
+const _: () = assert!(size_of::<Phone>() <= 192, "a phone with 8 streams, 2 rooms and a tick should fit 192 bytes");

@@ -1,6 +1,8 @@
 //! What each of a phone's streams is for, in few bytes, since every phone has one of these.
 
-use moorline::{Member, StreamId};
+use super::ticker::Cadence;
+use bytes::{Buf, BufMut, TryGetError};
+use moorline::{Member, StreamId, Turn};
 use smallvec::SmallVec;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +47,7 @@ pub struct Download {
 pub struct Roles {
     entries: SmallVec<[Entry; 8]>,
     rooms: SmallVec<[Member; 2]>,
+    ticks: SmallVec<[Cadence; 1]>,
     #[expect(clippy::box_collection, reason = "few phones have any, and this takes one word")]
     downloads: Option<Box<Vec<Download>>>,
 }
@@ -62,12 +65,17 @@ impl Roles {
         self.rooms.iter()
     }
 
+    pub fn ticks(&self) -> impl Iterator<Item = (StreamId, Cadence)> {
+        self.streams(Role::Tick).zip(self.ticks.iter().copied())
+    }
+
     pub fn add_echo(&mut self, stream: StreamId) {
         self.entries.push(Entry::new(stream, Role::Echo));
     }
 
-    pub fn add_tick(&mut self, stream: StreamId) {
+    pub fn add_tick(&mut self, stream: StreamId, cadence: Cadence) {
         self.entries.push(Entry::new(stream, Role::Tick));
+        self.ticks.push(cadence);
     }
 
     pub fn add_room(&mut self, stream: StreamId, member: Member) {
@@ -80,17 +88,21 @@ impl Roles {
         self.downloads.get_or_insert_default().push(download);
     }
 
-    /// The members are in the order of their entries, so they need no IDs of their own.
-    fn place_of_room(&self, stream: StreamId) -> Option<usize> {
-        self.entries.iter().filter(|entry| entry.role() == Role::Room).position(|entry| entry.stream() == stream)
+    /// Members, cadences and downloads are in this order, so the first two need no IDs of their own.
+    fn streams(&self, role: Role) -> impl Iterator<Item = StreamId> {
+        self.entries.iter().filter(move |entry| entry.role() == role).map(|entry| entry.stream())
+    }
+
+    fn place(&self, role: Role, stream: StreamId) -> Option<usize> {
+        self.streams(role).position(|other| other == stream)
     }
 
     pub fn room(&self, stream: StreamId) -> Option<&Member> {
-        self.rooms.get(self.place_of_room(stream)?)
+        self.rooms.get(self.place(Role::Room, stream)?)
     }
 
     pub fn take_room(&mut self, stream: StreamId) -> Option<Member> {
-        let member = self.rooms.remove(self.place_of_room(stream)?);
+        let member = self.rooms.remove(self.place(Role::Room, stream)?);
         self.entries.retain(|entry| entry.stream() != stream);
         Some(member)
     }
@@ -103,12 +115,54 @@ impl Roles {
     pub fn remove(&mut self, stream: StreamId) -> Option<Role> {
         let role = self.of(stream)?;
         self.take_room(stream);
+        self.place(Role::Tick, stream).map(|place| self.ticks.remove(place));
         self.entries.retain(|entry| entry.stream() != stream);
         self.downloads.take_if(|downloads| {
             downloads.retain(|download| download.stream != stream);
             downloads.is_empty()
         });
         Some(role)
+    }
+
+    /// Each entry, and then what its role needs. Later releases must read this, and earlier ones what they write.
+    pub fn save(&self, out: &mut Vec<u8>) {
+        out.reserve(16 * self.entries.len());
+        self.streams(Role::Echo).for_each(|stream| out.put_u64(Entry::new(stream, Role::Echo).0));
+        for (stream, member) in self.streams(Role::Room).zip(&self.rooms) {
+            out.put_u64(Entry::new(stream, Role::Room).0);
+            out.put_u64(member.group().name());
+        }
+        for (stream, Cadence { start_ms, period_ms, size }) in self.ticks() {
+            out.put_u64(Entry::new(stream, Role::Tick).0);
+            out.put_u64(start_ms);
+            out.put_u32(period_ms);
+            out.put_u16(size);
+        }
+        for &Download { stream, left, phase, phone_is_done } in self.downloads.iter().flat_map(|all| all.iter()) {
+            out.put_u64(Entry::new(stream, Role::Download).0);
+            out.put_u64(left);
+            out.put_slice(&[phase, phone_is_done.into()]);
+        }
+    }
+
+    pub fn restore(&mut self, connection: &mut Turn<'_>, mut from: &[u8]) -> Result<(), TryGetError> {
+        while !from.is_empty() {
+            let entry = Entry(from.try_get_u64()?);
+            let stream = entry.stream();
+            match entry.role() {
+                Role::Echo => self.add_echo(stream),
+                Role::Room => self.add_room(stream, connection.rejoin(stream, from.try_get_u64()?)),
+                Role::Tick => {
+                    let (start_ms, period_ms, size) = (from.try_get_u64()?, from.try_get_u32()?, from.try_get_u16()?);
+                    self.add_tick(stream, Cadence { start_ms, period_ms, size });
+                }
+                Role::Download => {
+                    let (left, phase, is_done) = (from.try_get_u64()?, from.try_get_u8()?, from.try_get_u8()?);
+                    self.add_download(Download { stream, left, phase, phone_is_done: is_done != 0 });
+                }
+            }
+        }
+        Ok(())
     }
 }
 
@@ -121,7 +175,7 @@ mod tests {
         let last = StreamId((1 << 62) - 4);
         let mut roles = Roles::default();
         roles.add_echo(StreamId(0));
-        roles.add_tick(StreamId(4));
+        roles.add_tick(StreamId(4), Cadence { start_ms: 0, period_ms: 1, size: 16 });
         roles.add_download(Download { stream: last, left: 9, phase: 0, phone_is_done: false });
 
         assert_eq!(roles.remove(StreamId(0)), Some(Role::Echo));

@@ -1,13 +1,16 @@
 //! The application thread that sends tick records, as a game's simulation would.
+//!
+//! A record's number says when it is due, on the transport's clock. So a take-over needs only each tick's [`Cadence`],
+//! which never changes, and one time for all: that before which every record has been sent.
 
-use super::wheel::{Key, Wheel};
+use super::wheel::{TimerKey, Wheel};
 use super::{Recipient, blocks};
 use crate::harbor;
-use moorline::Bytes;
+use moorline::{Bytes, Instant};
 use std::collections::HashMap;
 use std::hint::black_box;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{io, thread};
 
 /// The way to the tick thread, which ends when this is dropped.
@@ -15,31 +18,73 @@ pub struct Ticker(Sender<Command>);
 
 enum Command {
     Start(Tick),
+    Restore(Tick),
     Stop { recipient: Recipient, finish: bool },
+    Pause { sent_until_ms: Sender<u64> },
+    Resume,
+    TakeOver { sent_until_ms: u64 },
+}
+
+/// When a tick's records are due, and their size.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Cadence {
+    pub start_ms: u64,
+    pub period_ms: u32,
+    pub size: u16,
+}
+
+impl Cadence {
+    pub fn starting(Instant(now_us): Instant, period_ms: u32, size: u16) -> Self {
+        Self { start_ms: now_us / 1000, period_ms, size }
+    }
+
+    fn records_before(self, at_ms: u64) -> u64 {
+        at_ms.saturating_sub(self.start_ms).div_ceil(self.period_ms.into())
+    }
 }
 
 struct Tick {
     recipient: Recipient,
     sequence: u64,
-    period_ms: u32,
-    size: u16,
+    cadence: Cadence,
 }
 
 impl Ticker {
     pub fn spawn() -> io::Result<Self> {
         let (commands, inbox) = channel();
-        let schedule = Schedule { wheel: Wheel::new(), keys: HashMap::new(), origin: Instant::now() };
+        let schedule = Schedule { wheel: Wheel::new(), keys: HashMap::new(), state: State::Running };
         thread::Builder::new().name("ticker".into()).spawn(move || schedule.run(&inbox))?;
         Ok(Self(commands))
     }
 
-    pub fn start(&self, recipient: Recipient, period_ms: u32, size: u16) {
-        self.send(Command::Start(Tick { recipient, sequence: 0, period_ms, size }));
+    pub fn start(&self, recipient: Recipient, cadence: Cadence) {
+        self.send(Command::Start(Tick { recipient, sequence: 0, cadence }));
+    }
+
+    /// Notes a predecessor's tick, which waits for [`Self::take_over`].
+    pub fn restore(&self, recipient: Recipient, cadence: Cadence) {
+        self.send(Command::Restore(Tick { recipient, sequence: 0, cadence }));
     }
 
     /// With `finish`, the thread itself sends the FIN, which thus follows its last record.
     pub fn stop(&self, recipient: Recipient, finish: bool) {
         self.send(Command::Stop { recipient, finish });
+    }
+
+    /// Returns once the thread sends no more, with the time before which every record has been sent.
+    pub fn pause(&self) -> Option<u64> {
+        let (sent_until_ms, answer) = channel();
+        self.send(Command::Pause { sent_until_ms });
+        answer.recv().ok()
+    }
+
+    pub fn resume(&self) {
+        self.send(Command::Resume);
+    }
+
+    /// Goes on from where the predecessor paused.
+    pub fn take_over(&self, sent_until_ms: u64) {
+        self.send(Command::TakeOver { sent_until_ms });
     }
 
     fn send(&self, command: Command) {
@@ -49,11 +94,19 @@ impl Ticker {
     }
 }
 
+#[derive(PartialEq)]
+enum State {
+    Running,
+    Paused,
+    /// The ticks are still a predecessor's. If that dies, they are stopped, and the first that starts here ends this.
+    Restoring,
+}
+
 struct Schedule {
     wheel: Wheel<Tick>,
     /// Used only to stop a tick.
-    keys: HashMap<Recipient, Key>,
-    origin: Instant,
+    keys: HashMap<Recipient, TimerKey>,
+    state: State,
 }
 
 impl Schedule {
@@ -62,9 +115,8 @@ impl Schedule {
     fn run(mut self, inbox: &Receiver<Command>) {
         loop {
             inbox.try_iter().for_each(|command| self.obey(command));
-            let step_ms = self.wheel.next_step_ms();
-            let wait =
-                step_ms.map_or(Duration::MAX, |at| Duration::from_millis(at).saturating_sub(self.origin.elapsed()));
+            let step_ms = (self.state == State::Running).then(|| self.wheel.next_step_ms()).flatten();
+            let wait = step_ms.map_or(Duration::MAX, |at| Duration::from_micros(Instant(at * 1000) - moorline::now()));
             match step_ms {
                 // Not waiting on the channel spares the workers a system call for each command.
                 Some(step_ms) if wait <= Duration::from_millis(1) => {
@@ -84,9 +136,19 @@ impl Schedule {
 
     fn obey(&mut self, command: Command) {
         match command {
-            Command::Start(tick) => {
-                let now_ms = self.origin.elapsed().as_millis() as u64;
-                self.keys.insert(tick.recipient.clone(), self.wheel.insert(now_ms, tick));
+            Command::Start(mut tick) => {
+                if self.state == State::Restoring {
+                    self.state = State::Running;
+                }
+                self.wheel.skip_if_empty(tick.cadence.start_ms);
+                while tick.due_ms() < self.wheel.cursor_ms() {
+                    tick.send_record();
+                }
+                self.insert(tick);
+            }
+            Command::Restore(tick) => {
+                self.state = State::Restoring;
+                self.insert(tick);
             }
             Command::Stop { recipient, finish } => {
                 if let Some(key) = self.keys.remove(&recipient) {
@@ -96,19 +158,39 @@ impl Schedule {
                     let _ = recipient.connection.finish(recipient.stream);
                 }
             }
+            Command::Pause { sent_until_ms } => {
+                self.state = State::Paused;
+                sent_until_ms.send(self.wheel.cursor_ms()).ok();
+            }
+            Command::Resume => self.state = State::Running,
+            Command::TakeOver { sent_until_ms } => {
+                self.state = State::Running;
+                self.wheel.restart(sent_until_ms, |tick| {
+                    tick.sequence = tick.cadence.records_before(sent_until_ms);
+                    tick.due_ms()
+                });
+            }
         }
+    }
+
+    fn insert(&mut self, tick: Tick) {
+        self.keys.insert(tick.recipient.clone(), self.wheel.insert(tick.due_ms(), tick));
     }
 }
 
 impl Tick {
+    fn due_ms(&self) -> u64 {
+        self.cadence.start_ms + self.sequence * u64::from(self.cadence.period_ms)
+    }
+
     /// Returns the period. If the connection has gone, its `Stop` is on the way.
     fn send_record(&mut self) -> u32 {
         let Recipient { connection, stream } = &self.recipient;
         if connection.post(*stream, Bytes::new()).is_ok() {
-            let (head, rest) = harbor::record(self.sequence, harbor::unix_ns(), self.size);
-            self.sequence += 1;
+            let (head, rest) = harbor::record(self.sequence, harbor::unix_ns(), self.cadence.size);
             let _ = connection.post(*stream, blocks::pack(&[head.as_flattened(), rest]));
         }
-        self.period_ms
+        self.sequence += 1;
+        self.cadence.period_ms
     }
 }

@@ -7,7 +7,7 @@ const SLOTS: u64 = 1 << 14;
 
 /// Names a timer until it is removed.
 #[derive(Clone, Copy)]
-pub struct Key(u32);
+pub struct TimerKey(u32);
 
 struct Timer<T> {
     due_ms: u64,
@@ -29,17 +29,38 @@ impl<T> Wheel<T> {
         Self { timers: Slab::new(), slots: vec![Vec::new(); SLOTS as usize], cursor_ms: 0 }
     }
 
-    /// Adds a timer that fires at `now_ms`, or in the next step if that one is past.
-    pub fn insert(&mut self, now_ms: u64, value: T) -> Key {
+    /// Every timer that was due before this has fired.
+    pub fn cursor_ms(&self) -> u64 {
+        self.cursor_ms
+    }
+
+    /// Spares an idle wheel the steps up to `now_ms`.
+    pub fn skip_if_empty(&mut self, now_ms: u64) {
         if self.timers.is_empty() {
             self.cursor_ms = self.cursor_ms.max(now_ms);
         }
-        let key = self.timers.insert(Timer { due_ms: now_ms.max(self.cursor_ms), place: 0, value }) as u32;
-        self.file(key);
-        Key(key)
     }
 
-    pub fn remove(&mut self, Key(key): Key) {
+    /// Adds a timer that fires at `due_ms`, or in the next step if that one is past.
+    pub fn insert(&mut self, due_ms: u64, value: T) -> TimerKey {
+        let key = self.timers.insert(Timer { due_ms: due_ms.max(self.cursor_ms), place: 0, value }) as u32;
+        self.file(key);
+        TimerKey(key)
+    }
+
+    /// Goes on from `cursor_ms`, with each timer due when `due_ms` says, which is no earlier.
+    pub fn restart(&mut self, cursor_ms: u64, mut due_ms: impl FnMut(&mut T) -> u64) {
+        self.cursor_ms = cursor_ms;
+        self.slots.iter_mut().for_each(Vec::clear);
+        for (key, timer) in &mut self.timers {
+            timer.due_ms = due_ms(&mut timer.value);
+            let keys = &mut self.slots[slot(timer.due_ms)];
+            timer.place = keys.len() as u32;
+            keys.push(key as u32);
+        }
+    }
+
+    pub fn remove(&mut self, TimerKey(key): TimerKey) {
         let Timer { due_ms, place, .. } = self.timers.remove(key as usize);
         let keys = &mut self.slots[slot(due_ms)];
         keys.swap_remove(place as usize);
@@ -132,6 +153,7 @@ mod tests {
     fn an_empty_wheel_has_no_step_and_a_late_timer_takes_the_next() {
         let mut wheel = Wheel::new();
         assert_eq!(wheel.next_step_ms(), None);
+        wheel.skip_if_empty(1_000_000);
         wheel.insert(1_000_000, 50);
         assert_eq!(run_until(&mut wheel, 1_000_000), [(1_000_000, 50)]);
         wheel.insert(1_000_000, 70);

@@ -6,12 +6,13 @@ use super::director::{Director, Task};
 use super::handshakes::{Purpose, Visitor};
 use super::phone::Order;
 use super::results::{Record, Sample};
-use super::supervisor::{Supervisor, Usage};
+use super::supervisor::{Gateway, Supervisor, Usage};
 use super::workload::{Action, Event, Network};
 use super::world::World;
 use anyhow::{Context, Result, bail, ensure};
 use moorline::{Client, ConnectionError, Metric, Route};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use std::iter::repeat;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::Range;
 use std::sync::atomic::AtomicBool;
@@ -20,6 +21,8 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 const STARTUP_LIMIT: Micros = 20 * SECOND;
+/// For a take-over that is still under way when the measured period ends.
+const TAKE_OVER_LIMIT: Micros = 60 * SECOND;
 const PROBE_EVERY: Micros = 200 * MS;
 /// The ramp is given up when it has gained fewer than 1% of the phones in this long.
 const RAMP_PATIENCE: Micros = 20 * SECOND;
@@ -29,7 +32,7 @@ const FAREWELL_GAP_AT_THREAD: Micros = 100;
 /// A look at its debts costs a phone far less than this.
 const REVIEW_GAP: Micros = 10;
 
-/// A kill or a pause of one of the supervised gateways.
+/// A kill, a pause or a take-over of one of the supervised gateways.
 pub struct Outage {
     pub gateway: usize,
     pub event: Event,
@@ -168,6 +171,7 @@ impl Conductor<'_> {
             shard.agenda.lock().push(start, Task::Start);
         }
         self.measure(&window, &plan.outages)?;
+        self.await_take_overs()?;
         self.drain(&window, plan)
     }
 
@@ -190,11 +194,10 @@ impl Conductor<'_> {
 
     fn sample(&self) -> Sample {
         let total = |metric| self.dialer.endpoint.total(metric);
-        let gateways = self.supervisor.iter().flat_map(|supervisor| &supervisor.gateways);
         Sample {
             at: clock::now(),
             in_service: self.world.in_service(),
-            gateways: gateways.map(|gateway| gateway.usage()).collect(),
+            gateways: self.gateways().map(Gateway::usage).collect(),
             own: Usage::of(std::process::id()),
             own_drops: total(Metric::DroppedBySocket) + total(Metric::DroppedByHandshakeSocket),
             packets_out: total(Metric::DatagramsSent),
@@ -228,7 +231,9 @@ impl Conductor<'_> {
     fn set_outage(&mut self, outage: &Outage, begins: bool) -> Result<()> {
         let gateway = &mut self.supervisor.as_mut().context("no gateway was started here")?.gateways[outage.gateway];
         let (history, now) = (&self.world.targets[outage.gateway].history, clock::now());
-        if outage.event.action == Action::Pause {
+        if outage.event.action == Action::TakeOver {
+            if begins { gateway.start_successor(outage.event.workers.map(usize::from)) } else { Ok(()) }
+        } else if outage.event.action == Action::Pause {
             history.lock().pauses.extend(begins.then(|| now..now + from_secs(outage.event.for_s)));
             gateway.set_paused(begins)
         } else if begins {
@@ -238,6 +243,20 @@ impl Conductor<'_> {
             self.world.restart(outage.gateway, now);
             gateway.start()
         }
+    }
+
+    fn await_take_overs(&mut self) -> Result<()> {
+        let deadline = clock::now() + TAKE_OVER_LIMIT;
+        while clock::now() < deadline && self.gateways().any(Gateway::is_being_taken_over) {
+            self.sleep_until(clock::now() + 20 * MS)?;
+        }
+        let each = |(index, gateway): (usize, &Gateway)| Vec::from_iter(repeat(index).zip(gateway.take_overs.clone()));
+        self.record.take_overs = self.gateways().enumerate().flat_map(each).collect();
+        Ok(())
+    }
+
+    fn gateways(&self) -> impl Iterator<Item = &Gateway> {
+        self.supervisor.iter().flat_map(|supervisor| &supervisor.gateways)
     }
 
     /// Has every phone review its standing, each thread's `gap` apart. Returns when the last will.

@@ -30,9 +30,9 @@ impl Attempt {
     pub fn established(self, world: &World, connection: &Turn<'_>) {
         let mut stats = world.stats(connection);
         if stats.window.contains(&self.started) {
-            stats
-                .handshake
-                .record(connection.now().0.saturating_sub(self.started + 2 * world.workload.network.delay()));
+            let took = connection.now().0.saturating_sub(self.started + 2 * world.workload.network.delay());
+            stats.handshake.record(took);
+            stats.at(self.started, |second| second.worst_handshake = second.worst_handshake.max(took));
         }
         if connection.peer().is_some_and(|peer| peer.resumed) {
             stats.count(Group::Handshake, "resumed");

@@ -61,7 +61,7 @@ pub struct Arguments {
     workers: NonZeroUsize,
     #[command(flatten)]
     placement: Placement,
-    /// A gateway to start, kill, pause and measure; it is given --listen, --cert, --key, --workers and --secret-file
+    /// A gateway to start, kill, pause, replace and measure; it is given --listen, --cert, --key, --workers and --secret-file
     #[arg(last = true, value_name = "GATEWAY_CMD")]
     gateway: Vec<OsString>,
 }
@@ -86,7 +86,7 @@ pub fn run(mut arguments: Arguments) -> Result<ExitCode> {
     } else {
         ensure!(
             outages.is_empty() || arguments.expect_outages,
-            "the workload kills or pauses its gateway: give a gateway command after `--`, or --expect-outages"
+            "the workload kills, pauses or replaces its gateway: give a gateway command after `--`, or --expect-outages"
         );
         let ca =
             std::fs::read(&arguments.ca).with_context(|| format!("cannot read --ca {}", arguments.ca.display()))?;

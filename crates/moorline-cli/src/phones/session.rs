@@ -167,6 +167,8 @@ pub fn describe(news: News<'_>, world: &World, record: &Record) -> Option<String
             let (served, phones, seconds) = (world.in_service(), world.roles.len(), to_secs(record.ramp));
             return Some(format!("{served} of {phones} phones in service after {seconds:.1} s"));
         }
+        News::Began(outage) if outage.event.action == Action::TakeOver => (outage, "started a successor to"),
+        News::Ended(outage) if outage.event.action == Action::TakeOver => return None,
         News::Began(outage) => (outage, if outage.event.action == Action::Kill { "killed" } else { "paused" }),
         News::Ended(outage) => (outage, if outage.event.action == Action::Kill { "restarted" } else { "resumed" }),
     };
@@ -178,7 +180,7 @@ pub fn log_progress(news: News<'_>, world: &World, record: &Record) {
     let seconds = record.samples.len().saturating_sub(1);
     match describe(news, world, record) {
         Some(line) => tracing::info!("{line}"),
-        None if seconds > 0 && seconds.is_multiple_of(10) => {
+        None if matches!(news, News::Sampled) && seconds > 0 && seconds.is_multiple_of(10) => {
             tracing::info!("{seconds} s: {} phones in service", world.in_service());
         }
         None => {}

@@ -242,6 +242,7 @@ impl Network {
 pub enum Action {
     Kill,
     Pause,
+    TakeOver,
     Blackout,
     MassRebind,
     Flood,
@@ -265,12 +266,14 @@ pub struct Event {
     pub bad_share: f64,
     #[serde(default = "one")]
     pub factor: f64,
+    /// Those of the process that takes over, if not as many as before.
+    pub workers: Option<NonZeroUsize>,
 }
 
 impl Event {
     /// A kill or a pause that is not in the file.
     pub fn outage(action: Action, at_s: f64, for_s: f64) -> Self {
-        Self { at_s, action, for_s, share: 1.0, per_s: 0.0, bad_share: 0.0, factor: 1.0 }
+        Self { at_s, action, for_s, share: 1.0, per_s: 0.0, bad_share: 0.0, factor: 1.0, workers: None }
     }
 
     /// When the event lasts, in a run whose measured period begins at `start`.
@@ -280,7 +283,7 @@ impl Event {
 
     /// Whether the event acts on the gateway's process rather than on phones.
     pub fn is_outage(&self) -> bool {
-        matches!(self.action, Action::Kill | Action::Pause)
+        matches!(self.action, Action::Kill | Action::Pause | Action::TakeOver)
     }
 }
 
@@ -295,7 +298,10 @@ impl Workload {
         workload.validate()?;
         workload.events.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
         let outages: Vec<_> = workload.events.iter().filter(|e| e.is_outage()).map(|e| e.span(0)).collect();
-        ensure!(outages.windows(2).all(|pair| pair[0].end <= pair[1].start), "kills and pauses must not overlap");
+        ensure!(
+            outages.windows(2).all(|pair| pair[0].end <= pair[1].start),
+            "kills, pauses and take-overs must not overlap"
+        );
         for population in &mut workload.population {
             let repeat = |spec: &StreamSpec| std::iter::repeat_n(spec.clone(), spec.count);
             population.streams = population.streams.iter().flat_map(repeat).collect();
@@ -349,6 +355,7 @@ impl Workload {
         for event in &self.events {
             up_to!(1.0, event: share, bad_share);
             up_to!(1e7, event: at_s, for_s, per_s, factor);
+            ensure!(event.workers.is_none() || event.action == Action::TakeOver, "event.workers is only for take_over");
         }
         ensure!(self.events.len() <= 1000, "at most 1000 events");
         Ok(())

@@ -84,7 +84,16 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    pub fn start(mut command: Command) -> Self {
+    /// Waits until it serves.
+    pub fn start(command: Command) -> Self {
+        let mut gateway = Self::spawn(command);
+        let first_word = |text: String| text.split([' ', '/']).next().unwrap().parse().unwrap();
+        gateway.metrics = first_word(gateway.await_log("metrics at http://"));
+        gateway.address = first_word(gateway.await_log("listening on "));
+        gateway
+    }
+
+    pub fn spawn(mut command: Command) -> Self {
         let mut child = command.spawn().unwrap();
         // Bounded, so that the pipe fills if a test leaves a long log unread.
         let (lines, log) = sync_channel(100);
@@ -97,11 +106,7 @@ impl Gateway {
                 .try_for_each(|line| lines.send(line))
         });
         let unknown = SocketAddr::from(([127, 0, 0, 1], 0));
-        let mut gateway = Self { address: unknown, metrics: unknown, child, log };
-        let first_word = |text: String| text.split([' ', '/']).next().unwrap().parse().unwrap();
-        gateway.metrics = first_word(gateway.await_log("metrics at http://"));
-        gateway.address = first_word(gateway.await_log("listening on "));
-        gateway
+        Self { address: unknown, metrics: unknown, child, log }
     }
 
     /// Waits for a line with this text, and returns what follows it.
@@ -114,8 +119,12 @@ impl Gateway {
         }
     }
 
+    pub fn pid(&self) -> rustix::process::Pid {
+        rustix::process::Pid::from_child(&self.child)
+    }
+
     pub fn signal(&self, signal: rustix::process::Signal) {
-        rustix::process::kill_process(rustix::process::Pid::from_child(&self.child), signal).unwrap();
+        rustix::process::kill_process(self.pid(), signal).unwrap();
     }
 
     pub fn await_exit(&mut self) -> ExitStatus {

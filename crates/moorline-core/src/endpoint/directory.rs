@@ -1,6 +1,6 @@
 //! Rule 1: which connections exist, who owns each, and the queue through which other threads reach it.
 //!
-//! Each slot's state word changes only under that slot's lock, and the owner's inbox is written under
+//! Each slot's state word changes only under that slot's lock, and the owner's mailbox is written under
 //! the same lock. So a wake-up always goes to the partition that owns the connection or is about to
 //! receive it, and one that a move leaves behind can be ignored: arrival always brings a turn.
 
@@ -85,7 +85,7 @@ impl<M> Default for Delivery<M> {
     }
 }
 
-struct InboxState<M> {
+struct MailboxState<M> {
     delivery: Delivery<M>,
     sleeping: bool,
     /// The partition has been dropped.
@@ -95,8 +95,8 @@ struct InboxState<M> {
 }
 
 #[repr(align(128))]
-struct Inbox<M> {
-    contents: Mutex<InboxState<M>>,
+struct Mailbox<M> {
+    contents: Mutex<MailboxState<M>>,
     waker: Waker,
 }
 
@@ -120,19 +120,20 @@ pub(crate) struct Directory<O, M> {
     free: Mutex<FreeSlots>,
     capacity: u32,
     memory: QueueMemory,
-    inboxes: Box<[Inbox<M>]>,
+    mailboxes: Box<[Mailbox<M>]>,
 }
 
 impl<O: Queued, M> Directory<O, M> {
     pub fn new(capacity: u32, memory_budget: u64, wakers: Vec<Waker>) -> Self {
-        let contents =
-            || Mutex::new(InboxState { delivery: Delivery::default(), sleeping: false, shut: false, is_sealed: false });
+        let contents = || {
+            Mutex::new(MailboxState { delivery: Delivery::default(), sleeping: false, shut: false, is_sealed: false })
+        };
         Self {
             chunks: (0..(capacity as usize).div_ceil(SLOTS_PER_CHUNK)).map(|_| OnceLock::new()).collect(),
             free: Mutex::new(FreeSlots::default()),
             capacity,
             memory: QueueMemory::new(memory_budget),
-            inboxes: wakers.into_iter().map(|waker| Inbox { contents: contents(), waker }).collect(),
+            mailboxes: wakers.into_iter().map(|waker| Mailbox { contents: contents(), waker }).collect(),
         }
     }
 
@@ -210,7 +211,7 @@ impl<O: Queued, M> Directory<O, M> {
 
     /// While it is sealed, a queue that is empty stays so, and the owner of any other has been told.
     pub fn set_sealed(&self, is_sealed: bool) {
-        self.inboxes.iter().for_each(|inbox| lock(&inbox.contents).is_sealed = is_sealed);
+        self.mailboxes.iter().for_each(|mailbox| lock(&mailbox.contents).is_sealed = is_sealed);
     }
 
     /// The memory that all the connections' queues take.
@@ -270,7 +271,7 @@ impl<O: Queued, M> Directory<O, M> {
             queue.push(operation, &self.memory);
             return Ok(());
         }
-        let mut contents = lock(&self.inboxes[state.owner()].contents);
+        let mut contents = lock(&self.mailboxes[state.owner()].contents);
         if contents.is_sealed {
             return Err(Refusal::Gone);
         }
@@ -313,7 +314,7 @@ impl<O: Queued, M> Directory<O, M> {
     /// Changes the owner and sends it `mail`, as one step. Returns the mail if that partition is gone.
     pub fn hand_over(&self, key: Key, partition: usize, mail: M) -> Result<(), M> {
         let Some((slot, state, queue)) = self.lock(key) else { return Err(mail) };
-        let mut contents = lock(&self.inboxes[partition].contents);
+        let mut contents = lock(&self.mailboxes[partition].contents);
         if contents.shut {
             return Err(mail);
         }
@@ -326,7 +327,7 @@ impl<O: Queued, M> Directory<O, M> {
 
     /// Returns the mail if that partition is gone.
     pub fn send(&self, partition: usize, mail: M) -> Result<(), M> {
-        let mut contents = lock(&self.inboxes[partition].contents);
+        let mut contents = lock(&self.mailboxes[partition].contents);
         if contents.shut {
             return Err(mail);
         }
@@ -335,24 +336,24 @@ impl<O: Queued, M> Directory<O, M> {
         Ok(())
     }
 
-    fn rouse(&self, partition: usize, mut contents: MutexGuard<'_, InboxState<M>>) {
+    fn rouse(&self, partition: usize, mut contents: MutexGuard<'_, MailboxState<M>>) {
         let was_sleeping = std::mem::take(&mut contents.sleeping);
         drop(contents);
         if was_sleeping {
-            self.inboxes[partition].waker.wake_by_ref();
+            self.mailboxes[partition].waker.wake_by_ref();
         }
     }
 
     /// Swaps an empty delivery for the partition's, and counts it as awake.
     pub fn collect(&self, partition: usize, empty: &mut Delivery<M>) {
-        let mut contents = lock(&self.inboxes[partition].contents);
+        let mut contents = lock(&self.mailboxes[partition].contents);
         contents.sleeping = false;
         std::mem::swap(&mut contents.delivery, empty);
     }
 
     /// Returns false if something has come. Otherwise the next arrival calls the waker.
     pub fn prepare_to_sleep(&self, partition: usize) -> bool {
-        let mut contents = lock(&self.inboxes[partition].contents);
+        let mut contents = lock(&self.mailboxes[partition].contents);
         let Delivery { wakes, mail } = &contents.delivery;
         contents.sleeping = wakes.is_empty() && mail.is_empty();
         contents.sleeping
@@ -360,6 +361,6 @@ impl<O: Queued, M> Directory<O, M> {
 
     /// The partition takes no more mail. What has come can still be collected.
     pub fn shut(&self, partition: usize) {
-        lock(&self.inboxes[partition].contents).shut = true;
+        lock(&self.mailboxes[partition].contents).shut = true;
     }
 }

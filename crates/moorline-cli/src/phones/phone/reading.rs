@@ -106,6 +106,7 @@ impl Phone {
         let mut stats = world.stats(connection);
         if stats.window.contains(&made) {
             stats.tick_slip.record(slip);
+            stats.at(made, |second| second.worst_tick_slip = second.worst_tick_slip.max(slip));
         }
     }
 

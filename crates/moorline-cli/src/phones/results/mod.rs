@@ -10,6 +10,7 @@ use super::clock::Micros;
 use super::supervisor::Usage;
 use super::world::World;
 use stats::Stats;
+use std::ops::Range;
 use std::process::ExitCode;
 use verdict::Verdict;
 
@@ -36,6 +37,8 @@ pub struct Record {
     pub before: Sample,
     /// One at the start of the measured period and one after each second of it.
     pub samples: Vec<Sample>,
+    /// For each, its gateway, and the time from the new process's start to the old one's end.
+    pub take_overs: Vec<(usize, Range<Micros>)>,
     /// How a gateway ended, if one did so by itself.
     pub crash: Option<String>,
     /// Phones that had not finished their farewell when the run was ended.

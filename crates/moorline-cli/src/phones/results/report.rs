@@ -2,10 +2,11 @@
 
 use super::stats::{FAULTS, Group, PopulationStats, Second, Timings};
 use super::{Results, Sample};
-use crate::phones::clock::{MS, Micros, SECOND, to_secs};
+use crate::phones::clock::{MS, Micros, NEVER, SECOND, to_secs};
 use crate::phones::supervisor::Usage;
 use crate::phones::workload::{Kind, Population};
 use serde_json::{Map, Value, json};
+use std::ops::Range;
 
 const EXAMPLES_MAX: usize = 12;
 
@@ -114,6 +115,7 @@ impl Results {
         });
         // One `json!` cannot take more keys.
         (summary["longest_wait_ms"], summary["populations"]) = (longest_waits(&everybody), self.populations());
+        summary["take_overs"] = self.take_overs();
         if stats.datagrams_sent > 0 {
             summary["datagrams"] = json!({ "sent": stats.datagrams_sent, "lost": stats.datagrams_lost() });
         }
@@ -204,6 +206,26 @@ impl Results {
             }
         }
         recoveries
+    }
+
+    /// For each take-over, the worst of the whole seconds from the new process's start until 2 s after the old one's end.
+    fn take_overs(&self) -> Value {
+        let since_start = |at: Micros| at.saturating_sub(self.stats.window.start);
+        let figures = |(gateway, span): &(usize, Range<Micros>)| {
+            let [first, last] = [span.start, span.end].map(|at| (since_start(at) / SECOND) as usize);
+            let mut worst = Second::default();
+            self.stats.seconds().iter().take(last + 3).skip(first).for_each(|second| worst.add(second));
+            json!({
+                "gateway": gateway,
+                "at_s": round(to_secs(since_start(span.start))),
+                "took_s": (span.end != NEVER).then(|| round(to_secs(span.end - span.start))),
+                "worst_delay_ms": worst.delay.quantile_ms(1.0),
+                "worst_tick_slip_ms": worst.worst_tick_slip as f64 / 1e3,
+                "worst_handshake_ms": worst.worst_handshake as f64 / 1e3,
+                "own_worst_lag_ms": worst.worst_lag as f64 / 1e3,
+            })
+        };
+        self.record.take_overs.iter().map(figures).collect()
     }
 
     pub fn timeline(&self) -> Value {

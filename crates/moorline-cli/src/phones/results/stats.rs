@@ -81,6 +81,8 @@ pub struct Second {
     pub faults: u64,
     /// Of the messages that arrived in this second.
     pub delay: Timings<2>,
+    pub worst_tick_slip: Micros,
+    pub worst_handshake: Micros,
     pub worst_lag: Micros,
 }
 
@@ -91,6 +93,8 @@ impl Second {
         self.handshakes += other.handshakes;
         self.faults += other.faults;
         self.delay.add(&other.delay);
+        self.worst_tick_slip = self.worst_tick_slip.max(other.worst_tick_slip);
+        self.worst_handshake = self.worst_handshake.max(other.worst_handshake);
         self.worst_lag = self.worst_lag.max(other.worst_lag);
     }
 }

@@ -79,6 +79,7 @@ pub fn print(result: &Value) {
     row("activity", &all_fields(&result["activity"]));
     row("gateways saw", &all_fields(&result["gateway_counters"]));
     items(&result["kills"]).for_each(|kill| row("kill", &all_fields(kill)));
+    items(&result["take_overs"]).for_each(|take_over| row("take-over", &all_fields(take_over)));
     row("matches", &all_fields(&result["failover"]["matches"]));
     row("failover", &all_fields(&result["failover"]["phones"]));
     row("expected ends", &all_fields(&result["expected_ends"]));

@@ -3,7 +3,7 @@
 use super::Record;
 use super::accepting::{Gap, longest_gap};
 use super::stats::{FAULTS, Group, Stats, Timings};
-use crate::phones::clock::{Micros, SECOND, to_secs};
+use crate::phones::clock::{Micros, NEVER, SECOND, to_secs};
 use crate::phones::workload::{Action, Network};
 use crate::phones::world::World;
 
@@ -46,6 +46,9 @@ impl Verdict {
         let mut broken: Vec<_> =
             faults.filter(|fault| fault.1 > 0).map(|(name, count)| format!("{name}: {count}")).collect();
         broken.extend(record.crash.clone());
+        if record.take_overs.iter().any(|(_, span)| span.end == NEVER) {
+            broken.push("a take-over did not end".into());
+        }
         if record.samples.iter().all(|sample| sample.in_service == 0) {
             broken.push("no phone was served".into());
         }

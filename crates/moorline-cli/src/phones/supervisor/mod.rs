@@ -1,26 +1,23 @@
-//! Gateways as child processes: their files, their starts, kills and pauses, and what they use.
+//! Gateways as child processes: their files, their starts, kills, pauses and take-overs, and what they use.
 //! None outlives this process, however it ends.
 
 mod cpus;
+mod gateway;
 mod port;
 mod usage;
 
 pub use cpus::Cpus;
+pub use gateway::Gateway;
 pub use usage::Usage;
 
 use crate::cert::write_self_signed;
 use anyhow::{Context, Result};
+use gateway::Launch;
 use ipnet::Ipv4Net;
 use port::Port;
-use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
-use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use std::ffi::OsString;
-use std::fs::File;
-use std::net::{Ipv4Addr, SocketAddr};
-use std::os::fd::AsFd;
-use std::os::unix::process::CommandExt;
+use std::net::Ipv4Addr;
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
 use tempfile::TempDir;
 
 /// The two ends of the wire that `testbed/bench/comparison/wire.py` lays.
@@ -52,17 +49,6 @@ pub struct Supervisor {
     files: TempDir,
 }
 
-pub struct Gateway {
-    pub address: SocketAddr,
-    port: Port,
-    command: Option<Command>,
-    child: Option<Child>,
-    /// Up to the last kill.
-    earlier: Usage,
-    /// On a wire the kernel's threads do part of a gateway's work, on these CPUs.
-    wire_cpus: Option<Cpus>,
-}
-
 impl Supervisor {
     /// Makes a certificate and a secret, and finds `count` ports.
     pub fn new(count: usize, placement: &Placement) -> Result<Self> {
@@ -81,7 +67,7 @@ impl Supervisor {
             let wire_cpus = placement.wire.as_ref().and(placement.gateway_cpus);
             let ip = if wire_cpus.is_some() { WIRE_GATEWAY } else { Ipv4Addr::LOCALHOST };
             let address = (ip, port.number).into();
-            Ok(Gateway { address, port, command: None, child: None, earlier: Usage::default(), wire_cpus })
+            Ok(Gateway::new(address, port, wire_cpus))
         };
         Ok(Self {
             gateways: (0..count).map(reserve).collect::<Result<_>>()?,
@@ -99,78 +85,17 @@ impl Supervisor {
     /// Starts a gateway as `words`, followed by the flags that every Harbor gateway takes.
     pub fn launch(&mut self, index: usize, words: &[OsString], workers: usize) -> Result<()> {
         let (program, arguments) = words.split_first().context("no gateway command")?;
-        let mut command = Command::new(program);
-        command.args(arguments).arg("--listen").arg(self.gateways[index].address.to_string());
-        command.arg("--workers").arg(workers.to_string());
+        let mut arguments = arguments.to_vec();
+        arguments.extend(["--listen".into(), self.gateways[index].address.to_string().into()]);
         for (flag, name) in [("--cert", "cert.pem"), ("--key", "key.pem"), ("--secret-file", "secret")] {
-            command.arg(flag).arg(self.path(name));
+            arguments.extend([flag.into(), self.path(name).into()]);
         }
-        // In a group of its own it does not get the terminal's Ctrl-C, which would look like a crash.
-        command.stdin(Stdio::null()).stdout(std::io::stderr()).process_group(0);
-        let (cpus, namespace) = (self.cpus, self.wire.as_ref().map(File::open).transpose()?);
-        // SAFETY: the closure makes only system calls, and neither allocates nor takes a lock.
-        unsafe {
-            command.pre_exec(move || {
-                set_parent_process_death_signal(Some(Signal::KILL))?;
-                if let Some(namespace) = &namespace {
-                    move_into_link_name_space(namespace.as_fd(), Some(LinkNameSpaceType::Network))?;
-                }
-                cpus.as_ref().map_or(Ok(()), Cpus::enter)
-            });
-        }
-        self.gateways[index].command = Some(command);
-        self.gateways[index].start()
+        let launch = Launch { program: program.clone(), arguments, workers, cpus: self.cpus, wire: self.wire.clone() };
+        self.gateways[index].launch(launch)
     }
 
     /// Describes a gateway that has ended by itself, if there is one.
     pub fn find_crash(&mut self) -> Option<String> {
-        self.gateways.iter_mut().find_map(|gateway| {
-            let status = gateway.child.as_mut()?.try_wait().ok()??;
-            gateway.child = None;
-            Some(format!("the gateway at {} ended by itself ({status})", gateway.address))
-        })
-    }
-}
-
-impl Gateway {
-    /// Call it on the main thread: a child is killed when the thread that started it ends.
-    pub fn start(&mut self) -> Result<()> {
-        let command = self.command.as_mut().context("the gateway was never launched")?;
-        self.port.open_to_gateway();
-        self.child = Some(command.spawn().with_context(|| format!("cannot start {:?}", command.get_program()))?);
-        Ok(())
-    }
-
-    pub fn kill(&mut self) -> Result<()> {
-        self.earlier = Usage { rss: 0, ..self.usage() };
-        self.signal(Signal::KILL)?;
-        self.child.take().map(|mut child| child.wait()).transpose()?;
-        Ok(())
-    }
-
-    pub fn set_paused(&self, paused: bool) -> Result<()> {
-        self.signal(if paused { Signal::STOP } else { Signal::CONT })
-    }
-
-    fn signal(&self, signal: Signal) -> Result<()> {
-        let Some(child) = &self.child else { return Ok(()) };
-        kill_process(Pid::from_child(child), signal)
-            .with_context(|| format!("cannot signal the gateway at {}", self.address))
-    }
-
-    /// Over all its lives.
-    pub fn usage(&self) -> Usage {
-        let own =
-            self.earlier.followed_by(self.child.as_ref().map_or_else(Usage::default, |child| Usage::of(child.id())));
-        let busy_s = self.wire_cpus.and_then(|cpus| cpus.busy_s());
-        Usage { system_s: busy_s.map_or(own.system_s, |busy_s| busy_s - own.user_s), ..own }
-    }
-}
-
-impl Drop for Gateway {
-    fn drop(&mut self) {
-        if let Err(error) = self.kill() {
-            tracing::warn!("{error:#}");
-        }
+        self.gateways.iter_mut().find_map(Gateway::find_crash)
     }
 }

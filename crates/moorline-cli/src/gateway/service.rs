@@ -1,0 +1,32 @@
+//! The gateway as a whole: it makes each phone's handler, and stops and starts the ticks around a take-over.
+
+use super::phone::Phone;
+use super::ticker::Ticker;
+use moorline::{Handler, Service, Turn};
+use std::sync::Arc;
+
+pub struct Harbor {
+    pub ticker: Arc<Ticker>,
+}
+
+impl Service for Harbor {
+    fn accept(&self, connection: &mut Turn<'_>) -> Box<dyn Handler> {
+        Box::new(Phone::new(connection.handle(), self.ticker.clone()))
+    }
+
+    fn pause(&self) -> Vec<u8> {
+        self.ticker.pause().expect("the tick thread runs").to_be_bytes().into()
+    }
+
+    fn resume(&self) {
+        self.ticker.resume();
+    }
+
+    fn restore(&self, connection: &mut Turn<'_>, saved: &[u8]) -> Option<Box<dyn Handler>> {
+        Some(Box::new(Phone::new(connection.handle(), self.ticker.clone()).restored(connection, saved).ok()?))
+    }
+
+    fn on_taken_over(&self, saved: &[u8]) {
+        self.ticker.take_over(saved.first_chunk().map_or(0, |&sent_until_ms| u64::from_be_bytes(sent_until_ms)));
+    }
+}
