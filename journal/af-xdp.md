@@ -100,3 +100,13 @@ thread (13%) and idling (15%). The datapath's own code is 2%. The largest kernel
 
 The hold on the socket is each worker's own. A datagram that another worker sends for it, or that follows a move, can
 overtake a GSO batch that still waits in a queue. On a device with several queues, UDP sockets can do the same.
+
+## A reading against the kernel's documentation
+
+An independent reader found two mismatches.
+
+- **Queues that only receive.** Linux binds any queue below the larger of a device's two counts, and sends nothing by one
+  beyond its send queues. With more workers than send queues, the proof timed out and the gateway refused to start. A
+  veth with one queue to send and four to receive showed it. A timeout on any queue but the first now ends the search.
+- **`NLM_F_DUMP_INTR` was ignored**, so a dump that raced with a change could miss a route until the notification of
+  that change was read. Such a reading is now begun again. No test forces the flag.

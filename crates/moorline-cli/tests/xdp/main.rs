@@ -173,14 +173,14 @@ fn frames_follow_a_route_and_a_rule_to_another_device() {
     let lab = Lab::new(Network::new(2), "[::]:4433");
     block_on(async {
         let ((_four, four), (_six, six)) = (lab.phone(IPV4).await, lab.phone(IPV6).await);
-        lab.network.add_link(1, 2);
+        lab.network.add_link(1, 2, 2);
         lab.network.route_by("gw1", 1);
         // The old device still takes frames, and they go nowhere.
         lab.network.router.run("ip link set rt0 arp off; ip link set rt0 address 02:00:00:00:00:99");
         lab.await_ring(&four).await;
         lab.await_ring(&six).await;
 
-        lab.network.add_link(2, 2);
+        lab.network.add_link(2, 2, 2);
         lab.network
             .gateway
             .run("ip route add default via 10.2.0.2 table 7; ip rule add from 198.51.100.1 to 100.64.0.1 table 7");
@@ -208,6 +208,16 @@ fn a_thousand_phones_on_eight_queues_are_served_in_bursts_and_other_ports_still_
     other.set_read_timeout(Some(PATIENCE)).unwrap();
     lab.network.router.enter(|| UdpSocket::bind(IPV4[0]).unwrap().send_to(b"other", "198.51.100.1:53").unwrap());
     assert_eq!(other.recv(&mut [0; 10]).unwrap(), 5);
+}
+
+/// Fault: Linux binds a queue that only receives, and sends nothing by it.
+#[test]
+fn a_device_with_fewer_queues_to_send_than_to_receive_is_used() {
+    let lab = Lab::new(Network::with_queues(1, 4), IPV4[1]);
+    block_on(async {
+        let (_client, connection) = lab.phone(IPV4).await;
+        lab.await_ring(&connection).await;
+    });
 }
 
 const HOLD_EVERY_FRAME: &str = "tc qdisc add dev gw0 root tbf rate 8bit burst 1600 limit 100m";
@@ -250,7 +260,7 @@ fn sending_goes_back_to_a_ring_after_its_link_was_down_or_its_device_was_replace
         lab.await_ring(&phones[0]).await;
         echo_all_at_once(&phones, async || {
             lab.network.gateway.run("ip link delete gw0");
-            lab.network.add_link(0, 2);
+            lab.network.add_link(0, 2, 2);
             lab.network.route_by("gw0", 0);
         })
         .await;

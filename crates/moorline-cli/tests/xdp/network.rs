@@ -54,17 +54,21 @@ pub struct Network {
 
 impl Network {
     pub fn new(queues: usize) -> Self {
+        Self::with_queues(queues, queues)
+    }
+
+    pub fn with_queues(send: usize, receive: usize) -> Self {
         let network = Self { gateway: Host::new(), router: Host::new() };
         network.gateway.run("ip address add 198.51.100.1 dev lo; ip address add 2001:db8:ffff::1 dev lo");
         network.router.run("ip route add local 100.64.0.0/10 dev lo; ip address add 2001:db8:64::1 dev lo");
-        network.add_link(0, queues);
+        network.add_link(0, send, receive);
         network.route_by("gw0", 0);
         network
     }
 
     /// Joins the hosts by devices `gwN` and `rtN`.
-    pub fn add_link(&self, number: u8, queues: usize) {
-        let (queues, router) = (format!("numtxqueues {queues} numrxqueues {queues}"), self.router.0.id());
+    pub fn add_link(&self, number: u8, send: usize, receive: usize) {
+        let (queues, router) = (format!("numtxqueues {send} numrxqueues {receive}"), self.router.0.id());
         self.gateway.run(&format!("ip link add gw{number} {queues} type veth peer rt{number} {queues} netns {router}"));
         configure(&self.gateway, &format!("gw{number}"), number, 1);
         configure(&self.router, &format!("rt{number}"), number, 2);

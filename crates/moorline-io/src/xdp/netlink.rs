@@ -93,6 +93,7 @@ impl Netlink {
     }
 
     /// Shows `take` every object of a kind, in all families. Their fixed parts have `fixed_len` bytes.
+    /// It fails with [`io::ErrorKind::Interrupted`] if they changed meanwhile, since some may have been missed.
     pub fn dump(&mut self, kind: u16, fixed_len: usize, take: impl FnMut(Message<'_>)) -> io::Result<()> {
         self.request(kind, libc::NLM_F_DUMP, &vec![0; fixed_len], &[], take)
     }
@@ -125,6 +126,7 @@ impl Netlink {
         let len = request.len() as u32;
         request[..4].copy_from_slice(&len.to_ne_bytes());
         rustix::net::send(&self.socket, &request, SendFlags::empty())?;
+        let mut is_torn = false;
         loop {
             let (received, _) =
                 rustix::io::retry_on_intr(|| rustix::net::recv(&self.socket, &mut self.buffer, RecvFlags::empty()))?;
@@ -132,9 +134,14 @@ impl Netlink {
             while let Some(header) = rest.get(..HEADER_LEN).map(|fixed| Message { fixed, attributes: &[] }) {
                 let len = header.word(0) as usize;
                 let body = rest.get(HEADER_LEN..len).ok_or(io::ErrorKind::InvalidData)?;
+                is_torn |= header.half_word(6) & libc::NLM_F_DUMP_INTR as u16 != 0;
                 if matches!(header.half_word(4).into(), libc::NLMSG_DONE | libc::NLMSG_ERROR) {
                     let code = Message { fixed: body, attributes: &[] }.word(0) as i32;
-                    return if code == 0 { Ok(()) } else { Err(io::Error::from_raw_os_error(-code)) };
+                    return match code {
+                        0 if is_torn => Err(io::Error::new(io::ErrorKind::Interrupted, "the network keeps changing")),
+                        0 => Ok(()),
+                        _ => Err(io::Error::from_raw_os_error(-code)),
+                    };
                 }
                 if let Some((fixed, attributes)) = body.split_at_checked(fixed.len()) {
                     take(Message { fixed, attributes });

@@ -14,6 +14,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// The questions that one reading may take. A host with more routes than that is a router.
 const QUESTIONS_MAX: usize = 16_384;
+/// How often a reading is begun before the sockets are left to send until the next change.
+const READINGS_MAX: usize = 8;
 /// Rings go to the devices that reach the most addresses, and not to each container's.
 const DEVICES_MAX: usize = 4;
 
@@ -116,6 +118,12 @@ impl Routes {
 
     /// Reads the kernel's present state, for a server at `address`.
     pub fn read(address: SocketAddr) -> io::Result<Self> {
+        let is_torn = |error: &io::Error| error.kind() == io::ErrorKind::Interrupted;
+        let mut readings = std::iter::repeat_with(|| Self::read_once(address)).take(READINGS_MAX - 1);
+        readings.find(|reading| !reading.as_ref().is_err_and(is_torn)).unwrap_or_else(|| Self::read_once(address))
+    }
+
+    fn read_once(address: SocketAddr) -> io::Result<Self> {
         let netlink = &mut Netlink::open()?;
         let (sources, ends) = (read_sources(netlink, address.ip())?, read_range_ends(netlink)?);
         let ends_for = |source: IpAddr| &ends[usize::from(source.is_ipv6())];

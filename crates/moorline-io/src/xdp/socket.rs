@@ -70,7 +70,11 @@ impl XdpSocket {
             Errno::INVAL if queue > 0 => Refusal::NoSuchQueue,
             _ => explain("cannot bind", error.into()),
         })?;
-        opened.prove(device).map_err(|error| explain("it binds, but a frame does not leave", error))?;
+        opened.prove(device).map_err(|error| match error.kind() {
+            // Linux binds a queue that only receives, and then sends nothing by it.
+            io::ErrorKind::TimedOut if queue > 0 => Refusal::NoSuchQueue,
+            _ => explain("it binds, but a frame does not leave", error),
+        })?;
         Ok(opened)
     }
 
