@@ -53,6 +53,7 @@ use driver::{Load, Outbox, Partition};
 
 /// What only a driver needs: partitions, their event loop, and the datapath and the clock that the loop runs against.
 pub mod driver {
+    pub use crate::connection::rewrite_record;
     pub use crate::datapath::*;
     pub use crate::endpoint::EndpointSetup;
     pub use crate::io::Outbox;

@@ -90,7 +90,7 @@ impl Connection {
         Ok(connection)
     }
 
-    pub fn decode(key: Key, config: &Arc<TransportConfig>, now: Instant, record: &[u8]) -> Option<Box<Self>> {
+    fn decode(key: Key, config: &Arc<TransportConfig>, now: Instant, record: &[u8]) -> Option<Box<Self>> {
         let from = &mut load_record(&mut Reader::new(record))?;
         let (keep_alive, is_placed): (Option<u64>, _) = load(from)?;
         let mut connection = Box::new(Self {
@@ -123,12 +123,12 @@ impl Connection {
         Some(connection)
     }
 
-    /// Puts it through its record, as a take-over would. Its handler stays. Returns false for one that cannot pass, or
-    /// that other threads or groups write to.
-    pub fn reload(&mut self, cx: &mut Context, tls: &ServerTls) -> bool {
+    /// Puts it through its record, as a take-over would. Its handler stays. Returns the record, unless it cannot pass,
+    /// or other threads or groups write to it.
+    pub fn reload(&mut self, cx: &mut Context, tls: &ServerTls) -> Option<Vec<u8>> {
         let mut record = Vec::new();
         if !self.streams.is_fed_by_handler_alone() || self.save(&mut record).is_err() {
-            return false;
+            return None;
         }
         cx.host.replace_reset_tokens(self.key, self.path.route.remote, &self.ids.peer.tokens(), &[]);
         let mut loaded = Self::load(cx, self.key, tls, &record).expect("it has just been written");
@@ -136,6 +136,15 @@ impl Connection {
         std::mem::swap(&mut loaded.accounting, &mut self.accounting);
         *self = *loaded;
         self.enter(cx);
-        true
+        Some(record)
     }
+}
+
+/// Loads a connection's record and saves it again, which changes nothing if this release understands all of it.
+#[doc(hidden)]
+pub fn rewrite_record(record: &[u8]) -> Result<Vec<u8>, Unreadable> {
+    let connection = Connection::decode(Key { slot: 0, tag: 1 }, &Arc::default(), Instant::default(), record);
+    let mut rewritten = Vec::new();
+    connection.ok_or(Unreadable)?.save(&mut rewritten).expect("it came from a record");
+    Ok(rewritten)
 }

@@ -7,3 +7,6 @@ mod groups;
 mod memory;
 mod posts;
 mod priority;
+#[path = "../properties/snapshots.rs"]
+mod properties;
+mod snapshots;

@@ -3,15 +3,13 @@
 use crate::{Instant, Partition};
 
 impl Partition {
-    /// Replaces each connection that can pass with what its record loads as, and returns how many did.
-    pub fn reload_all(&mut self, now: Instant) -> usize {
+    /// Replaces each connection that can pass with what its record loads as, and returns those records.
+    pub fn reload_all(&mut self, now: Instant) -> Vec<Vec<u8>> {
         self.advance_to(now);
-        let Some(tls) = &self.tls else { return 0 };
-        let mut count = 0;
+        let (Some(tls), mut records) = (&self.tls, Vec::new()) else { return Vec::new() };
         for slot in self.connections.slots() {
-            self.connections
-                .with(&mut self.cx, slot, |connection, cx| count += usize::from(connection.reload(cx, tls)));
+            self.connections.with(&mut self.cx, slot, |connection, cx| records.extend(connection.reload(cx, tls)));
         }
-        count
+        records
     }
 }
