@@ -69,6 +69,8 @@ enum Step {
     Tick,
     Fault,
     Audit,
+    /// Every gateway's connections pass through their records.
+    Reload,
     Squat(RawId),
     Resume(HostId),
     ChangeNetwork(HostId),
@@ -182,6 +184,11 @@ impl Run {
                 self.schedule(moment, step);
             }
         }
+        // From a copy, so that a seed keeps its other choices.
+        let mut rng = fork(&mut self.extra.clone());
+        for _ in 0..pick(&mut rng, &[0, 0, 0, 0, 3, 40]) {
+            self.schedule(pick(&mut rng, &moments) + rng.random_range(0..200 * MS), Step::Reload);
+        }
     }
 
     fn schedule(&mut self, delay: Micros, step: Step) {
@@ -204,6 +211,7 @@ impl Run {
                 }
             }
             Step::Audit => self.audit(),
+            Step::Reload => self.reload(),
             Step::Resume(host) => self.resume(host),
             Step::ChangeNetwork(phone) => self.change_network(phone),
             Step::Migrate(dial) => self.apps()[2 * usize::from(dial - 1)].migrate(),
@@ -238,6 +246,18 @@ impl Run {
                     worker
                 });
                 self.recorder.report(self.judge_audits(host));
+            }
+        }
+    }
+
+    fn reload(&mut self) {
+        for host in self.hosts() {
+            if self.is_gateway(host) && !self.process(host).is_paused {
+                let now = self.world.now();
+                self.world[host].configure_workers(now, |mut worker| {
+                    worker.partition_mut().reload_all(now).iter().for_each(|_| self.recorder.reach("reload"));
+                    worker
+                });
             }
         }
     }
