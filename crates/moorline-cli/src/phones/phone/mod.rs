@@ -422,6 +422,8 @@ impl Handler for Phone {
             Stage::Over => return,
             _ if *error == ConnectionError::EndpointStopped => return self.retire(),
             Stage::Confirmed | Stage::Serving => self.judge_end(connection, error),
+            // A failover has replaced it, which is judged alike before confirmation and after.
+            Stage::Connected if matches!(error, ConnectionError::Closed { .. }) => self.judge_end(connection, error),
             Stage::Handshaking | Stage::Connected => {
                 self.attempt().failed(self.world, connection, error, self.dark().end)
             }
