@@ -106,6 +106,18 @@ fn a_true_gap_is_reported_within_the_ack_delay_and_at_once_on_other_paths_or_on_
     assert!(gap_reported_at(&world).is_some());
 }
 
+/// RFC 9000 5.1.2: a peer keeps only so many unacknowledged retirements.
+#[test]
+fn a_new_id_comes_with_the_ack_of_the_retirement_even_behind_a_fresh_gap() {
+    let (mut world, raw) = after_reordering();
+    send_bulk(&mut world, raw, 8, &[2]);
+    let retirement = world[raw].seal(Level::OneRtt, &RawPeer::encode(&[Frame::RetireConnectionId(1)]));
+    let number = *world[raw].next_number() - 1;
+    world.deliver(retirement);
+    let answer = world.sent_by(SERVER).find(|it| it.has(|frame| matches!(frame, Frame::NewConnectionId { .. })));
+    assert!(answer.unwrap().has(|frame| matches!(frame, Frame::Ack(ack) if ack.largest == number)));
+}
+
 /// RFC 9000 13.4.2.1.
 #[test]
 fn reordering_does_not_make_an_honest_receivers_ecn_counts_look_wrong() {

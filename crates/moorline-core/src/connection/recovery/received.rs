@@ -160,6 +160,12 @@ impl ReceivedPackets {
         self.gaps.as_ref()?.withheld(now).filter(|gap| gap.numbers.start > self.floor)
     }
 
+    /// Has the next ACK cover what has come after a fresh gap.
+    pub fn report_gaps(&mut self, now: Instant) {
+        self.has_news |= self.withheld_gap(now).is_some();
+        self.gaps.iter_mut().for_each(|gaps| gaps.report_all());
+    }
+
     /// The next ACK is the last, and must cover all that has arrived.
     pub fn withhold_nothing(&mut self) {
         (self.gaps, self.is_held) = (None, false);

@@ -25,6 +25,10 @@ impl Connection {
         if let Plan::Close = plan {
             return self.write_close(cx.now, level, sink);
         }
+        // New IDs may force retirements, of which a peer keeps only so many unacknowledged (RFC 9000 5.1.2).
+        if self.ids.local.has_frames() {
+            self.space.received.report_gaps(cx.now);
+        }
         let space = self.space(level).expect("only a close is sent before its level is in use");
         let is_probe = space.sent.probes > 0;
         let eliciting = match plan {
