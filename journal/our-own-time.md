@@ -66,7 +66,7 @@ stall mostly moves it to the next load or lock. Posting directly to small groups
 Growing the two timer wheels' buckets takes 0.5%, and is untouched.
 
 One invalid run of these changes ended with 570 FINs still owed, where the wait had been cut from the referee's 10 s to 2. Its cause was
-not found. With a starved referee, c359ef6 stalled ticks twice, and the build before these changes was once over a second late.
+[not found](reviewed-faults.md#two-suspicions). With a starved referee, c359ef6 stalled ticks twice, and the build before these changes was once over a second late.
 
 ## The roofline
 

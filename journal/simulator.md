@@ -96,9 +96,33 @@ Sweeps at `461cdc1` and `735aa20` failed 2 to 5 seeds in 100,000. These were the
 | 91097194 | P5 livelock | Under 5 million events from clients that asked a dead server again each second, through the last three quarters of a day's timeout. | A client's probes count as slow from 0.99 s apart. A server's still do from 1.4 s. |
 | 95049035, 101019497 | P5 livelock | The same of a window of one byte, read for 2,200 s while the seed forced 40 moves a second. | From the 300th second on, each forced move earns the 60 events that it costs. |
 
+## The next 500,000
+
+Sweeps from seed 110,000,000 on, from `07165aa` to `aae4b80`, failed 5, 0, 3, 2 and 2 seeds in 100,000.
+
+| Seed | Rule | Cause | Test |
+|---|---|---|---|
+| 110004691, 110048703 | P1 false confirmation | A member left its group while its stream was blocked, which the stream learns only at its next send. A reset after the close then cut its tail, **and the close confirmed it**. | `a_reset_after_the_close_does_not_cut_a_member_that_left_while_it_was_blocked` |
+| 110089933, 110094097 | P5 progress | On a path that had narrowed, the first repairs were as large as what was lost. Nothing moved until a second round of loss. | `the_first_repairs_after_a_path_has_narrowed_get_through` |
+| 112082297 | P1 deadline | An MTU probe left room for accepted bytes, but not for the repairs ahead of them. | Only the seed |
+| 112065244 | P1 deadline | With thinned ACKs, a flight asked for none in its first 4,096 bytes. At 60 KB/s that took 57 ms, and bytes beyond the window wait for that ACK. | `bytes_beyond_a_slowly_paced_window_make_its_second_packet_ask_for_an_ack` |
+| 114088268, 114095521 | P5 needless end | A server held its ACKs behind a fresh gap, and went on replacing its IDs. Its client gave up at 64 unacknowledged retirements. New IDs now carry a full ACK. | `a_new_id_comes_with_the_ack_of_the_retirement_even_behind_a_fresh_gap` |
+
+- **Repairs are small while a black hole is suspected.** That alone failed an older test: with no large repair, nothing confirmed the suspicion. A probe of the
+  present size now does. It costs one packet whenever a large one is lost and none as large has arrived since.
+- **Asking early for every ACK** while bytes wait beyond the window took a download's worst tick to 171 ms, where a test allows 170. Only the first is needed.
+
+| Seed | Rule | It demanded | Now |
+|---|---|---|---|
+| 112008004 | P5 livelock | Under 5 million events from a day in which the settings had every ID replaced each 9 s. | From the 300th second on, a forced reissue earns 60 events, as a forced move does. Neither counts unless it happened. |
+| 113049303 | P2 late timeout | A timeout of 38 ms from a server with no RTT sample. RFC 9000 10.1 makes that three PTOs, or 3 s. | Such an end is judged only if its timeout is longer than that. |
+| 113055040 | P4 good handshake | The last dial within 549 ms, after a socket had dropped its first flight. The first PTO takes 1 s. | Excused by an overflow, if the time is under five round trips and 1.4 s. The earlier excuse now needs a round trip of 1 s. |
+
+The excuse for a loss that is declared late, from seed 83000036, covers `P5 stall` as well as `P1 deadline`.
+
 ## Why 250,000 seeds missed the reviewers' faults
 
-Most were out of the seeds' reach, and the rest were excused.
+Most of [those faults](reviewed-faults.md) were out of the seeds' reach, and the rest were excused.
 
 | Out of reach | Now |
 |---|---|
