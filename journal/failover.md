@@ -42,3 +42,21 @@ and tried the dead address first.
   more at the same address, and `Draining` is not.
 - After a round in which nobody answers, the phone was probably in a tunnel. It starts again at its first address.
 - The generator's own phones changed their socket in mid-dial, which a handshake cannot survive. That looked like a slow failover.
+
+## On separate machines
+
+Eight gateways of 2 workers and eight machines of phones, all with 4 vCPUs, at MTU 1500. The network is tunnelled, and uses those
+cores. Every phones' machine played `harbor-quarter.toml` against all eight, and one gateway's machine was destroyed midway.
+
+| Commit | Phones a gateway | Matches parted | Within 3 s | Worst | p99 delay before, and for 25 s after |
+|---|---|---|---|---|---|
+| fc5cab5 | 50,000 | 1,326 | 99.4% | 3.24 s | not kept |
+| 5447fb3 | 50,000 | 1,315 | 99.2% | 3.25 s, and one was still apart at the end | 23 to 32 ms; 29 to 73 ms |
+| 5447fb3 | 25,000 | 664 | 99.5% | 3.14 s | 9 to 14 ms; 11 to 24 ms |
+
+The delays are sampled seconds' p99, as the median of the eight machines, and include the phones that had moved. So the
+survivors were somewhat slower afterwards. They then carry a seventh more, but the generators' own lag rose too, and made every run
+at 50,000 invalid, and half of them at 25,000. The two causes were not told apart. No byte was wrong and no stream stalled.
+
+In the first run three generators each reported one failed handshake. A connection was established but not yet confirmed when
+its gateway died, and the failover closed it. The generator now judges that close as it does after confirmation.
