@@ -191,7 +191,7 @@ impl Connection {
                     subscription.supply(self, cx);
                 }
             }
-            Operation::Supply(subscription) => subscription.supply(self, cx),
+            Operation::Supply(subscription) => _ = subscription.supply(self, cx),
             Operation::ResumeReading(stream) => self.streams.resume(stream),
             Operation::AwaitRoom(stream, len) => self.streams.await_room(stream, len as u64),
             Operation::Claim(stream, len, retry) => self.claim_room(stream, len, retry),

@@ -92,8 +92,9 @@ impl Partition {
         for (index, (key, subscription)) in self.fan_out.due.drain(..).enumerate() {
             self.connections.look_ahead(Use::Turn, index == 0, |ahead| *positions.get(index + ahead)?);
             if let Some(position) = self.connections.find(key) {
-                self.connections
-                    .visit(&mut self.cx, position, class, out, |connection, cx| subscription.supply(connection, cx));
+                self.connections.visit(&mut self.cx, position, class, out, |connection, cx| {
+                    subscription.supply(connection, cx);
+                });
             } else {
                 // The connection has moved. Its queue leads to its owner, where the member is parked next.
                 group.tell(key, Operation::Supply(subscription));

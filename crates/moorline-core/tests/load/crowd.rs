@@ -1,7 +1,7 @@
 //! One slow worker that echoes, and crowds of phones that time their echoes.
 
 use crate::harness::*;
-use moorline_core::{Dial, Handler, StreamWriter, Turn};
+use moorline_core::{Dial, Handler, Member, StreamWriter, Turn};
 use moorline_sim::world::{Costs, Threads};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -19,12 +19,14 @@ pub enum Request {
     Work(u64),
     /// The handler states an allowance.
     Allowance(u16),
+    /// The message also goes to the others in a room of this size.
+    Room(u64),
 }
 
 /// Request 3 opens two streams and leaves their writers here. Request 4 wants no echo.
 type Writers = Arc<Mutex<Vec<StreamWriter>>>;
 
-struct Echo(Threads, Writers);
+struct Echo(Threads, Writers, Option<Member>);
 
 impl Handler for Echo {
     fn on_data(&mut self, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], _: bool) -> usize {
@@ -40,7 +42,14 @@ impl Handler for Echo {
                 let streams = [(); 2].map(|()| turn.open_stream(Bidirectional).unwrap());
                 self.1.lock().unwrap().extend(streams.map(|stream| turn.writer(stream).unwrap()));
             }
-            if request < 3 {
+            if request == 5 {
+                let join = || {
+                    let (stream, group) = (turn.open_stream(Unidirectional).unwrap(), turn.group(argument));
+                    turn.join(stream, &group).unwrap()
+                };
+                self.2.get_or_insert_with(join).publish(message).unwrap();
+            }
+            if request < 3 || request == 5 {
                 _ = turn.post(stream, message);
             }
         }
@@ -80,6 +89,8 @@ impl Crowd {
 
 struct Phone {
     crowd: Crowd,
+    /// Its place in the crowd.
+    number: u64,
     rng: StdRng,
     stream: Option<StreamId>,
     unanswered: u64,
@@ -102,6 +113,7 @@ impl Handler for Phone {
                 Request::Nothing => (0, 0),
                 Request::Work(micros) => (1, micros),
                 Request::Allowance(messages) => (2, messages.into()),
+                Request::Room(size) => (5, size << 32 | (self.number / size)),
             };
             let message = [turn.now().0, request, argument].map(u64::to_ne_bytes);
             turn.post(self.stream.unwrap(), message.as_flattened()).unwrap();
@@ -116,12 +128,14 @@ impl Handler for Phone {
         turn.set_timer(Some(turn.now() + gap));
     }
 
-    fn on_data(&mut self, turn: &mut Turn<'_>, _: StreamId, data: &[u8], _: bool) -> usize {
+    fn on_data(&mut self, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], _: bool) -> usize {
         let (mut record, (messages, _)) = (self.crowd.record(), data.as_chunks::<MESSAGE_LEN>());
         for message in messages {
             record.delays.push(turn.now().0 - u64::from_ne_bytes(message.as_chunks().0[0]));
-            (self.unanswered, record.unanswered) = (self.unanswered - 1, record.unanswered - 1);
-            self.last_progress = turn.now();
+            if Some(stream) == self.stream {
+                (self.unanswered, record.unanswered) = (self.unanswered - 1, record.unanswered - 1);
+                self.last_progress = turn.now();
+            }
         }
         messages.as_flattened().len()
     }
@@ -141,7 +155,7 @@ pub fn gateway_with_writers(slowdown: u64, writers: Writers) -> World {
     let (tls, threads) = (world.credentials.server().build().unwrap(), world.threads().clone());
     world.add_server(|setup| {
         setup.partitions = 1;
-        setup.server = Some((tls, Arc::new(move |_: &mut Turn<'_>| Echo(threads.clone(), writers.clone()))));
+        setup.server = Some((tls, Arc::new(move |_: &mut Turn<'_>| Echo(threads.clone(), writers.clone(), None))));
     });
     world.add_client(|_| {});
     (world[SERVER].costs, world[SERVER].slowdown) = (Costs { receive_ns: 1_000, ..Costs::GATEWAY }, slowdown);
@@ -154,9 +168,9 @@ pub fn dial_crowd(world: &mut World, phones: usize, per_second: f64) -> Crowd {
     let crowd = Crowd::default();
     crowd.record().per_second = per_second;
     let tls = world.credentials.client().post_quantum(false).build().unwrap();
-    for _ in 0..phones {
+    for number in 0..phones as u64 {
         let rng = StdRng::seed_from_u64(world.now.0);
-        let phone = Phone { crowd: crowd.clone(), rng, stream: None, unanswered: 0, last_progress: world.now };
+        let phone = Phone { crowd: crowd.clone(), number, rng, stream: None, unanswered: 0, last_progress: world.now };
         world[CLIENT].endpoint.dial(Dial::new(tls.clone(), world[SERVER].address, NAME), Box::new(phone)).unwrap();
         world.run_for(world[SERVER].slowdown * 250);
     }

@@ -75,3 +75,34 @@ fn phones_whose_messages_become_dear_to_handle_wait_for_that_themselves() {
     let (delay, talkers_delay) = (players.take_delay(0.9), talkers.take_delay(0.9));
     assert!(delay < 15 * MS && talkers_delay > 50 * MS, "{delay} and {talkers_delay} µs");
 }
+
+#[test]
+fn players_keep_their_delay_beside_large_rooms_that_grow_loud_slowly() {
+    let mut world = gateway(10);
+    let (players, chatters) = (dial_crowd(&mut world, 12, 15.0), dial_crowd(&mut world, 800, 0.1));
+    (players.record().request, chatters.record().request) = (Request::Room(3), Request::Room(40));
+    for step in 1..=20 {
+        chatters.record().per_second = f64::from(step) / 15.0;
+        world.run_for(SECOND / 2);
+    }
+    players.take_delay(1.0);
+    chatters.take_delay(1.0);
+    world.run_for(3 * SECOND);
+    let (delay, chatters_delay) = (players.take_delay(0.99), chatters.take_delay(0.9));
+    assert!(delay < 25 * MS && chatters_delay > 40 * MS, "{delay} and {chatters_delay} µs");
+}
+
+#[test]
+fn a_player_that_asks_less_than_each_hog_gets_is_on_time_even_after_a_loud_start() {
+    let mut world = gateway(10);
+    let (_quiet, hogs) = (dial_crowd(&mut world, 400, 4.0), dial_crowd(&mut world, 20, 1000.0));
+    hogs.record().request = Request::Work(2);
+    let players = dial_crowd(&mut world, 10, 1000.0);
+    world.run_for(SECOND);
+    players.record().per_second = 60.0;
+    world.run_for(3 * SECOND);
+    players.take_delay(1.0);
+    world.run_for(2 * SECOND);
+    let delay = players.take_delay(0.99);
+    assert!(delay < 25 * MS, "{delay} µs");
+}

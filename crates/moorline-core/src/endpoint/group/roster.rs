@@ -165,6 +165,9 @@ pub(super) struct Roster {
     crowd: Option<Box<Crowd>>,
     /// No seat before this one is free.
     first_free: Index,
+    /// The lengths of the last message, and of the recent ones on average.
+    last_len: u16,
+    mean_len: u16,
     pub seats: SmallVec<[Seat; 2]>,
 }
 
@@ -210,6 +213,8 @@ impl Roster {
         }
         let range = self.log.head()..self.log.head() + message.len() as u64;
         self.log.append(message);
+        self.last_len = message.len().try_into().unwrap_or(u16::MAX);
+        self.mean_len = ((u32::from(self.mean_len) * 3 + u32::from(self.last_len)) / 4) as u16;
         if let Some(index) = sender {
             self.skip(index, range.clone());
         }
@@ -222,6 +227,15 @@ impl Roster {
                 seat.place = Place::Active;
                 effects.activated.push((seat.connection, index));
             }
+        }
+    }
+
+    /// About how many messages the latest `len` bytes are.
+    #[inline]
+    pub fn messages_in(&self, len: usize) -> u32 {
+        match len.saturating_sub(self.last_len.into()) as u32 {
+            0 => 1,
+            earlier => 1 + (earlier / u32::from(self.mean_len.max(1))).max(1),
         }
     }
 

@@ -41,13 +41,16 @@ impl Subscription {
         self.group.as_ref().is_some_and(|group| group.change(|roster, _| roster.is_ending(self.index)))
     }
 
-    /// Sends what is new for as long as the stream accepts it.
-    pub fn supply(self, connection: &mut Connection, cx: &Context) {
-        self.supply_up_to(VISIT_LEN_MAX, connection, cx);
+    /// Sends what is new for as long as the stream accepts it. Returns about how many messages that was, and the
+    /// group's size.
+    pub fn supply(self, connection: &mut Connection, cx: &Context) -> (u32, u32) {
+        let mut supplied = (0, 0);
+        self.supply_up_to(VISIT_LEN_MAX, connection, cx, &mut supplied);
+        supplied
     }
 
     /// `len_max` binds only in a large group. The lock is held for one piece at a time, so a short message takes it once.
-    fn supply_up_to(mut self, len_max: usize, connection: &mut Connection, cx: &Context) {
+    fn supply_up_to(mut self, len_max: usize, connection: &mut Connection, cx: &Context, supplied: &mut (u32, u32)) {
         let Some(group) = self.group.as_ref().filter(|_| !connection.has_ended()) else { return };
         let (index, partition, is_closing) = (self.index, cx.partition as u16, !connection.is_open());
         let mut total = 0;
@@ -72,6 +75,7 @@ impl Subscription {
                     };
                     (total, is_blocked) = (total + taken, taken < source.as_slice().len());
                     roster.advance(index, taken);
+                    *supplied = (roster.messages_in(total), roster.log.cursors());
                 }
                 let next = match roster.read(index) {
                     Found::End { fin } => Next::End { fin },
@@ -106,7 +110,7 @@ impl Supplier for Subscription {
     /// streams compete, they would have taken the room by then.
     fn on_room(self: Box<Self>, connection: &mut Connection, cx: &Context) {
         let len_max = if connection.streams.has_waiting() { VISIT_LEN_MAX } else { 0 };
-        self.supply_up_to(len_max, connection, cx);
+        self.supply_up_to(len_max, connection, cx, &mut (0, 0));
     }
 }
 

@@ -223,6 +223,8 @@ impl Partition {
         let incoming = IncomingConnection { route, destination, source, before_retry, validated, keys };
         let connection = Connection::accept(cx, key, tls, incoming);
         self.connections.insert(cx, connection, Standing::default());
+        // The rest of a handshake is done in its turns. Unpriced, a rush of them would make the worker seem slow.
+        self.connections.scheduler.done += HANDSHAKE / 3;
         self.intake.begun.push_back(Begun { at: cx.now, client: (route.remote, destination), key });
         Some(key)
     }

@@ -85,7 +85,9 @@ impl Deferred {
     /// Returns false if there was no room, and the newest so far was dropped for it: the latest ACK or probe says all
     /// that earlier ones did, and the oldest data leaves no gap.
     pub(super) fn push(&mut self, cx: &Context, datagram: &Incoming<'_>, id: IdContents, room: Room) -> bool {
-        let new = || Box::new(Queue { since: cx.now, is_stale: cx.own_delay > HEAVY_ROUND / 2, ..Queue::default() });
+        // A socket that is merely behind must not make turns longer, which would put it further behind.
+        let is_stale = || cx.own_delay > HEAVY_ROUND / 2 && cx.now - cx.resumed_at < HEAVY_ROUND;
+        let new = || Box::new(Queue { since: cx.now, is_stale: is_stale(), ..Queue::default() });
         let Queue { records, last, count, runs, since, largest, is_last_spare, .. } =
             &mut **self.0.get_or_insert_with(new);
         let has_room = *count == 0 || (*count < room.datagrams && cx.now - *since < room.span && runs.len() < RUNS_MAX);

@@ -1,10 +1,12 @@
 //! A flow's account with the scheduler: what it may ask, and what it has asked beyond that (Rule 7).
 //!
 //! Recent work cannot tell a player in a match from a talker in a surge. What can is that the worker coped with the
-//! player's rate before. So a flow's allowance follows its habit, which is learnt only while the worker copes.
+//! player's rate before. So a flow's allowance follows its habit, which is learnt while the worker copes.
+//! At other times a habit can only grow, and no further than to what each heavy flow is given anyway.
 
 use crate::partition::tuning::*;
 use crate::{Instant, MILLISECOND, Micros, SECOND};
+use std::num::NonZeroU16;
 
 /// Which queue a flow waits in, most favoured first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,11 +30,11 @@ pub(crate) enum Pressure {
     /// Nothing is late. Every habit follows its flow's use.
     #[default]
     Calm,
-    /// Only heavy flows are behind, and others leave them time. Those others still form habits.
+    /// Only heavy flows are behind, and others leave them time.
     Backlogged,
-    /// Habits stand still, and flows that are deep in debt become heavy.
+    /// Flows that are deep in debt become heavy.
     Pressed,
-    /// Light flows alone are too much. Habits fade, so that the busiest become heavy.
+    /// Light flows miss P1's deadline. If that lasts, new connections are refused.
     Overloaded,
 }
 
@@ -41,12 +43,18 @@ pub(crate) enum Pressure {
 pub(super) struct Terms {
     pub now: Instant,
     pub pressure: Pressure,
-    /// A clock that runs while habits form or fade.
+    /// No class is late, so habits follow their flows' use.
+    pub copes: bool,
+    /// A clock that runs while habits form.
     pub habit_time: Micros,
-    /// The work a second that every flow is allowed.
+    /// The work a second that every flow is allowed. It is within the two bounds below.
     pub even_share: f32,
     /// The most that any habit earns.
     pub allowance_max: f32,
+    /// See [`super::ceiling`].
+    pub reach_max: f32,
+    /// The work a second that each heavy flow has lately been given. One that asks for less causes nobody's wait.
+    pub heavy_share: f32,
     /// How long heavy flows wait for a turn.
     pub heavy_wait: Micros,
 }
@@ -58,6 +66,10 @@ pub(crate) struct Flow {
     debt: f32,
     /// Work a second, smoothed.
     habit: f32,
+    /// The time that the habit is an average of. Without it a young flow would have only a fraction of its rate.
+    habit_span: f32,
+    /// The mean size of the groups from which its messages come, in sixteenths. A message of its own counts as 1.
+    fan_out: u16,
     /// The low bits of `Terms::now` and `Terms::habit_time` at the last charge. Housekeeping charges every
     /// connection long before they wrap.
     charged_at: u32,
@@ -66,11 +78,12 @@ pub(crate) struct Flow {
     pub stated: u16,
     pub class: Class,
     /// When a heavy sweep last gave it something to send, in the low bits of the milliseconds.
-    swept_at_ms: Option<u16>,
+    swept_at_ms: Option<NonZeroU16>,
     /// It last sent bulk data, which grows to fill whatever it is given. Its rate then says nothing of what it needs.
     pub is_bulk: bool,
 }
 
+const FAN_OUT_UNIT: u16 = 16;
 const PER_SECOND: f32 = 1.0 / SECOND as f32;
 
 fn rising_debt(allowance: f32) -> f32 {
@@ -83,6 +96,8 @@ impl Default for Flow {
         Self {
             debt,
             habit: 0.0,
+            habit_span: HEAVY_ROUND as f32,
+            fan_out: FAN_OUT_UNIT,
             charged_at: 0,
             habit_at: 0,
             stated: 0,
@@ -99,24 +114,65 @@ impl Flow {
         (self.charged_at, self.habit_at) = (terms.now.0 as u32, terms.habit_time as u32);
     }
 
+    /// Like [`Self::resume`]. A new flow that has no calm in which to form a habit is lent a modest one.
+    pub(super) fn adopt(&mut self, terms: &Terms) {
+        if self.habit == 0.0 && terms.pressure > Pressure::Calm {
+            self.habit = (HEADROOM * terms.even_share).min(terms.allowance_max / HEADROOM);
+        }
+        self.resume(terms);
+    }
+
+    /// Notes some messages, for which the sizes of their groups add up to `members`.
+    #[inline]
+    pub(super) fn note_fan_out(&mut self, messages: u32, members: u32) {
+        const MEMORY: u32 = 8;
+        if members > messages || self.fan_out > FAN_OUT_UNIT {
+            let sum = u32::from(self.fan_out) * MEMORY + members * u32::from(FAN_OUT_UNIT);
+            self.fan_out = (sum / (MEMORY + messages)) as u16;
+        }
+    }
+
     /// Returns to the account as it was `before`.
     pub(super) fn undo_charges(&mut self, before: Self) {
         *self = Self { stated: self.stated, ..before };
     }
 
     /// A heavy sweep has sent to this member. The ACKs, probes and repairs that follow are that sweep's work, and
-    /// would be ahead of every neighbour if thousands of members each did theirs as a light flow. It is made rising, not
-    /// heavy, or its credit would wait so long that the group took it for a slow reader.
-    pub(super) fn on_swept(&mut self, now: Instant) {
-        (self.swept_at_ms, self.class) = (Some((now.0 / MILLISECOND) as u16), self.class.max(Class::Rising));
+    /// would be ahead of every neighbour if thousands of members each did theirs as a light flow.
+    pub(super) fn on_swept(&mut self, terms: &Terms) {
+        self.swept_at_ms = NonZeroU16::new((terms.now.0 / MILLISECOND) as u16).or(Some(NonZeroU16::MAX));
+        self.class = self.class.max(self.class_if_swept(terms));
+    }
+
+    /// A member that has traffic of its own, such as a match, stays ahead of the sweep.
+    fn class_if_swept(&self, terms: &Terms) -> Class {
+        if self.stated > 0 || self.habit > terms.even_share { Class::Rising } else { Class::Heavy }
+    }
+
+    fn fan_out(&self) -> f32 {
+        f32::from(self.fan_out) * (1.0 / f32::from(FAN_OUT_UNIT))
+    }
+
+    /// See [`super::ceiling`].
+    #[inline]
+    pub(super) fn reach(&self, terms: &Terms) -> f32 {
+        (HEADROOM * self.habit * self.fan_out()).min(terms.reach_max).max(terms.even_share)
     }
 
     fn allowance(&self, terms: &Terms) -> f32 {
         match self.stated {
-            0 if self.is_bulk && self.class == Class::Heavy => terms.even_share.min(terms.allowance_max),
-            0 => (HEADROOM * self.habit).max(terms.even_share).min(terms.allowance_max),
+            0 if self.is_bulk && self.class == Class::Heavy => terms.even_share,
+            0 if HEADROOM * self.habit * self.fan_out() > terms.reach_max => {
+                (terms.reach_max / self.fan_out()).min(terms.allowance_max).max(terms.even_share)
+            }
+            0 => (HEADROOM * self.habit).min(terms.allowance_max).max(terms.even_share),
             messages => f32::from(messages) * MESSAGE as f32,
         }
+    }
+
+    #[inline]
+    fn habit_after(&self, work: f32, time: f32) -> f32 {
+        (self.habit * self.habit_span + work * SECOND as f32) / (self.habit_span + time)
     }
 
     /// Charges for time in which the thread may only have lost its CPU. One such charge never makes a flow heavy.
@@ -131,9 +187,14 @@ impl Flow {
         let learnt = (terms.habit_time as u32).wrapping_sub(self.habit_at) as f32;
         self.resume(terms);
         let (work, is_heavy) = (work as f32, self.class == Class::Heavy);
-        if !is_heavy || terms.pressure == Pressure::Calm {
-            let counted = if !self.is_bulk && terms.pressure < Pressure::Pressed { work } else { 0.0 };
-            self.habit = (self.habit * HABIT_TIME as f32 + counted * SECOND as f32) / (HABIT_TIME as f32 + learnt);
+        let counted = if self.is_bulk { 0.0 } else { work };
+        let follows_use = !is_heavy || terms.pressure == Pressure::Calm;
+        if follows_use {
+            self.habit = self.habit_after(if terms.copes { counted } else { 0.0 }, learnt);
+            self.habit_span = (self.habit_span + learnt).min(HABIT_TIME as f32);
+        }
+        if !(follows_use && terms.copes) && HEADROOM * self.habit < terms.heavy_share {
+            self.habit = self.habit_after(counted, elapsed).min(terms.heavy_share / HEADROOM).max(self.habit);
         }
         let allowance = self.allowance(terms);
         let rising_debt = rising_debt(allowance);
@@ -147,8 +208,8 @@ impl Flow {
             heavy_debt.min(unpaid.max(HEADROOM * rising_debt) + heavy_debt * elapsed / (3 * OVERDUE) as f32)
         };
         self.debt = (unpaid + work).min(debt_max);
-        let is_to_blame =
-            terms.pressure >= Pressure::Pressed || self.habit > terms.allowance_max || self.stated > 0 || self.is_bulk;
+        let is_capped = self.habit > terms.allowance_max || self.habit * self.fan_out() > terms.reach_max;
+        let is_to_blame = terms.pressure >= Pressure::Pressed || is_capped || self.stated > 0 || self.is_bulk;
         self.class = match self.debt {
             _ if is_heavy && unpaid > 0.0 => Class::Heavy,
             debt if debt >= heavy_debt && is_to_blame => Class::Heavy,
@@ -156,9 +217,10 @@ impl Flow {
             _ => Class::Light,
         };
         if let Some(swept_at_ms) = self.swept_at_ms {
-            let since = Micros::from(((terms.now.0 / MILLISECOND) as u16).wrapping_sub(swept_at_ms)) * MILLISECOND;
+            let since =
+                Micros::from(((terms.now.0 / MILLISECOND) as u16).wrapping_sub(swept_at_ms.get())) * MILLISECOND;
             self.swept_at_ms = self.swept_at_ms.filter(|_| since < HEAVY_ROUND);
-            self.class = self.class.max(self.swept_at_ms.map_or(Class::Light, |_| Class::Rising));
+            self.class = self.class.max(self.swept_at_ms.map_or(Class::Light, |_| self.class_if_swept(terms)));
         }
     }
 }

@@ -1,8 +1,9 @@
 //! Which connection runs when.
 //!
 //! `table` holds the connections and their guard. `flow` keeps each one's account, `scheduler` queues them by it,
-//! `deferred` holds the datagrams of those that must wait, and `wheel` their timers.
+//! `ceiling` bounds the allowances, `deferred` holds the datagrams of those that must wait, and `wheel` their timers.
 
+mod ceiling;
 mod deferred;
 mod flow;
 mod scheduler;

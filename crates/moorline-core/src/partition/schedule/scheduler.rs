@@ -1,5 +1,6 @@
 //! Whose turn is next (Rule 7): a queue for each class of flows, and what their waits say about the worker.
 
+use super::ceiling::Ceiling;
 use super::deferred::Room;
 use super::flow::{Class, Flow, Pressure, Terms};
 use super::speed::Speed;
@@ -17,6 +18,25 @@ pub(super) struct Ticket {
     pub number: u16,
 }
 
+/// What small groups had for a connection, beyond one message for each wake-up.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Supplied {
+    /// The further messages.
+    batched: u32,
+    /// The further deliveries, to all of the groups' members.
+    copies: u32,
+}
+
+impl Supplied {
+    #[inline]
+    pub fn add(&mut self, (messages, members): (u32, u32)) {
+        // More would not change the flow's class.
+        let messages = messages.clamp(1, 1 << 10);
+        self.batched += messages - 1;
+        self.copies += messages * members.clamp(1, 64) - 1;
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Scheduler {
     /// For each class, the flows that want a turn and since when, oldest first.
@@ -24,6 +44,7 @@ pub(crate) struct Scheduler {
     tickets: u16,
     terms: Terms,
     speed: Speed,
+    ceiling: Ceiling,
     /// The price of all the work that was ever done.
     pub done: u64,
     /// The longest that a datagram can have waited in the socket.
@@ -41,14 +62,16 @@ impl Scheduler {
     pub fn observe(&mut self, now: Instant, flows: usize) {
         let elapsed = now - self.terms.now;
         // What a stall of the worker hid says nothing about any flow.
-        self.terms.habit_time += match self.terms.pressure {
-            Pressure::Calm | Pressure::Backlogged if self.socket_wait <= LATE => elapsed,
-            Pressure::Overloaded => elapsed.min(LATE),
-            _ => 0,
-        };
+        if self.terms.copes && self.socket_wait <= LATE {
+            self.terms.habit_time += elapsed;
+        }
         self.terms.now = now;
         self.terms.allowance_max = self.speed.get() * ALLOWANCE_MAX;
-        self.terms.even_share = self.speed.get() * (SECOND / 2) as f32 / flows.max(1) as f32;
+        // A socket that is behind holds a surge that has yet to be sorted.
+        self.ceiling.observe(elapsed.min(LATE), self.wait(Class::Light) > LATE && self.socket_wait <= LATE);
+        self.terms.reach_max = self.ceiling.get();
+        let even_share = self.speed.get() * (SECOND / 2) as f32 / flows.max(1) as f32;
+        self.terms.even_share = even_share.min(self.terms.allowance_max).min(self.terms.reach_max);
         let [light, rising, heavy] = Class::ALL.map(|class| self.wait(class).max(self.socket_wait));
         self.terms.heavy_wait = heavy;
         self.terms.pressure = match () {
@@ -58,6 +81,7 @@ impl Scheduler {
             _ if heavy > LATE && self.favoured_permille >= BUSY_PERMILLE => Pressure::Pressed,
             _ => Pressure::Backlogged,
         };
+        self.terms.copes = self.terms.pressure < Pressure::Pressed && heavy <= LATE;
         self.speed.pressure = self.speed.pressure.max(self.terms.pressure);
         let is_overloaded = self.terms.pressure == Pressure::Overloaded;
         self.overloaded_for = if is_overloaded { self.overloaded_for + elapsed.min(LATE) } else { 0 };
@@ -67,8 +91,21 @@ impl Scheduler {
 
     /// Ends a period of measurement. Returns whether the worker has time to spare.
     pub fn set_load(&mut self, load: Load) -> bool {
-        self.speed.end_period(self.terms.now, load.busy_permille, self.done);
         self.favoured_permille = load.busy_permille.saturating_sub(load.heavy_permille);
+        self.ceiling.end_period(self.favoured_permille < 500, load.busy_permille < BUSY_PERMILLE);
+        // As a surge begins few flows are heavy yet, so all that wait are counted.
+        let share = self.speed.get() * (load.heavy_permille * 1000) as f32 / self.waiting().max(1) as f32;
+        self.terms.heavy_share = if self.wait(Class::Heavy) > LATE { share } else { 0.0 };
+        self.speed.end_period(self.terms.now, load.busy_permille, self.done);
+        tracing::trace!(
+            ?load,
+            pressure = ?self.terms.pressure,
+            waits = ?Class::ALL.map(|class| self.wait(class)),
+            queued = ?self.queues.each_ref().map(VecDeque::len),
+            even_share = self.terms.even_share as u32,
+            ceiling = self.terms.reach_max,
+            "the scheduler's state"
+        );
         self.favoured_permille < BUSY_PERMILLE
     }
 
@@ -79,6 +116,10 @@ impl Scheduler {
     /// How long the first flow of a class has waited for its turn.
     pub fn wait(&self, class: Class) -> Micros {
         self.waiting_since(class).map_or(0, |since| self.terms.now - since)
+    }
+
+    fn waiting(&self) -> usize {
+        self.queues.iter().map(VecDeque::len).sum()
     }
 
     pub fn waiting_since(&self, class: Class) -> Option<Instant> {
@@ -132,9 +173,8 @@ impl Scheduler {
         if !self.defers(class) {
             return None;
         }
-        let waiting: usize = self.queues.iter().map(VecDeque::len).sum();
         // A datagram of bulk data costs about half a message.
-        let datagrams = HEAVY_ROUND as usize * 2 / MESSAGE as usize / waiting.max(1);
+        let datagrams = HEAVY_ROUND as usize * 2 / MESSAGE as usize / self.waiting().max(1);
         NonZeroU16::new((datagrams.max(2) * DATAGRAM_SIZE_MIN).min(52_000) as u16)
     }
 
@@ -145,18 +185,27 @@ impl Scheduler {
 
     /// Charges for work that was done: some messages, and some datagrams in or out.
     #[inline]
-    pub fn charge_use(&mut self, flow: &mut Flow, messages: u32, datagrams: u32) {
+    pub(super) fn charge_use(&mut self, flow: &mut Flow, messages: u32, datagrams: u32, supplied: Supplied) {
         let work = messages * MESSAGE + datagrams;
         self.done += u64::from(work);
         if datagrams > messages {
             flow.is_bulk = datagrams > messages + MESSAGE;
         }
-        flow.charge(&self.terms, work);
+        flow.note_fan_out(messages + supplied.batched, messages + supplied.copies);
+        // Messages that share a turn cost less than they ask, and waiting must not hide a flow's demand.
+        flow.charge(&self.terms, work + supplied.batched * MESSAGE);
+        if !self.terms.copes && flow.class == Class::Light {
+            self.ceiling.note_light_work(work, flow.reach(&self.terms));
+        }
+    }
+
+    pub fn on_swept(&self, flow: &mut Flow) {
+        flow.on_swept(&self.terms);
     }
 
     /// Takes over a flow from another partition, or a new one.
     pub fn adopt(&self, flow: &mut Flow) {
-        flow.resume(&self.terms);
+        flow.adopt(&self.terms);
     }
 
     /// Charges a flow whose turn took much longer than others of its price, or used up most of a slice.

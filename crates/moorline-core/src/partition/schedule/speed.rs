@@ -34,13 +34,9 @@ impl Speed {
         let elapsed = (now - std::mem::replace(&mut self.period_start, now)) as f32;
         let work = (done - std::mem::replace(&mut self.done_before, done)) as f32;
         let kept = HABIT_TIME as f32 / (HABIT_TIME as f32 + elapsed);
-        match std::mem::take(&mut self.pressure) {
-            Pressure::Calm | Pressure::Backlogged if work > 0.0 => {
-                self.work = self.work * kept + work;
-                self.time = self.time * kept + elapsed * busy_permille as f32 / 1000.0;
-            }
-            Pressure::Overloaded => self.work *= kept,
-            _ => {}
+        if std::mem::take(&mut self.pressure) < Pressure::Pressed && work > 0.0 {
+            self.work = self.work * kept + work;
+            self.time = self.time * kept + elapsed * busy_permille as f32 / 1000.0;
         }
     }
 }

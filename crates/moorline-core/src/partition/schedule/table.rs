@@ -4,11 +4,11 @@ mod take_over;
 
 use super::deferred::Deferred;
 use super::flow::{Class, Flow, Pressure};
-use super::scheduler::{Scheduler, Ticket};
+use super::scheduler::{Scheduler, Supplied, Ticket};
 use super::wheel::Wheel;
 use crate::connection::{Connection, Context, Next, Use};
 use crate::driver::Clock;
-use crate::endpoint::{Inspection, Key, Mail};
+use crate::endpoint::{Inspection, Key, Mail, Operation};
 use crate::keys::IdContents;
 use crate::partition::tuning::*;
 use crate::prefetch::{Reach, prefetch, prefetch_from_afar};
@@ -363,7 +363,7 @@ impl ConnectionTable {
         });
         self.entries[position as usize].flow.undo_charges(flow);
         if class == Class::Heavy {
-            self.entries[position as usize].flow.on_swept(cx.now);
+            self.scheduler.on_swept(&mut self.entries[position as usize].flow);
         }
         self.file(cx, position, next);
     }
@@ -430,11 +430,15 @@ impl ConnectionTable {
         connection.accounting.admit_max = self.scheduler.admit_max(entry.flow.class);
         let next = catch_unwind(AssertUnwindSafe(|| {
             connection.enter(cx);
+            let mut supplied = Supplied::default();
             if cx.endpoint().directory().is_scheduled(connection.key) {
                 connection.check_idle(cx);
                 for operation in cx.endpoint().directory().take(connection.key) {
                     messages += 1;
-                    connection.apply(cx, operation);
+                    match operation {
+                        Operation::Supply(subscription) => supplied.add(subscription.supply(connection, cx)),
+                        operation => connection.apply(cx, operation),
+                    }
                 }
             }
             work(connection, cx);
@@ -442,7 +446,7 @@ impl ConnectionTable {
             let datagrams = connection.accounting.work.saturating_sub(work_before);
             self.work += u64::from(datagrams);
             entry.flow.stated = cx.stated_allowance.take().unwrap_or(entry.flow.stated);
-            self.scheduler.charge_use(&mut entry.flow, messages, datagrams);
+            self.scheduler.charge_use(&mut entry.flow, messages, datagrams, supplied);
             let held = connection.held();
             self.held = self.held + held - std::mem::replace(&mut connection.accounting.held, held);
             // One that is waiting for its turn will be asked after it.

@@ -348,12 +348,14 @@ impl Worker {
     /// Gives each tier a slice if all before it are done, and its share in any case (Rules 5 and 7).
     fn serve_tiers(&mut self, edge: &mut Edge<'_>) {
         let mut is_spare = self.round.established_drained && !self.has_work(Tier::Flows(Class::Light));
+        let mut is_all_served = true;
         for (index, tier) in TIERS.into_iter().enumerate() {
             if self.withholds_turns() {
                 return;
             }
             let start = self.now;
-            let owed = self.share(tier, (start - self.served[index]).min(OVERDUE));
+            // A longer run would make the socket's next read as long, and light flows wait for both.
+            let owed = self.share(tier, (start - self.served[index]).min(OVERDUE)).min(2 * PATIENCE);
             if self.has_work(tier) && !is_spare && owed < SLICE {
                 continue;
             }
@@ -372,7 +374,9 @@ impl Worker {
                 Tier::Flows(Class::Heavy) => self.meter.heavy += self.now - start,
                 _ => {}
             }
-            is_spare &= !self.has_work(tier);
+            // Rising flows and handshakes share the spare time. Hogs can keep the rising queue full for good.
+            is_all_served &= !self.has_work(tier);
+            is_spare &= is_all_served || matches!(tier, Tier::Flows(Class::Rising));
             self.served[index] = self.now;
         }
     }
