@@ -26,3 +26,14 @@ unacknowledged, 1.3 KB once confirmed, and up to 98 KB in a lossy transfer both 
 `Partition::reload_all` replaces every connection with what its record loads as. A scripted test does that every
 millisecond from the first Initial on, through loss, duplication, reordering and a rebinding. A third of the simulator's seeds do it 3 or 40
 times, within 200 ms of a call or a fault, under all the usual rules. The first 20,000 seeds with it passed.
+
+## Take-overs in virtual time
+
+`tests/faults/take_over/` runs the core's steps in the library's order, between processes of one to three workers. Up to 12
+phones send to an echo whose answers depend on its saved state, and to a room in which one member lags, with 2% loss,
+moves, rotation, key updates and new handshakes. Either process is killed, or paused for 40 or 700 ms, at each step in turn, and the
+survivor then hands over again. Every byte and message is checked, and no packet number may appear twice. After a crash every
+phone must get a reset. `TAKE_OVER_SEEDS` sets the number of seeds.
+
+To see that it can fail, the driver was made to skip the freeze's copy, to let the old process go on after the commit, and to
+drop the groups' records. The third passed at first, since no member was ever behind at a freeze. That is why one lags.

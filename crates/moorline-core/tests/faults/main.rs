@@ -37,6 +37,7 @@ mod resumed_reading;
 mod strangers;
 mod sudden_queue;
 mod tables;
+mod take_over;
 mod thin_streams;
 mod wakeups;
 mod windows;

@@ -3,7 +3,7 @@
 use super::link::{Link, Sealed};
 use super::{Credentials, Datagram, Fate, Frame, Host, HostId, RTT, RawId, RawPeer};
 use crate::world::{self, Network, Scheduling, Threads};
-use moorline_core::driver::BATCH;
+use moorline_core::driver::{BATCH, Clock, Datapath, Worker};
 use moorline_core::{Instant, Micros};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -115,6 +115,25 @@ impl World {
     #[track_caller]
     pub fn expect(&mut self, limit: Micros, is_done: impl FnMut(&Self) -> bool) {
         assert!(self.run_until(limit, is_done), "it did not happen within {limit} µs");
+    }
+
+    /// Runs `job` on a worker's thread, with no time passing.
+    pub fn on_worker<R>(
+        &mut self,
+        host: HostId,
+        index: usize,
+        mut job: impl FnMut(&mut Worker, &mut dyn Datapath, &mut dyn Clock) -> R,
+    ) -> R {
+        let mut result = None;
+        self.with_link(|world, link| {
+            world.step(host, index, link, Some(&mut |worker, io, clock| result = Some(job(worker, io, clock))));
+        });
+        result.expect("the job ran")
+    }
+
+    /// Ends a host's process without a packet.
+    pub fn kill(&mut self, host: HostId) {
+        self.world.kill(host);
     }
 
     /// What a host has sent from its present address.

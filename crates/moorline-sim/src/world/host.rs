@@ -1,13 +1,16 @@
 //! A machine with one endpoint on it.
 
 use super::cpu::StepClock;
-use super::sockets::{Effects, Sockets, StepIo};
+use super::sockets::{Effects, Socket, Sockets, StepIo};
 use super::threads::Thread;
 use super::worker::Worker;
 use super::{Costs, Datagram, Scheduling, Threads};
-use moorline_core::driver::{self, Clock, EndpointSetup, Partition, SendStealing, SocketId};
+use moorline_core::driver::{self, Clock, Datapath, EndpointSetup, Partition, SendStealing, SocketId};
 use moorline_core::{Endpoint, Instant, Metric, Micros};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+
+/// Something that a worker's thread does between two steps.
+pub(crate) type Job<'a> = &'a mut dyn FnMut(&mut driver::Worker, &mut dyn Datapath, &mut dyn Clock);
 
 /// A machine, numbered in the order of their starting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -169,6 +172,11 @@ impl Host {
         }
     }
 
+    /// Takes the datagrams that wait in its sockets.
+    pub fn take_unread(&mut self) -> Vec<Datagram> {
+        self.workers.iter_mut().flat_map(|worker| &mut worker.sockets.open).flat_map(Socket::take_all).collect()
+    }
+
     /// How many sockets its workers have open.
     pub fn sockets(&self) -> usize {
         self.workers.iter().map(|worker| worker.sockets.open.len()).sum()
@@ -204,13 +212,14 @@ impl Host {
         self.workers.iter().filter(|_| !self.paused).map(|worker| worker.due(self.clock_lag)).zip(0..).min()
     }
 
-    /// Returns false if the worker spins.
+    /// Runs `job` in place of the loop's own step, if there is one. Returns false if the worker spins.
     pub(super) fn step(
         &mut self,
         index: usize,
         threads: &Threads,
         scheduling: &Scheduling,
         effects: &mut Effects,
+        job: Option<Job<'_>>,
     ) -> bool {
         let worker = &mut self.workers[index];
         threads.begin_work(self.slowdown);
@@ -241,7 +250,13 @@ impl Host {
             // The loop would notice a step of the wall clock only with its next measurement.
             event_loop.partition_mut().set_unix_time(clock.now(), clock.unix_us());
         }
-        let next = event_loop.step(&mut io, &mut clock);
+        let next = match job {
+            Some(job) => {
+                job(event_loop, &mut io, &mut clock);
+                driver::Next::Again
+            }
+            None => event_loop.step(&mut io, &mut clock),
+        };
         let end = clock.now() + self.clock_lag;
         self.rounds += u64::from(next != driver::Next::Again);
         self.rebinds += u64::from(effects.has_changed_socket);

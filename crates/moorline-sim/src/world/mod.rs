@@ -22,6 +22,7 @@ pub use network::Network;
 pub use raw::{RawId, RawPeer, RawSetup};
 pub use threads::Threads;
 
+use host::Job;
 use moorline_core::driver::EndpointSetup;
 use moorline_core::{Endpoint, Instant, Micros};
 use rand::rngs::StdRng;
@@ -215,7 +216,7 @@ impl<H: BorrowMut<Host>> World<H> {
         match self.agenda.first_entry().filter(|_| event_at <= at).map(|entry| entry.remove()) {
             Some(Event::Arrive(datagram)) => self.arrive(datagram, network),
             Some(Event::Poll(task)) => self.poll(task),
-            None => self.step(HostId(host), worker, network),
+            None => self.step(HostId(host), worker, network, None),
         }
         true
     }
@@ -292,10 +293,10 @@ impl<H: BorrowMut<Host>> World<H> {
         }
     }
 
-    fn step(&mut self, id: HostId, index: usize, network: &mut dyn Network) {
+    pub(crate) fn step(&mut self, id: HostId, index: usize, network: &mut dyn Network, job: Option<Job<'_>>) {
         let (mut effects, latency) = (std::mem::take(&mut self.effects), self.latency());
         let host: &mut Host = self.hosts[usize::from(id.0)].borrow_mut();
-        let is_sound = host.step(index, &self.threads, &self.scheduling, &mut effects);
+        let is_sound = host.step(index, &self.threads, &self.scheduling, &mut effects, job);
         assert!(is_sound, "partition {index} of {id:?} spins");
         host.workers[index].latency = latency;
         self.threads.begin_work(0);

@@ -33,6 +33,11 @@ impl Socket {
         !self.queue.is_empty()
     }
 
+    pub fn take_all(&mut self) -> VecDeque<Datagram> {
+        self.stats.queued_bytes = 0;
+        std::mem::take(&mut self.queue)
+    }
+
     /// As on Linux, a socket that is not yet full takes a datagram of any size. Otherwise it is given back.
     pub fn enqueue(&mut self, datagram: Datagram, capacity: usize) -> Option<Datagram> {
         if self.stats.queued_bytes as usize >= capacity {

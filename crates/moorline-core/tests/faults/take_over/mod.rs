@@ -1,0 +1,147 @@
+//! Rule 9: either process is killed or paused at every step of a take-over, amid loss, moves, rotation and key updates.
+
+mod gateway;
+mod phones;
+mod steps;
+
+use crate::harness::*;
+use moorline_core::driver::EndpointSetup;
+use phones::Phone;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+use steps::{Failure, Fault, Process, TakeOver};
+
+const PHONES_AT_FIRST: usize = 6;
+const PHONES_MAX: usize = 12;
+
+struct Scene {
+    world: World,
+    rng: StdRng,
+    /// The process that has the address.
+    gateway: HostId,
+    phones: Vec<Phone>,
+}
+
+impl Scene {
+    fn new(seed: u64) -> Self {
+        let mut scene =
+            Self { world: World::new(), rng: StdRng::seed_from_u64(seed), gateway: SERVER, phones: Vec::new() };
+        scene.gateway = scene.start_process(|_| {});
+        (0..PHONES_AT_FIRST).for_each(|_| scene.dial());
+        scene.world.quieten();
+        for phone in &mut scene.phones {
+            phone.act(&mut scene.world, &mut scene.rng, 0, false);
+            phone.has_heard_all = true;
+        }
+        scene.world.quieten();
+        scene
+    }
+
+    fn start_process(&mut self, configure: impl FnOnce(&mut EndpointSetup)) -> HostId {
+        let workers = self.rng.random_range(1..=3);
+        self.world.add_server(|setup| {
+            setup.partitions = workers;
+            setup.server.as_mut().unwrap().1 = Arc::new(gateway::Gateway);
+            setup.config.shuffle_per_s = 100;
+            setup.config.rotate_reset_key_every = Duration::from_secs(1);
+            configure(setup);
+        })
+    }
+
+    fn pass_address_to(&mut self, host: HostId) {
+        let unused = self.world.new_address();
+        self.world[host].address = std::mem::replace(&mut self.world[self.gateway].address, unused);
+        self.gateway = host;
+    }
+
+    fn dial(&mut self) {
+        let address = self.world[self.gateway].address;
+        self.phones.push(Phone::dial(&mut self.world, address, self.phones.is_empty()));
+    }
+
+    /// Lets `span` pass while phones send and dial.
+    fn play(&mut self, span: Micros) {
+        let end = self.world.now + span;
+        while self.world.now < end {
+            let number = self.rng.random_range(0..self.phones.len());
+            self.phones[number].act(&mut self.world, &mut self.rng, number as u16, true);
+            if self.phones.len() < PHONES_MAX && self.rng.random_ratio(1, 25) {
+                self.dial();
+            }
+            self.world.run_for(self.rng.random_range(1..6 * MS).min(end - self.world.now));
+        }
+    }
+
+    /// No packet number has been used twice for a phone, by whichever process.
+    fn check_packet_numbers(&self) {
+        let (address, mut used) = (self.world[self.gateway].address, HashSet::new());
+        for datagram in self.world.wire.iter().filter(|datagram| datagram.from == address) {
+            for packet in &datagram.packets {
+                assert!(used.insert((datagram.to, packet.level as u8, packet.number)), "{packet:?} was used before");
+            }
+        }
+    }
+}
+
+/// Returns false if the take-over had fewer steps.
+fn play(seed: u64, step: usize, fault: Fault) -> bool {
+    println!("seed {seed}: {fault:?} at step {step}");
+    let mut scene = Scene::new(seed);
+    scene.world.treat_at_random(0.02, Fate::Lose);
+    scene.play(100 * MS);
+    let (outcome, was_reached) = TakeOver::new(&mut scene, Some((step, fault))).run();
+    scene.check_packet_numbers();
+    if outcome == Err(Failure::Crashed) {
+        let orphans = Vec::from_iter(scene.phones.iter().map(|it| it.app.clone()).filter(|it| it.log().confirmed));
+        let restarted = scene.start_process(|_| {});
+        scene.pass_address_to(restarted);
+        scene.play(300 * MS);
+        let are_told = |_: &World| orphans.iter().all(|app| app.error() == Some(ConnectionError::Reset));
+        scene.world.expect(20 * SECOND, are_told);
+    } else {
+        // Whichever process is left can hand over in its turn.
+        scene.play(50 * MS);
+        assert_eq!(TakeOver::new(&mut scene, None).run().0, Ok(()));
+        scene.play(50 * MS);
+        let (world, phones) = (&mut scene.world, &scene.phones);
+        [gateway::ECHO, gateway::ROOM].into_iter().for_each(|stream| world.resume(&phones[0].app, stream));
+        world.expect(5 * SECOND, |_| phones.iter().all(|it| it.has_all(phones) || it.app.error().is_some()));
+        phones.iter().for_each(|phone| assert_eq!(phone.app.error(), None));
+        scene.check_packet_numbers();
+    }
+    (0..).zip(&scene.phones).for_each(|(number, phone)| phone.check(number));
+    was_reached
+}
+
+fn at_every_step(fault: Fault) {
+    let seeds = std::env::var("TAKE_OVER_SEEDS").map_or(3, |count| count.parse().unwrap());
+    for seed in 0..seeds {
+        let steps = (0..).take_while(|&step| play(seed, step, fault)).count();
+        assert!(steps > 12, "only {steps} steps");
+    }
+}
+
+#[test]
+fn the_old_process_is_killed_at_every_step() {
+    at_every_step(Fault::Kill(Process::Old));
+}
+
+#[test]
+fn the_new_process_is_killed_at_every_step() {
+    at_every_step(Fault::Kill(Process::New));
+}
+
+#[test]
+fn the_old_process_is_paused_at_every_step() {
+    at_every_step(Fault::Pause(Process::Old, 40 * MS));
+    at_every_step(Fault::Pause(Process::Old, 700 * MS));
+}
+
+#[test]
+fn the_new_process_is_paused_at_every_step() {
+    at_every_step(Fault::Pause(Process::New, 40 * MS));
+    at_every_step(Fault::Pause(Process::New, 700 * MS));
+}

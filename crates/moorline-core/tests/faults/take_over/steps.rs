@@ -1,0 +1,161 @@
+//! A take-over's steps in the library's order, with time passing and a fault possible between any two.
+
+use super::Scene;
+use crate::harness::*;
+use moorline_core::driver::{Clock, Datapath, Worker};
+use moorline_core::take_over::{Heritage, Sorter};
+use rand::Rng;
+
+const FREEZE_MAX: Micros = 100 * MS;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Process {
+    Old,
+    New,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Kill(Process),
+    Pause(Process, Micros),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Failure {
+    /// The old process serves on.
+    Abandoned,
+    /// Nobody has the connections.
+    Crashed,
+}
+
+pub struct TakeOver<'a> {
+    scene: &'a mut Scene,
+    old: HostId,
+    new: HostId,
+    sorter: Sorter,
+    /// With how many steps are left before it.
+    fault: Option<(usize, Fault)>,
+    frozen_at: Option<Instant>,
+    is_committed: bool,
+}
+
+impl<'a> TakeOver<'a> {
+    pub fn new(scene: &'a mut Scene, fault: Option<(usize, Fault)>) -> Self {
+        let old = scene.gateway;
+        let heritage = Heritage::from_bytes(&scene.world[old].endpoint.heritage().to_bytes()).unwrap();
+        let new = scene.start_process(|setup| heritage.pass_to(setup, None).unwrap());
+        let sorter = Sorter::new(scene.world[new].endpoint.clone());
+        let mut this = Self { scene, old, new, sorter, fault, frozen_at: None, is_committed: false };
+        this.on_all(new, |worker, _, clock| worker.await_commit(clock.now()));
+        this
+    }
+
+    /// Also returns whether the fault's step was reached.
+    pub fn run(mut self) -> (Result<(), Failure>, bool) {
+        let outcome = self.copy_ahead().and_then(|()| self.freeze_and_commit());
+        if outcome.is_err() {
+            self.scene.world.kill(self.new);
+        }
+        if outcome == Err(Failure::Abandoned) {
+            self.scene.world[self.old].endpoint.set_sealed(false);
+            self.on_all(self.old, |worker, _, clock| worker.resume(clock.now()));
+        } else {
+            self.scene.world.kill(self.old);
+        }
+        (outcome, self.fault.is_none())
+    }
+
+    fn workers(&mut self, host: HostId) -> usize {
+        self.scene.world[host].partitions().count()
+    }
+
+    fn on_all<R>(
+        &mut self,
+        host: HostId,
+        mut job: impl FnMut(&mut Worker, &mut dyn Datapath, &mut dyn Clock) -> R,
+    ) -> Vec<R> {
+        (0..self.workers(host)).map(|index| self.scene.world.on_worker(host, index, &mut job)).collect()
+    }
+
+    /// Each of the old workers does `job` as a step of its own, and what it writes is imported.
+    fn ask_old<R>(
+        &mut self,
+        mut job: impl FnMut(&mut Worker, &mut dyn Datapath, &mut dyn Clock, &mut Vec<u8>) -> R,
+    ) -> Result<Vec<R>, Failure> {
+        let mut results = Vec::new();
+        for index in 0..self.workers(self.old) {
+            self.step()?;
+            let (world, mut records) = (&mut self.scene.world, Vec::new());
+            results.push(world.on_worker(self.old, index, |worker, io, clock| job(worker, io, clock, &mut records)));
+            let shares = self.sorter.sort(&records).unwrap();
+            self.import(shares);
+        }
+        Ok(results)
+    }
+
+    fn import(&mut self, shares: Vec<Vec<u8>>) {
+        let mut shares = shares.iter();
+        self.on_all(self.new, |worker, _, clock| worker.import(clock.now(), shares.next().unwrap()).unwrap());
+    }
+
+    fn step(&mut self) -> Result<(), Failure> {
+        let span = self.scene.rng.random_range(0..if self.frozen_at.is_some() { MS } else { 5 * MS });
+        self.scene.play(span);
+        let host = |process| if process == Process::Old { self.old } else { self.new };
+        match self.fault.take() {
+            Some((0, Fault::Kill(Process::Old))) if self.is_committed => {}
+            Some((0, Fault::Kill(Process::New))) if !self.is_committed => return Err(Failure::Abandoned),
+            Some((0, Fault::Kill(_))) => return Err(Failure::Crashed),
+            Some((0, Fault::Pause(process, span))) => {
+                let host = host(process);
+                self.scene.world[host].paused = true;
+                self.scene.play(span);
+                self.scene.world[host].paused = false;
+            }
+            fault => self.fault = fault.map(|(steps, fault)| (steps - 1, fault)),
+        }
+        let is_overdue = !self.is_committed && self.frozen_at.is_some_and(|at| self.scene.world.now - at > FREEZE_MAX);
+        if is_overdue { Err(Failure::Abandoned) } else { Ok(()) }
+    }
+
+    fn copy_round(&mut self) -> Result<(), Failure> {
+        while self.ask_old(|worker, _, _, out| worker.copy(3_000, out))?.contains(&true) {}
+        let held = self.sorter.release().unwrap();
+        self.import(held);
+        Ok(())
+    }
+
+    fn copy_ahead(&mut self) -> Result<(), Failure> {
+        let workers = self.workers(self.new);
+        let steering = self.scene.world[self.old].endpoint.steering().among(workers);
+        self.ask_old(|worker, _, _, _| worker.begin_copying(steering))?;
+        for _ in 0..2 {
+            self.ask_old(|worker, _, _, _| worker.begin_round())?;
+            self.copy_round()?;
+        }
+        Ok(())
+    }
+
+    fn freeze_and_commit(&mut self) -> Result<(), Failure> {
+        let frozen_at = *self.frozen_at.insert(self.scene.world.now);
+        self.ask_old(|worker, io, clock, _| worker.freeze(io, clock))?;
+        while self.ask_old(|worker, _, clock, _| worker.apply_queues(clock.now()))?.contains(&true) {}
+        self.ask_old(|worker, _, _, out| worker.begin_last_round(out))?;
+        self.copy_round()?;
+        self.sorter.finish().unwrap();
+        self.scene.world[self.old].endpoint.set_sealed(true);
+        self.ask_old(|worker, io, _, out| worker.copy_spool(io, out))?;
+        self.step()?;
+
+        self.is_committed = true;
+        self.step()?;
+        self.on_all(self.old, |worker, _, _| worker.leave());
+        self.step()?;
+        self.scene.world[self.new].endpoint.begin_accepting();
+        let unread = self.scene.world[self.old].take_unread();
+        self.scene.pass_address_to(self.new);
+        self.on_all(self.new, |worker, _, clock| worker.commit(clock.now(), frozen_at));
+        unread.into_iter().for_each(|datagram| self.scene.world.deliver(datagram));
+        self.step()
+    }
+}
