@@ -3,29 +3,23 @@
 //! A gateway's connections do not fit any cache, so each packet would wait for a dozen misses in a row.
 
 const CACHE_LINE: usize = 64;
+/// Some processors drop a prefetch for any outer level when they must first look its page up, as ours nearly always must.
 const FIRST_LEVEL: i32 = 0;
-const SECOND_LEVEL: i32 = 2;
 
 /// The number of steps does not depend on the address, so a size that is known unrolls.
 #[inline(always)]
-fn load<const LEVEL: i32>(start: *const u8, len: usize) {
+fn load(start: *const u8, len: usize) {
     let Some(last) = len.checked_sub(1) else { return };
     for line in 0..last.div_ceil(CACHE_LINE) {
-        branches::prefetch_read_data::<u8, LEVEL>(start.wrapping_add(line * CACHE_LINE));
+        branches::prefetch_read_data::<u8, FIRST_LEVEL>(start.wrapping_add(line * CACHE_LINE));
     }
-    branches::prefetch_read_data::<u8, LEVEL>(start.wrapping_add(last));
+    branches::prefetch_read_data::<u8, FIRST_LEVEL>(start.wrapping_add(last));
 }
 
 /// Starts to load every cache line of `value`.
 #[inline]
 pub(crate) fn prefetch<T: ?Sized>(value: &T) {
-    load::<FIRST_LEVEL>(std::ptr::from_ref(value).cast(), size_of_val(value));
-}
-
-/// The same, but only as far as the second-level cache, which can wait for many more lines at once.
-#[inline]
-pub(crate) fn prefetch_from_afar<T>(value: &T) {
-    load::<SECOND_LEVEL>(std::ptr::from_ref(value).cast(), size_of::<T>());
+    load(std::ptr::from_ref(value).cast(), size_of_val(value));
 }
 
 /// Starts to load an aligned value that another core may have written, so that a write need not ask that core again.
@@ -60,8 +54,8 @@ impl Reach {
     #[inline(always)]
     fn load_at(self, start: *const u8, len: usize) {
         match self {
-            Self::Page => branches::prefetch_read_data::<u8, SECOND_LEVEL>(start),
-            Self::Whole => load::<FIRST_LEVEL>(start, len),
+            Self::Page => branches::prefetch_read_data::<u8, FIRST_LEVEL>(start),
+            Self::Whole => load(start, len),
         }
     }
 }

@@ -1,7 +1,7 @@
 //! The memory that a connection will probably need next. Each step reads pointers that the one before has brought.
 
 use super::Connection;
-use crate::prefetch::{Reach, prefetch_from_afar};
+use crate::prefetch::{Reach, prefetch};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 /// What a connection is about to be used for.
@@ -14,8 +14,8 @@ pub(crate) enum Use {
 impl Connection {
     #[inline]
     pub fn prefetch_pointers(&self) {
-        prefetch_from_afar(&self.keys);
-        prefetch_from_afar(&self.space.sent);
+        prefetch(&self.keys);
+        prefetch(&self.space.sent);
         Reach::Page.load(&self.handler);
         self.streams.prefetch_pointers();
     }

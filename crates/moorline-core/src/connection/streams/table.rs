@@ -63,7 +63,7 @@ impl Table {
     }
 
     pub fn prefetch_pointer(&self) {
-        crate::prefetch::prefetch_from_afar(&self.streams);
+        crate::prefetch::prefetch(&self.streams);
     }
 
     pub fn streams(&self) -> &[Stream] {

@@ -11,7 +11,7 @@ use crate::driver::Clock;
 use crate::endpoint::{Inspection, Key, Mail, Operation};
 use crate::keys::IdContents;
 use crate::partition::tuning::*;
-use crate::prefetch::{Reach, prefetch, prefetch_from_afar};
+use crate::prefetch::{Reach, prefetch};
 use crate::wire::DATAGRAM_SIZE_MIN;
 use crate::{Code, Endpoint, Incoming, Instant, MILLISECOND, Metric, Micros, Outbox};
 use std::any::Any;
@@ -236,7 +236,7 @@ impl ConnectionTable {
         }
         let newly_within = |distance| (if starting { 0 } else { distance }..=distance).filter_map(&ahead);
         for position in newly_within(STATE_AHEAD) {
-            self.at(position).into_iter().for_each(prefetch_from_afar);
+            self.at(position).into_iter().for_each(prefetch);
             self.wheel.prefetch(position);
             self.prefetch_deferred(position);
             self.endpoint.directory().prefetch(self.entries[position as usize].slot);
@@ -245,7 +245,7 @@ impl ConnectionTable {
             .filter_map(|position| self.at(position))
             .for_each(|connection| connection.prefetch_parts(next_use, Reach::Whole));
         for connection in newly_within(BUFFERS_AHEAD).filter_map(|position| self.at(position)) {
-            // So far it has only come as far as the second-level cache.
+            // The turns since may have pushed some of it out.
             prefetch(connection);
             connection.prefetch_buffers(next_use, Reach::Whole);
         }
