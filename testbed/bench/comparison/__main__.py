@@ -14,7 +14,7 @@ import sys
 from pathlib import Path
 from typing import Any
 
-from .build import PHONES, ROOT, STACKS, XDP, build
+from .build import PHONES, ROOT, STACKS, XDP, build, gateway_command
 from .capacity import NoFigure, Run, Search, bisect, describe, play
 from .plot import draw
 
@@ -48,6 +48,7 @@ def parse_options() -> argparse.Namespace:
     add("--port", type=positive, default=14_000, help="the gateway's port (default: %(default)s)")
     add("--generator", type=shlex.split, metavar="COMMAND", help="another program with the flags of `moorline phones`")
     add("--results", type=Path, default=ROOT / "target/comparison", help="the folder (default: target/comparison)")
+    add("--built", action="store_true", help="with the gateways that an earlier run built")
     add("--plot-only", action="store_true", help="only make the table and plot from saved results")
     options = parser.parse_args()
     # s2n-quic's provider has no steering by connection ID.
@@ -140,9 +141,10 @@ def main() -> None:
     options, finished = parse_options(), []
     if not options.plot_only:
         try:
-            gateways = build(options.stacks, options.guided)
+            if not options.built:
+                build(options.stacks, options.guided)
             options.results.mkdir(parents=True, exist_ok=True)
-            finished = [measure(stack, gateway, options) for stack, gateway in gateways.items()]
+            finished = [measure(stack, gateway_command(stack, options.guided), options) for stack in options.stacks]
         except (OSError, subprocess.CalledProcessError) as error:
             sys.exit(str(error))
     report(options.results)
