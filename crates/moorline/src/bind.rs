@@ -168,7 +168,7 @@ macro_rules! shared_builder_methods {
         /// Whether the workers behind async handles always stay on their own threads. Off: on Linux, a worker that is
         /// not pinned runs as a task on the tokio runtime that awaits `connect` or `accept`, while its load is light and
         /// the runtime is prompt. That saves most of a request's time and wake-ups (journal/worker-as-a-task.md). Turn
-        /// this on for a runtime that has no I/O driver, or whose tasks often block.
+        /// this on for a runtime whose tasks often block, or that has no I/O driver while another has one.
         pub fn own_threads(mut self, own_threads: bool) -> Self {
             self.settings.own_threads = own_threads;
             self

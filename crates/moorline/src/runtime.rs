@@ -9,6 +9,7 @@ use crate::sync::lock;
 use moorline_core::driver::{Next, SocketId};
 use moorline_core::{Instant, Micros};
 use moorline_io::{Timer, now};
+use std::fs::{DirEntry, read_dir, read_link};
 use std::future::poll_fn;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -58,6 +59,8 @@ struct Delegation {
     timer_deadline: Instant,
     last_sleep: Instant,
     lateness: Micros,
+    /// Its last step asked for a sleep, which nothing has ended yet.
+    is_asleep: bool,
     is_given_back: bool,
 }
 
@@ -106,7 +109,7 @@ impl Handover {
     /// [`Driver::run`], for the worker's thread.
     pub fn run(&self, mut driver: Driver) -> Driver {
         let (mut traffic, mut next_attempt, mut watch) = (driver.traffic(), Instant::default(), WATCH_MIN);
-        let mut is_taken_back = false;
+        let (mut is_taken_back, mut has_io_driver) = (false, false);
         loop {
             let next = driver.step();
             match next {
@@ -121,6 +124,11 @@ impl Handover {
                         && now() >= next_attempt
                         && let Some(task) = self.responsive_task()
                     {
+                        has_io_driver = has_io_driver || may_have_io_driver();
+                        if !has_io_driver {
+                            next_attempt = now() + ATTEMPT_INTERVAL;
+                            continue;
+                        }
                         let delegation = self.lend(driver, task, &mut watch);
                         if delegation.is_given_back {
                             next_attempt = now() + ATTEMPT_INTERVAL;
@@ -206,10 +214,13 @@ impl Task {
     }
 }
 
-/// The runtime may shut down first. Another can then take its place.
+/// The runtime may shut down first. Another can then take its place, but not after a panic, which would only recur.
 impl Drop for Task {
     fn drop(&mut self) {
-        let task = lock(&self.0.state).task.take();
+        let mut state = lock(&self.0.state);
+        state.is_closed |= std::thread::panicking();
+        let task = state.task.take();
+        drop(state);
         self.0.returned.notify_one();
         self.0.has_task.store(false, Release);
         drop(task);
@@ -218,8 +229,18 @@ impl Drop for Task {
 
 impl Delegation {
     fn new(driver: Driver, wake_up: Arc<WakeUp>) -> Self {
-        let (sockets, timer, last_sleep, lateness, is_given_back) = Default::default();
-        Self { driver, wake_up, sockets, timer, timer_deadline: Instant::NEVER, last_sleep, lateness, is_given_back }
+        let (sockets, timer, last_sleep, lateness, is_asleep, is_given_back) = Default::default();
+        Self {
+            driver,
+            wake_up,
+            sockets,
+            timer,
+            timer_deadline: Instant::NEVER,
+            last_sleep,
+            lateness,
+            is_asleep,
+            is_given_back,
+        }
     }
 
     fn is_over(&self) -> bool {
@@ -242,7 +263,12 @@ impl Delegation {
             return Ok(self.give_back());
         }
         // Readiness is by edge, so it is cleared before the sockets are read.
-        self.poll_events(context)?;
+        let has_event = self.poll_events(context)?;
+        // tokio ends a yield with a wake-up of its own, even if the task has run since.
+        if self.is_asleep && !has_event && since == Instant::default() {
+            return Ok(Poll::Pending);
+        }
+        self.is_asleep = false;
         loop {
             let received = self.driver.received();
             IS_IN_TASK.set(true);
@@ -258,7 +284,8 @@ impl Delegation {
                 Next::Pause(_) | Next::Stopped => return Ok(self.give_back()),
                 Next::Sleep(until) => {
                     self.watch(until)?;
-                    return Ok(if self.poll_events(context)? { Poll::Ready(()) } else { Poll::Pending });
+                    self.is_asleep = !self.poll_events(context)?;
+                    return Ok(if self.is_asleep { Poll::Pending } else { Poll::Ready(()) });
                 }
             }
         }
@@ -300,6 +327,13 @@ impl Delegation {
         }
         Ok(any | self.timer.as_ref().map_or(Ok(false), |timer| take_edge(timer, context))?)
     }
+}
+
+/// tokio cannot be asked whether a runtime has an I/O driver, and panics at the first use of one that is missing. A
+/// process with no epoll instance has none.
+fn may_have_io_driver() -> bool {
+    let is_epoll = |entry: DirEntry| read_link(entry.path()).is_ok_and(|to| to.as_os_str() == "anon_inode:[eventpoll]");
+    read_dir("/proc/self/fd").map_or(true, |entries| entries.flatten().any(is_epoll))
 }
 
 #[allow(deprecated, reason = "it is sound for a source that owns its descriptor, and older tokios have nothing else")]
