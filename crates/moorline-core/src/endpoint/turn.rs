@@ -172,9 +172,19 @@ impl<'a> Turn<'a> {
     /// In [`Service::restore`](crate::Service::restore): gives back the stream's place in the group that it had joined.
     /// It goes on from its next message, with none lost. If the stream has failed, the member can still publish.
     pub fn rejoin(&mut self, stream: StreamId, group_name: u64) -> Member {
+        self.rejoin_from(stream, group_name, false)
+    }
+
+    /// [`Self::rejoin`] for a stream whose writer is to report its outcome, as after [`StreamWriter::join`].
+    pub fn rejoin_writer(&mut self, writer: &mut StreamWriter, group_name: u64) -> Member {
+        writer.give_way_to_group();
+        self.rejoin_from(writer.id(), group_name, true)
+    }
+
+    fn rejoin_from(&mut self, stream: StreamId, group_name: u64, by_writer: bool) -> Member {
         let (member, subscription) = Member::join(&self.group(group_name), self.connection.key, stream);
         // A closing connection's member would end before its group's log is restored. The log brings one of its own.
-        if self.connection.is_open() && self.connection.streams.join_group(stream, false).is_ok() {
+        if self.connection.is_open() && self.connection.streams.join_group(stream, by_writer).is_ok() {
             subscription.supply(self.connection, self.cx);
         }
         member

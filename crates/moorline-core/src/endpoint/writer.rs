@@ -105,9 +105,13 @@ impl StreamWriter {
     pub fn join(&mut self, group: &Group) -> Result<Member, SendError> {
         self.check_open()?;
         group.check_belongs_to(&self.connection.endpoint)?;
-        self.shut = Some(Shut::Joined);
+        self.give_way_to_group();
         let (member, subscription) = Member::join(group, self.connection.key, self.stream);
         self.push(Operation::Join(self.stream, subscription)).map(|()| member)
+    }
+
+    pub(super) fn give_way_to_group(&mut self) {
+        self.shut = Some(Shut::Joined);
     }
 
     /// Ends the stream after what was sent. [`Self::poll_ended`] says whether all of it arrived.

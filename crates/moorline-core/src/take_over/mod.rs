@@ -12,7 +12,11 @@ pub use heritage::Heritage;
 pub use record::{put_bytes, take_bytes};
 pub use sorter::Sorter;
 
+use std::time::Duration;
 use thiserror::Error;
+
+/// A longer freeze is abandoned, since a full worker may never catch up after it.
+pub const FREEZE_MAX: Duration = Duration::from_millis(100);
 
 /// Why the new endpoint cannot take what the old one has written.
 #[derive(Clone, Debug, PartialEq, Eq, Error)]

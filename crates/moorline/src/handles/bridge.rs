@@ -6,8 +6,8 @@ use super::opening;
 use super::shared::{Established, Halves, Shared, pop, push_evicting};
 use super::watched::Topic;
 use crate::{
-    Code, ConnectionError, DatagramOutcome, Direction, Handler, Instant, ReadError, Route, StreamId, TransportConfig,
-    Turn,
+    Code, ConnectionError, DatagramOutcome, Direction, Handler, Instant, ReadError, Route, SendError, StreamId,
+    TransportConfig, Turn,
 };
 use bytes::Bytes;
 use std::any::Any;
@@ -30,6 +30,13 @@ pub(super) struct Bridge {
 impl Bridge {
     pub fn new(shared: Arc<Shared>) -> Self {
         Self { shared, inboxes: BTreeMap::new() }
+    }
+
+    /// Takes a predecessor's connection, from what [`Handler::save`] wrote.
+    pub fn restore(&mut self, turn: &mut Turn<'_>, saved: &[u8]) -> Option<()> {
+        self.inboxes = self.shared.carried.as_ref()?.restore(&self.shared, turn, saved)?;
+        self.establish(turn);
+        Some(())
     }
 
     /// Makes the connection fit to be handed out.
@@ -87,6 +94,7 @@ impl Handler for Bridge {
     fn on_stream_opened(&mut self, turn: &mut Turn<'_>, stream: StreamId) {
         let is_bidirectional = stream.direction() == Direction::Bidirectional;
         turn.defer_credit(stream);
+        self.shared.carried.iter().for_each(|carried| carried.on_opened(stream, stream.initiator() == turn.side()));
         if stream.initiator() == turn.side() {
             let inbox = is_bidirectional.then(|| pop(&mut self.shared.state.lock().opened)).flatten();
             return self.inboxes.extend(inbox.map(|inbox| (stream, inbox)));
@@ -110,6 +118,10 @@ impl Handler for Bridge {
         if let Some(inbox) = self.inboxes.get(&stream) {
             return_credit(turn, stream, inbox.discard(error));
         }
+    }
+
+    fn on_send_ended(&mut self, _: &mut Turn<'_>, stream: StreamId, _: Result<(), SendError>) {
+        self.shared.carried.iter().for_each(|carried| carried.on_send_ended(stream));
     }
 
     fn on_datagram(&mut self, turn: &mut Turn<'_>, data: &[u8]) {
@@ -143,7 +155,9 @@ impl Handler for Bridge {
 
     fn on_message(&mut self, turn: &mut Turn<'_>, message: Box<dyn Any + Send>) {
         if let Some(&Release { stream, code }) = message.downcast_ref() {
-            self.inboxes.remove(&stream);
+            if let (Some(inbox), Some(carried)) = (self.inboxes.remove(&stream), &self.shared.carried) {
+                carried.on_released(stream, inbox.end_reached().unwrap_or(Err(ReadError::Reset(code))));
+            }
             turn.stop(stream, code);
         } else if message.is::<SendDatagrams>() {
             let outgoing = self.shared.state.lock().datagrams.take_outgoing();
@@ -162,6 +176,10 @@ impl Handler for Bridge {
 
     fn on_turn_end(&mut self, turn: &Turn<'_>) {
         self.publish(turn);
+    }
+
+    fn save(&self, out: &mut Vec<u8>) -> bool {
+        self.shared.carried.as_ref().map(|carried| carried.save(&self.inboxes, out)).is_some()
     }
 }
 

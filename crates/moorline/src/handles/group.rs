@@ -16,7 +16,18 @@ impl SendStream {
     ///
     /// A member does not keep the connection open, so keep this handle, or another. [`Self::delivered`] still reports the
     /// outcome, which is [`SendError::Overflow`] if the reader fell behind.
+    ///
+    /// After a take-over, joining the same group again gives back the stream's place, with no message lost.
     pub fn join(&mut self, group: &Group) -> Result<Member, SendError> {
-        self.writer()?.join(group)
+        let (id, name) = (self.id(), group.name());
+        if let Some(member) = self.hold.carried().and_then(|carried| carried.take_member(id, Some(name))) {
+            return Ok(member);
+        }
+        let member = self.writer()?.join(group)?;
+        if let Some(carried) = self.hold.carried() {
+            carried.on_joined(id, name);
+            carried.on_changed(&self.hold.connection);
+        }
+        Ok(member)
     }
 }

@@ -49,9 +49,40 @@ pub(super) struct Taken<T> {
     pub credit: usize,
 }
 
+/// An inbox, as a take-over carries it.
+#[derive(Debug, Default, PartialEq)]
+pub(super) struct Contents {
+    pub unread: Vec<u8>,
+    pub owed: u32,
+    pub prepaid: u32,
+    pub end: Option<Result<(), ReadError>>,
+}
+
 impl Inbox {
     pub fn new(stream_window: u32) -> Self {
         Self(Mutex::new(State { debt_max: (stream_window / 4).max(1), ..State::default() }))
+    }
+
+    pub fn holding(Contents { unread, owed, prepaid, end }: Contents, stream_window: u32) -> Self {
+        let inbox = Self::new(stream_window);
+        inbox.update(|state| {
+            unread.chunks(CHUNK_SIZE).for_each(|chunk| state.append(chunk));
+            (state.owed, state.prepaid, state.has_ended) = (owed, prepaid, end.is_some());
+            end.and_then(Result::err).into_iter().for_each(|error| state.fail(error));
+        });
+        inbox
+    }
+
+    pub fn contents(&self) -> Contents {
+        let state = lock(&self.0);
+        let unread = Vec::from_iter([&state.first].into_iter().chain(state.later()).map(|chunk| &chunk[..])).concat();
+        Contents { unread, owed: state.owed, prepaid: state.prepaid, end: state.end() }
+    }
+
+    /// How the stream ended, if its reader has come to that.
+    pub fn end_reached(&self) -> Option<Result<(), ReadError>> {
+        let state = lock(&self.0);
+        state.end().filter(|_| state.first.is_empty())
     }
 
     /// Adds bytes. Returns the credit that the worker must now return.
@@ -162,9 +193,13 @@ impl State {
         (self.has_ended, self.rare.get_or_insert_default().error) = (true, Some(error));
     }
 
+    fn end(&self) -> Option<Result<(), ReadError>> {
+        self.has_ended.then(|| self.rare.as_ref().and_then(|rare| rare.error.clone()).map_or(Ok(()), Err))
+    }
+
     fn poll_end(&mut self, waker: Option<&Waker>) -> Poll<Result<(), ReadError>> {
-        if self.has_ended {
-            return Poll::Ready(self.rare.as_ref().and_then(|rare| rare.error.clone()).map_or(Ok(()), Err));
+        if let Some(end) = self.end() {
+            return Poll::Ready(end);
         }
         if let Some(waker) = waker {
             self.reader = Some(waker.clone());

@@ -3,14 +3,18 @@
 use super::Connection;
 use super::bridge::Bridge;
 use super::shared::{Shared, pop, push_evicting};
+use super::take_over::{Carried, Gate};
 use super::watched::{Ticket, Topic, Watched};
-use crate::{Admission, BindError, ConnectionError, Endpoint, Handler, Server, ServerBuilder, Service, Turn};
+use crate::{
+    Admission, BindError, ConnectionError, ConnectionRef, Endpoint, Handler, Server, ServerBuilder, Service, Turn,
+};
+use bytes::Bytes;
 use moorline_io::Local;
 use std::collections::VecDeque;
 use std::fmt;
 use std::future::poll_fn;
 use std::net::{SocketAddr, UdpSocket};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 use std::time::Duration;
 use thiserror::Error;
@@ -36,11 +40,12 @@ pub struct HandshakeFailure {
 pub struct ListenerOptions {
     backlog: usize,
     admit: Box<dyn Fn(SocketAddr, bool) -> Admission + Send + Sync>,
+    save: Option<Box<dyn Fn() -> Vec<u8> + Send + Sync>>,
 }
 
 impl Default for ListenerOptions {
     fn default() -> Self {
-        Self { backlog: 1024, admit: Box::new(|_, _| Admission::Accept) }
+        Self { backlog: 1024, admit: Box::new(|_, _| Admission::Accept), save: None }
     }
 }
 
@@ -55,6 +60,18 @@ impl ListenerOptions {
     /// that address. It runs on a worker, so it must be quick.
     pub fn admit(self, hook: impl Fn(SocketAddr, bool) -> Admission + Send + Sync + 'static) -> Self {
         Self { admit: Box::new(hook), ..self }
+    }
+
+    /// Carries connections through a [take-over](ServerBuilder::take_over), if both processes ask for it. Otherwise the
+    /// successor closes them. The application's tasks must be [pausable](Listener::pausable).
+    ///
+    /// The successor accepts each connection again, and then each of the peer's streams that was still in use. Reads and
+    /// sends go on from the next byte. A sending half that was finished gives [`SendError::NotOpen`](crate::SendError).
+    /// Unread datagrams are lost.
+    ///
+    /// `save` is called once the tasks are paused, and the successor gets its bytes from [`Listener::saved`].
+    pub fn carry_over(self, save: impl Fn() -> Vec<u8> + Send + Sync + 'static) -> Self {
+        Self { save: Some(Box::new(save)), ..self }
     }
 }
 
@@ -76,8 +93,9 @@ impl ServerBuilder {
 
     fn start_listener(self, local: Local, options: ListenerOptions) -> Result<Listener, BindError> {
         let arrivals = Arc::new(Watched::default());
-        let server = self.start(local, Door { options, arrivals: arrivals.clone() })?;
-        Ok(Listener { server, arrivals, ticket: Ticket::default() })
+        let gate = options.save.is_some().then(Arc::default);
+        let server = self.start(local, Door { options, arrivals: arrivals.clone(), gate: gate.clone() })?;
+        Ok(Listener { server, arrivals, ticket: Ticket::default(), gate })
     }
 }
 
@@ -88,6 +106,7 @@ pub struct Listener {
     server: Server,
     arrivals: Arc<Watched<Arrivals>>,
     ticket: Ticket,
+    pub(super) gate: Option<Arc<Gate>>,
 }
 
 impl Listener {
@@ -111,6 +130,11 @@ impl Listener {
     /// The next handshake that failed. Only the newest 256 wait to be read; the metrics count all.
     pub async fn handshake_failure(&self) -> Result<HandshakeFailure, Stopped> {
         self.arrivals.wait(Topic::HandshakeFailure, Arrivals::next_failure).await
+    }
+
+    /// The bytes from its predecessor's [`carry_over`](ListenerOptions::carry_over), or `None` if it had no predecessor.
+    pub fn saved(&self) -> Option<Bytes> {
+        self.arrivals.lock().saved.clone()
     }
 
     /// The address that it listens on.
@@ -156,13 +180,21 @@ impl fmt::Debug for Listener {
 #[derive(Default)]
 struct Arrivals {
     connections: VecDeque<Connection>,
+    /// A predecessor's connections, until the commit. Only its bridge keeps each, since a later copy may replace it.
+    copies: Vec<(ConnectionRef, Weak<Shared>)>,
+    /// The same afterwards. They are no part of the backlog, or they would turn newcomers away.
+    restored: VecDeque<Connection>,
+    saved: Option<Bytes>,
     failures: VecDeque<HandshakeFailure>,
     is_stopped: bool,
 }
 
 impl Arrivals {
     fn next_connection(&mut self) -> Option<Result<Connection, Stopped>> {
-        pop(&mut self.connections).map(Ok).or(self.is_stopped.then_some(Err(Stopped)))
+        pop(&mut self.restored)
+            .or_else(|| pop(&mut self.connections))
+            .map(Ok)
+            .or(self.is_stopped.then_some(Err(Stopped)))
     }
 
     fn next_failure(&mut self) -> Option<Result<HandshakeFailure, Stopped>> {
@@ -174,11 +206,18 @@ impl Arrivals {
 struct Door {
     options: ListenerOptions,
     arrivals: Arc<Watched<Arrivals>>,
+    gate: Option<Arc<Gate>>,
+}
+
+impl Door {
+    fn new_shared(&self) -> Arc<Shared> {
+        Arc::new(Shared { carried: self.gate.clone().map(|gate| Box::new(Carried::new(gate))), ..Shared::default() })
+    }
 }
 
 impl Service for Door {
     fn accept(&self, turn: &mut Turn<'_>) -> Box<dyn Handler> {
-        let shared = Arc::new(Shared::default());
+        let shared = self.new_shared();
         let bridge = Bridge::new(shared.clone());
         bridge.establish(turn);
         let mut arrivals = self.arrivals.lock();
@@ -211,5 +250,32 @@ impl Service for Door {
         let mut arrivals = self.arrivals.lock();
         arrivals.is_stopped = true;
         arrivals.wake_all();
+    }
+
+    fn pause(&self) -> Vec<u8> {
+        self.gate.iter().for_each(|gate| gate.pause());
+        self.options.save.as_ref().map(|save| save()).unwrap_or_default()
+    }
+
+    fn resume(&self) {
+        self.gate.iter().for_each(|gate| gate.resume());
+    }
+
+    fn restore(&self, turn: &mut Turn<'_>, saved: &[u8]) -> Option<Box<dyn Handler>> {
+        let shared = self.new_shared();
+        let mut bridge = Bridge::new(shared.clone());
+        bridge.restore(turn, saved)?;
+        // One that the predecessor had closed only delivers what it owes.
+        if !turn.is_closing() {
+            self.arrivals.lock().copies.push((turn.handle(), Arc::downgrade(&shared)));
+        }
+        Some(Box::new(bridge))
+    }
+
+    fn on_taken_over(&self, saved: &[u8]) {
+        let mut arrivals = self.arrivals.lock();
+        let copies = std::mem::take(&mut arrivals.copies).into_iter();
+        arrivals.restored = copies.filter_map(|(it, shared)| Some(Connection::new(it, shared.upgrade()?))).collect();
+        arrivals.saved = Some(Bytes::copy_from_slice(saved));
     }
 }

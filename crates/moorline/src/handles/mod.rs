@@ -16,6 +16,7 @@ mod opening;
 mod recv_stream;
 mod send_stream;
 mod shared;
+mod take_over;
 #[cfg(feature = "tokio")]
 mod tokio_io;
 mod watched;
@@ -26,3 +27,4 @@ pub use failover::{Failover, FailoverEnded};
 pub use listener::{HandshakeFailure, Listener, ListenerOptions, Stopped};
 pub use recv_stream::{RecvStream, RecvToEndError};
 pub use send_stream::SendStream;
+pub use take_over::Pausable;

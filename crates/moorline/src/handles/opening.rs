@@ -102,6 +102,7 @@ impl Connection {
         let is_bidirectional = direction == Direction::Bidirectional;
         let inbox = is_bidirectional.then(|| Arc::new(Inbox::new(self.hold.established().stream_window)));
         state.opened.extend(inbox.clone());
+        self.hold.carried().inspect(|carried| carried.on_opened(writer.id(), true));
         Some(Ok(Halves { id: writer.id(), writer: Ok(writer), inbox }))
     }
 }

@@ -34,7 +34,7 @@ pub struct RecvStream {
     inbox: Arc<Inbox>,
     released: bool,
     streak: Streak,
-    hold: Arc<Hold>,
+    pub(super) hold: Arc<Hold>,
 }
 
 impl RecvStream {
@@ -117,6 +117,7 @@ impl RecvStream {
                 if credit > 0 {
                     _ = self.hold.connection.return_credit(self.id, credit);
                 }
+                self.hold.carried().inspect(|carried| carried.on_changed(&self.hold.connection));
                 Ok(Some(value))
             }
             end => {

@@ -17,7 +17,7 @@ use std::task::{Context, Poll, ready};
 pub struct SendStream {
     /// Dropped before `hold`, so that an unfinished stream is reset before the connection closes.
     writer: Result<StreamWriter, Box<(StreamId, SendError)>>,
-    hold: Arc<Hold>,
+    pub(super) hold: Arc<Hold>,
 }
 
 impl SendStream {
@@ -164,6 +164,13 @@ impl SendStream {
 
     pub(super) fn writer(&mut self) -> Result<&mut StreamWriter, SendError> {
         self.writer.as_mut().map_err(|ended| ended.1.clone())
+    }
+}
+
+/// A restored member that nobody has claimed goes with its stream.
+impl Drop for SendStream {
+    fn drop(&mut self) {
+        drop(self.hold.carried().map(|carried| carried.take_member(self.id(), None)));
     }
 }
 

@@ -2,6 +2,7 @@
 
 use super::datagrams::Datagrams;
 use super::inbox::Inbox;
+use super::take_over::Carried;
 use super::watched::{Topic, Watched};
 use crate::{
     ConnectionError, ConnectionRef, Instant, PeerInfo, ReadError, Route, SendError, Stats, StreamId, StreamOpener,
@@ -81,6 +82,8 @@ pub(super) fn push_evicting<T>(queue: &mut VecDeque<T>, item: T, capacity: usize
 pub(super) struct Shared {
     pub established: OnceLock<Established>,
     pub state: Watched<State>,
+    /// Only if its listener carries connections over.
+    pub carried: Option<Box<Carried>>,
 }
 
 impl Shared {

@@ -6,7 +6,7 @@ use super::workers::{self, Workers};
 use super::{patiently, wipe};
 use crate::bind::WORKERS_MAX;
 use moorline_core::keys::Steering;
-use moorline_core::take_over::{Heritage, Unfit};
+use moorline_core::take_over::{FREEZE_MAX, Heritage, Unfit};
 use moorline_core::{Endpoint, Service};
 use moorline_io::{Line, SystemClock, now};
 use std::io;
@@ -15,10 +15,8 @@ use std::os::fd::AsFd;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::mpsc::channel;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-/// A longer one is abandoned, since a full worker may never catch up after it (Rule 9).
-const FREEZE_MAX: Duration = Duration::from_millis(100);
 /// What a worker copies between two rounds. It takes about 0.3 ms.
 const PIECE_LEN: usize = 128 << 10;
 /// Each worker has this many pieces asked for, so that it need not wait for the line.
@@ -144,6 +142,9 @@ impl Predecessor {
         attempt.is_paused = true;
         let saved = catch_unwind(AssertUnwindSafe(|| self.service.pause()));
         let saved = saved.map_err(|_| io::Error::other("the running server's application panicked in its pause"))?;
+        if Instant::now() >= deadline {
+            return Err(io::Error::new(io::ErrorKind::TimedOut, "the application was slow to pause"));
+        }
         self.apply_queues(deadline)?;
 
         let last_rounds = self.workers.ask_all(deadline, |worker, _| {

@@ -104,6 +104,10 @@ impl Streams {
         self.position_fed(id, Feed::is_group).is_ok()
     }
 
+    pub fn stays_in_group(&mut self, id: StreamId) -> bool {
+        self.position_fed(id, |feed| feed == Feed::Group).is_ok()
+    }
+
     pub fn send_from_group(&mut self, id: StreamId, source: &Source<'_>, room: Room) -> Result<usize, SendError> {
         let position = self.position_fed(id, Feed::is_group)?;
         Ok(self.send_at(position, source, room))

@@ -61,13 +61,16 @@ impl Member {
 
     /// Leaves the group at once, and resets the stream with `code`.
     pub fn reset(mut self, code: u64) {
-        self.abandon(|stream| Operation::ResetStream(stream, code));
+        self.abandon(false, |stream| Operation::ResetStream(stream, code));
     }
 
-    fn abandon(&mut self, operation: impl FnOnce(StreamId) -> Operation) {
+    /// A member that is restored may have finished in the predecessor, and a drop then changes nothing.
+    fn abandon(&mut self, keeps_fin: bool, operation: impl FnOnce(StreamId) -> Operation) {
         self.has_left = true;
         let (connection, stream) = self.group.change(|roster, _| {
-            roster.remove_cursor(self.index);
+            if !(keeps_fin && roster.ends_with_fin(self.index)) {
+                roster.remove_cursor(self.index);
+            }
             roster.drop_handle(self.index)
         });
         self.group.tell(connection, operation(stream));
@@ -77,7 +80,7 @@ impl Member {
 impl Drop for Member {
     fn drop(&mut self) {
         if !self.has_left {
-            self.abandon(Operation::Dropped);
+            self.abandon(true, Operation::Dropped);
         }
     }
 }

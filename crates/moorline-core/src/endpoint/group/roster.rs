@@ -353,6 +353,10 @@ impl Roster {
         self.seats[index as usize].end().is_some()
     }
 
+    pub fn ends_with_fin(&self, index: Index) -> bool {
+        self.seats[index as usize].end().is_some_and(|(_, fin)| fin)
+    }
+
     /// The member gets nothing more, and what only it was owed is freed at once.
     pub fn remove_cursor(&mut self, index: Index) {
         let seat = self.seat(index);

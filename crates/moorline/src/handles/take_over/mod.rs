@@ -1,0 +1,101 @@
+//! Take-over for an application on the handles (Rule 9).
+//!
+//! A task's stack cannot pass to another process. So its future is paused at an `await`, as if it were cancelled there,
+//! and the successor starts a new task from the bytes that it last saved. The application gets its connections and
+//! streams from the same calls that gave them the first time.
+
+mod carried;
+mod gate;
+mod record;
+
+pub(super) use carried::Carried;
+pub(super) use gate::Gate;
+pub use gate::Pausable;
+
+use super::shared::Hold;
+use super::{Connection, Listener, RecvStream, SendStream};
+use crate::{Direction, StreamId};
+use bytes::Bytes;
+
+impl Listener {
+    /// Wraps a task's future so that a take-over stops it only at an `await`. It goes on if the take-over fails, and
+    /// otherwise is never polled again. Without [`carry_over`](crate::ListenerOptions::carry_over) this changes nothing.
+    ///
+    /// Wrap everything that reads, sends, publishes or saves. At each `await`, the saved bytes must say how to go on from
+    /// what has been read and sent so far, so await only calls that are cancel-safe. A take-over holds up every peer
+    /// until running polls return, so never block in one.
+    pub fn pausable<F: Future>(&self, future: F) -> Pausable<F> {
+        Pausable::new(self.gate.as_ref(), future)
+    }
+}
+
+impl Connection {
+    /// [`Listener::pausable`], for this connection's listener.
+    pub fn pausable<F: Future>(&self, future: F) -> Pausable<F> {
+        Pausable::new(self.hold.carried().map(|carried| &carried.gate), future)
+    }
+
+    /// Replaces the bytes that a successor gets from [`Self::saved`]. They are kept only with
+    /// [`carry_over`](crate::ListenerOptions::carry_over).
+    pub fn save(&self, bytes: impl Into<Bytes>) {
+        self.hold.save(None, bytes);
+    }
+
+    /// What was last saved, in this process or a predecessor. It is empty at first.
+    pub fn saved(&self) -> Bytes {
+        self.hold.saved(None)
+    }
+
+    /// Takes the streams that a predecessor had from [`Self::open_bi`], and had not finished with.
+    pub fn restored_bi(&self) -> Vec<(SendStream, RecvStream)> {
+        let restored = self.hold.carried().map(|carried| carried.take_restored(Direction::Bidirectional));
+        restored.into_iter().flatten().map(|halves| self.both_halves(halves)).collect()
+    }
+
+    /// The same for [`Self::open_uni`].
+    pub fn restored_uni(&self) -> Vec<SendStream> {
+        let restored = self.hold.carried().map(|carried| carried.take_restored(Direction::Unidirectional));
+        restored.into_iter().flatten().map(|halves| self.sending_half(halves)).collect()
+    }
+}
+
+impl SendStream {
+    /// [`Connection::save`] for one stream. Its two halves share the bytes.
+    pub fn save(&self, bytes: impl Into<Bytes>) {
+        self.hold.save(Some(self.id()), bytes);
+    }
+
+    /// [`Connection::saved`] for one stream.
+    pub fn saved(&self) -> Bytes {
+        self.hold.saved(Some(self.id()))
+    }
+}
+
+impl RecvStream {
+    /// [`Connection::save`] for one stream. Its two halves share the bytes.
+    pub fn save(&self, bytes: impl Into<Bytes>) {
+        self.hold.save(Some(self.id()), bytes);
+    }
+
+    /// [`Connection::saved`] for one stream.
+    pub fn saved(&self) -> Bytes {
+        self.hold.saved(Some(self.id()))
+    }
+}
+
+impl Hold {
+    pub(super) fn carried(&self) -> Option<&Carried> {
+        self.shared.carried.as_deref()
+    }
+
+    fn save(&self, stream: Option<StreamId>, bytes: impl Into<Bytes>) {
+        if let Some(carried) = self.carried() {
+            carried.set_saved(stream, bytes.into());
+            carried.on_changed(&self.connection);
+        }
+    }
+
+    fn saved(&self, stream: Option<StreamId>) -> Bytes {
+        self.carried().map(|carried| carried.saved(stream)).unwrap_or_default()
+    }
+}

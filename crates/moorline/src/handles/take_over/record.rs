@@ -1,0 +1,130 @@
+//! What the handles save of a connection. Integers are big-endian, and *bytes* have their length in 4 bytes before them.
+//!
+//! It is `hnd1`, the application's *bytes*, and for each stream: its number (8), flags (1), its group's name (8) if it
+//! has joined one, the peer's code (8) if that reset it, the credit that is owed and prepaid (4 each), the application's
+//! *bytes*, and the unread *bytes*.
+
+use crate::handles::inbox::Contents;
+use crate::{ReadError, StreamId};
+use bytes::{Buf, BufMut, Bytes};
+
+const FORMAT: &[u8] = b"hnd1";
+
+/// The application has not finished with the receiving half.
+const IS_READING: u8 = 1;
+const HAS_FIN: u8 = 2;
+const WAS_RESET: u8 = 4;
+const HAS_OVERFLOWED: u8 = 8;
+const HAS_GROUP: u8 = 16;
+/// The sending half's outcome is not known yet.
+const IS_SENDING: u8 = 32;
+
+#[derive(Debug, PartialEq)]
+pub(super) struct StreamRecord {
+    pub id: StreamId,
+    pub is_reading: bool,
+    pub is_sending: bool,
+    pub group: Option<u64>,
+    pub saved: Bytes,
+    pub inbox: Contents,
+}
+
+pub(super) fn put_head(out: &mut Vec<u8>, saved: &[u8]) {
+    out.put_slice(FORMAT);
+    put_bytes(out, saved);
+}
+
+impl StreamRecord {
+    pub fn put(&self, out: &mut Vec<u8>) {
+        let Self { id, is_reading, is_sending, group, saved, inbox: Contents { unread, owed, prepaid, end } } = self;
+        let (end, code) = match end {
+            Some(Ok(())) => (HAS_FIN, None),
+            Some(Err(ReadError::Reset(code))) => (WAS_RESET, Some(*code)),
+            Some(Err(ReadError::Overflow)) => (HAS_OVERFLOWED, None),
+            // A connection that has ended has no handler to save.
+            _ => (0, None),
+        };
+        let flag = |flag, holds| if holds { flag } else { 0 };
+        out.put_u64(id.0);
+        out.put_u8(
+            end | flag(IS_READING, *is_reading) | flag(IS_SENDING, *is_sending) | flag(HAS_GROUP, group.is_some()),
+        );
+        group.iter().chain(&code).for_each(|&number| out.put_u64(number));
+        out.put_u32(*owed);
+        out.put_u32(*prepaid);
+        put_bytes(out, saved);
+        put_bytes(out, unread);
+    }
+
+    fn take(from: &mut &[u8]) -> Option<Self> {
+        let (id, flags) = (StreamId(from.try_get_u64().ok()?), from.try_get_u8().ok()?);
+        let group = if flags & HAS_GROUP != 0 { Some(from.try_get_u64().ok()?) } else { None };
+        let end = match flags & !(IS_READING | IS_SENDING | HAS_GROUP) {
+            0 => None,
+            HAS_FIN => Some(Ok(())),
+            WAS_RESET => Some(Err(ReadError::Reset(from.try_get_u64().ok()?))),
+            HAS_OVERFLOWED => Some(Err(ReadError::Overflow)),
+            _ => return None,
+        };
+        let (owed, prepaid) = (from.try_get_u32().ok()?, from.try_get_u32().ok()?);
+        let (saved, unread) = (Bytes::copy_from_slice(take_bytes(from)?), take_bytes(from)?.to_vec());
+        let (is_reading, is_sending) = (flags & IS_READING != 0, flags & IS_SENDING != 0);
+        let inbox = (prepaid as usize <= unread.len()).then_some(Contents { unread, owed, prepaid, end })?;
+        Some(Self { id, is_reading, is_sending, group, saved, inbox })
+    }
+}
+
+/// `None` if it is not in this format, as a handler's bytes are not.
+pub(super) fn read(record: &[u8]) -> Option<(Bytes, Vec<StreamRecord>)> {
+    let from = &mut record.strip_prefix(FORMAT)?;
+    let (saved, mut streams) = (Bytes::copy_from_slice(take_bytes(from)?), Vec::new());
+    while !from.is_empty() {
+        streams.push(StreamRecord::take(from)?);
+    }
+    Some((saved, streams))
+}
+
+fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
+    out.put_u32(bytes.len() as u32);
+    out.put_slice(bytes);
+}
+
+fn take_bytes<'a>(from: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let len = from.try_get_u32().ok()?;
+    from.split_off(..len as usize)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Later releases must read this, and write it for a roll-back.
+    const SAMPLE: [&str; 3] = [
+        "686e6431 00000002 6869",
+        "0000000000000004 33 0000000000000009 00000007 00000001 00000001 73 00000002 7570",
+        "0000000000000008 24 0000000000000005 00000000 00000000 00000000 00000000",
+    ];
+
+    #[test]
+    fn the_stored_sample_is_read_and_written_alike_and_a_cut_one_is_refused() {
+        let sample = hex::decode(SAMPLE.concat().replace(' ', "")).unwrap();
+        let (saved, streams) = read(&sample).unwrap();
+        let inbox = Contents { unread: b"up".into(), owed: 7, prepaid: 1, end: Some(Ok(())) };
+        let first = StreamRecord {
+            id: StreamId(4),
+            is_reading: true,
+            is_sending: true,
+            group: Some(9),
+            saved: "s".into(),
+            inbox,
+        };
+        assert_eq!((&saved[..], &streams[0]), (&b"hi"[..], &first));
+        assert_eq!((streams[1].is_reading, &streams[1].inbox.end), (false, &Some(Err(ReadError::Reset(5)))));
+
+        let mut written = Vec::new();
+        put_head(&mut written, &saved);
+        streams.iter().for_each(|stream| stream.put(&mut written));
+        assert_eq!(written, sample);
+        assert!(read(&sample[..sample.len() - 1]).is_none() && read(&sample[1..]).is_none());
+    }
+}
