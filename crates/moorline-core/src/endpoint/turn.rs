@@ -193,7 +193,8 @@ impl<'a> Turn<'a> {
     /// [`Member::finish`]. If the member is this connection's, a [`Self::close`] in the same turn waits for its FIN.
     pub fn leave(&mut self, member: Member) {
         let (connection, stream) = member.leave();
-        if connection == self.connection.key {
+        // A close may have ended the feed already, and nothing would end it again.
+        if connection == self.connection.key && self.connection.is_open() {
             self.connection.streams.begin_leaving_group(stream);
         }
     }

@@ -214,6 +214,18 @@ fn under_memory_pressure_publishers_are_slowed_sooner() {
 }
 
 #[test]
+fn a_member_that_leaves_after_the_close_has_ended_its_feed_does_not_hold_the_close_up() {
+    let (mut world, group, mut phones) = room(5, |_| {});
+    let (member, server) = (phones[0].member.take().unwrap(), &phones[0].server);
+    world.upload(server, 100_000);
+    world.turn(server, |turn| turn.close(0, ""));
+    group.publish(b"last").unwrap();
+    world.expect(SECOND, |_| phones[0].read_len() == 4);
+    world.turn(server, move |turn| turn.leave(member));
+    world.expect(SECOND, |_| phones[0].client.error().is_some());
+}
+
+#[test]
 fn a_reset_after_the_close_does_not_cut_a_member_that_left_while_it_was_blocked() {
     for size in SIZES {
         let (mut world, group, mut phones) = room(size, |_| {});
