@@ -38,6 +38,25 @@ fn a_server_hello_is_repeated_though_unreadable_handshake_packets_fill_the_windo
 }
 
 #[test]
+fn one_late_ack_does_not_put_a_backed_off_clients_next_probe_past_its_deadline() {
+    let (mut world, client) = dial_with_long_flights();
+    let (server, start, mut sent) = (world[SERVER].address, world.now, [0; 2]);
+    // The ACK of half the ClientHello gives a short round trip. That of the rest is held up, and all else is lost.
+    world.set_link(move |datagram| {
+        let is_servers = datagram.from == server;
+        sent[usize::from(is_servers)] += 1;
+        match (is_servers, sent[usize::from(is_servers)]) {
+            _ if datagram.sent - start > 2400 * MS => Fate::Pass,
+            (_, 1) => Fate::Pass,
+            (false, 2) => Fate::Delay(5 * MS),
+            (true, 2) => Fate::Delay(2200 * MS),
+            _ => Fate::Lose,
+        }
+    });
+    world.expect(9 * SECOND, |_| client.log().confirmed);
+}
+
+#[test]
 fn any_losses_among_the_first_datagrams_end_in_a_connection() {
     // Six losses in a row can be all that a client tries before its deadline.
     for pattern in (0..1u32 << 16).filter(|pattern| pattern.count_ones() <= 5).step_by(7) {

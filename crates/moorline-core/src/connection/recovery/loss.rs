@@ -57,6 +57,7 @@ impl Recovery {
         if !has_advanced && acked.is_empty() {
             return Ok(None);
         }
+        let backed_off = self.is_backed_off().then(|| self.pto_period(false));
         let (had_sample, newest) = (self.rtt.has_sample(), acked.first());
         let largest = newest.filter(|packet| packet.number == ack.largest);
         let rtt = largest.and_then(|largest| self.sample_rtt(ack, largest.time, context));
@@ -81,6 +82,11 @@ impl Recovery {
         let is_progress = level == Level::OneRtt || acked.iter().any(|packet| !packet.frames.is_empty());
         if handshake.peer_has_validated_us && (is_progress || !handshake.is_established) {
             self.pto_count = 0;
+        } else if let Some(period) = backed_off {
+            // The backoff of a short estimate must not multiply a longer one, or no probe would come before the deadline.
+            while self.pto_count > 1 && self.pto_period(false) > 2 * period {
+                self.pto_count -= 1;
+            }
         }
         let is_marked = level == Level::OneRtt && has_advanced && self.on_ecn_counts(now, ack, acked);
         // Packets between these two were all lost, which is what persistent congestion needs.

@@ -26,7 +26,7 @@ impl Recovery {
     }
 
     /// With its backoff. The first is capped, so that no estimate can put off every probe.
-    fn pto_period(&self, is_confirmed: bool) -> Micros {
+    pub(super) fn pto_period(&self, is_confirmed: bool) -> Micros {
         let ack_delay = if is_confirmed { self.ack_frequency.delay_for(self.in_flight) } else { 0 };
         // A black hole takes two PTOs to find, and both must fit into the promise of progress.
         let ack_delay = if self.mtu.suspects_black_hole() { ack_delay.min(MAX_ACK_DELAY) } else { ack_delay };
