@@ -111,6 +111,8 @@ struct State {
     expiry: Instant,
     /// Datagram bytes sent that stream bytes have not matched since.
     lead: u64,
+    /// Stream bytes that have waited for the window, and so leave before any datagram (P1).
+    yielded: u64,
     charge: Option<(usize, Charge)>,
     /// What the application has yet to hear.
     outcomes: VecDeque<(u64, DatagramOutcome)>,
@@ -229,8 +231,24 @@ impl Datagrams {
     #[inline]
     pub fn on_stream_bytes_sent(&mut self, len: u64) {
         if let Some(state) = &mut self.0 {
-            state.lead = state.lead.saturating_sub(len);
+            (state.lead, state.yielded) = (state.lead.saturating_sub(len), state.yielded.saturating_sub(len));
         }
+    }
+
+    /// Called before an ACK opens the window, with the accepted bytes that wait.
+    pub fn yield_to_blocked(&mut self, unsent: u64, room: Room) {
+        if let Some(state) = self.0.as_mut().filter(|_| unsent > room.free) {
+            state.yielded = unsent;
+        }
+    }
+
+    /// They go first only while the window has room for every accepted byte as well.
+    pub fn may_go_first(&mut self, unsent: u64, room: Room, datagram_size: u16) -> bool {
+        self.0.as_mut().is_some_and(|state| {
+            // A reset may have discarded some.
+            state.yielded = state.yielded.min(unsent);
+            state.yielded == 0 && room.free >= unsent + 2 * u64::from(datagram_size)
+        })
     }
 
     /// Writes as many as fit. Returns whether one was dropped because the path has narrowed.
@@ -326,4 +344,4 @@ impl Saved for Datagrams {
 
 saved!(enum DatagramOutcome { 0 => Acknowledged, 1 => Lost, 2 => Expired, 3 => Replaced, 4 => Dropped });
 saved!(Waiting { data, expiry, key, id });
-saved!(State { queue, expiry, lead, outcomes } afresh { size: 0, charge: None });
+saved!(State { queue, expiry, lead, outcomes } afresh { size: 0, yielded: 0, charge: None });

@@ -60,3 +60,28 @@ fn a_flood_of_datagrams_builds_no_queue_in_a_deep_buffer_and_shares_the_link_wit
     assert!(stream > datagrams / 2 && datagrams > stream / 2, "{stream} stream bytes, {datagrams} in datagrams");
     assert!(stream + datagrams > 6_500_000, "{stream} stream bytes, {datagrams} in datagrams");
 }
+
+/// P1: they have waited a round trip for the window already, and must not wait for the pacer behind datagrams.
+#[test]
+fn bytes_accepted_beyond_the_window_leave_ahead_of_later_datagrams() {
+    let (mut world, client, _) = World::connected(|config| {
+        (config.transport.stream_window, config.transport.congestion_control) = (1 << 20, CongestionControl::Cubic)
+    });
+    let (stream, gateway, delay) = (world.open(&client), world[SERVER].address, 400 * MS);
+    world.set_link(move |datagram| if datagram.from == gateway { Fate::Delay(delay) } else { Fate::Pass });
+    let mut accepted = 0;
+    for _ in 0..3 {
+        world.run_for(3 * SECOND);
+        accepted += world.turn(&client, move |turn| turn.send(stream, &[0; 100_000])).unwrap() as u64;
+    }
+    world.run_for(delay);
+    world.wire.clear();
+    world.turn(&client, |turn| (0..100).for_each(|_| turn.send_datagram(&[0; 1100]).unwrap()));
+    world.run_for(SECOND);
+    let ends = world.frames().map_while(|frame| match frame {
+        Frame::Datagram(_) => None,
+        Frame::Stream { offset, data, .. } => Some(offset + data.len() as u64),
+        _ => Some(0),
+    });
+    assert_eq!(ends.max(), Some(accepted));
+}

@@ -54,6 +54,9 @@ impl Connection {
         if let (Level::Handshake | Level::OneRtt, Some(handshake)) = (level, &mut self.handshake) {
             handshake.peer_has_validated_us = true;
         }
+        if self.datagrams.has_frames() {
+            self.datagrams.yield_to_blocked(self.streams.unsent(), self.recovery.room());
+        }
         // Our own stall is no part of the path (RFC 9002 5.3).
         let timed_from = if times_path { cx.resumed_at } else { Instant::NEVER };
         let (now, own_delay, unix_offset) = (cx.now, cx.own_delay, cx.unix_offset);

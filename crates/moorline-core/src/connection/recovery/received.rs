@@ -160,8 +160,9 @@ impl ReceivedPackets {
         self.gaps.as_ref()?.withheld(now).filter(|gap| gap.numbers.start > self.floor)
     }
 
-    /// Has the next ACK cover what has come after a fresh gap.
-    pub fn report_gaps(&mut self, now: Instant) {
+    /// Has the next ACK cover all that has come, even after a fresh gap or through a pause.
+    pub fn report_all(&mut self, now: Instant) {
+        self.is_held = false;
         self.has_news |= self.withheld_gap(now).is_some();
         self.gaps.iter_mut().for_each(|gaps| gaps.report_all());
     }

@@ -27,7 +27,7 @@ impl Connection {
         }
         // New IDs may force retirements, of which a peer keeps only so many unacknowledged (RFC 9000 5.1.2).
         if self.ids.local.has_frames() {
-            self.space.received.report_gaps(cx.now);
+            self.space.received.report_all(cx.now);
         }
         let space = self.space(level).expect("only a close is sent before its level is in use");
         let is_probe = space.sent.probes > 0;
@@ -99,9 +99,8 @@ impl Connection {
         if prompts {
             self.recovery.ack_frequency.prompt(sink);
         }
-        // Datagrams go first only while the window has room for every accepted byte as well.
         if self.datagrams.has_frames()
-            && self.recovery.room().free >= self.streams.unsent() + 2 * u64::from(self.recovery.mtu.size)
+            && self.datagrams.may_go_first(self.streams.unsent(), self.recovery.room(), self.recovery.mtu.size)
         {
             self.write_datagrams(&cx.metrics, sink);
         }
