@@ -132,7 +132,11 @@ impl Checker {
         self.party(sender).life == Life::Established
             && !self.party(sender.peer()).is_over()
             && self.troubled_until(sender) < since
-            && self.wire(sender).is_some_and(|wire| wire.last_late_loss_at <= since)
+            && self.wire(sender).is_some_and(|wire| {
+                // A peer that is closing leaves packets with new data unacknowledged, which is a loss to their sender.
+                let was_refused = !self.party(sender.peer()).close_codes.is_empty() && wire.last_loss_at > since;
+                wire.last_late_loss_at <= since && !was_refused
+            })
     }
 
     /// One round trip and 50 ms.

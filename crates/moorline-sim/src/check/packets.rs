@@ -50,6 +50,8 @@ pub(super) struct Wire {
     passed: BTreeMap<(Level, u64), Instant>,
     /// When it last gave one of those up in time. Until then it had not got over the trouble.
     pub last_late_loss_at: Instant,
+    /// When it last gave any packet up.
+    pub last_loss_at: Instant,
     /// When the first ack-eliciting packet left, of those since the last receipt.
     pub unanswered_since: Option<Instant>,
     /// One of those packets retired an ID.
@@ -96,6 +98,7 @@ impl Wire {
             outstanding: BTreeMap::new(),
             passed: BTreeMap::new(),
             last_late_loss_at: Instant::default(),
+            last_loss_at: Instant::default(),
             unanswered_since: None,
             has_retired_unanswered: false,
             undecrypted: BTreeMap::new(),
@@ -178,6 +181,7 @@ impl Checker {
             TapEvent::Lost { level, number } => {
                 let wire = &mut self.wires[tap];
                 wire.outstanding.remove(&(*level, *number));
+                wire.last_loss_at = self.now;
                 if wire.passed.remove(&(*level, *number)).is_some_and(|until| self.now <= until) {
                     wire.last_late_loss_at = self.now;
                 }

@@ -37,6 +37,8 @@ const EVENTS_MAX: u64 = 5_000_000;
 const USUAL_LENGTH_MAX: Micros = 300 * SECOND;
 /// An exchange of IDs, with the move between partitions that may have caused it.
 const EVENTS_PER_REISSUE: u64 = 60;
+/// The steps of one wake-up.
+const EVENTS_PER_AUDIT: u64 = 4;
 
 /// How one seed's run went.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -273,7 +275,9 @@ impl Run {
         let counted = |metric| self.world.hosts.iter().map(|host| host.count(metric)).sum();
         let earned =
             forced_moves.min(counted(Metric::PartitionMoves)) + forced_reissues.min(counted(Metric::IdReissues));
-        let events_max = EVENTS_MAX + probe_events + earned * EVENTS_PER_REISSUE;
+        let periods = (self.world.now().0 as f64 / 1e6 / self.mix.config.audit_period.as_secs_f64()) as u64;
+        let audits = (periods * 2 * self.mix.dials as u64).min(counted(Metric::Audits));
+        let events_max = EVENTS_MAX + probe_events + audits * EVENTS_PER_AUDIT + earned * EVENTS_PER_REISSUE;
         let is_endless = self.world.run_until(span, |world| world.events() > events_max);
         self.recorder.verdict()?;
         demand!(!is_endless, "P5 livelock", "the run has taken {events_max} events");
