@@ -96,9 +96,10 @@ Sweeps at `461cdc1` and `735aa20` failed 2 to 5 seeds in 100,000. These were the
 | 91097194 | P5 livelock | Under 5 million events from clients that asked a dead server again each second, through the last three quarters of a day's timeout. | A client's probes count as slow from 0.99 s apart. A server's still do from 1.4 s. |
 | 95049035, 101019497 | P5 livelock | The same of a window of one byte, read for 2,200 s while the seed forced 40 moves a second. | From the 300th second on, each forced move earns the 60 events that it costs. |
 
-## The next 500,000
+## The next 700,000
 
-Sweeps from seed 110,000,000 on, from `07165aa` to `aae4b80`, failed 5, 0, 3, 2 and 2 seeds in 100,000.
+Sweeps from seed 110,000,000 on, from `07165aa` to `9dc4e12`, failed 5, 0, 3, 2, 2, 4 and 3 seeds in 100,000. Three of those were resets that waited for a heavy connection's turn,
+which `993b089` mended.
 
 | Seed | Rule | Cause | Test |
 |---|---|---|---|
@@ -107,6 +108,9 @@ Sweeps from seed 110,000,000 on, from `07165aa` to `aae4b80`, failed 5, 0, 3, 2 
 | 112082297 | P1 deadline | An MTU probe left room for accepted bytes, but not for the repairs ahead of them. | Only the seed |
 | 112065244 | P1 deadline | With thinned ACKs, a flight asked for none in its first 4,096 bytes. At 60 KB/s that took 57 ms, and bytes beyond the window wait for that ACK. | `bytes_beyond_a_slowly_paced_window_make_its_second_packet_ask_for_an_ack` |
 | 114088268, 114095521 | P5 needless end | A server held its ACKs behind a fresh gap, and went on replacing its IDs. Its client gave up at 64 unacknowledged retirements. New IDs now carry a full ACK. | `a_new_id_comes_with_the_ack_of_the_retirement_even_behind_a_fresh_gap` |
+| 115013928 | P1 deadline | Bytes that had waited a round trip for the window then waited for the pacer behind datagrams. Those that are blocked when an ACK comes now go first. | `bytes_accepted_beyond_the_window_leave_ahead_of_later_datagrams` |
+| 115020161 | P1 hang | A member left after a close had ended its feed. The stream then awaited a second end, and the close its timeout. | `a_member_that_leaves_after_the_close_has_ended_its_feed_does_not_hold_the_close_up` |
+| 116053445 | P4 good handshake | A client backed off seven times from a round trip of 1 ms. One late ACK raised the estimate 60 times, and the backoff put its next probe past the deadline. A sample now at most doubles the wait. | `one_late_ack_does_not_put_a_backed_off_clients_next_probe_past_its_deadline` |
 
 - **Repairs are small while a black hole is suspected.** That alone failed an older test: with no large repair, nothing confirmed the suspicion. A probe of the
   present size now does. It costs one packet whenever a large one is lost and none as large has arrived since.
@@ -117,6 +121,8 @@ Sweeps from seed 110,000,000 on, from `07165aa` to `aae4b80`, failed 5, 0, 3, 2 
 | 112008004 | P5 livelock | Under 5 million events from a day in which the settings had every ID replaced each 9 s. | From the 300th second on, a forced reissue earns 60 events, as a forced move does. Neither counts unless it happened. |
 | 113049303 | P2 late timeout | A timeout of 38 ms from a server with no RTT sample. RFC 9000 10.1 makes that three PTOs, or 3 s. | Such an end is judged only if its timeout is longer than that. |
 | 113055040 | P4 good handshake | The last dial within 549 ms, after a socket had dropped its first flight. The first PTO takes 1 s. | Excused by an overflow, if the time is under five round trips and 1.4 s. The earlier excuse now needs a round trip of 1 s. |
+| 116004982 | P1 deadline | The deadline beside a draining server, which leaves packets with new data unacknowledged. | A send is not judged if its peer has asked to close and its sender has since given up a packet. |
+| 116045950 | P5 livelock | Under 5 million events from an audit in each millisecond, through 310 s of a window of 6 bytes. | Each audit that the settings force, and that happened, earns the 4 events of a wake-up. |
 
 The excuse for a loss that is declared late, from seed 83000036, covers `P5 stall` as well as `P1 deadline`.
 
@@ -277,7 +283,7 @@ probe timeout, a thin stream's repeat and a change of path each warrant some byt
 ## Planted bugs
 
 `crates/moorline-sim/planted/run.sh` applies each patch to a scratch copy and runs seeds from 0 until one fails. CI checks
-that each still applies. These counts are from around `7479d4c`, and move with any change to the transport.
+that each still applies. All 57 were caught just after `07165aa`. The counts move with any change to the transport.
 
 | Planted bug | Seeds to catch it | Caught by |
 |---|---|---|
@@ -293,27 +299,27 @@ that each still applies. These counts are from around `7479d4c`, and move with a
 | An empty send leaves a stream that later bytes never wake | 1 | P1 deadline |
 | A handshake that TLS rejects stops the listener | 68 | P4 good handshake |
 | A moved connection's bytes stay counted against its old partition | 1 | P5 leak |
-| A writer's bytes follow a post that a close refused | 1,549 | P1 order |
+| A writer's bytes follow a post that a close refused | 1,090 | P1 order |
 | One large post resets the stream of an eager reader | 2 | P1 false outcome |
-| Late changes of network spend the last IDs with no answer | not caught |  |
-| A late first send restarts the idle timer in full | 16,681 | P2 late timeout |
+| Late changes of network spend the last IDs with no answer | 106 | P5 stranded |
+| A late first send restarts the idle timer in full | 2,847 | P2 late timeout |
 | A lost FIN with no data is never sent again | 20 | P5 progress |
-| A lost ServerHello waits for a window that unreadable packets fill | 138 | P4 good handshake |
+| A lost ServerHello waits for a window that unreadable packets fill | 68 | P4 good handshake |
 | A connection gets no turn when it arrives in a partition | 2 | audit |
-| Old packet keys are dropped as soon as the new ones are seen | 307 | P3 decrypt |
-| Envelopes that were forwarded keep their room in the outbox | 250 | panic |
+| Old packet keys are dropped as soon as the new ones are seen | 31 | P3 decrypt |
+| Envelopes that were forwarded keep their room in the outbox | 100 | panic |
 | A host's own pause is taken for the path's round trip | 513 | P5 progress |
 | A writer's credit leaves out what was posted to its stream | 18 | P1 deadline |
-| A probe timeout has everything in flight sent again | 674 | P5 waste |
+| A probe timeout has everything in flight sent again | 1,917 | P5 waste |
 | Probes back off without a bound, so streams stall on a path that is back | 150 | P5 progress |
 | Posts that wait for a stalled worker are not in the budget | 796 | P5 memory |
 | A thin stream's packet is repeated until it is acknowledged | 12 | P5 waste |
-| A connection between two partitions counts as dead, and is reset | 69 | P2 live reset |
-| A reset is accepted with a token that is one bit off | 15 | P2 false reset |
-| resume_reading does nothing inside on_data | 6 | P1 wake-up |
+| A connection between two partitions counts as dead, and is reset | 2 | P2 live reset |
+| A reset is accepted with a token that is one bit off | 9 | P2 false reset |
+| resume_reading does nothing inside on_data | 15 | P1 wake-up |
 | A secret is retired before its connections have had new IDs | 192 | P5 needless end |
 | A send accepts eight windows more than can leave | 30 | P1 deadline |
-| A server never heeds a stateless reset | 645 | P2 ignored reset |
+| A server never heeds a stateless reset | 1,253 | P2 ignored reset |
 | A shutdown replaces the code of a close that has begun | 175 | P5 needless end |
 | A worker goes to sleep with a wake-up already in its inbox | 1 | P1 wake-up |
 | Connections that hold next to nothing are reset for memory | 156 | P1 false error |
@@ -321,11 +327,11 @@ that each still applies. These counts are from around `7479d4c`, and move with a
 | A sender whose window is full spins on the pacer's past deadline | 2 | panic |
 | A lost MAX_STREAM_DATA is never sent again | 67 | P5 progress |
 | A lost MAX_STREAMS is never sent again | 51 | P1 hang |
-| A panic in a tap's factory is not caught | 56 | P5 leak |
+| A panic in a tap's factory is not caught | 17 | P5 leak |
 | The application's timer is lost in a move | 43 | P5 timer |
 | A datagram that ends in one peer's reset token reaches nobody else | 885 | P4 good handshake |
-| An ID minted just after a rotation gets its token from the old key | 262 | P2 owed reset |
-| A dial that cannot be sent waits for its timeout | 1 | P4 good handshake |
+| An ID minted just after a rotation gets its token from the old key | 88 | P2 owed reset |
+| A dial that cannot be sent waits for its timeout | 11 | P4 good handshake |
 | The window is sent again whenever a packet comes from a new address | 313 | P5 waste |
 | A writer on another thread is not woken when its stream ends | 1 | P1 hang |
 
