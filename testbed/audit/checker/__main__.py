@@ -2,6 +2,7 @@
 
 import argparse
 import copy
+import os
 import sys
 from collections import Counter
 from collections.abc import Callable
@@ -9,15 +10,19 @@ from dataclasses import dataclass
 from pathlib import Path
 from statistics import median
 
+from . import take_overs
 from .doctor import Doctoring
 from .record import Lane
 from .rules import CONNECTION_RULES, LANE_RULES, ConnectionRule, LaneRule
 
 EXAMPLES = 5
+CAUGHT = 3
 # These are judged only on a clean path with CPU to spare, or need two phones that happen to overlap, or a long outage.
 MAY_GO_UNTESTED = {"P1 deadline", "P5 prompt ACK", "P1 room complete", "P2 whole timeout"}
 # These need a path that loses nothing, or a request that is under way at a drain.
 MAY_GO_UNTESTED |= {"P5 overload bound", "P5 prompt return", "drain answers"}
+# Only Moorline confirms a close.
+MAY_GO_UNTESTED |= {"P1 true close"}
 
 
 @dataclass
@@ -54,8 +59,11 @@ def catches(rule: ConnectionRule, doctoring: Doctoring, lanes: list[Lane]) -> bo
 def catches_in_lane(rule: LaneRule, doctoring: Callable[[Lane], None], lanes: list[Lane]) -> bool:
     for lane in lanes:
         if set(rule(lane)) == {None}:
-            doctoring(lane)
-            return any(rule(lane))
+            # A lane is too large to copy, so a child process doctors its own.
+            if (child := os.fork()) == 0:
+                doctoring(lane)
+                os._exit(CAUGHT if any(rule(lane)) else 0)
+            return os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]) == CAUGHT
     return False
 
 
@@ -63,20 +71,16 @@ def judge(lanes: list[Lane]) -> list[Verdict]:
     verdicts = []
     for name, (rule, doctorings) in CONNECTION_RULES.items():
         cases = [
-            case and f"{lane.name}, connection {number}: {case}"
+            case and f"{lane.name}, connection {number} on {connection.dial['stack']}: {case}"
             for lane in lanes
             for number, connection in lane.connections.items()
             for case in rule(lane, connection)
         ]
         verdicts.append(Verdict(name, cases, [catches(rule, doctoring, lanes) for doctoring in doctorings]))
-    found = {
-        name: [case and f"{lane.name}: {case}" for lane in lanes for case in lane_rule(lane)]
-        for name, (lane_rule, _) in LANE_RULES.items()
-    }
-    # Lanes are too large to copy, so they are doctored only now that all has been judged.
     for name, (lane_rule, changes) in LANE_RULES.items():
-        caught = [catches_in_lane(lane_rule, change, lanes[index:]) for index, change in enumerate(changes)]
-        verdicts.append(Verdict(name, found[name], caught))
+        caught = [catches_in_lane(lane_rule, change, lanes) for change in changes]
+        cases = [case and f"{lane.name}: {case}" for lane in lanes for case in lane_rule(lane)]
+        verdicts.append(Verdict(name, cases, caught))
     return verdicts
 
 
@@ -94,12 +98,29 @@ def describe(lane: Lane) -> str:
     )
 
 
+def describe_take_overs(lane: Lane) -> str:
+    outcomes = Counter((x.blow, x.codes) for x in lane.take_overs)
+    lines = [f"{count} with the blow {blow} and the exit codes {codes}" for (blow, codes), count in outcomes.items()]
+    lost = sum("victim" in fault.event for fault in lane.faults)
+    late = [came - due for c in lane.connections.values() for _, _, due, came in take_overs.delays(lane, c)]
+    longest = max(x.settled - x.began for x in lane.take_overs)
+    summary = (
+        f"{lane.name}: {len(lane.take_overs)} take-overs of up to {longest:.1f} s, {lost} of which became crashes; "
+        f"of {len(late)} delays {sum(x > take_overs.LATE_S for x in late)} were over 150 ms, "
+        f"and the worst {max(late, default=0) * 1000:.0f} ms, waits for a CPU included"
+    )
+    return "\n    ".join([summary, *lines])
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(prog="checker", description=__doc__)
     parser.add_argument("record", type=Path, help="a directory with the pad, and a folder for each lane")
     lanes = [Lane(path) for path in sorted(parser.parse_args().record.iterdir(), reverse=True) if path.is_dir()]
     print(*map(describe, lanes), sep="\n")
+    print(*(describe_take_overs(lane) for lane in lanes if lane.take_overs), sep="\n")
     verdicts = judge(lanes)
+    if not any(lane.take_overs for lane in lanes):
+        verdicts = [verdict for verdict in verdicts if not verdict.rule.startswith("take-over")]
     print(f"\n{'rule':22}{'cases':>9}{'broken':>8}{'doctored caught':>17}")
     for verdict in verdicts:
         caught = f"{sum(verdict.caught)} of {len(verdict.caught)}"

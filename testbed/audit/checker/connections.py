@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterator
 
-from .record import DRAIN_TIMEOUT_S, RECOVERY_S, SKEW_S, Cases, Connection, Lane, Stream, require
+from .record import DRAIN_TIMEOUT_S, OWN_CLOSES, RECOVERY_S, SKEW_S, Cases, Connection, Lane, Stream, require
 
 HANDSHAKE_S = 5
 
@@ -27,7 +27,7 @@ def owed_reset(lane: Lane, connection: Connection) -> Cases:
     confirmed, ended = connection.client.when("up") + 1, connection.client.when("end")
     if death and death.event.get("secret") == "kept" and confirmed < death.begin and ended > death.end:
         late = lane.working_time(death.end, ended) > connection.dial["keep_alive"]
-        yield require(end.get("how") in ("reset", "closed") and not late, f"after the restart it ended {end}")
+        yield require(end.get("how") in ("reset", *OWN_CLOSES) and not late, f"after the restart it ended {end}")
 
 
 def no_hang(lane: Lane, connection: Connection) -> Cases:
@@ -89,7 +89,7 @@ def true_cause(lane: Lane, connection: Connection) -> Cases:
     for own, peer in ((client, connection.server), (connection.server, client)) if connection.established else ():
         end = own.first("end")
         how, moment = end.get("how"), end.get("t", 0) + SKEW_S
-        if how in ("closed", "closed_delivered"):
+        if how in OWN_CLOSES:
             caused = own.when("close") < moment or (own is not client and drained < moment)
         elif how == "peer_closed":
             caused = peer.first("close").get("code") == end["code"] or (end["code"] == 0 and drained < moment)
@@ -137,7 +137,7 @@ def drain(lane: Lane, connection: Connection) -> Cases:
     if death and death.kind == "drain" and connection.established and end.get("t", math.inf) > death.begin:
         yield require(connection.dial["t"] < death.begin + SKEW_S, "a draining server admitted a new client")
         # A close that is lost is not repeated.
-        explicit = ("closed", "peer_closed", "reset") if lane.lossy else ("closed", "peer_closed")
+        explicit = (*OWN_CLOSES, "peer_closed", "reset") if lane.lossy else (*OWN_CLOSES, "peer_closed")
         coded = end.get("code") in (None, 0, connection.server.first("close").get("code"))
         yield require(end.get("how") in explicit and coded, f"the drain ended it {end}")
 

@@ -57,7 +57,7 @@ def prompt_ack(lane: Lane, connection: Connection) -> Cases:
     first_uses = {datagram["id"]: datagram["t"] for datagram in reversed(connection.datagrams.named("out"))}
     for sent in sorted(first_uses.values())[1:]:
         due = sent + allowed
-        busy = lane.starved(sent - 0.1, due) or lane.overloaded(sent, due)
+        busy = lane.starved(sent - 0.1, due) or lane.overloaded(sent, due) or lane.take_over_during(sent, due)
         if due < over and lane.calm(sent, due) and not busy:
             waited = next((moment for moment in heard if moment > sent), math.inf) - sent
             yield require(waited <= allowed, f"the packet of {sent} was answered after {waited * 1000:.0f} ms")

@@ -1,7 +1,9 @@
 """Ways to doctor a true record, each of which one rule must catch. Each says whether it found something to change."""
 
+import math
 from collections.abc import Callable
 
+from . import take_overs
 from .record import Connection, Events, Lane
 
 Doctoring = Callable[[Lane, Connection], bool]
@@ -88,6 +90,13 @@ def fail_after_confirmation(_: Lane, connection: Connection) -> bool:
     for stream in confirmed:
         stream.server.first("recv_end").update(how="connection")
     return bool(confirmed)
+
+
+def confirm_a_close_falsely(_: Lane, connection: Connection) -> bool:
+    streams = [stream for stream in connection.streams.values() if stream.server.how("recv_end") == "connection"]
+    for stream in streams:
+        stream.client.append({"e": "sent", "n": 1, "t": connection.client.when("close")})
+    return bool(streams) and connection.client.how("end") == "closed_delivered"
 
 
 def reset_a_live_phone(_: Lane, connection: Connection) -> bool:
@@ -222,6 +231,54 @@ def time_out_after_a_send(_: Lane, connection: Connection) -> bool:
     connection.streams[-1].client.append({"e": "sent", "n": 1, "t": _too_recently(connection)})
     connection.streams[-1].server.append({"e": "got", "n": 1, "t": connection.server.when("end")})
     return True
+
+
+def end_in_a_take_over(how: str) -> Doctoring:
+    def doctor(lane: Lane, connection: Connection) -> bool:
+        up, end = connection.client.when("up"), connection.client.first("end")
+        clean = next((x for x in lane.take_overs if up < x.began and x.settled < end["t"] and not x.blow), None)
+        if clean:
+            end.update(how=how, code=0, t=clean.settled)
+        return bool(clean)
+
+    return doctor
+
+
+def refuse_in_a_take_over(lane: Lane, connection: Connection) -> bool:
+    met = any(what == "the handshake" for what, *_ in take_overs.delays(lane, connection))
+    connection.client[1:] = [{"e": "end", "how": "refused", "t": connection.dial["t"] + 0.01}]
+    return met
+
+
+def hold_in_a_take_over(what: str) -> Doctoring:
+    """One thing of that kind comes 1 ms too late, and nothing that follows it comes sooner."""
+
+    def doctor(lane: Lane, connection: Connection) -> bool:
+        for name, _, due, came in take_overs.delays(lane, connection):
+            held = due + take_overs.LATE_S + 0.001
+            held += lane.lag(due, due + take_overs.SERVED_S)
+            if name == what and came < held:
+                for events in (connection.client, *(stream.client for stream in connection.streams.values())):
+                    for event in events.named("up", "got"):
+                        event["t"] = max(event["t"], held) if event["t"] >= came else event["t"]
+                return True
+        return False
+
+    return doctor
+
+
+def keep_both(lane: Lane) -> None:
+    lane.take_overs[0].codes = (None, None)
+
+
+def lose_both(lane: Lane) -> None:
+    lane.take_overs[-1].codes = (0, 1)
+
+
+def serve_nobody(lane: Lane) -> None:
+    for connection in lane.connections.values():
+        if connection.dial["t"] > lane.take_overs[0].settled:
+            connection.client.first("up")["t"] = math.inf
 
 
 def issue_twice(lane: Lane) -> None:

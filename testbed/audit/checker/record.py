@@ -21,6 +21,12 @@ RECOVERY_S = 3
 HANDSHAKE_TIMEOUT_S = 10
 # The servers' `--drain-timeout`.
 DRAIN_TIMEOUT_S = 4
+# The ends of a connection that this end closed.
+OWN_CLOSES = ("closed", "closed_delivered")
+# How long after a take-over its bound on delay stands in for the others.
+CATCH_UP_S = 1
+# How often the harness asks the kernel for the threads' waits.
+LAG_SAMPLE_S = 0.05
 
 
 def require(holds: object, complaint: str) -> str | None:
@@ -122,6 +128,25 @@ class Fault:
         return bool(2 * self.length + connection.dial["keep_alive"] >= connection.dial["idle"])
 
 
+@dataclass
+class TakeOver:
+    began: float
+    # When one of the two processes had gone.
+    settled: float
+    # What was done, and to which process.
+    blow: tuple[str, str] | None
+    # The old process's exit code and the new one's, or None for one that stayed.
+    codes: tuple[int | None, int | None]
+
+    @classmethod
+    def of(cls, event: Event) -> "TakeOver":
+        blow, codes = event["blow"], event["codes"]
+        return cls(event["began"], event["settled"], blow and (blow["kind"], blow["victim"]), (codes["old"], codes["new"]))
+
+    def __str__(self) -> str:
+        return f"the take-over of {self.began:.3f}" + (" with a {} of the {} process".format(*self.blow) if self.blow else "")
+
+
 def read_events(path: Path) -> Events:
     # What follows the last newline is empty, or a line that SIGKILL cut short.
     return Events(json.loads(line) for line in path.read_text().split("\n")[:-1])
@@ -139,12 +164,13 @@ class Lane:
         self.load: Event = json.loads(load.read_text()) if load.exists() else {}
         self.metrics = self.servers.named("metrics")
         self.lags = sorted((e["t"], e["since"]) for e in self.servers.named("behind") + self.clients.named("behind"))
-        self.faults = self._faults()
+        self.take_overs = [TakeOver.of(event) for event in self.servers.named("take_over")]
         self.stops: list[float] = []
         self.connections: dict[int, Connection] = defaultdict(Connection)
         self._add(directory / "client.jsonl", "client")
         for path in sorted(directory.glob("server-*.jsonl")):
             self._add(path, "server")
+        self.faults = [fault for fault in self._faults() if not self._came_after_the_commit(fault)]
 
     def _faults(self) -> list[Fault]:
         faults: list[Fault] = []
@@ -156,6 +182,12 @@ class Lane:
             elif faults and event["e"] == "ready":
                 faults[-1].end = event["t"]
         return faults
+
+    def _came_after_the_commit(self, fault: Fault) -> bool:
+        """One commit covers all connections. So if any tick stream outlived the old process, no connection may end."""
+        older = (c for c in self.connections.values() if c.client.when("up") < fault.begin - SKEW_S)
+        ticks = (got for c in older for s in c.streams.values() if s.kind == "T" for got in s.client.named("got"))
+        return fault.event.get("victim") == "old" and any(got["t"] > fault.begin + 1 for got in ticks)
 
     def _add(self, path: Path, side: str) -> None:
         for event in read_events(path):
@@ -169,7 +201,13 @@ class Lane:
     def death(self, connection: Connection) -> Fault | None:
         """The kill or drain that ended the process which answered this connection."""
         answered = min(connection.client.when("up"), connection.client.when("end"))
-        return next((f for f in self.faults if f.kind in ("kill", "drain") and answered < f.restarted), None)
+        for fault in self.faults:
+            # A successor serves so soon that the phone can note the old process's last answer after its first.
+            last_answer = connection.dial["t"] < fault.begin and answered < fault.begin + SKEW_S
+            reset = connection.client.how("end") == "reset" and connection.client.when("end") < fault.recovered
+            if fault.kind in ("kill", "drain") and (answered < fault.restarted or (last_answer and reset)):
+                return fault
+        return None
 
     def killed_at(self, connection: Connection) -> float:
         death = self.death(connection)
@@ -200,10 +238,16 @@ class Lane:
     def just_resumed(self, moment: float) -> bool:
         return any(fault.kind == "pause" and fault.begin < moment < fault.recovered for fault in self.faults)
 
-    def starved(self, since: float, until: float) -> bool:
-        """Whether the kernel kept a thread of either end waiting for over 10 ms in that time."""
+    def take_over_during(self, since: float, until: float) -> TakeOver | None:
+        return next((x for x in reversed(self.take_overs) if x.began < until and since < x.settled + CATCH_UP_S), None)
+
+    def lag(self, since: float, until: float) -> float:
+        """The sum of the waits of over 10 ms for which the kernel kept a thread of either end from a CPU in that time."""
         nearby = self.lags[bisect_left(self.lags, (since, 0)) : bisect_left(self.lags, (until + 5, 0))]
-        return any(began < until for _, began in nearby)
+        return float(sum(noted - began - LAG_SAMPLE_S for noted, began in nearby if began < until))
+
+    def starved(self, since: float, until: float) -> bool:
+        return self.lag(since, until) > 0
 
     def overloaded(self, since: float, until: float) -> bool:
         """The kernel says whether a thread was full, since the server's figure for load leaves new handshakes out."""

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from . import connections, datagrams, doctor, servers, streams
+from . import connections, datagrams, doctor, servers, streams, take_overs
 from .doctor import Doctoring, on_end, on_every_stream, on_stream, rewrite, undisturbed
 from .record import Cases, Connection, Lane
 
@@ -25,6 +25,7 @@ CONNECTION_RULES: dict[str, tuple[ConnectionRule, list[Doctoring]]] = {
         [on_stream(side, "E", x) for side in ("client", "server") for x in (doctor.cut_short, doctor.forget("finish"))],
     ),
     "P1 true confirmation": (streams.true_confirmation, [doctor.fail_after_confirmation]),
+    "P1 true close": (streams.true_close, [doctor.confirm_a_close_falsely]),
     "P1 graceful close": (streams.graceful_close, [on_every_stream("client", rewrite("recv_end", how="connection"))]),
     "P1 true error": (
         streams.true_error,
@@ -60,6 +61,14 @@ CONNECTION_RULES: dict[str, tuple[ConnectionRule, list[Doctoring]]] = {
     ),
     "drain answers": (streams.drain_answers, [on_every_stream("client", rewrite("recv_end", how="connection"))]),
     "drain handshake": (connections.drain_handshake, [doctor.abort_handshake]),
+    "take-over survival": (
+        take_overs.survival,
+        [doctor.end_in_a_take_over(how) for how in ("reset", "timeout", "peer_closed")],
+    ),
+    "take-over delay": (
+        take_overs.delay,
+        [doctor.refuse_in_a_take_over, *map(doctor.hold_in_a_take_over, ("the handshake", "a tick", "an echo", "a room message"))],
+    ),
 }
 
 LANE_RULES: dict[str, tuple[LaneRule, list[Callable[[Lane], None]]]] = {
@@ -69,4 +78,6 @@ LANE_RULES: dict[str, tuple[LaneRule, list[Callable[[Lane], None]]]] = {
     "no repairs": (servers.no_repairs, [doctor.count_a_repair]),
     "changes forced": (servers.forced, [doctor.never_move]),
     "background load": (servers.background, [doctor.break_background]),
+    "take-over owner": (take_overs.one_owner, [doctor.keep_both, doctor.lose_both]),
+    "take-over serves": (take_overs.somebody_serves, [doctor.serve_nobody]),
 }

@@ -20,7 +20,7 @@ def listener(lane: Lane) -> Cases:
     for stop in lane.stops:
         told = any(f.kind == "drain" and f.begin - SKEW_S < stop < f.restarted for f in lane.faults)
         yield require(told, f"accepting stopped at {stop}")
-    deaths = [fault for fault in lane.faults if fault.kind in ("kill", "drain")]
+    deaths = [fault for fault in lane.faults if fault.kind in ("kill", "drain") and "victim" not in fault.event]
     codes = [event["code"] for event in lane.servers.named("exit")]
     expected = [-9 if death.kind == "kill" else 0 for death in deaths]
     yield require(codes == expected, f"the server's exit codes were {codes}, not {expected}")
@@ -46,7 +46,7 @@ def no_repairs(lane: Lane) -> Cases:
 
 def forced(lane: Lane) -> Cases:
     """Rotations, new IDs, key updates, moves, new paths and bad handshakes really happened."""
-    for name in FORCED:
+    for name in FORCED + (["xdp_datagrams_sent_total"] if lane.clients.first("begin")["xdp"] else []):
         yield require(any(sample["values"][name] for sample in lane.metrics), f"{name} stayed 0")
 
 

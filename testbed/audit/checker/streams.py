@@ -33,6 +33,11 @@ def _killed_first(lane: Lane, connection: Connection) -> bool:
     return lane.killed_at(connection) < due
 
 
+def _discarded(connection: Connection, stream: Stream) -> bool:
+    """When its connection ends, s2n-quic drops the bytes that it has acknowledged and its application has not read."""
+    return connection.dial["stack"] == "S2n" and stream.client.how("recv_end") == "connection"
+
+
 def _compare(where: str, reader: Events, expected: bytes) -> Cases:
     offset = 0
     for got in reader.named("got"):
@@ -86,7 +91,8 @@ def true_end(lane: Lane, connection: Connection) -> Cases:
 def true_confirmation(lane: Lane, connection: Connection) -> Cases:
     """What a sender was told is delivered, the peer's application reads to the end, even after a close."""
     for where, sender, reader in _directions(lane, connection):
-        if reader.how("recv_end") == "stopped":
+        discarded = any(reader is s.client and _discarded(connection, s) for s in connection.streams.values())
+        if reader.how("recv_end") == "stopped" or discarded:
             continue
         # Only a task that also writes can be kept from reading for long.
         writes = any(reader is stream.server for _, stream in _of_kind(connection, "ET"))
@@ -95,9 +101,19 @@ def true_confirmation(lane: Lane, connection: Connection) -> Cases:
         if sender.how("send_end") == "delivered" and not unread:
             yield require(reader.how("recv_end") == "fin", f"{where} was confirmed, and not read to its end")
     for number, stream in connection.streams.items() if connection.server.how("end") == "closed_delivered" else ():
-        if {stream.server.how("send_end"), stream.client.how("recv_end")}.isdisjoint({"reset", "stopped"}):
+        given_up = {stream.server.how("send_end"), stream.client.how("recv_end")} & {"reset", "stopped"}
+        if not given_up and not _discarded(connection, stream):
             short = stream.server.total("sent") - stream.client.total("got")
             yield require(short == 0, f"the close was confirmed with {short} bytes of stream {number} undelivered")
+
+
+def true_close(lane: Lane, connection: Connection) -> Cases:
+    """The server reads all that a phone sent before a close that was confirmed."""
+    confirmed = lane.recorded and connection.client.how("end") == "closed_delivered"
+    for number, stream in connection.streams.items() if confirmed and not _killed_first(lane, connection) else ():
+        if {stream.client.how("send_end"), stream.server.how("recv_end")}.isdisjoint({"reset", "stopped"}):
+            short = stream.client.total("sent") - stream.server.total("got")
+            yield require(short == 0, f"the phone's close was confirmed with {short} bytes of stream {number} unread")
 
 
 def graceful_close(lane: Lane, connection: Connection) -> Cases:
@@ -114,17 +130,21 @@ def true_error(lane: Lane, connection: Connection) -> Cases:
             own, peer = (stream.client, stream.server) if side == "client" else (stream.server, stream.client)
             for end in own.named("recv_end", "send_end"):
                 if (end["e"], end["how"]) in (("recv_end", "reset"), ("send_end", "stopped")):
-                    yield require(end["code"] in _codes_given(lane, stream, peer), f"stream {number}: {side} saw {end}")
+                    yield require(end["code"] in _codes_given(lane, connection, stream, peer), f"stream {number}: {side} saw {end}")
                 elif end["how"] == "connection":
                     # Sends fail as soon as a graceful close begins.
-                    ended = getattr(connection, side).when("end") < end["t"] + 1 or side == "server"
+                    closing = connection.client.when("close") <= end["t"]
+                    ended = getattr(connection, side).when("end") < end["t"] + 1 or closing or side == "server"
                     yield require(ended, f"stream {number}: the {side}'s connection was alive at {end}")
                 elif end["how"] not in ("fin", "delivered", "reset", "stopped"):
                     yield f"stream {number}: {side} saw {end}"
 
 
-def _codes_given(lane: Lane, stream: Stream, peer: Events) -> set[int]:
+def _codes_given(lane: Lane, connection: Connection, stream: Stream, peer: Events) -> set[int]:
     given = {end["code"] for end in stream.client.named("recv_end", "send_end") if end["code"] in (11, 12)}
+    if connection.dial["stack"] == "Moorline" and stream.client.how("recv_end") == "stopped":
+        # The phone may have dropped the handle, which has one code for both halves.
+        given.add(11)
     if lane.recorded:
         # A stop is answered with a reset that has its code (RFC 9000 3.5).
         return given | {
@@ -148,7 +168,7 @@ def deadline(lane: Lane, connection: Connection) -> Cases:
     for number, stream in _of_kind(connection, "T") if connection.dial["role"] == "Quiet" and not lane.lossy else ():
         for sequence, sent, _, arrived in content.ticks(stream):
             due = sent + DEADLINE_S
-            if lane.calm(sent, due) and not lane.starved(sent - 0.1, due):
+            if lane.calm(sent, due) and not lane.starved(sent - 0.1, due) and not lane.take_over_during(sent, due):
                 late = f"stream {number}: tick {sequence} took {(arrived - sent) * 1000:.0f} ms"
                 yield require(arrived <= due, late)
 

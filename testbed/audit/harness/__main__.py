@@ -8,13 +8,16 @@ import subprocess
 import tempfile
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 from .notes import Notes, sleep_until
 from .plans import LANES, PLANS, Lane
 from .server import Server
+from .wire import Wire, virtual_wire
 
 PAD_BYTES = 1_000_003
+STACKS = ["quinn", "moorline", "s2n"]
 WORKLOAD = Path(__file__).parents[3] / "workloads/harbor.toml"
 
 
@@ -28,10 +31,10 @@ def port_of(lane: Lane, flags: argparse.Namespace) -> int:
     return int(flags.port) + LANES.index(lane)
 
 
-def serve(lane: Lane, flags: argparse.Namespace, clients: Future[None] | None) -> None:
+def serve(lane: Lane, wire: Wire, flags: argparse.Namespace, clients: Future[None] | None) -> None:
     plan = PLANS[lane.plan]
     places = flags.record / lane.name, flags.notes / lane.name
-    server = Server(*places, lane.program == "recorder", flags.host, port_of(lane, flags), flags.workers)
+    server = Server(*places, lane.program == "recorder", wire, port_of(lane, flags), flags.workers)
     try:
         server.start()
         for at_s, step in plan.steps:
@@ -46,18 +49,20 @@ def serve(lane: Lane, flags: argparse.Namespace, clients: Future[None] | None) -
         server.process.kill()
 
 
-def dial(lane: Lane, flags: argparse.Namespace) -> None:
+def dial(lane: Lane, wire: Wire, flags: argparse.Namespace) -> None:
     directory, length_s = flags.record / lane.name, PLANS[lane.plan].length_s
     notes = Notes(flags.notes / lane.name / "clients.jsonl")
-    server = ["--connect", f"{flags.host}:{port_of(lane, flags)}", "--ca", flags.record / "cert.pem"]
-    recording = ["audit-client", *server, "--pad", flags.record / "pad"]
+    server = ["--connect", f"{wire.host}:{port_of(lane, flags)}", "--ca", flags.record / "cert.pem"]
+    recording = [*wire.far_end, "audit-client", *server, "--pad", flags.record / "pad"]
     recording += ["--record", flags.notes / lane.name / "client.jsonl"]
-    recording += ["--phones", flags.recorded, "--until", flags.start + length_s]
+    recording += ["--phones", flags.recorded, "--stacks", *flags.stacks, "--until", flags.start + length_s]
     recording += ["--recorder"] if lane.program == "recorder" else []
-    load = ["moorline", "phones", flags.workload, *server, "--expect-outages", "--json", directory / "load.json"]
+    load = [*wire.far_end, "moorline", "phones", flags.workload, *server, "--json", directory / "load.json"]
+    load += ["--expect-outages"] if PLANS[lane.plan].ends_connections else []
+    load += ["--source-range", wire.sources] if wire.sources else []
     load += ["--phones", flags.phones, "--duration", length_s - 4, "--threads", flags.threads, "--ramp-window", 1024]
     sleep_until(flags.start)
-    notes.add("begin", lossy=flags.lossy)
+    notes.add("begin", lossy=flags.lossy, xdp=flags.xdp)
     with (
         (directory / "clients.log").open("wb") as log,
         subprocess.Popen([str(word) for word in recording], stdout=log, stderr=log) as client,
@@ -72,11 +77,12 @@ def play(lanes: list[Lane], flags: argparse.Namespace) -> None:
     for lane in lanes:
         (flags.record / lane.name).mkdir()
         (flags.notes / lane.name).mkdir()
-    with ThreadPoolExecutor(2 * len(lanes)) as pool:
+    with ExitStack() as wires, ThreadPoolExecutor(2 * len(lanes)) as pool:
         jobs = []
         for lane in lanes:
-            clients = pool.submit(dial, lane, flags) if flags.side != "servers" else None
-            jobs += [clients, pool.submit(serve, lane, flags, clients) if flags.side != "clients" else None]
+            wire = wires.enter_context(virtual_wire(LANES.index(lane))) if flags.xdp else Wire(flags.host)
+            clients = pool.submit(dial, lane, wire, flags) if flags.side != "servers" else None
+            jobs += [clients, pool.submit(serve, lane, wire, flags, clients) if flags.side != "clients" else None]
         for job in filter(None, jobs):
             job.result()
 
@@ -86,20 +92,23 @@ def main() -> None:
     parser.add_argument("side", choices=["prepare", "both", "servers", "clients"])
     parser.add_argument("record", type=Path, help="the directory that `prepare` makes")
     parser.add_argument("--quick", action="store_true", help="a short plan, with no long outage")
-    parser.add_argument("--lane", choices=[lane.name for lane in LANES], help="only this server and plan")
+    parser.add_argument("--lane", nargs="+", choices=[lane.name for lane in LANES], help="only these plans")
     parser.add_argument("--workload", type=Path, default=WORKLOAD, help="what the background phones play")
     parser.add_argument("--phones", type=int, default=3000, help="background phones for each server")
-    parser.add_argument("--recorded", type=int, default=96, help="recording phones for each server")
+    parser.add_argument("--recorded", type=int, default=96, help="recording phones for each server and stack")
+    parser.add_argument("--stacks", nargs="+", choices=STACKS, help="theirs: all, or quinn with --quick")
     parser.add_argument("--workers", type=int, default=2, help="each server's threads")
     parser.add_argument("--threads", type=int, default=2, help="each background load's threads")
     parser.add_argument("--host", default="127.0.0.1", help="the servers' IPv4 address")
-    parser.add_argument("--port", type=int, default=4433, help="the first of six")
+    parser.add_argument("--port", type=int, default=4433, help="the first of eight")
     parser.add_argument("--start", type=float, default=time.time() + 2, help="a Unix time that both sides are given")
     parser.add_argument("--lossy", action="store_true", help="the path loses or delays packets")
+    parser.add_argument("--xdp", action="store_true", help="with `both`: send by AF_XDP, on virtual wires")
     flags = parser.parse_args()
+    flags.stacks = flags.stacks or (["quinn"] if flags.quick else STACKS)
     if flags.side == "prepare":
         return prepare(flags.record)
-    lanes = [x for x in LANES if (x.name == flags.lane if flags.lane else (x.plan == "quick") == flags.quick)]
+    lanes = [x for x in LANES if (x.name in flags.lane if flags.lane else (x.plan == "quick") == flags.quick)]
     print(f"Playing {', '.join(lane.name for lane in lanes)} for {PLANS[lanes[0].plan].length_s} s", flush=True)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     # A note's write can wait tens of milliseconds for a disk, and would hold up the very thing that it times.

@@ -2,14 +2,17 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 from .server import Server
+from .take_over import BLOWS, in_a_row, take_over
 
 
 @dataclass(frozen=True)
 class Plan:
     length_s: int
     steps: list[tuple[int, Callable[[Server], None]]]
+    ends_connections: bool = True
 
 
 PLANS = {
@@ -37,6 +40,29 @@ PLANS = {
             (44, lambda server: server.pause(33)),
         ],
     ),
+    "deploys": Plan(
+        84,
+        [
+            *((6 + 3 * index, partial(take_over, more_workers=more)) for index, more in enumerate([0, 1, -1, 2] * 3)),
+            (42, Server.roll_secret),
+            (43, take_over),
+            (46, Server.roll_secret),
+            (47, take_over),
+            (50, Server.roll_secret),
+            (51, take_over),
+            (56, partial(in_a_row, count=20)),
+        ],
+        ends_connections=False,
+    ),
+    "mishaps": Plan(
+        84,
+        [
+            (6, take_over),
+            *((9 + 4 * index, partial(take_over, blow=blow)) for index, blow in enumerate(BLOWS[2:] * 3)),
+            (33, take_over),
+            *((36 + 7 * index, partial(take_over, blow=blow)) for index, blow in enumerate(BLOWS[:2] * 3)),
+        ],
+    ),
     "quick": Plan(
         32,
         [
@@ -61,4 +87,5 @@ class Lane:
         return f"{self.program}-{self.plan}"
 
 
-LANES = [Lane(program, plan) for plan in PLANS for program in ("gateway", "recorder")]
+LANES = [Lane(program, plan) for plan in ("restarts", "outages", "quick") for program in ("gateway", "recorder")]
+LANES += [Lane("gateway", "deploys"), Lane("gateway", "mishaps")]

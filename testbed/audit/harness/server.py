@@ -6,9 +6,11 @@ import subprocess
 import threading
 import time
 import urllib.request
+from http.client import HTTPException
 from pathlib import Path
 
 from .notes import Notes, Process
+from .wire import Wire
 
 FORCED = ["--rotate-reset-key-every", "2s", "--update-keys-every-packets", "200", "--shuffle-per-s", "2000"]
 DOWNTIME_S = 1
@@ -17,34 +19,42 @@ DOWNTIME_S = 1
 class Server:
     process: Process
 
-    def __init__(self, directory: Path, memory: Path, recorder: bool, host: str, port: int, workers: int) -> None:
-        self.directory, self.recorder, self.host, self.port, self.workers = directory, recorder, host, port, workers
+    def __init__(self, directory: Path, memory: Path, recorder: bool, wire: Wire, port: int, workers: int) -> None:
+        self.directory, self.recorder, self.wire, self.port, self.workers = directory, recorder, wire, port, workers
         self.memory, self.notes = memory, Notes(memory / "faults.jsonl")
         self.keyring, self.state, self.backup = directory / "keyring", directory / "state", directory / "old-state"
         self.lives = 0
+        self.take_over_s = 0.0
         self._keys("create")
 
-    def start(self) -> None:
+    def spawn(self, workers: int, *flags: str) -> Process:
         self.lives += 1
         files = self.directory.parent
         record = self.memory / f"server-{self.lives}.jsonl"
         command = ["audit-server", "--record", record] if self.recorder else ["moorline", "gateway"]
-        command += ["--listen", f"{self.host}:{self.port}", "--metrics", f"127.0.0.1:{self.port}", "--id", "7"]
+        command += ["--listen", f"{self.wire.host}:{self.port}", "--metrics", f"127.0.0.1:{self.port}", "--id", "7"]
         command += ["--cert", files / "cert.pem", "--key", files / "key.pem", "--secret-file", self.keyring]
-        command += ["--state-dir", self.state, "--workers", self.workers, "--no-pin", *FORCED]
+        command += ["--state-dir", self.state, "--workers", workers, "--no-pin", *FORCED, *flags]
+        command += ["--datapath", "xdp"] if self.wire.far_end else []
         # Phones that have vanished never acknowledge, so a drain lasts until its timeout.
         command += ["--drain-timeout", "4s"]
+        with (self.directory / f"server-{self.lives}.log").open("wb") as log:
+            return subprocess.Popen([str(word) for word in command], stdout=log, stderr=log)
+
+    def start(self) -> None:
         self.notes.add("start")
-        with (self.directory / "server.log").open("ab") as log:
-            self.process = subprocess.Popen([str(word) for word in command], stdout=log, stderr=log)
+        self.process = self.spawn(self.workers)
         while not self.scrape():
             if self.process.poll() is not None:
-                raise SystemExit(f"the server did not start: see {self.directory / 'server.log'}")
+                raise SystemExit(f"the server did not start: see {self.directory}/server-{self.lives}.log")
             time.sleep(0.01)
         self.notes.add("ready")
-        self.notes.watch_lag(self.process)
-        self.notes.watch_use(self.process)
-        threading.Thread(target=self._keep_scraping, args=[self.process], daemon=True).start()
+        self.watch(self.process)
+
+    def watch(self, process: Process) -> None:
+        self.notes.watch_lag(process)
+        self.notes.watch_use(process)
+        threading.Thread(target=self._keep_scraping, args=[process], daemon=True).start()
 
     def scrape(self) -> bool:
         life = self.lives
@@ -52,7 +62,7 @@ class Server:
             direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
             with direct.open(f"http://127.0.0.1:{self.port}/metrics", timeout=1) as reply:
                 lines = reply.read().decode().splitlines()
-        except OSError:
+        except (OSError, HTTPException):
             return False
         series = (line.removeprefix("moorline_").rsplit(" ", 1) for line in lines if line.startswith("moorline_"))
         self.notes.add("metrics", life=life, values={name: float(value) for name, value in series})
@@ -60,7 +70,8 @@ class Server:
 
     def _keep_scraping(self, process: Process) -> None:
         while process.poll() is None:
-            self.scrape()
+            if process is self.process:
+                self.scrape()
             time.sleep(0.5)
 
     def _keys(self, action: str) -> None:
@@ -109,12 +120,18 @@ class Server:
             chain arriving {{ type filter hook input priority 0; udp dport {self.port} drop; }}
             chain leaving {{ type filter hook output priority 0; udp sport {self.port} drop; }}
         }}"""
+        # AF_XDP passes the server's own firewall by.
+        ends = {(): rules}
+        if self.wire.far_end:
+            ends[self.wire.far_end] = rules.replace("hook output", "hook input")
         self.notes.add("cut")
-        subprocess.run(["nft", "--file", "-"], input=rules, text=True, check=True)
+        for end, text in ends.items():
+            subprocess.run([*end, "nft", "--file", "-"], input=text, text=True, check=True)
         try:
             time.sleep(seconds)
         finally:
-            subprocess.run(["nft", f"delete table {table}"], check=True)
+            for end in ends:
+                subprocess.run([*end, "nft", f"delete table {table}"], check=True)
         self.notes.add("ready")
 
     def roll_secret(self) -> None:

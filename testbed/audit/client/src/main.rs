@@ -2,12 +2,13 @@
 
 mod dial;
 mod roles;
+mod stack;
 mod stream;
-mod tap;
 
 use audit_record::{Log, unix_time};
 use clap::Parser;
 use dial::Dialler;
+use stack::Stack;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -34,7 +35,10 @@ struct Flags {
     /// The file to write.
     #[arg(long)]
     record: PathBuf,
-    /// Phones at a time.
+    /// The QUIC stacks that they use.
+    #[arg(long, num_args = 1.., required = true)]
+    stacks: Vec<Stack>,
+    /// Phones at a time on each stack.
     #[arg(long)]
     phones: usize,
     /// The Unix time at which they start to leave.
@@ -42,12 +46,18 @@ struct Flags {
     until: f64,
 }
 
-#[tokio::main(worker_threads = 2)]
-async fn main() -> anyhow::Result<()> {
+fn main() -> anyhow::Result<()> {
     let flags = Flags::parse();
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1 + flags.stacks.len()).enable_all().build()?;
+    runtime.block_on(play(&flags))
+}
+
+async fn play(flags: &Flags) -> anyhow::Result<()> {
     let until = Instant::now() + Duration::from_secs_f64(flags.until).saturating_sub(unix_time());
-    let dialler = Box::leak(Box::new(Dialler::new(&flags, Log::create(&flags.record)?)?));
-    let phones: JoinSet<_> = (0..flags.phones).map(|slot| roles::play(dialler, slot, until)).collect();
+    let dialler = Box::leak(Box::new(Dialler::new(flags, Log::create(&flags.record)?)?));
+    let slots = flags.stacks.iter().flat_map(|&stack| (0..flags.phones).map(move |slot| (stack, slot)));
+    let phones: JoinSet<_> = slots.map(|(stack, slot)| roles::play(dialler, stack, slot, until)).collect();
     // A hang is left in the record for the checker to find.
     timeout_at(until + PATIENCE, phones.join_all()).await.into_iter().flatten().collect()
 }

@@ -1,6 +1,7 @@
 //! What the phones do.
 
 use crate::dial::{Dialler, Flaw, Phone};
+use crate::stack::Stack;
 use crate::stream::open;
 use std::ops::Range;
 use std::time::Duration;
@@ -48,7 +49,7 @@ fn milliseconds(range: Range<u64>) -> Duration {
 }
 
 /// One phone, which dials again whenever its connection has ended.
-pub async fn play(dialler: &'static Dialler, slot: usize, until: Instant) -> anyhow::Result<()> {
+pub async fn play(dialler: &'static Dialler, stack: Stack, slot: usize, until: Instant) -> anyhow::Result<()> {
     let role = role_of(slot, dialler.recorder);
     loop {
         sleep(milliseconds(50..600)).await;
@@ -56,15 +57,15 @@ pub async fn play(dialler: &'static Dialler, slot: usize, until: Instant) -> any
             return Ok(());
         }
         let mut flaw = None;
-        if role == Role::Visitor && fastrand::bool() {
+        if role == Role::Visitor && stack.uses_rustls() && fastrand::bool() {
             dialler.send_junk()?;
             flaw = fastrand::choice([Flaw::Protocol, Flaw::Signature, Flaw::Certificate, Flaw::Abandoned]);
         }
-        let Some(phone) = dialler.dial(role, flaw).await? else { continue };
+        let Some(phone) = dialler.dial(stack, role, flaw).await? else { continue };
         let leave = if role == Role::Sleeper { until } else { until.min(Instant::now() + milliseconds(2000..25_000)) };
         let visit = async {
             act(&phone, role, leave).await;
-            phone.close();
+            phone.close().await;
         };
         let roam = async {
             if matches!(role, Role::Player | Role::Bulk | Role::Member) { phone.roam().await } else { Ok(()) }
@@ -91,7 +92,7 @@ async fn act(phone: &Phone, role: Role, leave: Instant) {
         Role::Hasty => {
             let close = async {
                 sleep(milliseconds(0..8)).await;
-                phone.close();
+                phone.close().await;
             };
             join!(echo(phone, 100_000, Duration::ZERO), close);
         }
@@ -182,13 +183,13 @@ async fn ending(phone: &Phone) -> Option<()> {
     if fastrand::bool() {
         // The server closes straight after its last send.
         request(phone, b"C", fastrand::usize(1..100_000), usize::MAX).await;
-        phone.connection.closed().await;
+        phone.link.ended().await;
     } else {
         // The phone closes as soon as all is acknowledged, which is before the server reads it.
         let (mut writer, reader) = open(phone, &[b"S"]).await?;
         writer.send_pad(fastrand::usize(1..20_000)).await;
         writer.finish().await;
-        phone.close();
+        phone.close().await;
         reader.read_all().await;
     }
     Some(())

@@ -1,16 +1,13 @@
 //! The two halves of a stream, which note every call and its result.
 
 use crate::dial::Phone;
+use crate::stack::{Failure, RESET_CODE, Receiving, STOP_CODE, Sending};
 use audit_record::{Log, json};
-use quinn::{ReadError, RecvStream, SendStream, WriteError};
-
-const RESET_CODE: u32 = 11;
-const STOP_CODE: u32 = 12;
 
 /// Opens a stream and sends its header. `None` if the connection has ended.
 pub async fn open(phone: &Phone, header: &[&[u8]]) -> Option<(Writer, Reader)> {
-    let (send, recv) = phone.connection.open_bi().await.ok()?;
-    let log = phone.log.stream(send.id().into());
+    let (id, send, recv) = phone.link.open().await?;
+    let log = phone.log.stream(id);
     let header = header.concat();
     let position = fastrand::usize(..phone.pad.len());
     log.note("pad", json!({"start": position}));
@@ -20,8 +17,17 @@ pub async fn open(phone: &Phone, header: &[&[u8]]) -> Option<(Writer, Reader)> {
     Some((writer, Reader { recv, log, verbatim: matches!(header[0], b'T' | b'R') }))
 }
 
+/// `by_peer` is the word for a half that the peer has ended.
+fn note_failure(log: Log, event: &str, by_peer: &str, failure: Failure) {
+    match failure {
+        Failure::Peer(code) => log.outcome(event, by_peer, Some(code)),
+        Failure::Connection => log.outcome(event, "connection", None),
+        Failure::Other(text) => log.outcome(event, &text, None),
+    }
+}
+
 pub struct Writer {
-    send: SendStream,
+    send: Box<dyn Sending>,
     log: Log,
     pad: &'static [u8],
     position: usize,
@@ -32,13 +38,15 @@ impl Writer {
     /// Says whether the stream is still open.
     async fn send(&mut self, mut data: &[u8]) -> bool {
         while !data.is_empty() && !self.ended {
-            match self.send.write(data).await {
+            match self.send.send(data).await {
                 Ok(taken) => {
                     self.log.note("sent", json!({"n": taken}));
                     data = &data[taken..];
                 }
-                Err(WriteError::Stopped(code)) => self.end("stopped", Some(code.into())),
-                Err(_) => self.end("connection", None),
+                Err(failure) => {
+                    note_failure(self.log, "send_end", "stopped", failure);
+                    self.ended = true;
+                }
             }
         }
         !self.ended
@@ -64,29 +72,22 @@ impl Writer {
             return;
         }
         self.log.mark("finish");
-        _ = self.send.finish();
-        match self.send.stopped().await {
-            Ok(None) => self.end("delivered", None),
-            Ok(Some(code)) => self.end("stopped", Some(code.into())),
-            Err(_) => self.end("connection", None),
+        match self.send.finish().await {
+            Ok(()) => self.log.outcome("send_end", "delivered", None),
+            Err(failure) => note_failure(self.log, "send_end", "stopped", failure),
         }
     }
 
-    pub fn reset(mut self) {
+    pub fn reset(self) {
         if !self.ended {
-            self.end("reset", Some(RESET_CODE.into()));
-            _ = self.send.reset(RESET_CODE.into());
+            self.log.outcome("send_end", "reset", Some(RESET_CODE.into()));
+            self.send.reset();
         }
-    }
-
-    fn end(&mut self, how: &str, code: Option<u64>) {
-        self.log.outcome("send_end", how, code);
-        self.ended = true;
     }
 }
 
 pub struct Reader {
-    recv: RecvStream,
+    recv: Box<dyn Receiving>,
     log: Log,
     /// Ticks and room messages cannot be worked out, so their bytes are kept.
     verbatim: bool,
@@ -99,14 +100,12 @@ impl Reader {
 
     pub async fn read_and_stop_after(mut self, limit: usize) {
         self.log.mark("reading");
-        let mut buffer = vec![0; 32_768];
         let mut total = 0;
         while total < limit {
-            let data = match self.recv.read(&mut buffer).await {
-                Ok(Some(length)) => &buffer[..length],
+            let data = &match self.recv.receive().await {
+                Ok(Some(data)) => data,
                 Ok(None) => return self.log.outcome("recv_end", "fin", None),
-                Err(ReadError::Reset(code)) => return self.log.outcome("recv_end", "reset", Some(code.into())),
-                Err(_) => return self.log.outcome("recv_end", "connection", None),
+                Err(failure) => return note_failure(self.log, "recv_end", "reset", failure),
             };
             if self.verbatim {
                 self.log.bytes("got", data)
@@ -116,7 +115,6 @@ impl Reader {
             total += data.len();
         }
         self.log.outcome("recv_end", "stopped", Some(STOP_CODE.into()));
-        // quinn has forgotten the stream if that read was its last.
-        _ = self.recv.stop(STOP_CODE.into());
+        self.recv.stop();
     }
 }

@@ -10,7 +10,7 @@ mod ticks;
 use audit_record::Log;
 use clap::Parser;
 use moorline::files::read_keyring;
-use moorline::{Connection, EndpointConfig, Listener, Server, ServerTls};
+use moorline::{Connection, Datapath, EndpointConfig, Listener, Server, ServerTls};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -43,6 +43,8 @@ struct Flags {
     workers: usize,
     #[arg(long)]
     no_pin: bool,
+    #[arg(long, value_parser = ["xdp"])]
+    datapath: Option<String>,
     #[arg(long, value_parser = humantime::parse_duration)]
     rotate_reset_key_every: Duration,
     #[arg(long)]
@@ -63,6 +65,7 @@ fn listen(flags: &Flags) -> anyhow::Result<Listener> {
     Ok(Server::builder(tls.alpn(["audit/1", "harbor/1"]).build()?)
         .config(config)
         .workers(flags.workers)
+        .datapath(if flags.datapath.is_some() { Datapath::Xdp } else { Datapath::Udp })
         .pin(!flags.no_pin)
         .gateway_id(flags.id)
         .keyring(read_keyring(&flags.secret_file)?)
