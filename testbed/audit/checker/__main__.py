@@ -1,12 +1,14 @@
 """Judges a record, and then shows that each rule catches doctored copies of it."""
 
 import argparse
-import copy
+import gc
 import os
+import pickle
 import sys
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
+from multiprocessing import get_context
 from pathlib import Path
 from statistics import median
 
@@ -17,6 +19,8 @@ from .rules import CONNECTION_RULES, LANE_RULES, ConnectionRule, LaneRule
 
 EXAMPLES = 5
 CAUGHT = 3
+PROCESSES = 4
+LANES: list[Lane] = []
 # These are judged only on a clean path with CPU to spare, or need two phones that happen to overlap, or a long outage.
 MAY_GO_UNTESTED = {"P1 deadline", "P5 prompt ACK", "P1 room complete", "P2 whole timeout"}
 # These need a path that loses nothing, or a request that is under way at a drain.
@@ -50,7 +54,7 @@ def catches(rule: ConnectionRule, doctoring: Doctoring, lanes: list[Lane]) -> bo
         for true in lane.connections.values():
             if set(rule(lane, true)) != {None}:
                 continue
-            doctored = copy.deepcopy(true)
+            doctored = pickle.loads(pickle.dumps(true))
             if doctoring(lane, doctored):
                 return any(rule(lane, doctored))
     return False
@@ -67,21 +71,19 @@ def catches_in_lane(rule: LaneRule, doctoring: Callable[[Lane], None], lanes: li
     return False
 
 
-def judge(lanes: list[Lane]) -> list[Verdict]:
-    verdicts = []
-    for name, (rule, doctorings) in CONNECTION_RULES.items():
-        cases = [
-            case and f"{lane.name}, connection {number} on {connection.dial['stack']}: {case}"
-            for lane in lanes
-            for number, connection in lane.connections.items()
-            for case in rule(lane, connection)
-        ]
-        verdicts.append(Verdict(name, cases, [catches(rule, doctoring, lanes) for doctoring in doctorings]))
-    for name, (lane_rule, changes) in LANE_RULES.items():
-        caught = [catches_in_lane(lane_rule, change, lanes) for change in changes]
-        cases = [case and f"{lane.name}: {case}" for lane in lanes for case in lane_rule(lane)]
-        verdicts.append(Verdict(name, cases, caught))
-    return verdicts
+def judge(name: str) -> Verdict:
+    if name in LANE_RULES:
+        lane_rule, changes = LANE_RULES[name]
+        cases = [case and f"{lane.name}: {case}" for lane in LANES for case in lane_rule(lane)]
+        return Verdict(name, cases, [catches_in_lane(lane_rule, change, LANES) for change in changes])
+    rule, doctorings = CONNECTION_RULES[name]
+    cases = [
+        case and f"{lane.name}, connection {number} on {connection.dial['stack']}: {case}"
+        for lane in LANES
+        for number, connection in lane.connections.items()
+        for case in rule(lane, connection)
+    ]
+    return Verdict(name, cases, [catches(rule, doctoring, LANES) for doctoring in doctorings])
 
 
 def describe(lane: Lane) -> str:
@@ -115,12 +117,14 @@ def describe_take_overs(lane: Lane) -> str:
 def main() -> int:
     parser = argparse.ArgumentParser(prog="checker", description=__doc__)
     parser.add_argument("record", type=Path, help="a directory with the pad, and a folder for each lane")
-    lanes = [Lane(path) for path in sorted(parser.parse_args().record.iterdir(), reverse=True) if path.is_dir()]
-    print(*map(describe, lanes), sep="\n")
-    print(*(describe_take_overs(lane) for lane in lanes if lane.take_overs), sep="\n")
-    verdicts = judge(lanes)
-    if not any(lane.take_overs for lane in lanes):
-        verdicts = [verdict for verdict in verdicts if not verdict.rule.startswith("take-over")]
+    # The record is millions of objects that live to the end, and that the judging processes share.
+    gc.disable()
+    LANES.extend(Lane(path) for path in sorted(parser.parse_args().record.iterdir(), reverse=True) if path.is_dir())
+    taken_over = [lane for lane in LANES if lane.take_overs]
+    print(*map(describe, LANES), *map(describe_take_overs, taken_over), sep="\n", flush=True)
+    names = [name for name in CONNECTION_RULES | LANE_RULES if taken_over or not name.startswith("take-over")]
+    with get_context("fork").Pool(min(PROCESSES, len(os.sched_getaffinity(0)))) as pool:
+        verdicts = pool.map(judge, names, chunksize=1)
     print(f"\n{'rule':22}{'cases':>9}{'broken':>8}{'doctored caught':>17}")
     for verdict in verdicts:
         caught = f"{sum(verdict.caught)} of {len(verdict.caught)}"

@@ -93,7 +93,7 @@ def true_cause(lane: Lane, connection: Connection) -> Cases:
             caused = own.when("close") < moment or (own is not client and drained < moment)
         elif how == "peer_closed":
             caused = peer.first("close").get("code") == end["code"] or (end["code"] == 0 and drained < moment)
-        elif how in ("timeout", "reset"):
+        elif how in ("timeout", "no_path", "reset"):
             caused = min(lane.lost_at(connection), peer.when("end"), peer.when("close"), drained) < moment
         else:
             # Until its handshake is confirmed, a phone's close hides its code (RFC 9000 10.2.3).

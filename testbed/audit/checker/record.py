@@ -131,7 +131,7 @@ class Fault:
 @dataclass
 class TakeOver:
     began: float
-    # When one of the two processes had gone.
+    # When one of the two processes had gone, or the next take-over began.
     settled: float
     # What was done, and to which process.
     blow: tuple[str, str] | None
@@ -141,10 +141,14 @@ class TakeOver:
     @classmethod
     def of(cls, event: Event) -> "TakeOver":
         blow, codes = event["blow"], event["codes"]
-        return cls(event["began"], event["settled"], blow and (blow["kind"], blow["victim"]), (codes["old"], codes["new"]))
+        return cls(
+            event["began"], event["settled"], blow and (blow["kind"], blow["victim"]), (codes["old"], codes["new"])
+        )
 
     def __str__(self) -> str:
-        return f"the take-over of {self.began:.3f}" + (" with a {} of the {} process".format(*self.blow) if self.blow else "")
+        return f"the take-over of {self.began:.3f}" + (
+            " with a {} of the {} process".format(*self.blow) if self.blow else ""
+        )
 
 
 def read_events(path: Path) -> Events:
@@ -164,7 +168,7 @@ class Lane:
         self.load: Event = json.loads(load.read_text()) if load.exists() else {}
         self.metrics = self.servers.named("metrics")
         self.lags = sorted((e["t"], e["since"]) for e in self.servers.named("behind") + self.clients.named("behind"))
-        self.take_overs = [TakeOver.of(event) for event in self.servers.named("take_over")]
+        self.take_overs = sorted(map(TakeOver.of, self.servers.named("take_over")), key=lambda x: x.began)
         self.stops: list[float] = []
         self.connections: dict[int, Connection] = defaultdict(Connection)
         self._add(directory / "client.jsonl", "client")

@@ -67,7 +67,10 @@ CONNECTION_RULES: dict[str, tuple[ConnectionRule, list[Doctoring]]] = {
     ),
     "take-over delay": (
         take_overs.delay,
-        [doctor.refuse_in_a_take_over, *map(doctor.hold_in_a_take_over, ("the handshake", "a tick", "an echo", "a room message"))],
+        [
+            doctor.refuse_in_a_take_over,
+            *map(doctor.hold_in_a_take_over, ("the handshake", "a tick", "an echo", "a room message")),
+        ],
     ),
 }
 

@@ -130,7 +130,10 @@ def true_error(lane: Lane, connection: Connection) -> Cases:
             own, peer = (stream.client, stream.server) if side == "client" else (stream.server, stream.client)
             for end in own.named("recv_end", "send_end"):
                 if (end["e"], end["how"]) in (("recv_end", "reset"), ("send_end", "stopped")):
-                    yield require(end["code"] in _codes_given(lane, connection, stream, peer), f"stream {number}: {side} saw {end}")
+                    yield require(
+                        end["code"] in _codes_given(lane, connection, stream, peer),
+                        f"stream {number}: {side} saw {end}",
+                    )
                 elif end["how"] == "connection":
                     # Sends fail as soon as a graceful close begins.
                     closing = connection.client.when("close") <= end["t"]
@@ -175,6 +178,7 @@ def deadline(lane: Lane, connection: Connection) -> Cases:
 
 def _waits(lane: Lane, connection: Connection) -> Iterator[tuple[int, float, float, float, Event]]:
     """Each wait of a stream that is owed something: its number, tick period, start, end and the note that ends it."""
+    lost = lane.lost_at(connection)
     for number, stream in _of_kind(connection, "ETDXCR"):
         events = stream.client
         period = int.from_bytes(stream.header[1:5]) / 1000 if stream.kind == "T" else 0
@@ -182,7 +186,7 @@ def _waits(lane: Lane, connection: Connection) -> Iterator[tuple[int, float, flo
         since = reading = events.when("reading")
         for event in events:
             if event["e"] in ("got", "recv_end") and owed > 0:
-                yield number, period, max(since, reading), min(event["t"], lane.lost_at(connection)), event
+                yield number, period, max(since, reading), min(event["t"], lost), event
             if event["e"] == "got" or owed <= 0:
                 since = event["t"]
             if event["e"] == "got":
@@ -259,10 +263,13 @@ def room_order(lane: Lane, connection: Connection) -> Cases:
     for _, stream in _of_kind(connection, "R"):
         yield require(content.JOINED.startswith(content.verbatim(stream.client)[:2]), "the join was not confirmed")
         following: dict[int, int] = {}
+        says: dict[int, list[bytes]] = {}
         for message in _heard(stream):
             sender, sequence = struct.unpack_from(">II", message, 2)
             member = sender != connection.dial["c"] and sender % 2 == connection.dial["c"] % 2
-            said = [text for text, _ in _said(lane.connections.get(sender, Connection()))]
+            if sender not in says:
+                says[sender] = [text for text, _ in _said(lane.connections.get(sender, Connection()))]
+            said = says[sender]
             right = (
                 member and said[sequence : sequence + 1] == [message] and following.get(sender, sequence) == sequence
             )

@@ -41,9 +41,11 @@ def somebody_serves(lane: Lane) -> Cases:
 
 def survival(lane: Lane, connection: Connection) -> Cases:
     """No connection ends in a take-over, or after it, unless its phone closes it or a process was lost uncommitted."""
+    if not lane.take_overs or not connection.established:
+        return
     end, death = connection.client.first("end"), lane.death(connection)
     ended, lost = connection.client.when("end"), min(lane.lost_at(connection), death.begin if death else math.inf)
-    for take_over in lane.take_overs if connection.established else ():
+    for take_over in lane.take_overs:
         if connection.dial["t"] < take_over.settled < lost and take_over.began < ended:
             own = end.get("how") in OWN_CLOSES
             yield require(own or lost < ended + SKEW_S, f"after {take_over} it ended {end}")
@@ -68,10 +70,14 @@ def _ticks(stream: Stream) -> Iterator[tuple[float, float]]:
 
 
 def _relayed(lane: Lane, stream: Stream) -> Iterator[tuple[Connection, float, float]]:
+    says: dict[int, dict[str, float]] = {}
     for message, arrived in content.records(stream.client, content.MESSAGE_BYTES, len(content.JOINED)):
-        sender = lane.connections.get(int.from_bytes(message[2:6]), Connection())
-        for theirs in sender.streams.values():
-            yield from ((sender, say["t"], arrived) for say in theirs.client.named("say") if say["hex"] == message[2:].hex())
+        number = int.from_bytes(message[2:6])
+        sender = lane.connections.get(number, Connection())
+        if number not in says:
+            says[number] = {x["hex"]: x["t"] for theirs in sender.streams.values() for x in theirs.client.named("say")}
+        if said := says[number].get(message[2:].hex()):
+            yield sender, said, arrived
 
 
 def _stayed(connection: Connection, since: float, until: float) -> bool:

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from .server import Server
-from .take_over import BLOWS, in_a_row, take_over
+from .take_over import in_a_row, strike_for, take_over
 
 
 @dataclass(frozen=True)
@@ -51,6 +51,7 @@ PLANS = {
             (50, Server.roll_secret),
             (51, take_over),
             (56, partial(in_a_row, count=20)),
+            (68, partial(in_a_row, count=20)),
         ],
         ends_connections=False,
     ),
@@ -58,9 +59,9 @@ PLANS = {
         84,
         [
             (6, take_over),
-            *((9 + 4 * index, partial(take_over, blow=blow)) for index, blow in enumerate(BLOWS[2:] * 3)),
-            (33, take_over),
-            *((36 + 7 * index, partial(take_over, blow=blow)) for index, blow in enumerate(BLOWS[:2] * 3)),
+            (8, partial(strike_for, seconds=29)),
+            (42, take_over),
+            (44, partial(strike_for, seconds=29)),
         ],
     ),
     "quick": Plan(

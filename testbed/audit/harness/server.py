@@ -27,6 +27,11 @@ class Server:
         self.take_over_s = 0.0
         self._keys("create")
 
+    @property
+    def log(self) -> Path:
+        """The latest process's."""
+        return self.directory / f"server-{self.lives}.log"
+
     def spawn(self, workers: int, *flags: str) -> Process:
         self.lives += 1
         files = self.directory.parent
@@ -38,7 +43,7 @@ class Server:
         command += ["--datapath", "xdp"] if self.wire.far_end else []
         # Phones that have vanished never acknowledge, so a drain lasts until its timeout.
         command += ["--drain-timeout", "4s"]
-        with (self.directory / f"server-{self.lives}.log").open("wb") as log:
+        with self.log.open("wb") as log:
             return subprocess.Popen([str(word) for word in command], stdout=log, stderr=log)
 
     def start(self) -> None:
@@ -46,7 +51,7 @@ class Server:
         self.process = self.spawn(self.workers)
         while not self.scrape():
             if self.process.poll() is not None:
-                raise SystemExit(f"the server did not start: see {self.directory}/server-{self.lives}.log")
+                raise SystemExit(f"the server did not start: see {self.log}")
             time.sleep(0.01)
         self.notes.add("ready")
         self.watch(self.process)
@@ -121,7 +126,7 @@ class Server:
             chain leaving {{ type filter hook output priority 0; udp sport {self.port} drop; }}
         }}"""
         # AF_XDP passes the server's own firewall by.
-        ends = {(): rules}
+        ends: dict[tuple[str, ...], str] = {(): rules}
         if self.wire.far_end:
             ends[self.wire.far_end] = rules.replace("hook output", "hook input")
         self.notes.add("cut")

@@ -41,6 +41,7 @@ fn end(error: ConnectionError) -> End {
         ConnectionError::PeerClosed { code, .. } => ("peer_closed", Some(code)),
         ConnectionError::Reset => ("reset", None),
         ConnectionError::TimedOut | ConnectionError::HandshakeTimedOut => ("timeout", None),
+        ConnectionError::Failed(_) if error.to_string().contains("NO_VIABLE_PATH") => ("no_path", None),
         _ if error.refused().is_some() => ("refused", None),
         _ => ("error", None),
     };

@@ -38,10 +38,11 @@ pub fn dial(call: Call) -> anyhow::Result<Handshake> {
         let (mut connection, mut acceptor) = connecting.await.map_err(end)?.split();
         connection.keep_alive(true).map_err(end)?;
         let (report, ended) = watch::channel(None);
-        // The server opens no streams, so this waits for the end.
+        let mut handle = connection.clone();
+        // The server opens no streams, so this waits for the end. After a timeout only another call has the error.
         tokio::spawn(async move {
-            let silent = End { how: "closed", code: None, text: String::new() };
-            report.send(Some(acceptor.accept().await.err().map_or(silent, end)))
+            let error = acceptor.accept().await.err().or_else(|| handle.ping().err());
+            report.send(Some(end(error.unwrap_or_else(Error::unspecified))))
         });
         Ok(Box::new(S2n { _client: client, connection, end: ended, handshake: began.elapsed() }) as _)
     }))
