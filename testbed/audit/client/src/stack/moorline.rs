@@ -22,7 +22,7 @@ pub fn dial(call: Call) -> anyhow::Result<Handshake> {
     let mut config = EndpointConfig::default();
     config.transport.idle_timeout = call.idle;
     config.transport.keep_alive = Some(call.keep_alive);
-    config.transport.stream_window_max = STREAM_WINDOW.into();
+    config.transport.stream_window_max = STREAM_WINDOW;
     config.transport.dropped_code = RESET_CODE.into();
     let client = Client::builder(ClientTls::from_rustls(call.tls()?)?).config(config).bind(ANY_PORT.into())?;
     Ok(Box::pin(async move {
@@ -118,7 +118,7 @@ impl Sending for SendStream {
 
     fn reset(mut self: Box<Self>) {
         if fastrand::bool() {
-            _ = SendStream::reset(&mut self, RESET_CODE.into());
+            SendStream::reset(&mut self, RESET_CODE.into());
         }
     }
 }
