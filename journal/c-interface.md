@@ -45,3 +45,20 @@ The library type-checked for Windows, Android, iOS and macOS after one change, a
 be compiled without each SDK, so the check replaces its build script. Setting the compiler to `true` did not work.
 The tests pass under qemu on aarch64, and under wine, where Rust's start-up objects and `bcryptprimitives.dll` have to be supplied.
 Nothing was run on a phone, in Unity or with 32 bits.
+
+## A first user's trial
+
+A model that had read only the manual and the header wrote a C and a C# program outside the checkout, at 9dc4e12. Each
+played a match of 600 checked messages through three rebinds and a take-over, three times, and the C one three times more under the
+address sanitizer. All passed, with a worst delay of 9.2 ms. What was awkward:
+
+| It met | Now |
+|---|---|
+| `Stream` clashed with `System.IO.Stream`, and `Event` would with Unity's | `QuicStream` and `QuicEvent` |
+| Handles had no `==` | They have, and key a dictionary |
+| The C# snippet was not a program | The package's README has one, which CI runs |
+| A dead port took 9 s, with no setting | `handshake_timeout_ms` |
+| A path in `trust_pem`, a rebind's address in use, and a gateway's, gave errors without the remedy | Each names it |
+| The default ALPN and keep-alive, and a rebind's form, were not in the header | They are |
+
+Left: a refused ALPN still gives rustls's text, which does not name the protocol that was offered.

@@ -17,11 +17,12 @@ static class Layouts
         foreach (var type in new[] { typeof(Status), typeof(EventKind) })
             foreach (var value in Enum.GetValues(type))
                 Assert(Snake($"Moorline{type.Name}{value}").ToUpperInvariant(), (int)value);
-        foreach (var type in new[] { typeof(Event), typeof(Stats), typeof(Config) })
+        foreach (var type in new[] { typeof(QuicEvent), typeof(Stats), typeof(Config) })
         {
-            Assert($"sizeof(Moorline{type.Name})", Marshal.SizeOf(type));
+            var name = "Moorline" + type.Name.Replace("Quic", "");
+            Assert($"sizeof({name})", Marshal.SizeOf(type));
             foreach (var field in type.GetFields(BindingFlags.Instance | BindingFlags.Public | BindingFlags.NonPublic))
-                Assert($"offsetof(Moorline{type.Name}, {Snake(field.Name)})", Marshal.OffsetOf(type, field.Name));
+                Assert($"offsetof({name}, {Snake(field.Name)})", Marshal.OffsetOf(type, field.Name));
         }
         // A call with the package's number of arguments must be a valid one.
         Console.WriteLine("void calls(void) {");

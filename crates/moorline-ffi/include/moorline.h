@@ -112,7 +112,7 @@ typedef struct {
   uint32_t size;
   // 1 to start no thread. All work is then done inside `moorline_client_poll`.
   uint32_t host_thread;
-  // 0 for 30 s.
+  // 0 for 30 s. Keep-alives start at a third of it.
   uint32_t idle_timeout_ms;
   // 1 to use `socket`.
   uint32_t has_socket;
@@ -120,12 +120,14 @@ typedef struct {
   uint64_t socket;
   // Otherwise the address to bind. Null for any port, on IPv4 and IPv6.
   const char *bind_address;
-  // The application protocol, such as "harbor/1". Null for the Rust library's default.
+  // The application protocol, such as "harbor/1". Null for "moorline/1".
   const char *alpn;
   // The certificate authorities to trust, as PEM text. Null for the system's.
   const char *trust_pem;
   // In their place, the one certificate that the server must show, as PEM text.
   const char *pinned_pem;
+  // How long a dial may take. 0 for 10 s.
+  uint64_t handshake_timeout_ms;
 } MoorlineConfig;
 
 // A socket, with its connections.
@@ -176,7 +178,8 @@ MoorlineStatus moorline_client_new(const MoorlineConfig *config, MoorlineClient 
 // at the start of each frame, and again after the frame's sends.
 MoorlineStatus moorline_client_poll(MoorlineClient client, MoorlineEvent *event);
 
-// Moves every connection to a new socket, as after a change of network. `address` is null for any port.
+// Moves every connection to a new socket, as after a change of network. `address` is an IP address and a port, such
+// as "192.0.2.7:0", or null for any. PATH_CHANGED follows for each connection. On failure the old socket stays in use.
 MoorlineStatus moorline_client_rebind(MoorlineClient client, const char *address);
 
 // The same, with a bound UDP socket of the host's. It is duplicated, so close yours.

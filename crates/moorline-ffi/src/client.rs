@@ -21,7 +21,7 @@ pub struct Config {
     pub size: u32,
     /// 1 to start no thread. All work is then done inside `moorline_client_poll`.
     pub host_thread: u32,
-    /// 0 for 30 s.
+    /// 0 for 30 s. Keep-alives start at a third of it.
     pub idle_timeout_ms: u32,
     /// 1 to use `socket`.
     pub has_socket: u32,
@@ -29,12 +29,14 @@ pub struct Config {
     pub socket: u64,
     /// Otherwise the address to bind. Null for any port, on IPv4 and IPv6.
     pub bind_address: *const c_char,
-    /// The application protocol, such as "harbor/1". Null for the Rust library's default.
+    /// The application protocol, such as "harbor/1". Null for "moorline/1".
     pub alpn: *const c_char,
     /// The certificate authorities to trust, as PEM text. Null for the system's.
     pub trust_pem: *const c_char,
     /// In their place, the one certificate that the server must show, as PEM text.
     pub pinned_pem: *const c_char,
+    /// How long a dial may take. 0 for 10 s.
+    pub handshake_timeout_ms: u64,
 }
 
 pub struct ClientEntry {
@@ -47,6 +49,9 @@ pub struct ClientEntry {
 
 fn trust(authorities: Option<&str>, pinned: Option<&str>) -> Result<ClientTlsBuilder> {
     match (authorities, pinned) {
+        (Some(text), None) | (None, Some(text)) if !text.contains("-----BEGIN") => {
+            Err(Status::BadArgument.because("trust_pem and pinned_pem take a certificate's PEM text, not a path"))
+        }
         (Some(_), Some(_)) => Err(Status::BadArgument.because("set trust_pem or pinned_pem, and not both")),
         (Some(pem), None) => Ok(ClientTls::trusting_pem(pem.as_bytes())?),
         (None, Some(pem)) => Ok(ClientTls::pinned(moorline::tls::certificates_from_pem(pem.as_bytes())?.remove(0))),
@@ -69,6 +74,9 @@ unsafe fn start(config: &Config) -> Result<(moorline::Client, Vec<Driver>)> {
     if config.idle_timeout_ms != 0 {
         let idle_timeout = Duration::from_millis(config.idle_timeout_ms.into());
         (settings.transport.idle_timeout, settings.transport.keep_alive) = (idle_timeout, Some(idle_timeout / 3));
+    }
+    if config.handshake_timeout_ms != 0 {
+        settings.transport.handshake_timeout = Duration::from_millis(config.handshake_timeout_ms);
     }
     let builder = || -> ClientBuilder { moorline::Client::builder(tls.clone()).config(settings.clone()) };
     let (is_hosted, threaded) = (config.host_thread != 0, |client| (client, Vec::new()));
@@ -123,14 +131,16 @@ fn next_event(registry: &mut Registry, woken: &Woken) -> Option<Event> {
     })
 }
 
-/// Moves every connection to a new socket, as after a change of network. `address` is null for any port.
+/// Moves every connection to a new socket, as after a change of network. `address` is an IP address and a port, such
+/// as "192.0.2.7:0", or null for any. PATH_CHANGED follows for each connection. On failure the old socket stays in use.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn moorline_client_rebind(client: Client, address: *const c_char) -> Status {
     call(|registry| {
         let client = &registry.client(client)?.client;
         // SAFETY: the header's rule for pointers.
         match unsafe { edge::text(address) }? {
-            Some(address) => Ok(client.rebind(edge::address(address)?)?),
+            Some(address) => (client.rebind(edge::address(address)?))
+                .map_err(|error| Status::System.of(format!("cannot rebind to {address}: {error}"))),
             None => Ok(client.rebind_any()?),
         }
     })

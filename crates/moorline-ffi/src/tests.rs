@@ -204,6 +204,18 @@ fn a_second_connection_resumes_and_a_failed_dial_says_why() {
 }
 
 #[test]
+fn a_dial_that_nobody_answers_ends_after_its_handshake_timeout() {
+    let (scene, silent) = (Scene::new(), std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
+    let client = new_client(&Config { handshake_timeout_ms: 50, ..scene.config() });
+    let address = CString::new(silent.local_addr().unwrap().to_string()).unwrap();
+    unsafe { moorline_connect(client, address.as_ptr(), c"localhost".as_ptr(), &mut 0) };
+    assert_eq!(wait_for(client, EventKind::Closed).status, Status::TimedOut);
+    // With the default of 10 s, the Initial would have been repeated several times.
+    silent.set_nonblocking(true).unwrap();
+    assert!(std::iter::from_fn(|| silent.recv(&mut [0; 1500]).ok()).count() <= 2);
+}
+
+#[test]
 fn a_failover_passes_a_dead_address_and_comes_back_after_a_drain_code() {
     let (scene, dead) = (Scene::new(), std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
     let (client, mut failover) = (new_client(&scene.config()), 0);

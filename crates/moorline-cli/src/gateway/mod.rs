@@ -139,6 +139,7 @@ fn start(arguments: &Arguments, settings: Settings, handed_over: watch::Sender<O
         handed_over.send_replace(Some(successor));
     });
     builder.serve(arguments.listen, service::Harbor { ticker }).map_err(|error| match error {
+        BindError::InUse(_) if !arguments.take_over => anyhow!("{error}. To replace a gateway there, add --take-over"),
         BindError::TcpListener { address, error } => anyhow!("cannot serve metrics on {address}: {error}"),
         error => error.into(),
     })

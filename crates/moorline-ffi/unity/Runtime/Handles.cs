@@ -21,7 +21,7 @@ namespace Moorline
         internal static void WatchForUnload() { }
     }
 
-    public unsafe struct Client : IDisposable
+    public unsafe partial struct Client : IDisposable
     {
         public readonly ulong Handle;
 
@@ -42,6 +42,7 @@ namespace Moorline
                     Alpn = alpn,
                     TrustPem = trust,
                     PinnedPem = pinned,
+                    HandshakeTimeoutMs = checked((ulong)settings.HandshakeTimeout.TotalMilliseconds),
                 };
                 Client client;
                 Check(moorline_client_new(&config, &client));
@@ -67,12 +68,12 @@ namespace Moorline
         }
 
         /// <summary>Call it until it returns false in each frame, and with HostThread again after the frame's sends.</summary>
-        public bool Poll(out Event next)
+        public bool Poll(out QuicEvent next)
         {
-            fixed (Event* place = &next) return Check(moorline_client_poll(Handle, place)) == Status.Ok;
+            fixed (QuicEvent* place = &next) return Check(moorline_client_poll(Handle, place)) == Status.Ok;
         }
 
-        /// <summary>Moves every connection to a new socket, as after a change of network.</summary>
+        /// <summary>Moves every connection to a new socket, as after a change of network. The address has a port, such as "192.0.2.7:0".</summary>
         public void Rebind(string address = null)
         {
             fixed (byte* where = Text(address)) Check(moorline_client_rebind(Handle, where));
@@ -85,7 +86,7 @@ namespace Moorline
         public void Dispose() => moorline_client_free(Handle);
     }
 
-    public struct Failover : IDisposable
+    public partial struct Failover : IDisposable
     {
         public readonly ulong Handle;
 
@@ -93,15 +94,15 @@ namespace Moorline
         public void Dispose() => moorline_failover_free(Handle);
     }
 
-    public unsafe struct Connection : IDisposable
+    public unsafe partial struct Connection : IDisposable
     {
         public readonly ulong Handle;
 
         /// <summary>WouldBlock means that the peer allows no more streams yet.</summary>
-        public Status OpenStream(out Stream stream, bool bidirectional = true)
+        public Status OpenStream(out QuicStream stream, bool bidirectional = true)
         {
-            stream = default(Stream);
-            fixed (Stream* place = &stream) return Check(moorline_stream_open(Handle, bidirectional ? (byte)1 : (byte)0, place));
+            stream = default(QuicStream);
+            fixed (QuicStream* place = &stream) return Check(moorline_stream_open(Handle, bidirectional ? (byte)1 : (byte)0, place));
         }
 
         public Status SendDatagram(byte[] data, int offset, int count, uint expiresMs = 0, uint replaces = 0, ulong reportAs = 0)
@@ -119,7 +120,7 @@ namespace Moorline
             return status;
         }
 
-        /// <summary>How often an idle connection makes itself heard. Zero is never.</summary>
+        /// <summary>How often an idle connection makes itself heard. It starts at a third of the idle timeout. Zero is never.</summary>
         public Status SetKeepAlive(TimeSpan interval) =>
             Check(moorline_connection_set_keep_alive(Handle, checked((uint)interval.TotalMilliseconds)));
 
@@ -144,7 +145,7 @@ namespace Moorline
         public void Dispose() => moorline_connection_free(Handle);
     }
 
-    public unsafe struct Stream : IDisposable
+    public unsafe partial struct QuicStream : IDisposable
     {
         public readonly ulong Handle;
 

@@ -18,7 +18,7 @@ namespace Moorline
         [DllImport(Name, CallingConvention = C)] public static extern ulong moorline_last_code();
         [DllImport(Name, CallingConvention = C)] public static extern void moorline_shutdown();
         [DllImport(Name, CallingConvention = C)] public static extern Status moorline_client_new(Config* config, Client* client);
-        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_client_poll(ulong client, Event* next);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_client_poll(ulong client, QuicEvent* next);
         [DllImport(Name, CallingConvention = C)] public static extern Status moorline_client_rebind(ulong client, byte* address);
         [DllImport(Name, CallingConvention = C)] public static extern Status moorline_client_rebind_socket(ulong client, ulong socket);
         [DllImport(Name, CallingConvention = C)] public static extern Status moorline_client_free(ulong client);
@@ -31,7 +31,7 @@ namespace Moorline
         [DllImport(Name, CallingConvention = C)] public static extern Status moorline_connection_free(ulong connection);
         [DllImport(Name, CallingConvention = C)] public static extern Status moorline_datagram_send(ulong connection, byte* data, UIntPtr length, uint expiresMs, uint replaces, ulong reportAs);
         [DllImport(Name, CallingConvention = C)] public static extern Status moorline_datagram_recv(ulong connection, byte* buffer, UIntPtr capacity, UIntPtr* length);
-        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_stream_open(ulong connection, byte bidirectional, Stream* stream);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_stream_open(ulong connection, byte bidirectional, QuicStream* stream);
         [DllImport(Name, CallingConvention = C)] public static extern Status moorline_stream_send(ulong stream, byte* data, UIntPtr length, UIntPtr* taken);
         [DllImport(Name, CallingConvention = C)] public static extern Status moorline_stream_post(ulong stream, byte* data, UIntPtr length);
         [DllImport(Name, CallingConvention = C)] public static extern Status moorline_stream_recv(ulong stream, byte* buffer, UIntPtr capacity, UIntPtr* length);

@@ -47,12 +47,12 @@ namespace Moorline
     }
 
     [StructLayout(LayoutKind.Sequential)]
-    public struct Event
+    public struct QuicEvent
     {
         public EventKind Kind;
         public Status Status;
         public Connection Connection;
-        public Stream Stream;
+        public QuicStream Stream;
         public ulong Value;
     }
 
@@ -82,6 +82,7 @@ namespace Moorline
         public byte* Alpn;
         public byte* TrustPem;
         public byte* PinnedPem;
+        public ulong HandshakeTimeoutMs;
     }
 
     public sealed class Settings
@@ -90,13 +91,15 @@ namespace Moorline
         public bool HostThread;
         /// <summary>Zero for 30 s.</summary>
         public TimeSpan IdleTimeout;
+        /// <summary>How long a dial may take. Zero for 10 s.</summary>
+        public TimeSpan HandshakeTimeout;
         /// <summary>A bound UDP socket, such as <c>Socket.Handle</c>. It is duplicated.</summary>
         public IntPtr? Socket;
         /// <summary>Otherwise the address to bind. Null for any port.</summary>
         public string BindAddress;
         /// <summary>The application protocol, such as "harbor/1".</summary>
         public string Alpn;
-        /// <summary>The certificate authorities to trust. Null for the system's, except on Android.</summary>
+        /// <summary>The certificate authorities to trust, as PEM text. Null for the system's, except on Android.</summary>
         public string TrustPem;
         /// <summary>In their place, the one certificate that the server must show.</summary>
         public string PinnedPem;

@@ -11,7 +11,7 @@ sealed class Player
 {
     public Client Client;
     public Connection Connection;
-    public Stream Room;
+    public QuicStream Room;
     public bool IsConnected, HasJoined, HasMoved, IsClosed;
     public int Heard;
     readonly byte[] partial = new byte[4];
@@ -19,12 +19,12 @@ sealed class Player
 
     public void HandleEvents()
     {
-        Event next;
+        QuicEvent next;
         while (Client.Poll(out next))
         {
             if (next.Kind == EventKind.Connected) IsConnected = true;
             if (next.Kind == EventKind.PathChanged) HasMoved = true;
-            if (next.Kind == EventKind.Readable && next.Stream.Handle == Room.Handle) ReadRoom();
+            if (next.Kind == EventKind.Readable && next.Stream == Room) ReadRoom();
             if (next.Kind == EventKind.Closed) IsClosed = Match.Check(next.Status) == Status.Ok;
         }
     }
@@ -76,7 +76,7 @@ static class Match
 
     static double MedianEchoUs(Player player)
     {
-        Stream echo;
+        QuicStream echo;
         Check(player.Connection.OpenStream(out echo));
         Check(echo.Post(new[] { (byte)'E' }, 0, 1));
         byte[] sent = new byte[64], back = new byte[64];
