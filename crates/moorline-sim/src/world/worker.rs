@@ -23,6 +23,7 @@ pub(super) struct Worker {
     is_notified: bool,
     /// Steps since it last slept, received or sent.
     fruitless_steps: u32,
+    last_step: Instant,
     steps_this_instant: u32,
 }
 
@@ -36,6 +37,7 @@ impl Worker {
             latency: 0,
             is_notified: false,
             fruitless_steps: 0,
+            last_step: Instant::default(),
             steps_this_instant: 0,
         }
     }
@@ -84,7 +86,8 @@ impl Worker {
 
     /// Notes a step whose work was done at `end`. Returns false if the worker spins.
     pub fn finish_step(&mut self, next: Next, end: Instant, lag: Micros, was_fruitful: bool) -> bool {
-        self.steps_this_instant = if end > self.busy_until { 0 } else { self.steps_this_instant + 1 };
+        let has_time_passed = end > std::mem::replace(&mut self.last_step, end);
+        self.steps_this_instant = if has_time_passed { 0 } else { self.steps_this_instant + 1 };
         (self.next, self.busy_until) = (next, end);
         if matches!(next, Next::Sleep(_))
             && (std::mem::take(&mut self.is_notified) || self.sockets.replacement.is_some())
