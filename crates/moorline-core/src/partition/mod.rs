@@ -230,6 +230,10 @@ impl Partition {
     /// Returns true if the thread may sleep until [`Self::next_deadline`] or a datagram, in which case
     /// mail will call its waker. A thread that only pauses should not call this, and is then not woken.
     pub fn prepare_to_sleep(&mut self) -> bool {
+        // A wake-up costs a client its battery. A server is about to wake for another connection anyway.
+        if self.tls.is_none() {
+            self.connections.skip_stale_timers();
+        }
         let idle = !self.has_turns_to_give() && self.handshakes_waiting() == 0;
         idle && self.endpoint.directory().prepare_to_sleep(self.cx.partition)
     }

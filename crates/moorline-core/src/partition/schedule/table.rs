@@ -197,6 +197,10 @@ impl ConnectionTable {
         self.wheel.take_due(now, |position| self.entries[position as usize].queue(&mut self.scheduler, position));
     }
 
+    pub fn skip_stale_timers(&mut self) {
+        self.wheel.skip_stale();
+    }
+
     pub fn next_deadline(&self) -> Instant {
         self.wheel.next_deadline()
     }

@@ -10,6 +10,8 @@ use crate::Instant;
 const TICK_SHIFT: u32 = 10;
 /// About 4 s. A later timer is passed over once each time round.
 const BUCKETS: usize = 1 << 12;
+/// More stale places than one exchange leaves.
+const STALE_MAX: usize = 8;
 
 #[derive(Clone, Copy)]
 struct Entry {
@@ -89,6 +91,28 @@ impl Wheel {
         self.next_tick().map_or(Instant::NEVER, |tick| Instant(tick << TICK_SHIFT))
     }
 
+    /// Files the first few entries where they now belong, so that a worker does not wake for a timer that was put off.
+    pub fn skip_stale(&mut self) {
+        for _ in 0..STALE_MAX {
+            let Some(tick) = self.next_tick() else { return };
+            let bucket = tick as usize % BUCKETS;
+            let &position = self.buckets[bucket].last().expect("it is occupied");
+            let entry = &mut self.entries[position as usize];
+            if entry.filed == tick {
+                if entry.wanted.min(self.cursor + BUCKETS as u64 - 1) <= tick {
+                    return;
+                }
+                entry.filed = u64::MAX;
+                self.file(position);
+            }
+            self.buckets[bucket].pop();
+            if self.buckets[bucket].is_empty() {
+                self.buckets[bucket] = Vec::new();
+                self.occupied[bucket / 64] &= !(1 << (bucket % 64));
+            }
+        }
+    }
+
     /// Removes the timers that are due, and passes their positions to `fire`.
     pub fn take_due(&mut self, now: Instant, mut fire: impl FnMut(u32)) {
         let now = now.0 >> TICK_SHIFT;
@@ -130,6 +154,9 @@ mod tests {
                 Some(at) => wheel.set(position as u32, Instant(at)),
                 None => wheel.cancel(position as u32),
             }
+            if rng.random() {
+                wheel.skip_stale();
+            }
             assert!(wanted.iter().flatten().all(|&at| wheel.next_deadline().0 < at + 1024));
             let scale = rng.random_range(1..26);
             now += rng.random_range(0..1 << scale);
@@ -140,5 +167,14 @@ mod tests {
             assert!(wanted.iter().flatten().all(|&at| at + 1024 > now));
         }
         assert!(fired > 10_000);
+    }
+
+    #[test]
+    fn a_timer_that_was_put_off_or_cancelled_is_not_woken_for() {
+        let mut wheel = Wheel::new();
+        [(0, 20), (0, 10), (1, 30), (0, 900)].into_iter().for_each(|(at, tick)| wheel.set(at, Instant(tick << 10)));
+        wheel.cancel(1);
+        wheel.skip_stale();
+        assert_eq!(wheel.next_deadline(), Instant(900 << 10));
     }
 }

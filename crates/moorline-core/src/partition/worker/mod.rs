@@ -461,7 +461,9 @@ impl Worker {
     fn deadline(&self) -> Instant {
         let replay = self.replay.as_ref().map_or(Instant::NEVER, Replay::deadline);
         let retry = if self.interests().all(|interest| interest.read) { Instant::NEVER } else { self.now + RETRY };
-        self.partition.next_deadline().min(self.meter.deadline()).min(replay).min(retry)
+        // A client spares its battery: if anything else wakes it within another period, it reports then.
+        let report = self.meter.deadline().max(if self.rebinder.is_some() { self.now + OVERDUE } else { Instant(0) });
+        self.partition.next_deadline().min(report).min(replay).min(retry)
     }
 
     /// Sends for a worker that is behind. A blocked socket would only hold that one's datagrams up, or lose them.
