@@ -149,8 +149,10 @@ impl Checker {
                 // A close vouches only for acknowledged bytes, which an unfinished stream can still lose to the budget.
                 let has_bytes = flow.read >= bytes || flow.has_reader_overflowed;
                 // A reader that is closing stops the stream, and needs no FIN.
-                let was_read =
-                    has_bytes && (!fin || flow.read_end == Some(ReadEnd::Fin) || !flow.closing_stop_codes.is_empty());
+                let needs_fin = fin && flow.closing_stop_codes.is_empty();
+                // Nor does one that the budget stopped before the FIN could leave, once the sender has been told so.
+                let was_stopped = flow.has_reader_overflowed && flow.has_failed && !flow.has_fin_left;
+                let was_read = has_bytes && (!needs_fin || was_stopped || flow.read_end == Some(ReadEnd::Fin));
                 demand!(was_read, "P1 false confirmation", "{sender} was told that stream {stream} arrived: {flow:?}");
             }
         }
