@@ -96,9 +96,9 @@ Sweeps at `461cdc1` and `735aa20` failed 2 to 5 seeds in 100,000. These were the
 | 91097194 | P5 livelock | Under 5 million events from clients that asked a dead server again each second, through the last three quarters of a day's timeout. | A client's probes count as slow from 0.99 s apart. A server's still do from 1.4 s. |
 | 95049035, 101019497 | P5 livelock | The same of a window of one byte, read for 2,200 s while the seed forced 40 moves a second. | From the 300th second on, each forced move earns the 60 events that it costs. |
 
-## The next 700,000
+## The next 800,000
 
-Sweeps from seed 110,000,000 on, from `07165aa` to `9dc4e12`, failed 5, 0, 3, 2, 2, 4 and 3 seeds in 100,000. Three of those were resets that waited for a heavy connection's turn,
+Sweeps from seed 110,000,000 on, from `07165aa` to `10bd5f5`, failed 5, 0, 3, 2, 2, 4, 3 and 1 seeds in 100,000. Three of those were resets that waited for a heavy connection's turn,
 which `993b089` mended.
 
 | Seed | Rule | Cause | Test |
@@ -111,10 +111,12 @@ which `993b089` mended.
 | 115013928 | P1 deadline | Bytes that had waited a round trip for the window then waited for the pacer behind datagrams. Those that are blocked when an ACK comes now go first. | `bytes_accepted_beyond_the_window_leave_ahead_of_later_datagrams` |
 | 115020161 | P1 hang | A member left after a close had ended its feed. The stream then awaited a second end, and the close its timeout. | `a_member_that_leaves_after_the_close_has_ended_its_feed_does_not_hold_the_close_up` |
 | 116053445 | P4 good handshake | A client backed off seven times from a round trip of 1 ms. One late ACK raised the estimate 60 times, and the backoff put its next probe past the deadline. A sample now at most doubles the wait. | `one_late_ack_does_not_put_a_backed_off_clients_next_probe_past_its_deadline` |
+| 117060391 | P5 progress | A repair that was too large for a narrowed path left just before a probe was due, and put it off. One that follows an overdue flight is now small. | Only the seed |
 
 - **Repairs are small while a black hole is suspected.** That alone failed an older test: with no large repair, nothing confirmed the suspicion. A probe of the
   present size now does. It costs one packet whenever a large one is lost and none as large has arrived since.
-- **Asking early for every ACK** while bytes wait beyond the window took a download's worst tick to 171 ms, where a test allows 170. Only the first is needed.
+- **Asking early for every ACK** while bytes wait beyond the window took a download's worst tick to 171 ms, where a test allows 170. Only the first is needed. But
+  "nothing in flight has asked" was too narrow: in the seed a PING had, whose ACK freed no room. It passed all the same, and only a trace showed it.
 
 | Seed | Rule | It demanded | Now |
 |---|---|---|---|

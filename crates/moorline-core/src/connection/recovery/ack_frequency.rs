@@ -174,7 +174,7 @@ impl AckFrequency {
 
     /// The peer counts packets and the window counts bytes, so we ask for an ACK every third of a window.
     /// On a long path we ask sooner, because accepted bytes beyond the window wait for the first of those ACKs (P1).
-    /// `is_awaited` says that some do wait, and that nothing in flight has asked yet.
+    /// `is_awaited` says that some do wait, and that no ACK which frees a datagram has been asked for.
     pub fn is_prompt_due(
         &self,
         window: u64,

@@ -12,7 +12,7 @@ use super::next::Plan;
 use super::{Connection, Context, FormerSocket};
 use crate::usual::specialised;
 use crate::wire::{ConnectionId, DATAGRAM_SIZE_MIN, LOCAL_ID_LEN, Level};
-use crate::{Ecn, Metric, Outbox, Route};
+use crate::{Ecn, Instant, Metric, Outbox, Route};
 use rand::RngCore;
 
 /// Smaller than this, a packet could not draw a stateless reset that we would recognise (RFC 9000 10.3).
@@ -37,7 +37,7 @@ impl Connection {
         let (route, id, size_max) = match plan {
             Plan::Path(packet) => (packet.route, packet.id, packet.size_max),
             Plan::MtuProbe(size) => on_path(size.into()),
-            Plan::Frames { .. } if !self.must_pass_narrowed_path() => on_path(self.recovery.mtu.size.into()),
+            Plan::Frames { .. } if !self.must_pass_narrowed_path(cx.now) => on_path(self.recovery.mtu.size.into()),
             _ => on_path(DATAGRAM_SIZE_MIN as u64),
         };
         let datagram = out.space(size_max);
@@ -63,10 +63,15 @@ impl Connection {
         self.count_sent(cx, 1, size);
     }
 
-    /// A probe must, and so must the repairs of packets that may have been lost for their size.
+    /// A probe must, and so must the repairs of packets that may have been lost for their size. So must a repair that
+    /// follows an overdue flight, since it puts the next probe off.
     #[inline(always)]
-    fn must_pass_narrowed_path(&self) -> bool {
-        self.space.sent.probes > 0 || (self.recovery.mtu.suspects_black_hole() && self.streams.lost() > 0)
+    fn must_pass_narrowed_path(&self, now: Instant) -> bool {
+        let (sent, recovery) = (&self.space.sent, &self.recovery);
+        let is_overdue = || !sent.is_empty() && now - sent.last_eliciting > recovery.rtt.smoothed();
+        sent.probes > 0
+            || (recovery.mtu.suspects_black_hole() && self.streams.lost() > 0)
+            || (self.streams.has_frames_ahead_of_fresh() && is_overdue())
     }
 
     #[inline]
