@@ -172,7 +172,7 @@ class Lane:
         self.stops: list[float] = []
         self.connections: dict[int, Connection] = defaultdict(Connection)
         self._add(directory / "client.jsonl", "client")
-        for path in sorted(directory.glob("server-*.jsonl")):
+        for path in sorted(directory.glob("server-*.jsonl"), key=lambda path: int(path.stem.removeprefix("server-"))):
             self._add(path, "server")
         self.faults = [fault for fault in self._faults() if not self._came_after_the_commit(fault)]
 
@@ -195,12 +195,19 @@ class Lane:
 
     def _add(self, path: Path, side: str) -> None:
         for event in read_events(path):
+            event["file"] = path.name
             if event["c"] is None:
                 self.stops.append(event["t"])
                 continue
             connection = self.connections[event["c"]]
             place = connection if event["s"] is None else connection.streams[event["s"]]
-            getattr(place, "datagrams" if event["e"] in ("in", "out") else side).append(event)
+            events = getattr(place, "datagrams" if event["e"] in ("in", "out") else side)
+            # A successor that reads on is told again how the stream ended.
+            told = events.first("recv_end") if event["e"] == "recv_end" else {}
+            if not (
+                told and told["file"] != path.name and (told["how"], told["code"]) == (event["how"], event["code"])
+            ):
+                events.append(event)
 
     def death(self, connection: Connection) -> Fault | None:
         """The kill or drain that ended the process which answered this connection."""

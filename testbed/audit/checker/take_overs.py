@@ -40,15 +40,17 @@ def somebody_serves(lane: Lane) -> Cases:
 
 
 def survival(lane: Lane, connection: Connection) -> Cases:
-    """No connection ends in a take-over, or after it, unless its phone closes it or a process was lost uncommitted."""
+    """No connection ends in a take-over, or after it, unless an application closes it or a process was lost uncommitted."""
     if not lane.take_overs or not connection.established:
         return
     end, death = connection.client.first("end"), lane.death(connection)
     ended, lost = connection.client.when("end"), min(lane.lost_at(connection), death.begin if death else math.inf)
     for take_over in lane.take_overs:
         if connection.dial["t"] < take_over.settled < lost and take_over.began < ended:
-            own = end.get("how") in OWN_CLOSES
-            yield require(own or lost < ended + SKEW_S, f"after {take_over} it ended {end}")
+            asked = end.get("how") == "peer_closed" and connection.server.first("close").get("code") == end["code"]
+            yield require(
+                end.get("how") in OWN_CLOSES or asked or lost < ended + SKEW_S, f"after {take_over} it ended {end}"
+            )
 
 
 def _echoes(stream: Stream) -> Iterator[tuple[float, float]]:

@@ -35,6 +35,7 @@ def serve(lane: Lane, wire: Wire, flags: argparse.Namespace, clients: Future[Non
     plan = PLANS[lane.plan]
     places = flags.record / lane.name, flags.notes / lane.name
     server = Server(*places, lane.program == "recorder", wire, port_of(lane, flags), flags.workers)
+    server.flags += ["--carry-over"] if lane.carries_over else []
     try:
         server.start()
         for at_s, step in plan.steps:
@@ -57,7 +58,8 @@ def dial(lane: Lane, wire: Wire, flags: argparse.Namespace) -> None:
     recording += ["--record", flags.notes / lane.name / "client.jsonl"]
     recording += ["--phones", flags.recorded, "--stacks", *flags.stacks, "--until", flags.start + length_s]
     recording += ["--recorder"] if lane.program == "recorder" else []
-    load = [*wire.far_end, "moorline", "phones", flags.workload, *server, "--json", directory / "load.json"]
+    workload = WORKLOAD.with_name("one-address.toml") if lane.carries_over else flags.workload
+    load = [*wire.far_end, "moorline", "phones", workload, *server, "--json", directory / "load.json"]
     load += ["--expect-outages"] if PLANS[lane.plan].ends_connections else []
     load += ["--source-range", wire.sources] if wire.sources else []
     load += ["--phones", flags.phones, "--duration", length_s - 4, "--threads", flags.threads, "--ramp-window", 1024]
@@ -100,7 +102,7 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=2, help="each server's threads")
     parser.add_argument("--threads", type=int, default=2, help="each background load's threads")
     parser.add_argument("--host", default="127.0.0.1", help="the servers' IPv4 address")
-    parser.add_argument("--port", type=int, default=4433, help="the first of eight")
+    parser.add_argument("--port", type=int, default=4433, help="the first of ten")
     parser.add_argument("--start", type=float, default=time.time() + 2, help="a Unix time that both sides are given")
     parser.add_argument("--lossy", action="store_true", help="the path loses or delays packets")
     parser.add_argument("--xdp", action="store_true", help="with `both`: send by AF_XDP, on virtual wires")

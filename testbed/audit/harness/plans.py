@@ -84,9 +84,13 @@ class Lane:
     plan: str
 
     @property
+    def carries_over(self) -> bool:
+        """Whether it is the recording server in take-overs, through which it carries no rooms."""
+        return self.program == "recorder" and self.plan in ("deploys", "mishaps")
+
+    @property
     def name(self) -> str:
         return f"{self.program}-{self.plan}"
 
 
-LANES = [Lane(program, plan) for plan in ("restarts", "outages", "quick") for program in ("gateway", "recorder")]
-LANES += [Lane("gateway", "deploys"), Lane("gateway", "mishaps")]
+LANES = [Lane(program, plan) for plan in PLANS for program in ("gateway", "recorder")]

@@ -24,6 +24,7 @@ class Server:
         self.memory, self.notes = memory, Notes(memory / "faults.jsonl")
         self.keyring, self.state, self.backup = directory / "keyring", directory / "state", directory / "old-state"
         self.lives = 0
+        self.flags: list[str] = []
         self.take_over_s = 0.0
         self._keys("create")
 
@@ -39,7 +40,7 @@ class Server:
         command = ["audit-server", "--record", record] if self.recorder else ["moorline", "gateway"]
         command += ["--listen", f"{self.wire.host}:{self.port}", "--metrics", f"127.0.0.1:{self.port}", "--id", "7"]
         command += ["--cert", files / "cert.pem", "--key", files / "key.pem", "--secret-file", self.keyring]
-        command += ["--state-dir", self.state, "--workers", workers, "--no-pin", *FORCED, *flags]
+        command += ["--state-dir", self.state, "--workers", workers, "--no-pin", *FORCED, *self.flags, *flags]
         command += ["--datapath", "xdp"] if self.wire.far_end else []
         # Phones that have vanished never acknowledge, so a drain lasts until its timeout.
         command += ["--drain-timeout", "4s"]

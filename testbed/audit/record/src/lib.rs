@@ -23,8 +23,16 @@ pub struct Log {
 impl Log {
     /// Starts a process's record.
     pub fn create(path: &Path) -> io::Result<Self> {
-        let file = File::options().append(true).create_new(true).open(path)?;
-        Ok(Self { file: Box::leak(Box::new(file)), connection: None, stream: None })
+        File::options().append(true).create_new(true).open(path).map(Self::new)
+    }
+
+    /// A record that is not kept.
+    pub fn discard() -> io::Result<Self> {
+        File::options().write(true).open("/dev/null").map(Self::new)
+    }
+
+    fn new(file: File) -> Self {
+        Self { file: Box::leak(Box::new(file)), connection: None, stream: None }
     }
 
     /// The place of a connection, by the number that its client gave it.

@@ -1,6 +1,7 @@
 //! A server that records what its application sees on `audit/1` connections. It serves `harbor/1` too,
 //! unrecorded, so that it can be loaded like a gateway, and takes the gateway's flags and signals.
 
+mod progress;
 mod recorded;
 #[path = "../../../../crates/moorline/examples/harbor_async/streams.rs"]
 mod streams;
@@ -10,21 +11,28 @@ mod ticks;
 use audit_record::Log;
 use clap::Parser;
 use moorline::files::read_keyring;
-use moorline::{Connection, Datapath, EndpointConfig, Listener, Server, ServerTls};
+use moorline::{Connection, Datapath, EndpointConfig, Listener, ListenerOptions, Server, ServerTls};
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 use streams::Gateway;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::Notify;
 
-/// But for `--record`, these mean what they do to `moorline gateway`.
+/// But for the first two, these mean what they do to `moorline gateway`.
 #[derive(Parser)]
 struct Flags {
     /// The file to write.
     #[arg(long)]
     record: PathBuf,
+    /// Lets a successor take over. `harbor/1` then has no rooms.
+    #[arg(long)]
+    carry_over: bool,
+    #[arg(long)]
+    take_over: bool,
     #[arg(long)]
     listen: SocketAddr,
     #[arg(long)]
@@ -55,22 +63,26 @@ struct Flags {
     drain_timeout: Duration,
 }
 
-fn listen(flags: &Flags) -> anyhow::Result<Listener> {
+fn listen(flags: &Flags, replaced: Arc<Notify>) -> anyhow::Result<Listener> {
     let tls = ServerTls::from_pem(&std::fs::read(&flags.cert)?, &std::fs::read(&flags.key)?)?;
     let mut config = EndpointConfig::default();
     config.rotate_reset_key_every = flags.rotate_reset_key_every;
     config.shuffle_per_s = flags.shuffle_per_s;
     config.transport.update_keys_every_packets = flags.update_keys_every_packets;
     config.transport.dropped_code = recorded::DROPPED_CODE;
-    Ok(Server::builder(tls.alpn(["audit/1", "harbor/1"]).build()?)
+    let server = Server::builder(tls.alpn(["audit/1", "harbor/1"]).build()?)
         .config(config)
         .workers(flags.workers)
         .datapath(if flags.datapath.is_some() { Datapath::Xdp } else { Datapath::Udp })
         .pin(!flags.no_pin)
         .gateway_id(flags.id)
         .keyring(read_keyring(&flags.secret_file)?)
-        .state_dir(&flags.state_dir)
-        .listen(flags.listen)?)
+        .state_dir(&flags.state_dir);
+    if !flags.carry_over {
+        return Ok(server.listen(flags.listen)?);
+    }
+    let server = server.take_over(flags.take_over).hand_over(move |_| replaced.notify_one());
+    Ok(server.listen_with(flags.listen, ListenerOptions::default().carry_over(Vec::new))?)
 }
 
 /// The number in a server name such as `c17.audit.test`.
@@ -78,11 +90,11 @@ fn number_of(connection: &Connection) -> Option<u32> {
     connection.peer().server_name.as_ref()?.split('.').next()?.strip_prefix('c')?.parse().ok()
 }
 
-async fn accept(listener: &Listener, log: Log) {
+async fn accept(listener: &Listener, log: Log, unrecorded: Option<Log>) {
     let gateway: &Gateway = Box::leak(Box::new(Gateway::start(listener.endpoint().clone())));
     while let Ok(connection) = listener.accept().await {
-        match number_of(&connection) {
-            Some(number) => tokio::spawn(recorded::attend(connection, log.connection(number))),
+        match number_of(&connection).map(|number| log.connection(number)).or(unrecorded) {
+            Some(log) => tokio::spawn(listener.pausable(recorded::attend(connection, log))),
             None => tokio::spawn(async move {
                 while let Ok((send, recv)) = connection.accept_bi().await {
                     gateway.spawn(send, recv);
@@ -106,12 +118,20 @@ async fn serve_metrics(listener: &Listener, port: TcpListener) {
 async fn main() -> anyhow::Result<()> {
     let flags = Flags::parse();
     let (mut terminate, mut hangup) = (signal(SignalKind::terminate())?, signal(SignalKind::hangup())?);
-    let listener: &Listener = Box::leak(Box::new(listen(&flags)?));
-    tokio::spawn(accept(listener, Log::create(&flags.record)?));
-    tokio::spawn(serve_metrics(listener, TcpListener::bind(flags.metrics).await?));
+    let (log, replaced) = (Log::create(&flags.record)?, Arc::new(Notify::new()));
+    let unrecorded = flags.carry_over.then(Log::discard).transpose()?;
+    let listener: &Listener = Box::leak(Box::new(listen(&flags, replaced.clone())?));
+    tokio::spawn(listener.pausable(accept(listener, log, unrecorded)));
+    let port = TcpSocket::new_v4()?;
+    // A predecessor may still have it.
+    port.set_reuseport(true)?;
+    port.bind(flags.metrics)?;
+    tokio::spawn(serve_metrics(listener, port.listen(16)?));
+    eprintln!("listening on {}", flags.listen);
     loop {
         tokio::select! {
             _ = hangup.recv() => listener.endpoint().set_keyring(&read_keyring(&flags.secret_file)?)?,
+            () = replaced.notified() => return Ok(()),
             _ = terminate.recv() => break,
         }
     }

@@ -1,4 +1,5 @@
 //! Harbor's echo, tick and download streams and three more kinds, with every call and result noted.
+//! Each stream's progress is saved at every `await`, so that a successor can go on with it.
 //!
 //! | first byte | what it does |
 //! |---|---|
@@ -6,7 +7,9 @@
 //! | `C` | Like a download, and then closes the connection without waiting. |
 //! | `S` | Reads everything, late, and sends nothing. |
 
+use crate::progress::{Progress, Stage};
 use audit_record::{Log, json, unix_time};
+use bytes::{Buf, Bytes};
 use moorline::{Connection, ConnectionError, ReadError, RecvStream, SendError, SendStream};
 use std::time::Duration;
 use tokio::time::sleep;
@@ -16,11 +19,15 @@ pub const SINK_DELAY: Duration = Duration::from_millis(200);
 const CLOSE_CODE: u64 = 7;
 
 pub async fn attend(connection: Connection, log: Log) {
-    log.mark("up");
+    if connection.saved().is_empty() {
+        log.mark("up");
+        connection.save("up");
+    }
     while let Ok((send, recv)) = connection.accept_bi().await {
         let stream_log = log.stream(send.id().0);
-        let (writer, reader) = (Writer { send, log: stream_log }, Reader { recv, log: stream_log, ended: false });
-        tokio::spawn(serve(connection.clone(), log, writer, reader));
+        let writer = Writer { progress: Progress::decode(send.saved()), send, log: stream_log };
+        let reader = Reader { recv, log: stream_log, ended: false };
+        tokio::spawn(connection.pausable(serve(connection.clone(), log, writer, reader)));
     }
     let error = connection.closed().await;
     let (how, code) = match error {
@@ -35,38 +42,25 @@ pub async fn attend(connection: Connection, log: Log) {
 }
 
 async fn serve(connection: Connection, log: Log, mut writer: Writer, mut reader: Reader) {
-    let mut received = Vec::new();
-    while received.len() < header_length(received.first()) {
-        match reader.next().await {
-            Ok(Some(data)) => received.extend(data),
-            _ => return writer.abandon(),
-        }
-    }
-    let (header, rest) = received.split_at(header_length(received.first()));
-    let number = |bytes: &[u8]| bytes.iter().fold(0, |value, &byte| value << 8 | u64::from(byte));
-    let outcome = match header[0] {
-        b'E' => echo(&mut writer, &mut reader, rest).await,
-        b'T' => ticks(&mut writer, &mut reader, number(&header[1..5]), number(&header[5..])).await,
-        b'S' => {
-            sleep(SINK_DELAY).await;
-            reader.drain().await
-        }
-        _ => match reader.drain().await {
-            Ok(()) => writer.send(&pattern(number(&header[1..]))).await,
-            failed => failed,
-        },
-    };
+    let Some(header) = read_header(&mut writer, &mut reader).await else { return writer.abandon() };
+    let stage = writer.progress.stage;
+    let outcome = if stage == Stage::Serving { answer(&header, &mut writer, &mut reader).await } else { Ok(()) };
     // What has arrived is still read, whatever became of the other half.
     let read_rest = async { _ = reader.drain().await };
     let conclude = async {
         match outcome {
+            _ if stage == Stage::Noted => {}
             Err(Failure::Send(error)) => writer.end(Err(error)),
             Ok(()) if header[0] != b'X' => {
-                writer.log.mark("finish");
-                let finished = writer.send.finish();
-                if header[0] == b'C' {
-                    log.note("close", json!({"code": CLOSE_CODE}));
-                    drop(connection.close(CLOSE_CODE, ""));
+                let mut finished = Ok(());
+                if stage == Stage::Serving {
+                    writer.log.mark("finish");
+                    writer.reach(Stage::Finished);
+                    finished = writer.send.finish();
+                    if header[0] == b'C' {
+                        log.note("close", json!({"code": CLOSE_CODE}));
+                        drop(connection.close(CLOSE_CODE, ""));
+                    }
                 }
                 let outcome = if finished.is_ok() { writer.send.delivered().await } else { finished };
                 writer.end(outcome);
@@ -75,6 +69,40 @@ async fn serve(connection: Connection, log: Log, mut writer: Writer, mut reader:
         }
     };
     tokio::join!(read_rest, conclude);
+}
+
+async fn read_header(writer: &mut Writer, reader: &mut Reader) -> Option<Vec<u8>> {
+    while writer.progress.header.len() < header_length(writer.progress.header.first()) {
+        let data = reader.next().await.ok()??;
+        let header = &mut writer.progress.header;
+        header.extend(data);
+        let rest = header.split_off(header_length(header.first()).min(header.len()));
+        writer.progress.began_ns = unix_time().as_nanos() as u64;
+        if writer.progress.header.first() == Some(&b'E') {
+            writer.offer(rest.into());
+        }
+        writer.save();
+    }
+    Some(writer.progress.header.clone())
+}
+
+async fn answer(header: &[u8], writer: &mut Writer, reader: &mut Reader) -> Result<(), Failure> {
+    let number = |bytes: &[u8]| bytes.iter().fold(0, |value, &byte| value << 8 | u64::from(byte));
+    writer.flush().await?;
+    match header[0] {
+        b'E' => echo(writer, reader).await,
+        b'T' => ticks(writer, reader, number(&header[1..5]), number(&header[5..])).await,
+        b'S' => {
+            sleep(SINK_DELAY).await;
+            reader.drain().await
+        }
+        _ if writer.progress.offered > 0 => Ok(()),
+        _ => {
+            reader.drain().await?;
+            writer.progress.offered = 1;
+            writer.send(pattern(number(&header[1..])).into()).await
+        }
+    }
 }
 
 fn header_length(kind: Option<&u8>) -> usize {
@@ -89,24 +117,27 @@ fn pattern(length: u64) -> Vec<u8> {
     (0..length).map(|index| (index % 251) as u8).collect()
 }
 
-async fn echo(writer: &mut Writer, reader: &mut Reader, first: &[u8]) -> Result<(), Failure> {
-    writer.send(first).await?;
+async fn echo(writer: &mut Writer, reader: &mut Reader) -> Result<(), Failure> {
     while let Some(data) = reader.next().await? {
-        writer.send(&data).await?;
+        writer.send(data).await?;
     }
     Ok(())
 }
 
 async fn ticks(writer: &mut Writer, reader: &mut Reader, period_ms: u64, size: u64) -> Result<(), Failure> {
-    for sequence in 0u64.. {
-        writer.send.try_send(&[]).map_err(Failure::Send)?;
-        let stamp = unix_time().as_nanos() as u64;
-        writer.send(&[&sequence.to_be_bytes()[..], &stamp.to_be_bytes(), &pattern(size - 16)].concat()).await?;
-        if let Ok(ended) = tokio::time::timeout(Duration::from_millis(period_ms), reader.drain()).await {
+    loop {
+        let sequence = writer.progress.offered;
+        let due = Duration::from_nanos(writer.progress.began_ns) + Duration::from_millis(sequence * period_ms);
+        if sequence > 0
+            && let Ok(ended) = tokio::time::timeout(due.saturating_sub(unix_time()), reader.drain()).await
+        {
             return ended;
         }
+        writer.send.try_send(&[]).map_err(Failure::Send)?;
+        let stamp = unix_time().as_nanos() as u64;
+        writer.progress.offered += 1;
+        writer.send([&sequence.to_be_bytes()[..], &stamp.to_be_bytes(), &pattern(size - 16)].concat().into()).await?;
     }
-    Ok(())
 }
 
 enum Failure {
@@ -117,25 +148,49 @@ enum Failure {
 struct Writer {
     send: SendStream,
     log: Log,
+    progress: Progress,
 }
 
 impl Writer {
-    async fn send(&mut self, mut data: &[u8]) -> Result<(), Failure> {
-        // Noted first, so that the record of a killed process still bounds what it can have sent.
-        self.log.note("offer", json!({"n": data.len()}));
-        while !data.is_empty() {
-            let taken = self.send.send(data).await.map_err(Failure::Send)?;
-            self.log.note("sent", json!({"n": taken}));
-            data = &data[taken..];
-        }
-        Ok(())
+    fn save(&mut self) {
+        self.send.save(self.progress.encode());
     }
 
-    fn abandon(self) {
+    fn reach(&mut self, stage: Stage) {
+        self.progress.stage = stage;
+        self.save();
+    }
+
+    fn offer(&mut self, data: Bytes) {
+        // Noted first, so that the record of a killed process still bounds what it can have sent.
+        self.log.note("offer", json!({"n": data.len()}));
+        self.progress.unsent = data;
+    }
+
+    async fn flush(&mut self) -> Result<(), Failure> {
+        loop {
+            self.save();
+            if self.progress.unsent.is_empty() {
+                return Ok(());
+            }
+            let taken = self.send.send(&self.progress.unsent).await.map_err(Failure::Send)?;
+            self.log.note("sent", json!({"n": taken}));
+            self.progress.unsent.advance(taken);
+        }
+    }
+
+    async fn send(&mut self, data: Bytes) -> Result<(), Failure> {
+        self.offer(data);
+        self.flush().await
+    }
+
+    fn abandon(mut self) {
+        self.reach(Stage::Noted);
         self.log.outcome("send_end", "reset", Some(DROPPED_CODE));
     }
 
-    fn end(self, outcome: Result<(), SendError>) {
+    fn end(mut self, outcome: Result<(), SendError>) {
+        self.reach(Stage::Noted);
         match outcome {
             Ok(()) => self.log.outcome("send_end", "delivered", None),
             Err(SendError::Stopped(code)) => self.log.outcome("send_end", "stopped", Some(code)),
@@ -152,7 +207,7 @@ struct Reader {
 }
 
 impl Reader {
-    async fn next(&mut self) -> Result<Option<moorline::Bytes>, Failure> {
+    async fn next(&mut self) -> Result<Option<Bytes>, Failure> {
         let result = self.recv.recv().await;
         self.ended = !matches!(result, Ok(Some(_)));
         match &result {
