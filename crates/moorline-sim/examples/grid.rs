@@ -6,6 +6,8 @@ use clap::{Parser, ValueEnum};
 use moorline_core::CongestionControl;
 use moorline_sim::grid::{self, Discipline, Flow, Path, Rate, quantile};
 use moorline_sim::world::{MS, SECOND};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
 
 /// Prints a row for each suite: its figure over all paths, the paths that miss their aim, loss, and tick delay.
@@ -25,12 +27,37 @@ struct Arguments {
     /// The buffers
     #[arg(long, value_delimiter = ',', default_value = "20,100,500,2000")]
     buffer_ms: Vec<u64>,
+    /// Draw this many paths from between the least and the most of those lists, in place of their grid
+    #[arg(long)]
+    draw: Option<usize>,
     /// Changes every draw
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// Also print each path's figure, loss, and tick p50 and p99
+    /// Play each path with this many seeds
+    #[arg(long, default_value_t = 1)]
+    runs: usize,
+    /// Also print each run's figure, loss, and tick p50 and p99
     #[arg(long)]
     paths: bool,
+}
+
+impl Arguments {
+    fn paths(&self) -> Vec<Path> {
+        let Some(count) = self.draw else {
+            let rows = self.mbit.iter().flat_map(|&mbit| self.rtt_ms.iter().map(move |&rtt| (mbit, rtt)));
+            return rows
+                .flat_map(|(mbit, rtt)| self.buffer_ms.iter().map(move |&it| Path::new(mbit, rtt, it)))
+                .collect();
+        };
+        let mut rng = StdRng::seed_from_u64(self.seed);
+        let mut draw = |list: &[f64]| {
+            let [least, most] = [0.0, 1.0].map(|q| quantile(list.iter().copied(), q).ln());
+            rng.random_range(least..=most).exp()
+        };
+        let [rtt_ms, buffer_ms] =
+            [&self.rtt_ms, &self.buffer_ms].map(|it| Vec::from_iter(it.iter().map(|&ms| ms as f64)));
+        (0..count).map(|_| Path::new(draw(&self.mbit), draw(&rtt_ms) as u64, draw(&buffer_ms) as u64)).collect()
+    }
 }
 
 /// A lone flow's figure is its use of the link in 30 s. Beside CUBIC it is its share, and among its own kind Jain's
@@ -44,6 +71,7 @@ enum Suite {
     #[value(name = "jitter-40")]
     Jitter40,
     Aggregation,
+    Clumps,
     #[value(name = "loss-1")]
     Loss1,
     #[value(name = "loss-3")]
@@ -84,6 +112,7 @@ impl Suite {
             Self::Jitter10 | Self::CubicJitter => Path { jitter: 10 * MS, ..path },
             Self::Jitter40 => Path { jitter: 40 * MS, ..path },
             Self::Aggregation => Path { aggregation: 20 * MS, ..path },
+            Self::Clumps => Path { aggregation: 50 * MS, loss: 0.01, ..path },
             Self::Loss1 => Path { loss: 0.01, ..path },
             Self::Loss3 => Path { loss: 0.03, ..path },
             Self::Loss5 => Path { loss: 0.05, ..path },
@@ -142,19 +171,17 @@ impl Suite {
 }
 
 fn main() {
-    let Arguments { suites, cubic, mbit, rtt_ms, buffer_ms, seed, paths: prints_paths } = Arguments::parse();
+    let arguments = Arguments::parse();
+    let Arguments { ref suites, cubic, seed, runs, .. } = arguments;
     let control = if cubic { CongestionControl::Cubic } else { CongestionControl::Keel };
-    let rows = mbit.iter().flat_map(|&mbit| rtt_ms.iter().map(move |&rtt| (mbit, rtt)));
-    let paths: Vec<_> =
-        rows.flat_map(|(mbit, rtt)| buffer_ms.iter().map(move |&it| Path::new(mbit, rtt, it))).collect();
+    let paths: Vec<_> = arguments.paths().into_iter().flat_map(|path| std::iter::repeat_n(path, runs)).collect();
     println!("suite           least  p10  med most  missed  loss % med most  over 3%  tick p50 med  p90  p99 med  p90");
-    for &suite in if suites.is_empty() { Suite::value_variants() } else { &suites } {
+    for &suite in if suites.is_empty() { Suite::value_variants() } else { suites } {
         let draws = |index: usize| seed << 16 | index as u64;
         let work = paths.par_iter().enumerate().with_max_len(1);
         let cells: Vec<_> = work.map(|(index, &path)| suite.run(control, path, draws(index))).collect();
-        for (paths, cells) in paths.chunks(buffer_ms.len()).zip(cells.chunks(buffer_ms.len())).filter(|_| prints_paths)
-        {
-            print!("{:4} Mbit/s {:3} ms", paths[0].mbit, paths[0].rtt / MS);
+        for (path, cells) in paths.iter().step_by(runs).zip(cells.chunks(runs)).filter(|_| arguments.paths) {
+            print!("{:5.1} Mbit/s {:3} ms {:4} ms", path.mbit, path.rtt / MS, path.buffer / MS);
             for Cell { figure, misses, loss, ticks: [p50, p99] } in cells {
                 print!(" | {figure:4.2}{} {:4.1}% {p50:4.0}/{p99:4.0}", if *misses { '!' } else { ' ' }, loss * 100.0);
             }

@@ -112,3 +112,36 @@ fn its_own_flows_share_evenly_and_keep_the_queue_short_though_their_clocks_diffe
     let (index, p50) = (run.fairness(30..90), run.tick_ms(0, 30..89, 0.5));
     assert!(index > 0.9 && p50 < 60.0, "Jain's index is {index}, and the median tick takes {p50} ms");
 }
+
+/// The rival's queue is short beside the round trip, or the flow that comes late has never seen the path empty.
+#[test]
+fn it_gets_its_fifth_beside_cubic_on_a_long_path_and_when_it_joins_a_full_buffer() {
+    for (path, seed) in [(Path::new(20.0, 300, 100), 1), (Path::new(20.0, 300, 100), 2), (Path::new(4.0, 100, 500), 1)]
+    {
+        let run = run(path, &[Flow::new(Cubic, 1), Flow::new(Keel, 11)], 90, seed);
+        let share = run.share(1, 30..90) / (run.share(0, 30..90) + run.share(1, 30..90));
+        assert!((0.25..0.75).contains(&share), "{share} on {path:?}");
+    }
+}
+
+/// Jitter is foreign delay that never goes, and must not keep the contest alive.
+#[test]
+fn the_queue_is_short_again_soon_after_a_rival_has_left() {
+    for jitter in [0, 10 * MS, 40 * MS] {
+        let mut rival = Flow::new(Cubic, 1);
+        rival.transfers[0].span.end = 30 * SECOND;
+        let run = run(Path { jitter, ..Path::new(4.0, 40, 1000) }, &[Flow::new(Keel, 1), rival], 90, 1);
+        let (used, p50) = (run.share(0, 60..90), run.tick_ms(0, 60..89, 0.5));
+        assert!(used > 0.8 && p50 < 40.0 + (jitter / MS) as f64, "{used} of the link and {p50} ms at {jitter}");
+    }
+}
+
+#[test]
+fn flows_of_a_few_packets_each_share_evenly() {
+    for (starts, seed) in [&[1, 11][..], &[1, 6, 11, 16]].into_iter().flat_map(|it| (1..=6).map(move |seed| (it, seed)))
+    {
+        let flows = Vec::from_iter(starts.iter().map(|&start| Flow::new(Keel, start)));
+        let index = run(Path::new(1.0, 300, 2000), &flows, 120, seed).fairness(30..120);
+        assert!(index > 0.9, "{index} among {starts:?} with seed {seed}");
+    }
+}

@@ -100,6 +100,10 @@ impl Controller for Cubic {
         }
     }
 
+    fn is_slow_start(&self) -> bool {
+        self.curve.in_slow_start()
+    }
+
     fn limits(&self) -> Limits {
         let pace = if self.curve.in_slow_start() { Pace::SLOW_START } else { Pace { gain: 1.25, ..Pace::SLOW_START } };
         Limits { window: self.curve.window as u64, pace, ..Limits::INITIAL }

@@ -96,6 +96,7 @@ impl Limits {
 
 trait Controller: std::fmt::Debug + Send {
     fn limits(&self) -> Limits;
+    fn is_slow_start(&self) -> bool;
     /// `demand` is what is in flight, with what is accepted and still waits.
     fn on_sent(&mut self, demand: u64, datagram_size: u16);
     /// It comes before any loss that the same ACK reveals.
@@ -244,7 +245,7 @@ impl Congestion {
     /// Of a controller only its window passes, so that the next release may have another.
     pub fn save(&self, out: &mut Vec<u8>) {
         let Self { bulk, packets, losses, strain: _, algorithm: _ } = self;
-        let window = bulk.as_ref().map(|bulk| (bulk.limits.window, bulk.limits.pace.gain >= Pace::SLOW_START.gain));
+        let window = bulk.as_ref().map(|bulk| (bulk.limits.window, bulk.controller.is_slow_start()));
         ((*packets, *losses), window).save(out);
     }
 

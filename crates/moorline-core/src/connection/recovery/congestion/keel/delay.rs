@@ -3,8 +3,6 @@
 use super::TARGET;
 use crate::connection::recovery::congestion::History;
 
-/// Our own queue for each unit of foreign delay. Less yields to CUBIC, and more lengthens ticks under jitter.
-const MATCHED: f32 = 0.7;
 /// The samples over which jitter is averaged.
 const JITTER_SAMPLES: f32 = 32.0;
 /// With fewer samples than this, the RTT's variance is still mostly its initial guess.
@@ -20,7 +18,7 @@ pub(super) struct Delays {
     pub floor: f32,
     pub jitter: f32,
     last_step: f32,
-    /// The time that a full packet takes through the bottleneck.
+    /// The time that a full packet takes at the delivery rate.
     pub packet_time: f32,
 }
 
@@ -70,9 +68,15 @@ impl Delays {
         (self.floor - self.empty()).max(0.0)
     }
 
-    /// The round trip with as much of our own queue as foreign delay and jitter entitle us to.
+    /// The round trip that shows no queue of ours. A flow with a small share has a long packet time, and so yields
+    /// later than its siblings.
     pub fn entitled(&self) -> f32 {
-        self.base() + self.foreign() * (1.0 + MATCHED) + self.jitter
+        self.base() + self.foreign() + self.jitter + self.packet_time
+    }
+
+    /// Whether the last sample shows more of our own queue than the target.
+    pub fn shows_queue(&self) -> bool {
+        self.latest > self.entitled() + TARGET
     }
 
     /// Whether neither of the last two samples shows a queue of ours.

@@ -2,6 +2,7 @@
 //!
 //! A run of adjacent lost packets counts as one loss.
 
+use super::delay::Delays;
 use crate::connection::recovery::congestion::cubic::Curve;
 use crate::connection::recovery::congestion::{Acked, History, Lost};
 
@@ -20,8 +21,9 @@ const SLACK_MAX: f32 = 10.0;
 const RECENT_PACKETS: f32 = 200.0;
 const RECENT_RATE_PER_PACKET: f32 = 0.02;
 const RECENT_RATE_MAX: f32 = 0.125;
-/// After a cut for too many losses, this many more must pass before one counts as a guess.
-const CUTS_UNTIL_GUESS: u8 = 8;
+/// The losses while calm that show a lossy radio: one, or two if the buffer is tiny. Cuts halve the count.
+const EVIDENCE: f32 = 0.5;
+const EVIDENCE_IN_TINY_BUFFER: f32 = 1.5;
 
 /// What the path loses while it is calm.
 #[derive(Debug)]
@@ -33,10 +35,6 @@ struct Radio {
 impl Radio {
     fn rate(&self) -> f32 {
         self.losses / (self.packets + 1.0)
-    }
-
-    fn is_lossy(&self) -> bool {
-        self.losses >= 0.5
     }
 
     fn on_acked(&mut self, packets: f32) {
@@ -54,7 +52,10 @@ pub(super) struct LossWindow {
     cut_from: f32,
     /// That cut was only for want of evidence about the radio.
     is_guess: bool,
-    cuts_until_guess: u8,
+    /// A cut has been for more losses than any radio explains.
+    has_overflowed: bool,
+    /// Loss has been heavy with no queue to be seen, so a calm path proves little.
+    is_buffer_tiny: bool,
     radio: Radio,
     /// Losses beyond what the radio explains, and those of them that were counted as the radio's.
     excess: f32,
@@ -78,7 +79,8 @@ impl LossWindow {
             before_cut: None,
             cut_from: f32::INFINITY,
             is_guess: false,
-            cuts_until_guess: 0,
+            has_overflowed: false,
+            is_buffer_tiny: false,
             radio: Radio { packets: history.packets.into(), losses: history.losses.into() },
             excess: 0.0,
             calm_excess: 0.0,
@@ -92,13 +94,13 @@ impl LossWindow {
     }
 
     /// Whether a loss now could not be ours. `window` is the smaller of Keel's two.
-    fn is_calm(&self, window: f32, is_drained: bool) -> bool {
-        is_drained && window < NEAR_LAST_CUT * self.cut_from
+    pub fn is_calm(&self, window: f32, delays: &Delays) -> bool {
+        delays.is_drained() && window < NEAR_LAST_CUT * self.cut_from
     }
 
-    pub fn on_acked(&mut self, ack: &Acked, window: f32, is_drained: bool, is_full: bool) {
+    pub fn on_acked(&mut self, ack: &Acked, window: f32, delays: &Delays, is_full: bool) {
         let packets = ack.packets as f32;
-        if self.is_calm(window, is_drained) {
+        if self.is_calm(window, delays) {
             self.radio.on_acked(packets);
         }
         self.recent_losses *= (1.0 - packets / RECENT_PACKETS).max(0.0);
@@ -109,21 +111,24 @@ impl LossWindow {
         }
     }
 
-    pub fn on_lost(&mut self, lost: &Lost, window: f32, is_drained: bool) -> Verdict {
+    pub fn on_lost(&mut self, lost: &Lost, window: f32, delays: &Delays) -> Verdict {
         let (losses, is_mark) = (lost.runs as f32, lost.runs == 0);
         self.recent_losses += losses;
         if self.curve.is_some_and(|curve| curve.is_from_before_recovery(lost.sent)) {
             return Verdict::Borne;
         }
         let slack = (SLACK_MIN + 2.0 * (self.radio.losses - self.calm_excess)).clamp(SLACK_MIN, SLACK_MAX);
-        let is_calm = self.is_calm(window, is_drained);
+        let is_calm = self.is_calm(window, delays);
         self.excess += losses;
         if is_calm {
             (self.radio.losses, self.calm_excess) = (self.radio.losses + losses, self.calm_excess + losses);
         }
         let rate_max = RECENT_RATE_MAX.min(RECENT_RATE_PER_PACKET * window / f32::from(lost.datagram_size));
-        let is_excessive = self.excess > slack;
-        if !is_mark && !is_excessive && self.radio.is_lossy() && self.recent_losses < rate_max * RECENT_PACKETS {
+        let (is_excessive, is_heavy) = (self.excess > slack, self.recent_losses >= rate_max * RECENT_PACKETS);
+        self.has_overflowed |= is_excessive || is_heavy;
+        self.is_buffer_tiny |= is_heavy && !delays.shows_queue();
+        let is_lossy = self.radio.losses >= if self.is_buffer_tiny { EVIDENCE_IN_TINY_BUFFER } else { EVIDENCE };
+        if is_lossy && !(is_mark || is_excessive || is_heavy) {
             if !(is_calm && self.is_guess) {
                 return Verdict::Borne;
             }
@@ -132,8 +137,7 @@ impl LossWindow {
             self.undo();
             return Verdict::Undone(cut_from);
         }
-        self.cuts_until_guess = if is_excessive { CUTS_UNTIL_GUESS } else { self.cuts_until_guess.saturating_sub(1) };
-        self.is_guess = !is_mark && !self.radio.is_lossy() && self.cuts_until_guess == 0;
+        self.is_guess = !(is_mark || self.has_overflowed);
         // The evidence counts for half from now on. Halving only the losses made each cut bring on the next.
         let losses = self.radio.losses - if is_excessive { self.calm_excess } else { 0.0 };
         self.radio = Radio { packets: self.radio.packets / 2.0, losses: losses.max(0.0) / 2.0 };

@@ -1,8 +1,9 @@
 //! Keel: a delay window and a loss window, of which the smaller counts. docs/congestion.md has the rules.
 //!
 //! The delay window grows until a queue stands, and then *dips*: no bulk is accepted until our own bytes have left
-//! that queue. What delay remains is foreign (another flow, jitter, a new route). Yielding would not shorten it,
-//! so the window may then match a part of it. Times are microseconds, and rates bytes a microsecond.
+//! that queue. What delay remains is foreign (another flow, jitter, a new route), and yielding would not shorten it.
+//! A buffer that overflows under foreign delay is *contested*, and there only the loss window counts. Times are
+//! microseconds, and rates bytes a microsecond.
 
 mod delay;
 mod loss;
@@ -19,11 +20,17 @@ const TARGET: f32 = 20e3;
 const DEPTH: f32 = 0.9;
 /// A dip by the clock goes deeper, since a flow that came late may never have seen the path empty.
 const DEPTH_BY_CLOCK: f32 = 0.7;
+/// In a contest a deep dip would drain the rival's queue too, and so pass it off as ours.
+const DEPTH_IN_CONTEST: f32 = 0.95;
+/// The least that a dip leaves in flight: a packet to time, and a few messages.
+const DIP_PACKETS_MIN: f32 = 1.25;
+/// A queue is ours if a dip removes this many times what remains, and the target.
+const OWN_QUEUE_RATIO: f32 = 3.0;
+/// A contest ends after this many such dips in a row. One may have coincided with the rival's cut.
+const DIPS_TO_END_CONTEST: u8 = 2;
 /// On a long path the queue is a small part of the window, and flows that gave up only that would take minutes to
 /// converge.
 const RESUMED_MAX: f32 = 0.8;
-/// Only a round trip that is this long without our own queue may be another flow's full buffer.
-const CONTESTED_RTT_MIN: f32 = 400e3;
 /// The fewest round trips between dips by the clock, and the same while the floor is in doubt.
 const ROUNDS_BETWEEN_DIPS: f32 = 8.0;
 const ROUNDS_BETWEEN_DIPS_IN_DOUBT: f32 = 2.0;
@@ -35,7 +42,10 @@ const ROUND_MIN: f32 = 60e3;
 const STEP_SCALE_MAX: f32 = 3.0;
 /// ACKs every 25 ms would save 42% of the uplink's packets, and add 7 ms to the median tick.
 const ACK_INTERVAL: Micros = 8 * MILLISECOND;
-const PACE: Pace = Pace { gain: 1.25, burst_time: 4 * MILLISECOND as u32 };
+/// The faster a clump of ACKs is answered, the sooner a shallow buffer overflows.
+const PACE: Pace = Pace { gain: 1.15, burst_time: 4 * MILLISECOND as u32 };
+/// The window still doubles each round trip, but builds less queue before the link is full.
+const PACE_IN_SLOW_START: Pace = Pace { gain: 1.5, ..Pace::SLOW_START };
 
 #[derive(Clone, Copy, Debug)]
 enum Phase {
@@ -49,6 +59,8 @@ struct Dip {
     /// The bytes that may stay in flight.
     limit: f32,
     began: Instant,
+    /// The flight when it began, or none in slow start, and the round trip that this flight caused.
+    flight: Option<f32>,
     rtt_before: f32,
     /// When the flight had fallen to the limit.
     drained: Instant,
@@ -56,7 +68,7 @@ struct Dip {
     sum: f32,
     samples: f32,
     is_by_clock: bool,
-    /// The delay is probably still foreign, so bulk resumes without waiting for the answer.
+    /// The delay is probably still a rival's, so bulk resumes without waiting for the answer.
     is_brief: bool,
 }
 
@@ -76,12 +88,15 @@ pub(super) struct Keel {
     delays: Delays,
     /// The window when the last dip began.
     peak: f32,
-    /// The floor that the last dip by the clock found.
+    /// The floor as the last dip set it, and the round trip that that dip found.
     floor_found: f32,
+    last_low: f32,
     /// The floor may be wrong, so the next dip by the clock comes soon.
     is_in_doubt: bool,
-    /// Another flow fills the buffer, so only the loss window counts.
-    is_contested: bool,
+    /// While another flow fills the buffer, the dips that must yet find the queue to be ours.
+    contest: u8,
+    /// What left before this may have been lost to slow start's own excess.
+    first_dip_ended: Instant,
     queue: Option<Queue>,
     /// The delivery rate.
     rate: f32,
@@ -104,8 +119,10 @@ impl Keel {
             loss: LossWindow::new(history),
             peak: 0.0,
             floor_found: delays.floor,
+            last_low: f32::INFINITY,
             is_in_doubt: false,
-            is_contested: false,
+            contest: 0,
+            first_dip_ended: Instant::NEVER,
             queue: None,
             rate: INITIAL_WINDOW as f32 / delays.latest,
             round_began: history.now,
@@ -120,6 +137,18 @@ impl Keel {
 
     fn window(&self) -> f32 {
         self.delay_window.min(self.loss.window())
+    }
+
+    fn is_contested(&self) -> bool {
+        self.contest > 0
+    }
+
+    fn has_foreign_delay(&self) -> bool {
+        self.delays.foreign() > TARGET / 2.0
+    }
+
+    fn demand(&self) -> f32 {
+        self.demand[0].max(self.demand[1])
     }
 
     fn set_rate(&mut self, rate: f32) {
@@ -139,7 +168,7 @@ impl Keel {
 
     fn watch_queue(&mut self, ack: &Acked) {
         self.queue = match self.queue {
-            _ if self.is_contested || self.delays.latest <= self.delays.entitled() + TARGET => None,
+            _ if self.is_contested() || !self.delays.shows_queue() => None,
             None => Some(Queue { since: ack.now, bytes_acked: 0.0, samples: 1 }),
             Some(Queue { since, bytes_acked, samples }) => Some(Queue {
                 since,
@@ -153,7 +182,8 @@ impl Keel {
     /// foreign. Periods are powers of two, so that the times of a longer one are among those of a shorter.
     fn last_dip_time(&self, ack: &Acked) -> Instant {
         let rounds = if self.is_in_doubt { ROUNDS_BETWEEN_DIPS_IN_DOUBT } else { ROUNDS_BETWEEN_DIPS };
-        let period = ((rounds * (ack.smoothed_rtt as f32).max(ROUND_MIN)) as Micros).next_power_of_two();
+        let round = if self.is_contested() { ack.smoothed_rtt as f32 } else { self.delays.floor };
+        let period = ((rounds * round.max(ROUND_MIN)) as Micros).next_power_of_two();
         Instant(ack.now.0.saturating_sub(ack.now.0.wrapping_add(ack.unix_offset) % period))
     }
 
@@ -161,7 +191,7 @@ impl Keel {
     fn consider_dip(&mut self, ack: &Acked, last_ack: Instant) -> bool {
         let (now, delays) = (ack.now, &self.delays);
         let stands = |queue: &Queue| queue.samples >= 3 && (now - queue.since) as f32 >= TARGET.max(delays.floor / 2.0);
-        let goes_by_clock = self.is_in_doubt || self.is_contested || delays.foreign() > TARGET / 2.0;
+        let goes_by_clock = self.is_in_doubt || self.is_contested() || self.has_foreign_delay();
         let dip_time = self.last_dip_time(ack);
         match (self.phase, self.queue.filter(stands)) {
             _ if delays.latest <= delays.base() + TARGET / 2.0 => return false,
@@ -177,24 +207,33 @@ impl Keel {
     fn dip(&mut self, began: Instant, is_by_clock: bool, rate: f32) {
         let rate_max = self.window() / self.delays.latest;
         self.set_rate(rate.clamp(0.4 * rate_max, rate_max));
+        let base = self.delays.base();
+        let span = match is_by_clock {
+            _ if self.is_contested() => DEPTH_IN_CONTEST * base,
+            true => DEPTH_BY_CLOCK * (base + self.delays.foreign()),
+            false => DEPTH * base,
+        };
         self.phase = Phase::Dip(Dip {
-            limit: (if is_by_clock { DEPTH_BY_CLOCK } else { DEPTH } * self.rate * self.delays.base())
-                .max(2.0 * self.segment),
+            limit: (self.rate * span).max(DIP_PACKETS_MIN * self.segment),
             began,
+            flight: matches!(self.phase, Phase::Grow).then(|| self.window().min(self.demand())),
             rtt_before: self.delays.latest,
             drained: Instant::NEVER,
             sum: 0.0,
             samples: 0.0,
             is_by_clock,
-            is_brief: is_by_clock && !self.is_in_doubt && self.delays.foreign() > 3.0 * TARGET,
+            is_brief: self.is_contested() && !self.is_in_doubt,
         });
     }
 
     fn continue_dip(&mut self, mut dip: Dip, ack: &Acked) {
+        if ack.sent <= dip.began && ack.rtt.is_some() {
+            dip.rtt_before += (self.delays.latest - dip.rtt_before) / 4.0;
+        }
         if ack.sent >= dip.drained && ack.rtt.is_some() {
             (dip.sum, dip.samples) = (dip.sum + self.delays.latest, dip.samples + 1.0);
             if (ack.sent - dip.drained) as f32 >= self.delays.latest / if dip.is_brief { 8.0 } else { 4.0 } {
-                return self.end_dip(dip);
+                return self.end_dip(dip, ack.now);
             }
         } else if dip.drained == Instant::NEVER && (ack.in_flight as f32 <= dip.limit || ack.sent > dip.began) {
             // A sibling's packets may be further back in the queue than ours were.
@@ -204,26 +243,49 @@ impl Keel {
         self.phase = Phase::Dip(dip);
     }
 
-    fn end_dip(&mut self, dip: Dip) {
-        let (mean, window) = (dip.sum / dip.samples, self.window());
+    fn end_dip(&mut self, dip: Dip, now: Instant) {
+        let mean = dip.sum / dip.samples;
         let low = mean + (self.delays.floor - mean).clamp(0.0, self.delays.jitter);
-        let has_drained = low < self.delays.empty() + TARGET / 2.0;
+        let remains = (low - self.delays.empty()).max(0.0);
+        let has_drained = remains < TARGET / 2.0;
         // What is left may be a sibling's, which only a dip by the clock can show.
         self.is_in_doubt = !has_drained && !dip.is_by_clock;
         if !self.is_in_doubt {
-            (self.delays.floor, self.floor_found) = (low, low);
+            // A sibling may have missed this dip, so it takes two to raise the floor.
+            let floor = if self.is_contested() { low } else { low.min(self.last_low) };
+            (self.delays.floor, self.floor_found, self.last_low) = (floor, floor, low);
         }
-        self.is_contested &= low > CONTESTED_RTT_MIN.max(dip.rtt_before / 2.0);
-        let resumed = self.rate * self.delays.entitled().max(low);
+        if self.is_contested() {
+            let is_ours = dip.rtt_before - low >= OWN_QUEUE_RATIO * remains + TARGET;
+            self.contest = if is_ours { self.contest - 1 } else { DIPS_TO_END_CONTEST };
+            self.is_in_doubt |= is_ours && self.is_contested();
+        }
+        if !self.is_contested() {
+            self.resume_after(&dip, low, has_drained);
+        }
+        (self.phase, self.queue, self.first_dip_ended) = (Phase::Grow, None, self.first_dip_ended.min(now));
+    }
+
+    /// Takes our own queue off the delay window.
+    fn resume_after(&mut self, dip: &Dip, low: f32, has_drained: bool) {
+        // The measured rate of a flow of few packets is too low. This way all flows on a queue give up the same part.
+        let (rate, window) = (dip.flight.map_or(self.rate, |flight| flight / dip.rtt_before), self.window());
+        let resumed = rate * self.delays.entitled().max(low);
         let resumed = if has_drained { resumed.min(RESUMED_MAX * window) } else { resumed };
-        if resumed < 0.9 * window && !self.is_contested {
-            // Messages alone need about this much. And what is in flight again stays within reach of the window (P1).
+        if resumed < 0.9 * window {
+            // Messages alone need about this much.
             let least = 3.0 * self.segment + 0.008 * self.delays.foreign();
-            let least = if dip.is_brief { least.max(0.7 * window) } else { least };
-            self.is_in_doubt |= dip.is_brief && resumed < 0.7 * least;
             (self.peak, self.delay_window, self.age) = (window, resumed.min(self.delay_window).max(least), 0.0);
         }
-        (self.phase, self.queue) = (Phase::Grow, None);
+    }
+
+    /// Whether the buffer seems to have overflowed with bytes that were not ours.
+    fn suggests_rival(&self, lost: &Lost) -> bool {
+        // A window that has not grown for a round trip did not fill it.
+        let has_yielded = self.queue.is_some_and(|queue| (lost.now - queue.since) as f32 > self.delays.latest);
+        lost.sent > self.first_dip_ended
+            && !self.loss.is_calm(self.window(), &self.delays)
+            && (self.has_foreign_delay() || has_yielded)
     }
 
     /// What the delay window gains in a round trip.
@@ -246,6 +308,10 @@ impl Controller for Keel {
         }
     }
 
+    fn is_slow_start(&self) -> bool {
+        matches!(self.phase, Phase::SlowStart) && self.loss.window().is_infinite()
+    }
+
     fn limits(&self) -> Limits {
         Limits {
             window: self.window() as u64,
@@ -254,10 +320,7 @@ impl Controller for Keel {
                 _ => u64::MAX,
             },
             ack_interval: ACK_INTERVAL,
-            pace: match self.phase {
-                Phase::SlowStart if self.loss.window().is_infinite() => Pace::SLOW_START,
-                _ => PACE,
-            },
+            pace: if self.is_slow_start() { PACE_IN_SLOW_START } else { PACE },
         }
     }
 
@@ -267,7 +330,7 @@ impl Controller for Keel {
     }
 
     fn on_acked(&mut self, ack: &Acked) {
-        let (window, bytes, demand) = (self.window(), ack.bytes as f32, self.demand[0].max(self.demand[1]));
+        let (window, bytes, demand) = (self.window(), ack.bytes as f32, self.demand());
         let (is_used, is_full) = (demand >= 0.5 * window, demand >= 0.9 * window);
         self.segment = ack.datagram_size.into();
         if let Some(rtt) = ack.rtt {
@@ -278,7 +341,7 @@ impl Controller for Keel {
         }
         let last_ack = std::mem::replace(&mut self.last_ack, ack.now);
         self.count_round(ack, is_used);
-        self.loss.on_acked(ack, window, self.delays.is_drained(), is_full);
+        self.loss.on_acked(ack, window, &self.delays, is_full);
         self.watch_queue(ack);
         if let Phase::Dip(dip) = self.phase {
             return self.continue_dip(dip, ack);
@@ -291,7 +354,7 @@ impl Controller for Keel {
         let gain = match self.phase {
             _ if self.queue.is_some() || self.delay_window > 1.25 * window => 0.0,
             Phase::SlowStart if is_used => 1.0,
-            Phase::Grow if is_full && self.is_contested => 1.0,
+            Phase::Grow if is_full && self.is_contested() => 1.0,
             Phase::Grow if is_full => {
                 self.age += bytes / window * (self.delays.latest / ROUND_MIN).min(1.0);
                 self.growth() / window
@@ -302,13 +365,11 @@ impl Controller for Keel {
     }
 
     fn on_lost(&mut self, lost: &Lost) -> bool {
-        let verdict = self.loss.on_lost(lost, self.window(), self.delays.is_drained());
-        match (&verdict, self.queue) {
-            (&Verdict::Undone(window), _) => self.delay_window = self.delay_window.min(window),
-            // The window has not grown for a round trip, so it was another flow that filled the buffer.
-            (Verdict::Cut, Some(queue)) if (lost.now - queue.since) as f32 > self.delays.latest => {
-                self.is_contested |= self.delays.floor > CONTESTED_RTT_MIN;
-            }
+        let suggests_rival = self.suggests_rival(lost);
+        let verdict = self.loss.on_lost(lost, self.window(), &self.delays);
+        match verdict {
+            Verdict::Undone(window) => (self.delay_window, self.contest) = (self.delay_window.min(window), 0),
+            Verdict::Cut if suggests_rival => self.contest = DIPS_TO_END_CONTEST,
             _ => {}
         }
         verdict == Verdict::Cut
@@ -316,6 +377,7 @@ impl Controller for Keel {
 
     fn on_spurious_loss(&mut self, undoes: bool) {
         self.loss.on_spurious_loss(undoes);
+        self.contest = if undoes { 0 } else { self.contest };
     }
 
     fn on_persistent_congestion(&mut self, datagram_size: u16) {
