@@ -14,12 +14,14 @@ const RENO_ALPHA: f32 = 3.0 * (1.0 - BETA) / (1.0 + BETA);
 pub(super) struct Curve {
     window: f64,
     slow_start_threshold: f32,
-    window_before_loss: f32,
+    /// W_max, which fast convergence may lower, and cwnd_prior, which it does not.
+    plateau: f32,
+    window_before_cut: f32,
     reno_window: f32,
     /// Seconds along the curve, relative to its plateau. Only time spent using the window counts
-    /// (RFC 9438 5.8).
+    /// (RFC 9438 4.2).
     time_from_plateau: f32,
-    last_growth: Instant,
+    last_ack: Instant,
     /// Packets that left before this belong to the last cut.
     recovery_end: Instant,
 }
@@ -29,10 +31,11 @@ impl Default for Curve {
         Self {
             window: INITIAL_WINDOW as f64,
             slow_start_threshold: f32::INFINITY,
-            window_before_loss: 0.0,
+            plateau: 0.0,
+            window_before_cut: 0.0,
             reno_window: 0.0,
             time_from_plateau: 0.0,
-            last_growth: Instant::default(),
+            last_ack: Instant::default(),
             recovery_end: Instant::default(),
         }
     }
@@ -51,23 +54,27 @@ impl Curve {
         sent < self.recovery_end
     }
 
-    /// Call it only while the window is what limits the sender.
-    pub fn on_acked(&mut self, ack: &Acked) {
+    /// It grows only if the window `is_used`, and so is what limits the sender.
+    pub fn on_acked(&mut self, ack: &Acked, is_used: bool) {
         if self.is_from_before_recovery(ack.sent) {
+            return;
+        }
+        // After a pause, the window has been in use only since this packet left.
+        let elapsed = ack.now - std::mem::replace(&mut self.last_ack, ack.now).max(ack.sent);
+        if !is_used {
             return;
         }
         let (window, bytes, segment) = (self.window(), ack.bytes as f32, f32::from(ack.datagram_size));
         let growth = if self.in_slow_start() {
             bytes
         } else {
-            self.time_from_plateau += (ack.now - self.last_growth).min(2 * ack.smoothed_rtt) as f32 / 1e6;
+            self.time_from_plateau += elapsed as f32 / 1e6;
             let ahead = self.time_from_plateau + ack.smoothed_rtt as f32 / 1e6;
-            let target = (self.window_before_loss + C * ahead.powi(3) * segment).clamp(window, 1.5 * window);
-            let alpha = if self.reno_window < self.window_before_loss { RENO_ALPHA } else { 1.0 };
+            let target = (self.plateau + C * ahead.powi(3) * segment).clamp(window, 1.5 * window);
+            let alpha = if self.reno_window < self.window_before_cut { RENO_ALPHA } else { 1.0 };
             self.reno_window += alpha * segment * bytes / window;
             ((target - window) * bytes / window).max(self.reno_window - window)
         };
-        self.last_growth = ack.now;
         self.window = (self.window + f64::from(growth)).min(WINDOW_MAX.into());
     }
 
@@ -75,11 +82,12 @@ impl Curve {
     pub fn cut_from(&mut self, window: f32, lost: &Lost) {
         let segment = f32::from(lost.datagram_size);
         // Fast convergence (RFC 9438 4.7).
-        self.window_before_loss = if window < self.window_before_loss { window * (1.0 + BETA) / 2.0 } else { window };
+        self.plateau = if window < self.plateau { window * (1.0 + BETA) / 2.0 } else { window };
+        self.window_before_cut = window;
         let reduced = (window * BETA).max(2.0 * segment);
         (self.window, self.slow_start_threshold, self.reno_window) = (reduced.into(), reduced, reduced);
-        self.time_from_plateau = -((self.window_before_loss - reduced) / segment / C).cbrt();
-        (self.recovery_end, self.last_growth) = (lost.now + 1, lost.now);
+        self.time_from_plateau = -((self.plateau - reduced) / segment / C).cbrt();
+        (self.recovery_end, self.last_ack) = (lost.now + 1, lost.now);
     }
 }
 
@@ -96,7 +104,7 @@ impl Controller for Cubic {
         self.curve.window = window.into();
         if !is_slow_start {
             let curve = &mut self.curve;
-            (curve.slow_start_threshold, curve.window_before_loss, curve.reno_window) = (window, window, window);
+            (curve.slow_start_threshold, curve.plateau, curve.reno_window) = (window, window, window);
         }
     }
 
@@ -116,9 +124,7 @@ impl Controller for Cubic {
     }
 
     fn on_acked(&mut self, ack: &Acked) {
-        if self.is_used {
-            self.curve.on_acked(ack);
-        }
+        self.curve.on_acked(ack, self.is_used);
     }
 
     fn on_lost(&mut self, lost: &Lost) -> bool {
@@ -139,7 +145,7 @@ impl Controller for Cubic {
     fn on_persistent_congestion(&mut self, datagram_size: u16) {
         // The curve starts afresh from where slow start ends (RFC 9438 4.8).
         let curve = &mut self.curve;
-        (curve.window_before_loss, curve.time_from_plateau) = (curve.slow_start_threshold, 0.0);
+        (curve.plateau, curve.time_from_plateau) = (curve.slow_start_threshold, 0.0);
         (curve.window, curve.recovery_end) = (2.0 * f64::from(datagram_size), Instant::default());
     }
 }
@@ -185,6 +191,37 @@ mod tests {
             cubic.limits().window >= 120_000
         });
         assert!(matches!(rounds, Some(40..=85)), "{rounds:?}");
+    }
+
+    /// RFC 9438 4.2.
+    #[test]
+    fn time_without_use_of_the_window_does_not_move_along_the_curve() {
+        let seconds_gained = |acks: &[(u64, bool)]| {
+            let mut cubic = cut_to_84_000();
+            let before = cubic.curve.time_from_plateau;
+            for &(now, is_used) in acks {
+                cubic.is_used = is_used;
+                acknowledge(&mut cubic, now, 1200);
+            }
+            cubic.curve.time_from_plateau - before
+        };
+        let (after_idle, after_light_use) =
+            (seconds_gained(&[(9_000_000, true)]), seconds_gained(&[(9_000_000, false), (9_010_000, true)]));
+        assert!(
+            (after_idle - 0.05).abs() < 1e-4 && (after_light_use - 0.01).abs() < 1e-4,
+            "{after_idle}, {after_light_use}"
+        );
+    }
+
+    /// RFC 9438 4.3.
+    #[test]
+    fn after_fast_convergence_the_reno_estimate_speeds_up_only_at_the_window_that_was_cut() {
+        let mut cubic = cut_to_84_000();
+        cubic.on_lost(&Lost { now: Instant(300), sent: Instant(200), runs: 1, datagram_size: 1200 });
+        assert!(cubic.curve.plateau < 80_000.0);
+        (cubic.curve.window, cubic.curve.reno_window) = (80_000.0, 80_000.0);
+        acknowledge(&mut cubic, 100_000, 80_000);
+        assert!((cubic.curve.reno_window - 80_000.0 - RENO_ALPHA * 1200.0).abs() < 1.0);
     }
 
     /// RFC 9438 4.6.

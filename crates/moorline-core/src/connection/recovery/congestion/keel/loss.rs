@@ -106,8 +106,8 @@ impl LossWindow {
         self.recent_losses *= (1.0 - packets / RECENT_PACKETS).max(0.0);
         self.excess = (self.excess - 2.0 * self.radio.rate().min(RADIO_RATE_MAX) * packets).max(0.0);
         self.calm_excess = self.calm_excess.min(self.excess);
-        if let Some(curve) = self.curve.as_mut().filter(|curve| is_full && curve.window() < 2.0 * window) {
-            curve.on_acked(ack);
+        if let Some(curve) = &mut self.curve {
+            curve.on_acked(ack, is_full && curve.window() < 2.0 * window);
         }
     }
 
