@@ -3,6 +3,8 @@
 use super::TARGET;
 use crate::connection::recovery::congestion::History;
 
+/// A rate that was measured across a stall must not entitle a flow to seconds of queue.
+const PACKET_TIME_MAX: f32 = 5.0 * TARGET;
 /// The samples over which jitter is averaged.
 const JITTER_SAMPLES: f32 = 32.0;
 /// With fewer samples than this, the RTT's variance is still mostly its initial guess.
@@ -71,7 +73,7 @@ impl Delays {
     /// The round trip that shows no queue of ours. A flow with a small share has a long packet time, and so yields
     /// later than its siblings.
     pub fn entitled(&self) -> f32 {
-        self.base() + self.foreign() + self.jitter + self.packet_time
+        self.base() + self.foreign() + self.jitter + self.packet_time.min(PACKET_TIME_MAX)
     }
 
     /// Whether the last sample shows more of our own queue than the target.
