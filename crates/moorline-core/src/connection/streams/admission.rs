@@ -111,7 +111,7 @@ impl Streams {
         let priorities: Vec<_> = sharers.map(|stream| stream.send.priority()).collect();
         if let Some(sharing) = Sharing::among(&priorities, self.sent + self.totals.unsent) {
             self.priorities.begin_sharing(sharing);
-            // The window and the pacer may let no more than two packets out. Retransmissions move their own streams.
+            // The window and the pacer may let no more than two packets out. A repair may be needless, and move nothing.
             let room = if self.totals.lost > 0 { self.send_queue.passing_left() } else { 2 * SMALL_WRITE_MAX };
             let lead = (room / priorities.len() as u64).clamp(SHARE_MIN, SMALL_WRITE_MAX) as usize;
             let table = &self.table;

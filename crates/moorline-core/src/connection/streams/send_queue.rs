@@ -54,17 +54,22 @@ impl SendQueue {
         }
     }
 
-    /// Moves up to `len` bytes of each stream that is not `left_out` ahead of the rest, behind the passers.
-    pub fn lead_with_each(&mut self, len: usize, left_out: impl Fn(StreamId) -> bool) {
+    /// Moves up to `len` bytes of each stream ahead of the rest, behind the passers. Those that `go_last` follow the others.
+    pub fn lead_with_each(&mut self, len: usize, go_last: impl Fn(StreamId) -> bool) {
         let (waiting, mut seen): (Vec<_>, _) =
             (self.runs.drain(usize::from(self.passers)..).collect(), BTreeSet::new());
-        let mut rest = Vec::new();
+        let (mut last, mut rest) = (Vec::new(), Vec::new());
         for run in waiting {
-            let lead = if seen.insert(run.id()) && !left_out(run.id()) { len.min(run.value()) } else { 0 };
-            self.runs.extend((lead > 0).then(|| Tagged::new(run.id(), lead)));
+            let lead = if seen.insert(run.id()) { len.min(run.value()) } else { 0 };
+            let leader = (lead > 0).then(|| Tagged::new(run.id(), lead));
+            if go_last(run.id()) {
+                last.extend(leader)
+            } else {
+                self.runs.extend(leader)
+            }
             rest.extend((lead < run.value()).then(|| Tagged::new(run.id(), run.value() - lead)));
         }
-        self.runs.extend(rest);
+        self.runs.extend(last.into_iter().chain(rest));
     }
 
     pub fn front(&self) -> Option<(StreamId, usize)> {
