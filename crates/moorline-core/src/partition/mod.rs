@@ -144,8 +144,7 @@ impl Partition {
 
     fn observe(&mut self, now: Instant) {
         self.advance_to(now);
-        let flows = self.connections.len();
-        self.connections.scheduler.observe(self.cx.now, flows);
+        self.connections.observe(self.cx.now);
     }
 
     /// Says how long the datagrams that come next can have waited in their socket.

@@ -149,14 +149,13 @@ impl Flow {
         if self.stated > 0 || self.habit > terms.even_share { Class::Rising } else { Class::Heavy }
     }
 
-    fn fan_out(&self) -> f32 {
+    pub(super) fn fan_out(&self) -> f32 {
         f32::from(self.fan_out) * (1.0 / f32::from(FAN_OUT_UNIT))
     }
 
     /// See [`super::ceiling`].
-    #[inline]
     pub(super) fn reach(&self, terms: &Terms) -> f32 {
-        (HEADROOM * self.habit * self.fan_out()).min(terms.reach_max).max(terms.even_share)
+        (HEADROOM * self.habit * self.fan_out()).min(terms.reach_max)
     }
 
     fn allowance(&self, terms: &Terms) -> f32 {

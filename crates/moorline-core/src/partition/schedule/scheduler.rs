@@ -59,7 +59,7 @@ pub(crate) struct Scheduler {
 
 impl Scheduler {
     /// Takes stock, before each batch of datagrams and each slice of turns.
-    pub fn observe(&mut self, now: Instant, flows: usize) {
+    pub(super) fn observe<'a>(&mut self, now: Instant, flows: usize, accounts: impl Iterator<Item = &'a Flow>) {
         let elapsed = now - self.terms.now;
         // What a stall of the worker hid says nothing about any flow.
         if self.terms.copes && self.socket_wait <= LATE {
@@ -68,7 +68,9 @@ impl Scheduler {
         self.terms.now = now;
         self.terms.allowance_max = self.speed.get() * ALLOWANCE_MAX;
         // A socket that is behind holds a surge that has yet to be sorted.
-        self.ceiling.observe(elapsed.min(LATE), self.wait(Class::Light) > LATE && self.socket_wait <= LATE);
+        if self.ceiling.observe(elapsed.min(LATE), self.wait(Class::Light) > LATE && self.socket_wait <= LATE) {
+            self.ceiling.review(accounts, &self.terms, self.speed.get());
+        }
         self.terms.reach_max = self.ceiling.get();
         let even_share = self.speed.get() * (SECOND / 2) as f32 / flows.max(1) as f32;
         self.terms.even_share = even_share.min(self.terms.allowance_max).min(self.terms.reach_max);
@@ -194,9 +196,6 @@ impl Scheduler {
         flow.note_fan_out(messages + supplied.batched, messages + supplied.copies);
         // Messages that share a turn cost less than they ask, and waiting must not hide a flow's demand.
         flow.charge(&self.terms, work + supplied.batched * MESSAGE);
-        if !self.terms.copes && flow.class == Class::Light {
-            self.ceiling.note_light_work(work, flow.reach(&self.terms));
-        }
     }
 
     pub fn on_swept(&self, flow: &mut Flow) {

@@ -183,6 +183,11 @@ impl ConnectionTable {
         cx.metrics.set(Metric::HeldBytes, self.held);
     }
 
+    pub fn observe(&mut self, now: Instant) {
+        let accounts = self.entries.iter().filter(|entry| entry.connection.is_some()).map(|entry| &entry.flow);
+        self.scheduler.observe(now, self.len(), accounts);
+    }
+
     pub fn schedule(&mut self, slot: u32) {
         if let Some(position) = self.position(slot) {
             self.schedule_at(position);
