@@ -23,6 +23,10 @@ impl Bequest {
     }
 }
 
-pub(crate) fn succeed(_: &mut ServerBuilder, _: SocketAddr, _: &Arc<dyn Service>) -> Result<Option<Server>, BindError> {
-    Ok(None)
+pub(crate) fn succeed(
+    _: &mut ServerBuilder,
+    _: SocketAddr,
+    _: &Arc<dyn Service>,
+) -> Result<io::Result<Server>, BindError> {
+    Ok(Err(io::ErrorKind::Unsupported.into()))
 }

@@ -17,7 +17,7 @@ use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fmt, io, thread};
+use std::{fmt, thread};
 
 /// How a server's datagrams reach the network.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -166,16 +166,13 @@ impl ServerBuilder {
         if self.takes_over && !self.has_port_to_pass(&local)? {
             return Err(ConfigError("a take-over needs Linux, and not portable or supplied sockets".into()).into());
         }
-        if self.takes_over
-            && let Some(server) = take_over::succeed(&mut self, address, &service)?
-        {
-            return Ok(server);
-        }
-        let (mut server, drivers) = self.open(local, service).map_err(|error| match error {
-            BindError::InUse(address) if self.takes_over => {
-                BindError::TakeOver { address, error: io::Error::other("the program that has it cannot hand over") }
-            }
-            error => error,
+        let unasked = match self.takes_over.then(|| take_over::succeed(&mut self, address, &service)).transpose()? {
+            Some(Ok(server)) => return Ok(server),
+            outcome => outcome.and_then(Result::err),
+        };
+        let (mut server, drivers) = self.open(local, service).map_err(|error| match (error, unasked) {
+            (BindError::InUse(address), Some(error)) => BindError::TakeOver { address, error },
+            (error, _) => error,
         })?;
         self.spawn(&mut server, drivers)?;
         Ok(server)

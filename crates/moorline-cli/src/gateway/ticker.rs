@@ -125,6 +125,9 @@ impl Schedule {
                     black_box(self.wheel.due(step_ms).filter(|tick| tick.recipient.connection.is_open()).count());
                     self.wheel.step(step_ms, Tick::send_record);
                 }
+                None if self.state == State::Restoring && !self.keys.is_empty() => {
+                    thread::sleep(Duration::from_millis(1))
+                }
                 _ => match inbox.recv_timeout(wait) {
                     Ok(command) => self.obey(command),
                     Err(RecvTimeoutError::Timeout) => {}

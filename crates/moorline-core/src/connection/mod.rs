@@ -285,14 +285,19 @@ impl Connection {
         self.streams.shrink((period / MILLISECOND / 4) as u32);
     }
 
-    /// Takes the connection out of the endpoint's tables.
+    /// Takes the connection out of the endpoint's tables and its restart hints.
     pub fn release(&mut self, cx: &mut Context) {
+        self.leave_tables(cx);
+        if let (None, Side::Server, Some(hints)) = (&self.handshake, self.side, cx.host.hints()) {
+            hints.forget(self.key.slot);
+        }
+    }
+
+    pub fn leave_tables(&mut self, cx: &mut Context) {
         let remote = self.path.route.remote;
         cx.host.replace_reset_tokens(self.key, remote, &self.ids.peer.tokens(), &[]);
-        match (&self.handshake, self.side, cx.host.hints()) {
-            (Some(handshake), Side::Server, _) => _ = cx.handshakes.remove(&(remote, *handshake.ids.initial())),
-            (None, Side::Server, Some(hints)) => hints.forget(self.key.slot),
-            _ => {}
+        if let (Some(handshake), Side::Server) = (&self.handshake, self.side) {
+            cx.handshakes.remove(&(remote, *handshake.ids.initial()));
         }
     }
 }

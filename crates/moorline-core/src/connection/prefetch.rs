@@ -37,6 +37,19 @@ impl Connection {
         }
     }
 
+    /// All that a snapshot reads but the streams' buffers, which [`Self::prefetch_all_buffers`] then finds.
+    pub fn prefetch_all_parts(&self) {
+        self.prefetch_parts(Use::Packet, Reach::Whole);
+        self.keys.iter().for_each(|keys| keys.load_for_sealing(Reach::Whole));
+        self.ids.peer.prefetch();
+        self.streams.prefetch_all();
+    }
+
+    pub fn prefetch_all_buffers(&self) {
+        self.streams.prefetch_all_buffers();
+        self.prefetch_buffers(Use::Packet, Reach::Page);
+    }
+
     #[inline]
     pub fn prefetch_buffers(&self, next_use: Use, reach: Reach) {
         match (next_use, reach, &self.handler) {

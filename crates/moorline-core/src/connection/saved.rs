@@ -18,12 +18,16 @@ use std::time::Duration;
 pub(crate) struct NotPortable;
 
 impl Connection {
+    pub fn is_portable(&self) -> bool {
+        self.side == Side::Server && self.handshake.as_ref().is_none_or(|handshake| handshake.tls.is_portable())
+    }
+
     /// Appends its record. Its queued operations must have been applied.
     pub fn save(&self, out: &mut Vec<u8>) -> Result<(), NotPortable> {
         let Self {
             key: _,
             accounting,
-            side,
+            side: _,
             config,
             established,
             lifecycle,
@@ -46,7 +50,7 @@ impl Connection {
             tap: _,
             peer,
         } = self;
-        if *side == Side::Client || handshake.as_ref().is_some_and(|handshake| !handshake.tls.is_portable()) {
+        if !self.is_portable() {
             return Err(NotPortable);
         }
         save_record(out, |out| {

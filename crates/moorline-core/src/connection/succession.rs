@@ -37,7 +37,7 @@ impl Connection {
         self.id_in_use(cx).map_or(0, |id| steering.partition_of(&id))
     }
 
-    pub fn restore_hint(&self, cx: &Context) {
+    pub fn rewrite_hint(&self, cx: &Context) {
         if let Some(id) = self.id_in_use(cx).filter(|_| self.handshake.is_none()) {
             cx.hint(self.key, self.path.route, &id);
         }

@@ -1,13 +1,14 @@
 //! A partition's connections as records for a successor, and a predecessor's records as its connections (Rule 9).
 
 use super::Partition;
-use super::schedule::Position;
-use crate::connection::{Connection, Key, OwnedDatagram, Use};
+use super::schedule::{Class, Position};
+use crate::connection::{Connection, Key, OwnedDatagram};
 use crate::keys::Steering;
 use crate::take_over::Unfit;
 use crate::take_over::record::{self, Kind};
-use crate::{Code, Endpoint};
+use crate::{Code, Endpoint, Outbox, Refused};
 use bytes::{Buf, BufMut};
+use smallvec::SmallVec;
 use std::collections::{BTreeSet, VecDeque};
 
 /// The application's bytes are its handler's.
@@ -15,13 +16,14 @@ const IS_SAVED: u8 = 1;
 /// The connection's queue takes no more operations.
 const IS_CLOSED: u8 = 2;
 
+/// Connections that are fetched from memory together.
+const BATCH: usize = 8;
+
 /// The old partition's progress.
 pub(super) struct Export {
     /// The successor's.
     steering: Steering,
     round: VecDeque<Position>,
-    /// Slots whose connection could not be saved at its last change.
-    left_behind: BTreeSet<u32>,
 }
 
 /// What the new partition keeps for the commit.
@@ -34,14 +36,13 @@ pub(super) struct Import {
 impl Partition {
     pub(super) fn set_export(&mut self, steering: Option<Steering>) {
         self.connections.track_changes(steering.is_some());
-        self.export =
-            steering.map(|steering| Export { steering, round: VecDeque::new(), left_behind: BTreeSet::new() });
+        self.export = steering.map(|steering| Export { steering, round: VecDeque::new() });
     }
 
     /// Returns how many connections the round has.
-    pub(super) fn begin_round(&mut self) -> usize {
+    pub(super) fn begin_round(&mut self, is_last: bool) -> usize {
         let Some(export) = &mut self.export else { return 0 };
-        export.round.extend(self.connections.take_changed());
+        export.round.extend(self.connections.take_changed(self.cx.now, is_last));
         export.round.len()
     }
 
@@ -49,12 +50,14 @@ impl Partition {
     pub(super) fn copy(&mut self, len: usize, out: &mut Vec<u8>) -> bool {
         let Self { export: Some(export), connections, cx, .. } = self else { return false };
         for key in connections.take_removed() {
-            export.left_behind.remove(&key.slot);
             record::put(out, Kind::Gone, 0, |out| record::put_key(out, key));
         }
-        let mut is_first = true;
+        let mut copied = 0;
         while out.len() < len && !export.round.is_empty() {
-            connections.look_ahead(Use::Turn, std::mem::take(&mut is_first), |ahead| export.round.get(ahead).copied());
+            if copied % BATCH == 0 {
+                connections.prefetch_whole(export.round.iter().copied().take(BATCH));
+            }
+            copied += 1;
             let next = export.round.pop_front().and_then(|position| connections.take_for_copy(position));
             let Some((connection, stated)) = next else { continue };
             let (key, start) = (connection.key, out.len());
@@ -68,19 +71,29 @@ impl Partition {
                 }
                 connection.save(out)
             });
-            if saved.is_ok() {
-                export.left_behind.remove(&key.slot);
-            } else {
+            if saved.is_err() {
                 out.truncate(start);
-                export.left_behind.insert(key.slot);
                 record::put(out, Kind::Gone, 0, |out| record::put_key(out, key));
             }
         }
         !export.round.is_empty()
     }
 
-    pub(super) fn left_behind(&self) -> usize {
-        self.export.as_ref().map_or(0, |export| export.left_behind.len())
+    /// The handshakes that rustls is in the middle of.
+    pub(super) fn unportable(&self) -> BTreeSet<u32> {
+        let slots = self.cx.handshakes.values().map(|key| key.slot);
+        slots
+            .filter(|&slot| self.connections.get(slot).is_some_and(|it| !it.is_portable() && !it.has_ended()))
+            .collect()
+    }
+
+    /// Tells their clients to dial again, which the successor could not.
+    pub(super) fn refuse_unportable(&mut self, out: &mut Outbox) {
+        for slot in self.unportable() {
+            let Some(position) = self.connections.position(slot) else { continue };
+            let refuse = |connection: &mut Connection, cx: &mut _| connection.fail(cx, Refused::Other.into());
+            self.connections.visit(&mut self.cx, position, Class::Light, out, refuse);
+        }
     }
 
     /// Applies what waits in the connections' queues. Returns whether there was anything.
@@ -117,7 +130,12 @@ impl Partition {
     }
 
     pub(super) fn import(&mut self, mut records: &[u8], spool: &mut Vec<OwnedDatagram>) -> Result<(), Unfit> {
+        let mut imported = 0;
         while !records.is_empty() {
+            if imported % BATCH == 0 {
+                self.prefetch_replaced(records);
+            }
+            imported += 1;
             let record::Record { kind, mut body, .. } = record::take(&mut records)?;
             if kind == Kind::Datagram {
                 spool.push(record::take_datagram(body)?);
@@ -137,11 +155,17 @@ impl Partition {
         Ok(())
     }
 
+    fn prefetch_replaced(&self, mut records: &[u8]) {
+        let next = std::iter::from_fn(|| record::take(&mut records).ok()).take(BATCH);
+        let keys = next.filter(|it| it.kind != Kind::Datagram).filter_map(|mut it| record::take_key(&mut it.body).ok());
+        let positions = SmallVec::<[_; BATCH]>::from_iter(keys.filter_map(|key| self.connections.position(key.slot)));
+        self.connections.prefetch_whole(positions.iter().copied());
+    }
+
     fn restore(&mut self, key: Key, mut body: &[u8]) -> Result<(), Unfit> {
         let (flags, stated, saved) = (body.try_get_u8()?, body.try_get_u16()?, record::take_bytes(&mut body)?);
         let (cx, tls) = (&mut self.cx, self.tls.as_ref().expect("only a server takes over"));
         let mut connection = Connection::load(cx, key, tls, body).map_err(|_| Unfit::Unreadable)?;
-        connection.restore_hint(cx);
         self.endpoint.directory().adopt(key, cx.partition, flags & IS_CLOSED != 0);
         if flags & IS_SAVED != 0 {
             connection.restore_application(cx, saved);
@@ -157,6 +181,7 @@ impl Partition {
     /// The copies are this partition's connections from now on.
     pub(super) fn commit(&mut self) {
         self.is_disowned = false;
+        self.rewrite_hints();
         for slot in std::mem::take(&mut self.import.to_close) {
             let error = Code::NO_ERROR.because("the server was replaced");
             self.connections.with(&mut self.cx, slot, |connection, cx| connection.fail(cx, error));

@@ -29,19 +29,19 @@ impl Sorter {
         Self { endpoint, slots: Vec::new(), held: BTreeMap::new(), groups: Vec::new() }
     }
 
-    /// Takes whole records, in the order of their writing. Returns what each worker must [import](crate::driver::Worker::import).
-    pub fn sort(&mut self, mut records: &[u8]) -> Result<Vec<Vec<u8>>, Unfit> {
-        let mut shares = vec![Vec::new(); self.endpoint.partitions()];
+    /// Takes whole records, in the order of their writing. Appends to each worker's share what it must
+    /// [import](crate::driver::Worker::import).
+    pub fn sort(&mut self, mut records: &[u8], shares: &mut [Vec<u8>]) -> Result<(), Unfit> {
         while !records.is_empty() {
             let record = record::take(&mut records)?;
             match record.kind {
                 _ if record.partition >= shares.len() => return Err(Unfit::Unreadable),
-                Kind::Connection | Kind::Gone | Kind::Void => self.sort_by_slot(&record, &mut shares)?,
+                Kind::Connection | Kind::Gone | Kind::Void => self.sort_by_slot(&record, shares)?,
                 Kind::Datagram => shares[record.partition].extend_from_slice(record.whole),
                 Kind::Group => self.groups.push(record.body.to_vec()),
             }
         }
-        Ok(shares)
+        Ok(())
     }
 
     fn sort_by_slot(&mut self, record: &Record<'_>, shares: &mut [Vec<u8>]) -> Result<(), Unfit> {
@@ -80,11 +80,11 @@ impl Sorter {
         self.endpoint.config().connections_max
     }
 
-    /// Returns the records that had to wait. Call it when the workers have imported all the others.
-    pub fn release(&mut self) -> Result<Vec<Vec<u8>>, Unfit> {
+    /// Appends the records that had to wait. Call it when the workers have imported all the others.
+    pub fn release(&mut self, shares: &mut [Vec<u8>]) -> Result<(), Unfit> {
         let held = std::mem::take(&mut self.held);
         held.keys().for_each(|&slot| self.slots[slot as usize].partition = None);
-        self.sort(&Vec::from_iter(held.into_values()).concat())
+        held.into_values().try_for_each(|record| self.sort(&record, shares))
     }
 
     /// Restores the groups and the free slots, when the freeze's records have been imported. Returns how many

@@ -24,6 +24,7 @@ const HEAD_LEN: usize = 5;
 const DESCRIPTORS_MAX: usize = 250;
 /// The kind of the empty messages that carry descriptors ahead of their own message.
 const DESCRIPTORS: u8 = 0;
+const SEND_BUFFER: usize = 1 << 20;
 
 fn prefix(address: SocketAddr) -> String {
     format!("moorline/{address}/")
@@ -32,6 +33,18 @@ fn prefix(address: SocketAddr) -> String {
 fn unix_socket() -> io::Result<OwnedFd> {
     let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
     Ok(rustix::net::socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?)
+}
+
+/// Whether other users can look like this one (user_namespaces(7)).
+fn is_ambiguous(user: u32) -> bool {
+    let read = |path| fs::read_to_string(path).unwrap_or_default();
+    let overflow = read("/proc/sys/kernel/overflowuid").trim().parse().unwrap_or(65534);
+    user == overflow && !maps_every_user(&read("/proc/self/uid_map"))
+}
+
+fn maps_every_user(uid_map: &str) -> bool {
+    let counts = uid_map.lines().filter_map(|range| range.split_whitespace().nth(2)?.parse::<u64>().ok());
+    counts.sum::<u64>() >= u32::MAX.into()
 }
 
 /// Where a server waits for successors.
@@ -123,6 +136,13 @@ impl Line {
             let cause = format!("the other process runs as user {theirs}, and this one as user {ours}");
             return Err(io::Error::new(PermissionDenied, cause));
         }
+        if is_ambiguous(ours) {
+            let cause =
+                format!("this user namespace shows all users that it does not map as {ours}, like this process");
+            return Err(io::Error::new(PermissionDenied, cause));
+        }
+        // The less often the two ends wait for each other, the shorter the freeze.
+        rustix::net::sockopt::set_socket_send_buffer_size(&socket, SEND_BUFFER).ok();
         Ok(Self { socket, peer_pid })
     }
 
@@ -283,6 +303,14 @@ mod tests {
         drop(one);
         assert_eq!(other.receive(Instant::now()).unwrap().body, b"whole");
         assert_eq!(other.receive(later()).unwrap_err().kind(), UnexpectedEof);
+    }
+
+    #[test]
+    fn only_a_namespace_that_maps_every_user_can_tell_nobody_from_the_rest() {
+        assert!(maps_every_user("         0          0 4294967295\n"));
+        assert!(
+            !maps_every_user("0 100000 65536\n") && !maps_every_user("0 0 1\n65534 1000 1\n") && !maps_every_user("")
+        );
     }
 
     #[test]

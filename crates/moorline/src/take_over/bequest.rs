@@ -60,6 +60,7 @@ impl Bequest {
             tcp_listeners: tcp_listeners.collect::<io::Result<_>>()?,
             service,
             estate,
+            pieces: Default::default(),
         };
         let leave_hints = server.hints.as_ref().map(|hints| hints.leaver());
         let (call, (stop, stopped)) = (Arc::new(Mutex::new(Call::Awaited)), UnixStream::pair()?);

@@ -53,6 +53,15 @@ pub(super) fn receive(line: &Line, deadline: Instant) -> io::Result<Message> {
     }
 }
 
+/// If the other process has hung up, the error is the cause that it gave before.
+pub(super) fn send_ready(line: &Line, deadline: Instant) -> io::Result<()> {
+    line.send(READY, &[], &[], deadline).or_else(|_| {
+        loop {
+            receive(line, Instant::now())?;
+        }
+    })
+}
+
 pub(super) fn expect(line: &Line, kind: u8, deadline: Instant) -> io::Result<Message> {
     Some(receive(line, deadline)?).filter(|message| message.kind == kind).ok_or_else(|| unfit(Unfit::Unreadable))
 }
@@ -71,11 +80,13 @@ pub(super) struct Hello {
 
 impl Hello {
     pub fn write(workers: usize) -> Vec<u8> {
-        [&VERSIONS.start().to_be_bytes()[..], &VERSIONS.end().to_be_bytes(), &(workers as u16).to_be_bytes()].concat()
+        let [lowest, highest] = [VERSIONS.start(), VERSIONS.end()].map(|version| version.to_be_bytes());
+        [&lowest[..], &highest, &(workers as u16).to_be_bytes()].concat()
     }
 
     pub fn read(mut from: &[u8]) -> Result<Self, Unfit> {
-        Ok(Self { versions: from.try_get_u32()?..=from.try_get_u32()?, workers: from.try_get_u16()?.into() })
+        let versions = from.try_get_u32()?..=from.try_get_u32()?;
+        Ok(Self { versions, workers: from.try_get_u16()?.into() })
     }
 
     /// The newest that both know. So an older release can take over from a newer one.

@@ -4,6 +4,7 @@
 
 mod bequest;
 mod messages;
+mod pieces;
 mod predecessor;
 mod successor;
 mod workers;
@@ -18,10 +19,4 @@ const PATIENCE: Duration = Duration::from_secs(10);
 
 fn patiently() -> Instant {
     Instant::now() + PATIENCE
-}
-
-/// Records hold keys. `Zeroizing` writes byte by byte, which would lengthen the freeze.
-fn wipe(mut records: Vec<u8>) {
-    records.fill(0);
-    std::hint::black_box(&records);
 }

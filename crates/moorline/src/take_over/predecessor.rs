@@ -2,26 +2,38 @@
 
 use super::bequest::Estate;
 use super::messages::{self, Commit, END_OF_ROUND, HELLO, Hello, Offer, PASSING, READY, RECORDS, unfit};
+use super::patiently;
+use super::pieces::{PIECE_LEN, Pieces};
 use super::workers::{self, Workers};
-use super::{patiently, wipe};
 use crate::bind::WORKERS_MAX;
+use moorline_core::driver::Worker;
 use moorline_core::keys::Steering;
-use moorline_core::take_over::{FREEZE_MAX, Heritage, Unfit};
-use moorline_core::{Endpoint, Service};
-use moorline_io::{Line, SystemClock, now};
-use std::io;
+use moorline_core::take_over::{Heritage, Unfit};
+use moorline_core::{Endpoint, Micros, Service};
+use moorline_io::{Io, Line, SystemClock, now};
 use std::net::{SocketAddr, TcpListener};
 use std::os::fd::AsFd;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::mpsc::channel;
-use std::time::Instant;
+use std::time::{Duration, Instant};
+use std::{io, thread};
 
-/// What a worker copies between two rounds. It takes about 0.3 ms.
-const PIECE_LEN: usize = 128 << 10;
+/// A freeze is abandoned if one of its steps takes this long, as when the successor hangs (Rule 9).
+const STEP_MAX: Duration = Duration::from_millis(100);
+/// One that gets on may last longer, since abandoning it would only have everybody wait again. After more than this a
+/// full worker may never catch up.
+const FREEZE_MAX: Duration = Duration::from_millis(400);
 /// Each worker has this many pieces asked for, so that it need not wait for the line.
 const PIECES_AHEAD: usize = 2;
-const ROUNDS_MAX: usize = 12;
+/// Rounds shrink fast only once the restless connections are known, and left for the freeze.
+const ROUNDS_MIN: usize = 5;
+const ROUNDS_MAX: usize = 30;
+/// A longer round leaves too much for the freeze. The next may be luckier, so that is waited for a while.
+const SHORT_ROUND: Duration = Duration::from_millis(50);
+const LUCK_PATIENCE: Duration = Duration::from_secs(5);
+/// How long new handshakes wait for those that cannot pass to finish. It covers a mobile path's round trip.
+const HOLD_MAX: Micros = 250_000;
 /// So few changes are not worth another round.
 const FEW_CHANGES: usize = 64;
 /// Operations that queue others for ever are cut short. Their connections are closed.
@@ -32,9 +44,24 @@ pub(super) struct Predecessor {
     pub workers: Workers,
     pub service: Arc<dyn Service>,
     pub estate: Estate,
+    pub pieces: Pieces,
     pub hints_file: String,
     /// Each with the address that was asked for.
     pub tcp_listeners: Vec<(SocketAddr, TcpListener)>,
+}
+
+#[derive(Clone, Copy)]
+struct Deadline {
+    freeze_ends: Option<Instant>,
+}
+
+const UNHURRIED: Deadline = Deadline { freeze_ends: None };
+
+impl Deadline {
+    /// For a step that begins now.
+    fn next(self) -> Instant {
+        self.freeze_ends.map_or_else(patiently, |end| end.min(Instant::now() + STEP_MAX))
+    }
 }
 
 /// One attempt, and how far it has come.
@@ -58,15 +85,14 @@ impl Predecessor {
         let mut attempt = Attempt { line, heritage, steering, is_paused: false };
         let outcome = self.offer(&attempt, version).and_then(|()| self.copy_ahead(&attempt)).and_then(|()| {
             self.freeze(&mut attempt).map_err(|error| match error.kind() {
-                io::ErrorKind::TimedOut => {
-                    io::Error::new(PASSING, format!("the freeze passed {FREEZE_MAX:?}: {error}"))
-                }
+                io::ErrorKind::TimedOut => io::Error::new(PASSING, format!("the freeze took too long: {error}")),
                 _ => error,
             })
         });
         if outcome.is_err() {
             self.resume(&attempt);
         }
+        self.pieces = Pieces::default();
         outcome
     }
 
@@ -95,84 +121,115 @@ impl Predecessor {
     /// Copies every connection, and then those that have changed, for as long as they become fewer.
     fn copy_ahead(&self, &Attempt { line, steering, .. }: &Attempt<'_>) -> io::Result<()> {
         self.workers.tell_all(move |worker, _| worker.begin_copying(steering));
-        let mut before = usize::MAX;
+        let (mut before, mut stuck_since) = (usize::MAX, None);
         for round in 0..ROUNDS_MAX {
-            let (began, changed) = (Instant::now(), self.workers.ask_all(patiently(), |it, _| it.begin_round())?);
-            let changed: usize = changed.into_iter().sum();
-            if round > 0 && (changed <= FEW_CHANGES || changed > before - before / 10) {
+            let (began, changed) = (Instant::now(), self.copy_round(line)?);
+            let is_stuck = round >= ROUNDS_MIN && changed > before - before / 10;
+            let mut is_final =
+                || began.elapsed() < SHORT_ROUND || stuck_since.get_or_insert(began).elapsed() > LUCK_PATIENCE;
+            if changed <= FEW_CHANGES || (is_stuck && is_final()) {
                 break;
             }
-            self.send_round(line, None)?;
-            tracing::debug!(round, changed, took = ?began.elapsed(), "copied for a successor");
             before = changed;
+        }
+        let until = now() + HOLD_MAX;
+        let hold = move |worker: &mut Worker, _: &mut dyn Io| worker.hold_handshakes(until + HOLD_MAX);
+        while self.workers.ask_all(patiently(), hold)?.iter().any(|&unportable| unportable > 0) && now() < until {
+            thread::sleep(Duration::from_millis(2));
+            self.copy_round(line)?;
         }
         Ok(())
     }
 
-    /// Returns when the successor has imported it. Only the freeze's round has a deadline as a whole.
-    fn send_round(&self, line: &Line, freeze_ends: Option<Instant>) -> io::Result<()> {
-        let ((sender, pieces), deadline) = (channel(), || freeze_ends.unwrap_or_else(patiently));
-        let ask = |index| {
-            self.workers.ask(index, &sender, move |worker, _| {
-                let mut records = Vec::with_capacity(PIECE_LEN + PIECE_LEN / 8);
-                (index, worker.copy(PIECE_LEN, &mut records), records)
-            });
+    /// Returns how many connections it had.
+    fn copy_round(&self, line: &Line) -> io::Result<usize> {
+        let (began, changed) = (Instant::now(), self.begin_round(line, UNHURRIED, Worker::begin_round)?);
+        let bytes = self.send_round(line, UNHURRIED)?;
+        tracing::debug!(changed, bytes, took = ?began.elapsed(), "copied for a successor");
+        Ok(changed)
+    }
+
+    fn begin_round(
+        &self,
+        line: &Line,
+        deadline: Deadline,
+        begin: fn(&mut Worker, &mut Vec<u8>) -> usize,
+    ) -> io::Result<usize> {
+        let rounds = self.collect(deadline, move |worker, _, records| begin(worker, records))?;
+        rounds.into_iter().map(|(changed, records)| self.send_records(line, records, deadline).map(|()| changed)).sum()
+    }
+
+    /// Has each worker write some records.
+    fn collect<R: Send + 'static>(
+        &self,
+        deadline: Deadline,
+        write: impl FnOnce(&mut Worker, &mut dyn Io, &mut Vec<u8>) -> R + Copy + Send + 'static,
+    ) -> io::Result<Vec<(R, Vec<u8>)>> {
+        let (sender, answers) = channel();
+        for index in 0..self.workers.len() {
+            let mut piece = self.pieces.take();
+            self.workers.ask(index, &sender, move |worker, io| (write(worker, io, &mut piece), piece));
+        }
+        (0..self.workers.len()).map(|_| workers::next(&answers, deadline.next())).collect()
+    }
+
+    /// Returns its size, once the successor has imported it.
+    fn send_round(&self, line: &Line, deadline: Deadline) -> io::Result<usize> {
+        let (sender, pieces) = channel();
+        let ask = |index, mut piece: Vec<u8>| {
+            self.workers.ask(index, &sender, move |worker, _| (index, worker.copy(PIECE_LEN, &mut piece), piece));
         };
-        let mut asked = PIECES_AHEAD * self.workers.len();
-        (0..asked).for_each(|piece| ask(piece % self.workers.len()));
+        let (mut asked, mut bytes) = (PIECES_AHEAD * self.workers.len(), 0);
+        (0..asked).for_each(|piece| ask(piece % self.workers.len(), self.pieces.take()));
         while asked > 0 {
-            let (index, has_more, records) = workers::next(&pieces, deadline())?;
+            let (index, has_more, piece) = workers::next(&pieces, deadline.next())?;
             if has_more {
-                ask(index)
+                ask(index, self.pieces.take())
             } else {
                 asked -= 1
             }
-            send_records(line, records, deadline())?;
+            bytes += piece.len();
+            self.send_records(line, piece, deadline)?;
         }
-        line.send(END_OF_ROUND, &[&[freeze_ends.is_some().into()]], &[], deadline())?;
-        messages::expect(line, READY, deadline()).map(drop)
+        line.send(END_OF_ROUND, &[&[deadline.freeze_ends.is_some().into()]], &[], deadline.next())?;
+        messages::expect(line, READY, deadline.next()).map(|_| bytes)
     }
 
     fn freeze(&mut self, attempt: &mut Attempt<'_>) -> io::Result<()> {
         let (line, began) = (attempt.line, Instant::now());
-        let (frozen_at, deadline) = (now(), began + FREEZE_MAX);
-        self.workers.ask_all(deadline, |worker, io| worker.freeze(io, &mut SystemClock))?;
+        let (frozen_at, deadline) = (now(), Deadline { freeze_ends: Some(began + FREEZE_MAX) });
+        self.workers.ask_all(deadline.next(), |worker, io| worker.freeze(io, &mut SystemClock))?;
         // Queued datagrams still run handlers, which may count on the application's other threads.
         self.apply_queues(deadline)?;
         attempt.is_paused = true;
         let saved = catch_unwind(AssertUnwindSafe(|| self.service.pause()));
         let saved = saved.map_err(|_| io::Error::other("the running server's application panicked in its pause"))?;
-        if Instant::now() >= deadline {
+        if began.elapsed() >= STEP_MAX {
             return Err(io::Error::new(io::ErrorKind::TimedOut, "the application was slow to pause"));
         }
         self.apply_queues(deadline)?;
 
-        let last_rounds = self.workers.ask_all(deadline, |worker, _| {
-            let mut groups = Vec::new();
-            (worker.begin_last_round(&mut groups), groups)
-        })?;
-        let changed: usize = last_rounds.iter().map(|(changed, _)| changed).sum();
-        last_rounds.into_iter().try_for_each(|(_, groups)| send_records(line, groups, deadline))?;
-        self.send_round(line, Some(deadline))?;
+        let changed = self.begin_round(line, deadline, Worker::begin_last_round)?;
+        let bytes = self.send_round(line, deadline)?;
+        tracing::debug!(changed, bytes, took = ?began.elapsed(), "copied in the freeze");
 
         self.check(attempt)?;
+        if began.elapsed() > FREEZE_MAX {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
         self.endpoint.set_sealed(true);
         self.estate.port.steer(&attempt.steering)?;
-        let spools = self.workers.ask_all(deadline, |worker, io| {
-            let mut records = Vec::new();
-            (worker.copy_spool(io, &mut records), records)
-        })?;
+        let spools = self.collect(deadline, |worker, io, records| worker.copy_spool(io, records))?;
         self.commit(attempt, &Commit::head(frozen_at, &saved), spools.iter().map(|(_, it)| &it[..]), deadline)?;
-        let left_behind: usize = spools.iter().map(|(left_behind, _)| left_behind).sum();
         let (connections, freeze) = (self.endpoint.connections(), began.elapsed());
-        tracing::info!(connections, changed, left_behind, ?freeze, "handed over");
+        tracing::info!(connections, changed, ?freeze, "handed over");
         self.workers.ask_all(patiently(), |worker, _| worker.leave()).ok();
         Ok(())
     }
 
-    fn apply_queues(&self, deadline: Instant) -> io::Result<()> {
+    fn apply_queues(&self, deadline: Deadline) -> io::Result<()> {
         for _ in 0..PASSES_MAX {
-            if !self.workers.ask_all(deadline, |worker, _| worker.apply_queues(now()))?.contains(&true) {
+            if !self.workers.ask_all(deadline.next(), |worker, _| worker.apply_queues(now()))?.contains(&true) {
                 break;
             }
         }
@@ -185,13 +242,13 @@ impl Predecessor {
         attempt: &Attempt<'_>,
         head: &'a [u8],
         records: impl Iterator<Item = &'a [u8]>,
-        deadline: Instant,
+        deadline: Deadline,
     ) -> io::Result<()> {
         let mut descriptors = vec![self.estate.listener.as_fd()];
         descriptors.extend(self.tcp_listeners.iter().map(|(_, listener)| listener.as_fd()));
         descriptors.extend(self.estate.port.sockets_for(attempt.steering.partitions()));
         let body = Vec::from_iter([head].into_iter().chain(records));
-        attempt.line.send(messages::COMMIT, &body, &descriptors, deadline)
+        attempt.line.send(messages::COMMIT, &body, &descriptors, deadline.next())
     }
 
     fn resume(&mut self, attempt: &Attempt<'_>) {
@@ -205,10 +262,10 @@ impl Predecessor {
             _ = catch_unwind(AssertUnwindSafe(|| self.service.resume()));
         }
     }
-}
 
-fn send_records(line: &Line, records: Vec<u8>, deadline: Instant) -> io::Result<()> {
-    let sent = if records.is_empty() { Ok(()) } else { line.send(RECORDS, &[&records], &[], deadline) };
-    wipe(records);
-    sent
+    fn send_records(&self, line: &Line, records: Vec<u8>, deadline: Deadline) -> io::Result<()> {
+        let sent = if records.is_empty() { Ok(()) } else { line.send(RECORDS, &[&records], &[], deadline.next()) };
+        self.pieces.put_back(records);
+        sent
+    }
 }

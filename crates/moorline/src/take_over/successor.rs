@@ -1,9 +1,10 @@
 //! The new process's part: import the records, and serve from the commit.
 
 use super::bequest::{Bequest, Estate};
-use super::messages::{self, COMMIT, Commit, END_OF_ROUND, HELLO, Hello, OFFER, Offer, PASSING, READY, RECORDS, unfit};
+use super::messages::{self, COMMIT, Commit, END_OF_ROUND, HELLO, Hello, OFFER, Offer, PASSING, RECORDS, unfit};
+use super::pieces::{Pieces, wipe};
 use super::workers::{self, Workers};
-use super::{PATIENCE, patiently, wipe};
+use super::{PATIENCE, patiently};
 use crate::hints::Hints;
 use crate::server::Parts;
 use crate::tcp_listeners::{self, TcpListeners};
@@ -17,7 +18,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 use zeroize::Zeroizing;
 
-const ATTEMPTS_MAX: usize = 10;
+const ATTEMPTS_MAX: u8 = 6;
 /// Lets the running server catch up after a freeze that was abandoned, and a dead one's sockets close.
 const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(200);
 /// The running server may be busy with another successor, which may hang.
@@ -25,19 +26,25 @@ const QUEUE_PATIENCE: Duration = PATIENCE.saturating_mul(6);
 /// Beyond this many shares for each worker, the line is left unread, which slows the copying.
 const SHARES_AHEAD: usize = 4;
 
-/// Returns `None` if nobody at the address waits for a successor, or does so any longer.
+/// The inner error says why nobody at the address can be asked, or can be any longer. It matters only if the address is
+/// in use, since any user can pose as a server that waits for a successor.
 pub(crate) fn succeed(
     builder: &mut ServerBuilder,
     address: SocketAddr,
     service: &Arc<dyn Service>,
-) -> Result<Option<Server>, BindError> {
+) -> Result<io::Result<Server>, BindError> {
     let mut attempts = 0;
-    while let Some(line) = Line::dial(address).map_err(failed(address))? {
-        attempts += 1;
+    loop {
+        let line = match Line::dial(address) {
+            Ok(Some(line)) => line,
+            Ok(None) => return Ok(Err(io::Error::other("the program that has it cannot hand over"))),
+            Err(error) => return Ok(Err(error)),
+        };
         let error = match attempt(builder, &line, address, service) {
-            Ok(server) => return Ok(Some(server)),
+            Ok(server) => return Ok(Ok(server)),
             Err(error) => error,
         };
+        attempts += 1;
         match &error {
             // If the other process has ended, the next call finds nobody.
             BindError::TakeOver { error, .. }
@@ -53,7 +60,6 @@ pub(crate) fn succeed(
             }
         }
     }
-    Ok(None)
 }
 
 fn failed(address: SocketAddr) -> impl Fn(io::Error) -> BindError + Copy {
@@ -135,12 +141,16 @@ impl Source {
     }
 }
 
-type Imported = Result<(), Unfit>;
+/// With the share's buffer.
+type Imported = (Result<(), Unfit>, Vec<u8>);
 
 /// The new workers, while the connections that they hold are only copies. Dropping it before the commit ends them.
 struct Import {
     workers: Workers,
     sorter: Sorter,
+    /// What each worker is given next.
+    shares: Vec<Vec<u8>>,
+    pieces: Pieces,
     outcomes: (Sender<Imported>, Receiver<Imported>),
     /// Shares that have been given out, and not yet imported.
     pending: usize,
@@ -153,23 +163,27 @@ impl Import {
     fn new(server: &Server) -> Self {
         let (workers, sorter) = (Workers(server.pool.signals().to_vec()), Sorter::new(server.endpoint().clone()));
         workers.tell_all(|worker, _| worker.await_commit(now()));
-        Self { workers, sorter, outcomes: channel(), pending: 0, connections: 0, is_committed: false }
+        let pieces = Pieces::default();
+        let shares = (0..workers.len()).map(|_| pieces.take()).collect();
+        Self { workers, sorter, shares, pieces, outcomes: channel(), pending: 0, connections: 0, is_committed: false }
     }
 
     fn until_commit(&mut self, line: &Line) -> io::Result<Message> {
         self.workers.ask_all(patiently(), |_, _| {})?;
-        line.send(READY, &[], &[], patiently())?;
+        messages::send_ready(line, patiently())?;
         loop {
             let message = messages::receive(line, patiently())?;
             match message.kind {
                 RECORDS => {
-                    let shares = self.sorter.sort(&message.body);
-                    wipe(message.body);
-                    self.give(shares, SHARES_AHEAD * self.workers.len())?;
+                    let mut records = message.body;
+                    let sorted = self.sorter.sort(&records, &mut self.shares);
+                    wipe(&mut records);
+                    sorted.map_err(unfit)?;
+                    self.give(SHARES_AHEAD * self.workers.len())?;
                 }
                 END_OF_ROUND => {
                     self.end_round(message.body.first() == Some(&1))?;
-                    line.send(READY, &[], &[], patiently())?;
+                    messages::send_ready(line, patiently())?;
                 }
                 COMMIT => return Ok(message),
                 _ => return Err(unfit(Unfit::Unreadable)),
@@ -178,9 +192,9 @@ impl Import {
     }
 
     fn end_round(&mut self, is_last: bool) -> io::Result<()> {
-        self.give(Ok(Vec::new()), 0)?;
-        let held = self.sorter.release();
-        self.give(held, 0)?;
+        self.give(0)?;
+        self.sorter.release(&mut self.shares).map_err(unfit)?;
+        self.give(0)?;
         if is_last {
             self.connections = self.sorter.finish().map_err(unfit)?;
         }
@@ -188,17 +202,16 @@ impl Import {
     }
 
     /// Gives each worker its share, and waits until no more than `pending_max` are still to be imported.
-    fn give(&mut self, shares: Result<Vec<Vec<u8>>, Unfit>, pending_max: usize) -> io::Result<()> {
-        for (index, share) in shares.map_err(unfit)?.into_iter().enumerate().filter(|(_, share)| !share.is_empty()) {
+    fn give(&mut self, pending_max: usize) -> io::Result<()> {
+        for (index, share) in self.shares.iter_mut().enumerate().filter(|(_, share)| !share.is_empty()) {
+            let share = std::mem::replace(share, self.pieces.take());
+            self.workers.ask(index, &self.outcomes.0, move |worker, _| (worker.import(now(), &share), share));
             self.pending += 1;
-            self.workers.ask(index, &self.outcomes.0, move |worker, _| {
-                let outcome = worker.import(now(), &share);
-                wipe(share);
-                outcome
-            });
         }
         while self.pending > pending_max {
-            workers::next(&self.outcomes.1, patiently())?.map_err(unfit)?;
+            let (outcome, share) = workers::next(&self.outcomes.1, patiently())?;
+            self.pieces.put_back(share);
+            outcome.map_err(unfit)?;
             self.pending -= 1;
         }
         Ok(())
@@ -208,8 +221,8 @@ impl Import {
         let Commit { frozen_at, application, records } = Commit::read(commit).map_err(unfit)?;
         let sockets =
             (0..self.workers.len()).map(|index| port.worker_sockets(index)).collect::<io::Result<Vec<_>>>()?;
-        let shares = self.sorter.sort(records);
-        self.give(shares, usize::MAX)?;
+        self.sorter.sort(records, &mut self.shares).map_err(unfit)?;
+        self.give(usize::MAX)?;
         service.on_taken_over(application);
         server.endpoint().begin_accepting();
         for (index, sockets) in sockets.into_iter().enumerate() {

@@ -9,6 +9,8 @@ mod rebinding;
 mod restarts;
 mod slow_hooks;
 mod socket_faults;
+#[cfg(target_os = "linux")]
+mod take_over;
 mod traffic;
 
 #[path = "../../tests/support/mod.rs"]

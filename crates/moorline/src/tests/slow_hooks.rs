@@ -7,10 +7,18 @@ use std::sync::{Arc, RwLock};
 
 /// Answers only while nobody holds the gate.
 #[derive(Debug)]
-struct Gated {
+pub(super) struct Gated {
     key: Arc<CertifiedKey>,
-    gate: RwLock<()>,
-    calls: AtomicUsize,
+    pub gate: RwLock<()>,
+    pub calls: AtomicUsize,
+}
+
+impl Gated {
+    pub fn new() -> Arc<Self> {
+        let provider = rustls::crypto::aws_lc_rs::default_provider();
+        let key = CertifiedKey::from_der(IDENTITY.chain(), IDENTITY.key(), &provider).unwrap();
+        Arc::new(Self { key: Arc::new(key), gate: RwLock::new(()), calls: AtomicUsize::new(0) })
+    }
 }
 
 impl ResolvesServerCert for Gated {
@@ -22,10 +30,7 @@ impl ResolvesServerCert for Gated {
 
 #[test]
 fn a_certificate_hook_that_blocks_holds_up_no_established_connection() {
-    let chain = IDENTITY.chain();
-    let key = IDENTITY.key();
-    let key = CertifiedKey::from_der(chain, key, &rustls::crypto::aws_lc_rs::default_provider()).unwrap();
-    let hook = Arc::new(Gated { key: Arc::new(key), gate: RwLock::new(()), calls: AtomicUsize::new(0) });
+    let hook = Gated::new();
     let tls = server_tls().resolver(hook.clone()).build().unwrap();
     let server = Server::builder(tls).workers(1).serve(ANY_PORT, echo).unwrap();
     let client = client().bind(ANY_PORT).unwrap();

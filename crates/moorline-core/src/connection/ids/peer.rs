@@ -54,6 +54,10 @@ struct Others {
 }
 
 impl PeerIds {
+    pub fn prefetch(&self) {
+        crate::prefetch::prefetch(&*self.others);
+    }
+
     /// The `active_connection_id_limit` that we advertise. A server pays for each ID with memory for every client.
     pub const fn limit(side: Side) -> u64 {
         if matches!(side, Side::Server) { 4 } else { 8 }

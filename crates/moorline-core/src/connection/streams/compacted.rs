@@ -45,6 +45,10 @@ impl Writers {
 }
 
 impl Compacted {
+    pub fn prefetch(&self) {
+        crate::prefetch::prefetch(&self.streams[..self.streams.len().min(16)]);
+    }
+
     pub fn len(&self) -> usize {
         self.streams.iter().filter(|compacted| compacted.halves.is_some()).count()
     }

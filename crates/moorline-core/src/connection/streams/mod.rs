@@ -192,6 +192,15 @@ impl Streams {
         recent.for_each(|stream| reach.load(stream));
     }
 
+    pub fn prefetch_all(&self) {
+        self.table.streams().iter().take(16).for_each(|stream| Reach::Whole.load(stream));
+        self.compacted.prefetch();
+    }
+
+    pub fn prefetch_all_buffers(&self) {
+        self.table.streams().iter().take(16).for_each(|stream| stream.send.prefetch(Reach::Page));
+    }
+
     pub fn prefetch_buffer(&self, reach: Reach) {
         if let Some(stream) = self.table.streams().get(self.recent[0] as usize) {
             stream.send.prefetch(reach);

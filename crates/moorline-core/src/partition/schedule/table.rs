@@ -171,7 +171,7 @@ impl ConnectionTable {
         (entry.tag, entry.rtt_ms) = (tag, 0);
         self.scheduler.adopt(&mut entry.flow);
         self.put_deferred(position, standing.deferred);
-        self.changes.iter_mut().for_each(|changes| changes.note(position));
+        self.changes.iter_mut().for_each(|changes| changes.note(position, cx.now));
         self.publish(cx);
         self.schedule_at(position);
     }
@@ -432,7 +432,7 @@ impl ConnectionTable {
         mut messages: u32,
         work: impl FnOnce(&mut Connection, &mut Context),
     ) -> thread::Result<Next> {
-        self.changes.iter_mut().for_each(|changes| changes.note(position));
+        self.changes.iter_mut().for_each(|changes| changes.note(position, cx.now));
         let entry = &mut self.entries[position as usize];
         let connection = entry.connection.as_deref_mut().expect("only a connection is lent or queued");
         let (held_before, work_before) = (self.held, connection.accounting.work);

@@ -21,6 +21,8 @@ pub(super) struct Upkeep {
     budget: budget::Budget,
     audit: Sweep,
     housekeeping: Sweep,
+    /// Until when housekeeping writes each connection's restart hint.
+    hints_until: Instant,
     balance: balance::Balance,
     drain: Option<drain::Drain>,
 }
@@ -33,6 +35,7 @@ impl Upkeep {
             budget: budget::Budget::default(),
             audit: Sweep::default(),
             housekeeping: Sweep::default(),
+            hints_until: Instant::default(),
             balance: balance::Balance::default(),
             drain: None,
         }
@@ -49,8 +52,11 @@ impl Partition {
         self.continue_retirements();
     }
 
-    /// Audits and tidies the connections that are due for it.
+    /// Audits and tidies the connections that are due for it, unless a successor would then need each again.
     pub(super) fn sweep(&mut self) {
+        if self.export.is_some() {
+            return;
+        }
         self.continue_audit();
         self.continue_group_audit();
         self.continue_housekeeping();
@@ -59,6 +65,7 @@ impl Partition {
     pub(super) fn upkeep_deadline(&self) -> Instant {
         let drain = self.upkeep.drain.as_ref().map_or(Instant::NEVER, |drain| drain.next_step);
         let sweeps = self.upkeep.audit.due.min(self.upkeep.housekeeping.due);
+        let sweeps = if self.export.is_some() { Instant::NEVER } else { sweeps };
         let sweeps = self.upkeep.retirements.iter().map(|progress| progress.due).fold(sweeps, Instant::min);
         self.budget_deadline().min(self.fan_out.next_review()).min(sweeps).min(self.shuffle_deadline()).min(drain)
     }

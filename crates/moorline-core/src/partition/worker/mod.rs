@@ -100,6 +100,7 @@ pub struct Worker {
     rebinder: Option<Rebinder>,
     stealing: Option<SendStealing>,
     standstill: Option<take_over::Standstill>,
+    handshakes_held_until: Instant,
     coalescing: Coalescing,
     meter: LoadMeter,
     /// When each of `TIERS` last had a slice, or needed none.
@@ -135,6 +136,7 @@ impl Worker {
             replay: None,
             stealing: None,
             standstill: None,
+            handshakes_held_until: now,
             coalescing: Coalescing::default(),
             meter: LoadMeter::new(now),
             served: [now; TIERS.len()],
@@ -328,6 +330,7 @@ impl Worker {
         match tier {
             _ if self.withholds_turns() => false,
             Tier::Flows(class) => self.partition.waiting_since(class).is_some(),
+            Tier::Handshakes if self.now < self.handshakes_held_until => false,
             Tier::Handshakes => self.partition.handshakes_waiting() > 0 && self.now >= self.imposed.next_handshake,
         }
     }
@@ -441,6 +444,9 @@ impl Worker {
             Rest::Pause(_) | Rest::Skip if self.steal(edge) => {}
             Rest::Pause(pause) => return Next::Pause(self.deadline().min(self.now + pause)),
             Rest::Sleep if self.partition.prepare_to_sleep() => return Next::Sleep(self.deadline()),
+            Rest::Sleep if self.now < self.handshakes_held_until => {
+                return Next::Pause(self.deadline().min(self.now + SLICE));
+            }
             Rest::Sleep if self.now < self.imposed.next_handshake && self.partition.handshakes_waiting() > 0 => {
                 return Next::Pause(self.deadline().min(self.imposed.next_handshake));
             }

@@ -54,19 +54,32 @@ impl Worker {
     }
 
     /// Begins a round of the connections that have changed since they were copied, and returns how many those are.
-    pub fn begin_round(&mut self) -> usize {
+    /// It appends the records of those that have gone.
+    pub fn begin_round(&mut self, out: &mut Vec<u8>) -> usize {
         self.partition.expect_rush();
-        self.partition.begin_round()
+        let changed = self.partition.begin_round(false);
+        self.partition.copy(0, out);
+        changed
     }
 
-    /// Appends about `len` bytes of the round's records, and returns whether it has more. They must reach the
+    /// Appends about `len` bytes of the round's records, or fewer if it is behind, and returns whether it has more. They must reach the
     /// [`Sorter`](crate::take_over::Sorter) before any that another worker writes after this one's next step.
     pub fn copy(&mut self, len: usize, out: &mut Vec<u8>) -> bool {
-        self.partition.copy(len, out)
+        // The successor's import takes the same cores, so this paces both.
+        let has_time = self.standstill.is_some() || self.round.caught_up;
+        self.partition.copy(if has_time { len } else { len / 8 }, out)
     }
 
-    /// Sends what is sealed, and from now on only reads.
+    /// Begins no handshake before `until`. Returns how many of those under way cannot pass yet: they have a client's
+    /// certificate to come, a HelloRetryRequest or a running hook.
+    pub fn hold_handshakes(&mut self, until: Instant) -> usize {
+        self.handshakes_held_until = until;
+        self.partition.unportable().len()
+    }
+
+    /// Refuses the handshakes that cannot pass, sends what is sealed, and from now on only reads.
     pub fn freeze(&mut self, io: &mut dyn Datapath, clock: &mut dyn Clock) {
+        self.partition.refuse_unportable(&mut self.outbox);
         self.flush(&mut Edge { io, clock });
         if let Some(stealing) = &self.stealing {
             stealing.finish(|outbox| self.socket.send(io, outbox, self.partition.metrics()));
@@ -88,22 +101,22 @@ impl Worker {
         self.partition.collect_mail();
         self.partition.take_unopened(&mut self.standstill.get_or_insert_default().spool);
         self.partition.copy_groups(out);
-        self.partition.begin_round()
+        self.partition.begin_round(true)
     }
 
     /// Appends the datagrams that wait, once the endpoint is [sealed](crate::Endpoint::set_sealed) and the kernel
-    /// steers for the successor. It reads no more. Returns how many connections could not be saved.
-    pub fn copy_spool(&mut self, io: &mut dyn Datapath, out: &mut Vec<u8>) -> usize {
+    /// steers for the successor. It reads no more.
+    pub fn copy_spool(&mut self, io: &mut dyn Datapath, out: &mut Vec<u8>) {
         let standstill = self.standstill.get_or_insert_default();
         standstill.read(io);
         standstill.is_deaf = true;
         self.partition.copy_last(&standstill.spool, out);
-        self.partition.left_behind()
     }
 
     /// The take-over has failed, at whatever step, and the worker serves on.
     pub fn resume(&mut self, now: Instant) {
         self.partition.set_export(None);
+        self.handshakes_held_until = now;
         self.thaw(now);
     }
 

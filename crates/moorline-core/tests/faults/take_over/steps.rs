@@ -87,7 +87,8 @@ impl<'a> TakeOver<'a> {
             self.step()?;
             let (world, mut records) = (&mut self.scene.world, Vec::new());
             results.push(world.on_worker(self.old, index, |worker, io, clock| job(worker, io, clock, &mut records)));
-            let shares = self.sorter.sort(&records).unwrap();
+            let mut shares = vec![Vec::new(); self.workers(self.new)];
+            self.sorter.sort(&records, &mut shares).unwrap();
             self.import(shares);
         }
         Ok(results)
@@ -120,7 +121,8 @@ impl<'a> TakeOver<'a> {
 
     fn copy_round(&mut self) -> Result<(), Failure> {
         while self.ask_old(|worker, _, _, out| worker.copy(3_000, out))?.contains(&true) {}
-        let held = self.sorter.release().unwrap();
+        let mut held = vec![Vec::new(); self.workers(self.new)];
+        self.sorter.release(&mut held).unwrap();
         self.import(held);
         Ok(())
     }
@@ -129,8 +131,9 @@ impl<'a> TakeOver<'a> {
         let workers = self.workers(self.new);
         let steering = self.scene.world[self.old].endpoint.steering().among(workers);
         self.ask_old(|worker, _, _, _| worker.begin_copying(steering))?;
-        for _ in 0..2 {
-            self.ask_old(|worker, _, _, _| worker.begin_round())?;
+        // Enough for connections to be left for the freeze as restless.
+        for _ in 0..5 {
+            self.ask_old(|worker, _, _, out| worker.begin_round(out))?;
             self.copy_round()?;
         }
         Ok(())

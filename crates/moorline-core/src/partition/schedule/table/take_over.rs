@@ -3,22 +3,43 @@
 use super::{ConnectionTable, Entry, Position};
 use crate::connection::{Connection, Context, Key, Next, OwnedDatagram};
 use crate::partition::schedule::Class;
+use crate::prefetch::prefetch;
+use crate::{Instant, MILLISECOND, Micros};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::Ordering::Relaxed;
+
+/// A connection that has changed before this many rounds in a row will do so again, and is left for the freeze. Copying
+/// it meanwhile would only lengthen the rounds, and so add others to the freeze (journal/take-over.md).
+const RESTLESS: u8 = 3;
+/// One that has not changed for this long was only unlucky, or has come to rest.
+const AT_REST: Micros = 120 * MILLISECOND;
 
 /// What the guard has touched since it was last copied.
 #[derive(Default)]
 pub(super) struct Changes {
     positions: Vec<Position>,
-    is_listed: Vec<bool>,
+    restless: Vec<Position>,
+    marks: Vec<Mark>,
+    round: u8,
     pub removed: Vec<Key>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Mark {
+    is_listed: bool,
+    changed_at: Instant,
+    /// The last round that had it, and how many in a row have, the first apart.
+    round: u8,
+    streak: u8,
 }
 
 impl Changes {
     #[cold]
-    pub fn note(&mut self, position: Position) {
-        self.is_listed.resize(self.is_listed.len().max(position as usize + 1), false);
-        if !std::mem::replace(&mut self.is_listed[position as usize], true) {
+    pub fn note(&mut self, position: Position, now: Instant) {
+        self.marks.resize(self.marks.len().max(position as usize + 1), Mark::default());
+        let mark = &mut self.marks[position as usize];
+        mark.changed_at = now;
+        if !std::mem::replace(&mut mark.is_listed, true) {
             self.positions.push(position);
         }
     }
@@ -27,23 +48,57 @@ impl Changes {
 impl ConnectionTable {
     /// Every connection counts as changed at first.
     pub fn track_changes(&mut self, tracks: bool) {
-        let (positions, is_listed) = (0..self.positions(), std::iter::repeat_n(true, self.entries.len()));
-        let all = || Changes { positions: positions.collect(), is_listed: is_listed.collect(), removed: Vec::new() };
-        self.changes = tracks.then(|| Box::new(all()));
+        self.changes = tracks.then(|| {
+            let mut changes = Box::<Changes>::default();
+            (0..self.positions()).for_each(|position| changes.note(position, Instant::default()));
+            changes
+        });
     }
 
-    /// A position is not listed again before [`Self::take_for_copy`] has had it.
-    pub fn take_changed(&mut self) -> Vec<Position> {
-        self.changes.as_mut().map(|changes| std::mem::take(&mut changes.positions)).unwrap_or_default()
+    /// The next round's. A position is not listed again before [`Self::take_for_copy`] has had it. The restless count
+    /// as removed until the last round, so that the successor has dropped their copies by then.
+    pub fn take_changed(&mut self, now: Instant, is_last: bool) -> Vec<Position> {
+        let Some(changes) = self.changes.as_deref_mut() else { return Vec::new() };
+        let (mut changed, round) = (std::mem::take(&mut changes.positions), changes.round);
+        changes.round = round.saturating_add(1);
+        if is_last {
+            changed.append(&mut changes.restless);
+            return changed;
+        }
+        changed.retain(|&position| {
+            let (mark, entry) = (&mut changes.marks[position as usize], &self.entries[position as usize]);
+            mark.streak = if mark.round + 1 == round { mark.streak.saturating_add(1) } else { round.min(1) };
+            mark.round = round.min(u8::MAX - 1);
+            if mark.streak >= RESTLESS {
+                changes.restless.push(position);
+                changes.removed.extend(entry.connection.is_some().then_some(Key { slot: entry.slot, tag: entry.tag }));
+            }
+            mark.streak < RESTLESS
+        });
+        let is_at_rest = |position: &mut Position| now - changes.marks[*position as usize].changed_at > AT_REST;
+        changed.extend(changes.restless.extract_if(.., is_at_rest));
+        changed
     }
 
     pub fn take_removed(&mut self) -> Vec<Key> {
         self.changes.as_mut().map(|changes| std::mem::take(&mut changes.removed)).unwrap_or_default()
     }
 
+    /// Loads a few connections whole, so that their cache misses overlap. Those are most of a copy's cost.
+    pub fn prefetch_whole(&self, positions: impl Iterator<Item = Position> + Clone) {
+        positions.clone().for_each(|position| prefetch(&self.entries[position as usize]));
+        let connections = positions.filter_map(|position| self.at(position));
+        connections.clone().for_each(|connection| {
+            prefetch(connection);
+            self.endpoint.directory().prefetch(connection.key.slot);
+        });
+        connections.clone().for_each(Connection::prefetch_all_parts);
+        connections.for_each(Connection::prefetch_all_buffers);
+    }
+
     /// The connection, if one is there, and its stated allowance. It counts as unchanged from now on.
     pub fn take_for_copy(&mut self, position: Position) -> Option<(&Connection, u16)> {
-        self.changes.as_mut()?.is_listed[position as usize] = false;
+        self.changes.as_mut()?.marks[position as usize].is_listed = false;
         Some((self.at(position)?, self.entries[position as usize].flow.stated))
     }
 
@@ -88,7 +143,8 @@ impl ConnectionTable {
     /// Forgets a copy of a predecessor's connection. Its handler is dropped without a call, and what that queues is too.
     pub fn discard(&mut self, cx: &mut Context, slot: u32) {
         let Some((mut connection, _)) = self.position(slot).and_then(|at| self.take_out(cx, at)) else { return };
-        connection.release(cx);
+        // Its restart hint is the other process's too.
+        connection.leave_tables(cx);
         let abandoned = cx.endpoint().directory().forget(connection.key);
         _ = catch_unwind(AssertUnwindSafe(|| drop((connection, abandoned))));
     }

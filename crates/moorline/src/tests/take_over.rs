@@ -1,0 +1,120 @@
+//! Take-overs between two servers of one process. The program's tests have those between processes.
+
+use super::slow_hooks::Gated;
+use super::support::*;
+use crate::*;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+/// Notes what the library tells it.
+#[derive(Clone, Default)]
+struct Witness {
+    calls: Arc<Mutex<Vec<String>>>,
+    /// So many of its pauses outlast a freeze.
+    slow_pauses: Arc<AtomicUsize>,
+}
+
+impl Witness {
+    fn note(&self, call: &str) {
+        self.calls.lock().unwrap().push(call.into());
+    }
+
+    fn calls(&self) -> Vec<String> {
+        self.calls.lock().unwrap().clone()
+    }
+}
+
+impl Handler for Witness {
+    fn on_data(&mut self, connection: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> usize {
+        Echo.on_data(connection, stream, data, fin)
+    }
+
+    fn save(&self, _: &mut Vec<u8>) -> bool {
+        true
+    }
+
+    fn on_closed(&mut self, _: &mut Turn<'_>, _: &ConnectionError) {
+        self.note("closed");
+    }
+}
+
+impl Service for Witness {
+    fn accept(&self, _: &mut Turn<'_>) -> Box<dyn Handler> {
+        Box::new(self.clone())
+    }
+
+    fn pause(&self) -> Vec<u8> {
+        self.note("pause");
+        if self.slow_pauses.fetch_update(SeqCst, SeqCst, |left| left.checked_sub(1)).is_ok() {
+            std::thread::sleep(Duration::from_millis(420));
+        }
+        b"saved".into()
+    }
+
+    fn resume(&self) {
+        self.note("resume");
+    }
+
+    fn restore(&self, connection: &mut Turn<'_>, _: &[u8]) -> Option<Box<dyn Handler>> {
+        Some(self.accept(connection))
+    }
+
+    fn on_taken_over(&self, saved: &[u8]) {
+        self.note(str::from_utf8(saved).unwrap());
+    }
+}
+
+fn replaceable() -> ServerBuilder {
+    server().take_over(true).hand_over(|_| {})
+}
+
+#[test]
+fn an_application_that_saves_nothing_has_its_connections_closed_and_accepts_on() {
+    let (old, client) = (replaceable().serve(ANY_PORT, echo).unwrap(), client().bind(ANY_PORT).unwrap());
+    let phone = Phone::connect(&client, old.local_addr());
+    phone.expect_echo(1);
+    let new = replaceable().serve(old.local_addr(), echo).unwrap();
+    let ending = phone.ending().to_string();
+    assert!(ending.contains("the server was replaced"), "{ending}");
+    Phone::connect(&client, new.local_addr()).expect_echo(1);
+}
+
+#[test]
+fn a_freeze_that_lasts_too_long_is_abandoned_and_the_next_attempt_loses_nothing() {
+    let [before, after] = [(); 2].map(|()| Witness::default());
+    before.slow_pauses.store(1, SeqCst);
+    let (old, client) = (replaceable().serve(ANY_PORT, before.clone()).unwrap(), client().bind(ANY_PORT).unwrap());
+    let phones = Phone::crowd(&client, &old, 5);
+    phones.iter().for_each(|phone| phone.ask(20_000));
+    let _new = replaceable().workers(2).serve(old.local_addr(), after.clone()).unwrap();
+    drop(old);
+    phones.iter().for_each(|phone| phone.expect_reply(20_000));
+    phones.iter().for_each(|phone| phone.expect_echo(20_000));
+    // A slow machine may need more attempts.
+    let calls = before.calls();
+    assert!(calls.len() % 2 == 1 && calls.len() >= 3, "{calls:?}");
+    assert!(calls.iter().zip(["pause", "resume"].iter().cycle()).all(|(call, due)| call == due), "{calls:?}");
+    assert_eq!(after.calls(), ["saved"]);
+}
+
+#[test]
+fn a_handshake_that_is_stuck_in_a_hook_is_refused_and_not_left_to_time_out() {
+    let hook = Gated::new();
+    let old = Server::builder(server_tls().resolver(hook.clone()).build().unwrap()).workers(1).hand_over(|_| {});
+    let (old, client) = (old.serve(ANY_PORT, echo).unwrap(), client().bind(ANY_PORT).unwrap());
+    let closed_gate = hook.gate.write().unwrap();
+    let phone = Phone::dial(&client, old.local_addr());
+    eventually(|| hook.calls.load(SeqCst) == 1);
+    let _new = replaceable().serve(old.local_addr(), echo).unwrap();
+    drop(closed_gate);
+    let ending = phone.ending();
+    assert!(ending.refused().is_some(), "{ending:?}");
+}
+
+#[test]
+fn a_server_that_does_not_hand_over_keeps_its_address() {
+    let old = server().serve(ANY_PORT, echo).unwrap();
+    let error = replaceable().serve(old.local_addr(), echo).unwrap_err();
+    assert!(matches!(error, BindError::TakeOver { .. }) && error.to_string().contains("cannot hand over"), "{error}");
+}
