@@ -23,7 +23,8 @@ impl Service for Harbor {
     }
 
     fn restore(&self, connection: &mut Turn<'_>, saved: &[u8]) -> Option<Box<dyn Handler>> {
-        Some(Box::new(Phone::new(connection.handle(), self.ticker.clone()).restored(connection, saved).ok()?))
+        let phone = Phone::new(connection.handle(), self.ticker.clone()).restored(connection, saved);
+        Some(Box::new(phone.inspect_err(|_| tracing::warn!("cannot restore a phone, so it will be closed")).ok()?))
     }
 
     fn on_taken_over(&self, saved: &[u8]) {

@@ -10,4 +10,5 @@ mod site;
 mod supervision;
 mod take_over;
 mod take_over_faults;
+mod take_over_sample;
 mod top;

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 const PAUSE: Duration = Duration::from_millis(300);
 
 /// Passes one take-over's messages, each after `meddle` has had it with its number. Returns how many there were.
-fn relay((old, listener): (Line, LineListener), meddle: impl Fn(usize, &mut Message) + Sync) -> usize {
+pub fn relay((old, listener): (Line, LineListener), meddle: impl Fn(usize, &mut Message) + Sync) -> usize {
     let (stop, _open) = UnixStream::pair().unwrap();
     let new = listener.accept(stop.as_fd()).unwrap().unwrap();
     drop(listener);
@@ -38,7 +38,7 @@ fn relay((old, listener): (Line, LineListener), meddle: impl Fn(usize, &mut Mess
 }
 
 /// Calls the old process, and then listens under a name that sorts first, so that a successor dials that.
-fn stand_before(old: &Gateway) -> (Line, LineListener) {
+pub fn stand_before(old: &Gateway) -> (Line, LineListener) {
     (Line::dial(old.address).unwrap().unwrap(), LineListener::bind(old.address, 0).unwrap())
 }
 

@@ -1,0 +1,79 @@
+//! What a gateway said to its successor in each version of the format. Every later release must be able to follow it.
+//!
+//! A sample is the old process's messages but the commit, each as its kind, its length in 4 bytes and its body. Its keys
+//! were made for it.
+
+use crate::site::{Gateway, PATIENCE, Site, block_on, open};
+use crate::take_over::successor;
+use crate::take_over_faults::{relay, stand_before};
+use bytes::{Buf, BufMut};
+use moorline_io::LineListener;
+use std::net::UdpSocket;
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::sync::Mutex;
+use std::time::Instant;
+use tokio::io::AsyncReadExt;
+
+const HELLO: u8 = 1;
+const READY: u8 = 3;
+const RECORDS: u8 = 4;
+const COMMIT: u8 = 6;
+
+#[test]
+fn a_successor_imports_what_version_1_wrote() {
+    // The socket keeps other tests from the address, and the successor from starting by itself.
+    let (site, port) = (Site::new(), UdpSocket::bind("127.0.0.1:0").unwrap());
+    let (address, later) = (port.local_addr().unwrap(), || Instant::now() + PATIENCE);
+    let (listener, (stop, _open)) = (LineListener::bind(address, 0).unwrap(), UnixStream::pair().unwrap());
+    let flags = format!("gateway --listen {address} --take-over --workers 2 --no-pin");
+    let new = site.command(&flags).spawn().unwrap();
+    let line = listener.accept(stop.as_fd()).unwrap().unwrap();
+    assert_eq!(line.receive(later()).unwrap().kind, HELLO);
+
+    let (mut sample, mut record_bytes) = (&include_bytes!("take-over-1.bin")[..], 0);
+    while !sample.is_empty() {
+        let (kind, len) = (sample.get_u8(), sample.get_u32() as usize);
+        line.send(kind, &[sample.split_off(..len).unwrap()], &[], later()).unwrap();
+        if kind == RECORDS {
+            record_bytes += len;
+        } else {
+            let answer = line.receive(later()).unwrap();
+            assert_eq!(answer.kind, READY, "{}", String::from_utf8_lossy(&answer.body));
+        }
+    }
+    assert!(record_bytes > 2000);
+    drop((listener, line));
+    let log = String::from_utf8(new.wait_with_output().unwrap().stderr).unwrap();
+    assert!(log.contains("cannot hand over") && !log.contains("cannot restore"), "{log}");
+}
+
+#[test]
+#[ignore = "it writes the sample for a new version"]
+fn write_a_sample() {
+    let site = Site::new();
+    let (old, client, sample) = (site.gateway(""), site.client(), Mutex::new(Vec::new()));
+    block_on(async {
+        let (tick, download) = ([b'T', 0, 0, 0, 50, 0, 20], [&b"D"[..], &40_000u64.to_be_bytes()].concat());
+        let mut streams = Vec::new();
+        for has_download in [false, true] {
+            let connection = old.connect(&client).await;
+            let headers = [&b"Ehello"[..], b"R12345678\0\x09half", &tick, &download];
+            for header in &headers[..3 + usize::from(has_download)] {
+                let (send, mut recv) = open(&connection, &[header]).await;
+                recv.read_u8().await.unwrap();
+                streams.push((connection.clone(), send, recv));
+            }
+        }
+        let (ends, _new) = (stand_before(&old), Gateway::spawn(successor(&site, old.address, "")));
+        relay(ends, |_, message| {
+            if ![HELLO, READY, COMMIT].contains(&message.kind) {
+                let mut sample = sample.lock().unwrap();
+                sample.put_u8(message.kind);
+                sample.put_u32(message.body.len() as u32);
+                sample.put_slice(&message.body);
+            }
+        });
+    });
+    std::fs::write("tests/operations/take-over-new.bin", sample.into_inner().unwrap()).unwrap();
+}
