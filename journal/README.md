@@ -6,7 +6,7 @@ commit. The current ones are in [docs/](../docs/performance.md).
 | Subject | Decisions |
 |---|---|
 | Rules 1 to 6 | [One owner](rule-1-one-owner.md), [no pending flag](rule-2-no-pending-flag.md), [what a send accepts](rule-3-send-accepts.md), [reset tokens](rule-4-reset-tokens.md), [handshakes](rule-5-handshakes.md), [the fleet](rule-6-fleet.md) |
-| Deploys | [A connection as bytes](snapshots.md) |
+| Deploys | [Take-over](take-over.md), [a connection as bytes](snapshots.md) |
 | CPU | [The baseline](baseline.md), [a message](cost-of-a-message.md), [where a backlog waits](where-the-backlog-waits.md), [a byte of bulk](cost-of-a-byte.md), [a handshake](handshake-cost.md), [socket calls](socket-edge.md), [AF_XDP](af-xdp.md), [the tail](the-tail.md), [our own time](our-own-time.md), [packet keys](packet-keys.md) |
 | Measurements | [Capacity](capacity.md), [figures of earlier code](earlier-figures.md) |
 | Starting points | [The prototypes](prototypes.md) |
