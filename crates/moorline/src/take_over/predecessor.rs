@@ -28,10 +28,7 @@ const FREEZE_MAX: Duration = Duration::from_millis(400);
 const PIECES_AHEAD: usize = 2;
 /// Rounds shrink fast only once the restless connections are known, and left for the freeze.
 const ROUNDS_MIN: usize = 5;
-const ROUNDS_MAX: usize = 30;
-/// A longer round leaves too much for the freeze. The next may be luckier, so that is waited for a while.
-const SHORT_ROUND: Duration = Duration::from_millis(50);
-const LUCK_PATIENCE: Duration = Duration::from_secs(5);
+const ROUNDS_MAX: usize = 20;
 /// How long new handshakes wait for those that cannot pass to finish. It covers a mobile path's round trip.
 const HOLD_MAX: Micros = 250_000;
 /// So few changes are not worth another round.
@@ -121,13 +118,10 @@ impl Predecessor {
     /// Copies every connection, and then those that have changed, for as long as they become fewer.
     fn copy_ahead(&self, &Attempt { line, steering, .. }: &Attempt<'_>) -> io::Result<()> {
         self.workers.tell_all(move |worker, _| worker.begin_copying(steering));
-        let (mut before, mut stuck_since) = (usize::MAX, None);
+        let mut before = usize::MAX;
         for round in 0..ROUNDS_MAX {
-            let (began, changed) = (Instant::now(), self.copy_round(line)?);
-            let is_stuck = round >= ROUNDS_MIN && changed > before - before / 10;
-            let mut is_final =
-                || began.elapsed() < SHORT_ROUND || stuck_since.get_or_insert(began).elapsed() > LUCK_PATIENCE;
-            if changed <= FEW_CHANGES || (is_stuck && is_final()) {
+            let changed = self.copy_round(line)?;
+            if changed <= FEW_CHANGES || (round >= ROUNDS_MIN && changed > before - before / 10) {
                 break;
             }
             before = changed;
