@@ -289,6 +289,7 @@ pub struct Server {
     pub(crate) pool: WorkerPool,
     local_addr: SocketAddr,
     pub(crate) tcp_listeners: TcpListeners,
+    #[cfg_attr(not(target_os = "linux"), expect(dead_code, reason = "only a take-over reads it"))]
     pub(crate) hints: Option<Box<Hints>>,
 }
 
