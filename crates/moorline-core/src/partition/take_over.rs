@@ -79,6 +79,10 @@ impl Partition {
         !export.round.is_empty()
     }
 
+    pub(super) fn left_in_round(&self) -> usize {
+        self.export.as_ref().map_or(0, |export| export.round.len())
+    }
+
     /// The handshakes that rustls is in the middle of.
     pub(super) fn unportable(&self) -> BTreeSet<u32> {
         let slots = self.cx.handshakes.values().map(|key| key.slot);

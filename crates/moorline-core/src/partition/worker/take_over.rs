@@ -10,6 +10,9 @@ use crate::{Incoming, Instant};
 /// Several times what arrives in the longest freeze. Any more stays in the socket.
 const SPOOL_BYTES_MAX: usize = 32 << 20;
 
+/// So few connections are copied at full pace even by a worker that is behind. A slower round would leave more for the freeze.
+const HURRY: usize = 4096;
+
 /// While a worker has this, it sends nothing, fires no timer and opens no datagram.
 #[derive(Default)]
 pub(super) struct Standstill {
@@ -66,7 +69,7 @@ impl Worker {
     /// [`Sorter`](crate::take_over::Sorter) before any that another worker writes after this one's next step.
     pub fn copy(&mut self, len: usize, out: &mut Vec<u8>) -> bool {
         // The successor's import takes the same cores, so this paces both.
-        let has_time = self.standstill.is_some() || self.round.caught_up;
+        let has_time = self.standstill.is_some() || self.round.caught_up || self.partition.left_in_round() < HURRY;
         self.partition.copy(if has_time { len } else { len / 8 }, out)
     }
 
