@@ -7,6 +7,7 @@
 use super::queue::{Cost, Operations, Queue, QueueMemory, Queued};
 use crate::connection::Key;
 use crate::sync::{AtomicU64, Mutex, MutexGuard, lock};
+use std::collections::BTreeMap;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Acquire, Release};
@@ -92,6 +93,8 @@ struct MailboxState<M> {
     shut: bool,
     /// Its connections are passing to another process.
     is_sealed: bool,
+    /// Those for which that has refused an operation, by slot.
+    refused: BTreeMap<u32, Key>,
 }
 
 #[repr(align(128))]
@@ -126,7 +129,13 @@ pub(crate) struct Directory<O, M> {
 impl<O: Queued, M> Directory<O, M> {
     pub fn new(capacity: u32, memory_budget: u64, wakers: Vec<Waker>) -> Self {
         let contents = || {
-            Mutex::new(MailboxState { delivery: Delivery::default(), sleeping: false, shut: false, is_sealed: false })
+            Mutex::new(MailboxState {
+                delivery: Delivery::default(),
+                sleeping: false,
+                shut: false,
+                is_sealed: false,
+                refused: BTreeMap::new(),
+            })
         };
         Self {
             chunks: (0..(capacity as usize).div_ceil(SLOTS_PER_CHUNK)).map(|_| OnceLock::new()).collect(),
@@ -210,8 +219,14 @@ impl<O: Queued, M> Directory<O, M> {
     }
 
     /// While it is sealed, a queue that is empty stays so, and the owner of any other has been told.
-    pub fn set_sealed(&self, is_sealed: bool) {
-        self.mailboxes.iter().for_each(|mailbox| lock(&mailbox.contents).is_sealed = is_sealed);
+    /// Returns the connections that it has refused an operation so far.
+    pub fn set_sealed(&self, is_sealed: bool) -> Vec<Key> {
+        let set = |mailbox: &Mailbox<M>| {
+            let mut contents = lock(&mailbox.contents);
+            contents.is_sealed = is_sealed;
+            std::mem::take(&mut contents.refused).into_values()
+        };
+        self.mailboxes.iter().flat_map(set).collect()
     }
 
     /// The memory that all the connections' queues take.
@@ -273,6 +288,7 @@ impl<O: Queued, M> Directory<O, M> {
         }
         let mut contents = lock(&self.mailboxes[state.owner()].contents);
         if contents.is_sealed {
+            contents.refused.insert(key.slot, key);
             return Err(Refusal::Gone);
         }
         queue.push(operation, &self.memory);

@@ -232,7 +232,8 @@ impl Endpoint {
     /// Just before a take-over's commit: has every connection's queue refuse operations, or take them again.
     #[doc(hidden)]
     pub fn set_sealed(&self, is_sealed: bool) {
-        self.directory().set_sealed(is_sealed);
+        // Whoever was refused has been told that the connection is gone, and has dropped what it had for it.
+        self.directory().set_sealed(is_sealed).into_iter().for_each(|key| _ = self.push(key, Operation::Void));
     }
 
     pub(crate) fn first_epoch(&self) -> u16 {

@@ -66,6 +66,8 @@ pub(crate) enum Operation {
     Reset(Box<(ResetToken, Route)>),
     /// Stands in for all that the queue had no room for, and ends the connection.
     Flooded,
+    /// Stands in for what was refused just before a commit that never came, and ends the connection.
+    Void,
     Tls(Box<Result<TlsStep, TransportError>>),
 }
 
@@ -127,7 +129,7 @@ impl Queued for Operation {
             Self::Reset(_) => Cost::Packet(2 * size_of::<Self>()),
             Self::Send { data, .. } => Cost::Reserved(data.len() + size_of::<Self>()),
             Self::Supply(_) => Cost::Reserved(size_of::<Self>()),
-            Self::Flooded => Cost::Last,
+            Self::Flooded | Self::Void => Cost::Last,
             _ => Cost::Control(size_of::<Self>()),
         }
     }
@@ -199,6 +201,9 @@ impl Connection {
             Operation::Claim(stream, len, retry) => self.claim_room(stream, len, retry),
             Operation::Flooded => {
                 self.fail(cx, Code::INTERNAL_ERROR.because("the application's calls overflowed its queue"))
+            }
+            Operation::Void => {
+                self.fail(cx, Code::INTERNAL_ERROR.because("a call was lost in a take-over that failed"))
             }
             Operation::ReturnCredit(stream, len) => self.streams.return_credit(stream, len),
             Operation::ResetStream(stream, code) => self.reset(stream, code),

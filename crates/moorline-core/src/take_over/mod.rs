@@ -15,8 +15,8 @@ pub use sorter::Sorter;
 use std::time::Duration;
 use thiserror::Error;
 
-/// A longer freeze is abandoned, since a full worker may never catch up after it.
-pub const FREEZE_MAX: Duration = Duration::from_millis(100);
+/// A freeze is abandoned if one of its steps takes this long, as when the successor or the application hangs.
+pub const STEP_MAX: Duration = Duration::from_millis(100);
 
 /// Why the new endpoint cannot take what the old one has written.
 #[derive(Clone, Debug, PartialEq, Eq, Error)]

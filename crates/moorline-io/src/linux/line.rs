@@ -156,11 +156,13 @@ impl Line {
         rustix::net::shutdown(&self.socket, Shutdown::Both).ok();
     }
 
-    /// After an error the other end never gets the message, and nothing more may be sent.
+    /// After an error the other end never gets the message, nor any later one, whose bytes could complete it.
     pub fn send(&self, kind: u8, body: &[&[u8]], descriptors: &[BorrowedFd<'_>], deadline: Instant) -> io::Result<()> {
         debug_assert_ne!(kind, DESCRIPTORS);
-        descriptors.chunks(DESCRIPTORS_MAX).try_for_each(|some| self.write(DESCRIPTORS, &[], some, deadline))?;
-        self.write(kind, body, &[], deadline)
+        let sent =
+            descriptors.chunks(DESCRIPTORS_MAX).try_for_each(|some| self.write(DESCRIPTORS, &[], some, deadline));
+        let sent = sent.and_then(|()| self.write(kind, body, &[], deadline));
+        sent.inspect_err(|_| _ = rustix::net::shutdown(&self.socket, Shutdown::Write))
     }
 
     fn write(&self, kind: u8, body: &[&[u8]], descriptors: &[BorrowedFd<'_>], deadline: Instant) -> io::Result<()> {
@@ -303,6 +305,18 @@ mod tests {
         drop(one);
         assert_eq!(other.receive(Instant::now()).unwrap().body, b"whole");
         assert_eq!(other.receive(later()).unwrap_err().kind(), UnexpectedEof);
+    }
+
+    #[test]
+    fn a_later_message_cannot_complete_one_that_was_cut_short() {
+        let ((one, other), body) = (pair(), vec![0; 16 << 20]);
+        assert_eq!(one.send(1, &[&body], &[], Instant::now()).unwrap_err().kind(), TimedOut);
+        std::thread::scope(|scope| {
+            scope.spawn(move || one.send(2, &[&body], &[], later()));
+            let received = other.receive(later()).map(|message| message.kind);
+            other.hang_up();
+            assert_eq!(received.map_err(|error| error.kind()), Err(UnexpectedEof));
+        });
     }
 
     #[test]

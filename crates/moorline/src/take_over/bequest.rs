@@ -1,6 +1,7 @@
 //! The thread on which a running server waits for a successor.
 
 use super::messages;
+use super::pauser::Pauser;
 use super::predecessor::Predecessor;
 use super::workers::Workers;
 use crate::server::OnHandedOver;
@@ -58,7 +59,7 @@ impl Bequest {
             workers: Workers(server.pool.signals().to_vec()),
             hints_file: server.hints.as_ref().map(|hints| hints.file_name().into()).unwrap_or_default(),
             tcp_listeners: tcp_listeners.collect::<io::Result<_>>()?,
-            service,
+            pauser: Pauser::new(service),
             estate,
             pieces: Default::default(),
         };

@@ -4,6 +4,7 @@
 
 mod bequest;
 mod messages;
+mod pauser;
 mod pieces;
 mod predecessor;
 mod successor;

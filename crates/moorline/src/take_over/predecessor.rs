@@ -3,25 +3,22 @@
 use super::bequest::Estate;
 use super::messages::{self, Commit, END_OF_ROUND, HELLO, Hello, Offer, PASSING, READY, RECORDS, unfit};
 use super::patiently;
+use super::pauser::Pauser;
 use super::pieces::{PIECE_LEN, Pieces};
 use super::workers::{self, Workers};
 use crate::bind::WORKERS_MAX;
 use moorline_core::driver::Worker;
 use moorline_core::keys::Steering;
-use moorline_core::take_over::{Heritage, Unfit};
-use moorline_core::{Endpoint, Micros, Service};
+use moorline_core::take_over::{Heritage, STEP_MAX, Unfit};
+use moorline_core::{Endpoint, Micros};
 use moorline_io::{Io, Line, SystemClock, now};
 use std::net::{SocketAddr, TcpListener};
 use std::os::fd::AsFd;
-use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
 use std::sync::mpsc::channel;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-/// A freeze is abandoned if one of its steps takes this long, as when the successor hangs (Rule 9).
-const STEP_MAX: Duration = Duration::from_millis(100);
-/// One that gets on may last longer, since abandoning it would only have everybody wait again. After more than this a
+/// A freeze that gets on may outlast [`STEP_MAX`], since abandoning it would only have everybody wait again. After more than this a
 /// full worker may never catch up.
 const FREEZE_MAX: Duration = Duration::from_millis(400);
 /// Each worker has this many pieces asked for, so that it need not wait for the line.
@@ -39,7 +36,7 @@ const PASSES_MAX: usize = 32;
 pub(super) struct Predecessor {
     pub endpoint: Endpoint,
     pub workers: Workers,
-    pub service: Arc<dyn Service>,
+    pub pauser: Pauser,
     pub estate: Estate,
     pub pieces: Pieces,
     pub hints_file: String,
@@ -61,13 +58,12 @@ impl Deadline {
     }
 }
 
-/// One attempt, and how far it has come.
+/// One attempt at a take-over.
 struct Attempt<'a> {
     line: &'a Line,
     heritage: Heritage,
     /// The successor's.
     steering: Steering,
-    is_paused: bool,
 }
 
 impl Predecessor {
@@ -79,15 +75,15 @@ impl Predecessor {
             return Err(unfit(Unfit::Unreadable));
         }
         let (heritage, steering) = (self.endpoint.heritage(), self.endpoint.steering().among(hello.workers));
-        let mut attempt = Attempt { line, heritage, steering, is_paused: false };
+        let attempt = Attempt { line, heritage, steering };
         let outcome = self.offer(&attempt, version).and_then(|()| self.copy_ahead(&attempt)).and_then(|()| {
-            self.freeze(&mut attempt).map_err(|error| match error.kind() {
+            self.freeze(&attempt).map_err(|error| match error.kind() {
                 io::ErrorKind::TimedOut => io::Error::new(PASSING, format!("the freeze took too long: {error}")),
                 _ => error,
             })
         });
         if outcome.is_err() {
-            self.resume(&attempt);
+            self.resume();
         }
         self.pieces = Pieces::default();
         outcome
@@ -103,6 +99,7 @@ impl Predecessor {
 
     fn offer(&mut self, attempt: &Attempt<'_>, version: u32) -> io::Result<()> {
         self.check(attempt)?;
+        self.pauser.check()?;
         let tcp_listeners = self.tcp_listeners.iter().map(|(asked, it)| Ok([*asked, it.local_addr()?]));
         let offer = Offer {
             version,
@@ -189,18 +186,13 @@ impl Predecessor {
         messages::expect(line, READY, deadline.next()).map(|_| bytes)
     }
 
-    fn freeze(&mut self, attempt: &mut Attempt<'_>) -> io::Result<()> {
+    fn freeze(&mut self, attempt: &Attempt<'_>) -> io::Result<()> {
         let (line, began) = (attempt.line, Instant::now());
         let (frozen_at, deadline) = (now(), Deadline { freeze_ends: Some(began + FREEZE_MAX) });
         self.workers.ask_all(deadline.next(), |worker, io| worker.freeze(io, &mut SystemClock))?;
         // Queued datagrams still run handlers, which may count on the application's other threads.
         self.apply_queues(deadline)?;
-        attempt.is_paused = true;
-        let saved = catch_unwind(AssertUnwindSafe(|| self.service.pause()));
-        let saved = saved.map_err(|_| io::Error::other("the running server's application panicked in its pause"))?;
-        if began.elapsed() >= STEP_MAX {
-            return Err(io::Error::new(io::ErrorKind::TimedOut, "the application was slow to pause"));
-        }
+        let saved = self.pauser.pause()?;
         self.apply_queues(deadline)?;
 
         let changed = self.begin_round(line, deadline, Worker::begin_last_round)?;
@@ -215,6 +207,7 @@ impl Predecessor {
         self.estate.port.steer(&attempt.steering)?;
         let spools = self.collect(deadline, |worker, io, records| worker.copy_spool(io, records))?;
         self.commit(attempt, &Commit::head(frozen_at, &saved), spools.iter().map(|(_, it)| &it[..]), deadline)?;
+        self.pauser.commit();
         let (connections, freeze) = (self.endpoint.connections(), began.elapsed());
         tracing::info!(connections, changed, ?freeze, "handed over");
         self.workers.ask_all(patiently(), |worker, _| worker.leave()).ok();
@@ -245,16 +238,14 @@ impl Predecessor {
         attempt.line.send(messages::COMMIT, &body, &descriptors, deadline.next())
     }
 
-    fn resume(&mut self, attempt: &Attempt<'_>) {
+    fn resume(&mut self) {
         if let Err(error) = self.estate.port.steer(&self.endpoint.steering()) {
             tracing::warn!(%error, "the kernel refused the steering program");
         }
         self.estate.port.close_spares();
         self.endpoint.set_sealed(false);
         self.workers.tell_all(|worker, _| worker.resume(now()));
-        if attempt.is_paused {
-            _ = catch_unwind(AssertUnwindSafe(|| self.service.resume()));
-        }
+        self.pauser.resume();
     }
 
     fn send_records(&self, line: &Line, records: Vec<u8>, deadline: Deadline) -> io::Result<()> {

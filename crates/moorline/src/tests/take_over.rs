@@ -13,6 +13,9 @@ struct Witness {
     calls: Arc<Mutex<Vec<String>>>,
     /// So many of its pauses outlast a freeze.
     slow_pauses: Arc<AtomicUsize>,
+    /// Its next pause waits for this connection's worker.
+    awaited: Arc<Mutex<Option<ConnectionRef>>>,
+    last_accepted: Arc<Mutex<Option<ConnectionRef>>>,
 }
 
 impl Witness {
@@ -40,14 +43,20 @@ impl Handler for Witness {
 }
 
 impl Service for Witness {
-    fn accept(&self, _: &mut Turn<'_>) -> Box<dyn Handler> {
+    fn accept(&self, connection: &mut Turn<'_>) -> Box<dyn Handler> {
+        *self.last_accepted.lock().unwrap() = Some(connection.handle());
         Box::new(self.clone())
     }
 
     fn pause(&self) -> Vec<u8> {
         self.note("pause");
         if self.slow_pauses.fetch_update(SeqCst, SeqCst, |left| left.checked_sub(1)).is_ok() {
-            std::thread::sleep(Duration::from_millis(420));
+            std::thread::sleep(Duration::from_millis(120));
+        }
+        if let Some(connection) = self.awaited.lock().unwrap().take() {
+            let (ran, has_run) = std::sync::mpsc::channel();
+            connection.run(move |_| _ = ran.send(())).unwrap();
+            has_run.recv().unwrap();
         }
         b"saved".into()
     }
@@ -96,6 +105,36 @@ fn a_freeze_that_lasts_too_long_is_abandoned_and_the_next_attempt_loses_nothing(
     assert!(calls.len() % 2 == 1 && calls.len() >= 3, "{calls:?}");
     assert!(calls.iter().zip(["pause", "resume"].iter().cycle()).all(|(call, due)| call == due), "{calls:?}");
     assert_eq!(after.calls(), ["saved"]);
+}
+
+fn witnessed(client: &Client) -> (Witness, Server, Phone, ConnectionRef) {
+    let witness = Witness::default();
+    let server = replaceable().serve(ANY_PORT, witness.clone()).unwrap();
+    let phone = Phone::connect(client, server.local_addr());
+    phone.expect_echo(1);
+    let connection = witness.last_accepted.lock().unwrap().take().unwrap();
+    (witness, server, phone, connection)
+}
+
+#[test]
+fn a_pause_that_waits_for_a_frozen_worker_does_not_keep_it_frozen() {
+    let client = client().bind(ANY_PORT).unwrap();
+    let (witness, old, phone, connection) = witnessed(&client);
+    *witness.awaited.lock().unwrap() = Some(connection);
+    let _new = replaceable().serve(old.local_addr(), Witness::default()).unwrap();
+    phone.expect_echo(1);
+    assert_eq!(witness.calls()[..3], ["pause", "resume", "pause"]);
+}
+
+#[test]
+fn a_connection_that_was_refused_a_call_ends_if_the_commit_never_comes() {
+    let client = client().bind(ANY_PORT).unwrap();
+    let (_, server, phone, connection) = witnessed(&client);
+    server.endpoint().set_sealed(true);
+    eventually(|| connection.run(|_| {}).is_err());
+    server.endpoint().set_sealed(false);
+    let ending = phone.ending().to_string();
+    assert!(ending.contains("take-over that failed"), "{ending}");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Pausing an application between the polls of its tasks.
 
 use crate::sync::lock;
-use moorline_core::take_over::FREEZE_MAX;
+use moorline_core::take_over::STEP_MAX;
 use pin_project_lite::pin_project;
 use std::fmt;
 use std::pin::Pin;
@@ -27,7 +27,7 @@ impl Gate {
     pub fn pause(&self) {
         self.state.fetch_or(PAUSED, SeqCst);
         let began = Instant::now();
-        while self.state.load(SeqCst) != PAUSED && began.elapsed() < FREEZE_MAX {
+        while self.state.load(SeqCst) != PAUSED && began.elapsed() < STEP_MAX {
             std::thread::sleep(Duration::from_micros(50));
         }
     }
@@ -107,7 +107,7 @@ mod tests {
                     while gate.state.load(SeqCst) < PAUSED {
                         std::thread::yield_now();
                     }
-                    std::thread::sleep(FREEZE_MAX / 5);
+                    std::thread::sleep(STEP_MAX / 5);
                     is_done.store(true, SeqCst);
                 }));
                 pollster::block_on(Pausable::new(Some(&gate), async { assert!(has_resumed.load(SeqCst)) }));
@@ -115,7 +115,7 @@ mod tests {
             has_entered.recv().unwrap();
             let began = Instant::now();
             gate.pause();
-            let was_done = is_done.load(SeqCst) || began.elapsed() >= FREEZE_MAX;
+            let was_done = is_done.load(SeqCst) || began.elapsed() >= STEP_MAX;
             std::thread::sleep(Duration::from_millis(20));
             has_resumed.store(true, SeqCst);
             gate.resume();
