@@ -142,6 +142,11 @@ impl Listener {
         self.server.local_addr()
     }
 
+    /// See [`Server::take_tcp_listeners`].
+    pub fn take_tcp_listeners(&mut self) -> Vec<std::net::TcpListener> {
+        self.server.take_tcp_listeners()
+    }
+
     /// Metrics, and settings that can change while it runs.
     pub fn endpoint(&self) -> &Endpoint {
         self.server.endpoint()

@@ -1,0 +1,73 @@
+# Take-over
+
+**Problem.** A deploy by drain ends every match on the gateway. The aim: no connection ends, nobody is refused, and no message
+is over 150 ms late, at 50,000 phones on 4 workers.
+
+## Why move connections
+
+| | leave them in the old process | move them |
+|---|---|---|
+| Delay | None. | One freeze, below. |
+| Rooms | A room spans two processes, which must then relay to each other, or new players are alone. | One process has them all. |
+| When the old code is gone | With its last connection. Phones stay for hours, so it ends in a drain after all. | In seconds. |
+| Cores and memory | Shared by every generation that is left, and steering must tell them apart. | Twice the memory for those seconds. |
+| The application | Does nothing. | Saves a few bytes, or has its connections closed. |
+
+The first was not built: Harbor's rooms rule it out.
+
+## The design
+
+[The records](snapshots.md) pass over a Unix socket while the old process serves, in rounds of those that have changed. Then it
+freezes, sends the rest, and commits with one message that carries the sockets. The successor reads nothing before that, so it
+cannot send. A message counts as sent exactly if it can be received: a reader that times out shuts its side first, and so does a
+writer. Without the second, the refusal that followed a cut commit could have completed it.
+
+- **Every attempt builds a new endpoint.** Nothing of a void snapshot can survive. It costs a whole copy again, and freeing the last one: 4.5 s at 500,000 phones.
+- **Queues are applied before and after the application's pause.** Queued datagrams run handlers, which may hand work to the thread that is about to stop.
+- **The pause has a thread of its own,** since one that waits for a frozen worker would never return.
+- **Handshakes that rustls is in the middle of** get 250 ms, during which no new one begins, and are then refused. Holding all Initials reset good handshakes in the prototype.
+- **A call that is refused just before a commit that then fails** ends its connection. Its caller has dropped what it had.
+- **The restart hints' file passes on.** Writing each hint at import was 8% of the successor's work, so housekeeping rewrites them afterwards.
+
+## Shortening the freeze
+
+The freeze is CPU: about 7 µs to save a connection and 15 to replace its copy, nearly all of it cache misses, on cores that both
+processes share. So it is as long as the set of changed connections is large. 6,000 of Harbor's phones change ten times a second or more.
+
+All runs: `moorline phones workloads/deploy.toml` or shorter forms of it, gateway on 4 cores, `quick` profile, most with
+`--rotate-reset-key-every 10s --shuffle-per-s 500 --update-keys-every-packets 1000`. Compilers kept the machine's other 18 cores and its one
+last-level cache busy, so the gateway was 70% busy before any take-over, and single runs differ twofold. Each row adds to the one above.
+
+| change | connections in the freeze | freeze, ms | worst message, ms |
+|---|---|---|---|
+| Rounds until they stop shrinking | 11,000 to 29,000 | Nearly all abandoned at 100 | 720, and 322 refused |
+| Leave those that changed before three rounds in a row for the freeze. No audits meanwhile. | 7,600 to 9,600 | 54 and 80; five abandoned | 600 |
+| An eighth of the pace while a worker is behind. Prefetching, and buffers used again. | 9,100 to 13,000 | 80 and 83; four abandoned | 154 to 264, nobody refused |
+| Copy those again that have rested for 120 ms | 6,800 to 16,500 | 43 to 144; a third abandoned | 65 to 133, and 207 to 247 with one abandoned |
+| Abandon only after 100 ms without progress, or 400 in all | below | | |
+
+| lost | why |
+|---|---|
+| Abandoning at 100 ms in all | A machine that needs 110 never deploys, and everybody waits again at each attempt. On slower machines 3 of 8 gateways failed ten times. |
+| Doubling that limit with each attempt | It deploys, but the first freeze is still wasted. |
+| Waiting 5 s for a shorter round | Rounds grew, and so did the restless: 18,000 and 23,000 in freezes of 194 and 244 ms. |
+| Full pace throughout | Freezes of 57 to 144 ms against 60 to 305, but messages were 120 to 190 ms late before them, against 20 to 120. Only a round's last 4,096 now go at full pace, whose gain was within the noise. |
+
+Not tried: decoding at first use, which the prototype did, and keeping a handler whose bytes have not changed. Leaving and rejoining
+groups and ticks is about a third of the successor's work. Groups' logs are copied only in the freeze, into fresh memory.
+
+## Results
+
+No run had a wrong byte or an unexpected close, unless it says so. **The 150 ms is not met reliably.**
+
+| run | take-overs | freeze, ms | worst message, ms | refused |
+|---|---|---|---|---|
+| `deploy.toml`, two runs: the first two of each | 4 | 64, 71, 97, 136 | 131, 143, 212, 367 | 0 |
+| The third of each, by when more vanished phones are owed data | 2 | 239, 247 | 500, 553 | 0 |
+| 4, 4, 5 and 4 workers, before the last row above | 3 | 68, 43, 144 | 133, 71, 245 | 0 |
+| 25,000 phones, 40 ms and 2% loss, likewise. No handshake failed. | 5 | 24 to 127 | Set by the losses | 0 |
+| `quiet.toml`, 500,000 phones, likewise | 2 | 24 after one abandoned, 72 | 3,146 while the phones themselves lagged by 1,575; 115 | 1,491 in the first |
+| 14 in a row, while the phones themselves lagged by up to 2 s | 14 | 57 to 305 | 176 to 14,746 | 7,476 |
+
+The fleet lab's `take_over` scenario held with `--stock`: eight take-overs behind a balancer, as an ordinary user with stock buffers, lost no
+connection. On cores shared with a hundred compilers it failed, with 13 connections lost and messages already 1 s late before the first take-over.
