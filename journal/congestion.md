@@ -97,7 +97,7 @@ The prototype's 0.9 for those dips left four flows' median tick at 48 ms, and 0.
 | A 100 ms cut cost 508 ms | The PTO allowed for a thinned ACK although a packet in flight had asked for one at once. |
 | A narrowed path went unnoticed | Any packet over 1,200 bytes cleared the suspicion. Now only one as large as the lost one does. |
 
-## Results
+## Results of the first rules
 
 On the referee, with one worker, on a busy 32-core machine. Each range is two runs, and `cellular` is one run of 20 s.
 
@@ -170,6 +170,85 @@ that back. The depth of dips by the clock is the next suspect.
 Seeds then found that small bursts hold accepted bytes past P1's deadline on round trips of a second. What may wait
 beyond the window is now bounded by the pacer, and what was accepted in slow start leaves unpaced. A flood of datagrams
 passed the dips, and took a 20 ms round trip to 193 ms. ECN counts ran ahead of an ACK that stopped at a gap.
+
+## Meeting a rival by its losses
+
+The first rules queued 0.7 of any foreign delay, since one dip cannot tell a rival from jitter. That lengthened ticks on every
+jittery path, and still lost to CUBIC at 300 ms. Traces showed why. A dip to 0.7 of the product drains the rival's short queue along with
+ours, so Keel took that queue for its own, and yielded to delay and to loss both.
+
+A rival that fills the buffer also overflows it, and jitter does not. So the contest now starts at any cut under foreign
+delay, and nothing is matched outside it. Each row below takes one change out again. The columns are 48 runs as a late
+starter at 4 and 12 Mbit/s with buffers to 500 ms, 96 of four flows with differing clocks at 1 and 4 Mbit/s, and 96 lone runs each.
+
+| | Late beside CUBIC: least, misses | Jain: least, misses | 40 ms of jitter: least use, tick p50 | Detour: median use, tick p50 |
+|---|---|---|---|---|
+| All changes | .36, 0 | .83, 1 | .61, 64 | .88, 21 |
+| A contest only above 400 ms | .11, 7 | .83, 1 | .57, 62 | .88, 21 |
+| One dip ends a contest | .22, 0 | .83, 1 | .61, 64 | .88, 21 |
+| Matching 0.7 of foreign delay | .39, 0 | .66, 6 | .65, 94 | .89, 47 |
+| No packet time in entitled | .14, 2 | .71, 4 | .65, 62 | .86, 19 |
+| Resuming by the measured rate | .24, 0 | .64, 2 | .61, 59 | .85, 16 |
+| One dip raises the floor | .31, 0 | .83, 7 | .61, 70 | .90, 24 |
+| Dips by the clock to the base, not the floor | .32, 0 | .83, 2 | .61, 64 | .84, 20 |
+| No brief dips | .30, 0 | .83, 1 | .60, 62 | .87, 21 |
+| Two packets left in a dip | .36, 0 | .83, 1 | .61, 64 | .88, 21 |
+| Periods by the smoothed RTT | .36, 0 | .83, 1 | .61, 67 | .89, 24 |
+| A pace of 1.25 | .33, 0 | .84, 2 | .62, 64 | .88, 22 |
+| One calm loss is always evidence | .36, 0 | .70, 3 | .61, 64 | .88, 21 |
+
+Some gains show only in a corner. With 20 ms buffers and 40 ms of jitter, a pace of 1.1, 1.25 and 1.5 gave a median use of .76, .71 and .65.
+A pace of 1.5 in slow start took tick p99 on the drawn path of 16.3 Mbit/s from 55 ms to 47 or 48, where quinn had 39 to 41, with the same download.
+
+| Failed | Result |
+|---|---|
+| Slowing slow start to 1.25 only once a queue shows | 51 to 54 ms on that path |
+| No cut after a dip that did not drain; an extra packet after a dip; a smaller step; no haste | Of 288 runs, 16 missed Jain's index before, and 12 to 19 with each: no cure |
+| Asking for two calm losses after any overflow | Slow start's overflow set it off, and a path with 1% loss and ACKs in clumps fell to .58. A test caught it. Now only heavy loss with no queue does. |
+| Bearing only the recent loss that the radio's rate explains | At 5% loss, 15 to 29 runs of 72 missed in place of 3 |
+| Leaving a slow link's packet spacing out of the jitter that counts as calm | The least use at 1% loss fell from .53 to .29 |
+| A contest from slow start's own overflow | A lone flow kept 100 ms of queue for 10 s |
+| No bound on the packet time in entitled | In an overloaded gateway it reached 2 s, and flows never dipped. A test's stall of 3.6 s went with the bound. |
+
+Where Keel gets up to .79 beside CUBIC, a trace shows it obeying its loss window alone. CUBIC's bursts of 12,000 bytes meet a buffer of 14,000. Smaller
+bursts would help CUBIC, but would also move the yardstick, so they were left.
+
+The changed timing also made a test of a heavy connection's streams fail. A stream under repair was left out of a shared turn's lead, and a needless
+repair moves nothing. It now leads after the others. That test gets about one turn a period, and before the scheduler last changed it failed at 4 of 9 nearby loads
+under the first rules too, where we traced one failure to a wait for credit.
+
+The whole grid, with a seed that tuning never used (31), before the packet time was bounded. Of the misses beside CUBIC, all but one have a 2 s buffer.
+There fast paths got worse: at 100 Mbit/s a flow that meets no loss starts no contest, and matches nothing. A rival could also be told by a floor that keeps rising.
+On 40 paths drawn afterwards, from 4 to 50 Mbit/s with buffers to 500 ms, 120 runs beside CUBIC gave .24 to .76, and one missed.
+
+| Keel | least | median | most | paths missed | median loss % | paths over 3% | tick p50 | tick p99 |
+|---|---|---|---|---|---|---|---|---|
+| Cubic | 0.15 | 0.48 | 0.71 | 4 | 0.5 | 10 | 387 | 500 |
+| CubicFirst | 0.01 | 0.41 | 0.71 | 12 | 0.5 | 8 | 390 | 515 |
+| CubicLater | 0.05 | 0.49 | 0.73 | 8 | 0.4 | 6 | 387 | 500 |
+| Own2 | 0.91 | 1.00 | 1.00 | 0 | 0.0 | 4 | 16 | 48 |
+| Own4 | 0.87 | 1.00 | 1.00 | 2 | 0.0 | 9 | 22 | 84 |
+| OwnClocks | 0.95 | 1.00 | 1.00 | 0 | 0.0 | 10 | 21 | 98 |
+| Jitter40 | 0.62 | 0.87 | 0.95 | 0 | 0.0 | 2 | 58 | 110 |
+| Clean | 0.77 | 0.94 | 1.00 | 0 | 0.0 | 1 | 13 | 46 |
+| Upload | 0.73 | 0.94 | 1.00 | 0 | 0.0 | 1 | 13 | 48 |
+| Jitter10 | 0.76 | 0.90 | 0.98 | 0 | 0.0 | 1 | 28 | 59 |
+| Aggregation | 0.76 | 0.92 | 0.99 | 0 | 0.0 | 1 | 25 | 64 |
+| Clumps | 0.38 | 0.84 | 0.94 | 5 | 0.0 | 4 | 47 | 193 |
+| Loss1 | 0.52 | 0.94 | 1.00 | 1 | 0.0 | 3 | 14 | 101 |
+| Loss3 | 0.61 | 0.93 | 0.99 | 0 | 0.0 | 5 | 16 | 130 |
+| Loss5 | 0.29 | 0.91 | 0.99 | 2 | 0.0 | 6 | 16 | 146 |
+| Bursts | 0.58 | 0.92 | 0.98 | 1 | 0.0 | 1 | 11 | 107 |
+| LossAndJitter | 0.55 | 0.89 | 0.97 | 1 | 0.0 | 4 | 22 | 114 |
+| Reordering | 0.75 | 0.94 | 1.00 | 0 | 0.0 | 1 | 14 | 52 |
+| Policer | 0.77 | 0.98 | 1.06 | 0 | 6.0 | 41 | 2 | 68 |
+| Steps | 0.55 | 0.93 | 1.00 | 1 | 0.0 | 3 | 14 | 112 |
+| Fading | 0.46 | 0.80 | 0.99 | 12 | 0.0 | 3 | 11 | 124 |
+| Detour | 0.65 | 0.89 | 0.93 | 0 | 0.0 | 1 | 14 | 57 |
+| CubicLeaves | 0.53 | 0.96 | 1.01 | 1 | 0.2 | 2 | 13 | 188 |
+| CubicJitter | 0.04 | 0.48 | 0.68 | 5 | 0.5 | 8 | 396 | 507 |
+| CubicCodel | 0.37 | 0.52 | 0.70 | 0 | 0.9 | 18 | 13 | 73 |
+| OwnRtts | 0.59 | 0.98 | 1.00 | 17 | 0.0 | 4 | 18 | 43 |
 
 ## Loss detection as a type
 
