@@ -49,6 +49,20 @@ Swept members used to count as rising, because as heavy flows they [were reset](
   600 to 1,400 ms for the whole surge, against 2 to 22 from its third second.
 - **Moving a flow to the heavy queue as soon as it is heavy.** No gain in the simulator, and `talkers` had 17 / 42* with it and 7.8 / 141 without.
 - **Giving heavy flows nothing while a surge is sorted out.** The simulated onset did not change, and with dear handlers p90 went from 14 to 360.
+- **Pardoning probes.** A quiet phone that waits long sends probes, which are charged and can keep it heavy. We cancelled the debt of a flow that, after a long
+  wait, had asked for no more than its allowance besides them. Side by side it was worse: `beside-quiz` 1,940* against 994*, and `talkers` 1,852* against 296*.
+  Our guess is that slower members of the surge were pardoned in every round.
+
+## Left open
+
+- **A light slice between the heavy flows' slices.** Once heavy flows are owed half of the worker, a round is 4 ms of reading, 4 ms for them and 0.5 ms for light
+  flows, which then wait 100 to 200 ms. Interleaving gave `talkers` 33* and 44* against 50* and 1,212*. But it lengthens heavy rounds, and a test
+  of `siblings.rs` failed, so it was not kept. It needs the cure for writers below.
+- **`tick-hogs` had 69 / 107** in the last run, against 2.7 / 4.0 on a calm host before these changes. Its ticks were 9 s behind. We have not told the slower
+  host from the changes. Posts that are [excused](our-own-lateness.md) now stay where they used to reset their stream.
+- **A quarter of the CPU breaks P5's 3 s.** 12,000 Harbor phones on one worker, which was stopped for 84 ms in every 100 for 20 s: streams waited up to 9.3 s,
+  nothing ended, and all was normal 2 s later. The simulator's quota slows work evenly, and passes. A minute of `talkers`' surge had no wait over 1.4 s.
+- **`all-move` took 14 s** on the slowed host, and once more than 16. Every phone is light in it, so classes cannot help: it is two rounds of 125,000 turns.
 
 ## Why a stream waits over 3 s at 6.4 times capacity
 

@@ -205,3 +205,15 @@ where the prototype had 0.68 s.
 Long room messages now wait unread in the transport, so the gateway's second budget is gone and streams get all of
 `--memory-budget`. `non-readers.toml` therefore peaks at 1,204 MiB, where it took 981. That is 43 MiB more than the budget
 and the 137 MiB of its connections together. Whether it is returned afterwards was not measured.
+
+## Memory is not returned unless the allocator purges at once
+
+`non-readers.toml` on 2 workers, one run each on busy cores. The budget and the connections' own state come to 1,161 MiB.
+
+| mimalloc | Peak, MiB | 40 s after the phones had gone, with next to nothing held |
+|---|---|---|
+| Defaults | 1,200 | 1,198 |
+| `MIMALLOC_ALLOW_THP=1` | 1,132 | 1,073 |
+| `MIMALLOC_PURGE_DELAY=0`, in a shorter run | 954 | 91 |
+
+So the library frees it all, and the allocator's delayed purge does not give it back. The default is unchanged, because what purging at once does to p99.9 is not measured.
