@@ -1,7 +1,7 @@
 # Capacity, measured beside the previous release
 
-These are all the runs behind [Performance](../docs/performance.md), which has the method. The code is 6e4107e, against c359ef6.
-Later commits, some of which trim the cost of a group's message, were not measured.
+There were two sittings. [Performance](../docs/performance.md) has the method, and reports [the second](#with-guided-peers).
+The first, which comes first here, was of 6e4107e against c359ef6.
 
 ## The plan
 
@@ -16,7 +16,7 @@ the three builds rotated, with 6 threads each. Broadcasts ran alone. Each run me
 - The machine sped up during the 15 minutes, so every staircase climbs. The host took at most 0.012 of a core on the wire.
 - The limits are soft. AF_XDP held 3 of 6 at 54,800 and 3 of 5 at 58,100. c359ef6 held 3 of 6 at 39,300 and 2 of 4 at 41,700. quiche
   held 2 of 6 at 14,800 and 3 of 4 at 15,700. Counting the highest load with a majority, whatever failed below it, gives 1.57 times
-  c359ef6 and 3.7 times quiche. The manual has the stricter count.
+  c359ef6 and 3.7 times quiche. The stricter count gave 1.39 and 3.7.
 - On loopback, p99 was about the same for old and new at equal loads, and neither held 51,800 more than once.
 - quiche's guided build gave no program within the seven minutes allowed, and the cause was not seen. Its plain build ran.
 - The share of the resident BPF hook is from an earlier profile, and was not taken again.
@@ -208,3 +208,56 @@ the three builds rotated, with 6 threads each. Broadcasts ran alone. Each run me
 | 1 | 30,000 | **no** | 3.26 | 15.81 | 26.4 | 11.83 | 3,855 |
 | 3 | 30,000 | **no** | 3.33 | 17.90 | 29.2 | 11.75 | 3,713 |
 | 5 | 30,000 | **no** | 3.12 | 16.94 | 26.6 | 11.29 | 3,713 |
+
+## With guided peers
+
+The code is 9dc4e12 with the changes d7983fa, d3100f8 and 5630207, against c359ef6, on a family 25 guest that ran nothing else. Later commits were not measured.
+
+**The peers' guided build had never worked.** Their gateways end by a kill, so the counters were kept in a mapped file. Such a file has no
+profiles of values, and `llvm-profdata` refused it as truncated. They are now built without those, which Moorline's profile does have.
+
+**The ratio to quiche fell from 3.7 to 3.0**, since quiche went from 14,000 phones to 17,700. That is not all its guided build. The machine sped up
+during the search, and the count changed: the first sitting's, which needs a majority at every lower load too, would give it 14,000 again.
+We publish the count that favours the peer. It moves no figure of Moorline's guided build.
+
+Each run is thousands of phones, then µs a message, p99 and p99.9 in ms. Bold is over budget, † a broken promise, and ‡ an invalid run. All of a group ran
+at once, with all 32 vCPUs in use. The host kept about 0.4 of a core from the guest during the searches, and under 0.1 afterwards. Moorline's guided build had more referee threads than the others, for its higher load.
+
+| gateway | runs, in order |
+|---|---|
+| Wire: guided, AF_XDP | **56.0**: 7.8, 66.2, 77; 49.8: 8.1, 3.2, 4; 52.8: 7.9, 9.8, 16; **56.0**: 7.7, 55.8, 70; 52.8: 7.7, 8.7, 25; 56.0: 7.3, 7.8, 10; **59.4**: 7.0, 64.1, 79; 56.0: 7.0, 4.7, 6; 59.4: 5.9, 5.2, 8 |
+| The same, below capacity, mostly alone | 47.6: 6.4, 2.2, 5; 47.6: 7.1, 2.1, 10; 47.6: 7.4, 2.1, 3; 47.6: 6.7, 1.9, 3; 47.6: 7.7, 2.3, 5 |
+| Wire: c359ef6 | **38.0**: 11.3, 14.5, 25; 33.8: 12.6, 5.3, 7; 35.8: 12.0, 7.9, 9; **38.0**: 11.2, 15.5, 43; 35.8: 11.8, 7.1, 9; 38.0: 10.9, 6.8, 8; **40.3**: 10.4, 15.6, 24; **38.0**: 10.5, 11.1, 14; **35.8**: 11.1, 43.1, 74; 33.8: 11.9, 4.0, 5; 35.8: 11.3, 5.8, 7 |
+| Wire: quiche | 14.0: 26.5, 3.3, 14; **15.7**†: 26.9, 72.1, 81; **14.8**: 25.6, 13.7, 32; 14.0: 25.6, 2.4, 6; 14.8: 25.3, 4.5, 10; 15.7: 24.6, 2.6, 4; 16.7: 22.4, 9.2, 19; 17.7: 22.4, 7.7, 18; **18.7**: 21.8, 29.5, 38; 17.7: 21.6, 5.1, 10; **18.7**: 20.8, 33.8, 40; 17.7: 22.1, 4.9, 19; **18.7**: 20.6, 13.6, 19 |
+| Loopback: guided | **47.0**: 9.5, 31.4, 37; 41.8: 10.0, 4.9, 10; 44.3: 9.7, 6.1, 7; 47.0: 9.1, 6.7, 13; **49.8**: 8.8, 11.1, 19; 47.0: 9.2, 7.1, 8; 49.8: 8.7, 9.1, 11; **52.8**: 8.1, 36.4, 60; 49.8: 7.8, 5.6, 8; 52.8: 7.3, 8.2, 10 |
+| The same, below capacity, mostly alone | 42.3: 7.1, 1.5, 2; 42.3: 7.1, 1.5, 2; 42.3: 7.6, 1.8, 3; 42.3: 7.8, 2.1, 3; 42.3: 8.4, 2.1, 3 |
+| Loopback: default | **47.0**: 9.5, 68.5, 84; **41.8**: 10.4, 31.9, 43; 37.2: 10.8, 3.8, 6; **39.5**: 10.3, 21.9, 28; 37.2: 10.3, 2.7, 4; 39.5: 10.3, 5.0, 6; 41.8: 9.9, 7.3, 9; **44.3**: 9.5, 15.4, 25; 41.8: 9.9, 6.9, 9; 44.3: 9.0, 8.0, 11 |
+| Loopback: c359ef6 | **47.0**: 9.4, 15.3, 18; 41.8: 10.2, 8.9, 11; 44.3: 9.9, 8.1, 10; **47.0**: 9.4, 12.4, 15; 44.3: 9.2, 5.7, 7; **47.0**: 9.5, 10.5, 14; **44.3**: 9.7, 10.8, 12; 41.8: 9.7, 6.6, 15; 44.3: 9.8, 8.1, 10; 47.0: 8.9, 6.8, 10; 49.8: 7.9, 8.2, 12 |
+| Loopback: quiche | 16.0: 24.3, 6.1, 15; **18.0**‡†: 23.1, 68.4, 72; **17.0**: 23.8, 27.3, 41; 16.0: 24.0, 2.6, 11; 17.0: 23.2, 2.0, 4; 18.0: 22.4, 2.7, 4; **19.1**: 20.7, 14.3, 36; 18.0: 21.8, 2.2, 4; **19.1**: 20.3, 17.3, 26; 18.0: 21.2, 2.0, 4; 19.1: 20.6, 2.8, 6; **20.2**: 20.0, 28.6, 35; **19.1**: 20.5, 10.4, 18 |
+
+In these the gateways rotated among the cores:
+
+| measure | gateway | runs |
+|---|---|---|
+| µs a message at 30,000 phones | c359ef6 | 10.37, 10.55, 10.64, 10.30, 10.73, 10.19, 10.30, 10.06, 9.84 |
+| | Default | 11.31, 10.98, 11.14, 11.01, 10.74, 10.85, 11.04, 10.55, 9.45 |
+| | Guided | 9.87, 10.02, 10.32, 10.02, 9.86, 9.94, 9.74, 9.39, 9.69 |
+| Bytes a phone there, median | c359ef6; default; guided | 4,063; 4,125; 4,057. Runs differ by up to 280 |
+| `bulk` on loopback, cores | Guided; default; MsQuic | 0.723, 0.767, 0.760; 0.800, 0.818, 0.800; 1.085, 1.102, 1.119 |
+| `bulk` on the wire, cores | AF_XDP; MsQuic | 0.863, 0.858, 0.895; 1.180, 1.187, 1.200 |
+| `handshakes`, µs a visit | Guided; default; quiche | 255, 255, 251; 276, 282, 277; 363, 368, 362 |
+| `handshakes`, p50 in ms | The same | 0.53, 0.57, 0.56; 0.63, 0.62, 0.60; 0.36, 0.36, 0.35 |
+| Broadcasts, p99 in ms | AF_XDP; sockets | 11.8, 13.2, 12.8, 10.7, 12.8; 19.9, 18.2, 19.5, 18.5, 17.5 |
+
+The two broadcast runs shared the machine, where the first sitting's ran alone and gave 8.2 to 10.1 ms. We did not tell that apart from a change in the code.
+
+One worker on the wire, by `compare --built --guided`, with runs of 5 s. Each load, in thousands, has its valid runs that held. `compare-all` itself was not run to its end.
+
+| gateway | phones | loads |
+|---|---|---|
+| Moorline, AF_XDP | Usual | 24.0, 28.5, 31.1 and 32.5: 2 of 2. 33.9: 0 of 2 |
+| | No ACK-frequency | 24.0: 2 of 2, at 7.5 µs against 6.7 for the usual. 33.9: five invalid runs, with three cores for the phones |
+| | 40 ms | 24.0: 2 of 2, at 7.0 µs. 33.9: 0 of 1, and four invalid runs |
+| quiche | Usual, and the same with no ACK-frequency | 6.0, 8.5, 9.3 and 9.7: 2 of 2. 10.1: 0 of 2 |
+| | 40 ms | 4.2: 2 of 2. 4.6: 2 of 3. 4.8: 1 of 3. 5.0: 0 of 2. 6.0: 1 of 3. p99 was 3 ms or less throughout, and the reason was not kept |
+| s2n-quic, AF_XDP | Usual | 6.0, 8.5 and 9.3: 2 of 2. 9.7: 1 of 3, and an invalid run. 10.1: 0 of 2 |

@@ -3,7 +3,7 @@
 The aim was 7 to 12% less CPU for a message of `harbor.toml` than c359ef6 took, with the scheduler and groups included.
 **It is missed.** The default build took 1.07, 1.05 and 1.06 times as much with the changes up to 0b8b217, on a machine that was also compiling.
 [About 2% has since come off](#where-the-6-went).
-The guided build takes 3 to 6% off, as measured on an earlier commit.
+In [the latest runs](capacity.md#with-guided-peers) the default build takes 1.05 times as much, and the guided one 0.95.
 
 ## How it was measured
 
@@ -68,6 +68,45 @@ Growing the two timer wheels' buckets takes 0.5%, and is untouched.
 One invalid run of these changes ended with 570 FINs still owed, where the wait had been cut from the referee's 10 s to 2. Its cause was
 [not found](reviewed-faults.md#two-suspicions). With a starved referee, c359ef6 stalled ticks twice, and the build before these changes was once over a second late.
 
+## Prefetches that loaded nothing
+
+On a family 26 EPYC the costliest instruction, at 2% of all CPU, read a connection that had been prefetched a turn before. A loop in C showed why. It prefetches
+random lines of 512 MiB, waits 1.5 µs and reads them one after another. In ticks of a 2.6 GHz counter:
+
+| prefetch | to issue 1 line; 40 lines | then to read 1 line; 40 lines |
+|---|---|---|
+| None | 78; 182 | 806; 4,420 |
+| `prefetcht0` | 442; 650 | 78; 390 |
+| `prefetcht1` | 442; 650 | 442; 2,938 |
+| `prefetcht2`, which we used | 468; 650 | 442; 2,756 |
+
+So a prefetch for an outer level that misses the TLB seems to find the page and drop the line. The walk, about 140 ns, is most of any prefetch's cost.
+
+To try many changes in one build, each had a bit of a hash of the time, which changed every 8 ms. Samples of user time were sorted by those bits, and divided by the kernel's. One worker had
+13,000 or 14,000 phones for 80 s, on a machine that was compiling. These builds were not committed. Figures are shares of all CPU, with one standard error:
+
+| change | alone, % | |
+|---|---|---|
+| **Every prefetch goes to the first level** | -1.3 ± 0.2 | Kept (d7983fa) |
+| Whole connections in the pass that finds pages | -0.8 ± 0.2, and nothing on top of the first | |
+| Their parts too; their directory slots too | -0.1 ± 0.2; -0.2 ± 0.2 | |
+| Near prefetches issued before far ones | -0.7 ± 0.4, and in a second run +0.7 ± 0.4 | |
+| Leads of five turns, in three orders; a connection in two halves | +0.2 to +0.6 ± 0.4 | |
+| Without the second prefetch of a connection, before the first change | +3.8 ± 0.4 | It gave the clue |
+| A room's seats prefetched for a sender; its members' slots too | +0.5 ± 0.3; 0.0 ± 0.3 | |
+| Both recent streams' send buffers prefetched | +0.1 ± 0.2 | |
+| Timer buckets reused | -0.3 and -0.2 ± 0.2 | |
+| Eight times as many spare buffers | +0.3 ± 0.2 | |
+| A sweep visits 64 members at once, on broadcasts with AF_XDP | +0.1 ± 0.7 | The machine was too busy to say more |
+| aws-lc allocates from mimalloc, as the peers' C code does | Not timed alone. glibc's allocator had 0.6% of the samples, and mimalloc's rose by about 0.2 | Kept (d3100f8) |
+
+**On family 25 the two that were kept did not show:** the default build took 1.05 of c359ef6's CPU before and after. We did not run the loop there.
+
+What is left of our 39%: ciphers 4, handshakes' arithmetic 2, the allocator 2, groups 2, the table with its prefetches 2.7, the directory 1.5, and timers and charging flows 1.7. No instruction has over 0.7.
+
+**A lead that was not followed.** c359ef6 paused for its whole time. Now [no pause outlasts a deadline](one-loop.md), and a crowd has a timer in every millisecond, so
+pauses are cut short and batches are smaller. That fits the lower median delay, 0.81 ms against 0.86, and may be a part of the 5%. It was not measured, and undoing it would buy CPU with players' delay.
+
 ## The roofline
 
 One worker at 17,000 phones and 87% load, at 6fcb1dc:
@@ -113,5 +152,7 @@ X25519 and the signature are 22%, waking up 11%, hashing 7% and the allocator 8%
 ## Bulk
 
 `bulk.toml` took 0.80, 0.85 and 0.87 of MsQuic's CPU on the same busy machine, where c359ef6 had taken 0.79 in one pair. The referee found the first run invalid. So three quarters
-is **missed**, and nothing was tried. The kernel is 64%, much of it cutting GSO batches apart for a receiver on loopback, and
+was missed there. The kernel is 64%, much of it cutting GSO batches apart for a receiver on loopback, and
 ciphers are 17%. With no other time of our own it would still be about 0.7.
+
+On an idle machine, with no work aimed at it, [it met three quarters](capacity.md#with-guided-peers): 0.68 guided, 0.74 by default and 0.73 with AF_XDP. So the miss was probably the busy machine's.
