@@ -59,4 +59,5 @@ survivors were somewhat slower afterwards. They then carry a seventh more, but t
 at 50,000 invalid, and half of them at 25,000. The two causes were not told apart. No byte was wrong and no stream stalled.
 
 In the first run three generators each reported one failed handshake. A connection was established but not yet confirmed when
-its gateway died, and the failover closed it. The generator now judges that close as it does after confirmation.
+its gateway died, and the failover closed it. The generator now accepts that close under `--failover`, if the gateway had an outage.
+An independent reader refused the first version, which accepted it always.

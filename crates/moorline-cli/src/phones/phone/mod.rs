@@ -283,6 +283,11 @@ impl Phone {
         }
     }
 
+    fn had_cause_to_fail_over(&self) -> bool {
+        let was_paused = self.target().history.lock().was_out_since(self.answered);
+        self.world.setting.failover && (self.orphaned().is_some() || was_paused || self.world.setting.expect_outages)
+    }
+
     /// Decides whether the workload accounts for the end of a confirmed connection.
     fn judge_end(&self, connection: &Turn<'_>, error: &ConnectionError) {
         let now = connection.now().0;
@@ -296,10 +301,8 @@ impl Phone {
         let was_cut_long = is_long(&self.dark()) || self.target().history.lock().pauses.iter().any(is_long);
         let excuse = match self.orphaned() {
             // A phone that closes for its own reasons has retired first.
-            orphaned if matches!(error, ConnectionError::Closed { .. }) => {
-                let was_paused = self.target().history.lock().was_out_since(self.answered);
-                let has_cause = orphaned.is_some() || was_paused || self.world.setting.expect_outages;
-                let outcome = if has_cause { "replaced" } else { "replaced_needlessly" };
+            _ if matches!(error, ConnectionError::Closed { .. }) => {
+                let outcome = if self.had_cause_to_fail_over() { "replaced" } else { "replaced_needlessly" };
                 return self.count(connection, Group::Failover, outcome);
             }
             Some(killed) if now > killed + HANG_LIMIT => {
@@ -422,8 +425,10 @@ impl Handler for Phone {
             Stage::Over => return,
             _ if *error == ConnectionError::EndpointStopped => return self.retire(),
             Stage::Confirmed | Stage::Serving => self.judge_end(connection, error),
-            // A failover has replaced it, which is judged alike before confirmation and after.
-            Stage::Connected if matches!(error, ConnectionError::Closed { .. }) => self.judge_end(connection, error),
+            // A failover has replaced it before its dead gateway could confirm it.
+            Stage::Connected if matches!(error, ConnectionError::Closed { .. }) && self.had_cause_to_fail_over() => {
+                self.judge_end(connection, error)
+            }
             Stage::Handshaking | Stage::Connected => {
                 self.attempt().failed(self.world, connection, error, self.dark().end)
             }
