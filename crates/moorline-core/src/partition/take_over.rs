@@ -6,7 +6,7 @@ use crate::connection::{Connection, Key, OwnedDatagram};
 use crate::keys::Steering;
 use crate::take_over::Unfit;
 use crate::take_over::record::{self, Kind};
-use crate::{Code, Endpoint, Outbox, Refused};
+use crate::{Code, Endpoint, Group, Outbox, Refused};
 use bytes::{Buf, BufMut};
 use smallvec::SmallVec;
 use std::collections::{BTreeSet, VecDeque};
@@ -108,10 +108,10 @@ impl Partition {
         !keys.is_empty()
     }
 
-    /// Appends this partition's share of the groups.
-    pub(super) fn copy_groups(&self, out: &mut Vec<u8>) {
+    /// This partition's share of the groups.
+    pub(super) fn groups(&self) -> impl Iterator<Item = Group> {
         let parts = (self.cx.partition..Endpoint::GROUP_PARTS).step_by(self.cx.partitions);
-        parts.flat_map(|part| self.endpoint.groups_in(part)).for_each(|group| group.save(out));
+        parts.flat_map(|part| self.endpoint.groups_in(part))
     }
 
     /// Takes the datagrams that wait for a turn or for TLS.

@@ -69,7 +69,8 @@ impl Group {
         crate::prefetch::prefetch(&*self.0);
     }
 
-    /// Gives a whole message to every member. After [`Full`], nothing was published.
+    /// Gives a whole message to every member. After [`Full`], nothing was published. A group is also full from
+    /// a take-over's freeze on, unless that fails.
     pub fn publish(&self, message: &[u8]) -> Result<(), Full> {
         self.append(None, message, || None)
     }
@@ -103,7 +104,8 @@ impl Group {
             if roster.log.len() > self.bound() && roster.is_small() {
                 slow_members::suspect_those_without_credit(roster, self.bound(), effects);
             }
-            if roster.log.len() > self.bound() && roster.log.len() >= self.log_max() && !message.is_empty() {
+            let is_full = roster.log.len() > self.bound() && roster.log.len() >= self.log_max();
+            if (is_full || roster.is_saved) && !message.is_empty() {
                 publisher().into_iter().for_each(|publisher| roster.await_room(publisher, message.len()));
                 return Err(Full);
             }
@@ -139,7 +141,8 @@ impl Group {
         if roster.log.len() < len && len > self.bound() {
             self.wake_publishers(&mut roster, &mut effects);
         }
-        debug_assert!(roster.log.len() > self.bound() || !roster.has_waiting_publishers(), "nothing would wake them");
+        let may_wait = roster.log.len() > self.bound() || roster.is_saved;
+        debug_assert!(may_wait || !roster.has_waiting_publishers(), "nothing would wake them");
         drop(roster);
         if !effects.activated.is_empty() || effects.rare.is_some() {
             self.apply(&mut effects);

@@ -161,6 +161,8 @@ pub(super) enum Found<'a> {
 
 #[derive(Default)]
 pub(super) struct Roster {
+    /// A successor has its log, and would never see a later message.
+    pub is_saved: bool,
     pub log: Log,
     crowd: Option<Box<Crowd>>,
     /// No seat before this one is free.

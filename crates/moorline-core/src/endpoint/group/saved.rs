@@ -10,14 +10,24 @@ use crate::take_over::record::{self, Kind};
 use bytes::{Buf, BufMut};
 
 impl Group {
+    /// It takes no more messages, until [`Self::resume`].
     pub(crate) fn save(&self, out: &mut Vec<u8>) {
-        let roster = lock(&self.0.roster);
+        let mut roster = lock(&self.0.roster);
+        roster.is_saved = true;
         if roster.log.len() > 0 {
             record::put(out, Kind::Group, 0, |out| {
                 out.put_u64(self.0.name);
                 roster.save(out);
             });
         }
+    }
+
+    pub(crate) fn resume(&self) {
+        self.change(|roster, effects| {
+            if std::mem::take(&mut roster.is_saved) {
+                self.wake_publishers(roster, effects);
+            }
+        });
     }
 }
 

@@ -103,7 +103,7 @@ impl Worker {
         // Connections that were moving arrive.
         self.partition.collect_mail();
         self.partition.take_unopened(&mut self.standstill.get_or_insert_default().spool);
-        self.partition.copy_groups(out);
+        self.partition.groups().for_each(|group| group.save(out));
         self.partition.begin_round(true)
     }
 
@@ -119,6 +119,7 @@ impl Worker {
     /// The take-over has failed, at whatever step, and the worker serves on.
     pub fn resume(&mut self, now: Instant) {
         self.partition.set_export(None);
+        self.partition.groups().for_each(|group| group.resume());
         self.handshakes_held_until = now;
         self.thaw(now);
     }

@@ -145,3 +145,21 @@ fn the_new_process_is_paused_at_every_step() {
     at_every_step(Fault::Pause(Process::New, 40 * MS));
     at_every_step(Fault::Pause(Process::New, 700 * MS));
 }
+
+#[test]
+fn a_publisher_on_another_thread_waits_once_its_group_is_saved_and_goes_on_if_the_take_over_fails() {
+    let Scene { mut world, gateway, phones, .. } = Scene::new(0);
+    let (room, workers) = (world[gateway].endpoint.group(0), world[gateway].partitions().count());
+    for index in 0..workers {
+        world.on_worker(gateway, index, |worker, io, clock| {
+            worker.freeze(io, clock);
+            worker.begin_last_round(&mut Vec::new());
+        });
+    }
+    assert!(room.publish(b"lost").is_err());
+    world.threads().spawn(0, async move { room.publish_waiting(b"late").await });
+    world.run_for(50 * MS);
+    (0..workers).for_each(|index| world.on_worker(gateway, index, |worker, _, clock| worker.resume(clock.now())));
+    world.quieten();
+    assert_eq!(phones[1].app.read(gateway::ROOM).data, b"late");
+}
