@@ -76,3 +76,8 @@ the judge, it fails within a second: libFuzzer watches comparisons, and offers a
 the judge is a gateway with another secret, which never seals. That is no weaker. It runs the same code with
 the same config ID and number. That assertion alone catches a check of only one byte of the MAC in under a
 second, and a MAC compared with `==` in 26 s.
+
+## Records and frames
+
+At 5e793a3, `snapshots` ran 24.6 million inputs in ten minutes, from twelve real records, and `frames` 20.4 million, both with debug
+assertions and overflow checks. Neither found anything. A damaged record is only loaded and saved: no connection is then run from it.
