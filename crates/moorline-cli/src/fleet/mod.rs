@@ -123,7 +123,7 @@ impl Fleet {
             onlooker(news, world, record, &mut counters);
         })?;
         if results.record.crash.is_none() {
-            unread.extend((0..self.gateways).filter_map(|gateway| counters.refresh(gateway).err()));
+            unread.extend((0..self.gateways).filter_map(|gateway| counters.await_reading(gateway).err()));
         }
         let broken = &mut results.verdict.broken;
         broken.extend(
