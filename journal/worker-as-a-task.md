@@ -46,7 +46,8 @@ carries the ACK, and a head, a body and a `finish` share a packet.
 
 - The watch is up to 4 wake-ups a second while there is traffic, and none while idle.
 - A runtime that blocks can delay a connection by up to two watch periods, once in 2 s.
-- A runtime without an I/O driver makes tokio panic in the task. The message is printed, and the thread carries on.
+- tokio cannot be asked whether a runtime has an I/O driver, and panics if one that is missing is used. So no worker is lent in a
+  process that has no epoll instance. If only another runtime has one, the message is printed once, and the thread carries on.
 
 ## Wrong guess
 
