@@ -48,7 +48,15 @@ One real fault was found. A member that had finished, and was still owed message
 the stream. Whether it has finished is the group's knowledge, and may change with no turn of the connection. So a drop now leaves
 a finished member alone.
 
+The record checker found a worse one. A peer that sent, was told "delivered" and closed lost its bytes if the task had not read them
+before the pause: 237 of 14,330 confirmations. No worker has an ended connection, so nothing copied it. The fault's kind was to ask
+the protocol what is still in use, and a stream that was read to its FIN and not yet acted on was lost in the same way. Now whatever
+the application holds passes, and ended connections go with the listener's bytes. Letting their tasks run on in the old process was
+not built: what they then publish or count would be lost.
+
 ## Left
 
+- `delivered` gives an error for a stream that the predecessor had finished, even if it arrived.
+- A restored connection that has ended does not count against the memory budget.
 - `send_all` and `recv_to_end` are not cancel-safe, and nothing detects a take-over in the middle of one.
 - The successor starts a task for every stream at once, and messages wait for that. It was not timed at Harbor's load.

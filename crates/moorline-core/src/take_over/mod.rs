@@ -4,10 +4,12 @@
 //! those that have changed. Only the last changes are copied in a freeze. A [`Sorter`] shares the records out among the
 //! new workers, which stand still until the commit. A later record of a slot replaces an earlier one.
 
+mod ended;
 mod heritage;
 pub(crate) mod record;
 mod sorter;
 
+pub use ended::Ended;
 pub use heritage::Heritage;
 pub use record::{put_bytes, take_bytes};
 pub use sorter::Sorter;

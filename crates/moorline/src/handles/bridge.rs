@@ -35,6 +35,7 @@ impl Bridge {
     /// Takes a predecessor's connection, from what [`Handler::save`] wrote.
     pub fn restore(&mut self, turn: &mut Turn<'_>, saved: &[u8]) -> Option<()> {
         self.inboxes = self.shared.carried.as_ref()?.restore(&self.shared, turn, saved)?;
+        self.shared.state.lock().is_closing = turn.is_closing();
         self.establish(turn);
         Some(())
     }
@@ -68,8 +69,10 @@ impl Bridge {
 
     fn end(&mut self, error: &ConnectionError) {
         self.shared.end(error);
-        for inbox in std::mem::take(&mut self.inboxes).values() {
-            inbox.cut_off(ReadError::Connection(error.clone()));
+        let inboxes = std::mem::take(&mut self.inboxes);
+        inboxes.values().for_each(|inbox| inbox.cut_off(ReadError::Connection(error.clone())));
+        if let Some(carried) = &self.shared.carried {
+            carried.on_ended(&self.shared, inboxes);
         }
     }
 
@@ -94,13 +97,13 @@ impl Handler for Bridge {
     fn on_stream_opened(&mut self, turn: &mut Turn<'_>, stream: StreamId) {
         let is_bidirectional = stream.direction() == Direction::Bidirectional;
         turn.defer_credit(stream);
-        self.shared.carried.iter().for_each(|carried| carried.on_opened(stream, stream.initiator() == turn.side()));
         if stream.initiator() == turn.side() {
             let inbox = is_bidirectional.then(|| pop(&mut self.shared.state.lock().opened)).flatten();
             return self.inboxes.extend(inbox.map(|inbox| (stream, inbox)));
         }
         let inbox = Arc::new(Inbox::new(turn.config().stream_window));
         self.inboxes.insert(stream, inbox.clone());
+        self.shared.carried.iter().for_each(|carried| carried.on_opened(stream, false));
         let halves = Halves { id: stream, writer: turn.writer(stream).map_err(Box::new), inbox: Some(inbox) };
         let mut state = self.shared.state.lock();
         state.accepted[stream.direction() as usize].push_back(halves);
@@ -155,9 +158,7 @@ impl Handler for Bridge {
 
     fn on_message(&mut self, turn: &mut Turn<'_>, message: Box<dyn Any + Send>) {
         if let Some(&Release { stream, code }) = message.downcast_ref() {
-            if let (Some(inbox), Some(carried)) = (self.inboxes.remove(&stream), &self.shared.carried) {
-                carried.on_released(stream, inbox.end_reached().unwrap_or(Err(ReadError::Reset(code))));
-            }
+            self.inboxes.remove(&stream);
             turn.stop(stream, code);
         } else if message.is::<SendDatagrams>() {
             let outgoing = self.shared.state.lock().datagrams.take_outgoing();

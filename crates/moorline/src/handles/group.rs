@@ -20,7 +20,7 @@ impl SendStream {
     /// After a take-over, joining the same group again gives back the stream's place, with no message lost.
     pub fn join(&mut self, group: &Group) -> Result<Member, SendError> {
         let (id, name) = (self.id(), group.name());
-        if let Some(member) = self.hold.carried().and_then(|carried| carried.take_member(id, Some(name))) {
+        if let Some(member) = self.hold.carried().and_then(|carried| carried.take_member(id, name)) {
             return Ok(member);
         }
         let member = self.writer()?.join(group)?;

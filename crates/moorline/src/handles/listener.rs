@@ -3,7 +3,7 @@
 use super::Connection;
 use super::bridge::Bridge;
 use super::shared::{Shared, pop, push_evicting};
-use super::take_over::{Carried, Gate};
+use super::take_over::{Carried, Gate, restore_ended};
 use super::watched::{Ticket, Topic, Watched};
 use crate::{
     Admission, BindError, ConnectionError, ConnectionRef, Endpoint, Handler, Server, ServerBuilder, Service, Turn,
@@ -65,8 +65,9 @@ impl ListenerOptions {
     /// Carries connections through a [take-over](ServerBuilder::take_over), if both processes ask for it. Otherwise the
     /// successor closes them. The application's tasks must be [pausable](Listener::pausable).
     ///
-    /// The successor accepts each connection again, and then each of the peer's streams that was still in use. Reads and
-    /// sends go on from the next byte. A sending half that was finished gives [`SendError::NotOpen`](crate::SendError).
+    /// The successor accepts each connection that was still held, even if it has ended, and then each of the peer's
+    /// streams of which a half was held. Reads and
+    /// sends go on from the next byte. A sending half that was finished gives an error, even from `delivered`.
     /// Unread datagrams are lost.
     ///
     /// `save` is called once the tasks are paused, and the successor gets its bytes from [`Listener::saved`].
@@ -95,6 +96,13 @@ impl ServerBuilder {
         let arrivals = Arc::new(Watched::default());
         let gate = options.save.is_some().then(Arc::default);
         let server = self.start(local, Door { options, arrivals: arrivals.clone(), gate: gate.clone() })?;
+        let mut state = arrivals.lock();
+        if let Some(saved) = state.saved.take() {
+            let (saved, ended) = restore_ended(server.endpoint(), gate.as_ref(), saved);
+            state.saved = Some(saved);
+            ended.into_iter().rev().for_each(|connection| state.restored.push_front(connection));
+        }
+        drop(state);
         Ok(Listener { server, arrivals, ticket: Ticket::default(), gate })
     }
 }
@@ -258,8 +266,9 @@ impl Service for Door {
     }
 
     fn pause(&self) -> Vec<u8> {
-        self.gate.iter().for_each(|gate| gate.pause());
-        self.options.save.as_ref().map(|save| save()).unwrap_or_default()
+        let (Some(gate), Some(save)) = (&self.gate, &self.options.save) else { return Vec::new() };
+        gate.pause();
+        gate.ended.save(&save())
     }
 
     fn resume(&self) {
@@ -269,9 +278,11 @@ impl Service for Door {
     fn restore(&self, turn: &mut Turn<'_>, saved: &[u8]) -> Option<Box<dyn Handler>> {
         let shared = self.new_shared();
         let mut bridge = Bridge::new(shared.clone());
-        bridge.restore(turn, saved)?;
-        // One that the predecessor had closed only delivers what it owes.
-        if !turn.is_closing() {
+        // One that the predecessor's application had dropped only delivers what it owes.
+        if saved.is_empty() && turn.is_closing() {
+            shared.carried.as_ref()?.on_connection_dropped();
+        } else {
+            bridge.restore(turn, saved)?;
             self.arrivals.lock().copies.push((turn.handle(), Arc::downgrade(&shared)));
         }
         Some(Box::new(bridge))

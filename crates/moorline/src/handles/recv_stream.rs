@@ -130,6 +130,9 @@ impl RecvStream {
     /// Gives up the stream's place within the limit that the peer was given.
     fn release(&mut self, code: u64) {
         if !std::mem::replace(&mut self.released, true) {
+            if let Some(carried) = self.hold.carried() {
+                carried.on_released(self.id, self.inbox.end_reached().unwrap_or(Err(ReadError::Reset(code))));
+            }
             _ = self.hold.connection.message(Box::new(Release { stream: self.id, code }));
         }
     }
@@ -142,6 +145,10 @@ fn take_chunk(chunk: &mut BytesMut) -> Bytes {
 impl Drop for RecvStream {
     fn drop(&mut self) {
         self.release(self.hold.established().dropped_code);
+        if let Some(carried) = self.hold.carried() {
+            carried.on_receiver_dropped(self.id);
+            carried.on_changed(&self.hold.connection);
+        }
     }
 }
 

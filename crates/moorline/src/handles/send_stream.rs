@@ -167,10 +167,12 @@ impl SendStream {
     }
 }
 
-/// A restored member that nobody has claimed goes with its stream.
 impl Drop for SendStream {
     fn drop(&mut self) {
-        drop(self.hold.carried().map(|carried| carried.take_member(self.id(), None)));
+        if let Some(carried) = self.hold.carried() {
+            carried.on_sender_dropped(self.id());
+            carried.on_changed(&self.hold.connection);
+        }
     }
 }
 

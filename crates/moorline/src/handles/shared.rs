@@ -131,6 +131,7 @@ impl Hold {
 
 impl Drop for Hold {
     fn drop(&mut self) {
+        self.carried().inspect(|carried| carried.on_connection_dropped());
         _ = self.connection.close(0, "");
     }
 }

@@ -1,8 +1,8 @@
 //! The application under test. Each answer depends on saved bytes, so a byte that is lost or repeated shows.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::{Buf, Bytes};
-use moorline::{Connection, ListenerOptions, RecvStream, SendStream, Server, ServerTls};
+use moorline::{Connection, ConnectionError, ListenerOptions, RecvStream, SendStream, Server, ServerTls};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -49,9 +49,14 @@ fn process() -> Result<()> {
     REQUESTS.store(listener.saved().unwrap_or_default().try_get_u64().unwrap_or(0), SeqCst);
     println!("\nlistening {}", listener.local_addr());
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let (is_deaf, mut unread) = (quirk == "deaf", Vec::new());
     runtime.spawn(async move {
         while let Ok(connection) = listener.accept().await {
             hoard.iter().for_each(|hoard| hoard.lock().unwrap().push(connection.clone()));
+            if is_deaf {
+                unread.push(connection);
+                continue;
+            }
             tokio::spawn(listener.pausable(attend(connection)));
         }
     });
@@ -60,7 +65,12 @@ fn process() -> Result<()> {
 
 async fn attend(connection: Connection) -> Result<()> {
     let mut downloads = connection.restored_uni();
-    if connection.saved().is_empty() {
+    if connection.close_reason().is_some() {
+        let letter = connection.accept_uni().await?.recv_to_end(usize::MAX).await?;
+        ensure!(letter.iter().copied().eq((0..letter.len() as u64).map(noise)));
+        ensure!(matches!(connection.closed().await, ConnectionError::PeerClosed { code: 7, .. }));
+        REQUESTS.fetch_add(letter.len() as u64, SeqCst);
+    } else if connection.saved().is_empty() {
         downloads.push(connection.open_uni().await?);
         connection.save(vec![0; 8]);
     }

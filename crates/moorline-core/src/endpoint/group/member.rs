@@ -20,7 +20,7 @@ pub struct Member {
 
 impl Member {
     /// It gets every message that is published from now on, once the subscription has reached its connection.
-    pub(in crate::endpoint) fn join(group: &Group, connection: Key, stream: StreamId) -> (Self, Subscription) {
+    pub(crate) fn join(group: &Group, connection: Key, stream: StreamId) -> (Self, Subscription) {
         let index = group.change(|roster, _| roster.join(connection, stream));
         (Self { group: group.clone(), index, has_left: false }, Subscription::new(group.clone(), index))
     }

@@ -5,8 +5,12 @@ use super::record::{self, StreamRecord};
 use crate::handles::inbox::{Contents, Inbox};
 use crate::handles::shared::{Halves, Shared};
 use crate::sync::lock;
-use crate::{ConnectionRef, Direction, Member, ReadError, SendError, StreamId, Turn};
+use crate::{
+    ConnectionError, ConnectionRef, Direction, Endpoint, Member, ReadError, SendError, Side, StreamId, StreamWriter,
+    Turn,
+};
 use bytes::Bytes;
+use moorline_core::take_over::Ended;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
@@ -23,7 +27,9 @@ pub(in crate::handles) struct Carried {
 #[derive(Default)]
 struct Notes {
     saved: Bytes,
-    /// Those of which either half is still in use.
+    /// The application has dropped its last handle.
+    is_dropped: bool,
+    /// Those of which the application holds a half or a member, or has yet to accept one.
     streams: BTreeMap<StreamId, Note>,
     /// The streams that the predecessor had opened, until the application takes them.
     restored: Vec<Halves>,
@@ -39,6 +45,23 @@ struct Note {
     group: Option<u64>,
     /// Its restored place in that group, until the application joins again.
     member: Option<Member>,
+    holds_sender: bool,
+    holds_receiver: bool,
+    /// The bridge's, once the connection has ended.
+    inbox: Option<Arc<Inbox>>,
+}
+
+impl Note {
+    fn new(stream: StreamId, is_ours: bool) -> Self {
+        let both_ways = stream.direction() == Direction::Bidirectional;
+        let (is_sending, is_reading) = (is_ours || both_ways, !is_ours || both_ways);
+        Self { is_sending, is_reading, holds_sender: is_sending, holds_receiver: is_reading, ..Self::default() }
+    }
+
+    /// A stream that has ended still counts, since its task may not have acted on what it has read.
+    fn is_in_use(&self) -> bool {
+        self.holds_sender || self.holds_receiver || (self.is_sending && self.group.is_some())
+    }
 }
 
 impl Carried {
@@ -53,11 +76,32 @@ impl Carried {
         }
     }
 
-    /// The opener and the bridge both call it, in either order.
     pub fn on_opened(&self, stream: StreamId, is_ours: bool) {
-        let both_ways = stream.direction() == Direction::Bidirectional;
-        let note = Note { is_sending: is_ours || both_ways, is_reading: !is_ours || both_ways, ..Note::default() };
-        lock(&self.notes).streams.entry(stream).or_insert(note);
+        lock(&self.notes).streams.insert(stream, Note::new(stream, is_ours));
+    }
+
+    /// A restored member that nobody has claimed goes too.
+    pub fn on_sender_dropped(&self, stream: StreamId) {
+        drop(self.update(stream, |note| {
+            note.holds_sender = false;
+            note.member.take()
+        }));
+    }
+
+    pub fn on_receiver_dropped(&self, stream: StreamId) {
+        self.update(stream, |note| note.holds_receiver = false);
+    }
+
+    pub fn on_connection_dropped(&self) {
+        lock(&self.notes).is_dropped = true;
+    }
+
+    pub fn on_ended(&self, shared: &Arc<Shared>, mut inboxes: Inboxes) {
+        let mut notes = lock(&self.notes);
+        notes.streams.iter_mut().for_each(|(id, note)| note.inbox = inboxes.remove(id).filter(|_| note.is_reading));
+        let over = Vec::from_iter(notes.streams.extract_if(.., |_, note| !note.holds_sender && !note.holds_receiver));
+        drop((notes, over));
+        self.gate.ended.add(shared);
     }
 
     pub fn on_send_ended(&self, stream: StreamId) {
@@ -65,16 +109,16 @@ impl Carried {
     }
 
     pub fn on_released(&self, stream: StreamId, end: Result<(), ReadError>) {
-        self.update(stream, |note| (note.is_reading, note.read_end) = (false, Some(Box::new(end))));
+        self.update(stream, |note| (note.is_reading, note.read_end, note.inbox) = (false, Some(Box::new(end)), None));
     }
 
     pub fn on_joined(&self, stream: StreamId, group: u64) {
         self.update(stream, |note| note.group = Some(group));
     }
 
-    /// The stream's restored place in `group`, or in any.
-    pub fn take_member(&self, stream: StreamId, group: Option<u64>) -> Option<Member> {
-        self.update(stream, |note| note.member.take_if(|it| group.is_none_or(|name| name == it.group().name())))?
+    /// The stream's restored place in `group`.
+    pub fn take_member(&self, stream: StreamId, group: u64) -> Option<Member> {
+        self.update(stream, |note| note.member.take_if(|it| it.group().name() == group))?
     }
 
     pub(super) fn take_restored(&self, direction: Direction) -> Vec<Halves> {
@@ -100,7 +144,7 @@ impl Carried {
         let mut notes = lock(&self.notes);
         let note = notes.streams.get_mut(&stream)?;
         let result = change(note);
-        let over = (!note.is_sending && !note.is_reading).then(|| notes.streams.remove(&stream));
+        let over = (!note.is_in_use()).then(|| notes.streams.remove(&stream));
         // A member's drop takes its group's lock.
         drop((notes, over));
         Some(result)
@@ -110,30 +154,73 @@ impl Carried {
     pub fn save(&self, inboxes: &Inboxes, out: &mut Vec<u8>) {
         self.is_copied.store(true, SeqCst);
         let notes = lock(&self.notes);
+        if notes.is_dropped {
+            return;
+        }
         record::put_head(out, &notes.saved);
-        for (&id, &Note { ref saved, is_sending, ref read_end, is_reading, group, .. }) in &notes.streams {
+        for (&id, &Note { ref saved, is_sending, ref read_end, is_reading, group, ref inbox, .. }) in &notes.streams {
             let released = || Contents { end: read_end.as_deref().cloned(), ..Contents::default() };
-            let inbox = inboxes.get(&id).map_or_else(released, |inbox| inbox.contents());
+            let inbox = inboxes
+                .get(&id)
+                .or(inbox.as_ref())
+                .filter(|_| is_reading)
+                .map_or_else(released, |inbox| inbox.contents());
             StreamRecord { id, is_reading, is_sending, group, saved: saved.clone(), inbox }.put(out);
         }
     }
 
-    /// Makes the halves of each stream that the application had not finished with, and returns the live inboxes.
+    /// Makes the halves of each stream that the application still held, and returns the live inboxes.
     pub fn restore(&self, shared: &Shared, turn: &mut Turn<'_>, record: &[u8]) -> Option<Inboxes> {
+        self.restore_with(shared, turn.config().stream_window, record, |stream| {
+            let mut writer = if stream.is_sending { turn.writer(stream.id) } else { Err(SendError::NotOpen) };
+            let member = stream.group.map(|name| match &mut writer {
+                Ok(writer) => turn.rejoin_writer(writer, name),
+                Err(_) => Ended::member(&turn.group(name), stream.id),
+            });
+            (writer, member)
+        })
+    }
+
+    pub(super) fn restore_ended(
+        &self,
+        shared: &Arc<Shared>,
+        endpoint: &Endpoint,
+        error: &ConnectionError,
+        record: &[u8],
+    ) -> Option<()> {
+        let inboxes = self.restore_with(shared, shared.established.get()?.stream_window, record, |stream| {
+            let member = stream.group.map(|name| Ended::member(&endpoint.group(name), stream.id));
+            (Err(SendError::Connection(error.clone())), member)
+        })?;
+        inboxes.values().for_each(|inbox| inbox.cut_off(ReadError::Connection(error.clone())));
+        self.on_ended(shared, inboxes);
+        Some(())
+    }
+
+    fn restore_with(
+        &self,
+        shared: &Shared,
+        stream_window: u32,
+        record: &[u8],
+        mut sending_half: impl FnMut(&StreamRecord) -> (Result<StreamWriter, SendError>, Option<Member>),
+    ) -> Option<Inboxes> {
         let ((saved, streams), mut inboxes) = (record::read(record)?, Inboxes::new());
         let mut notes = Notes { saved, ..Notes::default() };
-        for StreamRecord { id, is_reading, is_sending, group, saved, inbox } in streams {
-            let mut writer = if is_sending { turn.writer(id) } else { Err(SendError::NotOpen) };
-            if writer.is_err() && !is_reading {
-                continue;
+        for stream in streams {
+            let (writer, member) = sending_half(&stream);
+            let StreamRecord { id, is_reading, is_sending, group, saved, mut inbox } = stream;
+            if !is_reading {
+                // Its reader had met the connection's error, or there is none.
+                inbox.end.get_or_insert(Err(ReadError::Reset(0)));
             }
-            let member = group.zip(writer.as_mut().ok()).map(|(name, writer)| turn.rejoin_writer(writer, name));
             let read_end = inbox.end.clone().filter(|_| !is_reading).map(Box::new);
-            notes.streams.insert(id, Note { saved, is_sending, read_end, is_reading, group, member });
-            let inbox = Arc::new(Inbox::holding(inbox, turn.config().stream_window));
+            let is_ours = id.initiator() == Side::Server;
+            let note = Note { saved, is_sending, read_end, is_reading, group, member, ..Note::new(id, is_ours) };
+            notes.streams.insert(id, note);
+            let inbox = Arc::new(Inbox::holding(inbox, stream_window));
             inboxes.extend(is_reading.then(|| (id, inbox.clone())));
             let halves = Halves { id, writer: writer.map_err(Box::new), inbox: Some(inbox) };
-            if id.initiator() == turn.side() {
+            if is_ours {
                 notes.restored.push(halves);
             } else {
                 shared.state.lock().accepted[id.direction() as usize].push_back(halves);

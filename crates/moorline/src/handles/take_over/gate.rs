@@ -1,5 +1,6 @@
 //! Pausing an application between the polls of its tasks.
 
+use super::ended::EndedConnections;
 use crate::sync::lock;
 use moorline_core::take_over::STEP_MAX;
 use pin_project_lite::pin_project;
@@ -17,6 +18,7 @@ pub(in crate::handles) struct Gate {
     /// The polls that are running, and [`PAUSED`].
     state: AtomicUsize,
     waiting: Mutex<Vec<Waker>>,
+    pub ended: EndedConnections,
 }
 
 /// A poll that is running.

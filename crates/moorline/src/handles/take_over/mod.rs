@@ -5,10 +5,12 @@
 //! streams from the same calls that gave them the first time.
 
 mod carried;
+mod ended;
 mod gate;
 mod record;
 
 pub(super) use carried::Carried;
+pub(super) use ended::restore as restore_ended;
 pub(super) use gate::Gate;
 pub use gate::Pausable;
 

@@ -2,11 +2,15 @@
 //!
 //! It is `hnd1`, the application's *bytes*, and for each stream: its number (8), flags (1), its group's name (8) if it
 //! has joined one, the peer's code (8) if that reset it, the credit that is owed and prepaid (4 each), the application's
-//! *bytes*, and the unread *bytes*.
+//! *bytes*, and the unread *bytes*. It is empty if the application has dropped the connection.
+//!
+//! A listener's is `hnd1`, the application's *bytes*, and for each connection that has ended: the core's *bytes*, and
+//! the above as *bytes*.
 
 use crate::handles::inbox::Contents;
 use crate::{ReadError, StreamId};
 use bytes::{Buf, BufMut, Bytes};
+use moorline_core::take_over::Ended;
 
 const FORMAT: &[u8] = b"hnd1";
 
@@ -41,7 +45,7 @@ impl StreamRecord {
             Some(Ok(())) => (HAS_FIN, None),
             Some(Err(ReadError::Reset(code))) => (WAS_RESET, Some(*code)),
             Some(Err(ReadError::Overflow)) => (HAS_OVERFLOWED, None),
-            // A connection that has ended has no handler to save.
+            // The connection's own error is in its own record.
             _ => (0, None),
         };
         let flag = |flag, holds| if holds { flag } else { 0 };
@@ -82,6 +86,22 @@ pub(super) fn read(record: &[u8]) -> Option<(Bytes, Vec<StreamRecord>)> {
         streams.push(StreamRecord::take(from)?);
     }
     Some((saved, streams))
+}
+
+pub(super) fn put_ended(out: &mut Vec<u8>, ended: &Ended, handles: &[u8]) {
+    moorline_core::take_over::put_bytes(out, |out| ended.write(out));
+    put_bytes(out, handles);
+}
+
+type EndedRecord<'a> = (Ended, &'a [u8]);
+
+pub(super) fn read_listener(record: &[u8]) -> Option<(Bytes, Vec<EndedRecord<'_>>)> {
+    let from = &mut record.strip_prefix(FORMAT)?;
+    let (saved, mut ended) = (Bytes::copy_from_slice(take_bytes(from)?), Vec::new());
+    while !from.is_empty() {
+        ended.push((Ended::read(take_bytes(from)?)?, take_bytes(from)?));
+    }
+    Some((saved, ended))
 }
 
 fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {

@@ -1,0 +1,65 @@
+//! Connections that have ended while the application still holds them.
+//!
+//! Their peers were told that their bytes had arrived, so somebody must be able to read those (P1). No worker has such
+//! a connection any more, so it passes with the listener's bytes.
+
+use super::{Carried, Gate, record};
+use crate::handles::Connection;
+use crate::handles::shared::{Established, Shared};
+use crate::sync::lock;
+use crate::{Endpoint, TransportConfig};
+use bytes::Bytes;
+use moorline_core::take_over::Ended;
+use std::sync::{Arc, Mutex, Weak};
+
+#[derive(Default)]
+pub(in crate::handles) struct EndedConnections(Mutex<Vec<Weak<Shared>>>);
+
+impl EndedConnections {
+    pub fn add(&self, shared: &Arc<Shared>) {
+        let mut all = lock(&self.0);
+        if all.len() == all.capacity() {
+            all.retain(|it| it.strong_count() > 0);
+            let held = all.len();
+            all.reserve(held);
+        }
+        all.push(Arc::downgrade(shared));
+    }
+
+    /// The listener's record, once the application is paused.
+    pub fn save(&self, application: &[u8]) -> Vec<u8> {
+        let (mut out, held) = (Vec::new(), Vec::from_iter(lock(&self.0).iter().filter_map(Weak::upgrade)));
+        record::put_head(&mut out, application);
+        for (ended, handles) in held.iter().filter_map(|shared| save_one(shared)) {
+            record::put_ended(&mut out, &ended, &handles);
+        }
+        out
+    }
+}
+
+fn save_one(shared: &Shared) -> Option<(Ended, Vec<u8>)> {
+    let mut handles = Vec::new();
+    shared.carried.as_ref()?.save(&Default::default(), &mut handles);
+    let (peer, state) = (shared.established.get()?.peer.clone(), shared.state.lock());
+    (!handles.is_empty()).then_some((Ended { peer, route: state.route?, error: state.error()? }, handles))
+}
+
+/// The application's own bytes in a listener's record, and the ended connections.
+pub(in crate::handles) fn restore(
+    endpoint: &Endpoint,
+    gate: Option<&Arc<Gate>>,
+    saved: Bytes,
+) -> (Bytes, Vec<Connection>) {
+    // A predecessor on handlers writes only its own bytes.
+    let Some((application, all)) = record::read_listener(&saved) else { return (saved, Vec::new()) };
+    let restore_one = |(Ended { peer, route, error }, handles): (Ended, &[u8])| {
+        let shared = Arc::new(Shared { carried: Some(Box::new(Carried::new(gate?.clone()))), ..Shared::default() });
+        let TransportConfig { dropped_code, stream_window, .. } = TransportConfig::default();
+        shared.established.get_or_init(|| Established { peer, dropped_code, stream_window });
+        shared.state.lock().route = Some(route);
+        shared.end(&error);
+        shared.carried.as_ref()?.restore_ended(&shared, endpoint, &error, handles)?;
+        Some(Connection::new(Ended::handle(endpoint), shared))
+    };
+    (application, all.into_iter().filter_map(restore_one).collect())
+}
