@@ -43,7 +43,7 @@ last-level cache busy, so the gateway was 70% busy before any take-over, and sin
 | Rounds until they stop shrinking | 11,000 to 29,000 | Nearly all abandoned at 100 | 720, and 322 refused |
 | Leave those that changed before three rounds in a row for the freeze. No audits meanwhile. | 7,600 to 9,600 | 54 and 80; five abandoned | 600 |
 | An eighth of the pace while a worker is behind. Prefetching, and buffers used again. | 9,100 to 13,000 | 80 and 83; four abandoned | 154 to 264, nobody refused |
-| Copy those again that have rested for 120 ms | 6,800 to 16,500 | 43 to 144; a third abandoned | 65 to 133, and 207 to 247 with one abandoned |
+| Copy those again that have rested for 120 ms | 6,800 to 16,500 | 43 to 144; a third abandoned | 65 to 133, once 334; 207 to 247 with one abandoned |
 | Abandon only after 100 ms without progress, or 400 in all | below | | |
 
 | lost | why |
@@ -58,16 +58,23 @@ groups and ticks is about a third of the successor's work. Groups' logs are copi
 
 ## Results
 
-No run had a wrong byte or an unexpected close, unless it says so. **The 150 ms is not met reliably.**
+None of these runs had a wrong byte, a stall or an unexpected close. **The 150 ms is met for 500,000 quiet phones. For Harbor's
+50,000 it was met in 6 take-overs of 15**, on the busy machine described above. A quiet machine was not tried.
 
-| run | take-overs | freeze, ms | worst message, ms | refused |
-|---|---|---|---|---|
-| `deploy.toml`, two runs: the first two of each | 4 | 64, 71, 97, 136 | 131, 143, 212, 367 | 0 |
-| The third of each, by when more vanished phones are owed data | 2 | 239, 247 | 500, 553 | 0 |
-| 4, 4, 5 and 4 workers, before the last row above | 3 | 68, 43, 144 | 133, 71, 245 | 0 |
-| 25,000 phones, 40 ms and 2% loss, likewise. No handshake failed. | 5 | 24 to 127 | Set by the losses | 0 |
-| `quiet.toml`, 500,000 phones, likewise | 2 | 24 after one abandoned, 72 | 3,146 while the phones themselves lagged by 1,575; 115 | 1,491 in the first |
-| 14 in a row, while the phones themselves lagged by up to 2 s | 14 | 57 to 305 | 176 to 14,746 | 7,476 |
+| run | freeze, ms | worst message of each take-over, ms | refused |
+|---|---|---|---|
+| `deploy.toml`, five runs, one of them under `perf` | 51 to 247, median 82 | 99, 122, 125, 131, 143, 144, 166, 183, 212, 246, 272, 272, 367, 500, 553 | 0 |
+| `quiet.toml` with two take-overs, each of 10 s | 40, 27 | 67, 81 | 0 |
 
-The fleet lab's `take_over` scenario held with `--stock`: eight take-overs behind a balancer, as an ordinary user with stock buffers, lost no
-connection. On cores shared with a hundred compilers it failed, with 13 connections lost and messages already 1 s late before the first take-over.
+With earlier rows of the table above:
+
+| run | freeze, ms | worst message, ms | refused |
+|---|---|---|---|
+| To 4, 5 and 4 workers, on 5 cores | 68, 43, 144 | 133, 71, 245 | 0 |
+| 25,000 phones, 40 ms and 2% loss, five take-overs. No handshake failed. | 24 to 127 | 481 to 782, losses included | 0 |
+| `quiet.toml` | 24 after one abandoned, 72 | 3,146 while the phones themselves lagged by 1,575; 115 | 1,491 |
+| 14 in a row at mixed paces, while the phones themselves lagged by up to 2 s | 57 to 305 | 176 to 14,746 | 7,476 |
+
+The fleet lab's `take_over` scenario makes eight take-overs behind a balancer. It lost no connection with `--stock` (an ordinary user
+with stock buffers, 16,000 phones) or with `--xdp` (2,000 phones). On cores with a load average of 100 it failed, with 13 connections lost and
+many streams stalled. Messages were 1 s late before its first take-over, which took 44 s.
