@@ -92,3 +92,13 @@ found all but one invalid, for its own lag.
 
 Like builds differ by less than one build's runs. The pace of the resets is the same. At 50,000 all four cores are full, and a message cost 9% more CPU
 in those release runs, so a few tenths of a second are to be expected. They go with [that cost](our-own-time.md).
+
+## Under the referee
+
+One run each at `10bd5f5`, `quick` profile, 50,000 phones on 4 workers, with `--rotate-reset-key-every 5s --update-keys-every-packets 200 --shuffle-per-s 1000`.
+Every promise was kept, and no repair or panic had been counted some seconds before the end. The host was loaded: the referee found both runs invalid for its own lag, and neither met the delay budget.
+
+| | key updates and moves by then | p99 | refused | |
+|---|---|---|---|---|
+| `harbor.toml` | 54,558 and 78,940 | 199 ms | 189 | The referee's own sockets lost 14,739 packets. |
+| `restart.toml` | 15,934 and 23,917 | 13 ms | 2,031 | 99% were back in 7.0 s. |

@@ -128,6 +128,17 @@ which `993b089` mended.
 
 The excuse for a loss that is declared late, from seed 83000036, covers `P5 stall` as well as `P1 deadline`.
 
+### Still open
+
+At `056c6f0`, seeds 118,000,000 to 118,099,999 **all passed**. It was the second clean sweep of ten, and the next, at `b6f3bfe`, failed three.
+
+| Seed | Rule | First look |
+|---|---|---|
+| 119013422, 119013912, 12697 | P2 ignored reset | Each gateway's CPU was slowed 30 times or more. The connection took further turns after the reset reached its host, so the reset probably waited in another worker's socket or mail. Not traced. |
+| 119087539 | P5 progress | On a round trip of 1.8 s a window of 4,800 bytes stayed full of packets with 10 bytes of data each, every one asking for an ACK. Not traced. |
+
+Seed 12697 is among the 20,000 that `planted/run.sh` first plays with nothing planted, so until it is mended that needs `SEEDS=12000`.
+
 ## Why 250,000 seeds missed the reviewers' faults
 
 Most of [those faults](reviewed-faults.md) were out of the seeds' reach, and the rest were excused.
