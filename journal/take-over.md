@@ -78,3 +78,17 @@ With earlier rows of the table above:
 The fleet lab's `take_over` scenario makes eight take-overs behind a balancer. It lost no connection with `--stock` (an ordinary user
 with stock buffers, 16,000 phones) or with `--xdp` (2,000 phones). On cores with a load average of 100 it failed, with 13 connections lost and
 many streams stalled. Messages were 1 s late before its first take-over, which took 44 s.
+
+## On separate machines
+
+The fleet of [the failover runs](failover.md#on-separate-machines): eight gateways of 2 workers on 4 vCPUs, with rotation, key updates and moves
+forced, each taken over in turn. No run lost a connection or had a wrong byte.
+
+| Commit | Phones a gateway | Deployed | Freeze, ms | Worst message, ms | Refused |
+|---|---|---|---|---|---|
+| 5447fb3 | 50,000 | 5 of 8, two of them only as the load ended | 48 to 96, after many were abandoned at 100 | 1,324 at one generator | 255 at that one |
+| b450078 | 50,000 | 8 of 8, one at its second attempt | 46 to 225 | 985 | 5,841 |
+| b450078 | 25,000 | 8 of 8 | 11 to 51 | 175, and 282 at one generator that lagged | 0 |
+
+At 50,000 the network and the generators alone gave worst delays of 570 to 890 ms in the failover run. Only the gateway that needed
+two attempts refused anybody after its take-over. The old processes' counts were not kept.
