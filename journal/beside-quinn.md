@@ -42,7 +42,7 @@ missed their bounds. That was not traced.
 
 ## A request
 
-It was 1.13 to 1.44 times quinn's on an idle machine, and is 0.84 to 0.96 on a busy one, with no change that explains it. Most of
+It was 1.13 to 1.44 times quinn's on an idle machine, and is 0.84 to 1.14 on a busy one, with no change that explains it. Most of
 either figure is two wake-ups of a sleeping vCPU.
 
 ## 16 callers on one thread: missed

@@ -29,7 +29,7 @@ how to go on. That is the rule of cancel safety, which async programs know alrea
 | How does the successor get its handles? | From `accept`, `accept_bi` and `accept_uni`, so one piece of code serves new streams and old. Nothing records whether the predecessor had accepted one. Streams that it had opened come from `restored_bi` and `restored_uni`. |
 | Whose are the saved bytes? | The listener's, a connection's or a stream's. With only a connection's, its tasks would share a lock and rewrite each other's bytes. |
 | How does copying ahead see a change? | A send queues an operation anyway. A copy sets a flag, and the next read or `save` queues an empty one. So a copy may be torn, but never the last. |
-| What if a poll blocks? | The pause gives up after 100 ms, the freeze is abandoned, and the successor tries again. |
+| What if a poll blocks? | The pause gives up at the freeze's deadline, the freeze is abandoned, and the successor tries again. |
 | When do restored handles exist? | From the commit. A `Connection` that was dropped with a stale copy would close the newer copy, which has the same key. |
 | Do restored connections count toward the backlog? | No. 1,024 of them would turn newcomers away. |
 
