@@ -102,3 +102,5 @@ Every promise was kept, and no repair or panic had been counted some seconds bef
 |---|---|---|---|---|
 | `harbor.toml` | 54,558 and 78,940 | 199 ms | 189 | The referee's own sockets lost 14,739 packets. |
 | `restart.toml` | 15,934 and 23,917 | 13 ms | 2,031 | 99% were back in 7.0 s. |
+
+A second pair at `b6f3bfe` also kept every promise, and was also invalid. Its p99 was 27 and 73 ms, and 99% were back in 7.2 s.

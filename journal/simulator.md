@@ -138,6 +138,7 @@ At `056c6f0`, seeds 118,000,000 to 118,099,999 **all passed**. It was the second
 | 119087539 | P5 progress | On a round trip of 1.8 s a window of 4,800 bytes stayed full of packets with 10 bytes of data each, every one asking for an ACK. Not traced. |
 
 Seed 12697 is among the 20,000 that `planted/run.sh` first plays with nothing planted, so until it is mended that needs `SEEDS=12000`.
+Seven plants were run again at `b6f3bfe`, and all were caught. But the pause that is taken for a round trip then took 10,267 seeds, not 513.
 
 ## Why 250,000 seeds missed the reviewers' faults
 
