@@ -202,8 +202,8 @@ class Lane:
             connection = self.connections[event["c"]]
             place = connection if event["s"] is None else connection.streams[event["s"]]
             events = getattr(place, "datagrams" if event["e"] in ("in", "out") else side)
-            # A successor that reads on is told again how the stream ended.
-            told = events.first("recv_end") if event["e"] == "recv_end" else {}
+            # A successor is told again how a stream or a connection ended.
+            told = events.first(event["e"]) if event["e"] in ("recv_end", "end") else {}
             if not (
                 told and told["file"] != path.name and (told["how"], told["code"]) == (event["how"], event["code"])
             ):

@@ -99,7 +99,7 @@ def delays(lane: Lane, connection: Connection) -> Iterator[tuple[str, TakeOver, 
         elif stream.kind == "R":
             timed += [("a room message", *times) for times in _relayed(lane, stream)]
     for what, sender, due, came in timed:
-        take_over = lane.take_over_during(due, due + LATE_S)
+        take_over = lane.take_over_during(due, min(due + LATE_S, came, connection.client.when("end")))
         stayed = _stayed(sender, due, due + LATE_S) and _stayed(connection, due, due + LATE_S)
         if take_over and stayed and lane.calm(due, due + LATE_S):
             yield what, take_over, due, came
