@@ -250,6 +250,33 @@ On 40 paths drawn afterwards, from 4 to 50 Mbit/s with buffers to 500 ms, 120 ru
 | CubicCodel | 0.37 | 0.52 | 0.70 | 0 | 0.9 | 18 | 13 | 73 |
 | OwnRtts | 0.59 | 0.98 | 1.00 | 17 | 0.0 | 4 | 18 | 43 |
 
+### On the referee
+
+[The performance page](../docs/performance.md#mobile-paths) has the table. Six drawn paths had 30 phones, each with two downloads. The peers were quinn, quiche, MsQuic and
+s2n-quic, of which the best counts. The referee called some of their runs invalid. These paths were also used to choose slow start's pace.
+
+| Mbit/s, RTT, buffer | trouble | median download, s: Keel, best peer | slowest | tick p99, ms |
+|---|---|---|---|---|
+| 16.3, 142, 800 | 9 ms jitter | **1.84, 1.35** | 1.95, 1.83 | 48, 39 |
+| 2.9, 140, 637 | 0.6% loss, 8 ms jitter | 2.42, 2.34 | 2.78, 4.91 | 138, 204 |
+| 26.6, 176, 49 | 1.4% loss | 3.83, 5.65 | 4.51, 9.18 | 202, 214 |
+| 3.8, 70, 152 | 0.5% reordered | 2.28, 2.16 | 2.37, 2.39 | 50, 142 |
+| 3.8, 24, 168 | 0.2% loss, 6 ms jitter | 2.26, 2.12 | 2.37, 2.28 | 46, 166 |
+| 10.8, 110, 714 | none | 2.18, 2.10 | 2.54, 2.39 | 50, 88 |
+
+Seven runs of earlier builds gave 1.35 to 1.38 s on the first path. Half of its downloads start cold, so the median may have crossed from one half to the other.
+That was not checked.
+
+An nftables counter took `cellular`'s bytes at 3,000 phones over the whole run. Ramp and drain took 4.5 s with Moorline, 9 to 10 with quinn and s2n-quic and 25 to 33 with
+the others, which inflates the peers' counts.
+
+| MB | Moorline | eager | s2n-quic | quinn | MsQuic | quiche |
+|---|---|---|---|---|---|---|
+| To phones | 90 | 129 | 104 | 115 | 148 | 149 |
+| From phones | 49 | 50 | 52 | 46 | 55 | 65 |
+
+Phones send Moorline about 11% more packets a second than they send quinn. The likely cause is the ACKs that a lone message asks for.
+
 ## Loss detection as a type
 
 `Recovery` and `Idle` were first made to own their state, with `feedback.rs` between them and the connection. The totals
