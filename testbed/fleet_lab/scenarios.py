@@ -35,7 +35,7 @@ class Verdict:
         self.equal(f"connections that {len(gateways)} live gateways saw end", ended, 0)
 
     def unharmed(self, gateways: list[Gateway]) -> None:
-        """These gateways have lost no connection and reset nobody's. Call it before the phones say farewell."""
+        """These gateways have lost no connection and reset nobody's. Call it before the phones close."""
         self.none_ended(gateways)
         for name in ("stateless_resets_sent_total", "envelopes_dropped_total"):
             self.equal(f"{name} on {len(gateways)} gateways", sum(gateway.count(name) for gateway in gateways), 0)

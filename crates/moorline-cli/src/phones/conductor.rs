@@ -1,4 +1,4 @@
-//! Conducts one run: first answers, ramp, measured period, drain and farewell.
+//! Conducts one run: first answers, ramp, measured period, drain and teardown.
 
 use super::clock::{self, MS, Micros, SECOND, from_secs};
 use super::dial::{Dialer, Greeting, Greetings, HANG_LIMIT, Manner, endpoint_config};
@@ -26,9 +26,9 @@ const TAKE_OVER_LIMIT: Micros = 60 * SECOND;
 const PROBE_EVERY: Micros = 200 * MS;
 /// The ramp is given up when it has gained fewer than 1% of the phones in this long.
 const RAMP_PATIENCE: Micros = 20 * SECOND;
-/// Each gateway gets at most 25,000 farewells a second, and each of our threads sends at most 10,000.
-const FAREWELL_GAP_AT_GATEWAY: Micros = 40;
-const FAREWELL_GAP_AT_THREAD: Micros = 100;
+/// Each gateway gets at most 25,000 teardowns a second, and each of our threads sends at most 10,000.
+const TEARDOWN_GAP_AT_GATEWAY: Micros = 40;
+const TEARDOWN_GAP_AT_THREAD: Micros = 100;
 /// A look at its debts costs a phone far less than this.
 const REVIEW_GAP: Micros = 10;
 
@@ -42,7 +42,7 @@ pub struct Outage {
 #[derive(Default)]
 pub struct Plan {
     pub outages: Vec<Outage>,
-    /// How long the drain and the farewell may each take, if not the default.
+    /// How long the drain and the teardown may each take, if not the default.
     pub drain_limit: Option<Micros>,
 }
 
@@ -292,12 +292,12 @@ impl Conductor<'_> {
         let swept = self.sweep(REVIEW_GAP);
         // The time that phones take to come back from a kill is part of the result.
         let are_back = |world: &World| last_kill.is_none() || world.in_service() == world.roles.len();
-        self.wait(deadline.max(swept) + 2 * SECOND, |world| world.unsettled.load(SeqCst) == 0 && are_back(world))?;
+        self.wait(deadline.max(swept) + 2 * SECOND, |world| world.undrained.load(SeqCst) == 0 && are_back(world))?;
         self.record.drain = clock::now() - window.end;
 
-        world.farewell_limit.get_or_init(|| limit);
-        let gap = FAREWELL_GAP_AT_GATEWAY * world.shards.len() as Micros / world.targets.len() as Micros;
-        let swept = self.sweep(gap.max(FAREWELL_GAP_AT_THREAD));
+        world.teardown_limit.get_or_init(|| limit);
+        let gap = TEARDOWN_GAP_AT_GATEWAY * world.shards.len() as Micros / world.targets.len() as Micros;
+        let swept = self.sweep(gap.max(TEARDOWN_GAP_AT_THREAD));
         // Each phone ends within `limit` of its turn. Only a thread that is far behind makes that late.
         self.wait(swept + 2 * limit + 10 * SECOND, |world| world.live.load(SeqCst) == 0)?;
         self.record.unjudged = world.live.load(SeqCst);

@@ -265,7 +265,7 @@ impl Director {
         let (world, part) = (self.world, &self.world.roles[role].part);
         // Held throughout, so that a phone that ends at once finds its own connection here to clear.
         let mut state = world.roles[role].state.lock();
-        if world.farewell_limit.get().is_some() {
+        if world.teardown_limit.get().is_some() {
             return;
         }
         let (attempt, greeting) = self.attempt(state.gateway.unwrap_or(part.gateway), state.dark.end);

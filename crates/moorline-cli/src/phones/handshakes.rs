@@ -1,4 +1,4 @@
-//! The books on good handshakes, and the connections that are nothing but a handshake.
+//! The accounting of good handshakes, and the connections that are nothing but a handshake.
 
 use super::clock::Micros;
 use super::network::addresses::Lease;

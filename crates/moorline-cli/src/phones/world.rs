@@ -59,13 +59,13 @@ pub struct World {
     /// Set once phones are to wait for what they are owed: until when.
     pub drain_deadline: OnceLock<Micros>,
     /// Set once phones are to finish their streams: how long the answers may take.
-    pub farewell_limit: OnceLock<Micros>,
+    pub teardown_limit: OnceLock<Micros>,
     /// Whether any gateway has restarted.
     has_restarts: AtomicBool,
     /// Phones that hold a connection or are dialling.
     pub live: AtomicUsize,
     /// Those of them that have not yet been paid or judged in the drain.
-    pub unsettled: AtomicUsize,
+    pub undrained: AtomicUsize,
 }
 
 /// A part, and the state that passes from each phone that plays it to the next.
@@ -123,10 +123,10 @@ impl World {
             ramp_began: OnceLock::new(),
             window: OnceLock::new(),
             drain_deadline: OnceLock::new(),
-            farewell_limit: OnceLock::new(),
+            teardown_limit: OnceLock::new(),
             has_restarts: AtomicBool::new(false),
             live: AtomicUsize::new(0),
-            unsettled: AtomicUsize::new(0),
+            undrained: AtomicUsize::new(0),
         })))
     }
 

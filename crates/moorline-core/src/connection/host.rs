@@ -1,6 +1,7 @@
 //! What a connection needs of the endpoint that it lives in.
 
-use super::{Application, Connection, Context, Key, TlsJob};
+use super::{Application, Connection, Context, Key};
+use crate::tls::TlsJob;
 use crate::wire::ResetToken;
 use crate::{Charge, ConnectionError, Instant, Metrics, RestartHints, TapFactory};
 use std::any::Any;

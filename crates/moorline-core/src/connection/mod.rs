@@ -38,7 +38,7 @@ pub(crate) use application::{Application, Event};
 pub(crate) use context::Context;
 pub use datagrams::{DatagramOptions, DatagramOutcome};
 pub use dial::Dial;
-pub(crate) use handshake::{OwnedDatagram, TlsJob, TlsStep};
+pub(crate) use handshake::OwnedDatagram;
 pub(crate) use host::Host;
 pub(crate) use ids::Key;
 pub(crate) use next::Next;

@@ -1,7 +1,8 @@
 //! The endpoint as a connection's [`Host`], and the way back from a connection's context to the endpoint.
 
 use super::{Endpoint, Key, Service, Usage};
-use crate::connection::{Application, Connection, Context, Host, TlsJob};
+use crate::connection::{Application, Connection, Context, Host};
+use crate::tls::TlsJob;
 use crate::wire::ResetToken;
 use crate::{Charge, ConnectionError, Instant, Metrics, RestartHints, TapFactory};
 use std::any::Any;

@@ -2,8 +2,9 @@
 
 use super::group::Subscription;
 use super::{Cost, Endpoint, Key, Queued, Refusal};
-use crate::connection::{Connection, Context, Event, OwnedDatagram, Post, Retry, Source, TlsStep, WriterHold};
+use crate::connection::{Connection, Context, Event, OwnedDatagram, Post, Retry, Source, WriterHold};
 use crate::keys::IdContents;
+use crate::tls::TlsStep;
 use crate::wire::ResetToken;
 use crate::{
     Code, ConnectionError, DatagramOptions, Direction, Gone, Incoming, Metric, Metrics, Route, SendError, StreamId,

@@ -4,7 +4,7 @@
 //! Incoming connections are refused, newest first, once their turn would come too late.
 
 use super::{Endpoint, Key, Operation, lock};
-use crate::connection::TlsJob;
+use crate::tls::TlsJob;
 use crate::{Instant, MILLISECOND, Micros, Refused, TlsPool, TransportError, micros};
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};

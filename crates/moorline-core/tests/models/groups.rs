@@ -9,7 +9,7 @@ use std::task::{Context, Waker};
 
 const WINDOW: u32 = 32 << 10;
 
-/// With `is_large`, a second seat is taken by a member whose stream has failed.
+/// With `is_large`, a second entry is taken by a member whose stream has failed.
 fn scene(window: u32, is_large: bool) -> (Scene, Group, Member, Option<Member>) {
     let mut scene = Scene::new(window);
     let group = scene.owner.partition.endpoint().group(1);

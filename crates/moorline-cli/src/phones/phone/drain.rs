@@ -12,12 +12,12 @@ use std::sync::atomic::Ordering::SeqCst;
 /// A download that moved this recently is slow, and a stream opened during the drain this recently
 /// has not had its chance. Neither is stalled.
 const RECENT: Micros = 5 * SECOND;
-/// Other phones' ends can settle a room's debts, so a phone that is owed something keeps looking.
+/// Other phones' ends can cancel what a room owes, so a phone that is owed something keeps looking.
 const REVIEW_EVERY: Micros = 200 * MS;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Standing {
-    /// Counted in `World::unsettled`.
+    /// Counted in `World::undrained`.
     Playing,
     Paid,
     /// What it was owed has been counted against the gateway.
@@ -27,25 +27,25 @@ pub enum Standing {
 }
 
 impl Phone {
-    pub(super) fn settle(&mut self) {
+    pub(super) fn mark_drained(&mut self) {
         if self.standing == Standing::Playing {
             self.standing = Standing::Paid;
-            self.world.unsettled.fetch_sub(1, SeqCst);
+            self.world.undrained.fetch_sub(1, SeqCst);
         }
     }
 
-    /// Takes the next step of the drain or the farewell, if either has begun.
+    /// Takes the next step of the drain or the teardown, if either has begun.
     pub(super) fn review(&mut self, connection: &mut Turn<'_>) {
         let (now, world, last) = (connection.now().0, self.world, self.due.len() - 1);
         let Some(&deadline) = world.drain_deadline.get() else { return };
-        self.due[last] = match (self.standing, world.farewell_limit.get()) {
+        self.due[last] = match (self.standing, world.teardown_limit.get()) {
             (Standing::Parting, _) if now + EARLY < self.due[last] => return,
             (Standing::Parting, _) => {
                 self.judge_debts(connection);
                 return self.close(connection);
             }
             (Standing::Paid | Standing::Playing, Some(limit)) if self.reads() && self.is_confirmed() => {
-                self.settle();
+                self.mark_drained();
                 self.standing = Standing::Parting;
                 for index in 0..self.streams.len() {
                     self.streams[index].finish();
@@ -56,19 +56,19 @@ impl Phone {
             (_, Some(_)) => return self.close(connection),
             (Standing::Paid | Standing::Unpaid, None) => NEVER,
             (Standing::Playing, None) if self.is_paid() => {
-                self.settle();
+                self.mark_drained();
                 NEVER
             }
             (Standing::Playing, None) if now < deadline => now + REVIEW_EVERY,
             (Standing::Playing, None) => {
                 self.judge_debts(connection);
-                self.settle();
+                self.mark_drained();
                 self.standing = Standing::Unpaid;
                 NEVER
             }
         };
         self.arm_timer(connection);
-        self.close_if_farewell_is_answered(connection);
+        self.close_if_teardown_is_answered(connection);
     }
 
     fn is_paid(&self) -> bool {
@@ -104,7 +104,7 @@ impl Phone {
         }
     }
 
-    pub(super) fn close_if_farewell_is_answered(&mut self, connection: &mut Turn<'_>) {
+    pub(super) fn close_if_teardown_is_answered(&mut self, connection: &mut Turn<'_>) {
         if self.standing == Standing::Parting && self.streams.is_empty() {
             self.close(connection);
         }

@@ -47,7 +47,7 @@ pub enum Order {
     Hasten {
         event: usize,
     },
-    /// The drain or the farewell has begun.
+    /// The drain or the teardown has begun.
     Review,
 }
 
@@ -60,7 +60,7 @@ enum Stage {
     Confirmed,
     /// Confirmed, and in all its rooms.
     Serving,
-    /// Off the books: nothing more is owed to it or by it.
+    /// Accounted for: nothing more is owed to it or by it.
     Over,
 }
 
@@ -95,7 +95,7 @@ impl Phone {
         let part = &world.roles[role].part;
         let sources = part.population.streams.len();
         world.live.fetch_add(1, SeqCst);
-        world.unsettled.fetch_add(1, SeqCst);
+        world.undrained.fetch_add(1, SeqCst);
         world.shard_of(role).dialling.fetch_add(1, Relaxed);
         Self {
             world,
@@ -209,7 +209,7 @@ impl Phone {
         state.first_send.max(restarted)
     }
 
-    /// Takes the phone off the books.
+    /// Ends the phone's part in the accounting.
     fn retire(&mut self) {
         match std::mem::replace(&mut self.stage, Stage::Over) {
             Stage::Over => return,
@@ -228,7 +228,7 @@ impl Phone {
             Some(matches) => matches.lock().on_left(self.part, None),
             None => self.world.free(&mut self.source),
         }
-        self.settle();
+        self.mark_drained();
         self.world.live.fetch_sub(1, SeqCst);
     }
 

@@ -141,6 +141,6 @@ impl Phone {
             connection.stop(id, 0);
             self.restart_source(connection, place.source.into());
         }
-        self.close_if_farewell_is_answered(connection);
+        self.close_if_teardown_is_answered(connection);
     }
 }

@@ -41,7 +41,7 @@ pub struct Record {
     pub take_overs: Vec<(usize, Range<Micros>)>,
     /// How a gateway ended, if one did so by itself.
     pub crash: Option<String>,
-    /// Phones that had not finished their farewell when the run was ended.
+    /// Phones that had not finished their teardown when the run was ended.
     pub unjudged: usize,
     pub own_audit_repairs: u64,
     pub own_panics: u64,

@@ -10,7 +10,6 @@ pub(super) mod parameters;
 mod post_handshake;
 mod tls;
 
-pub(crate) use crate::tls::{TlsJob, TlsStep};
 pub(super) use crypto_stream::CryptoStream;
 pub(crate) use early_packets::OwnedDatagram;
 pub(super) use ids::HandshakeIds;
@@ -19,6 +18,7 @@ pub(super) use post_handshake::{ClientState, PostHandshake, ServerFrames};
 use super::recovery::Space;
 use crate::keys::{LevelKeys, OneRttKeys};
 use crate::snapshot::{Saved, load, saved};
+use crate::tls::TlsJob;
 use crate::wire::{ConnectionId, Level, TransportParameters, VERSION_1};
 use crate::{Instant, Side, TransportConfig, TransportError, micros};
 use early_packets::EarlyPackets;

@@ -1,8 +1,7 @@
 //! Spreads a window of packets over the round trip (RFC 9002 7.7).
 
 use super::PACED_WAIT_MAX;
-pub(super) use super::congestion::Pace;
-use super::congestion::{INITIAL_WINDOW, Limits};
+use super::congestion::{INITIAL_WINDOW, Limits, Pace};
 use crate::{Instant, Micros};
 
 /// Timers are coarser than fast paths' packet spacing, so this much may always leave together.

@@ -60,7 +60,7 @@ impl Group {
 
     /// The partition of its first member. If the others [move there](crate::Turn::move_to), no message crosses cores.
     pub fn home(&self) -> Option<usize> {
-        let first = lock(&self.0.roster).seats.iter().find(|seat| seat.cursor.is_some())?.connection;
+        let first = lock(&self.0.roster).entries.iter().find(|entry| entry.cursor.is_some())?.connection;
         self.0.endpoint.directory().owner(first)
     }
 
@@ -111,7 +111,7 @@ impl Group {
             }
             roster.append(sender, message, effects);
             if roster.log.len() > self.bound() && !roster.set_watched(true) {
-                effects.rare().watcher = roster.seats.first().map(|seat| seat.partition.into());
+                effects.rare().watcher = roster.entries.first().map(|entry| entry.partition.into());
             }
             Ok(())
         })

@@ -19,8 +19,8 @@ use std::task::Waker;
 /// A message to a group of up to this many wakes each member's connection, as a post would. Such a burst of turns
 /// takes under a millisecond. A larger group's members are visited in a sweep, which is scheduled as one flow.
 pub(super) const SMALL_GROUP_MAX: usize = if cfg!(loom) { 1 } else { 64 };
-/// Seats examined under one hold of the lock, which keeps that to a few microseconds.
-const SEATS_PER_SEARCH: usize = 1024;
+/// Entries examined under one hold of the lock, which keeps that to a few microseconds.
+const ENTRIES_PER_SEARCH: usize = 1024;
 
 /// A member's place in the roster.
 pub(super) type Index = u32;
@@ -52,7 +52,7 @@ struct Rare {
     is_suspected: bool,
 }
 
-pub(super) struct Seat {
+pub(super) struct Entry {
     pub connection: Key,
     pub stream: StreamId,
     /// `None` once the member gets no more.
@@ -65,7 +65,7 @@ pub(super) struct Seat {
     awaits_room: bool,
 }
 
-impl Seat {
+impl Entry {
     fn is_free(&self) -> bool {
         self.place == Place::Ended && !self.has_handle
     }
@@ -94,11 +94,11 @@ impl Seat {
     }
 }
 
-/// One partition's pass over a large group's seats.
+/// One partition's pass over a large group's entries.
 #[derive(Clone, Copy, Default)]
 struct Sweep {
     next: usize,
-    /// Seats still to examine. Each message makes this a whole round again.
+    /// Entries still to examine. Each message makes this a whole round again.
     left: usize,
     has_members: bool,
     /// The partition has the group in its mail or its queue.
@@ -165,38 +165,38 @@ pub(super) struct Roster {
     pub is_saved: bool,
     pub log: Log,
     crowd: Option<Box<Crowd>>,
-    /// No seat before this one is free.
+    /// No entry before this one is free.
     first_free: Index,
     /// The lengths of the last message, and of the recent ones on average.
     last_len: u16,
     mean_len: u16,
-    pub seats: SmallVec<[Seat; 2]>,
+    pub entries: SmallVec<[Entry; 2]>,
 }
 
 impl Roster {
-    pub fn seat(&mut self, index: Index) -> &mut Seat {
-        &mut self.seats[index as usize]
+    pub fn entry(&mut self, index: Index) -> &mut Entry {
+        &mut self.entries[index as usize]
     }
 
     pub fn is_small(&self) -> bool {
-        self.seats.len() <= SMALL_GROUP_MAX
+        self.entries.len() <= SMALL_GROUP_MAX
     }
 
     /// The new member has its handle, and an active subscription at the head.
     pub fn join(&mut self, connection: Key, stream: StreamId) -> Index {
         let (cursor, place) = (Some(self.log.head()), Place::Active);
-        let seat =
-            Seat { connection, stream, cursor, rare: None, partition: 0, place, has_handle: true, awaits_room: false };
+        let entry =
+            Entry { connection, stream, cursor, rare: None, partition: 0, place, has_handle: true, awaits_room: false };
         self.log.add_cursor(self.log.head());
-        let index = (self.first_free as usize..self.seats.len()).find(|&index| self.seats[index].is_free());
-        let index = index.unwrap_or(self.seats.len());
-        match self.seats.get_mut(index) {
-            Some(free) => *free = seat,
-            None => self.seats.push(seat),
+        let index = (self.first_free as usize..self.entries.len()).find(|&index| self.entries[index].is_free());
+        let index = index.unwrap_or(self.entries.len());
+        match self.entries.get_mut(index) {
+            Some(free) => *free = entry,
+            None => self.entries.push(entry),
         }
         self.first_free = index as Index + 1;
-        if self.seats.len() == SMALL_GROUP_MAX + 1 {
-            (0..self.seats.len()).for_each(|index| self.sweep_of(self.seats[index].partition).has_members = true);
+        if self.entries.len() == SMALL_GROUP_MAX + 1 {
+            (0..self.entries.len()).for_each(|index| self.sweep_of(self.entries[index].partition).has_members = true);
         }
         index as Index
     }
@@ -208,8 +208,8 @@ impl Roster {
     }
 
     pub fn append(&mut self, sender: Option<Index>, message: &[u8], effects: &mut Effects) {
-        prefetch(&self.seats[..self.seats.len().min(SMALL_GROUP_MAX)]);
-        let sender = sender.filter(|&index| self.seats[index as usize].cursor.is_some());
+        prefetch(&self.entries[..self.entries.len().min(SMALL_GROUP_MAX)]);
+        let sender = sender.filter(|&index| self.entries[index as usize].cursor.is_some());
         if message.is_empty() || self.log.cursors() == u32::from(sender.is_some()) {
             return;
         }
@@ -224,10 +224,10 @@ impl Roster {
             let partitions = self.crowd.as_ref().map_or(0, |crowd| crowd.sweeps.len());
             return (0..partitions).for_each(|partition| self.restart_sweep(partition as u16, effects));
         }
-        for (seat, index) in self.seats.iter_mut().zip(0..) {
-            if seat.place == Place::Parked && seat.cursor != Some(range.end) {
-                seat.place = Place::Active;
-                effects.activated.push((seat.connection, index));
+        for (entry, index) in self.entries.iter_mut().zip(0..) {
+            if entry.place == Place::Parked && entry.cursor != Some(range.end) {
+                entry.place = Place::Active;
+                effects.activated.push((entry.connection, index));
             }
         }
     }
@@ -243,12 +243,12 @@ impl Roster {
 
     /// A member does not get its own message.
     fn skip(&mut self, index: Index, message: Range<u64>) {
-        let seat = &mut self.seats[index as usize];
-        if seat.cursor == Some(message.start) {
-            seat.cursor = Some(message.end);
+        let entry = &mut self.entries[index as usize];
+        if entry.cursor == Some(message.start) {
+            entry.cursor = Some(message.end);
             return self.log.move_cursor(message.start, message.end);
         }
-        let own = &mut seat.rare.get_or_insert_default().own;
+        let own = &mut entry.rare.get_or_insert_default().own;
         match own.back_mut() {
             Some(last) if last.end == message.start => last.end = message.end,
             _ => own.push_back(message),
@@ -256,9 +256,9 @@ impl Roster {
     }
 
     fn restart_sweep(&mut self, partition: u16, effects: &mut Effects) {
-        let seats = self.seats.len();
+        let entries = self.entries.len();
         let sweep = self.sweep_of(partition);
-        sweep.left = seats;
+        sweep.left = entries;
         if sweep.has_members && !std::mem::replace(&mut sweep.is_scheduled, true) {
             effects.rare().sweeps.push(partition.into());
         }
@@ -267,18 +267,18 @@ impl Roster {
     /// Activates up to `count` of the partition's members that are behind. Returns whether the sweep goes on.
     pub fn sweep(&mut self, partition: u16, count: usize, mut activate: impl FnMut(Key, Index)) -> bool {
         let (mut sweep, head, mut found) = (*self.sweep_of(partition), self.log.head(), 0);
-        for _ in 0..SEATS_PER_SEARCH {
+        for _ in 0..ENTRIES_PER_SEARCH {
             if sweep.left == 0 || found == count {
                 break;
             }
-            let index = if sweep.next < self.seats.len() { sweep.next } else { 0 };
+            let index = if sweep.next < self.entries.len() { sweep.next } else { 0 };
             (sweep.next, sweep.left) = (index + 1, sweep.left - 1);
-            if let Some(seat) = self.seats.get_mut(index)
-                && (seat.place, seat.partition) == (Place::Parked, partition)
-                && seat.cursor != Some(head)
+            if let Some(entry) = self.entries.get_mut(index)
+                && (entry.place, entry.partition) == (Place::Parked, partition)
+                && entry.cursor != Some(head)
             {
-                seat.place = Place::Active;
-                activate(seat.connection, index as Index);
+                entry.place = Place::Active;
+                activate(entry.connection, index as Index);
                 found += 1;
             }
         }
@@ -289,23 +289,23 @@ impl Roster {
 
     /// Moves the cursor past `len` bytes that the stream has accepted.
     pub fn advance(&mut self, index: Index, len: usize) {
-        let seat = &mut self.seats[index as usize];
-        let Some(from) = seat.cursor.filter(|_| len > 0) else { return };
+        let entry = &mut self.entries[index as usize];
+        let Some(from) = entry.cursor.filter(|_| len > 0) else { return };
         let mut to = from + len as u64;
-        seat.rare.take_if(|rare| {
+        entry.rare.take_if(|rare| {
             to = rare.own.pop_front_if(|own| own.start == to).map_or(to, |own| own.end);
             rare.out_of_credit_at = None;
             rare.own.is_empty() && rare.end.is_none() && rare.inspection.is_none()
         });
-        seat.cursor = Some(to);
+        entry.cursor = Some(to);
         self.log.move_cursor(from, to);
     }
 
     pub fn read(&self, index: Index) -> Found<'_> {
-        let seat = &self.seats[index as usize];
-        let Some(cursor) = seat.cursor else { return Found::End { fin: false } };
-        let own = seat.rare.as_ref().and_then(|rare| rare.own.front()).map_or(u64::MAX, |own| own.start);
-        match (own.min(seat.end().map_or(self.log.head(), |(end, _)| end)), seat.end()) {
+        let entry = &self.entries[index as usize];
+        let Some(cursor) = entry.cursor else { return Found::End { fin: false } };
+        let own = entry.rare.as_ref().and_then(|rare| rare.own.front()).map_or(u64::MAX, |own| own.start);
+        match (own.min(entry.end().map_or(self.log.head(), |(end, _)| end)), entry.end()) {
             (to, _) if cursor < to => Found::Bytes(self.log.read(cursor, to)),
             (_, Some((_, fin))) => Found::End { fin },
             (_, None) => Found::Nothing,
@@ -314,20 +314,20 @@ impl Roster {
 
     pub fn block(&mut self, index: Index, partition: u16, has_credit: bool) {
         let head = self.log.head();
-        let seat = self.seat(index);
-        (seat.place, seat.partition) = (Place::Blocked, partition);
+        let entry = self.entry(index);
+        (entry.place, entry.partition) = (Place::Blocked, partition);
         if !has_credit {
-            seat.rare.get_or_insert_default().out_of_credit_at.get_or_insert(head);
+            entry.rare.get_or_insert_default().out_of_credit_at.get_or_insert(head);
         }
     }
 
     /// Takes a subscription back. Only a large group's member may be behind, and then its partition sweeps.
     pub fn park(&mut self, index: Index, partition: u16, effects: &mut Effects) {
         let (head, is_small) = (self.log.head(), self.is_small());
-        let seat = self.seat(index);
-        let is_behind = seat.cursor != Some(head);
-        (seat.place, seat.partition) = (Place::Parked, partition);
-        debug_assert!(if is_behind { !is_small } else { seat.end().is_none() }, "nothing would activate it");
+        let entry = self.entry(index);
+        let is_behind = entry.cursor != Some(head);
+        (entry.place, entry.partition) = (Place::Parked, partition);
+        debug_assert!(if is_behind { !is_small } else { entry.end().is_none() }, "nothing would activate it");
         if !is_small {
             self.sweep_of(partition).has_members = true;
             if is_behind {
@@ -337,52 +337,52 @@ impl Roster {
     }
 
     fn activate(&mut self, index: Index, effects: &mut Effects) {
-        let seat = self.seat(index);
-        if seat.place == Place::Parked {
-            seat.place = Place::Active;
-            effects.activated.push((seat.connection, index));
+        let entry = self.entry(index);
+        if entry.place == Place::Parked {
+            entry.place = Place::Active;
+            effects.activated.push((entry.connection, index));
         }
     }
 
     /// The member gets what has been published so far, and no more.
     pub fn end_at_head(&mut self, index: Index, fin: bool, effects: &mut Effects) {
         let head = self.log.head();
-        self.seat(index).rare.get_or_insert_default().end.get_or_insert((head, fin));
+        self.entry(index).rare.get_or_insert_default().end.get_or_insert((head, fin));
         self.activate(index, effects);
     }
 
     pub fn is_ending(&self, index: Index) -> bool {
-        self.seats[index as usize].end().is_some()
+        self.entries[index as usize].end().is_some()
     }
 
     pub fn ends_with_fin(&self, index: Index) -> bool {
-        self.seats[index as usize].end().is_some_and(|(_, fin)| fin)
+        self.entries[index as usize].end().is_some_and(|(_, fin)| fin)
     }
 
     /// The member gets nothing more, and what only it was owed is freed at once.
     pub fn remove_cursor(&mut self, index: Index) {
-        let seat = self.seat(index);
-        seat.rare = None;
-        if seat.place == Place::Parked {
-            seat.place = Place::Ended;
+        let entry = self.entry(index);
+        entry.rare = None;
+        if entry.place == Place::Parked {
+            entry.place = Place::Ended;
         }
-        if let Some(cursor) = seat.cursor.take() {
+        if let Some(cursor) = entry.cursor.take() {
             self.log.remove_cursor(cursor);
         }
     }
 
     pub fn end_subscription(&mut self, index: Index) {
         self.remove_cursor(index);
-        self.seat(index).place = Place::Ended;
+        self.entry(index).place = Place::Ended;
         self.free_if_unused(index);
     }
 
     /// Returns whose stream it was.
     pub fn drop_handle(&mut self, index: Index) -> (Key, StreamId) {
-        let seat = self.seat(index);
-        let name = (seat.connection, seat.stream);
-        seat.has_handle = false;
-        if std::mem::take(&mut seat.awaits_room)
+        let entry = self.entry(index);
+        let name = (entry.connection, entry.stream);
+        entry.has_handle = false;
+        if std::mem::take(&mut entry.awaits_room)
             && let Some(crowd) = &mut self.crowd
         {
             crowd.publishers.retain(|(publisher, _)| !matches!(publisher, Publisher::Member(it) if *it == index));
@@ -392,18 +392,18 @@ impl Roster {
     }
 
     fn free_if_unused(&mut self, index: Index) {
-        if self.seat(index).is_free() {
-            while self.seats.last().is_some_and(Seat::is_free) {
-                self.seats.pop();
+        if self.entry(index).is_free() {
+            while self.entries.last().is_some_and(Entry::is_free) {
+                self.entries.pop();
             }
-            self.first_free = self.first_free.min(index).min(self.seats.len() as Index);
+            self.first_free = self.first_free.min(index).min(self.entries.len() as Index);
         }
     }
 
     pub fn await_room(&mut self, publisher: Publisher, len: usize) {
         let publishers = &mut self.crowd.get_or_insert_default().publishers;
         let is_waiting = match (&publisher, publishers.back()) {
-            (Publisher::Member(index), _) => std::mem::replace(&mut self.seats[*index as usize].awaits_room, true),
+            (Publisher::Member(index), _) => std::mem::replace(&mut self.entries[*index as usize].awaits_room, true),
             (Publisher::Task(waker), Some((Publisher::Task(last), _))) => waker.will_wake(last),
             (Publisher::Task(_), _) => false,
         };
@@ -424,9 +424,9 @@ impl Roster {
             match publisher {
                 Publisher::Task(waker) => effects.rare().wakers.push(waker),
                 Publisher::Member(index) => {
-                    let seat = &mut self.seats[index as usize];
-                    seat.awaits_room = false;
-                    effects.rare().resumed.push((seat.connection, seat.stream));
+                    let entry = &mut self.entries[index as usize];
+                    entry.awaits_room = false;
+                    effects.rare().resumed.push((entry.connection, entry.stream));
                 }
             }
         }
@@ -448,8 +448,8 @@ impl Roster {
     /// Whether every member that is behind has a turn coming (Rule 2). If not, it has now.
     pub fn audit(&mut self, effects: &mut Effects) -> bool {
         let (head, mut is_right) = (self.log.head(), true);
-        for index in 0..self.seats.len() {
-            let Seat { place, cursor, partition, .. } = self.seats[index];
+        for index in 0..self.entries.len() {
+            let Entry { place, cursor, partition, .. } = self.entries[index];
             if place == Place::Parked && cursor != Some(head) && !self.sweep_of(partition).is_scheduled {
                 self.activate(index as Index, effects);
                 is_right = false;

@@ -38,7 +38,7 @@ impl Endpoint {
         let unclaimed = group.change(|roster, effects| {
             let unclaimed = roster.restore(backlog, effects);
             if roster.log.len() > group.bound() && !roster.set_watched(true) {
-                effects.rare().watcher = roster.seats.first().map(|seat| seat.partition.into());
+                effects.rare().watcher = roster.entries.first().map(|entry| entry.partition.into());
             }
             unclaimed
         });

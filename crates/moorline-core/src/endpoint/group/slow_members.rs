@@ -4,7 +4,7 @@
 //! its own partition knows that. So a review asks each partition to *inspect* its blocked members, and the next review
 //! blames only those that were found to wait for nothing here.
 
-use super::roster::{Effects, Index, Place, Roster, Seat};
+use super::roster::{Effects, Entry, Index, Place, Roster};
 use crate::endpoint::Key;
 use crate::{MILLISECOND, Micros, StreamId};
 use std::collections::{BTreeMap, HashMap};
@@ -63,16 +63,16 @@ impl SlowMembers {
         let (head, leaders) = (roster.log.head(), Leaders::of(roster, bound));
         let before = std::mem::take(&mut self.0);
         let mut overflowed = Vec::new();
-        for (seat, index) in roster.seats.iter_mut().zip(0 as Index..) {
-            let inspection = seat.take_inspection();
-            let Some(cursor) = seat.cursor.filter(|cursor| head - cursor > bound) else { continue };
-            let (name, is_blocked) = ((seat.connection, seat.stream), seat.place == Place::Blocked);
+        for (entry, index) in roster.entries.iter_mut().zip(0 as Index..) {
+            let inspection = entry.take_inspection();
+            let Some(cursor) = entry.cursor.filter(|cursor| head - cursor > bound) else { continue };
+            let (name, is_blocked) = ((entry.connection, entry.stream), entry.place == Place::Blocked);
             if !is_blocked && before.is_empty() {
                 continue;
             }
             let mut record = before.get(&name).copied().unwrap_or_default();
-            let lag = leaders.for_member_on(seat.partition) - cursor;
-            let weight = match seat.out_of_credit_at() {
+            let lag = leaders.for_member_on(entry.partition) - cursor;
+            let weight = match entry.out_of_credit_at() {
                 _ if lag > bound.max(log_max / 4) => URGENT_STRIKES,
                 None if is_blocked => 1,
                 _ => STRIKES_WITHOUT_CREDIT,
@@ -93,7 +93,7 @@ impl SlowMembers {
                 self.0.insert(name, record);
             }
             if is_blocked {
-                effects.ask_to_inspect(seat.partition);
+                effects.ask_to_inspect(entry.partition);
             }
         }
         overflowed.into_iter().for_each(|index| roster.remove_cursor(index));
@@ -102,21 +102,21 @@ impl SlowMembers {
 
 /// A small group's member that does not read is reset at its bound, as it would be for posts. It has given no credit
 /// while that much was published, and another member is that far ahead.
-fn without_credit(roster: &Roster, bound: u64) -> impl Fn(&Seat) -> bool + use<> {
-    let seats = if roster.is_small() { &roster.seats[..] } else { &[] };
-    let (head, leader) = (roster.log.head(), seats.iter().filter_map(|seat| seat.cursor).max().unwrap_or(0));
-    move |seat| {
+fn without_credit(roster: &Roster, bound: u64) -> impl Fn(&Entry) -> bool + use<> {
+    let entries = if roster.is_small() { &roster.entries[..] } else { &[] };
+    let (head, leader) = (roster.log.head(), entries.iter().filter_map(|entry| entry.cursor).max().unwrap_or(0));
+    move |entry| {
         let lag = |(since, cursor): (u64, u64)| (head - since).min(leader.saturating_sub(cursor));
-        seat.out_of_credit_at().zip(seat.cursor).map_or(0, lag) > bound
+        entry.out_of_credit_at().zip(entry.cursor).map_or(0, lag) > bound
     }
 }
 
 /// Called at each message to a small group that has backed up. It asks once for each review.
 pub(super) fn suspect_those_without_credit(roster: &mut Roster, bound: u64, effects: &mut Effects) {
     let is_without_credit = without_credit(roster, bound);
-    for seat in roster.seats.iter_mut().filter(|seat| is_without_credit(seat)) {
-        if seat.suspect() {
-            effects.ask_to_inspect(seat.partition);
+    for entry in roster.entries.iter_mut().filter(|entry| is_without_credit(entry)) {
+        if entry.suspect() {
+            effects.ask_to_inspect(entry.partition);
         }
     }
 }
@@ -130,18 +130,18 @@ pub(super) fn inspect(
     effects: &mut Effects,
 ) {
     let (head, is_without_credit) = (roster.log.head(), without_credit(roster, bound));
-    for index in 0..roster.seats.len() as Index {
-        let seat = roster.seat(index);
-        let is_behind = seat.cursor.is_some_and(|cursor| head - cursor > bound);
-        if !is_behind || (seat.place, seat.partition) != (Place::Blocked, partition) {
+    for index in 0..roster.entries.len() as Index {
+        let entry = roster.entry(index);
+        let is_behind = entry.cursor.is_some_and(|cursor| head - cursor > bound);
+        if !is_behind || (entry.place, entry.partition) != (Place::Blocked, partition) {
             continue;
         }
-        match find(seat.connection) {
-            Inspection::Heard if is_without_credit(seat) => {
-                effects.rare().overflowed.push((seat.connection, seat.stream));
+        match find(entry.connection) {
+            Inspection::Heard if is_without_credit(entry) => {
+                effects.rare().overflowed.push((entry.connection, entry.stream));
                 roster.remove_cursor(index);
             }
-            inspection => seat.note_inspection(inspection),
+            inspection => entry.note_inspection(inspection),
         }
     }
 }
@@ -156,11 +156,11 @@ struct Leaders {
 impl Leaders {
     fn of(roster: &Roster, bound: u64) -> Self {
         let mut by_partition = BTreeMap::<u16, (u64, bool)>::new();
-        for seat in &roster.seats {
-            let Some(cursor) = seat.cursor else { continue };
-            let (leader, is_late) = by_partition.entry(seat.partition).or_default();
+        for entry in &roster.entries {
+            let Some(cursor) = entry.cursor else { continue };
+            let (leader, is_late) = by_partition.entry(entry.partition).or_default();
             *leader = cursor.max(*leader);
-            *is_late |= seat.place == Place::Parked && roster.log.head() - cursor > bound;
+            *is_late |= entry.place == Place::Parked && roster.log.head() - cursor > bound;
         }
         Self { overall: by_partition.values().map(|&(leader, _)| leader).max().unwrap_or(0), by_partition }
     }

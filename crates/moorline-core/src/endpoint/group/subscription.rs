@@ -31,7 +31,7 @@ enum Next {
 }
 
 impl Subscription {
-    /// The roster has just marked the seat as active.
+    /// The roster has just marked the entry as active.
     pub(super) fn new(group: Group, index: Index) -> Self {
         Self { group: Some(group), index }
     }
@@ -60,11 +60,11 @@ impl Subscription {
                 if is_closing {
                     roster.end_at_head(index, false, effects);
                 }
-                let (stream, is_small) = (roster.seat(index).stream, roster.is_small());
+                let (stream, is_small) = (roster.entry(index).stream, roster.is_small());
                 if roster.is_ending(index) {
                     connection.streams.begin_leaving_group(stream);
                 }
-                roster.seat(index).place = Place::Active;
+                roster.entry(index).place = Place::Active;
                 let (may_send, mut is_blocked) = (|total| total < len_max || is_small, false);
                 if may_send(total)
                     && let Found::Bytes(piece) = roster.read(index)

@@ -1,6 +1,6 @@
 //! What a group still owes its members, for a take-over. The members themselves come back with their handlers.
 
-use super::{Effects, Index, Roster, Seat};
+use super::{Effects, Entry, Index, Roster};
 use crate::StreamId;
 use crate::endpoint::Key;
 use crate::take_over::Unfit;
@@ -48,7 +48,7 @@ impl<'a> Backlog<'a> {
 impl Roster {
     pub fn save(&self, out: &mut Vec<u8>) {
         let head = self.log.head();
-        let start = self.seats.iter().filter_map(|seat| seat.cursor).min().unwrap_or(head);
+        let start = self.entries.iter().filter_map(|entry| entry.cursor).min().unwrap_or(head);
         put_bytes(out, |out| {
             let before = out.len();
             while let offset = start + (out.len() - before) as u64
@@ -57,16 +57,16 @@ impl Roster {
                 out.put_slice(self.log.read(offset, head).source().as_slice());
             }
         });
-        for seat @ &Seat { connection, stream, cursor, awaits_room, .. } in &self.seats {
-            let Some(cursor) = cursor.filter(|&at| at < head || seat.end().is_some() || awaits_room) else { continue };
+        for entry @ &Entry { connection, stream, cursor, awaits_room, .. } in &self.entries {
+            let Some(cursor) = cursor.filter(|&at| at < head || entry.end().is_some() || awaits_room) else { continue };
             let flag = |flag, holds| if holds { flag } else { 0 };
-            let (end, fin) = seat.end().unwrap_or((head, false));
+            let (end, fin) = entry.end().unwrap_or((head, false));
             put_key(out, connection);
             out.put_u64(stream.0);
             out.put_u64(cursor - start);
-            out.put_u8(flag(ENDS, seat.end().is_some()) | flag(ENDS_WITH_FIN, fin) | flag(AWAITS_ROOM, awaits_room));
+            out.put_u8(flag(ENDS, entry.end().is_some()) | flag(ENDS_WITH_FIN, fin) | flag(AWAITS_ROOM, awaits_room));
             out.put_u64(end.saturating_sub(start));
-            let own = seat.rare.iter().flat_map(|rare| &rare.own).flat_map(|own| [own.start, own.end]);
+            let own = entry.rare.iter().flat_map(|rare| &rare.own).flat_map(|own| [own.start, own.end]);
             put_bytes(out, |out| own.for_each(|offset| out.put_u64(offset - start)));
         }
     }
@@ -74,8 +74,9 @@ impl Roster {
     /// Nothing has been published here yet. Returns the members that no handler has brought back, as one that has left.
     /// They get what they were owed, and their subscriptions are the caller's to deliver.
     pub fn restore(&mut self, backlog: Backlog<'_>, effects: &mut Effects) -> Vec<(Key, StreamId, Index)> {
-        let seats = self.seats.iter().zip(0..).filter(|(seat, _)| seat.cursor.is_some());
-        let mut at_head: HashMap<_, Index> = seats.map(|(seat, at)| ((seat.connection, seat.stream), at)).collect();
+        let entries = self.entries.iter().zip(0..).filter(|(entry, _)| entry.cursor.is_some());
+        let mut at_head: HashMap<_, Index> =
+            entries.map(|(entry, at)| ((entry.connection, entry.stream), at)).collect();
         let (start, mut unclaimed) = (self.log.head(), Vec::new());
         let place = |mut owed: Owed| {
             let (connection, stream) = owed.name;
@@ -96,7 +97,7 @@ impl Roster {
         at_head.into_values().for_each(|index| self.set_cursor(index, head));
         for (index, Owed { name, cursor, flags, end, own }) in members {
             self.set_cursor(index, start + cursor);
-            let rare = self.seat(index).rare.get_or_insert_default();
+            let rare = self.entry(index).rare.get_or_insert_default();
             rare.own = own.into_iter().map(|own| start + own.start..start + own.end).collect();
             rare.end = (flags & ENDS != 0).then_some((start + end, flags & ENDS_WITH_FIN != 0));
             if flags & AWAITS_ROOM != 0 {
@@ -108,7 +109,7 @@ impl Roster {
     }
 
     fn set_cursor(&mut self, index: Index, to: u64) {
-        if let Some(from) = self.seat(index).cursor.replace(to) {
+        if let Some(from) = self.entry(index).cursor.replace(to) {
             self.log.move_cursor(from, to);
         }
     }

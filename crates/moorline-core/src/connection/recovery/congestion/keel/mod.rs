@@ -9,7 +9,7 @@ mod delay;
 mod loss;
 
 use super::{Acked, Controller, History, INITIAL_WINDOW, Limits, Lost, WINDOW_MAX};
-use crate::connection::recovery::pacer::Pace;
+use crate::connection::recovery::congestion::Pace;
 use crate::{Instant, MILLISECOND, Micros};
 use delay::Delays;
 use loss::{LossWindow, Verdict};
