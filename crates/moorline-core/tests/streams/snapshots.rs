@@ -46,12 +46,14 @@ fn play(fate: Fate) -> Vec<Vec<u8>> {
     records
 }
 
-/// Half a ClientHello, the wait for a Finished, and a connection with losses and unread bytes in both directions.
-fn samples() -> [Vec<u8>; 3] {
-    let mut records = play(Fate::Lose);
-    records.dedup();
-    let busy = records.iter().rev().filter(|record| record.len() < 8_000).max_by_key(|record| record.len());
-    [&records[0], &records[2], busy.unwrap()].map(Clone::clone)
+/// Half a ClientHello, the wait for a Finished, and a connection in a lossy transfer.
+fn samples() -> Vec<Vec<u8>> {
+    include_str!("../vectors/snapshot-1.hex").lines().map(|line| hex::decode(line).unwrap()).collect()
+}
+
+#[test]
+fn the_stored_records_of_version_1_open_whole() {
+    assert_eq!(samples().iter().filter(|&record| rewrite_record(record).as_ref() == Ok(record)).count(), 3);
 }
 
 #[test]
