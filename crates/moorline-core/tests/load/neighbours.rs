@@ -104,5 +104,5 @@ fn a_player_that_asks_less_than_each_hog_gets_is_on_time_even_after_a_loud_start
     players.take_delay(1.0);
     world.run_for(2 * SECOND);
     let delay = players.take_delay(0.99);
-    assert!(delay < 25 * MS, "{delay} µs");
+    assert!(delay < 15 * MS, "{delay} µs");
 }

@@ -134,8 +134,7 @@ impl Checker {
             && self.troubled_until(sender) < since
             && self.wire(sender).is_some_and(|wire| {
                 // A peer that is closing leaves packets with new data unacknowledged, which is a loss to their sender.
-                let was_refused = !self.party(sender.peer()).close_codes.is_empty() && wire.last_loss_at > since;
-                wire.last_late_loss_at <= since && !was_refused
+                wire.last_late_loss_at.max(wire.last_refusal_at) <= since
             })
     }
 

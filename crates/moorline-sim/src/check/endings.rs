@@ -114,8 +114,9 @@ impl Checker {
         let idle_timeout = self.idle_timeout(end);
         demand!(silence >= idle_timeout, "P5 needless end", "{end} timed out after only {silence} us");
         // A host that is down tells nobody.
-        let is_judged = wire.stretched_timeout() < idle_timeout && self.down_until(end) < wire.last_received_at;
-        let bound = idle_timeout + idle_timeout / 3 + 2 * SLACK;
+        let timeout = idle_timeout.max(wire.unmeasured_timeout().unwrap_or(0));
+        let is_judged = wire.stretched_timeout() < timeout && self.down_until(end) < wire.last_received_at;
+        let bound = timeout + timeout / 3 + 2 * SLACK;
         demand!(silence <= bound || !is_judged, "P2 late timeout", "{end} timed out only after {silence} us");
         // Probes back off, so the last ones fall in the later part of the silence.
         let were_probes_lost = self.harmed_until(end) >= wire.last_received_at + silence / 8;

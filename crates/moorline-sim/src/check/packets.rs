@@ -50,8 +50,9 @@ pub(super) struct Wire {
     passed: BTreeMap<(Level, u64), Instant>,
     /// When it last gave one of those up in time. Until then it had not got over the trouble.
     pub last_late_loss_at: Instant,
-    /// When it last gave any packet up.
-    pub last_loss_at: Instant,
+    /// Its packets that a closing peer took and left unacknowledged, and when it last gave one of those up.
+    refused: BTreeSet<u64>,
+    pub last_refusal_at: Instant,
     /// When the first ack-eliciting packet left, of those since the last receipt.
     pub unanswered_since: Option<Instant>,
     /// One of those packets retired an ID.
@@ -98,7 +99,8 @@ impl Wire {
             outstanding: BTreeMap::new(),
             passed: BTreeMap::new(),
             last_late_loss_at: Instant::default(),
-            last_loss_at: Instant::default(),
+            refused: BTreeSet::new(),
+            last_refusal_at: Instant::default(),
             unanswered_since: None,
             has_retired_unanswered: false,
             undecrypted: BTreeMap::new(),
@@ -123,11 +125,14 @@ impl Wire {
         self.latest_rtt.max(self.smoothed_rtt.unwrap_or(0))
     }
 
+    /// What the idle timeout is at least before the first sample: three PTOs of the initial estimate.
+    pub fn unmeasured_timeout(&self) -> Option<Micros> {
+        (self.longest_rtt == 0).then_some(3 * (super::INITIAL_PTO + self.longest_ack_delay))
+    }
+
     /// More than long round trips can have made of the idle timeout (RFC 9000 10.1).
     pub fn stretched_timeout(&self) -> Micros {
-        // Until the first sample, three PTOs of the initial estimate count.
-        let unmeasured = if self.longest_rtt == 0 { 3 * super::INITIAL_PTO } else { 0 };
-        unmeasured + 40 * self.longest_rtt + 4 * self.longest_ack_delay
+        40 * self.longest_rtt + 4 * self.longest_ack_delay
     }
 
     fn is_validating(&self) -> bool {
@@ -181,7 +186,9 @@ impl Checker {
             TapEvent::Lost { level, number } => {
                 let wire = &mut self.wires[tap];
                 wire.outstanding.remove(&(*level, *number));
-                wire.last_loss_at = self.now;
+                if *level == Level::OneRtt && wire.refused.remove(number) {
+                    wire.last_refusal_at = self.now;
+                }
                 if wire.passed.remove(&(*level, *number)).is_some_and(|until| self.now <= until) {
                     wire.last_late_loss_at = self.now;
                 }
@@ -333,6 +340,9 @@ impl Checker {
         if !self.party(end).close_codes.is_empty() && frames(packet).any(|frame| matches!(frame, Frame::Stream { .. }))
         {
             self.wires[tap].received.remove(&packet.number);
+            if let Some(sender) = self.wires.iter_mut().rfind(|wire| wire.end == Some(end.peer())) {
+                sender.refused.insert(packet.number);
+            }
             // A drain serves its connections until it closes them, so it excuses no delay.
             if self.party(end).close_codes.iter().any(|&code| code != super::DRAIN_CODE) {
                 self.disturb(end, Fate::Jostled);

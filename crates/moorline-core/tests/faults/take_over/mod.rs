@@ -23,12 +23,19 @@ struct Scene {
     /// The process that has the address.
     gateway: HostId,
     phones: Vec<Phone>,
+    /// How many rounds a take-over copies before its freeze.
+    rounds: usize,
 }
 
 impl Scene {
     fn new(seed: u64) -> Self {
-        let mut scene =
-            Self { world: World::new(), rng: StdRng::seed_from_u64(seed), gateway: SERVER, phones: Vec::new() };
+        let mut scene = Self {
+            world: World::new(),
+            rng: StdRng::seed_from_u64(seed),
+            gateway: SERVER,
+            phones: Vec::new(),
+            rounds: [1, 2, 5][seed as usize % 3],
+        };
         scene.gateway = scene.start_process(|_| {});
         (0..PHONES_AT_FIRST).for_each(|_| scene.dial());
         scene.world.quieten();

@@ -6,7 +6,8 @@ use moorline_core::driver::{Clock, Datapath, Worker};
 use moorline_core::take_over::{Heritage, Sorter};
 use rand::Rng;
 
-const FREEZE_MAX: Micros = 100 * MS;
+/// The library gives up sooner if a single step takes 100 ms.
+const FREEZE_MAX: Micros = 400 * MS;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Process {
@@ -35,17 +36,19 @@ pub struct TakeOver<'a> {
     sorter: Sorter,
     /// With how many steps are left before it.
     fault: Option<(usize, Fault)>,
+    /// Before the freeze.
+    rounds: usize,
     frozen_at: Option<Instant>,
     is_committed: bool,
 }
 
 impl<'a> TakeOver<'a> {
     pub fn new(scene: &'a mut Scene, fault: Option<(usize, Fault)>) -> Self {
-        let old = scene.gateway;
+        let (old, rounds) = (scene.gateway, scene.rounds);
         let heritage = Heritage::from_bytes(&scene.world[old].endpoint.heritage().to_bytes()).unwrap();
         let new = scene.start_process(|setup| heritage.pass_to(setup, None).unwrap());
         let sorter = Sorter::new(scene.world[new].endpoint.clone());
-        let mut this = Self { scene, old, new, sorter, fault, frozen_at: None, is_committed: false };
+        let mut this = Self { scene, old, new, sorter, fault, rounds, frozen_at: None, is_committed: false };
         this.on_all(new, |worker, _, clock| worker.await_commit(clock.now()));
         this
     }
@@ -132,7 +135,7 @@ impl<'a> TakeOver<'a> {
         let steering = self.scene.world[self.old].endpoint.steering().among(workers);
         self.ask_old(|worker, _, _, _| worker.begin_copying(steering))?;
         // Enough for connections to be left for the freeze as restless.
-        for _ in 0..5 {
+        for _ in 0..self.rounds {
             self.ask_old(|worker, _, _, out| worker.begin_round(out))?;
             self.copy_round()?;
         }
