@@ -48,8 +48,8 @@ enum Victim {
     New,
 }
 
-/// Returns whether the take-over had such a step.
-async fn strike(site: &Site, victim: Victim, signal: Signal, step: usize) -> bool {
+/// Returns whether the take-over had such a step, or `None` if a slow machine abandoned it before that was known.
+async fn strike(site: &Site, victim: Victim, signal: Signal, step: usize) -> Option<bool> {
     let (mut old, client) = (site.gateway(""), site.client());
     let mut players = Players::join(&client, old.address).await;
     let (ends, has_committed) = (stand_before(&old), AtomicBool::new(false));
@@ -68,7 +68,8 @@ async fn strike(site: &Site, victim: Victim, signal: Signal, step: usize) -> boo
     });
     eprintln!("{victim:?} got {signal:?} at step {step} of {steps}, committed: {has_committed:?}");
     let is_killed = |which| steps > step && signal == Signal::KILL && victim == which;
-    match (is_killed(Victim::Old), is_killed(Victim::New), has_committed.into_inner()) {
+    let has_committed = has_committed.into_inner();
+    match (is_killed(Victim::Old), is_killed(Victim::New), has_committed) {
         (_, true, false) => {
             players.play().await.unwrap();
             old.await_log("serves on");
@@ -79,7 +80,7 @@ async fn strike(site: &Site, victim: Victim, signal: Signal, step: usize) -> boo
             new.await_exit();
             let _restarted = Gateway::start(site.gateway_command(old.address, ""));
             players.assert_reset().await;
-            return true;
+            return Some(true);
         }
         (true, _, false) => {
             new.await_log("listening on ");
@@ -94,14 +95,18 @@ async fn strike(site: &Site, victim: Victim, signal: Signal, step: usize) -> boo
     players.play().await.unwrap();
     players.leave().await;
     drop(new);
-    steps > step
+    (steps > step || has_committed).then_some(steps > step)
 }
 
 fn strike_at_every_step(victim: Victim, signal: Signal) {
-    let (site, mut step, mut is_struck) = (Site::new(), 0, true);
-    while is_struck {
+    let (site, mut step, mut is_struck) = (Site::new(), 0, None);
+    for attempt in 0.. {
+        assert!(attempt < step + 10, "no take-over got as far as step {step}");
         block_on(async { is_struck = strike(&site, victim, signal, step).await });
-        step += 1;
+        step += usize::from(is_struck.is_some());
+        if is_struck == Some(false) {
+            break;
+        }
     }
     assert!(step > 5, "the relay saw only {step} steps");
 }
