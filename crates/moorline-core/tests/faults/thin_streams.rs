@@ -85,7 +85,7 @@ fn a_short_cut_does_not_cost_a_transfer_the_delay_of_thinned_acks() {
 
 /// RFC 8899 4.3.
 #[test]
-fn a_path_that_narrows_is_blocked_framed_though_large_ticks_still_pass() {
+fn a_path_that_narrows_is_noticed_though_large_ticks_still_pass() {
     let (mut world, client, server) = World::connected(|_| {});
     let warm_up = world.upload(&server, 100_000);
     world.expect_whole(SECOND, &client, warm_up, 100_000);
