@@ -58,7 +58,5 @@ address sanitizer. All passed, with a worst delay of 9.2 ms. What was awkward:
 | Handles had no `==` | They have, and key a dictionary |
 | The C# snippet was not a program | The package's README has one, which CI runs |
 | A dead port took 9 s, with no setting | `handshake_timeout_ms` |
-| A path in `trust_pem`, a rebind's address in use, and a gateway's, gave errors without the remedy | Each names it |
+| A path in `trust_pem`, a refused ALPN, a rebind's address in use, and a gateway's, gave errors without the remedy | Each names it |
 | The default ALPN and keep-alive, and a rebind's form, were not in the header | They are |
-
-Left: a refused ALPN still gives rustls's text, which does not name the protocol that was offered.

@@ -110,6 +110,8 @@ impl Status {
     }
 }
 
+const NO_APPLICATION_PROTOCOL: u64 = 0x178;
+
 pub const WOULD_BLOCK: Failure = Status::WouldBlock.because("");
 
 impl From<ConnectionError> for Failure {
@@ -127,6 +129,9 @@ impl From<ConnectionError> for Failure {
             (Failed(cause) | PeerFailed(cause), _) => (Status::Transport, cause.code.0),
             _ => (Status::Transport, 0),
         };
+        if status == Status::Tls && code == NO_APPLICATION_PROTOCOL {
+            return status.with_code(code, format!("{error}. Set the config's `alpn` to the server's protocol"));
+        }
         status.with_code(code, error)
     }
 }

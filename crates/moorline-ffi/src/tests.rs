@@ -201,6 +201,10 @@ fn a_second_connection_resumes_and_a_failed_dial_says_why() {
     assert_eq!((stats(first).resumed, stats(second).resumed), (0, 1));
     scene.dial(client, c"stranger");
     assert_eq!(wait_for(client, EventKind::Closed).status, Status::Tls);
+    let client = new_client(&Config { alpn: c"other/1".as_ptr(), ..scene.config() });
+    scene.dial(client, c"localhost");
+    assert_eq!(wait_for(client, EventKind::Closed).status, Status::Tls);
+    assert!(last_error().contains("`alpn`"), "{}", last_error());
 }
 
 #[test]
