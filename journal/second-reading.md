@@ -244,3 +244,31 @@ Seen and left:
 | The CLI's tests read only 100 lines of a gateway's log ahead (a2c96aa). | No, but it could never fill the pipe. | Yes. No line is dropped and no assertion changed. The new test fills the pipe, but not the queue behind it. |
 | The audit dates an ACK or tick from the start of a stall of its own phones (cc59f5b). | Yes. With the phones stopped for 60 ms at a time, it blamed a sound server for 200 of 5,576 ACKs. But the new one still does for 109. | No, it [only loosens](audit.md#a-stall-of-the-phones-checked-at-cc59f5b), and was removed. Both catch the same 5 planted late ACKs, in 3 runs of 3. But 8 of 1,122 answers that are 1 ms late now pass, and the phones read datagrams during a fifth of the stalls that they noted. |
 | The audit's silent phones note the kernel's time of arrival (0cf715e). | Yes. With a sound server and the phones stopped for 30 or 60 ms at a time, 137 of 6,927 ACKs were late by the time of reading. By the kernel's time none was, of 11,878. Stops of 60 ms still broke `deadline`, in 3 runs of 6. | Yes. With 1 delayed ACK in 200 planted 30 ms late, old and new each failed 3 runs of 3, on 7 of 5,169 and 8 of 6,082 ACKs. Side by side they judged 4,289 and 4,302. On loopback, none of 8,872 stamps came before its datagram was sent. |
+
+## Changes from 979284b to the take-over
+
+Three models read these, each without having written any. They read the code and ran nothing.
+
+| Changed test or rule | Verdict | Now |
+|---|---|---|
+| Two loopback tests no longer depend on the machine's speed (fc5cab5). | Accepted | |
+| `P4` excuses the last dial after a socket's overflow (8b16a41, 3b8204a). | Refused: with a short timeout any round trip qualified. | It needs a path of seconds, or no time for a probe timeout. That narrows the promise, which could not be kept. |
+| `P5 livelock` credits forced moves, reissues and audits. | Refused: it credited what was configured. | Only what also happened. |
+| `P1 deadline` waits for a loss to be declared, and `P5 memory` has the queue's cap (8b16a41). | Accepted | |
+| `P2 late timeout` allows for the initial probe timeout (3b8204a). | Refused: it switched the rule off for short timeouts. | They are judged against three initial probe timeouts. |
+| `P1 deadline` excuses a closing peer's refusals (4e4cc06). | Refused: during a drain any loss counted. | Only a refused packet's. This narrows P1, whose text says so. |
+| No FIN is expected on a stream that the budget stopped first (fca985b), and a worker's steps are counted anew (cd68e41). | Accepted | |
+| The phones accept an unconfirmed connection's replacement (896d56b). | Refused: it needed no cause. | Only under `--failover`, after an outage. Accepted. |
+| The test of hogs allowed 25 ms. | Refused: a rejected design passed it. | 15 ms. |
+| The tests of a full socket and of loud rooms allow 20 and 25 ms. | Accepted | The second passes without the charge for each message, which has no test of its own. |
+| The simulated take-over copied five rounds in place of two. | Refused: short ones were no longer played. | One, two and five. |
+| The real take-over's sweep of steps. | It could end at an abandoned attempt, before the commit. | It ends only after one that committed. |
+
+The readers named the remedies. Of those, only the phones' was read again.
+
+## A reading of the take-over
+
+One of them traced four faults, before any test had met them: [a cut commit that a refusal could complete](take-over.md#the-design), calls that a failed
+seal refused, a pause with no deadline, and a publish that returned `Ok` after its group had been saved. For the last, saving now marks the
+group as full under its lock, and a failed take-over wakes the publishers. The mark is each group's, and the worker that set it clears it,
+since one flag for the endpoint would be cleared by the first worker to resume while another had yet to save.
