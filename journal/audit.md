@@ -494,3 +494,54 @@ Where the promises that a record cannot show were tested then. A name is the sta
 | Cancel-safety, `post` and its overflow, datagrams, resumption, certificates, slow hooks, socket errors, corrupt hints, the address lock, and Moorline as the client | `cargo test -p moorline` |
 | Refused reloads, private key files, one-line errors, and slow room members | `cargo test -p moorline-cli` |
 | Working with other stacks | [Interoperability](../docs/interop.md) |
+
+## Three stacks, AF_XDP and take-overs
+
+**Problem.** Every recording phone was quinn, which hid our own client's faults, and nothing judged a take-over from outside.
+
+What was promised, and what the audit judged:
+
+| promise | before | now |
+|---|---|---|
+| P1 to P5, drains and restart hints | On quinn and sockets | Also on our client and s2n-quic, and by AF_XDP |
+| A client's confirmed `close`, cancelled calls and dropped handles | No | `true close`, and all the rules on streams |
+| A take-over ends nothing, loses nothing and is at most 150 ms late | No | `take-over survival` and `delay`, and all the rules on streams |
+| One owner, and somebody serves, whichever process is killed or paused | No | `take-over owner` and `serves`, `owed reset` and `no hang` |
+| The same on the async handles | No | The recording server saves its progress at every `await` |
+| No packet number twice, single packets, forged resets | No | No: they need the keys, so the simulator judges them |
+| Failover in 3 s, balancers, datagrams, the memory budget, delay beside heavy neighbours, mass changes of network, roll-backs | No | No |
+
+### Choices
+
+- **A blow is timed by the successor's log.** The first version drew a moment from the whole life of both processes. The commit
+  comes after 0.1 s and the old process stays for another second, so 11 of 12 blows fell after it. They now fall in the time that a clean successor
+  takes to listen, most often near its end. A freeze is a twentieth of that with 3,000 phones, so few blows land in one.
+- **The phones decide whether a killed predecessor had committed.** If one tick stream outlives it, no connection may end. If none
+  does, all are owed a reset. That tests the single commit without trusting a log.
+- **A tick is timed from its place in the schedule**, since one that waited out a freeze is stamped after it.
+- **Waits for a CPU are subtracted from a delay.** `deadline` is waived by any wait of 10 ms, which would have waived most take-overs.
+  The checker also prints the delays with nothing subtracted.
+- **`--quick` has no take-over.** A freeze that stalls for 100 ms is abandoned, so the verdict would depend on the machine's speed.
+  It also keeps to quinn, since s2n-quic takes minutes to build.
+- **AF_XDP needs root.** In a user namespace the servers' rings passed the 8 MiB of locked memory that one user had.
+
+### What it found
+
+| at | fault | after |
+|---|---|---|
+| `dd74187` | **s2n-quic phones closed live connections**, 2 of about 12,000, with CONNECTION_ID_LIMIT_ERROR. s2n-quic allows 6 unacknowledged retirements. In qlogs of 761 connections, 101 were sent new IDs with no ACK of the 3 that they had just retired. The close itself was not traced. | `0a8b889` and `3a0e04b` send the ACK with the IDs. |
+| `5630207` | **Take-overs of 50,000 phones collapsed.** 30 freezes were abandoned, and one committed at full load. Each attempt put work up to 1.3 s behind, and the background's phones had 16,267 refusals, the ramp's included. One successor gave up, and one had not finished in 30 s. No connection ended. The host's load was 114. | At `733f34b`, with a host load of 30, none of 34 was abandoned and nobody refused. 438 of 56,258 delays passed 150 ms, and the worst took 292. |
+| `69d80bb` | **A take-over lost confirmed bytes on the async handles.** A phone was told of delivery and closed. The server's task was paused for good before it read the stream's end, and the successor was not given the ended connection. That struck 237 of 14,330 confirmations in 55 take-overs. 28 streams and 16 connections had no outcome. | `79b19aa` carries whatever the application holds. None in 77 take-overs at `6a201c0`. |
+
+### Where the audit was changed
+
+Each was traced in a record first. None had judged quinn's phones outside a take-over.
+
+| complaint | cause | change |
+|---|---|---|
+| Confirmed bytes were not read by s2n-quic | It drops unread bytes when its connection ends. | Its reads that end so are not judged by `true confirmation`. |
+| Our client ended with NO_VIABLE_PATH | It kept changing port after its server was lost, and ran out of IDs, as documented. | That needs the same cause as a timeout. |
+| A stop had the code of a reset | A dropped handle has one code for both halves. | Our client's stops may have either. |
+| A successor heard of an end again, and got `NotOpen` from `delivered` | Both are documented. | The same end in a later process counts once. `NotOpen` needs a predecessor's `finish`. |
+| A connection ended in a take-over with code 7 | The recording server had been asked to close it. | The server's own noted close is a cause. |
+| Handshakes were refused in a take-over | They had been refused before it began. | Only what is still awaited then is timed. |
