@@ -204,9 +204,9 @@ class Lane:
             events = getattr(place, "datagrams" if event["e"] in ("in", "out") else side)
             # A successor is told again how a stream or a connection ended.
             told = events.first(event["e"]) if event["e"] in ("recv_end", "end") else {}
-            if not (
-                told and told["file"] != path.name and (told["how"], told["code"]) == (event["how"], event["code"])
-            ):
+            if told and told["file"] != path.name and (told["how"], told["code"]) == (event["how"], event["code"]):
+                told["file"] = path.name
+            else:
                 events.append(event)
 
     def death(self, connection: Connection) -> Fault | None:
