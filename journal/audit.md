@@ -545,3 +545,43 @@ Each was traced in a record first. None had judged quinn's phones outside a take
 | A successor heard of an end again, and got `NotOpen` from `delivered` | Both are documented. | The same end in a later process counts once. `NotOpen` needs a predecessor's `finish`. |
 | A connection ended in a take-over with code 7 | The recording server had been asked to close it. | The server's own noted close is a cause. |
 | Handshakes were refused in a take-over | They had been refused before it began. | Only what is still awaited then is timed. |
+
+### The whole check, at `1be2295`
+
+One run each, in the `quick` profile, with other work on the host. Phones are for each server, and recording ones for each stack.
+
+| run | cores | phones | recording | connections | result |
+|---|---|---|---|---|---|
+| All eight servers | 18, shared | 3,000 | 96 | 36,909 | Starved: threads waited 0.2 s for a CPU in most samples. **`progress` 74, `overload bound` 201, `take-over delay` 8,842, `take-over serves` 4, `drain` 2, `no hang` 1, `restart hints` 1, `true error` 1, and one lost connection**, which broke `true cause` and `take-over survival`. |
+| `restarts`, `outages` | 18 | 3,000 | 48 | 14,944 | **`true error` 1 of 18,885.** |
+| `deploys`, `mishaps` | 14 | 2,000 | 32 | 15,969 | All kept, in 156 take-overs. 42 were struck, and 10 became crashes. |
+| Five servers by AF_XDP, each alone | 6 or 7 | 1,000 to 3,000 | 48 | 24,851 | All kept, in 131 take-overs, with 2,106 deadlines and 507 ACKs judged. |
+| `gateway-deploys`, 4 workers | 14 | 50,000 | 48 | 4,126 | **`take-over delay` 7 of 58,843.** 31 take-overs met the load, and none was abandoned. The longest freeze was 147 ms. 54 background phones were refused, in the ramp or later. |
+| `gateway-mishaps`, 4 workers | 14 | 40,000 | 48 | 3,912 | **`take-over delay` 6 of 9,678.** The handshakes among them came 4 s after a crash, and some had begun before the take-over. |
+| Loud rooms, three stacks | 32, shared | 12,000 | 48 | 12,870 | All kept, but only one deadline was judged. With waits for a CPU, 124 of 4,190 lone ticks passed 60 ms. |
+| Loud rooms, quinn alone | 32, shared | 12,000 | 96 | 7,901 | **`deadline` 98 of 913**, against 60 of 1,269 at `735aa20`. They were not traced. |
+
+The runs of fewer servers were made after the first had starved, and do not replace it. The default was left as it is.
+
+- **No s2n-quic phone closed for too many retirements**, in 55,000 dials.
+- **The lost connection** was on our client. It got nothing for 9 s while the starved server was taken over again and again. It kept changing port, and ended with NO_VIABLE_PATH.
+- **Both false codes followed a graceful close by our client that an outage held for 2 s.** Once the server saw a stop with the phone's code for dropped
+  handles. Once the gateway answered with its code 0, and the close still reported delivery. The cause is inferred: a close that has lasted 500 ms
+  stops its streams. The manual does not say so, and the rule was left.
+- **Three stacks waive most deadlines.** The phones' process then has many more threads, and a wait of any one counts. Use `--stacks quinn` for those.
+- **A server takes AF_XDP queues on four wires**, so eight in one namespace did not start. `--xdp` now plays one.
+- Runs of one server cannot try every doctoring. Three went uncaught there: a stall in `outages`, which has no calm 8 s, a room message on the
+  recording server, which has no rooms, and one more late message on that server. The starved run also missed one of the five for `take-over delay`. Those two were not traced.
+  The second and third rows together caught every one.
+
+### On separate machines
+
+Copy the prepared directory to each machine. Their clocks must agree within 0.25 s. A cut adds an nftables table on the server's.
+
+```sh
+testbed/audit/build && export PYTHONPATH=testbed/audit PATH="$PWD/target/quick:$PATH"
+python3 -m harness prepare record
+python3 -m harness servers record --lane gateway-restarts --host 10.0.0.1 --start UNIX_TIME
+python3 -m harness clients record --lane gateway-restarts --host 10.0.0.1 --start UNIX_TIME --lossy
+python3 -m checker record    # once the directories are merged
+```

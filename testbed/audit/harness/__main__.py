@@ -105,12 +105,14 @@ def main() -> None:
     parser.add_argument("--port", type=int, default=4433, help="the first of ten")
     parser.add_argument("--start", type=float, default=time.time() + 2, help="a Unix time that both sides are given")
     parser.add_argument("--lossy", action="store_true", help="the path loses or delays packets")
-    parser.add_argument("--xdp", action="store_true", help="with `both`: send by AF_XDP, on virtual wires")
+    parser.add_argument("--xdp", action="store_true", help="with `both`: send by AF_XDP, on a virtual wire")
     flags = parser.parse_args()
     flags.stacks = flags.stacks or (["quinn"] if flags.quick else STACKS)
     if flags.side == "prepare":
         return prepare(flags.record)
     lanes = [x for x in LANES if (x.name in flags.lane if flags.lane else (x.plan == "quick") == flags.quick)]
+    if flags.xdp and len(lanes) != 1:
+        parser.error("--xdp needs one --lane, since a server takes queues of every wire in its namespace")
     print(f"Playing {', '.join(lane.name for lane in lanes)} for {PLANS[lanes[0].plan].length_s} s", flush=True)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     # A note's write can wait tens of milliseconds for a disk, and would hold up the very thing that it times.
