@@ -559,7 +559,7 @@ One run each, in the `quick` profile, with other work on the host. Phones are fo
 | `gateway-deploys`, 4 workers | 14 | 50,000 | 48 | 4,126 | **`take-over delay` 7 of 58,843.** 31 take-overs met the load, and none was abandoned. The longest freeze was 147 ms. 54 background phones were refused, in the ramp or later. |
 | `gateway-mishaps`, 4 workers | 14 | 40,000 | 48 | 3,912 | **`take-over delay` 6 of 9,678.** The handshakes among them came 4 s after a crash, and some had begun before the take-over. |
 | Loud rooms, three stacks | 32, shared | 12,000 | 48 | 12,870 | All kept, but only one deadline was judged. With waits for a CPU, 124 of 4,190 lone ticks passed 60 ms. |
-| Loud rooms, quinn alone | 32, shared | 12,000 | 96 | 7,901 | **`deadline` 98 of 913**, against 60 of 1,269 at `735aa20`. They were not traced. |
+| Loud rooms, quinn alone | 32, shared | 12,000 | 96 | 7,901 | **`deadline` 98 of 913**, against 60 of 1,269 at `735aa20`. The worst took 1,006 ms. They were not traced. |
 
 The runs of fewer servers were made after the first had starved, and do not replace it. The default was left as it is.
 
