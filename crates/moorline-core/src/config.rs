@@ -40,7 +40,7 @@ pub struct TransportConfig {
     /// sent meanwhile prolongs that, by at most `keep_alive` or a third of the timeout. 30 s.
     pub idle_timeout: Duration,
     /// A client sends a PING after this much silence, and a server after half as much again. It is
-    /// cut to a third of the negotiated idle timeout. 10 s.
+    /// cut to a third of the negotiated idle timeout, and within that no more than one leaves in a round trip. 10 s.
     pub keep_alive: Option<Duration>,
     /// A client's application is told once a packet has had no answer for this long, or for two PTOs if that is
     /// longer. Nothing ends because of it. 1 s.

@@ -100,12 +100,15 @@ impl Idle {
         self.last_received + extension + self.timeout(context)
     }
 
-    /// `last_eliciting` is when the last ack-eliciting packet left.
-    pub fn keep_alive_deadline(&self, context: IdleContext<'_>, last_eliciting: Instant) -> Instant {
+    /// `last_eliciting` is when the last ack-eliciting packet left. There is one in a round trip at most, since more
+    /// could fill the congestion window.
+    pub fn keep_alive_deadline(&self, context: IdleContext<'_>, last_eliciting: Instant, rtt: Micros) -> Instant {
         let interval = self.keep_alive_interval(context);
         // The client's turn comes first, since its packets also hold its NAT open.
         let interval = if context.side == Side::Server { interval * 3 / 2 } else { interval };
-        self.last_received.max(last_eliciting) + interval
+        // The peer's timeout may not have been stretched by this round trip.
+        let spacing = rtt.min(Micros::from(self.timeout_ms) * MILLISECOND / 3);
+        (self.last_received + interval).max(last_eliciting + interval.max(spacing))
     }
 
     /// When a client's application is to be told that the server is silent.

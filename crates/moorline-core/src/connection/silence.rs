@@ -37,7 +37,11 @@ impl Connection {
         let (sent, idle, context) = (&self.space.sent, &self.idle, self.idle_context());
         let may_send = self.handshake.is_none() && sent.probes == 0 && self.recovery.may_probe_within_window();
         let is_wanted = || self.config.keep_alive.is_some() || self.streams.is_blocked_by_peer();
-        if may_send && is_wanted() { idle.keep_alive_deadline(context, sent.last_eliciting) } else { Instant::NEVER }
+        if may_send && is_wanted() {
+            idle.keep_alive_deadline(context, sent.last_eliciting, self.recovery.rtt.smoothed())
+        } else {
+            Instant::NEVER
+        }
     }
 
     /// The settings are then this connection's own.
