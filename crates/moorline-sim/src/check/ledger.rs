@@ -104,6 +104,8 @@ pub(super) struct Party {
     /// When the last one reached its socket, and the last time that it found that socket full.
     pub reset_came_at: Option<Instant>,
     pub reset_dropped_at: Instant,
+    /// A reset has arrived behind noise.
+    pub was_reset_behind_noise: bool,
     pub was_asked_for_reset: bool,
     /// Its process's, once that is killed. An ID that it minted may be seen only later.
     pub last_secrets: Option<Vec<Secret>>,
@@ -204,6 +206,7 @@ pub(super) struct Machine {
     pub down_until: Instant,
     pub strained_until: Instant,
     pub overloaded_until: Instant,
+    pub swamped_until: Instant,
     /// A worker reads the wall clock only now and then.
     pub wall_clock_stepped_at: Instant,
     pub is_paused: bool,

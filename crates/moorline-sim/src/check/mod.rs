@@ -167,6 +167,7 @@ impl Checker {
                 }
             }
             Observation::Arrived { receiver, datagram } => self.on_arrived(receiver, datagram),
+            Observation::Read { receiver, datagram } => self.on_datagram_read(receiver, datagram),
             Observation::Disturbed { dial, fate } => {
                 self.disturb(End::client(dial), fate);
                 if fate == Fate::Harmed {
@@ -272,6 +273,7 @@ impl Checker {
             HostEvent::Up => machine.down_until = machine.down_until.min(now),
             HostEvent::Strained(true) => machine.strained_until = Instant::NEVER,
             HostEvent::Strained(false) => machine.strained_until = machine.strained_until.min(now),
+            HostEvent::Swamped(span) => machine.swamped_until = machine.swamped_until.max(now + span),
             HostEvent::Overloaded(true) => machine.overloaded_until = Instant::NEVER,
             HostEvent::Overloaded(false) => machine.overloaded_until = machine.overloaded_until.min(now),
             HostEvent::WallClockStepped => machine.wall_clock_stepped_at = now + 2 * SLACK,

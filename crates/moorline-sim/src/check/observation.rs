@@ -180,6 +180,8 @@ pub(crate) enum HostEvent<'a> {
     Strained(bool),
     /// Whether its CPU is too slow for its work, or it is still catching up from that.
     Overloaded(bool),
+    /// Noise fills its sockets for this long.
+    Swamped(Micros),
     /// It has this long.
     Draining(Micros),
     ShuttingDown,
@@ -205,6 +207,11 @@ pub(crate) enum Observation<'a> {
         datagram: &'a Datagram,
         fate: Fate,
         transit: Micros,
+    },
+    /// A gateway's worker has taken it from its socket.
+    Read {
+        receiver: End,
+        datagram: &'a Datagram,
     },
     Arrived {
         receiver: End,

@@ -89,16 +89,14 @@ impl Checker {
             self.excuse_packets(receiver.peer(), Instant::default());
         }
         if let Some(issued) = self.reset_in(datagram).filter(|issued| issued.issuer == receiver.peer()) {
-            let is_from_peer =
-                self.wire(receiver).and_then(|wire| wire.route).is_some_and(|r| r.remote == datagram.from);
-            // A reset names no gateway, so one that a balancer gives to a sibling cannot be forwarded.
-            let is_at_owner = datagram.receiver() == self.host_of(receiver);
             let (now, party) = (self.now, self.party_mut(receiver));
             if !party.retired.contains(&issued.sequence) {
                 (party.has_true_reset, party.reset_came_at) = (true, Some(now));
-                if party.is_open() && party.sends_to(issued) && is_from_peer && is_at_owner {
-                    self.expect(receiver, SLACK, Deadline::HeedsReset(issued.id));
-                }
+            }
+            if receiver.side == Side::Server && self.latest(receiver, |machine| machine.swamped_until) > now {
+                self.party_mut(receiver).was_reset_behind_noise = true;
+            } else {
+                self.expect_reset_heeded(receiver, datagram, issued);
             }
         } else if let Some(issued) = self.addressee_of(datagram).filter(|issued| issued.issuer == receiver) {
             // Only the first is owed an answer, since the rest may meet the rate limit.
@@ -112,6 +110,26 @@ impl Checker {
                 self.party_mut(receiver).was_asked_for_reset = true;
                 self.expect(receiver, SLACK, Deadline::SendsReset(issued.id));
             }
+        }
+    }
+
+    /// A reset cannot pass the noise that is ahead of it in a socket, so its time then runs from the reading.
+    pub(super) fn on_datagram_read(&mut self, receiver: End, datagram: &Datagram) {
+        if let Some(issued) = self.reset_in(datagram).filter(|issued| issued.issuer == receiver.peer())
+            && self.party(receiver).was_reset_behind_noise
+        {
+            self.expect_reset_heeded(receiver, datagram, issued);
+        }
+    }
+
+    fn expect_reset_heeded(&mut self, receiver: End, datagram: &Datagram, issued: Issued) {
+        let is_from_peer = self.wire(receiver).and_then(|wire| wire.route).is_some_and(|it| it.remote == datagram.from);
+        // A reset names no gateway, so one that a balancer gives to a sibling cannot be forwarded.
+        let is_at_owner = datagram.receiver() == self.host_of(receiver);
+        let party = self.party(receiver);
+        let is_in_use = !party.retired.contains(&issued.sequence) && party.sends_to(issued);
+        if party.is_open() && is_in_use && is_from_peer && is_at_owner {
+            self.expect(receiver, SLACK, Deadline::HeedsReset(issued.id));
         }
     }
 

@@ -17,7 +17,7 @@ pub(super) fn describe(checker: &Checker, observation: &Observation<'_>) -> Opti
         Observation::Emitted { datagram, fate, .. } => {
             format!("    network: {} bytes, {} to {}: {fate:?}", datagram.bytes.len(), datagram.from, datagram.to)
         }
-        Observation::Arrived { .. } => return None,
+        Observation::Arrived { .. } | Observation::Read { .. } => return None,
         Observation::Disturbed { dial, fate } => format!("    network: path of dial {dial}: {fate:?}"),
         Observation::SocketFull { dial } => format!("    network: a socket drops a datagram of dial {dial}"),
         Observation::Rebound { dial } => format!("    network: dial {dial} has another address"),

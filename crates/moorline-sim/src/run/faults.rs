@@ -6,7 +6,7 @@ use super::weather::Storm;
 use super::{Run, Step};
 use crate::check::{DRAIN_CODE, End, HostEvent, Intent, Observation};
 use crate::choice::pick;
-use crate::world::{Datagram, Host, HostId, MS, SECOND};
+use crate::world::{DATAGRAM_OVERHEAD, Datagram, Host, HostId, MS, SECOND};
 use moorline_core::{Metric, Micros, Side};
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngCore};
@@ -211,11 +211,15 @@ impl Run {
 
     /// Sends each of a gateway's workers more noise than it can read, so that stock sockets overflow.
     fn swamp(&mut self, gateway: HostId, span: Micros) {
+        const NOISE_LEN: usize = 40;
         let host = &mut self.world[gateway];
         host.socket_capacity = host.socket_capacity.min(STOCK_SOCKET_BYTES);
         let gap = host.costs.receive_ns * host.slowdown / 1000 / 2 / self.mix.partitions as u64;
+        let read_us = host.costs.receive_ns * host.slowdown / 1000;
+        let time_to_empty = read_us * (host.socket_capacity / (NOISE_LEN + DATAGRAM_OVERHEAD)) as u64;
+        self.note_host(gateway, HostEvent::Swamped(span + time_to_empty));
         for delay in (0..span).step_by(gap as usize) {
-            let mut bytes = vec![0; 40];
+            let mut bytes = vec![0; NOISE_LEN];
             self.extra.fill_bytes(&mut bytes);
             bytes[0] = 0x40;
             self.world.inject(delay, Datagram::new(([100, 255, 0, 1], 1).into(), gateway.address(), bytes));

@@ -190,6 +190,12 @@ impl Network for Weather {
         self.recorder.note(Observation::Emitted { sender: Some(sender), datagram: &sent, fate, transit });
     }
 
+    fn on_read(&mut self, datagram: &Datagram) {
+        if is_public(datagram.from) && dial_of(datagram.from.ip()) != 0 {
+            self.recorder.note(Observation::Read { receiver: End::server(dial_of(datagram.from.ip())), datagram });
+        }
+    }
+
     fn on_dropped(&mut self, datagram: &Datagram) {
         let dials = match (dial_of(datagram.to.ip()), is_public(datagram.from)) {
             (_, true) => dial_of(datagram.from.ip())..=dial_of(datagram.from.ip()),

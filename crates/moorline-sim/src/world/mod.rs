@@ -20,6 +20,7 @@ pub use host::{Host, HostId};
 pub use moorline_core::bottleneck::Bottleneck;
 pub use network::Network;
 pub use raw::{RawId, RawPeer, RawSetup};
+pub(crate) use sockets::DATAGRAM_OVERHEAD;
 pub use threads::Threads;
 
 use host::Job;
@@ -304,6 +305,7 @@ impl<H: BorrowMut<Host>> World<H> {
         if std::mem::take(&mut effects.has_changed_socket) {
             network.on_rebound(id);
         }
+        effects.read.drain(..).for_each(|datagram| network.on_read(&datagram));
         effects.dropped.drain(..).for_each(|datagram| network.on_dropped(&datagram));
         effects.sent.drain(..).for_each(|datagram| self.carry(datagram, network));
         self.effects = Effects { has_received: false, ..effects };

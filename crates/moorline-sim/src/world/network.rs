@@ -20,6 +20,9 @@ pub trait Network {
     /// Hears of an admitted datagram that no worker will read, because its socket is full or closed.
     fn on_dropped(&mut self, _datagram: &Datagram) {}
 
+    /// Hears of a datagram that a worker has read. Its bytes are as the worker left them.
+    fn on_read(&mut self, _datagram: &Datagram) {}
+
     /// Hears that a client's worker has gone over to a new socket.
     fn on_rebound(&mut self, _host: HostId) {}
 }
@@ -44,6 +47,10 @@ impl<N: Network> Network for Rc<RefCell<N>> {
 
     fn on_dropped(&mut self, datagram: &Datagram) {
         self.borrow_mut().on_dropped(datagram);
+    }
+
+    fn on_read(&mut self, datagram: &Datagram) {
+        self.borrow_mut().on_read(datagram);
     }
 
     fn on_rebound(&mut self, host: HostId) {

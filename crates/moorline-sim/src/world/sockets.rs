@@ -8,7 +8,7 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 
 /// What Linux charges to a socket for a datagram, besides its bytes.
-const DATAGRAM_OVERHEAD: usize = 768;
+pub(crate) const DATAGRAM_OVERHEAD: usize = 768;
 
 const ARP_TIMEOUT: Micros = 3 * SECOND;
 /// The datagrams that fill a stock socket's send buffer.
@@ -109,6 +109,7 @@ pub(super) struct Effects {
     pub sent: Vec<Datagram>,
     /// What waited in a socket that was closed.
     pub dropped: Vec<Datagram>,
+    pub read: Vec<Datagram>,
     pub has_received: bool,
     pub has_changed_socket: bool,
 }
@@ -168,6 +169,7 @@ impl Datapath for StepIo<'_> {
             })
             .collect();
         take(&mut batch);
+        self.effects.read.append(&mut datagrams);
         Ok(has_more)
     }
 
