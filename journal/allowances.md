@@ -76,3 +76,8 @@ Swept members used to count as rising, because as heavy flows they [were reset](
    wait from 2.9 s to 2.8 over 14 cases, well within their scatter, and was not kept. Nor was opening the newest datagram in a turn that is cut short (3.9 s).
 
 So the test with a cut stays at four times capacity, and P5 promises nothing beyond.
+
+## Tick-hogs, side by side
+
+One run on a slowed host gave 69 / 107 ms beside `tick-hogs` on one worker, which looked like a regression. Four alternating runs on a
+calmer one gave 4.8 / 13 and 5.3 / 13 ms at 5447fb3, before the ceiling, and 4.6 / 17 and 4.4 / 18 at b450078.

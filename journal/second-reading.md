@@ -247,7 +247,7 @@ Seen and left:
 
 ## Changes from 979284b to the take-over
 
-Three models read these, each without having written any. They read the code and ran nothing.
+Four models read these, each without having written any. They read the code and ran nothing.
 
 | Changed test or rule | Verdict | Now |
 |---|---|---|
@@ -263,8 +263,9 @@ Three models read these, each without having written any. They read the code and
 | The tests of a full socket and of loud rooms allow 20 and 25 ms. | Accepted | The second passes without the charge for each message, which has no test of its own. |
 | The simulated take-over copied five rounds in place of two. | Refused: short ones were no longer played. | One, two and five. |
 | The real take-over's sweep of steps. | It could end at an abandoned attempt, before the commit. | It ends only after one that committed. |
+| `P2 ignored reset` runs from the reading on an overloaded gateway. | Refused: only noise ahead of it excuses that. | Only behind noise. |
 
-The readers named the remedies. Of those, only the phones' was read again.
+The readers named the remedies, and a later reader accepted them. The one for `P2 ignored reset` was not read again.
 
 ## A reading of the take-over
 

@@ -130,14 +130,21 @@ The excuse for a loss that is declared late, from seed 83000036, covers `P5 stal
 
 ### Still open
 
-At `056c6f0`, seeds 118,000,000 to 118,099,999 **all passed**. It was the second clean sweep of ten, and the next, at `b6f3bfe`, failed three.
+Of twelve sweeps of 100,000 fresh seeds, three passed whole: one at `056c6f0`, an earlier one, and 130,000,000 onwards just before the two
+changes below. The last, from 132,000,000 and with both, failed two. Both fail without them too.
 
 | Seed | Rule | First look |
 |---|---|---|
-| 119013422, 119013912, 12697 | P2 ignored reset | Each gateway's CPU was slowed 30 times or more. The connection took further turns after the reset reached its host, so the reset probably waited in another worker's socket or mail. Not traced. |
-| 119087539 | P5 progress | On a round trip of 1.8 s a window of 4,800 bytes stayed full of packets with 10 bytes of data each, every one asking for an ACK. Not traced. |
+| 132068704 | P1 deadline | A client with a window of 6,863 bytes and a growing round trip held 250 accepted bytes for 307 ms. Not traced. |
+| 132034387 | P5 progress | A server's stream with posted bytes did not move. Not traced. |
 
-Seed 12697 is among the 20,000 that `planted/run.sh` first plays with nothing planted, so until it is mended that needs `SEEDS=12000`.
+The four of the sweep before are mended.
+
+- **119087539** had a keep-alive of 4 ms on a path of 1.8 s. Keep-alives filled the congestion window, and a stream waited for 7 s. They are
+  now a round trip apart, but no more than a third of the negotiated timeout. A reader asked for that cap, since the peer's timeout may not have stretched.
+- **12697, 119013422 and 119013912** broke `P2 ignored reset` while noise filled a slowed gateway's socket, so the reset lay unread. The rule was
+  wrong: behind noise it now runs from the reading. A first version did so in every overload, and a reader refused it.
+
 Seven plants were run again at `b6f3bfe`, and all were caught. But the pause that is taken for a round trip then took 10,267 seeds, not 513.
 
 ## Why 250,000 seeds missed the reviewers' faults
