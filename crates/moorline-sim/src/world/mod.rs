@@ -305,7 +305,7 @@ impl<H: BorrowMut<Host>> World<H> {
         if std::mem::take(&mut effects.has_changed_socket) {
             network.on_rebound(id);
         }
-        effects.read.drain(..).for_each(|datagram| network.on_read(&datagram));
+        std::mem::take(&mut effects.read).iter().for_each(|datagram| network.on_read(datagram));
         effects.dropped.drain(..).for_each(|datagram| network.on_dropped(&datagram));
         effects.sent.drain(..).for_each(|datagram| self.carry(datagram, network));
         self.effects = Effects { has_received: false, ..effects };
