@@ -104,3 +104,8 @@ Every promise was kept, and no repair or panic had been counted some seconds bef
 | `restart.toml` | 15,934 and 23,917 | 13 ms | 2,031 | 99% were back in 7.0 s. |
 
 A second pair at `b6f3bfe` also kept every promise, and was also invalid. Its p99 was 27 and 73 ms, and 99% were back in 7.2 s.
+
+After the last change to the transport, with the same flags, `harbor.toml` for 45 s was valid, within budget (p99 2.1 ms) and kept every promise.
+`restart.toml` was invalid twice, for the referee's own reading. With 8 threads and compilers beside it, that lagged by up to 810 ms, and **65
+messages came over 1 s late**, 64 of them after a move, which the referee calls `wedged`. With 10 threads on a calmer host it lagged by 424 ms, every promise was kept,
+and 99% were back in 4.8 s. No run of it has been valid.
