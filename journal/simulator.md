@@ -145,6 +145,7 @@ The four of the sweep before are mended.
 - **12697, 119013422 and 119013912** broke `P2 ignored reset` while noise filled a slowed gateway's socket, so the reset lay unread. The rule was
   wrong: behind noise it now runs from the reading. A first version did so in every overload, and a reader refused it.
 
+After the rules last changed, the four plants nearest to them were still caught.
 Seven plants were run again at `b6f3bfe`, and all were caught. But the pause that is taken for a round trip then took 10,267 seeds, not 513.
 
 ## Why 250,000 seeds missed the reviewers' faults
