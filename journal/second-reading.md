@@ -273,3 +273,9 @@ One of them traced four faults, before any test had met them: [a cut commit that
 seal refused, a pause with no deadline, and a publish that returned `Ok` after its group had been saved. For the last, saving now marks the
 group as full under its lock, and a failed take-over wakes the publishers. The mark is each group's, and the worker that set it clears it,
 since one flag for the endpoint would be cleared by the first worker to resume while another had yet to save.
+
+## A frozen disk's second restart
+
+The fleet lab's `frozen_disk` once gave up waiting for a phone to return to the drained and restarted gateway, while all 600 were in service.
+Only 35 had been drained, each dials again from a new address, and the balancer may give them all to siblings. It now waits for
+every phone, and then has that gateway accept a connection and echo.

@@ -324,7 +324,12 @@ def frozen_disk(fleet: Fleet, verdict: Verdict) -> None:
             victim.process.send_signal(how)
             wait_until("the address is free", lambda: not victim.sockets(), 30)
             victim.start()
-            wait_until("its phones are back", lambda: victim.phones() > 0, 20)
+            if how == signal.SIGKILL:
+                wait_until("its phones are back", lambda: victim.phones() > 0, 20)
+            else:
+                # A drain's phones dial again from new addresses, and the balancer may give every one to a sibling.
+                wait_until("its phones are back", lambda: fleet.phones() >= fleet.options.phones, 20)
+                verdict.check(start_echo(fleet, victim)(100) and victim.phones() > 0, "it accepts and echoes")
             verdict.check(victim.is_up(), f"it serves again after {how.name}")
     finally:
         network.shell(f"fsfreeze --unfreeze {state}")
