@@ -277,5 +277,5 @@ since one flag for the endpoint would be cleared by the first worker to resume w
 ## A frozen disk's second restart
 
 The fleet lab's `frozen_disk` once gave up waiting for a phone to return to the drained and restarted gateway, while all 600 were in service.
-Only 35 had been drained, each dials again from a new address, and the balancer may give them all to siblings. It now waits for
-every phone, and then has that gateway accept a connection and echo.
+Only 35 had been drained. Probably they dialled again during the drain, were refused, and reached siblings from new addresses. It now waits for
+every phone, and then has that gateway accept a connection and echo. An independent reader accepted that.

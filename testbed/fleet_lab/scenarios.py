@@ -327,7 +327,7 @@ def frozen_disk(fleet: Fleet, verdict: Verdict) -> None:
             if how == signal.SIGKILL:
                 wait_until("its phones are back", lambda: victim.phones() > 0, 20)
             else:
-                # A drain's phones dial again from new addresses, and the balancer may give every one to a sibling.
+                # The drain refuses its phones' new dials, so all of them may be on siblings before it is back.
                 wait_until("its phones are back", lambda: fleet.phones() >= fleet.options.phones, 20)
                 verdict.check(start_echo(fleet, victim)(100) and victim.phones() > 0, "it accepts and echoes")
             verdict.check(victim.is_up(), f"it serves again after {how.name}")
