@@ -128,3 +128,5 @@ costs up to a tenth more CPU, since each wake-up polls eight streams.
 ## Wrong guess
 
 That the busy machine's ratios would hold on an idle one. Requests were level there, and one round had 16 callers ahead of quinn.
+
+The table in docs/performance.md is of fca985b.

@@ -282,3 +282,5 @@ Phones send Moorline about 11% more packets a second than they send quinn. The l
 `Recovery` and `Idle` were first made to own their state, with `feedback.rs` between them and the connection. The totals
 of 2,000 seeds differed in the fifth digit afterwards, so the traces were not all the same. By reading, that is because
 acknowledged packets now leave flight before lost handshake data asks whether the window is full.
+
+The mobile paths in docs/performance.md are of 6920538, before its last rebase.
