@@ -13,9 +13,13 @@ use tokio_util::codec::{FramedRead, LinesCodec};
 const PLAYERS: usize = 4;
 
 #[derive(Default)]
-struct Room(RwLock<Vec<Poster>>);
+pub struct Room(RwLock<Vec<Poster>>);
 
 impl Room {
+    pub fn members(&self) -> usize {
+        self.0.read().unwrap().len()
+    }
+
     /// Never waits. A member who falls too far behind has its stream reset.
     fn tell(&self, line: &str, except: Option<&Poster>) {
         let message = Bytes::from(format!("{line}\n"));
@@ -27,8 +31,7 @@ impl Room {
 
 fn simulate(room: &Room) {
     for tick in 0u64.. {
-        let members = room.0.read().unwrap().len();
-        room.tell(&format!("tick {tick} {members}"), None);
+        room.tell(&format!("tick {tick} {}", room.members()), None);
         std::thread::sleep(Duration::from_millis(20));
     }
 }
@@ -39,20 +42,14 @@ async fn serve(listener: Listener, room: Arc<Room>) {
     }
 }
 
-async fn attend(connection: Connection, room: Arc<Room>) -> anyhow::Result<()> {
+pub async fn attend(connection: Connection, room: Arc<Room>) -> anyhow::Result<()> {
     let (mut send, recv) = connection.accept_bi().await?;
     let member = send.poster();
     room.0.write().unwrap().push(member.clone());
     let mut lines = FramedRead::new(recv, LinesCodec::new_with_max_length(1024));
-    loop {
-        tokio::select! {
-            line = lines.next() => match line {
-                Some(Ok(line)) => room.tell(&line, Some(&member)),
-                _ => break,
-            },
-            // Before `finish`, this ends only if the stream fails, as it does on overflow.
-            _ = send.delivered() => break,
-        }
+    // Lines that have arrived stay readable after the player has closed, when nothing can be sent to it any more.
+    while let Some(Ok(line)) = lines.next().await {
+        room.tell(&line, Some(&member));
     }
     room.0.write().unwrap().retain(|other| *other != member);
     Ok(send.finish()?)

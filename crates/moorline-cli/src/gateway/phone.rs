@@ -49,6 +49,10 @@ impl Phone {
         };
         let header_len = data.len() - body.len();
         match header {
+            Header::Tick { .. } | Header::Download { .. } if connection.send(stream, &[]).is_err_and(is_stop) => {
+                self.abandon(connection, stream, CODE_ABANDONED);
+                return data.len();
+            }
             Header::Echo => {
                 let (taken, is_over) = echo(connection, stream, body, fin);
                 if !is_over {
@@ -57,16 +61,10 @@ impl Phone {
                 return header_len + taken;
             }
             Header::Room { room } => {
-                match connection
-                    .post(stream, harbor::JOINED)
-                    .and_then(|()| connection.join(stream, &connection.group(room)))
-                {
-                    Ok(member) => self.roles.add_room(stream, member),
-                    Err(_) => {
-                        connection.stop(stream, CODE_ABANDONED);
-                        return data.len();
-                    }
-                }
+                let joined = connection.post(stream, harbor::JOINED);
+                let member = joined.and_then(|()| connection.join(stream, &connection.group(room)));
+                // A phone that can no longer be sent anything is still heard.
+                self.roles.add_room(stream, member.unwrap_or_else(|_| connection.rejoin(stream, room)));
             }
             Header::Tick { period_ms, size } => {
                 let cadence = Cadence::starting(connection.now(), period_ms, size);
@@ -121,6 +119,10 @@ impl Phone {
     }
 }
 
+fn is_stop(error: SendError) -> bool {
+    matches!(error, SendError::Stopped(_))
+}
+
 /// Returns how many bytes went back, and whether the stream is over. The rest stays unread, which
 /// slows the phone, and is offered again once the stream is writable.
 fn echo(connection: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> (usize, bool) {
@@ -158,6 +160,9 @@ impl Handler for Phone {
                 return taken;
             }
             Role::Room => match self.relay(connection, stream, data) {
+                Ok(_) if !fin && connection.send(stream, &[]) == Err(SendError::Overflow) => {
+                    self.abandon(connection, stream, harbor::CODE_TOO_SLOW)
+                }
                 Ok(taken) if !fin => return taken,
                 Ok(_) => self.roles.take_room(stream).into_iter().for_each(|member| connection.leave(member)),
                 // The messages stay unread, which slows the phone, and are offered again when the room has space.
@@ -206,8 +211,13 @@ impl Handler for Phone {
     }
 
     fn on_send_ended(&mut self, connection: &mut Turn<'_>, stream: StreamId, outcome: Result<(), SendError>) {
+        let (role, unread) = (self.roles.of(stream), connection.unread(stream).0);
         match outcome {
             Ok(()) | Err(SendError::Connection(_)) => {}
+            // Messages that were acknowledged are relayed first, and `on_data` then stops the stream.
+            Err(SendError::Overflow) if role == Some(Role::Room) && harbor::whole_messages_len(unread) > 0 => {}
+            // A phone that stops listening may have messages on their way. A header that has yet to come may be a room's.
+            Err(SendError::Stopped(_)) if matches!(role, Some(Role::Room) | None) => {}
             Err(SendError::Overflow) => self.abandon(connection, stream, harbor::CODE_TOO_SLOW),
             Err(_) => self.abandon(connection, stream, CODE_ABANDONED),
         }

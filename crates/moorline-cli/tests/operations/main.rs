@@ -3,6 +3,7 @@
 mod connect;
 mod input;
 mod keys;
+mod last_words;
 mod lifecycle;
 mod players;
 mod protocol;

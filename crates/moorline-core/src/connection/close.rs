@@ -47,7 +47,7 @@ impl Connection {
             self.abort(cx, code, reason);
         } else if self.is_open() {
             let frame = CloseFrame::application(code, reason);
-            self.flush(cx.now, frame, Manner::Graceful, micros(self.config.close_timeout));
+            self.flush(cx, frame, Manner::Graceful, micros(self.config.close_timeout));
         }
     }
 
@@ -72,8 +72,9 @@ impl Connection {
         }
     }
 
-    fn flush(&mut self, now: Instant, frame: CloseFrame, manner: Manner, limit: Micros) {
-        self.lifecycle.flush(now, frame, manner, limit, self.closing_period());
+    fn flush(&mut self, cx: &Context, frame: CloseFrame, manner: Manner, limit: Micros) {
+        cx.host.end_memberships(self);
+        self.lifecycle.flush(cx.now, frame, manner, limit, self.closing_period());
         self.streams.publish(None);
     }
 
@@ -88,7 +89,7 @@ impl Connection {
 
     fn close_hastily(&mut self, cx: &mut Context, frame: CloseFrame, manner: Manner) {
         if self.owes_finished() && !self.has_ended() {
-            self.flush(cx.now, frame, manner, self.recovery.pto());
+            self.flush(cx, frame, manner, self.recovery.pto());
         } else {
             self.end_by_request(cx, frame, manner);
         }
@@ -112,17 +113,18 @@ impl Connection {
             return self.end_by_request(cx, frame.clone(), manner);
         }
         match self.lifecycle.check_requests(cx.now, || self.streams.requests((ANSWER_TIME / MILLISECOND) as u32)) {
-            Some((Verdict::Close, frame)) => {
-                self.flush(cx.now, frame, Manner::Drain, micros(self.config.close_timeout))
-            }
+            Some((Verdict::Close, frame)) => self.flush(cx, frame, Manner::Drain, micros(self.config.close_timeout)),
             // The peer is not served meanwhile, so a stream that is stuck must not hold the close up.
-            Some((Verdict::CutShort, frame)) => self.flush(cx.now, frame, Manner::Drain, self.closing_period()),
+            Some((Verdict::CutShort, frame)) => self.flush(cx, frame, Manner::Drain, self.closing_period()),
             Some((Verdict::Serve, _)) | None => {}
         }
     }
 
     fn end_by_request(&mut self, cx: &mut Context, frame: CloseFrame, manner: Manner) {
         self.streams.publish(None);
+        if self.is_open() {
+            cx.host.end_memberships(self);
+        }
         let delivered = self.streams.is_delivered() && !self.streams.has_discarded;
         if self.is_being_accepted() && !self.has_ended() && frame.is_applications {
             self.keys = self.handshake.as_mut().and_then(|handshake| handshake.tls.take_keys_ahead());
@@ -190,6 +192,7 @@ impl Connection {
         tracing::debug!(remote = %self.path.route.remote, established = self.established, %error, "connection ended");
         self.tap(cx.now, |_| TapEvent::Closed(&error));
         self.streams.publish(None);
+        self.streams.resume_all();
         if let Some(handshake) = &mut self.handshake {
             handshake.shed();
         }

@@ -15,6 +15,8 @@ pub(crate) trait Host: Any + Send + Sync {
     /// The same for a predecessor's connection, from what its application saved.
     fn restore(&self, connection: &mut Connection, cx: &mut Context, saved: &[u8]) -> Option<Box<dyn Application>>;
     fn on_handshake_failed(&self, remote: SocketAddr, error: &ConnectionError);
+    /// Fixes what each of the connection's streams is still owed by its group, and tells the streams.
+    fn end_memberships(&self, connection: &mut Connection);
     /// Closes an ended connection's queue. Returns whether stream data was still in it, and what it held, whose drop
     /// may run the application's code.
     fn close_queue(&self, key: Key, error: &ConnectionError, metrics: &Metrics) -> (bool, Box<dyn Any>);

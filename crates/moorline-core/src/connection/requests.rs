@@ -62,8 +62,6 @@ impl Connection {
     pub fn reset(&mut self, stream: StreamId, code: u64) {
         if self.is_open() {
             self.streams.reset(stream, code.min(VARINT_MAX), SendError::Reset(code));
-        } else {
-            self.streams.abandon_group(stream);
         }
     }
 

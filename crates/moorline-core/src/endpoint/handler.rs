@@ -1,5 +1,6 @@
 //! What an application implements. Handlers run on their partition's thread, so they must not block.
 
+use super::group::LastCall;
 use crate::connection::{Application, Connection, Context, Event};
 use crate::{ConnectionError, DatagramOutcome, Direction, ReadError, Route, SendError, StreamId, Turn};
 use std::any::Any;
@@ -81,7 +82,7 @@ pub trait Handler: Application + Send + 'static {
     ///
     /// Bytes that are left slow the peer. They are offered again when more arrive, after
     /// [`on_writable`](Self::on_writable) or [`on_send_ended`](Self::on_send_ended) for the same
-    /// stream, and after [`Turn::resume_reading`].
+    /// stream, after [`Turn::resume_reading`], and once more when the connection ends.
     fn on_data(&mut self, connection: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> usize;
 
     /// A hint that a packet for this connection is in the batch at hand. Reading the memory that
@@ -153,6 +154,7 @@ impl dyn Service {
 impl<H: Handler> Application for H {
     #[inline]
     fn on_event(&mut self, connection: &mut Connection, cx: &mut Context, event: Event<'_>) -> usize {
+        let _last_call = connection.has_ended().then(|| LastCall::begin(connection.held()));
         let turn = &mut Turn::new(connection, cx);
         match event {
             Event::Data { stream, data, fin } => return self.on_data(turn, stream, data, fin),

@@ -49,6 +49,10 @@ impl Host for EndpointHost {
         self.service.iter().for_each(|service| service.on_handshake_failed(remote, error));
     }
 
+    fn end_memberships(&self, connection: &mut Connection) {
+        self.endpoint.end_memberships(connection);
+    }
+
     fn close_queue(&self, key: Key, error: &ConnectionError, metrics: &Metrics) -> (bool, Box<dyn Any>) {
         let (held_data, abandoned) = self.endpoint.close_queue(key, error, metrics);
         (held_data, Box::new(abandoned))

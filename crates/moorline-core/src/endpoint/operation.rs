@@ -184,7 +184,7 @@ impl Connection {
             }
             Operation::Finish(stream) => self.finish(stream).unwrap_or_else(|_| self.on_queued_write_refused(stream)),
             // A restored member may have finished in the predecessor.
-            Operation::Dropped(stream) if !self.streams.stays_in_group(stream) => {}
+            Operation::Dropped(stream) if !self.streams.is_in_group(stream) => {}
             Operation::Dropped(stream) => self.reset(stream, self.config.dropped_code),
             Operation::Join(stream, subscription) => {
                 if self.streams.join_group(stream, true).is_ok() {

@@ -71,6 +71,20 @@ fn a_fin_follows_all_that_was_published_before_the_member_left() {
     check(2, || leave_races_publisher(true));
 }
 
+#[test]
+fn a_close_that_overtakes_a_publishers_wake_up_still_delivers_the_fin() {
+    check(2, || {
+        let (mut scene, group, member, _) = scene(WINDOW, false);
+        let publisher = spawn(move || group.publish(b"aa").unwrap());
+        member.finish();
+        scene.connection.close(0, "").unwrap();
+        scene.owner.run();
+        publisher.join().unwrap();
+        scene.quiesce();
+        assert_eq!(scene.at_client.lock().unwrap().fins, 1);
+    });
+}
+
 fn move_races_publisher(is_large: bool) {
     let (mut scene, group, _member, _other) = scene(WINDOW, is_large);
     scene.connection.move_to(1).unwrap();
@@ -93,9 +107,13 @@ fn a_member_that_moves_misses_nothing() {
 #[test]
 fn a_publisher_that_finds_the_log_full_is_woken_when_the_laggard_goes() {
     check(3, || {
-        let (_scene, group, member, _) = scene(100, false);
+        let (mut scene, group, member, _) = scene(100, false);
         while group.publish(&[0; 64 << 10]).is_ok() {}
-        let leaver = spawn(move || member.reset(0));
+        let leaver = spawn(move || {
+            member.reset(0);
+            scene.owner.run();
+            scene
+        });
         let alarm = Arc::<Alarm>::default();
         let waker = Waker::from(alarm.clone());
         while group.poll_publish(&mut Context::from_waker(&waker), b"x").is_pending() {

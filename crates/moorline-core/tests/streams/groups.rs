@@ -1,55 +1,12 @@
-//! Broadcast groups. Sizes above 64 take the sweep, and smaller ones wake each member.
+//! Broadcast groups.
 
 use crate::harness::*;
-use moorline_core::{EndpointConfig, Full, Group, Member, ReadError, SendError};
+use crate::room::*;
+use moorline_core::{Full, Member, ReadError, SendError};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Wake, Waker};
-
-const SIZES: [usize; 2] = [5, 80];
-const BOUND: usize = 256 << 10;
-
-struct Phone {
-    client: App,
-    server: App,
-    stream: StreamId,
-    member: Option<Member>,
-}
-
-impl Phone {
-    fn join(world: &mut World, (client, server): (App, App), group: &Group) -> Self {
-        let (stream, group) = (world.open(&server), group.clone());
-        let member = world.turn(&server, move |turn| turn.join(stream, &group)).ok();
-        Self { client, server, stream, member }
-    }
-
-    fn member(&self) -> &Member {
-        self.member.as_ref().unwrap()
-    }
-
-    fn read_len(&self) -> usize {
-        self.client.read_len(self.stream)
-    }
-}
-
-/// Members on connections of their own, on both partitions.
-fn room(size: usize, configure: impl Fn(&mut EndpointConfig)) -> (World, Group, Vec<Phone>) {
-    let mut world = World::pair(configure);
-    world.recording = false;
-    let group = world[SERVER].endpoint.group(7);
-    let join = |index| {
-        let ends = world.connect();
-        ends.1.connection.move_to(index).unwrap();
-        Phone::join(&mut world, ends, &group)
-    };
-    let phones = (0..size).map(join).collect();
-    (world, group, phones)
-}
-
-fn held(world: &World) -> usize {
-    world[SERVER].count(Metric::HeldBytes) as usize
-}
 
 #[test]
 fn each_member_gets_what_others_published_while_it_belonged_through_moves_and_loss() {
@@ -165,6 +122,8 @@ fn removing_a_member_frees_its_place_and_its_share_of_the_log_at_once() {
         world.run_for(0);
         phones[1].member.take().unwrap().reset(9);
         drop(phones[2].member.take());
+        assert_eq!(group.members(), size - 3);
+        world.run_for(0);
         assert_eq!((group.members(), held(&world)), (size - 3, 0));
         world.quieten();
         let ends = [1, 2].map(|index| phones[index].client.read_end(phones[index].stream));
@@ -218,8 +177,8 @@ fn a_member_that_leaves_after_the_close_has_ended_its_feed_does_not_hold_the_clo
     let (mut world, group, mut phones) = room(5, |_| {});
     let (member, server) = (phones[0].member.take().unwrap(), &phones[0].server);
     world.upload(server, 100_000);
-    world.turn(server, |turn| turn.close(0, ""));
     group.publish(b"last").unwrap();
+    world.turn(server, |turn| turn.close(0, ""));
     world.expect(SECOND, |_| phones[0].read_len() == 4);
     world.turn(server, move |turn| turn.leave(member));
     world.expect(SECOND, |_| phones[0].client.error().is_some());

@@ -3,10 +3,13 @@
 #[path = "../harness/mod.rs"]
 mod harness;
 
+mod group_endings;
+mod group_lag;
 mod groups;
 mod memory;
 mod posts;
 mod priority;
 #[path = "../properties/snapshots.rs"]
 mod properties;
+mod room;
 mod snapshots;

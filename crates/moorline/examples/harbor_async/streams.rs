@@ -2,9 +2,10 @@
 
 use crate::ticks::Ticker;
 use bytes::{Buf, Bytes, BytesMut};
-use moorline::{Endpoint, Member, ReadError, RecvStream, SendError, SendStream};
+use moorline::{Endpoint, Group, Member, ReadError, RecvStream, SendError, SendStream};
 use std::future::poll_fn;
 use std::sync::{Arc, LazyLock};
+use std::task::Poll;
 use tokio::io::AsyncReadExt;
 
 const PATTERN_PERIOD: usize = 251;
@@ -74,12 +75,12 @@ impl Gateway {
     }
 
     async fn room(&self, send: &mut SendStream, recv: &mut RecvStream) -> Result<(), Fault> {
-        let room = recv.read_u64().await?;
-        send.post(Bytes::from_static(&[0, 0]))?;
-        let member = send.join(&self.endpoint.group(room))?;
+        let room = self.endpoint.group(recv.read_u64().await?);
+        // A phone that has closed, or stopped listening, cannot join. What it has sent is relayed all the same.
+        let member = send.post(Bytes::from_static(&[0, 0])).and_then(|()| send.join(&room)).ok();
         // A member that is dropped resets its stream.
-        relay(&member, send, recv).await?;
-        member.finish();
+        relay(&room, member.as_ref(), send, recv).await?;
+        member.into_iter().for_each(Member::finish);
         Ok(())
     }
 
@@ -95,15 +96,29 @@ impl Gateway {
     }
 }
 
-async fn relay(member: &Member, send: &mut SendStream, recv: &mut RecvStream) -> Result<(), Fault> {
+async fn relay(
+    room: &Group,
+    member: Option<&Member>,
+    send: &mut SendStream,
+    recv: &mut RecvStream,
+) -> Result<(), Fault> {
     let mut partial = BytesMut::new();
     loop {
-        let Some(mut data) = recv_while_sending(send, recv).await? else { return Ok(()) };
+        // The phone counts what has arrived as delivered, so that comes before any failure of the other half.
+        let next = poll_fn(|context| match (send.poll_delivered(context), recv.try_recv()) {
+            (_, Poll::Ready(next)) => Poll::Ready(next.map_err(Fault::from)),
+            (Poll::Ready(Err(SendError::Overflow)), _) => Poll::Ready(Err(Fault::TooSlow)),
+            _ => recv.poll_recv(context).map_err(Fault::from),
+        });
+        let Some(mut data) = tokio::task::coop::cooperative(next).await? else { return Ok(()) };
         if !partial.is_empty() || whole_messages(&data) < data.len() {
             partial.extend_from_slice(&data);
             data = partial.split_to(whole_messages(&partial)).freeze();
         }
-        member.publish_waiting(&data).await;
+        match member {
+            Some(member) => member.publish_waiting(&data).await,
+            None => room.publish_waiting(&data).await,
+        }
     }
 }
 

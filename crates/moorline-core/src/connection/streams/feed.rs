@@ -30,9 +30,6 @@ impl Feed {
 /// A group's side of a stream that could not take all that it was offered.
 pub(crate) trait Supplier: Send {
     fn on_room(self: Box<Self>, connection: &mut Connection, cx: &Context);
-
-    /// Whether the member has left. Its stream learns that only at the next send.
-    fn has_left(&self) -> bool;
 }
 
 impl Streams {
@@ -104,10 +101,6 @@ impl Streams {
         self.position_fed(id, Feed::is_group).is_ok()
     }
 
-    pub fn stays_in_group(&mut self, id: StreamId) -> bool {
-        self.position_fed(id, |feed| feed == Feed::Group).is_ok()
-    }
-
     pub fn send_from_group(&mut self, id: StreamId, source: &Source<'_>, room: Room) -> Result<usize, SendError> {
         let position = self.position_fed(id, Feed::is_group)?;
         Ok(self.send_at(position, source, room))
@@ -133,16 +126,14 @@ impl Streams {
         }
     }
 
-    /// Takes no more from the group. A stream whose member has finished is still owed the rest.
-    pub fn abandon_group(&mut self, id: StreamId) {
-        let Ok(position) = self.position_fed(id, |feed| feed == Feed::Group) else { return };
-        self.update_at(position, |stream| match stream.send.take_supplier() {
-            Some(supplier) if supplier.has_left() => {
-                stream.send.feed = Feed::LeavingGroup;
-                stream.send.block_supplier(supplier);
-            }
-            _ => stream.send.leave_group(false),
-        });
+    /// The peer's stop may have come before the stream knew that its member had finished.
+    pub fn forgo_if_stopped(&mut self, id: StreamId) {
+        self.has_discarded |= matches!(self.position_fed(id, Feed::is_group), Err(SendError::Stopped(_)));
+    }
+
+    /// Has every stream's unread bytes offered again. A relay may have left some for want of room in a group.
+    pub fn resume_all(&mut self) {
+        self.update_all(|stream| stream.receive.resume());
     }
 
     /// The group has no more for the stream.

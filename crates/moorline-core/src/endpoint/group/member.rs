@@ -22,6 +22,7 @@ impl Member {
     /// It gets every message that is published from now on, once the subscription has reached its connection.
     pub(crate) fn join(group: &Group, connection: Key, stream: StreamId) -> (Self, Subscription) {
         let index = group.change(|roster, _| roster.join(connection, stream));
+        group.note_seat(connection, index);
         (Self { group: group.clone(), index, has_left: false }, Subscription::new(group.clone(), index))
     }
 
@@ -31,7 +32,8 @@ impl Member {
     }
 
     /// Gives a whole message to every other member. After [`Full`], nothing was published, and the unread bytes of
-    /// this member's stream are offered again when there is room. So a relay just leaves the message unread.
+    /// this member's stream are offered again when there is room, or when its connection ends, and then the group takes
+    /// them however full it is. So a relay just leaves the message unread.
     pub fn publish(&self, message: &[u8]) -> Result<(), Full> {
         self.group.append(Some(self.index), message, || Some(Publisher::Member(self.index)))
     }
@@ -59,28 +61,33 @@ impl Member {
         })
     }
 
-    /// Leaves the group at once, and resets the stream with `code`.
+    /// Leaves the group at once, and resets the stream with `code`. A close that was asked for earlier still delivers
+    /// what had been published.
     pub fn reset(mut self, code: u64) {
-        self.abandon(false, |stream| Operation::ResetStream(stream, code));
+        self.abandon(|stream, _| Some(Operation::ResetStream(stream, code)));
     }
 
-    /// A member that is restored may have finished in the predecessor, and a drop then changes nothing.
-    fn abandon(&mut self, keeps_fin: bool, operation: impl FnOnce(StreamId) -> Operation) {
+    /// The cursor stays until the stream is reset, since only the connection knows whether a close came first.
+    fn abandon(&mut self, operation: impl FnOnce(StreamId, bool) -> Option<Operation>) {
         self.has_left = true;
-        let (connection, stream) = self.group.change(|roster, _| {
-            if !(keeps_fin && roster.ends_with_fin(self.index)) {
-                roster.remove_cursor(self.index);
-            }
-            roster.drop_handle(self.index)
+        let (connection, stream, has_finished) = self.group.change(|roster, _| {
+            let has_finished = roster.ends_with_fin(self.index);
+            let entry = roster.entry(self.index);
+            (entry.connection, entry.stream, has_finished)
         });
-        self.group.tell(connection, operation(stream));
+        operation(stream, has_finished).into_iter().for_each(|operation| self.group.tell(connection, operation));
+        self.group.change(|roster, effects| {
+            roster.abandon(self.index, effects);
+            roster.drop_handle(self.index);
+        });
     }
 }
 
 impl Drop for Member {
     fn drop(&mut self) {
         if !self.has_left {
-            self.abandon(true, Operation::Dropped);
+            // A member that is restored may have finished in the predecessor.
+            self.abandon(|stream, has_finished| (!has_finished).then_some(Operation::Dropped(stream)));
         }
     }
 }

@@ -3,6 +3,7 @@
 //! `roster` is the shared state, `subscription` does a member's sending, and `slow_members` resets those that fall
 //! behind. The partition's part, a large group's sweep, is in `partition/fan_out.rs`.
 
+mod last_call;
 mod log;
 mod member;
 mod registry;
@@ -11,6 +12,7 @@ mod saved;
 mod slow_members;
 mod subscription;
 
+pub(super) use last_call::LastCall;
 pub use member::Member;
 pub(super) use registry::Registry;
 pub(crate) use slow_members::{Inspection, REVIEW_EVERY, SlowMembers};
@@ -55,7 +57,7 @@ impl Group {
 
     /// How many members get its messages.
     pub fn members(&self) -> usize {
-        lock(&self.0.roster).log.cursors() as usize
+        lock(&self.0.roster).members()
     }
 
     /// The partition of its first member. If the others [move there](crate::Turn::move_to), no message crosses cores.
@@ -70,7 +72,7 @@ impl Group {
     }
 
     /// Gives a whole message to every member. After [`Full`], nothing was published. A group is also full from
-    /// a take-over's freeze on, unless that fails.
+    /// a take-over's freeze on, unless that fails. It is not full for a handler whose connection has ended.
     pub fn publish(&self, message: &[u8]) -> Result<(), Full> {
         self.append(None, message, || None)
     }
@@ -105,7 +107,7 @@ impl Group {
                 slow_members::suspect_those_without_credit(roster, self.bound(), effects);
             }
             let is_full = roster.log.len() > self.bound() && roster.log.len() >= self.log_max();
-            if (is_full || roster.is_saved) && !message.is_empty() {
+            if !message.is_empty() && (roster.is_saved || (is_full && !LastCall::admits(message.len()))) {
                 publisher().into_iter().for_each(|publisher| roster.await_room(publisher, message.len()));
                 return Err(Full);
             }
@@ -198,6 +200,7 @@ impl Group {
     /// Resets the members that hold the log up. Returns whether the group must still be watched.
     pub(crate) fn review(&self, slow_members: &mut SlowMembers) -> bool {
         self.change(|roster, effects| {
+            roster.locate_blocked(|connection| self.0.endpoint.directory().owner(connection));
             slow_members.review(roster, self.bound(), self.log_max(), effects);
             self.wake_publishers(roster, effects);
             let is_backed_up = roster.log.len() > self.bound();

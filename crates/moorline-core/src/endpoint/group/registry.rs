@@ -1,28 +1,55 @@
-//! An endpoint's groups, by name. A group lasts for as long as anything refers to it.
+//! An endpoint's groups, by name and by their members' connections. A group lasts for as long as anything refers to it.
 
+use super::roster::Index;
 use super::{Group, Shared};
-use crate::endpoint::lock;
+use crate::endpoint::{Key, lock};
 use crate::{ConnectionRef, Endpoint};
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Mutex, Weak};
 
 /// Enough that workers seldom meet, and that no shard's growth is felt as a pause.
 const SHARDS: usize = 256;
+const SEAT_SHARDS: usize = 64;
 
 type Shard = Mutex<HashMap<u64, Weak<Shared>>>;
 
-pub(in crate::endpoint) struct Registry(Box<[Shard]>);
+/// A connection's slot, a group's name, and the place in that group.
+type Seats = Mutex<BTreeSet<(u32, u64, Index)>>;
+
+pub(in crate::endpoint) struct Registry {
+    groups: Box<[Shard]>,
+    /// One for each subscription. A parked one is not with its connection, and a close must find it.
+    seats: Box<[Seats]>,
+}
 
 impl Default for Registry {
     fn default() -> Self {
-        Self((0..SHARDS).map(|_| Shard::default()).collect())
+        Self {
+            groups: (0..SHARDS).map(|_| Shard::default()).collect(),
+            seats: (0..SEAT_SHARDS).map(|_| Seats::default()).collect(),
+        }
     }
 }
 
 impl Registry {
     fn shard(&self, name: u64) -> &Shard {
         // Fibonacci hashing, since peers may choose the names and vary only their high bits.
-        &self.0[(name.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - SHARDS.ilog2())) as usize]
+        &self.groups[(name.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - SHARDS.ilog2())) as usize]
+    }
+
+    fn seats(&self, connection: Key) -> &Seats {
+        &self.seats[connection.slot as usize % SEAT_SHARDS]
+    }
+}
+
+impl Group {
+    pub(super) fn note_seat(&self, connection: Key, index: Index) {
+        lock(self.0.endpoint.0.groups.seats(connection)).insert((connection.slot, self.0.name, index));
+    }
+
+    /// Call it before the place is free for another member.
+    pub(super) fn forget_seat(&self, connection: Key, index: Index) {
+        lock(self.0.endpoint.0.groups.seats(connection)).remove(&(connection.slot, self.0.name, index));
     }
 }
 
@@ -39,9 +66,16 @@ impl Endpoint {
         }))
     }
 
+    /// The places of the connection's members. Any of them may have been given up by the time it is used.
+    pub(super) fn seats_of(&self, connection: Key) -> impl Iterator<Item = (Group, Index)> {
+        let all = (connection.slot, 0, 0)..=(connection.slot, u64::MAX, Index::MAX);
+        let seats = Vec::from_iter(lock(self.0.groups.seats(connection)).range(all).copied());
+        seats.into_iter().map(|(_, name, index)| (self.group(name), index))
+    }
+
     /// One of [`Self::GROUP_PARTS`] parts of the groups, for the auditor.
     pub(crate) fn groups_in(&self, part: usize) -> Vec<Group> {
-        lock(&self.0.groups.0[part]).values().filter_map(Weak::upgrade).map(Group).collect()
+        lock(&self.0.groups.groups[part]).values().filter_map(Weak::upgrade).map(Group).collect()
     }
 
     pub(crate) const GROUP_PARTS: usize = SHARDS;

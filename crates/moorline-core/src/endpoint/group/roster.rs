@@ -50,6 +50,8 @@ struct Rare {
     inspection: Option<Inspection>,
     /// Its partition has been asked to look at once.
     is_suspected: bool,
+    /// Its handle was dropped or reset.
+    is_abandoned: bool,
 }
 
 pub(super) struct Entry {
@@ -156,7 +158,11 @@ impl Effects {
 pub(super) enum Found<'a> {
     Bytes(Piece<'a>),
     Nothing,
-    End { fin: bool },
+    End {
+        fin: bool,
+    },
+    /// The member fell too far behind, and what it was owed is gone.
+    Cut,
 }
 
 #[derive(Default)]
@@ -167,6 +173,8 @@ pub(super) struct Roster {
     crowd: Option<Box<Crowd>>,
     /// No entry before this one is free.
     first_free: Index,
+    /// The cursors whose members were dropped or reset.
+    abandoned: u32,
     /// The lengths of the last message, and of the recent ones on average.
     last_len: u16,
     mean_len: u16,
@@ -182,6 +190,10 @@ impl Roster {
         self.entries.len() <= SMALL_GROUP_MAX
     }
 
+    pub fn members(&self) -> usize {
+        (self.log.cursors() - self.abandoned) as usize
+    }
+
     /// The new member has its handle, and an active subscription at the head.
     pub fn join(&mut self, connection: Key, stream: StreamId) -> Index {
         let (cursor, place) = (Some(self.log.head()), Place::Active);
@@ -192,7 +204,12 @@ impl Roster {
         let index = index.unwrap_or(self.entries.len());
         match self.entries.get_mut(index) {
             Some(free) => *free = entry,
-            None => self.entries.push(entry),
+            None => {
+                self.entries.push(entry);
+                // A sweep goes round, and would otherwise end one member short.
+                let sweeps = self.crowd.iter_mut().flat_map(|crowd| &mut crowd.sweeps);
+                sweeps.filter(|sweep| sweep.left > 0).for_each(|sweep| sweep.left += 1);
+            }
         }
         self.first_free = index as Index + 1;
         if self.entries.len() == SMALL_GROUP_MAX + 1 {
@@ -303,7 +320,7 @@ impl Roster {
 
     pub fn read(&self, index: Index) -> Found<'_> {
         let entry = &self.entries[index as usize];
-        let Some(cursor) = entry.cursor else { return Found::End { fin: false } };
+        let Some(cursor) = entry.cursor else { return Found::Cut };
         let own = entry.rare.as_ref().and_then(|rare| rare.own.front()).map_or(u64::MAX, |own| own.start);
         match (own.min(entry.end().map_or(self.log.head(), |(end, _)| end)), entry.end()) {
             (to, _) if cursor < to => Found::Bytes(self.log.read(cursor, to)),
@@ -318,6 +335,13 @@ impl Roster {
         (entry.place, entry.partition) = (Place::Blocked, partition);
         if !has_credit {
             entry.rare.get_or_insert_default().out_of_credit_at.get_or_insert(head);
+        }
+    }
+
+    /// A connection moves without telling its groups, and a blocked member may never be seen again.
+    pub fn locate_blocked(&mut self, owner: impl Fn(Key) -> Option<usize>) {
+        for entry in self.entries.iter_mut().filter(|entry| entry.place == Place::Blocked) {
+            entry.partition = owner(entry.connection).map_or(entry.partition, |owner| owner as u16);
         }
     }
 
@@ -351,21 +375,39 @@ impl Roster {
         self.activate(index, effects);
     }
 
-    pub fn is_ending(&self, index: Index) -> bool {
-        self.entries[index as usize].end().is_some()
+    pub fn abandon(&mut self, index: Index, effects: &mut Effects) {
+        if self.entry(index).cursor.is_some() {
+            self.end_at_head(index, false, effects);
+            self.entry(index).rare.get_or_insert_default().is_abandoned = true;
+            self.abandoned += 1;
+        }
+    }
+
+    /// Whether the member has left, and its stream has yet to get its last messages or its FIN, or to be reset for them.
+    pub fn is_owed_its_end(&self, index: Index) -> bool {
+        match self.read(index) {
+            Found::Bytes(_) => self.entries[index as usize].end().is_some(),
+            Found::Nothing => false,
+            Found::End { fin } => fin,
+            Found::Cut => true,
+        }
     }
 
     pub fn ends_with_fin(&self, index: Index) -> bool {
         self.entries[index as usize].end().is_some_and(|(_, fin)| fin)
     }
 
-    /// The member gets nothing more, and what only it was owed is freed at once.
-    pub fn remove_cursor(&mut self, index: Index) {
+    /// Resets a member that is too far behind. What only it was owed is freed at once.
+    pub fn cut_off(&mut self, index: Index, effects: &mut Effects) {
         let entry = self.entry(index);
-        entry.rare = None;
-        if entry.place == Place::Parked {
-            entry.place = Place::Ended;
-        }
+        effects.rare().overflowed.push((entry.connection, entry.stream));
+        self.remove_cursor(index);
+        self.activate(index, effects);
+    }
+
+    fn remove_cursor(&mut self, index: Index) {
+        let entry = &mut self.entries[index as usize];
+        self.abandoned -= u32::from(entry.rare.take().is_some_and(|rare| rare.is_abandoned));
         if let Some(cursor) = entry.cursor.take() {
             self.log.remove_cursor(cursor);
         }

@@ -88,7 +88,6 @@ impl SlowMembers {
             }
             if record.strikes >= STRIKES_MAX {
                 overflowed.push(index);
-                effects.rare().overflowed.push(name);
             } else if is_blocked || record.strikes > 0 || record.reviews_excused > 0 {
                 self.0.insert(name, record);
             }
@@ -96,7 +95,7 @@ impl SlowMembers {
                 effects.ask_to_inspect(entry.partition);
             }
         }
-        overflowed.into_iter().for_each(|index| roster.remove_cursor(index));
+        overflowed.into_iter().for_each(|index| roster.cut_off(index, effects));
     }
 }
 
@@ -137,10 +136,7 @@ pub(super) fn inspect(
             continue;
         }
         match find(entry.connection) {
-            Inspection::Heard if is_without_credit(entry) => {
-                effects.rare().overflowed.push((entry.connection, entry.stream));
-                roster.remove_cursor(index);
-            }
+            Inspection::Heard if is_without_credit(entry) => roster.cut_off(index, effects),
             inspection => entry.note_inspection(inspection),
         }
     }

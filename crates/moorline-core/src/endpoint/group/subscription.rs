@@ -5,7 +5,8 @@
 //! memberships along without telling any group.
 
 use super::Group;
-use super::roster::{Found, Index, Place};
+use super::roster::{Found, Index, Place, Roster};
+use crate::Endpoint;
 use crate::connection::{Connection, Context, Supplier};
 
 /// What a large group's member is given in one visit: about one segmented send, so that a sweep soon comes round.
@@ -26,6 +27,7 @@ enum Next {
     End {
         fin: bool,
     },
+    Overflow,
     /// The stream has failed.
     Fail,
 }
@@ -38,7 +40,7 @@ impl Subscription {
 
     /// Whether the member has left, and is still owed its last messages or its FIN.
     pub fn is_ending(&self) -> bool {
-        self.group.as_ref().is_some_and(|group| group.change(|roster, _| roster.is_ending(self.index)))
+        self.group.as_ref().is_some_and(|group| group.change(|roster, _| roster.is_owed_its_end(self.index)))
     }
 
     /// Sends what is new for as long as the stream accepts it. Returns about how many messages that was, and the
@@ -61,9 +63,7 @@ impl Subscription {
                     roster.end_at_head(index, false, effects);
                 }
                 let (stream, is_small) = (roster.entry(index).stream, roster.is_small());
-                if roster.is_ending(index) {
-                    connection.streams.begin_leaving_group(stream);
-                }
+                note_debt(roster, index, connection);
                 roster.entry(index).place = Place::Active;
                 let (may_send, mut is_blocked) = (|total| total < len_max || is_small, false);
                 if may_send(total)
@@ -79,6 +79,7 @@ impl Subscription {
                 }
                 let next = match roster.read(index) {
                     Found::End { fin } => Next::End { fin },
+                    Found::Cut => Next::Overflow,
                     Found::Bytes(_) if is_blocked => Next::Block,
                     Found::Bytes(_) if may_send(total) => Next::Send,
                     Found::Bytes(_) | Found::Nothing => Next::Park,
@@ -86,7 +87,7 @@ impl Subscription {
                 match next {
                     Next::Block => roster.block(index, partition, connection.streams.has_credit(stream)),
                     Next::Park => roster.park(index, partition, effects),
-                    Next::Send | Next::End { .. } | Next::Fail => {}
+                    Next::Send | Next::End { .. } | Next::Overflow | Next::Fail => {}
                 }
                 (stream, next)
             });
@@ -95,17 +96,40 @@ impl Subscription {
                 Next::Block => return connection.streams.block_supplier(stream, Box::new(self)),
                 Next::Park => return self.group = None,
                 Next::End { fin } => return connection.streams.leave_group(stream, fin),
+                Next::Overflow => return connection.overflow(cx, stream),
                 Next::Fail => return,
             }
         }
     }
 }
 
-impl Supplier for Subscription {
-    fn has_left(&self) -> bool {
-        self.is_ending()
+/// Tells the stream of a member that has left that more is to come, so that a close waits for that or reports its loss.
+fn note_debt(roster: &Roster, index: Index, connection: &mut Connection) {
+    if roster.is_owed_its_end(index) {
+        let stream = roster.entries[index as usize].stream;
+        connection.streams.begin_leaving_group(stream);
+        if roster.ends_with_fin(index) {
+            connection.streams.forgo_if_stopped(stream);
+        }
     }
+}
 
+impl Endpoint {
+    /// A connection begins to close. Each of its members is owed what has been published so far, and no more.
+    pub(in crate::endpoint) fn end_memberships(&self, connection: &mut Connection) {
+        for (group, index) in self.seats_of(connection.key) {
+            group.change(|roster, effects| {
+                let entry = roster.entries.get(index as usize);
+                if entry.is_some_and(|entry| entry.connection == connection.key && entry.place != Place::Ended) {
+                    roster.end_at_head(index, false, effects);
+                    note_debt(roster, index, connection);
+                }
+            });
+        }
+    }
+}
+
+impl Supplier for Subscription {
     /// A large group's member waits for the sweep, or each of them would be a flow of its own. But where other
     /// streams compete, they would have taken the room by then.
     fn on_room(self: Box<Self>, connection: &mut Connection, cx: &Context) {
@@ -117,7 +141,10 @@ impl Supplier for Subscription {
 impl Drop for Subscription {
     fn drop(&mut self) {
         if let Some(group) = &self.group {
-            group.change(|roster, _| roster.end_subscription(self.index));
+            group.change(|roster, _| {
+                group.forget_seat(roster.entry(self.index).connection, self.index);
+                roster.end_subscription(self.index);
+            });
         }
     }
 }

@@ -1,0 +1,32 @@
+//! An ended connection's handler cannot wait for room, and its peer counts what it holds as delivered. So a full group
+//! takes what that handler publishes.
+
+use super::LOG_LEN_MAX;
+use std::cell::Cell;
+
+thread_local! {
+    /// The bytes that full groups still take from this thread.
+    static OVERRUN: Cell<u64> = const { Cell::new(0) };
+}
+
+/// Lasts for one call to an ended connection's handler.
+pub(in crate::endpoint) struct LastCall(());
+
+impl LastCall {
+    /// A relay may add to the `unread` bytes. The bound is only for a handler that publishes until it is refused.
+    #[cold]
+    pub fn begin(unread: u64) -> Self {
+        OVERRUN.set(unread + LOG_LEN_MAX);
+        Self(())
+    }
+
+    pub(super) fn admits(len: usize) -> bool {
+        OVERRUN.replace(OVERRUN.get().saturating_sub(len as u64)) > 0
+    }
+}
+
+impl Drop for LastCall {
+    fn drop(&mut self) {
+        OVERRUN.set(0);
+    }
+}
