@@ -28,6 +28,7 @@ mod prometheus;
 #[cfg_attr(not(all(feature = "tokio", target_os = "linux")), path = "no_runtime.rs")]
 mod runtime;
 mod server;
+mod succession;
 mod sync;
 #[cfg_attr(not(target_os = "linux"), path = "no_take_over.rs")]
 mod take_over;

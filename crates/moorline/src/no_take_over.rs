@@ -18,7 +18,7 @@ impl Estate {
 pub(crate) struct Bequest;
 
 impl Bequest {
-    pub fn offer(estate: Estate, _: &Server, _: Arc<dyn Service>, _: OnHandedOver) -> io::Result<Self> {
+    pub fn offer(estate: Estate, _: &Server, _: Arc<dyn Service>, _: OnHandedOver) -> io::Result<Box<Self>> {
         match estate {}
     }
 }

@@ -3,6 +3,7 @@
 use crate::bind::{BindError, Settings, shared_builder_methods};
 use crate::driver::{Driver, Signals};
 use crate::hints::Hints;
+use crate::succession::Succession;
 use crate::sys;
 use crate::take_over::{self, Bequest, Estate};
 use crate::tcp_listeners::TcpListeners;
@@ -17,7 +18,7 @@ use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fmt, thread};
+use std::{fmt, io, thread};
 
 /// How a server's datagrams reach the network.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -48,6 +49,8 @@ pub struct ServerBuilder {
     takes_over: bool,
     pub(crate) on_handed_over: Option<OnHandedOver>,
     pub(crate) tcp_addresses: Vec<SocketAddr>,
+    pub(crate) succession: Arc<Succession>,
+    pub(crate) read_keyring: Option<Box<dyn Fn() -> io::Result<Keyring> + Send + Sync>>,
 }
 
 /// What a server knows of the successor that has taken its address and its connections.
@@ -79,6 +82,13 @@ impl ServerBuilder {
     /// random, and after a restart the old connections end only by timeout.
     pub fn keyring(mut self, keyring: Keyring) -> Self {
         self.keyring = Some(keyring);
+        self
+    }
+
+    /// Has a take-over read the keyring again, once the running server can no longer reload its own unnoticed.
+    #[doc(hidden)]
+    pub fn read_keyring_again(mut self, read: impl Fn() -> io::Result<Keyring> + Send + Sync + 'static) -> Self {
+        self.read_keyring = Some(Box::new(read));
         self
     }
 
@@ -258,7 +268,8 @@ impl ServerBuilder {
         });
         let (drivers, pool) = (drivers.collect(), WorkerPool::new(endpoint, signals.clone(), taps));
         let (tcp_listeners, hints) = (TcpListeners::default(), hints.map(Box::new));
-        Ok((Server { bequest: None, pool, local_addr: address, tcp_listeners, hints }, drivers))
+        let succession = self.succession.clone();
+        Ok((Server { bequest: None, pool, local_addr: address, tcp_listeners, hints, succession }, drivers))
     }
 
     /// Where restart hints are kept, if they are.
@@ -285,12 +296,13 @@ fn unnumbered(address: SocketAddr) -> Identity {
 #[must_use = "dropping a server shuts it down"]
 pub struct Server {
     // Dropped in this order: a take-over is called off first, and the hints go only once the peers have been told.
-    pub(crate) bequest: Option<Bequest>,
+    pub(crate) bequest: Option<Box<Bequest>>,
     pub(crate) pool: WorkerPool,
     local_addr: SocketAddr,
     pub(crate) tcp_listeners: TcpListeners,
     #[cfg_attr(not(target_os = "linux"), expect(dead_code, reason = "only a take-over reads it"))]
     pub(crate) hints: Option<Box<Hints>>,
+    pub(crate) succession: Arc<Succession>,
 }
 
 impl Server {
@@ -308,6 +320,8 @@ impl Server {
             takes_over: false,
             on_handed_over: None,
             tcp_addresses: Vec::new(),
+            succession: Arc::default(),
+            read_keyring: None,
         }
     }
 

@@ -61,6 +61,9 @@ pub struct Arguments {
     pub detach: bool,
     /// What --detach starts
     #[arg(long, hide = true)]
+    pub detaching: bool,
+    /// What --detaching starts
+    #[arg(long, hide = true)]
     pub detached: bool,
 
     /// This gateway's number, unique in its fleet

@@ -78,7 +78,7 @@ impl Report {
 
 /// A listener that leaves new connections to a successor, while those that it has accepted are still answered.
 pub struct Scrapes {
-    address: SocketAddr,
+    pub address: SocketAddr,
     listener: Option<TcpListener>,
     successor: watch::Receiver<Option<HandedOver>>,
 }

@@ -18,12 +18,15 @@ mod wheel;
 pub use arguments::Arguments;
 
 use anyhow::{Context, Result, anyhow};
-use moorline::{BindError, ConnectionRef, Endpoint, HandedOver, Metric, Server, StreamId};
+use moorline::{BindError, ConnectionRef, Endpoint, HandedOver, Metric, Server, StreamId, files};
 use rustix::process::Pid;
 use sd_notify::NotifyState;
 use settings::Settings;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::flag::register_conditional_shutdown;
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::watch;
@@ -43,6 +46,22 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     if arguments.detach {
         return detach::run();
     }
+    if arguments.detaching {
+        return detach::go_between();
+    }
+    if arguments.detached {
+        detach::await_adoption();
+        return serve(arguments).inspect_err(|_| detach::report_failure());
+    }
+    serve(arguments)
+}
+
+fn serve(arguments: Arguments) -> Result<ExitCode> {
+    // A successor that is told to stop must not first take the phones of a gateway that nobody has told so.
+    let stops_at_once = Arc::new(AtomicBool::new(arguments.take_over));
+    for signal in [SIGTERM, SIGINT] {
+        register_conditional_shutdown(signal, 1, stops_at_once.clone()).context("cannot catch signals")?;
+    }
     crate::ALLOCATOR.start().context("cannot start the thread that faults memory in")?;
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).thread_name("control").enable_all().build()?;
@@ -53,15 +72,29 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
 
     let settings = Settings::read(&arguments)?;
     let report = Arc::new(metrics::Report::new(arguments.id, &settings));
-    let mut server = start(&arguments, settings, handed_over.clone())?;
+    let mut server = start(&arguments, settings, handed_over.clone(), stops_at_once.clone())?;
+    stops_at_once.store(false, SeqCst);
+    // Nothing may fail from here on, since the phones may be a predecessor's.
     let endpoint = server.endpoint().clone();
+    // The predecessor may have reloaded the files since they were read.
+    if arguments.take_over
+        && Settings::can_be_read_again(&arguments)
+        && let Err(error) = Settings::read(&arguments).and_then(|settings| settings.apply(&endpoint))
+    {
+        report.on_reload_refused();
+        tracing::error!("the files have changed in the take-over, and their earlier settings stay: {error:#}");
+    }
     if arguments.secret_file.is_none() {
         tracing::warn!("no --secret-file: after a restart, phones will wait out their idle timeout");
     }
     for listener in server.take_tcp_listeners() {
-        tracing::info!("metrics at http://{}/metrics", listener.local_addr()?);
-        let listener = metrics::Scrapes::new(listener, successor.clone())?;
-        runtime.spawn(metrics::serve(listener, endpoint.clone(), server.health(), report.clone()));
+        match metrics::Scrapes::new(listener, successor.clone()) {
+            Ok(listener) => {
+                tracing::info!("metrics at http://{}/metrics", listener.address);
+                runtime.spawn(metrics::serve(listener, endpoint.clone(), server.health(), report.clone()));
+            }
+            Err(error) => tracing::error!("metrics are not served: {error}"),
+        }
     }
     tracing::info!(workers = endpoint.partitions(), "listening on {}", server.local_addr());
     if arguments.detached {
@@ -103,7 +136,12 @@ fn leave(server: Server) -> ExitCode {
     ExitCode::SUCCESS
 }
 
-fn start(arguments: &Arguments, settings: Settings, handed_over: watch::Sender<Option<HandedOver>>) -> Result<Server> {
+fn start(
+    arguments: &Arguments,
+    settings: Settings,
+    handed_over: watch::Sender<Option<HandedOver>>,
+    stops_at_once: Arc<AtomicBool>,
+) -> Result<Server> {
     let config = arguments.config()?;
     let ticker = Arc::new(ticker::Ticker::spawn().context("cannot start the tick thread")?);
     let mut builder = Server::builder(settings.tls).config(config).restart_hints(!arguments.no_restart_hints);
@@ -116,6 +154,9 @@ fn start(arguments: &Arguments, settings: Settings, handed_over: watch::Sender<O
     }
     if let Some(keyring) = settings.keyring {
         builder = builder.keyring(keyring);
+    }
+    if let Some(path) = arguments.secret_file.clone().filter(|path| path.is_file()) {
+        builder = builder.read_keyring_again(move || files::read_keyring(&path).map_err(std::io::Error::other));
     }
     if let Some(id) = arguments.id {
         builder = builder.gateway_id(id);
@@ -138,7 +179,7 @@ fn start(arguments: &Arguments, settings: Settings, handed_over: watch::Sender<O
         }
         handed_over.send_replace(Some(successor));
     });
-    builder.serve(arguments.listen, service::Harbor { ticker }).map_err(|error| match error {
+    builder.serve(arguments.listen, service::Harbor { ticker, stops_at_once }).map_err(|error| match error {
         BindError::InUse(_) if !arguments.take_over => anyhow!("{error}. To replace a gateway there, add --take-over"),
         BindError::TcpListener { address, error } => anyhow!("cannot serve metrics on {address}: {error}"),
         error => error.into(),

@@ -24,6 +24,11 @@ impl Settings {
         })
     }
 
+    /// A pipe cannot.
+    pub fn can_be_read_again(Arguments { cert, key, secret_file, gateways, .. }: &Arguments) -> bool {
+        [cert, key].into_iter().chain(secret_file).chain(gateways).all(|path| path.is_file())
+    }
+
     /// All or nothing: the one step that can fail comes first.
     pub fn apply(&self, endpoint: &Endpoint) -> Result<()> {
         if let Some(keyring) = &self.keyring {

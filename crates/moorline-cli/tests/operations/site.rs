@@ -87,10 +87,20 @@ impl Gateway {
     /// Waits until it serves.
     pub fn start(command: Command) -> Self {
         let mut gateway = Self::spawn(command);
-        let first_word = |text: String| text.split([' ', '/']).next().unwrap().parse().unwrap();
-        gateway.metrics = first_word(gateway.await_log("metrics at http://"));
-        gateway.address = first_word(gateway.await_log("listening on "));
+        gateway.await_serving();
         gateway
+    }
+
+    pub fn await_serving(&mut self) {
+        let first_word = |text: String| text.split([' ', '/']).next().unwrap().parse().unwrap();
+        self.metrics = first_word(self.await_log("metrics at http://"));
+        self.address = first_word(self.await_log("listening on "));
+    }
+
+    /// Waits for a line with one of these texts, and says which.
+    pub fn await_any_log(&self, texts: &[&str]) -> usize {
+        let mut lines = std::iter::repeat_with(|| self.await_log(""));
+        lines.find_map(|line| texts.iter().position(|text| line.contains(text))).unwrap()
     }
 
     pub fn spawn(mut command: Command) -> Self {

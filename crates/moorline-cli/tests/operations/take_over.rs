@@ -1,5 +1,7 @@
 //! A new gateway process takes a running one's phones, or fails and leaves them where they were.
 
+mod readiness;
+
 use crate::players::Players;
 use crate::site::{Gateway, PATIENCE, Site, assert_echoes, block_on};
 use rustix::process::{Pid, Signal, kill_process};

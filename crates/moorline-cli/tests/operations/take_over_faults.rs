@@ -13,6 +13,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::thread;
 use std::time::{Duration, Instant};
 
+const COMMIT: u8 = 6;
+const TAKEN: u8 = 9;
 /// Longer than a freeze may last.
 const PAUSE: Duration = Duration::from_millis(300);
 
@@ -56,8 +58,8 @@ async fn strike(site: &Site, victim: Victim, signal: Signal, step: usize) -> Opt
     let mut new = Gateway::spawn(successor(site, old.address, "--workers 3"));
     let target = if victim == Victim::Old { old.pid() } else { new.pid() };
     let steps = relay(ends, |number, message| {
-        // Only the commit carries sockets.
-        has_committed.fetch_or(!message.descriptors.is_empty(), SeqCst);
+        // The old process serves on until its commit is answered, but the new one does not wait for one that has died.
+        has_committed.fetch_or(message.kind == if victim == Victim::Old { COMMIT } else { TAKEN }, SeqCst);
         if number == step {
             rustix::process::kill_process(target, signal).unwrap();
             if signal == Signal::STOP {

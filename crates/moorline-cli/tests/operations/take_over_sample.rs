@@ -19,6 +19,7 @@ const HELLO: u8 = 1;
 const READY: u8 = 3;
 const RECORDS: u8 = 4;
 const COMMIT: u8 = 6;
+const TAKEN: u8 = 9;
 
 #[test]
 fn a_successor_imports_what_version_1_wrote() {
@@ -67,7 +68,7 @@ fn write_a_sample() {
         }
         let (ends, _new) = (stand_before(&old), Gateway::spawn(successor(&site, old.address, "")));
         relay(ends, |_, message| {
-            if ![HELLO, READY, COMMIT].contains(&message.kind) {
+            if ![HELLO, READY, COMMIT, TAKEN].contains(&message.kind) {
                 let mut sample = sample.lock().unwrap();
                 sample.put_u8(message.kind);
                 sample.put_u32(message.body.len() as u32);

@@ -70,7 +70,8 @@ impl ListenerOptions {
     /// sends go on from the next byte. A sending half that was finished gives an error, even from `delivered`.
     /// Unread datagrams are lost.
     ///
-    /// `save` is called once the tasks are paused, and the successor gets its bytes from [`Listener::saved`].
+    /// `save` is called once the tasks are paused, and the successor gets its bytes from [`Listener::saved`]. Restore
+    /// from them before the first call that accepts: a successor waits for that call, and is refused after 10 s.
     pub fn carry_over(self, save: impl Fn() -> Vec<u8> + Send + Sync + 'static) -> Self {
         Self { save: Some(Box::new(save)), ..self }
     }
@@ -94,7 +95,8 @@ impl ServerBuilder {
 
     fn start_listener(self, local: Local, options: ListenerOptions) -> Result<Listener, BindError> {
         let arrivals = Arc::new(Watched::default());
-        let gate = options.save.is_some().then(Arc::default);
+        let gate = options.save.is_some().then(|| Arc::new(Gate::new(self.succession.clone())));
+        self.succession.set_starting(gate.is_some());
         let server = self.start(local, Door { options, arrivals: arrivals.clone(), gate: gate.clone() })?;
         let mut state = arrivals.lock();
         if let Some(saved) = state.saved.take() {
@@ -121,18 +123,26 @@ impl Listener {
     /// The next established connection. A failed handshake never shows here.
     pub async fn accept(&self) -> Result<Connection, Stopped> {
         self.server.pool.share_runtime();
+        self.on_accepting();
         self.arrivals.wait(Topic::Connection, Arrivals::next_connection).await
     }
 
     /// [`Self::accept`] for hand-written futures. It wakes the task that polled last.
     pub fn poll_accept(&mut self, context: &mut Context<'_>) -> Poll<Result<Connection, Stopped>> {
         self.server.pool.share_runtime();
+        self.on_accepting();
         self.arrivals.lock().poll(Topic::Connection, &mut self.ticket, context, Arrivals::next_connection)
     }
 
     /// [`Self::accept`] without waiting.
     pub fn try_accept(&self) -> Result<Option<Connection>, Stopped> {
+        self.on_accepting();
         self.arrivals.lock().next_connection().transpose()
+    }
+
+    /// Nothing else shows that the application has restored its own state, and so can save it.
+    fn on_accepting(&self) {
+        self.server.succession.set_starting(false);
     }
 
     /// The next handshake that failed. Only the newest 256 wait to be read; the metrics count all.

@@ -4,6 +4,7 @@ use super::bridge::Release;
 use super::inbox::{Inbox, Taken};
 use super::shared::Hold;
 use super::watched::Streak;
+use crate::sync::lock;
 use crate::{ReadError, StreamId};
 use bytes::{Bytes, BytesMut};
 use std::fmt;
@@ -64,16 +65,22 @@ impl RecvStream {
     }
 
     /// The rest of the stream, if that is at most `limit` bytes.
-    /// Not cancel-safe: what was read so far is lost.
+    /// Not cancel-safe: what was read so far is lost. A [take-over](crate::ListenerOptions::carry_over) passes it on as unread.
     pub async fn recv_to_end(&mut self, limit: usize) -> Result<Vec<u8>, RecvToEndError> {
-        let mut all = Vec::new();
-        while let Some(chunk) = self.recv().await? {
-            if chunk.len() > limit - all.len() {
-                return Err(RecvToEndError::TooLong(limit));
+        let Some(carried) = self.hold.carried() else {
+            let mut all = Vec::new();
+            while let Some(chunk) = self.recv().await? {
+                append(&mut all, &chunk, limit)?;
             }
-            all.extend_from_slice(&chunk);
+            return Ok(all);
+        };
+        let all = Arc::default();
+        carried.on_gathering(self.id, &all);
+        while let Some(chunk) = self.recv().await? {
+            append(&mut lock(&all), &chunk, limit)?;
+            self.hold.carried().inspect(|carried| carried.on_changed(&self.hold.connection));
         }
-        Ok(all)
+        Ok(std::mem::take(&mut lock(&all)))
     }
 
     /// Waits for the stream's end without reading: the code if the peer resets it, or `None` once all of it has arrived.
@@ -136,6 +143,10 @@ impl RecvStream {
             _ = self.hold.connection.message(Box::new(Release { stream: self.id, code }));
         }
     }
+}
+
+fn append(all: &mut Vec<u8>, chunk: &[u8], limit: usize) -> Result<(), RecvToEndError> {
+    (chunk.len() <= limit - all.len()).then(|| all.extend_from_slice(chunk)).ok_or(RecvToEndError::TooLong(limit))
 }
 
 fn take_chunk(chunk: &mut BytesMut) -> Bytes {

@@ -1,6 +1,7 @@
 //! The sending half of a stream.
 
 use super::shared::Hold;
+use super::take_over::AmidSendAll;
 use crate::{Blocked, ConnectionError, Delivered, Poster, SendError, StreamId, StreamWriter};
 use bytes::{Buf, Bytes};
 use std::fmt;
@@ -45,13 +46,16 @@ impl SendStream {
         self.writer()?.try_send(data)
     }
 
-    /// Sends all of `data`. Not cancel-safe: an unknown part of it has been taken.
+    /// Sends all of `data`. Not cancel-safe: an unknown part of it has been taken. For that reason a
+    /// [take-over](crate::ListenerOptions::carry_over) in the middle of it resets the stream.
     pub async fn send_all(&mut self, mut data: &[u8]) -> Result<(), SendError> {
+        let mut amid = None;
         loop {
             data = &data[self.send(data).await?..];
             if data.is_empty() {
                 return Ok(());
             }
+            amid = amid.or_else(|| AmidSendAll::new(&self.hold, self.id()));
         }
     }
 

@@ -1,9 +1,7 @@
 //! The thread on which a running server waits for a successor.
 
-use super::messages;
-use super::pauser::Pauser;
 use super::predecessor::Predecessor;
-use super::workers::Workers;
+use super::{messages, patiently};
 use crate::server::OnHandedOver;
 use crate::sync::lock;
 use crate::{HandedOver, Server, Service};
@@ -13,9 +11,10 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
+use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// Keeps a listener that fails, or a caller that is refused, from filling a core and the log.
 const AFTER_FAILED_CALL: Duration = Duration::from_millis(50);
@@ -33,7 +32,8 @@ impl Estate {
     }
 }
 
-enum Call {
+/// Its lock is held from the commit to the answer, so that the line is not hung up between them.
+pub(super) enum Call {
     Awaited,
     On(Arc<Line>),
     Withdrawn,
@@ -43,6 +43,8 @@ enum Call {
 pub(crate) struct Bequest {
     call: Arc<Mutex<Call>>,
     stop: UnixStream,
+    /// Until it is opened.
+    opening: Option<Sender<(Predecessor, OnHandedOver)>>,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -52,27 +54,30 @@ impl Bequest {
         server: &Server,
         service: Arc<dyn Service>,
         on_handed_over: OnHandedOver,
-    ) -> io::Result<Self> {
-        let tcp_listeners = server.tcp_listeners.0.iter().map(|(asked, it)| Ok((*asked, it.try_clone()?)));
-        let mut predecessor = Predecessor {
-            endpoint: server.endpoint().clone(),
-            workers: Workers(server.pool.signals().to_vec()),
-            hints_file: server.hints.as_ref().map(|hints| hints.file_name().into()).unwrap_or_default(),
-            tcp_listeners: tcp_listeners.collect::<io::Result<_>>()?,
-            pauser: Pauser::new(service),
-            estate,
-            pieces: Default::default(),
-        };
+    ) -> io::Result<Box<Self>> {
+        Ok(Self::prepare(server)?.open(Predecessor::new(estate, server, service)?, on_handed_over))
+    }
+
+    /// Its thread answers nobody until [`Self::open`], which cannot fail.
+    pub(super) fn prepare(server: &Server) -> io::Result<Self> {
         let leave_hints = server.hints.as_ref().map(|hints| hints.leaver());
         let (call, (stop, stopped)) = (Arc::new(Mutex::new(Call::Awaited)), UnixStream::pair()?);
-        let shared = call.clone();
+        let (shared, (opening, opened)) = (call.clone(), channel::<(Predecessor, OnHandedOver)>());
         let thread = thread::Builder::new().name("hand-over".into()).spawn(move || {
+            let Ok((mut predecessor, on_handed_over)) = opened.recv() else { return };
             let Some(successor) = await_successor(&mut predecessor, &shared, &stopped) else { return };
             drop(predecessor);
             leave_hints.into_iter().for_each(|leave| leave());
             on_handed_over(successor);
         })?;
-        Ok(Self { call, stop, thread: Some(thread) })
+        Ok(Self { call, stop, opening: Some(opening), thread: Some(thread) })
+    }
+
+    pub(super) fn open(mut self, predecessor: Predecessor, on_handed_over: OnHandedOver) -> Box<Self> {
+        if let Some(opening) = self.opening.take() {
+            opening.send((predecessor, on_handed_over)).ok();
+        }
+        Box::new(self)
     }
 }
 
@@ -80,13 +85,18 @@ impl Bequest {
 fn await_successor(predecessor: &mut Predecessor, call: &Mutex<Call>, stopped: &UnixStream) -> Option<HandedOver> {
     loop {
         let outcome = predecessor.estate.listener.accept(stopped.as_fd()).transpose()?.map(Arc::new);
+        let until = patiently();
+        while predecessor.succession.is_starting() && Instant::now() < until && !matches!(*lock(call), Call::Withdrawn)
+        {
+            thread::sleep(Duration::from_millis(5));
+        }
         match (&mut *lock(call), &outcome) {
             (Call::Withdrawn, _) => return None,
             (call, Ok(line)) => *call = Call::On(line.clone()),
             (_, Err(_)) => {}
         }
         let outcome = outcome.and_then(|line| {
-            predecessor.hand_over(&line).inspect_err(|error| messages::give_up(&line, error))?;
+            predecessor.hand_over(&line, call).inspect_err(|error| messages::give_up(&line, error))?;
             Ok(HandedOver { pid: Some(line.peer_pid()).filter(|&pid| pid != 0) })
         });
         match outcome {
@@ -102,6 +112,7 @@ impl Drop for Bequest {
         if let Call::On(line) = std::mem::replace(&mut *lock(&self.call), Call::Withdrawn) {
             line.hang_up();
         }
+        self.opening = None;
         self.stop.shutdown(std::net::Shutdown::Both).ok();
         // The application may drop its server when it hears of the successor.
         if let Some(thread) = self.thread.take().filter(|it| it.thread().id() != thread::current().id()) {

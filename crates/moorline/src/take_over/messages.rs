@@ -10,11 +10,14 @@
 //! | old | 6, commit | when it froze (8), the application's *bytes*, and the last records. With it go the line's listener, the TCP listeners and the port's sockets. |
 //! | old | 7, ask again | why, as text |
 //! | either | 8, refusal | why, as text |
+//! | new | 9, taken | From version 2. It answers the commit, and the new workers send nothing before it. |
+//!
+//! So from version 2 the old process serves on after its commit, if a refusal or the line's end comes in place of *taken*.
+//! It sends a refusal before it does. A successor that cannot send *taken* serves only if no refusal comes.
 //!
 //! The hello and the refusal are the same in every version, and a reader ignores what follows the fields that it knows.
 
 use bytes::{Buf, BufMut};
-use moorline_core::snapshot;
 use moorline_core::take_over::{Heritage, Unfit, put_bytes, take_bytes};
 use moorline_io::{Line, Message};
 use std::io;
@@ -23,8 +26,9 @@ use std::ops::RangeInclusive;
 use std::time::Instant;
 use zeroize::Zeroizing;
 
+const VERSION: u32 = 2;
 /// What this release reads and writes.
-const VERSIONS: RangeInclusive<u32> = 1..=snapshot::VERSION;
+const VERSIONS: RangeInclusive<u32> = 1..=VERSION;
 
 pub(super) const HELLO: u8 = 1;
 pub(super) const OFFER: u8 = 2;
@@ -34,6 +38,7 @@ pub(super) const END_OF_ROUND: u8 = 5;
 pub(super) const COMMIT: u8 = 6;
 pub(super) const ASK_AGAIN: u8 = 7;
 pub(super) const REFUSAL: u8 = 8;
+pub(super) const TAKEN: u8 = 9;
 
 /// Tells a failure that another attempt may well not meet.
 pub(super) const PASSING: io::ErrorKind = io::ErrorKind::Interrupted;
@@ -71,6 +76,32 @@ pub(super) fn give_up(line: &Line, error: &io::Error) {
     let kind = if error.kind() == PASSING { ASK_AGAIN } else { REFUSAL };
     line.send(kind, &[error.to_string().as_bytes()], &[], Instant::now()).ok();
     line.hang_up();
+}
+
+/// The old process's last step. After an error the successor has sent nothing to any peer, and never will.
+pub(super) fn await_taken(line: &Line, deadline: Instant) -> io::Result<()> {
+    let refuse = |error: &io::Error| line.send(REFUSAL, &[error.to_string().as_bytes()], &[], Instant::now());
+    match line.receive(deadline) {
+        Ok(Message { kind: REFUSAL, body, .. }) => Err(io::Error::other(String::from_utf8_lossy(&body))),
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
+            refuse(&error).ok();
+            Err(error)
+        }
+        Err(error) if error.kind() == io::ErrorKind::TimedOut => {
+            let error = io::Error::other("the successor did not answer the commit in time");
+            // One that cannot be told would take this process for dead.
+            refuse(&error).map_or(Ok(()), |()| Err(error))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// The new process's last step. After an error the old one serves on.
+pub(super) fn send_taken(line: &Line, deadline: Instant) -> io::Result<()> {
+    line.send(TAKEN, &[], &[], deadline).or_else(|_| match line.receive(deadline) {
+        Ok(refusal) => Err(io::Error::other(String::from_utf8_lossy(&refusal.body))),
+        Err(_) => Ok(()),
+    })
 }
 
 pub(super) struct Hello {

@@ -3,6 +3,7 @@
 //! what the two say, and `workers` how each reaches its own.
 
 mod bequest;
+mod import;
 mod messages;
 mod pauser;
 mod pieces;

@@ -6,39 +6,48 @@ use moorline_core::take_over::STEP_MAX;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::sync::mpsc::{Sender, channel};
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
+
+type Saved = thread::Result<Vec<u8>>;
 
 pub(super) struct Pauser {
     service: Arc<dyn Service>,
     thread: Option<JoinHandle<()>>,
-    /// Dropping it unused has the thread resume the application, once its pause has returned.
-    committed: Option<Sender<()>>,
+    /// The first order pauses the application, and the second leaves it paused. Dropping it between them resumes it,
+    /// once its pause has returned.
+    orders: Option<(Sender<()>, Receiver<Saved>)>,
 }
 
 impl Pauser {
     pub fn new(service: Arc<dyn Service>) -> Self {
-        Self { service, thread: None, committed: None }
+        Self { service, thread: None, orders: None }
     }
 
-    /// Fails until an earlier pause has been resumed.
-    pub fn check(&self) -> io::Result<()> {
-        let is_running = self.thread.as_ref().is_none_or(JoinHandle::is_finished);
-        is_running.then_some(()).ok_or_else(|| io::Error::new(PASSING, "the application is still in its last pause"))
-    }
-
-    /// Returns what the application saved. [`Self::resume`] or [`Self::commit`] must follow, after an error too.
-    pub fn pause(&mut self) -> io::Result<Vec<u8>> {
-        let (began, service) = (Instant::now(), self.service.clone());
-        let ((sender, saved), (committed, commit)) = (channel(), channel());
-        self.committed = Some(committed);
+    /// Starts the thread, which in the freeze could take long or fail. It fails until an earlier pause has been resumed.
+    /// [`Self::resume`] or [`Self::commit`] must follow.
+    pub fn prepare(&mut self) -> io::Result<()> {
+        if !self.thread.as_ref().is_none_or(JoinHandle::is_finished) {
+            return Err(io::Error::new(PASSING, "the application is still in its last pause"));
+        }
+        let (service, (sender, saved), (orders, order)) = (self.service.clone(), channel(), channel());
+        self.orders = Some((orders, saved));
         self.thread = Some(thread::Builder::new().name("pause".into()).spawn(move || {
-            sender.send(catch_unwind(AssertUnwindSafe(|| service.pause()))).ok();
-            if commit.recv().is_err() {
-                service.resume();
+            if order.recv().is_ok() {
+                sender.send(catch_unwind(AssertUnwindSafe(|| service.pause()))).ok();
+                if order.recv().is_err() {
+                    service.resume();
+                }
             }
         })?);
+        Ok(())
+    }
+
+    /// Returns what the application saved.
+    pub fn pause(&mut self) -> io::Result<Vec<u8>> {
+        let (began, (orders, saved)) = (Instant::now(), self.orders.as_ref().expect("it was prepared"));
+        orders.send(()).ok();
         // A pause that took so long may have given up waiting for its own tasks.
         let saved = saved.recv_timeout(STEP_MAX).ok().filter(|_| began.elapsed() < STEP_MAX);
         let saved =
@@ -47,10 +56,10 @@ impl Pauser {
     }
 
     pub fn resume(&mut self) {
-        self.committed = None;
+        self.orders = None;
     }
 
     pub fn commit(&mut self) {
-        self.committed.take().into_iter().for_each(|committed| _ = committed.send(()));
+        self.orders.take().into_iter().for_each(|(orders, _)| _ = orders.send(()));
     }
 }

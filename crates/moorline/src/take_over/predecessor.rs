@@ -1,12 +1,15 @@
 //! The old process's part: copy while serving, freeze, and commit or go on.
 
-use super::bequest::Estate;
+use super::bequest::{Call, Estate};
 use super::messages::{self, Commit, END_OF_ROUND, HELLO, Hello, Offer, PASSING, READY, RECORDS, unfit};
 use super::patiently;
 use super::pauser::Pauser;
 use super::pieces::{PIECE_LEN, Pieces};
 use super::workers::{self, Workers};
 use crate::bind::WORKERS_MAX;
+use crate::succession::Succession;
+use crate::sync::lock;
+use crate::{Server, Service};
 use moorline_core::driver::Worker;
 use moorline_core::keys::Steering;
 use moorline_core::take_over::{Heritage, STEP_MAX, Unfit};
@@ -15,6 +18,7 @@ use moorline_io::{Io, Line, SystemClock, now};
 use std::net::{SocketAddr, TcpListener};
 use std::os::fd::AsFd;
 use std::sync::mpsc::channel;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -34,14 +38,15 @@ const FEW_CHANGES: usize = 64;
 const PASSES_MAX: usize = 32;
 
 pub(super) struct Predecessor {
-    pub endpoint: Endpoint,
-    pub workers: Workers,
-    pub pauser: Pauser,
     pub estate: Estate,
-    pub pieces: Pieces,
-    pub hints_file: String,
+    pub succession: Arc<Succession>,
+    endpoint: Endpoint,
+    workers: Workers,
+    pauser: Pauser,
+    pieces: Pieces,
+    hints_file: String,
     /// Each with the address that was asked for.
-    pub tcp_listeners: Vec<(SocketAddr, TcpListener)>,
+    tcp_listeners: Vec<(SocketAddr, TcpListener)>,
 }
 
 #[derive(Clone, Copy)]
@@ -61,22 +66,38 @@ impl Deadline {
 /// One attempt at a take-over.
 struct Attempt<'a> {
     line: &'a Line,
+    call: &'a Mutex<Call>,
+    version: u32,
     heritage: Heritage,
     /// The successor's.
     steering: Steering,
 }
 
 impl Predecessor {
+    pub fn new(estate: Estate, server: &Server, service: Arc<dyn Service>) -> io::Result<Self> {
+        let tcp_listeners = server.tcp_listeners.0.iter().map(|(asked, it)| Ok((*asked, it.try_clone()?)));
+        Ok(Self {
+            estate,
+            succession: server.succession.clone(),
+            endpoint: server.endpoint().clone(),
+            workers: Workers(server.pool.signals().to_vec()),
+            pauser: Pauser::new(service),
+            pieces: Pieces::default(),
+            hints_file: server.hints.as_ref().map(|hints| hints.file_name().into()).unwrap_or_default(),
+            tcp_listeners: tcp_listeners.collect::<io::Result<_>>()?,
+        })
+    }
+
     /// After an error the server serves on, and whatever the successor has is void.
-    pub fn hand_over(&mut self, line: &Line) -> io::Result<()> {
+    pub fn hand_over(&mut self, line: &Line, call: &Mutex<Call>) -> io::Result<()> {
         let hello = Hello::read(&messages::expect(line, HELLO, patiently())?.body).map_err(unfit)?;
         let version = hello.version()?;
         if !(1..=WORKERS_MAX).contains(&hello.workers) {
             return Err(unfit(Unfit::Unreadable));
         }
         let (heritage, steering) = (self.endpoint.heritage(), self.endpoint.steering().among(hello.workers));
-        let attempt = Attempt { line, heritage, steering };
-        let outcome = self.offer(&attempt, version).and_then(|()| self.copy_ahead(&attempt)).and_then(|()| {
+        let attempt = Attempt { line, call, version, heritage, steering };
+        let outcome = self.offer(&attempt).and_then(|()| self.copy_ahead(&attempt)).and_then(|()| {
             self.freeze(&attempt).map_err(|error| match error.kind() {
                 io::ErrorKind::TimedOut => io::Error::new(PASSING, format!("the freeze took too long: {error}")),
                 _ => error,
@@ -93,16 +114,20 @@ impl Predecessor {
         if !self.endpoint.is_accepting() {
             return Err(io::Error::other("the running server is stopping"));
         }
+        if self.succession.is_starting() {
+            return Err(io::Error::other("the running server's application has not begun to accept connections"));
+        }
         let is_same = self.endpoint.heritage() == attempt.heritage;
         is_same.then_some(()).ok_or_else(|| io::Error::new(PASSING, "the running server's keyring has changed"))
     }
 
-    fn offer(&mut self, attempt: &Attempt<'_>, version: u32) -> io::Result<()> {
+    fn offer(&mut self, attempt: &Attempt<'_>) -> io::Result<()> {
         self.check(attempt)?;
-        self.pauser.check()?;
+        self.pauser.prepare()?;
+        self.succession.set_version(attempt.version);
         let tcp_listeners = self.tcp_listeners.iter().map(|(asked, it)| Ok([*asked, it.local_addr()?]));
         let offer = Offer {
-            version,
+            version: attempt.version,
             heritage: attempt.heritage.clone(),
             hints_file: self.hints_file.clone(),
             tcp_listeners: tcp_listeners.collect::<io::Result<_>>()?,
@@ -223,7 +248,7 @@ impl Predecessor {
         Ok(())
     }
 
-    /// The successor gets this whole or not at all, and this process knows which.
+    /// The successor serves exactly if this succeeds, unless it dies.
     fn commit<'a>(
         &self,
         attempt: &Attempt<'_>,
@@ -235,7 +260,9 @@ impl Predecessor {
         descriptors.extend(self.tcp_listeners.iter().map(|(_, listener)| listener.as_fd()));
         descriptors.extend(self.estate.port.sockets_for(attempt.steering.partitions()));
         let body = Vec::from_iter([head].into_iter().chain(records));
-        attempt.line.send(messages::COMMIT, &body, &descriptors, deadline.next())
+        let _undisturbed = lock(attempt.call);
+        attempt.line.send(messages::COMMIT, &body, &descriptors, deadline.next())?;
+        if attempt.version == 1 { Ok(()) } else { messages::await_taken(attempt.line, patiently()) }
     }
 
     fn resume(&mut self) {

@@ -1,19 +1,20 @@
-//! The new process's part: import the records, and serve from the commit.
+//! The new process's part. It does all that can fail while its predecessor can still serve on.
 
 use super::bequest::{Bequest, Estate};
-use super::messages::{self, COMMIT, Commit, END_OF_ROUND, HELLO, Hello, OFFER, Offer, PASSING, RECORDS, unfit};
-use super::pieces::{Pieces, wipe};
-use super::workers::{self, Workers};
+use super::import::Import;
+use super::messages::{self, Commit, HELLO, Hello, OFFER, Offer, PASSING, unfit};
+use super::predecessor::Predecessor;
 use super::{PATIENCE, patiently};
 use crate::hints::Hints;
 use crate::server::Parts;
 use crate::tcp_listeners::{self, TcpListeners};
 use crate::{BindError, Server, ServerBuilder, Service};
-use moorline_core::take_over::{Sorter, Unfit};
-use moorline_io::{Line, Message, Port, await_sockets, now};
+use moorline_core::take_over::Unfit;
+use moorline_io::{Line, Message, Port, await_sockets};
 use std::net::{SocketAddr, TcpListener};
+use std::os::unix::net::UnixDatagram;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 use zeroize::Zeroizing;
@@ -23,8 +24,6 @@ const ATTEMPTS_MAX: u8 = 6;
 const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(200);
 /// The running server may be busy with another successor, which may hang.
 const QUEUE_PATIENCE: Duration = PATIENCE.saturating_mul(6);
-/// Beyond this many shares for each worker, the line is left unread, which slows the copying.
-const SHARES_AHEAD: usize = 4;
 
 /// The inner error says why nobody at the address can be asked, or can be any longer. It matters only if the address is
 /// in use, since any user can pose as a server that waits for a successor.
@@ -74,6 +73,10 @@ fn attempt(
 ) -> Result<Server, BindError> {
     let (options, count, failed) = (builder.socket_options(address)?, builder.settings.workers, failed(address));
     let offer = greet(line, count).map_err(failed)?;
+    // From the offer on, the running server notices a change of its keyring. One before it must not be undone.
+    if let Some(read) = &builder.read_keyring {
+        builder.keyring = Some(read().map_err(failed)?);
+    }
     let sources = Source::for_each(&builder.tcp_addresses, &offer)?;
     let hints = builder.hints_dir().map(|it| Hints::continuing(&it, address, builder.gateway_id, &offer.hints_file));
     let parts = Parts {
@@ -89,24 +92,56 @@ fn attempt(
     // Declared after the server, so that on a failure the workers leave before it is shut down.
     let mut import = Import::new(&server);
     builder.spawn(&mut server, drivers)?;
-    let Message { body, mut descriptors, .. } = import.until_commit(line).map_err(failed)?;
+    let bequest = builder.on_handed_over.is_some().then(|| Bequest::prepare(&server)).transpose().map_err(failed)?;
+    let reserve = reserve_descriptors(count, offer.tcp_listeners.len() + sources.len()).map_err(failed)?;
+    let Message { body, mut descriptors, .. } = import.until_commit(line, reserve).map_err(failed)?;
 
-    // From here on a failure is a crash: the predecessor has gone.
-    let crashed = BindError::at(address);
+    // A predecessor of version 1 has gone, so that a failure is now a crash. A later one waits for the answer.
+    let can_decline = offer.version > 1;
+    let failed = |error| if can_decline { failed(error) } else { BindError::at(address)(error) };
     let sockets = descriptors.split_off(descriptors.len().min(1 + offer.tcp_listeners.len()));
     let mut listeners = descriptors.into_iter();
     let listener = listeners.next().filter(|_| sockets.len() >= count).ok_or(Unfit::Unreadable);
-    let listener = listener.map_err(unfit).map_err(crashed)?.into();
+    let listener = listener.map_err(unfit).map_err(failed)?.into();
     let port = Port::inherit(sockets, address, count, options);
-    import.commit(&body, &port, &server, &**service).map_err(crashed)?;
-    server.hints.iter_mut().for_each(|hints| hints.commit());
+    let sockets = (0..count).map(|index| port.worker_sockets(index)).collect::<io::Result<_>>().map_err(failed)?;
     server.tcp_listeners = Source::resolve(sources, listeners.map(|it| Some(it.into())).collect());
-    if let Some(on_handed_over) = builder.on_handed_over.take() {
-        let bequest = Bequest::offer(Estate { port, listener }, &server, service.clone(), on_handed_over);
-        server.bequest = bequest.inspect_err(|error| tracing::warn!(%error, "this server cannot hand over")).ok();
+    let predecessor = bequest.is_some().then(|| Predecessor::new(Estate { port, listener }, &server, service.clone()));
+    let predecessor = predecessor.transpose().map_err(failed)?;
+    let Commit { frozen_at, application, records } = Commit::read(&body).map_err(unfit).map_err(failed)?;
+    for step in [&mut || import.last(records), &mut || tell(&**service, application)] as [&mut dyn FnMut() -> _; 2] {
+        match step() {
+            Err(error) if can_decline => return Err(failed(error)),
+            Err(error) => tracing::error!("this server serves all the same, since its predecessor has gone: {error}"),
+            Ok(()) => {}
+        }
     }
+    if can_decline {
+        messages::send_taken(line, patiently()).map_err(failed)?;
+    }
+
+    // Nothing below can fail.
+    import.commit(frozen_at, sockets, &server);
+    server.hints.iter_mut().for_each(|hints| hints.commit());
+    let opening = bequest.zip(predecessor).zip(builder.on_handed_over.take());
+    server.bequest = opening.map(|((bequest, predecessor), on_handed_over)| bequest.open(predecessor, on_handed_over));
     tracing::info!(connections = import.connections, "took over");
     Ok(server)
+}
+
+/// Holds the places of the descriptors that the commit brings, and of the copies that are made of them.
+fn reserve_descriptors(workers: usize, tcp_listeners: usize) -> io::Result<Vec<UnixDatagram>> {
+    let count = 4 * workers + 2 * tcp_listeners + 1;
+    let reserve = || {
+        let first = UnixDatagram::unbound()?;
+        (0..count).map(|_| first.try_clone()).collect::<io::Result<_>>()
+    };
+    reserve().map_err(|error| io::Error::other(format!("{workers} workers need {count} more descriptors: {error}")))
+}
+
+fn tell(service: &dyn Service, saved: &[u8]) -> io::Result<()> {
+    catch_unwind(AssertUnwindSafe(|| service.on_taken_over(saved)))
+        .map_err(|_| io::Error::other("the successor's application panicked in `on_taken_over`"))
 }
 
 fn greet(line: &Line, workers: usize) -> io::Result<Offer> {
@@ -138,108 +173,5 @@ impl Source {
             Self::Inherited(at) => Some((address, inherited[at].take()?)),
         };
         TcpListeners(sources.into_iter().filter_map(resolve).collect())
-    }
-}
-
-/// With the share's buffer.
-type Imported = (Result<(), Unfit>, Vec<u8>);
-
-/// The new workers, while the connections that they hold are only copies. Dropping it before the commit ends them.
-struct Import {
-    workers: Workers,
-    sorter: Sorter,
-    /// What each worker is given next.
-    shares: Vec<Vec<u8>>,
-    pieces: Pieces,
-    outcomes: (Sender<Imported>, Receiver<Imported>),
-    /// Shares that have been given out, and not yet imported.
-    pending: usize,
-    connections: usize,
-    is_committed: bool,
-}
-
-impl Import {
-    /// The workers must have taken no step yet.
-    fn new(server: &Server) -> Self {
-        let (workers, sorter) = (Workers(server.pool.signals().to_vec()), Sorter::new(server.endpoint().clone()));
-        workers.tell_all(|worker, _| worker.await_commit(now()));
-        let pieces = Pieces::default();
-        let shares = (0..workers.len()).map(|_| pieces.take()).collect();
-        Self { workers, sorter, shares, pieces, outcomes: channel(), pending: 0, connections: 0, is_committed: false }
-    }
-
-    fn until_commit(&mut self, line: &Line) -> io::Result<Message> {
-        self.workers.ask_all(patiently(), |_, _| {})?;
-        messages::send_ready(line, patiently())?;
-        loop {
-            let message = messages::receive(line, patiently())?;
-            match message.kind {
-                RECORDS => {
-                    let mut records = message.body;
-                    let sorted = self.sorter.sort(&records, &mut self.shares);
-                    wipe(&mut records);
-                    sorted.map_err(unfit)?;
-                    self.give(SHARES_AHEAD * self.workers.len())?;
-                }
-                END_OF_ROUND => {
-                    self.end_round(message.body.first() == Some(&1))?;
-                    messages::send_ready(line, patiently())?;
-                }
-                COMMIT => return Ok(message),
-                _ => return Err(unfit(Unfit::Unreadable)),
-            }
-        }
-    }
-
-    fn end_round(&mut self, is_last: bool) -> io::Result<()> {
-        self.give(0)?;
-        self.sorter.release(&mut self.shares).map_err(unfit)?;
-        self.give(0)?;
-        if is_last {
-            self.connections = self.sorter.finish().map_err(unfit)?;
-        }
-        Ok(())
-    }
-
-    /// Gives each worker its share, and waits until no more than `pending_max` are still to be imported.
-    fn give(&mut self, pending_max: usize) -> io::Result<()> {
-        for (index, share) in self.shares.iter_mut().enumerate().filter(|(_, share)| !share.is_empty()) {
-            let share = std::mem::replace(share, self.pieces.take());
-            self.workers.ask(index, &self.outcomes.0, move |worker, _| (worker.import(now(), &share), share));
-            self.pending += 1;
-        }
-        while self.pending > pending_max {
-            let (outcome, share) = workers::next(&self.outcomes.1, patiently())?;
-            self.pieces.put_back(share);
-            outcome.map_err(unfit)?;
-            self.pending -= 1;
-        }
-        Ok(())
-    }
-
-    fn commit(&mut self, commit: &[u8], port: &Port, server: &Server, service: &dyn Service) -> io::Result<()> {
-        let Commit { frozen_at, application, records } = Commit::read(commit).map_err(unfit)?;
-        let sockets =
-            (0..self.workers.len()).map(|index| port.worker_sockets(index)).collect::<io::Result<Vec<_>>>()?;
-        self.sorter.sort(records, &mut self.shares).map_err(unfit)?;
-        self.give(usize::MAX)?;
-        service.on_taken_over(application);
-        server.endpoint().begin_accepting();
-        for (index, sockets) in sockets.into_iter().enumerate() {
-            self.workers.ask(index, &channel().0, move |worker, io| {
-                io.adopt(sockets);
-                worker.commit(now(), frozen_at);
-            });
-        }
-        self.is_committed = true;
-        Ok(())
-    }
-}
-
-impl Drop for Import {
-    fn drop(&mut self) {
-        if !self.is_committed {
-            self.workers.ask_all(patiently(), |worker, _| worker.leave()).ok();
-        }
     }
 }

@@ -11,6 +11,8 @@ mod slow_hooks;
 mod socket_faults;
 #[cfg(target_os = "linux")]
 mod take_over;
+#[cfg(target_os = "linux")]
+mod take_over_handles;
 mod traffic;
 
 #[path = "../../tests/support/mod.rs"]

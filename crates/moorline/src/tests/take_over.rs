@@ -157,3 +157,64 @@ fn a_server_that_does_not_hand_over_keeps_its_address() {
     let error = replaceable().serve(old.local_addr(), echo).unwrap_err();
     assert!(matches!(error, BindError::TakeOver { .. }) && error.to_string().contains("cannot hand over"), "{error}");
 }
+
+/// Runs its closure in place of `on_taken_over`.
+struct Heir<F>(F);
+
+impl<F: Fn() + Send + Sync + 'static> Service for Heir<F> {
+    fn accept(&self, _: &mut Turn<'_>) -> Box<dyn Handler> {
+        Box::new(Echo)
+    }
+
+    fn restore(&self, connection: &mut Turn<'_>, _: &[u8]) -> Option<Box<dyn Handler>> {
+        Some(self.accept(connection))
+    }
+
+    fn on_taken_over(&self, _: &[u8]) {
+        self.0();
+    }
+}
+
+#[test]
+fn a_successor_that_panics_or_hangs_over_the_saved_state_leaves_the_old_server_serving() {
+    let client = client().bind(ANY_PORT).unwrap();
+    let (witness, old, phone, _) = witnessed(&client);
+    let error = replaceable().workers(2).serve(old.local_addr(), Heir(|| panic!("it cannot be read"))).unwrap_err();
+    assert!(matches!(error, BindError::TakeOver { .. }) && error.to_string().contains("panicked"), "{error}");
+    phone.expect_echo(1);
+
+    let is_resumed = move || witness.calls().last().is_some_and(|call| call == "resume");
+    let error = replaceable().serve(old.local_addr(), Heir(move || eventually(&is_resumed))).unwrap_err();
+    assert!(matches!(error, BindError::TakeOver { .. }) && error.to_string().contains("in time"), "{error}");
+    phone.expect_echo(1);
+    let _new = replaceable().serve(old.local_addr(), Witness::default()).unwrap();
+    phone.expect_echo(1);
+}
+
+#[tokio::test]
+async fn a_listener_hands_over_only_once_its_application_has_restored_its_state_and_accepts() {
+    let listen = |address, state: &Arc<Mutex<Vec<u8>>>| {
+        let state = state.clone();
+        let options = ListenerOptions::default().carry_over(move || state.lock().unwrap().clone());
+        replaceable().listen_with(address, options).unwrap()
+    };
+    let (first, client) = (listen(ANY_PORT, &Arc::new(Mutex::new(b"scores".into()))), client().bind(ANY_PORT).unwrap());
+    let address = first.local_addr();
+    let connection = client.connect(address, "localhost").await.unwrap();
+    let held = first.accept().await.unwrap();
+    connection.open_uni().await.unwrap().send_last(&b"report"[..]).await.unwrap();
+    connection.close(0, "").await.unwrap();
+    held.closed().await;
+
+    let state = Arc::default();
+    let second = listen(address, &state);
+    let third = std::thread::spawn(move || listen(address, &Arc::default()));
+    // An application that is slow to restore its state.
+    std::thread::sleep(Duration::from_millis(300));
+    *state.lock().unwrap() = second.saved().unwrap().into();
+    let _held = second.accept().await.unwrap();
+    let third = third.join().unwrap();
+    assert_eq!(third.saved().unwrap(), b"scores"[..]);
+    let mut report = third.try_accept().unwrap().unwrap().accept_uni().await.unwrap();
+    assert_eq!(report.recv_to_end(6).await.unwrap(), b"report");
+}

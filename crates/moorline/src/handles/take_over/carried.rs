@@ -13,7 +13,7 @@ use bytes::Bytes;
 use moorline_core::take_over::Ended;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 
 type Inboxes = BTreeMap<StreamId, Arc<Inbox>>;
 
@@ -49,6 +49,9 @@ struct Note {
     holds_receiver: bool,
     /// The bridge's, once the connection has ended.
     inbox: Option<Arc<Inbox>>,
+    /// What a `recv_to_end` has read so far.
+    gathered: Weak<Mutex<Vec<u8>>>,
+    is_amid_send_all: bool,
 }
 
 impl Note {
@@ -56,6 +59,21 @@ impl Note {
         let both_ways = stream.direction() == Direction::Bidirectional;
         let (is_sending, is_reading) = (is_ours || both_ways, !is_ours || both_ways);
         Self { is_sending, is_reading, holds_sender: is_sending, holds_receiver: is_reading, ..Self::default() }
+    }
+
+    /// What a new task has yet to read. `live` is the bridge's inbox.
+    fn contents(&self, live: Option<&Arc<Inbox>>) -> Contents {
+        let Some(inbox) = live.or(self.inbox.as_ref()).filter(|_| self.is_reading) else {
+            return Contents { end: self.read_end.as_deref().cloned(), ..Contents::default() };
+        };
+        let mut contents = inbox.contents();
+        if let Some(gathered) = self.gathered.upgrade() {
+            let gathered = lock(&gathered);
+            contents.unread.splice(..0, gathered.iter().copied());
+            // Their credit was returned, or is owed.
+            contents.prepaid += gathered.len() as u32;
+        }
+        contents
     }
 
     /// A stream that has ended still counts, since its task may not have acted on what it has read.
@@ -112,6 +130,15 @@ impl Carried {
         self.update(stream, |note| (note.is_reading, note.read_end, note.inbox) = (false, Some(Box::new(end)), None));
     }
 
+    /// The bytes pass as unread, for as long as the caller has them.
+    pub fn on_gathering(&self, stream: StreamId, gathered: &Arc<Mutex<Vec<u8>>>) {
+        self.update(stream, |note| note.gathered = Arc::downgrade(gathered));
+    }
+
+    pub(super) fn set_amid_send_all(&self, stream: StreamId, is_amid: bool) {
+        self.update(stream, |note| note.is_amid_send_all = is_amid);
+    }
+
     pub fn on_joined(&self, stream: StreamId, group: u64) {
         self.update(stream, |note| note.group = Some(group));
     }
@@ -157,21 +184,21 @@ impl Carried {
         if notes.is_dropped {
             return;
         }
-        record::put_head(out, &notes.saved);
-        for (&id, &Note { ref saved, is_sending, ref read_end, is_reading, group, ref inbox, .. }) in &notes.streams {
-            let released = || Contents { end: read_end.as_deref().cloned(), ..Contents::default() };
-            let inbox = inboxes
-                .get(&id)
-                .or(inbox.as_ref())
-                .filter(|_| is_reading)
-                .map_or_else(released, |inbox| inbox.contents());
-            StreamRecord { id, is_reading, is_sending, group, saved: saved.clone(), inbox }.put(out);
+        let version = self.gate.succession.version();
+        record::put_head(out, version, &notes.saved);
+        for (&id, note @ &Note { is_sending, is_reading, group, .. }) in &notes.streams {
+            let (saved, inbox, is_cut) = (note.saved.clone(), note.contents(inboxes.get(&id)), note.is_amid_send_all);
+            StreamRecord { id, is_reading, is_sending, group, saved, inbox, is_cut }.put(out, version);
         }
     }
 
     /// Makes the halves of each stream that the application still held, and returns the live inboxes.
     pub fn restore(&self, shared: &Shared, turn: &mut Turn<'_>, record: &[u8]) -> Option<Inboxes> {
         self.restore_with(shared, turn.config().stream_window, record, |stream| {
+            if stream.is_cut {
+                tracing::warn!(stream = %stream.id, "a take-over came in the middle of `send_all`, so the stream is reset");
+                turn.reset(stream.id, turn.config().dropped_code);
+            }
             let mut writer = if stream.is_sending { turn.writer(stream.id) } else { Err(SendError::NotOpen) };
             let member = stream.group.map(|name| match &mut writer {
                 Ok(writer) => turn.rejoin_writer(writer, name),
@@ -208,7 +235,7 @@ impl Carried {
         let mut notes = Notes { saved, ..Notes::default() };
         for stream in streams {
             let (writer, member) = sending_half(&stream);
-            let StreamRecord { id, is_reading, is_sending, group, saved, mut inbox } = stream;
+            let StreamRecord { id, is_reading, is_sending, group, saved, mut inbox, .. } = stream;
             if !is_reading {
                 // Its reader had met the connection's error, or there is none.
                 inbox.end.get_or_insert(Err(ReadError::Reset(0)));

@@ -29,7 +29,7 @@ impl EndedConnections {
     /// The listener's record, once the application is paused.
     pub fn save(&self, application: &[u8]) -> Vec<u8> {
         let (mut out, held) = (Vec::new(), Vec::from_iter(lock(&self.0).iter().filter_map(Weak::upgrade)));
-        record::put_head(&mut out, application);
+        record::put_listener(&mut out, application);
         for (ended, handles) in held.iter().filter_map(|shared| save_one(shared)) {
             record::put_ended(&mut out, &ended, &handles);
         }

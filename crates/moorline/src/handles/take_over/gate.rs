@@ -1,6 +1,7 @@
 //! Pausing an application between the polls of its tasks.
 
 use super::ended::EndedConnections;
+use crate::succession::Succession;
 use crate::sync::lock;
 use moorline_core::take_over::STEP_MAX;
 use pin_project_lite::pin_project;
@@ -19,12 +20,17 @@ pub(in crate::handles) struct Gate {
     state: AtomicUsize,
     waiting: Mutex<Vec<Waker>>,
     pub ended: EndedConnections,
+    pub succession: Arc<Succession>,
 }
 
 /// A poll that is running.
 struct Inside<'a>(&'a Gate);
 
 impl Gate {
+    pub fn new(succession: Arc<Succession>) -> Self {
+        Self { succession, ..Self::default() }
+    }
+
     /// Returns once no poll is running, or else so late that the freeze is abandoned. None begins until [`Self::resume`].
     pub fn pause(&self) {
         self.state.fetch_or(PAUSED, SeqCst);

@@ -18,6 +18,7 @@ use super::shared::Hold;
 use super::{Connection, Listener, RecvStream, SendStream};
 use crate::{Direction, StreamId};
 use bytes::Bytes;
+use std::sync::Arc;
 
 impl Listener {
     /// Wraps a task's future so that a take-over stops it only at an `await`. It goes on if the take-over fails, and
@@ -82,6 +83,28 @@ impl RecvStream {
     /// [`Connection::saved`] for one stream.
     pub fn saved(&self) -> Bytes {
         self.hold.saved(Some(self.id()))
+    }
+}
+
+/// Marks a stream that has taken a part of a `send_all`. A new task would repeat that part or leave out the rest.
+pub(super) struct AmidSendAll(Arc<Hold>, StreamId);
+
+impl AmidSendAll {
+    pub fn new(hold: &Arc<Hold>, stream: StreamId) -> Option<Self> {
+        hold.carried().map(|_| Self(hold.clone(), stream)).inspect(|this| this.set(true))
+    }
+
+    fn set(&self, is_amid: bool) {
+        if let Some(carried) = self.0.carried() {
+            carried.set_amid_send_all(self.1, is_amid);
+            carried.on_changed(&self.0.connection);
+        }
+    }
+}
+
+impl Drop for AmidSendAll {
+    fn drop(&mut self) {
+        self.set(false);
     }
 }
 

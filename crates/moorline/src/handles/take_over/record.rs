@@ -4,6 +4,9 @@
 //! has joined one, the peer's code (8) if that reset it, the credit that is owed and prepaid (4 each), the application's
 //! *bytes*, and the unread *bytes*. It is empty if the application has dropped the connection.
 //!
+//! From version 2 of a take-over it begins with `hnd2`, and each stream ends with *bytes* of notes: whether a `send_all`
+//! was under way (1). A reader ignores what follows the notes that it knows.
+//!
 //! A listener's is `hnd1`, the application's *bytes*, and for each connection that has ended: the core's *bytes*, and
 //! the above as *bytes*.
 
@@ -12,7 +15,7 @@ use crate::{ReadError, StreamId};
 use bytes::{Buf, BufMut, Bytes};
 use moorline_core::take_over::Ended;
 
-const FORMAT: &[u8] = b"hnd1";
+const FORMATS: [&[u8]; 2] = [b"hnd1", b"hnd2"];
 
 /// The application has not finished with the receiving half.
 const IS_READING: u8 = 1;
@@ -31,16 +34,23 @@ pub(super) struct StreamRecord {
     pub group: Option<u64>,
     pub saved: Bytes,
     pub inbox: Contents,
+    /// It has taken a part of a `send_all`, and its task cannot know which.
+    pub is_cut: bool,
 }
 
-pub(super) fn put_head(out: &mut Vec<u8>, saved: &[u8]) {
-    out.put_slice(FORMAT);
+pub(super) fn put_head(out: &mut Vec<u8>, version: u32, saved: &[u8]) {
+    out.put_slice(FORMATS[usize::from(version > 1)]);
     put_bytes(out, saved);
 }
 
+pub(super) fn put_listener(out: &mut Vec<u8>, saved: &[u8]) {
+    put_head(out, 1, saved);
+}
+
 impl StreamRecord {
-    pub fn put(&self, out: &mut Vec<u8>) {
-        let Self { id, is_reading, is_sending, group, saved, inbox: Contents { unread, owed, prepaid, end } } = self;
+    pub fn put(&self, out: &mut Vec<u8>, version: u32) {
+        let Self { id, is_reading, is_sending, group, saved, inbox: Contents { unread, owed, prepaid, end }, .. } =
+            self;
         let (end, code) = match end {
             Some(Ok(())) => (HAS_FIN, None),
             Some(Err(ReadError::Reset(code))) => (WAS_RESET, Some(*code)),
@@ -58,9 +68,12 @@ impl StreamRecord {
         out.put_u32(*prepaid);
         put_bytes(out, saved);
         put_bytes(out, unread);
+        if version > 1 {
+            put_bytes(out, &[self.is_cut.into()]);
+        }
     }
 
-    fn take(from: &mut &[u8]) -> Option<Self> {
+    fn take(from: &mut &[u8], version: u32) -> Option<Self> {
         let (id, flags) = (StreamId(from.try_get_u64().ok()?), from.try_get_u8().ok()?);
         let group = if flags & HAS_GROUP != 0 { Some(from.try_get_u64().ok()?) } else { None };
         let end = match flags & !(IS_READING | IS_SENDING | HAS_GROUP) {
@@ -74,16 +87,19 @@ impl StreamRecord {
         let (saved, unread) = (Bytes::copy_from_slice(take_bytes(from)?), take_bytes(from)?.to_vec());
         let (is_reading, is_sending) = (flags & IS_READING != 0, flags & IS_SENDING != 0);
         let inbox = (prepaid as usize <= unread.len()).then_some(Contents { unread, owed, prepaid, end })?;
-        Some(Self { id, is_reading, is_sending, group, saved, inbox })
+        let is_cut = version > 1 && take_bytes(from)?.try_get_u8().ok()? != 0;
+        Some(Self { id, is_reading, is_sending, group, saved, inbox, is_cut })
     }
 }
 
 /// `None` if it is not in this format, as a handler's bytes are not.
 pub(super) fn read(record: &[u8]) -> Option<(Bytes, Vec<StreamRecord>)> {
-    let from = &mut record.strip_prefix(FORMAT)?;
+    let (mut rest, version) =
+        FORMATS.iter().zip(1..).find_map(|(it, version)| Some((record.strip_prefix(*it)?, version)))?;
+    let from = &mut rest;
     let (saved, mut streams) = (Bytes::copy_from_slice(take_bytes(from)?), Vec::new());
     while !from.is_empty() {
-        streams.push(StreamRecord::take(from)?);
+        streams.push(StreamRecord::take(from, version)?);
     }
     Some((saved, streams))
 }
@@ -96,7 +112,7 @@ pub(super) fn put_ended(out: &mut Vec<u8>, ended: &Ended, handles: &[u8]) {
 type EndedRecord<'a> = (Ended, &'a [u8]);
 
 pub(super) fn read_listener(record: &[u8]) -> Option<(Bytes, Vec<EndedRecord<'_>>)> {
-    let from = &mut record.strip_prefix(FORMAT)?;
+    let from = &mut record.strip_prefix(FORMATS[0])?;
     let (saved, mut ended) = (Bytes::copy_from_slice(take_bytes(from)?), Vec::new());
     while !from.is_empty() {
         ended.push((Ended::read(take_bytes(from)?)?, take_bytes(from)?));
@@ -137,13 +153,14 @@ mod tests {
             group: Some(9),
             saved: "s".into(),
             inbox,
+            is_cut: false,
         };
         assert_eq!((&saved[..], &streams[0]), (&b"hi"[..], &first));
         assert_eq!((streams[1].is_reading, &streams[1].inbox.end), (false, &Some(Err(ReadError::Reset(5)))));
 
         let mut written = Vec::new();
-        put_head(&mut written, &saved);
-        streams.iter().for_each(|stream| stream.put(&mut written));
+        put_head(&mut written, 1, &saved);
+        streams.iter().for_each(|stream| stream.put(&mut written, 1));
         assert_eq!(written, sample);
         assert!(read(&sample[..sample.len() - 1]).is_none() && read(&sample[1..]).is_none());
     }

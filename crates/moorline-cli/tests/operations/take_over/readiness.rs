@@ -1,0 +1,125 @@
+//! A successor does all that can fail, and can be called off, while its predecessor can still serve on.
+
+use crate::players::Players;
+use crate::site::{Gateway, Site, assert_echoes, block_on};
+use crate::take_over::successor;
+use crate::take_over_faults::{relay, stand_before};
+use moorline_io::Message;
+use rustix::process::Signal;
+use std::fs;
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::process::{Command, Stdio};
+
+const HELLO: u8 = 1;
+const END_OF_ROUND: u8 = 5;
+
+/// Has both processes speak the first version.
+pub fn as_version_1(message: &mut Message) {
+    if message.kind == HELLO {
+        message.body.truncate(10);
+        message.body[4..8].copy_from_slice(&1u32.to_be_bytes());
+    }
+}
+
+#[test]
+fn a_successor_that_is_told_to_stop_while_it_waits_ends_alone() {
+    let site = Site::new();
+    let (old, client) = (site.gateway(""), site.client());
+    block_on(async {
+        let mut players = Players::join(&client, old.address).await;
+        for signal in [Signal::INT, Signal::TERM] {
+            let ((_line, listener), (stop, _open)) = (stand_before(&old), UnixStream::pair().unwrap());
+            let mut new = Gateway::spawn(successor(&site, old.address, ""));
+            let _call = listener.accept(stop.as_fd()).unwrap();
+            new.signal(signal);
+            assert_eq!(new.await_exit().code(), Some(1));
+            players.play().await.unwrap();
+        }
+        let mut new = Gateway::start(successor(&site, old.address, ""));
+        new.signal(Signal::TERM);
+        new.await_log("draining");
+        players.leave().await;
+        assert!(new.await_exit().success());
+    });
+}
+
+fn limited(command: &Command, descriptors: usize) -> Command {
+    let mut shell = Command::new("sh");
+    shell.arg("-c").arg(format!("ulimit -n {descriptors} && exec \"$0\" \"$@\"")).arg(command.get_program());
+    shell.args(command.get_args()).current_dir(command.get_current_dir().unwrap()).stderr(Stdio::piped());
+    shell
+}
+
+#[test]
+fn however_few_descriptors_a_successor_may_open_one_of_the_two_serves() {
+    for meddle in [as_version_1, |_: &mut Message| {}] {
+        let site = Site::new();
+        let (old, client) = (site.gateway(""), site.client());
+        block_on(async {
+            let mut players = Players::join(&client, old.address).await;
+            for limit in (30..).step_by(4) {
+                let ends = stand_before(&old);
+                let new = Gateway::spawn(limited(&successor(&site, old.address, "--workers 6"), limit));
+                relay(ends, |_, message| meddle(message));
+                let verdict = new.await_any_log(&["listening on", "error: "]);
+                players.play().await.unwrap();
+                if verdict == 0 {
+                    assert!(limit > 30, "no successor was short of descriptors");
+                    return assert_echoes(&old.connect(&client).await).await;
+                }
+            }
+        });
+    }
+}
+
+fn secrets(gateway: &Gateway) -> Vec<String> {
+    let page = gateway.page();
+    let mut secrets =
+        Vec::from_iter(page.lines().filter(|it| it.starts_with("moorline_secret_info")).map(String::from));
+    secrets.sort();
+    secrets
+}
+
+#[test]
+fn a_reload_before_the_offer_or_during_the_copying_outlasts_the_take_over() {
+    for (kind, rolls) in [(HELLO, true), (END_OF_ROUND, true), (END_OF_ROUND, false)] {
+        let site = Site::new();
+        let old = site.gateway("");
+        let (ends, mut new) = (stand_before(&old), Gateway::spawn(successor(&site, old.address, "")));
+        let (pid, once) = (old.pid(), std::sync::Once::new());
+        let old = std::sync::Mutex::new((old, Vec::new()));
+        relay(ends, |_, message| {
+            if message.kind == kind {
+                once.call_once(|| {
+                    ["cert.pem", "key.pem"].into_iter().for_each(|name| fs::remove_file(site.path(name)).unwrap());
+                    site.succeed("cert");
+                    rolls.then(|| site.succeed("keys roll keyring"));
+                    rustix::process::kill_process(pid, Signal::HUP).unwrap();
+                    let (old, reloaded) = &mut *old.lock().unwrap();
+                    old.await_log("reloaded");
+                    *reloaded = secrets(old);
+                });
+            }
+        });
+        new.await_serving();
+        let (mut old, reloaded) = old.into_inner().unwrap();
+        assert!(old.await_exit().success());
+        assert_eq!(secrets(&new), reloaded);
+        block_on(async { assert_echoes(&new.connect(&site.client()).await).await });
+    }
+}
+
+#[test]
+fn a_detached_successor_is_an_orphan_before_anybody_can_name_it_to_systemd() {
+    let site = Site::new();
+    let old = site.gateway("");
+    let ((_line, listener), (stop, _open)) = (stand_before(&old), UnixStream::pair().unwrap());
+    let mut command = Gateway::spawn(successor(&site, old.address, "--detach"));
+    let pid = listener.accept(stop.as_fd()).unwrap().map(|call| (call.peer_pid() as i32, call)).unwrap();
+    let parent = |pid| procfs::process::Process::new(pid).and_then(|it| it.stat()).ok().map(|it| it.ppid);
+    let ancestors = Vec::from_iter(std::iter::successors(Some(pid.0), |&pid| parent(pid)));
+    rustix::process::kill_process(rustix::process::Pid::from_raw(pid.0).unwrap(), Signal::KILL).unwrap();
+    assert!(!ancestors.contains(&command.pid().as_raw_nonzero().get()), "{ancestors:?}");
+    assert_eq!(command.await_exit().code(), Some(1));
+}
