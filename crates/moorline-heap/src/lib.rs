@@ -48,7 +48,10 @@ impl<A: Sync> FaultAhead<A> {
         }
     }
 
-    /// Starts the thread, which runs only when a core is otherwise idle. Call it once. It does nothing off Linux.
+    /// Starts the thread. Call it once. It does nothing off Linux.
+    ///
+    /// The thread keeps its caller's priority. It holds the address space's lock while it works, and the process's
+    /// sockets until it has died, so the whole process waits whenever it is starved.
     pub fn start(&'static self) -> io::Result<()> {
         if cfg!(target_os = "linux") {
             let thread = thread::Builder::new().name("fault-ahead".into()).spawn(|| self.serve())?;
@@ -58,7 +61,6 @@ impl<A: Sync> FaultAhead<A> {
     }
 
     fn serve(&self) {
-        system::run_only_when_idle();
         loop {
             thread::park();
             let pages = self.requests.iter().map(|page| page.swap(0, Relaxed)).filter(|&page| page != 0);
@@ -116,11 +118,6 @@ unsafe impl<A: GlobalAlloc + Sync> GlobalAlloc for FaultAhead<A> {
 
 #[cfg(target_os = "linux")]
 mod system {
-    pub fn run_only_when_idle() {
-        // SAFETY: zero is a valid `sched_param`, and the call only reads it.
-        unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) };
-    }
-
     /// A failure only leaves the fault to the page's first user.
     pub fn populate(address: usize, len: usize) {
         // SAFETY: it changes no byte, and fails where nothing writable is mapped.
@@ -130,8 +127,6 @@ mod system {
 
 #[cfg(not(target_os = "linux"))]
 mod system {
-    pub fn run_only_when_idle() {}
-
     pub fn populate(_: usize, _: usize) {}
 }
 
@@ -160,7 +155,7 @@ mod tests {
     }
 
     #[test]
-    fn the_next_page_is_faulted_in_once_half_of_this_one_is_used_and_no_other() {
+    fn only_the_next_page_is_faulted_in_once_half_of_this_one_is_used_and_at_the_usual_priority() {
         static HEAP: FaultAhead<Bump> = FaultAhead::new(Bump(AtomicUsize::new(0)));
         let arena = Vec::<u8>::with_capacity(32 * HUGE_PAGE);
         let first = (arena.as_ptr().addr() + HUGE_PAGE).next_multiple_of(HUGE_PAGE);
@@ -178,5 +173,15 @@ mod tests {
             thread::sleep(Duration::from_millis(1));
         }
         assert!(!is_resident(first + HUGE_PAGE) && !is_resident(first + 6 * HUGE_PAGE));
+
+        // It has worked, so it has set whatever it would set.
+        let threads = std::fs::read_dir("/proc/self/task").unwrap().map(|task| task.unwrap().path());
+        let mut stats = threads.filter_map(|task| std::fs::read_to_string(task.join("stat")).ok());
+        let (its, ours) =
+            (stats.find(|stat| stat.contains("(fault-ahead)")), std::fs::read_to_string("/proc/thread-self/stat"));
+        // Fields 19 and 41 of proc_pid_stat(5).
+        let nice_and_policy =
+            |stat: String| [16, 38].map(|at| stat.rsplit_once(") ").unwrap().1.split(' ').nth(at).unwrap().to_owned());
+        assert_eq!(nice_and_policy(its.unwrap()), nice_and_policy(ours.unwrap()));
     }
 }
