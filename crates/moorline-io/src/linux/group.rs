@@ -1,13 +1,14 @@
 //! A server's reuseport group. The port itself is the server's lock (Rule 4), so only those who could take the port can
 //! keep a server from starting, and the kernel releases it when the last socket closes.
 
+use super::members::has_strangers;
 use super::steering;
 use crate::Steer;
 use crate::socket::{SocketOptions, bind_when_released, local_addr, unbound};
 use moorline_core::keys::Steering;
 use socket2::Socket;
+use std::io;
 use std::net::SocketAddr;
-use std::{fs, io};
 
 /// One worker's established socket, and its handshake socket if the kernel steers.
 pub(crate) type Pair = (Socket, Option<Socket>);
@@ -44,7 +45,7 @@ fn bind_members(address: SocketAddr, count: usize, options: SocketOptions) -> io
     match has_strangers(&sockets, address) {
         Ok(true) => return Err(io::ErrorKind::AddrInUse.into()),
         Ok(false) => {}
-        Err(error) => tracing::warn!(%error, "cannot check in /proc that no other server started at the same moment"),
+        Err(error) => tracing::warn!(%error, "cannot check that no other server started at the same moment"),
     }
     Ok(sockets)
 }
@@ -54,19 +55,6 @@ pub(super) fn bind_member(address: SocketAddr, options: SocketOptions) -> io::Re
     // socket(7) wants it on every member before it is bound.
     socket.set_reuse_port(true)?;
     bind_when_released(&socket, address).map(|()| socket)
-}
-
-/// Whether the kernel lists other sockets than ours at their address (proc_net(5)).
-pub(super) fn has_strangers(sockets: &[Socket], address: SocketAddr) -> io::Result<bool> {
-    let inodes = sockets.iter().map(|socket| Ok(rustix::fs::fstat(socket)?.st_ino.to_string()));
-    let inodes = inodes.collect::<io::Result<Vec<_>>>()?;
-    let table = fs::read_to_string(format!("/proc/thread-self/net/udp{}", if address.is_ipv6() { "6" } else { "" }))?;
-    let rows = table.lines().filter_map(|row| {
-        let mut fields = row.split_whitespace();
-        Some((fields.nth(1)?, fields.nth(7).map(|inode| inodes.iter().any(|ours| ours == inode))?))
-    });
-    let ours = rows.clone().find_map(|(local, is_ours)| is_ours.then_some(local)).ok_or(io::ErrorKind::NotFound)?;
-    Ok(rows.into_iter().any(|row| row == (ours, false)))
 }
 
 #[cfg(test)]
@@ -104,5 +92,24 @@ mod tests {
             }
         };
         std::thread::spawn(test).join().unwrap();
+    }
+
+    #[test]
+    fn a_twin_is_always_seen_and_never_imagined_while_other_sockets_come_and_go() {
+        let first = crate::bind("127.0.0.1:0".parse().unwrap(), OPTIONS).unwrap();
+        let address = local_addr(&first).unwrap();
+        drop(first);
+        let ours = bind_members(address, 2, OPTIONS).unwrap();
+        let (running, is_running) = std::sync::mpsc::channel::<()>();
+        let churn = std::thread::spawn(move || {
+            while is_running.try_recv() == Err(std::sync::mpsc::TryRecvError::Empty) {
+                drop(Vec::from_iter((0..40).map(|_| UdpSocket::bind("127.0.0.2:0").unwrap())));
+            }
+        });
+        (0..1000).for_each(|_| assert!(!has_strangers(&ours, address).unwrap()));
+        let _twin = bind_member(address, OPTIONS).unwrap();
+        (0..1000).for_each(|_| assert!(has_strangers(&ours, address).unwrap()));
+        drop(running);
+        churn.join().unwrap();
     }
 }

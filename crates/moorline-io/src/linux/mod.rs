@@ -6,6 +6,8 @@ mod batch;
 mod control;
 mod group;
 mod line;
+mod members;
+pub(crate) mod netlink;
 mod port;
 mod steering;
 

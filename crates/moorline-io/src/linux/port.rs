@@ -3,7 +3,8 @@
 //! The kernel numbers a group's sockets in the order of binding, and gives a closed one's number to the last. So only
 //! the process that serves binds more, and only those at the end are ever closed.
 
-use super::group::{bind_member, has_strangers};
+use super::group::bind_member;
+use super::members::has_strangers;
 use super::steering;
 use crate::Io;
 use crate::socket::{SocketOptions, prepare};

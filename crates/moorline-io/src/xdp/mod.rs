@@ -11,7 +11,6 @@
 
 mod frame;
 mod monitor;
-mod netlink;
 mod ring;
 mod routes;
 mod socket;

@@ -1,8 +1,8 @@
 //! The thread that follows the kernel's routes, and opens and replaces the rings, so that no worker waits for either.
 
-use super::netlink;
 use super::routes::{Device, Routes};
 use super::socket::{Queue, Refusal, XdpSocket};
+use crate::linux::netlink;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use std::collections::HashMap;
 use std::io;

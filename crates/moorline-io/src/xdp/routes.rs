@@ -4,8 +4,8 @@
 //! each routed alike, and the kernel is asked about one address of each range.
 
 use super::frame::{ETHERNET_LEN, Macs};
-use super::netlink::{Message, Netlink, parse_address};
 use super::ring::FRAME_SIZE;
+use crate::linux::netlink::{Message, Netlink, parse_address};
 use libc::{NDA_DST, NDA_LLADDR, RTA_DST, RTA_GATEWAY, RTA_OIF, RTA_SRC};
 use std::collections::{BTreeSet, HashMap};
 use std::io;
@@ -124,7 +124,7 @@ impl Routes {
     }
 
     fn read_once(address: SocketAddr) -> io::Result<Self> {
-        let netlink = &mut Netlink::open()?;
+        let netlink = &mut Netlink::open(None)?;
         let (sources, ends) = (read_sources(netlink, address.ip())?, read_range_ends(netlink)?);
         let ends_for = |source: IpAddr| &ends[usize::from(source.is_ipv6())];
         if sources.iter().map(|&source| ends_for(source).len()).sum::<usize>() > QUESTIONS_MAX {

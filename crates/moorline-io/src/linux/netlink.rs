@@ -1,9 +1,9 @@
-//! Questions to the kernel about its network, in the format of rtnetlink(7). None needs a privilege.
+//! Questions to the kernel about its network, in the formats of rtnetlink(7) and sock_diag(7). None needs a privilege.
 //!
 //! Only the few attributes that are asked for are decoded, so a newer kernel's additions cannot make a reply unreadable.
 
 use rustix::net::netlink::SocketAddrNetlink;
-use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType};
+use rustix::net::{AddressFamily, Protocol, RecvFlags, SendFlags, SocketFlags, SocketType};
 use std::net::IpAddr;
 use std::os::fd::OwnedFd;
 use std::{io, iter};
@@ -13,18 +13,19 @@ const ALIGNMENT: usize = 4;
 /// The most that the kernel puts in one datagram of a dump.
 const REPLY_SIZE_MAX: usize = 32 << 10;
 
-fn open(groups: u32) -> io::Result<OwnedFd> {
-    let socket = rustix::net::socket_with(AddressFamily::NETLINK, SocketType::RAW, SocketFlags::CLOEXEC, None)?;
+fn open(protocol: Option<Protocol>, groups: u32) -> io::Result<OwnedFd> {
+    let socket = rustix::net::socket_with(AddressFamily::NETLINK, SocketType::RAW, SocketFlags::CLOEXEC, protocol)?;
     rustix::net::bind(&socket, &SocketAddrNetlink::new(0, groups))?;
     Ok(socket)
 }
 
 /// A socket that becomes readable when a link, address, rule, route or neighbour changes.
-pub(super) fn subscribe() -> io::Result<OwnedFd> {
+pub(crate) fn subscribe() -> io::Result<OwnedFd> {
     use libc::*;
     let ipv4 = [RTNLGRP_IPV4_IFADDR, RTNLGRP_IPV4_RULE, RTNLGRP_IPV4_ROUTE];
     let ipv6 = [RTNLGRP_IPV6_IFADDR, RTNLGRP_IPV6_RULE, RTNLGRP_IPV6_ROUTE];
     self::open(
+        None,
         [RTNLGRP_LINK, RTNLGRP_NEIGH, RTNLGRP_NEXTHOP]
             .iter()
             .chain(&ipv4)
@@ -35,7 +36,7 @@ pub(super) fn subscribe() -> io::Result<OwnedFd> {
 }
 
 /// Discards the notifications that wait. That some were lost to an overflow is one more notification.
-pub(super) fn discard_notifications(socket: &OwnedFd) {
+pub(crate) fn discard_notifications(socket: &OwnedFd) {
     while matches!(rustix::net::recv(socket, &mut [0; 1], RecvFlags::DONTWAIT), Ok(_) | Err(rustix::io::Errno::NOBUFS))
     {
     }
@@ -43,7 +44,7 @@ pub(super) fn discard_notifications(socket: &OwnedFd) {
 
 /// One reply: a fixed part, and attributes.
 #[derive(Clone, Copy)]
-pub(super) struct Message<'a> {
+pub(crate) struct Message<'a> {
     pub fixed: &'a [u8],
     attributes: &'a [u8],
 }
@@ -78,24 +79,37 @@ impl<'a> Message<'a> {
     }
 }
 
-pub(super) fn parse_address(bytes: &[u8]) -> Option<IpAddr> {
+pub(crate) fn parse_address(bytes: &[u8]) -> Option<IpAddr> {
     <[u8; 4]>::try_from(bytes).map(IpAddr::from).or(<[u8; 16]>::try_from(bytes).map(IpAddr::from)).ok()
 }
 
-pub(super) struct Netlink {
+pub(crate) struct Netlink {
     socket: OwnedFd,
     buffer: Vec<u8>,
 }
 
 impl Netlink {
-    pub fn open() -> io::Result<Self> {
-        Ok(Self { socket: open(0)?, buffer: vec![0; REPLY_SIZE_MAX] })
+    /// Without a protocol, for questions about routing.
+    pub fn open(protocol: Option<Protocol>) -> io::Result<Self> {
+        Ok(Self { socket: open(protocol, 0)?, buffer: vec![0; REPLY_SIZE_MAX] })
     }
 
     /// Shows `take` every object of a kind, in all families. Their fixed parts have `fixed_len` bytes.
     /// It fails with [`io::ErrorKind::Interrupted`] if they changed meanwhile, since some may have been missed.
     pub fn dump(&mut self, kind: u16, fixed_len: usize, take: impl FnMut(Message<'_>)) -> io::Result<()> {
-        self.request(kind, libc::NLM_F_DUMP, &vec![0; fixed_len], &[], take)
+        self.dump_matching(kind, &vec![0; fixed_len], fixed_len, take)
+    }
+
+    /// The same for the objects that `filter` selects.
+    pub fn dump_matching(
+        &mut self,
+        kind: u16,
+        filter: &[u8],
+        fixed_len: usize,
+        take: impl FnMut(Message<'_>),
+    ) -> io::Result<()> {
+        self.ask(kind, libc::NLM_F_DUMP, filter, &[])?;
+        self.read_replies(fixed_len, take)
     }
 
     /// Shows `take` the answer to one question.
@@ -106,17 +120,11 @@ impl Netlink {
         attributes: &[(u16, &[u8])],
         take: impl FnMut(Message<'_>),
     ) -> io::Result<()> {
-        self.request(kind, libc::NLM_F_ACK, fixed, attributes, take)
+        self.ask(kind, libc::NLM_F_ACK, fixed, attributes)?;
+        self.read_replies(fixed.len(), take)
     }
 
-    fn request(
-        &mut self,
-        kind: u16,
-        flags: libc::c_int,
-        fixed: &[u8],
-        attributes: &[(u16, &[u8])],
-        mut take: impl FnMut(Message<'_>),
-    ) -> io::Result<()> {
+    fn ask(&self, kind: u16, flags: libc::c_int, fixed: &[u8], attributes: &[(u16, &[u8])]) -> io::Result<()> {
         let flags = (flags | libc::NLM_F_REQUEST) as u16;
         let mut request = [&[0; 4][..], &kind.to_ne_bytes(), &flags.to_ne_bytes(), &[0; 8], fixed].concat();
         for (kind, value) in attributes {
@@ -126,6 +134,10 @@ impl Netlink {
         let len = request.len() as u32;
         request[..4].copy_from_slice(&len.to_ne_bytes());
         rustix::net::send(&self.socket, &request, SendFlags::empty())?;
+        Ok(())
+    }
+
+    fn read_replies(&mut self, fixed_len: usize, mut take: impl FnMut(Message<'_>)) -> io::Result<()> {
         let mut is_torn = false;
         loop {
             let (received, _) =
@@ -143,7 +155,7 @@ impl Netlink {
                         _ => Err(io::Error::from_raw_os_error(-code)),
                     };
                 }
-                if let Some((fixed, attributes)) = body.split_at_checked(fixed.len()) {
+                if let Some((fixed, attributes)) = body.split_at_checked(fixed_len) {
                     take(Message { fixed, attributes });
                 }
                 rest = rest.get(len.next_multiple_of(ALIGNMENT)..).unwrap_or_default();
