@@ -352,3 +352,19 @@ fn a_gateway_that_cannot_have_af_xdp_does_not_start_and_names_what_is_missing() 
         assert!(error.contains(cause), "{error}");
     }
 }
+
+#[test]
+fn what_the_kernel_learns_of_phones_narrow_paths_keeps_no_gateway_from_starting() {
+    let network = Network::new(1);
+    network.router.run("sysctl -qw net.ipv4.ip_forward=1; ip route add 100.128.0.0/16 dev rt0 mtu lock 1300");
+    network.gateway.enter(|| {
+        let socket = UdpSocket::bind("0.0.0.0:0").unwrap();
+        for number in 0..8000 {
+            let phone = Ipv4Addr::from_bits(Ipv4Addr::new(100, 128, 0, 0).to_bits() + 3 * number);
+            socket.send_to(&[0; 1400], (phone, 9)).unwrap();
+        }
+    });
+    assert!(network.gateway.run("ip route show cache").matches("mtu 1300").count() > 4500);
+    let lab = Lab::new(network, "0.0.0.0:4433");
+    block_on(async { drop(lab.phone(IPV4).await) });
+}

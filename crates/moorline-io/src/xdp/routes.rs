@@ -207,11 +207,13 @@ fn read_range_ends(netlink: &mut Netlink) -> io::Result<[BTreeSet<u128>; 2]> {
         }
     };
     SPECIAL.into_iter().for_each(&mut cut);
-    for kind in [libc::RTM_GETROUTE, libc::RTM_GETRULE] {
-        netlink.dump(kind, ROUTE_LEN, |it| {
-            it.address(RTA_DST).into_iter().for_each(|prefix| cut((prefix, it.fixed[1])))
-        })?;
-    }
+    let prefix = |it: Message<'_>| Some((it.address(RTA_DST)?, it.fixed[1]));
+    // The kernel also lists what ICMP has told it of single peers, of which phones can make any number.
+    let is_configured = |route: Message<'_>| route.word(8) & libc::RTM_F_CLONED == 0;
+    netlink.dump(libc::RTM_GETROUTE, ROUTE_LEN, |it| {
+        prefix(it).filter(|_| is_configured(it)).into_iter().for_each(&mut cut)
+    })?;
+    netlink.dump(libc::RTM_GETRULE, ROUTE_LEN, |it| prefix(it).into_iter().for_each(&mut cut))?;
     Ok(ends)
 }
 
