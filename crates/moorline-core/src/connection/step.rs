@@ -48,7 +48,7 @@ impl Connection {
     /// Tells the application of one stream's event, if any waits.
     pub fn offer_pending(&mut self, cx: &mut Context) {
         if self.streams.has_events() {
-            self.dispatch(cx, 1, &mut || true);
+            self.tell_next(cx);
         }
     }
 
@@ -88,32 +88,43 @@ impl Connection {
         }
     }
 
+    /// Streams' events, datagrams' outcomes and admission alternate, since a handler can keep any of them busy.
     #[inline(never)]
-    fn dispatch(&mut self, cx: &mut Context, events_max: usize, has_time: &mut dyn FnMut() -> bool) {
-        for index in 0..events_max {
-            let is_due = self.streams.has_events() && (index == 0 || has_time());
-            let event = if is_due { self.streams.next_event() } else { None };
-            if let Some(event) = event {
-                self.tell(cx, event);
-                continue;
-            }
-            if let Some((id, outcome)) = self.datagrams.take_outcome() {
+    fn dispatch(&mut self, cx: &mut Context, rounds_max: usize, has_time: &mut dyn FnMut() -> bool) {
+        for round in 0..rounds_max {
+            let has_told = self.streams.has_events() && (round == 0 || has_time()) && self.tell_next(cx);
+            let outcome = self.datagrams.take_outcome();
+            if let Some((id, outcome)) = outcome {
                 self.notify(cx, Event::DatagramOutcome(id, outcome));
-                continue;
             }
-            match self.streams.admit(self.room(), !self.is_open()) {
-                Some(Admitted::Writable(stream)) => {
-                    self.notify(cx, Event::Writable(stream));
-                    self.streams.resume(stream);
-                }
-                Some(Admitted::Supplier(supplier)) => supplier.on_room(self, cx),
-                Some(Admitted::Served) => {}
-                None => return,
+            let has_admitted = self.streams.has_waiting() && self.admit_next(cx);
+            if !has_told && outcome.is_none() && !has_admitted {
+                return;
             }
         }
     }
 
-    /// A handler may take one message from each offer, so this goes on for as long as bytes are read.
+    /// Returns whether any stream had an event.
+    fn tell_next(&mut self, cx: &mut Context) -> bool {
+        self.streams.next_event().map(|event| self.tell(cx, event)).is_some()
+    }
+
+    /// Returns whether any waiting stream had a turn.
+    fn admit_next(&mut self, cx: &mut Context) -> bool {
+        match self.streams.admit(self.room(), !self.is_open()) {
+            Some(Admitted::Writable(stream)) => {
+                self.notify(cx, Event::Writable(stream));
+                self.streams.resume(stream);
+            }
+            Some(Admitted::Supplier(supplier)) => supplier.on_room(self, cx),
+            Some(Admitted::Served) => {}
+            None => return false,
+        }
+        true
+    }
+
+    /// A handler may take one message from each offer, so this goes on for as long as bytes are read. Each pass has
+    /// several turns for every stream.
     fn dispatch_remaining(&mut self, cx: &mut Context) {
         loop {
             let moved = self.streams.moved();
@@ -130,7 +141,9 @@ impl Connection {
                 let data = assembler.as_ref().map_or(&[][..], Assembler::readable);
                 let taken = self.offer(cx, stream, data, fin);
                 let ended = fin && taken == data.len();
-                self.streams.end_read(stream, assembler, taken, ended);
+                if let Some(outcome) = self.streams.end_read(stream, assembler, taken, ended) {
+                    self.tell(cx, outcome);
+                }
             }
             StreamEvent::ReadFailed(stream, error) => {
                 self.notify(cx, Event::ReadFailed(stream, error));

@@ -3,6 +3,7 @@
 #[path = "../harness/mod.rs"]
 mod harness;
 
+mod busy_readers;
 mod group_endings;
 mod group_lag;
 mod groups;

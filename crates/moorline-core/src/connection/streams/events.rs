@@ -20,9 +20,18 @@ impl Streams {
         self.table.any(Interest::Event) || self.ours.iter().any(Ours::has_event)
     }
 
-    /// The next event for the handler. Streams that are over are freed on the way.
+    /// The next event for the handler. Streams take turns, since one that is resumed from each offer always has an event.
+    /// Those that are over are freed on the way.
     pub fn next_event(&mut self) -> Option<StreamEvent> {
-        while let Some(position) = { self.table.filed_under(Interest::Event, 0).next() } {
+        let from = self.priorities.next_to_tell.get();
+        loop {
+            let position = self.table.filed_under(Interest::Event, from).next();
+            if position.is_none_or(|position| position < from)
+                && let Some(direction) = DIRECTIONS.into_iter().find(|&it| self.ours[it as usize].take_event())
+            {
+                return Some(StreamEvent::Available(direction));
+            }
+            let position = position?;
             let event = self.update_at(position, |Stream { id, send, receive, .. }| {
                 let readable = receive.begin_read().map(|(bytes, fin)| StreamEvent::Readable(*id, bytes, fin));
                 readable
@@ -30,11 +39,11 @@ impl Streams {
                     .or_else(|| Some(StreamEvent::SendEnded(*id, send.take_outcome()?)))
             });
             if event.is_some() {
+                self.priorities.next_to_tell.pass(position);
                 return event;
             }
             self.free(position);
         }
-        DIRECTIONS.into_iter().find(|&direction| self.ours[direction as usize].take_event()).map(StreamEvent::Available)
     }
 
     fn free(&mut self, position: usize) {
@@ -54,7 +63,17 @@ impl Streams {
         }
     }
 
-    pub fn end_read(&mut self, id: StreamId, assembler: Option<Assembler>, taken: usize, ended: bool) {
-        self.update(id, |stream| stream.receive.end_read(assembler, taken, ended));
+    /// Returns the sending half's event, which would otherwise wait for as long as the reader asks for more offers.
+    pub fn end_read(
+        &mut self,
+        id: StreamId,
+        assembler: Option<Assembler>,
+        taken: usize,
+        ended: bool,
+    ) -> Option<StreamEvent> {
+        self.update(id, |Stream { send, receive, .. }| {
+            receive.end_read(assembler, taken, ended);
+            Some(StreamEvent::SendEnded(id, send.take_outcome()?))
+        })?
     }
 }

@@ -1,7 +1,7 @@
 //! Whose bytes are admitted first: the turns of the streams that wait, and the claim of one that polls.
 
 use super::send::SendHalf;
-use super::table::{Interest, Table};
+use super::table::{Cursor, Interest, Table};
 use crate::StreamId;
 
 /// One turn in this many ignores priority, and one byte in this many ignores a claim, so that no stream starves.
@@ -66,9 +66,11 @@ impl Sharing {
 #[derive(Default)]
 pub(super) struct Priorities {
     contention: Option<Box<Contention>>,
-    next_by_priority: u32,
-    next_in_fairness: u32,
-    next_to_repair: u32,
+    next_by_priority: Cursor,
+    next_in_fairness: Cursor,
+    next_to_repair: Cursor,
+    /// Events ignore priority.
+    pub next_to_tell: Cursor,
     turns: u8,
     /// No stream's priority is outside these.
     lowest: i32,
@@ -162,27 +164,27 @@ impl Priorities {
 
     /// The position of the waiting stream whose turn it is, of those that are `eligible`.
     pub fn next_to_admit(&mut self, table: &Table, eligible: impl Fn(&SendHalf) -> bool) -> Option<usize> {
-        let waiting = |from: u32| {
-            table.filed_under(Interest::Admission, from as usize).filter(|&at| eligible(&table.streams()[at].send))
+        let waiting = |from: Cursor| {
+            table.filed_under(Interest::Admission, from.get()).filter(|&at| eligible(&table.streams()[at].send))
         };
         self.turns = (self.turns + 1) % FAIR_SHARE;
         if self.turns == 0 {
             let position = waiting(self.next_in_fairness).next()?;
-            self.next_in_fairness = position as u32 + 1;
+            self.next_in_fairness.pass(position);
             return Some(position);
         }
         let position = self.first_by_priority(table, waiting(self.next_by_priority))?;
-        self.next_by_priority = position as u32 + 1;
+        self.next_by_priority.pass(position);
         Some(position)
     }
 
     /// The position of the stream whose lost bytes leave next. Those of one priority take turns, a packet each.
     pub fn next_to_repair(&self, table: &Table) -> Option<usize> {
-        self.first_by_priority(table, table.filed_under(Interest::Retransmission, self.next_to_repair as usize))
+        self.first_by_priority(table, table.filed_under(Interest::Retransmission, self.next_to_repair.get()))
     }
 
     pub fn on_repaired(&mut self, position: usize) {
-        self.next_to_repair = position as u32 + 1;
+        self.next_to_repair.pass(position);
     }
 
     /// The first of the `positions` that has their highest priority.

@@ -44,6 +44,22 @@ impl Tagged {
     }
 }
 
+/// Where the search for the next stream begins, so that streams take turns. Three bytes hold any position.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Cursor([u8; 3]);
+
+impl Cursor {
+    pub fn get(self) -> usize {
+        let [low, middle, high] = self.0;
+        u32::from_le_bytes([low, middle, high, 0]) as usize
+    }
+
+    pub fn pass(&mut self, position: usize) {
+        let [low, middle, high, _] = (position as u32 + 1).to_le_bytes();
+        self.0 = [low, middle, high];
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Table {
     /// For each 64 positions, a bit set for each interest.
