@@ -54,7 +54,10 @@ impl Attempt {
         let mut stats = world.stats(connection);
         let outcome = match error {
             ConnectionError::EndpointStopped => return,
-            ConnectionError::PeerFailed(error) if error.code == Code::CONNECTION_REFUSED => "refused",
+            ConnectionError::PeerFailed(error) if error.code == Code::CONNECTION_REFUSED => {
+                stats.strain(self.gateway).refusals += 1;
+                "refused"
+            }
             _ if was_out || self.started < dark_until => "cut_off_by_event",
             ConnectionError::HandshakeTimedOut | ConnectionError::TimedOut => "timed_out",
             _ if world.setting.expect_outages && could_be_an_outage(error) => "cut_off_by_event",

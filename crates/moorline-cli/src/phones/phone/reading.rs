@@ -4,6 +4,7 @@ use super::Phone;
 use crate::harbor::CODE_TOO_SLOW;
 use crate::phones::check::{Finding, Wrong};
 use crate::phones::clock::{Micros, SECOND, to_secs};
+use crate::phones::results::accepting::Strain;
 use crate::phones::results::stats::Group;
 use crate::phones::stream::Check;
 use crate::phones::workload::Kind;
@@ -82,10 +83,16 @@ impl Phone {
         let crossings = if kind == Kind::Tick { 1 } else { 2 };
         let (now, path_delay) = (connection.now().0, crossings * self.part.network.delay());
         let delay = now.saturating_sub(scheduled + path_delay);
-        let is_measured =
-            self.world.stats(connection).delivered(self.part.population_index, kind, scheduled, now, delay);
+        let is_at_fault = Strain::is_late(delay) && self.path_worked(scheduled);
+        let mut stats = self.world.stats(connection);
+        let is_measured = stats.delivered(self.part.population_index, kind, scheduled, now, delay);
+        if is_measured && kind != Kind::Download {
+            let scheduled = scheduled - stats.window.start;
+            stats.strain(self.gateway).delivered(scheduled, delay, is_at_fault);
+        }
+        drop(stats);
         // A room message also depends on its sender's path, which is not known here.
-        if delay > SECOND && is_measured && matches!(kind, Kind::Echo | Kind::Tick) && self.path_worked(scheduled) {
+        if delay > SECOND && is_measured && matches!(kind, Kind::Echo | Kind::Tick) && is_at_fault {
             let cause =
                 format!("{}_{}", kind.name(), if self.moved.is_some() { "after_a_move" } else { "never_moved" });
             self.report(connection, Group::Late, cause, format_args!("took {:.3} s", to_secs(delay)));

@@ -1,6 +1,6 @@
 //! What a run found: the raw figures, the verdict on them, and their two printed forms.
 
-mod accepting;
+pub mod accepting;
 pub mod report;
 pub mod stats;
 pub mod table;

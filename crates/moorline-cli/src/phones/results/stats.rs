@@ -1,5 +1,6 @@
 //! What one thread counted and timed, and how threads' figures are added up.
 
+use super::accepting::Strain;
 use crate::phones::clock::{Micros, NEVER, SECOND, to_secs};
 use crate::phones::workload::Kind;
 use hdrhistogram::Histogram;
@@ -149,6 +150,8 @@ pub struct Stats {
     /// When good handshakes began and when they were confirmed, each with its gateway.
     pub attempts: Vec<(usize, Micros)>,
     pub accepts: Vec<(usize, Micros)>,
+    /// By gateway, as far as any has figures.
+    pub strains: Vec<Strain>,
     pub returns: Vec<Return>,
 }
 
@@ -166,6 +169,7 @@ impl Default for Stats {
             examples: BTreeMap::new(),
             attempts: Vec::new(),
             accepts: Vec::new(),
+            strains: Vec::new(),
             returns: Vec::new(),
         }
     }
@@ -206,6 +210,13 @@ impl Stats {
             self.populations.resize_with(index + 1, PopulationStats::default);
         }
         &mut self.populations[index]
+    }
+
+    pub fn strain(&mut self, gateway: usize) -> &mut Strain {
+        if self.strains.len() <= gateway {
+            self.strains.resize_with(gateway + 1, Strain::default);
+        }
+        &mut self.strains[gateway]
     }
 
     pub fn everybody(&self) -> PopulationStats {
@@ -291,6 +302,7 @@ impl Stats {
         self.examples.extend(other.examples.clone());
         self.attempts.extend(&other.attempts);
         self.accepts.extend(&other.accepts);
+        other.strains.iter().enumerate().for_each(|(gateway, theirs)| self.strain(gateway).add(theirs));
         self.returns.extend(&other.returns);
     }
 }

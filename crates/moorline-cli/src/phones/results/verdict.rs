@@ -1,7 +1,7 @@
 //! Decides whether promises were kept, the delay budget was met, and the delays can be trusted.
 
 use super::Record;
-use super::accepting::{Gap, longest_gap};
+use super::accepting::{Gap, gaps};
 use super::stats::{FAULTS, Group, Stats, Timings};
 use crate::phones::clock::{Micros, NEVER, SECOND, to_secs};
 use crate::phones::workload::{Action, Network};
@@ -57,12 +57,10 @@ impl Verdict {
             broken.push("no datagram came back".into());
         }
 
-        let unloaded = accept_gap(world, stats, &[Action::Flood, Action::Surge]);
+        let unloaded = accept_gap(world, stats, &[Action::Flood, Action::Surge], true);
         let is_long = unloaded.length > ACCEPT_STOPPED.length + 2 * world.workload.round_trip();
-        // A gateway that is visibly overloaded may refuse everybody.
-        let is_shedding = stats.of(Group::Handshake, "refused") >= unloaded.attempts as u64 && !is_prompt;
         let accepting_stopped =
-            is_long && unloaded.attempts >= ACCEPT_STOPPED.attempts && !is_shedding && !world.setting.expect_outages;
+            is_long && unloaded.attempts >= ACCEPT_STOPPED.attempts && !world.setting.expect_outages;
         if accepting_stopped {
             broken.push(format!("accepting stopped for {:.1} s", to_secs(unloaded.length)));
         }
@@ -73,7 +71,7 @@ impl Verdict {
             is_lossless && stats.datagrams_lost() as f64 > DATAGRAM_LOSS_LIMIT * stats.datagrams_sent as f64;
         Self {
             within_budget: is_prompt && !drops_datagrams && broken.is_empty() && !fell_behind && record.ramp_complete,
-            accept_gap: accept_gap(world, stats, &[]).length,
+            accept_gap: accept_gap(world, stats, &[], false).length,
             invalid: own_failings(record, stats),
             accepting_stopped,
             broken,
@@ -82,8 +80,9 @@ impl Verdict {
     }
 }
 
-/// The longest gap of any gateway, outside its kills and pauses and the `excused` events.
-fn accept_gap(world: &World, stats: &Stats, excused: &[Action]) -> Gap {
+/// The longest gap of any gateway, outside its kills and pauses and the `excused` events. With `may_shed`, a gateway
+/// that is visibly overloaded may refuse everybody.
+fn accept_gap(world: &World, stats: &Stats, excused: &[Action], may_shed: bool) -> Gap {
     let by_gateway = |moments: &[(usize, Micros)]| {
         let mut lists = vec![Vec::new(); world.targets.len()];
         moments.iter().for_each(|&(gateway, at)| lists[gateway].push(at));
@@ -92,11 +91,16 @@ fn accept_gap(world: &World, stats: &Stats, excused: &[Action]) -> Gap {
     let (attempts, accepts) = (by_gateway(&stats.attempts), by_gateway(&stats.accepts));
     let events =
         world.workload.events.iter().filter(|event| excused.contains(&event.action) && !stats.window.is_empty());
-    let gaps = world.targets.iter().enumerate().map(|(gateway, target)| {
+    let gaps = world.targets.iter().enumerate().flat_map(|(gateway, target)| {
         let history = target.history.lock();
         let outages = history.kills.iter().chain(&history.pauses).cloned();
         let spans: Vec<_> = events.clone().map(|event| event.span(stats.window.start)).chain(outages).collect();
-        longest_gap(&attempts[gateway], &accepts[gateway], &spans)
+        let strain = stats.strains.get(gateway).filter(|_| may_shed);
+        let is_shed = move |since: Micros, gap| {
+            strain.is_some_and(|it| it.excuses(since.saturating_sub(stats.window.start), gap))
+        };
+        let gaps = gaps(&attempts[gateway], &accepts[gateway], &spans).into_iter();
+        gaps.filter_map(move |(since, gap)| (!is_shed(since, gap)).then_some(gap))
     });
     // A long gap with hardly an attempt in it must not hide another gateway's real one.
     gaps.max_by_key(|gap| (gap.attempts >= ACCEPT_STOPPED.attempts, gap.length)).unwrap_or_default()
