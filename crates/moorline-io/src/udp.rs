@@ -190,11 +190,18 @@ pub fn open_client(socket: Socket, bindings: Arc<Bindings>, worker: usize) -> io
     })
 }
 
+/// The smaller of a socket's buffers, in the terms of the request, if that was not granted.
+fn capped_buffers(socket: &Socket) -> io::Result<Option<usize>> {
+    // Linux reports twice what it grants (socket(7)).
+    let factor = if cfg!(target_os = "linux") { 2 } else { 1 };
+    let granted = socket.recv_buffer_size()?.min(socket.send_buffer_size()?) / factor;
+    Ok((granted < SOCKET_BUFFER).then_some(granted))
+}
+
 /// The datapaths of a server's workers, which share the address of `socket`. While any is open, no other server can
 /// have that address.
 pub fn open_server(socket: Socket, workers: usize, options: SocketOptions) -> io::Result<(Vec<Box<dyn Io>>, Steer)> {
-    let granted = socket.recv_buffer_size()?.min(socket.send_buffer_size()?);
-    if granted < SOCKET_BUFFER {
+    if let Some(granted) = capped_buffers(&socket)? {
         tracing::warn!(
             granted,
             "the system caps socket buffers, so a short pause loses datagrams. On Linux, raise net.core.rmem_max and \
@@ -240,4 +247,20 @@ fn share<B: Backend>(socket: &Socket, workers: usize, options: SocketOptions) ->
     let open =
         |worker| Ok(Box::new(Udp::<B> { receives: worker == 0, ..Udp::new(socket.try_clone()?, options)? }) as _);
     Ok(((0..workers).map(open).collect::<io::Result<_>>()?, Box::new(|_| {})))
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+    use crate::socket::linux::set;
+
+    #[test]
+    fn buffers_of_half_the_request_count_as_capped() {
+        let socket = bind("127.0.0.1:0".parse().unwrap(), crate::tests::OPTIONS).unwrap();
+        let half = SOCKET_BUFFER / 2;
+        socket.set_recv_buffer_size(half).unwrap();
+        // Without the privilege the host's own cap may be lower still.
+        set(&socket, libc::SOL_SOCKET, libc::SO_RCVBUFFORCE, &(half as libc::c_int)).ok();
+        assert!(capped_buffers(&socket).unwrap().is_some_and(|granted| granted <= half));
+    }
 }
