@@ -5,6 +5,7 @@ use moorline_core::Instant;
 use moorline_core::driver::{Interest, Next, Worker};
 use moorline_io::{Io, SystemClock, now};
 use smallvec::SmallVec;
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicBool, Ordering::*};
@@ -71,6 +72,24 @@ impl Wake for Signals {
     }
 }
 
+thread_local! {
+    static IS_IN_STEP: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether the caller holds up a worker if it waits.
+pub(crate) fn is_in_step() -> bool {
+    IS_IN_STEP.get()
+}
+
+/// Puts back what [`is_in_step`] was.
+struct Step(bool);
+
+impl Drop for Step {
+    fn drop(&mut self) {
+        IS_IN_STEP.set(self.0);
+    }
+}
+
 /// A worker that the host runs itself, from [`ServerBuilder::serve_hosted`](crate::ServerBuilder::serve_hosted) or
 /// [`ClientBuilder::bind_hosted`](crate::ClientBuilder::bind_hosted). Its connections' handlers run inside
 /// [`Self::step`], and nothing happens to them between steps.
@@ -92,6 +111,7 @@ impl Driver {
 
     /// Does a bounded piece of work, and says when to call again. It never waits. Times are those of [`crate::now`].
     pub fn step(&mut self) -> Next {
+        let _step = Step(IS_IN_STEP.replace(true));
         if self.signals.is_stopping.load(Acquire) {
             self.worker.stop();
         }

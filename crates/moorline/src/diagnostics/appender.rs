@@ -95,7 +95,10 @@ pub(super) fn open(path: &Path) -> io::Result<File> {
 
 impl Drop for Appender {
     fn drop(&mut self) {
-        self.flush();
+        // A worker may hold the last reference, as after a reload. The thread still writes what was taken.
+        if !crate::driver::is_in_step() {
+            self.flush();
+        }
     }
 }
 

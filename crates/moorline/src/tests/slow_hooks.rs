@@ -43,3 +43,22 @@ fn a_certificate_hook_that_blocks_holds_up_no_established_connection() {
     drop(closed_gate);
     eventually(|| server.endpoint().total(Metric::HandshakesCompleted) == 4);
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_worker_does_not_wait_for_the_hung_key_log_of_the_settings_that_it_replaces() {
+    let (server, directory) = (server().workers(1).serve(ANY_PORT, echo).unwrap(), tempfile::tempdir().unwrap());
+    let client = client().bind(ANY_PORT).unwrap();
+    let (phone, began) = (Phone::connect(&client, server.local_addr()), std::time::Instant::now());
+    for reload in 0..30 {
+        let path = directory.path().join(reload.to_string());
+        let log = key_log(&path).unwrap();
+        // Opening a FIFO that has no reader never returns.
+        std::fs::remove_file(&path).unwrap();
+        rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+        log.log("LABEL", &[1], &[2]);
+        server.endpoint().set_server_tls(server_tls().key_log(log).build().unwrap());
+        phone.expect_echo(1);
+    }
+    assert!(began.elapsed() < 15 * crate::disk::PATIENCE, "most reloads waited for the disk");
+}
