@@ -22,7 +22,8 @@ pub struct Arguments {
 
 pub fn run(Arguments { names, cert, key }: Arguments) -> Result<ExitCode> {
     write_self_signed(&names, &cert, &key)?;
-    println!("wrote {} and {} for {}", cert.display(), key.display(), names.join(", "));
+    let done = format!("wrote {} and {} for {}", cert.display(), key.display(), names.join(", "));
+    writeln!(std::io::stdout(), "{done}").with_context(|| format!("{done}, but cannot write to standard output"))?;
     Ok(ExitCode::SUCCESS)
 }
 

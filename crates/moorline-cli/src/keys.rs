@@ -1,8 +1,12 @@
 //! `moorline keys`: creates a fleet's keyring, and replaces its secret in three steps.
 
-use anyhow::{Result, bail, ensure};
-use moorline::{Keyring, Secret, Stage, files};
-use std::path::PathBuf;
+use anyhow::{Context, Result, bail};
+use moorline::files::{self, FileError};
+use moorline::{Keyring, Secret, Stage};
+use std::fs::{File, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
@@ -90,30 +94,29 @@ fn successor_id(keyring: &Keyring) -> u8 {
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     match arguments {
         Arguments::Create { file } => {
-            ensure!(!file.exists(), "{} already exists: `moorline keys roll` replaces a secret", file.display());
             let keyring = Keyring::random();
-            files::write_keyring(&file, &keyring)?;
-            list(&keyring);
+            match files::create_keyring(&file, &keyring) {
+                Err(FileError::Write { cause, .. }) if cause.kind() == io::ErrorKind::AlreadyExists => {
+                    bail!("{} already exists: `moorline keys roll` replaces a secret", file.display())
+                }
+                result => result?,
+            }
+            print(&list(&keyring)).with_context(|| format!("{} has been created, but is not shown", file.display()))?;
         }
         Arguments::Show { file } => {
             let keyring = files::read_keyring(&file)?;
-            list(&keyring);
-            println!("The next roll is {}.", Step::next_for(&keyring).describe());
+            print(&format!("{}The next roll is {}.\n", list(&keyring), Step::next_for(&keyring).describe()))?;
         }
         Arguments::QuicLb { file } => {
-            let keyring = files::read_keyring(&file)?;
-            println!("config  server-id-length  nonce-length  key");
-            for secret in keyring.secrets() {
-                println!(
-                    "{:<6}  {:<16}  {:<12}  {:032x}",
-                    secret.config_id,
-                    2,
-                    14,
-                    u128::from_be_bytes(secret.quic_lb_key())
-                );
+            let mut table = String::from("config  server-id-length  nonce-length  key\n");
+            for secret in files::read_keyring(&file)?.secrets() {
+                let key = u128::from_be_bytes(secret.quic_lb_key());
+                table += &format!("{:<6}  {:<16}  {:<12}  {key:032x}\n", secret.config_id, 2, 14);
             }
+            print(&table)?;
         }
         Arguments::Roll { file, step } => {
+            let _lock = lock(&file).with_context(|| format!("cannot roll {}", file.display()))?;
             let keyring = files::read_keyring(&file)?;
             let next = Step::next_for(&keyring);
             if step.is_some_and(|step| step != next) {
@@ -121,17 +124,32 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             }
             let keyring = next.take(&keyring)?;
             files::write_keyring(&file, &keyring)?;
-            list(&keyring);
-            println!("Took {}.", next.describe());
-            println!("Copy the file to every gateway and send each SIGHUP before the next roll.");
+            let advice = "Copy the file to every gateway and send each SIGHUP before the next roll.";
+            print(&format!("{}Took {}.\n{advice}\n", list(&keyring), next.describe()))
+                .with_context(|| format!("{} has been rolled, but is not shown", file.display()))?;
         }
     }
     Ok(ExitCode::SUCCESS)
 }
 
-fn list(keyring: &Keyring) {
-    println!("config  stage     fingerprint");
-    for secret in keyring.secrets() {
-        println!("{:<6}  {:<8}  {}", secret.config_id, files::stage_name(secret.stage), files::fingerprint(secret));
+/// Keeps other rolls out. One that has just ended has put another file in the place of the one that it locked.
+fn lock(path: &Path) -> Result<File> {
+    // NFS locks only what is open for writing, and a keyring may be read-only.
+    let file = File::options().read(true).write(true).open(path).or_else(|_| File::open(path))?;
+    match file.try_lock() {
+        Ok(()) if file.metadata()?.ino() == path.metadata()?.ino() => Ok(file),
+        Err(TryLockError::Error(error)) => Err(error).context("cannot lock it"),
+        _ => bail!("another roll of it is under way"),
     }
+}
+
+fn print(text: &str) -> Result<()> {
+    io::stdout().write_all(text.as_bytes()).context("cannot write to standard output")
+}
+
+fn list(keyring: &Keyring) -> String {
+    let row = |secret: &Secret| {
+        format!("{:<6}  {:<8}  {}\n", secret.config_id, files::stage_name(secret.stage), files::fingerprint(secret))
+    };
+    format!("config  stage     fingerprint\n{}", String::from_iter(keyring.secrets().iter().map(row)))
 }

@@ -80,6 +80,42 @@ pub fn private_file() -> std::fs::OpenOptions {
     options
 }
 
+/// Whether `path` still names this open file. Off Unix, whether it names any.
+pub fn is_at(file: &std::fs::File, path: &Path) -> io::Result<bool> {
+    #[cfg(unix)]
+    let identity =
+        |it: std::fs::Metadata| (std::os::unix::fs::MetadataExt::dev(&it), std::os::unix::fs::MetadataExt::ino(&it));
+    #[cfg(not(unix))]
+    let identity = drop;
+    Ok(path.metadata().ok().map(identity) == Some(identity(file.metadata()?)))
+}
+
+/// Gives `new` the owner, the group and their permissions of the file at `old`, and on Linux its ACL. Other users get none.
+#[cfg(unix)]
+pub fn copy_access(old: &Path, new: &std::fs::File) -> io::Result<()> {
+    use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+    let metadata = old.metadata()?;
+    fchown(new, Some(metadata.uid()), Some(metadata.gid()))?;
+    // With an ACL, the mode's group bits are its mask. Without one, they must not wake what the directory handed down.
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::fs::{XattrFlags, fremovexattr, fsetxattr, getxattr};
+        use rustix::io::Errno;
+        const ACL: &str = "system.posix_acl_access";
+        const XATTR_SIZE_MAX: usize = 64 << 10;
+        let mut acl = vec![0; XATTR_SIZE_MAX];
+        match getxattr(old, ACL, &mut acl[..]) {
+            Ok(len) => fsetxattr(new, ACL, &acl[..len], XattrFlags::empty())?,
+            Err(Errno::NODATA) => {
+                fremovexattr(new, ACL).or_else(|error| if error == Errno::NODATA { Ok(()) } else { Err(error) })?
+            }
+            Err(Errno::NOTSUP) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    new.set_permissions(PermissionsExt::from_mode(metadata.mode() & 0o770))
+}
+
 /// Starts a thread that shares no descriptor with its process but the standard three, on Linux 5.9 or later.
 /// `work` can use only the files that it opens itself, and must give none to another thread.
 pub fn spawn_without_descriptors(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {

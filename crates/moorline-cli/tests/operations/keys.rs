@@ -2,7 +2,7 @@
 
 use crate::site::Site;
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{PermissionsExt, symlink};
 
 fn stages(site: &Site, file: &str) -> String {
     let text = fs::read_to_string(site.path(file)).unwrap();
@@ -57,4 +57,70 @@ fn a_balancer_is_given_each_secrets_quic_lb_key() {
     // HMAC-SHA256 of "moorline v1 connection id" and three zero bytes, cut to 16 bytes.
     let row = ["0", "2", "14", "7b6fe4a6879fdd1021c776bec00958d7"];
     assert_eq!(listing.lines().nth(1).unwrap().split_whitespace().collect::<Vec<_>>(), row);
+}
+
+#[test]
+fn of_two_commands_that_write_one_keyring_at_once_only_one_succeeds() {
+    let site = Site::new();
+    for round in 0..30 {
+        for words in [format!("keys create {round}"), format!("keys roll {round} --step add")] {
+            let outputs =
+                [(); 2].map(|()| site.command(&words).spawn().unwrap()).map(|it| it.wait_with_output().unwrap());
+            let winners = Vec::from_iter(outputs.into_iter().filter(|output| output.status.success()));
+            assert_eq!(winners.len(), 1, "{words}");
+            let (told, kept) =
+                (String::from_utf8_lossy(&winners[0].stdout), site.succeed(&format!("keys show {round}")));
+            assert!(told.starts_with(kept.split_once("The next").unwrap().0), "{told}{kept}");
+        }
+    }
+}
+
+#[test]
+fn a_link_without_a_target_is_not_replaced() {
+    let site = Site::new();
+    symlink("target", site.path("link")).unwrap();
+    assert!(site.fail("keys create link").contains("already exists"));
+    assert!(moorline::files::write_keyring(site.path("link"), &moorline::Keyring::random()).is_err());
+    assert!(site.path("link").is_symlink());
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn output_to_a_full_disk_is_an_error_that_says_what_was_written() {
+    let site = Site::new();
+    for (words, cause) in [
+        ("keys roll keyring", "keyring has been rolled, but"),
+        ("keys create new", "new has been created, but"),
+        ("keys show keyring", "No space"),
+        ("keys quic-lb keyring", "No space"),
+        ("cert --cert a --key b", "wrote a and b"),
+    ] {
+        let output = site.command(words).stdout(fs::File::create("/dev/full").unwrap()).output().unwrap();
+        let error = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code() == Some(1) && error.contains(cause), "{words}: {error}");
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_roll_keeps_the_keyrings_acl_and_takes_none_from_its_directory() {
+    use rustix::fs::{XattrFlags, getxattr, setxattr};
+    const ACCESS: &str = "system.posix_acl_access";
+    // Version 2, then the owner's rw, this user's r, none for the group, a mask of r, and none for others.
+    let readable_by = |user: u32| {
+        let entries = [(1u16, 6u16, u32::MAX), (2, 4, user), (4, 0, u32::MAX), (16, 4, u32::MAX), (32, 0, u32::MAX)];
+        let entries = entries
+            .map(|(tag, rights, id)| [&tag.to_le_bytes()[..], &rights.to_le_bytes(), &id.to_le_bytes()].concat());
+        [2u32.to_le_bytes().to_vec(), entries.concat()].concat()
+    };
+    let site = Site::new();
+    site.succeed("keys create plain");
+    fs::set_permissions(site.path("plain"), PermissionsExt::from_mode(0o640)).unwrap();
+    setxattr(site.path("keyring"), ACCESS, &readable_by(990), XattrFlags::empty()).unwrap();
+    setxattr(site.path(""), "system.posix_acl_default", &readable_by(991), XattrFlags::empty()).unwrap();
+    for (file, expected) in [("keyring", Ok(readable_by(990))), ("plain", Err(rustix::io::Errno::NODATA))] {
+        site.succeed(&format!("keys roll {file}"));
+        let mut acl = [0; 100];
+        assert_eq!(getxattr(site.path(file), ACCESS, &mut acl[..]).map(|len| acl[..len].to_vec()), expected, "{file}");
+    }
 }

@@ -5,7 +5,7 @@ use moorline_core::keys::{Keyring, Secret, Stage};
 use ring::hmac;
 use std::io::{self, Write};
 #[cfg(unix)]
-use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 const MAGIC: &str = "moorline-keyring";
@@ -39,15 +39,19 @@ pub fn read_keyring(path: impl AsRef<Path>) -> Result<Keyring, FileError> {
 
 /// Writes a keyring. A reader, or a crash, finds either the old file or the new one, whole.
 ///
-/// Only its owner can read a new file. One that is replaced keeps its owner, its group and their permissions, and
-/// gives other users none. A symbolic link keeps its target.
+/// Only its owner can read a new file. One that is replaced keeps its owner, its group, their permissions and on Linux
+/// its ACL, and gives other users none. A symbolic link keeps its target, which must exist.
 pub fn write_keyring(path: impl AsRef<Path>, keyring: &Keyring) -> Result<(), FileError> {
     let path = path.as_ref();
-    let mut text = format!("{MAGIC} {VERSION}\n");
-    for secret in keyring.secrets() {
-        text += &format!("{} {} {}\n", secret.config_id, stage_name(secret.stage), hex::encode(secret.bytes));
-    }
-    replace(path, &text).map_err(|cause| FileError::Write { path: path.into(), cause })
+    let target = if path.is_symlink() { path.canonicalize() } else { Ok(path.into()) };
+    target.and_then(|target| put(&target, keyring, true)).map_err(|cause| FileError::Write { path: path.into(), cause })
+}
+
+/// Like [`write_keyring`], but it fails with [`io::ErrorKind::AlreadyExists`] if anything is at the path, even if that
+/// came at the same moment.
+pub fn create_keyring(path: impl AsRef<Path>, keyring: &Keyring) -> Result<(), FileError> {
+    let path = path.as_ref();
+    put(path, keyring, false).map_err(|cause| FileError::Write { path: path.into(), cause })
 }
 
 /// The word for a stage in a keyring file.
@@ -65,19 +69,25 @@ pub fn fingerprint(secret: &Secret) -> String {
     hex::encode(&hmac::sign(&key, b"moorline fingerprint").as_ref()[..4])
 }
 
-fn replace(path: &Path, text: &str) -> io::Result<()> {
-    let path = if path.exists() { path.canonicalize()? } else { std::path::absolute(path)? };
+fn put(path: &Path, keyring: &Keyring, may_replace: bool) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
     let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
     // Created with mode 0600.
     let mut file = tempfile::NamedTempFile::new_in(directory)?;
     #[cfg(unix)]
-    if let Ok(old) = path.metadata() {
-        fchown(&file, Some(old.uid()), Some(old.gid()))?;
-        file.as_file().set_permissions(PermissionsExt::from_mode(old.mode() & 0o770))?;
+    if may_replace && path.exists() {
+        crate::sys::copy_access(&path, file.as_file())?;
     }
-    file.write_all(text.as_bytes())?;
+    writeln!(file, "{MAGIC} {VERSION}")?;
+    for secret in keyring.secrets() {
+        writeln!(file, "{} {} {}", secret.config_id, stage_name(secret.stage), hex::encode(secret.bytes))?;
+    }
     file.as_file().sync_all()?;
-    file.persist(&path)?;
+    if may_replace {
+        file.persist(&path)?
+    } else {
+        file.persist_noclobber(&path)?
+    };
     #[cfg(unix)]
     std::fs::File::open(directory)?.sync_all()?;
     Ok(())
@@ -159,7 +169,7 @@ mod tests {
     #[cfg(unix)]
     #[test]
     fn writing_replaces_a_links_target_with_a_private_file() {
-        use std::os::unix::fs::symlink;
+        use std::os::unix::fs::{PermissionsExt, symlink};
         let directory = tempfile::tempdir().unwrap();
         let (target, link) = (directory.path().join("target"), directory.path().join("link"));
         std::fs::write(&target, "old").unwrap();

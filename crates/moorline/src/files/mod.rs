@@ -7,7 +7,7 @@ mod gateway_list;
 mod keyring;
 
 pub use gateway_list::read_gateway_list;
-pub use keyring::{fingerprint, read_keyring, stage_name, write_keyring};
+pub use keyring::{create_keyring, fingerprint, read_keyring, stage_name, write_keyring};
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};
