@@ -50,6 +50,8 @@ impl Hints {
         let (mut store, (found, inheritance)) = (store(directory, address, gateway)?, channel());
         let file_name = store.own_name().to_owned();
         let recorder = Arc::new(Recorder::start(directory.into(), move |task| match task {
+            Task::AwaitTurn => Ok(()),
+            Task::Check => store.check(),
             Task::Inherit => {
                 let hints = store.inherit();
                 found.send(hints.as_ref().cloned().unwrap_or_default()).ok();
@@ -64,7 +66,7 @@ impl Hints {
             Task::DeleteOwn => store.delete_own(),
         })?);
         let Ok(hints) = inheritance.recv_timeout(PATIENCE) else {
-            recorder.fail(io::Error::new(io::ErrorKind::TimedOut, "the disk does not answer"));
+            recorder.report_no_answer();
             return Ok((Self { recorder, file_name, committed: None }, Vec::new()));
         };
         let replaying = Arc::new(recorder.clone());
@@ -92,11 +94,12 @@ impl Hints {
         let (store, (committed, commit)) = (store(directory, address, gateway)?.continuing(name), channel());
         let (file_name, mut store) = (store.own_name().to_owned(), Some(store));
         let recorder = Recorder::start(directory.into(), move |task| {
-            store.take_if(|_| matches!(task, Task::Inherit) && commit.recv().is_err());
+            store.take_if(|_| matches!(task, Task::AwaitTurn) && commit.recv().is_err());
             store.as_mut().map_or(Ok(()), |store| match task {
                 Task::Inherit => store.own_file().map(drop),
                 Task::Write { bytes, offset } => store.write_at(bytes, offset),
-                Task::DeleteInherited => Ok(()),
+                Task::Check => store.check(),
+                Task::AwaitTurn | Task::DeleteInherited => Ok(()),
                 Task::DeleteOwn => store.delete_own(),
             })
         })?;

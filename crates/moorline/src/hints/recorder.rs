@@ -1,21 +1,23 @@
 //! Writing this process's hints, one record for each slot.
 
 use super::record::{Hint, RECORD_LEN};
-use crate::disk::{DiskThread, Failure};
+use crate::disk::{DiskThread, Failure, PATIENCE};
 use crate::sync::lock;
 use moorline_core::{RestartHints, Route};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::mpsc::{RecvTimeoutError, SyncSender, sync_channel};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, mem, thread};
 
 /// After a failed write. The workers' next flush then tries again.
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// After a good one. A wake-up for each handshake would add a twentieth to its cost.
 const GATHER_FOR: Duration = Duration::from_millis(4);
+/// Without a write, so that the hints of quiet phones are put back too.
+const CHECK_EVERY: Duration = Duration::from_secs(1);
 
 /// The newest record of each slot that is not yet written. So it stays bounded while a disk hangs or is full.
 type Changes = BTreeMap<u32, [u8; RECORD_LEN]>;
@@ -25,6 +27,8 @@ struct Requests {
     changes: Changes,
     delete_inherited: bool,
     ending: Option<Ending>,
+    /// While the thread waits for the disk: since when, or when that was last reported.
+    waiting_since: Option<Instant>,
 }
 
 /// What becomes of the file when its recorder closes.
@@ -37,8 +41,14 @@ pub(super) enum Ending {
 
 /// What the disk thread asks of the store.
 pub(super) enum Task<'a> {
+    /// The only one that may take long for a good reason.
+    AwaitTurn,
     Inherit,
-    Write { bytes: &'a [u8], offset: u64 },
+    Check,
+    Write {
+        bytes: &'a [u8],
+        offset: u64,
+    },
     DeleteInherited,
     DeleteOwn,
 }
@@ -63,8 +73,17 @@ impl Recorder {
         let (requests, (wake, wakes)) = (Arc::<Mutex<Requests>>::default(), sync_channel(1));
         let shared = requests.clone();
         let thread = DiskThread::spawn("restart-hints", move |failure| {
+            failure.note(store(Task::AwaitTurn));
+            let mut store = |task: Task<'_>| {
+                lock(&shared).waiting_since = Some(Instant::now());
+                let result = store(task);
+                lock(&shared).waiting_since = None;
+                result
+            };
             failure.note(store(Task::Inherit));
-            wakes.iter().any(|()| serve(&shared, &mut store, failure));
+            while wakes.recv_timeout(CHECK_EVERY) != Err(RecvTimeoutError::Disconnected)
+                && !serve(&shared, &mut store, failure)
+            {}
         })?;
         Ok(Self { requests, wake, thread, directory, failures: 0.into() })
     }
@@ -78,8 +97,8 @@ impl Recorder {
         self.wake.try_send(()).ok();
     }
 
-    pub fn fail(&self, error: io::Error) {
-        self.thread.failure.note::<()>(Err(error));
+    pub fn report_no_answer(&self) {
+        self.thread.failure.note::<()>(Err(io::Error::new(io::ErrorKind::TimedOut, "the disk does not answer")));
     }
 
     pub fn delete_inherited(&self) {
@@ -103,6 +122,9 @@ fn serve(requests: &Mutex<Requests>, store: &mut impl FnMut(Task<'_>) -> io::Res
     drop(shared);
     if delete_inherited {
         failure.note(store(Task::DeleteInherited));
+    }
+    if ending.is_none() {
+        failure.note(store(Task::Check));
     }
     if let Some(ending) = ending {
         failure.note(if ending == Ending::Delete { store(Task::DeleteOwn) } else { write(&changes, store) });
@@ -139,8 +161,16 @@ impl RestartHints for Recorder {
     }
 
     fn flush(&self) -> bool {
-        if !lock(&self.requests).changes.is_empty() {
+        let mut requests = lock(&self.requests);
+        let has_changes = !requests.changes.is_empty();
+        let overdue = requests.waiting_since.as_mut().filter(|since| since.elapsed() > PATIENCE);
+        let is_frozen = overdue.map(|since| *since = Instant::now()).is_some();
+        drop(requests);
+        if has_changes {
             self.wake();
+        }
+        if is_frozen {
+            self.report_no_answer();
         }
         let Some(error) = self.thread.failure.take() else { return true };
         // Ever more rarely, since a full disk fails twice a second.
@@ -217,5 +247,19 @@ mod tests {
         recorder.forget(9);
         drop((release, recorder));
         assert_eq!(Vec::from_iter(writes), [(2, vec![Some(5), Some(3)]), (5, vec![Some(4)]), (9, vec![None])]);
+    }
+
+    #[test]
+    fn a_disk_that_freezes_is_reported() {
+        let (_thaw, frozen) = channel::<()>();
+        let disk = move |task: Task<'_>| {
+            if matches!(task, Task::Write { .. }) {
+                frozen.recv().ok();
+            }
+            Ok(())
+        };
+        let recorder = Recorder::start("disk".into(), disk).unwrap();
+        recorder.forget(1);
+        eventually(|| !recorder.flush());
     }
 }

@@ -14,6 +14,13 @@ const EXTENSION: &str = ".hints";
 /// Another address's unlocked file is deleted after this long, since its server is not coming back.
 pub(super) const ABANDONED_AFTER: Duration = Duration::from_secs(86_400);
 
+/// A file's length and time of change.
+type Stamp = (u64, SystemTime);
+
+fn stamp(file: fs::Metadata) -> io::Result<Stamp> {
+    Ok((file.len(), file.modified()?))
+}
+
 pub(super) struct Store {
     directory: PathBuf,
     /// Names the files of one address and gateway number.
@@ -21,13 +28,15 @@ pub(super) struct Store {
     own_name: String,
     inherited: Vec<PathBuf>,
     own: Option<(PathBuf, File)>,
+    /// How this process left its file.
+    stamp: Option<Stamp>,
 }
 
 impl Store {
     pub fn new(directory: PathBuf, prefix: String) -> Self {
         let started = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
         let own_name = format!("{prefix}{started}{EXTENSION}");
-        Self { directory, prefix, own_name, inherited: Vec::new(), own: None }
+        Self { directory, prefix, own_name, inherited: Vec::new(), own: None, stamp: None }
     }
 
     /// Goes on with a predecessor's file, once that has let go of it.
@@ -71,7 +80,29 @@ impl Store {
     pub fn write_at(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {
         let file = self.own_file()?;
         file.seek(SeekFrom::Start(offset))?;
-        file.write_all(bytes)
+        let written = file.write_all(bytes);
+        self.stamp = file.metadata().and_then(stamp).ok();
+        written
+    }
+
+    /// Puts the file back if it has been deleted or replaced, as by a cleaner or from a backup. It is still open, so
+    /// nothing is lost unless it was overwritten in place.
+    pub fn check(&mut self) -> io::Result<()> {
+        let Some((path, file)) = &self.own else { return Ok(()) };
+        let ours = stamp(file.metadata()?)?;
+        if self.stamp.replace(ours).is_some_and(|left| left != ours) {
+            return Err(io::Error::other(format!("another program has changed {}", path.display())));
+        }
+        if !sys::is_at(file, path)? {
+            // What is there instead may be locked, or not ours to write.
+            fs::remove_file(path).ok();
+            let (path, mut copy) = self.create()?;
+            (&*file).rewind()?;
+            io::copy(&mut &*file, &mut copy)?;
+            self.stamp = copy.metadata().and_then(stamp).ok();
+            self.own = Some((path, copy));
+        }
+        Ok(())
     }
 
     /// Creates it if need be.
@@ -83,7 +114,7 @@ impl Store {
     fn create(&self) -> io::Result<(PathBuf, File)> {
         sys::make_private_dir(&self.directory)?;
         let path = self.directory.join(&self.own_name);
-        let file = sys::private_file().write(true).create(true).truncate(false).open(&path)?;
+        let file = sys::private_file().read(true).write(true).create(true).truncate(false).open(&path)?;
         file.lock()?;
         Ok((path, file))
     }

@@ -110,3 +110,28 @@ fn a_hint_file_that_is_emptied_under_a_live_server_does_it_no_harm() {
     phones.extend(Phone::crowd(&client, &server, 5));
     phones.iter().for_each(|phone| phone.expect_echo(10));
 }
+
+#[test]
+fn hints_come_back_when_their_directory_is_emptied_or_restored_under_a_quiet_server() {
+    let state = tempfile::tempdir().unwrap();
+    let server = keyed_server(state.path()).serve(ANY_PORT, echo).unwrap();
+    let client = client().config(configured(|config| config.transport.keep_alive = None)).bind(ANY_PORT).unwrap();
+    Phone::crowd(&client, &server, PHONES).iter().for_each(|phone| phone.expect_echo(1));
+    let file = || Some(fs::read_dir(state.path()).ok()?.next()?.unwrap().path());
+    let hints = || {
+        let bytes = file().and_then(|file| fs::read(file).ok()).unwrap_or_default();
+        bytes.chunks(64).filter(|record| record.iter().any(|&byte| byte != 0)).count()
+    };
+    eventually(|| hints() == PHONES);
+    let name = file().unwrap();
+    let bin = tempfile::tempdir().unwrap();
+    fs::rename(state.path(), bin.path().join("state")).unwrap();
+    eventually(|| hints() == PHONES);
+    let older = tempfile::NamedTempFile::new().unwrap();
+    older.persist(&name).unwrap();
+    eventually(|| hints() == PHONES);
+    assert_eq!(server.endpoint().total(Metric::HintFailures), 0);
+
+    // What is overwritten in place has no copy.
+    eventually(|| fs::write(&name, "").is_ok() && server.endpoint().total(Metric::HintFailures) > 0);
+}
