@@ -2,13 +2,15 @@
 
 use anyhow::{Context, Result, ensure};
 use moorline::rustls::KeyLog;
+use parking_lot::Mutex;
 use std::io::{self, IsTerminal};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::{Layer, layer::SubscriberExt, util::SubscriberInitExt};
 
+const DEFAULT_FILTER: &str = "info";
 /// Past this, queued log lines are dropped.
 const UNWRITTEN_LINES_MAX: usize = 8192;
 
@@ -16,7 +18,7 @@ const UNWRITTEN_LINES_MAX: usize = 8192;
 #[group(skip)]
 pub struct Arguments {
     /// What to log on standard error, such as `warn` or `info,moorline_core=debug`
-    #[arg(long, global = true, env = "MOORLINE_LOG", value_name = "FILTER", default_value = "info")]
+    #[arg(long, global = true, env = "MOORLINE_LOG", value_name = "FILTER", default_value = DEFAULT_FILTER)]
     #[arg(value_parser = parse_filter, display_order = 998)]
     log: Targets,
     /// The form of a log line
@@ -47,18 +49,24 @@ impl Arguments {
     }
 }
 
-/// The log of TLS secrets that `SSLKEYLOGFILE` asks for.
+/// The log of TLS secrets that `SSLKEYLOGFILE` asks for. A reload goes on with the one in use, and so with its limits.
 pub fn key_log() -> Result<Option<Arc<dyn KeyLog>>> {
-    let path = std::env::var_os("SSLKEYLOGFILE").filter(|path| !path.is_empty());
-    path.map(|path| moorline::key_log(&path).with_context(|| format!("cannot write SSLKEYLOGFILE {path:?}")))
-        .transpose()
+    static IN_USE: Mutex<Option<Weak<dyn KeyLog>>> = Mutex::new(None);
+    let Some(path) = std::env::var_os("SSLKEYLOGFILE").filter(|path| !path.is_empty()) else { return Ok(None) };
+    let mut in_use = IN_USE.lock();
+    let log = in_use.as_ref().and_then(Weak::upgrade).map_or_else(|| moorline::key_log(&path), Ok);
+    let log = log.with_context(|| format!("cannot write SSLKEYLOGFILE {path:?}"))?;
+    *in_use = Some(Arc::downgrade(&log));
+    Ok(Some(log))
 }
 
-/// `Targets` takes any unknown word for a module's name, so a misspelt level would silence the whole log.
+/// `Targets` takes any unknown word for a module's name, and no word for `error`, so a slip would silence the log.
 fn parse_filter(text: &str) -> Result<Targets> {
-    for word in text.split(',').filter(|directive| !directive.contains('=')) {
-        let is_known = word.parse::<LevelFilter>().is_ok() || word.starts_with("moorline");
+    let directives = Vec::from_iter(text.split(',').map(str::trim).filter(|directive| !directive.is_empty()));
+    for word in &directives {
+        ensure!(!word.ends_with('='), "{word:?} has no level");
+        let is_known = word.contains('=') || word.parse::<LevelFilter>().is_ok() || word.starts_with("moorline");
         ensure!(is_known, "{word:?} is not a level: write off, error, warn, info, debug or trace, or MODULE=LEVEL");
     }
-    Ok(text.parse()?)
+    Ok(if directives.is_empty() { DEFAULT_FILTER.parse()? } else { directives.join(",").parse()? })
 }

@@ -14,7 +14,14 @@ mod top;
 use clap::{Parser, Subcommand};
 use mimalloc::MiMalloc;
 use moorline_heap::FaultAhead;
-use std::process::ExitCode;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::io::{self, Write};
+use std::process::{self, ExitCode};
+use std::thread;
+use std::time::Duration;
+
+/// The second that the log's queue is given, and time for an error's line.
+const LAST_WORDS_MAX: Duration = Duration::from_millis(1500);
 
 #[global_allocator]
 static ALLOCATOR: FaultAhead<MiMalloc> = FaultAhead::new(MiMalloc);
@@ -67,12 +74,33 @@ impl Command {
 
 fn main() -> ExitCode {
     let Arguments { command, logging } = Arguments::parse();
+    let is_gateway = matches!(command, Command::Gateway(_));
     // A gateway's workers must not wait for a slow reader (P5). The tools wait, and so lose no line.
-    let flusher = logging.start(matches!(command, Command::Gateway(_)));
+    let flusher = logging.start(is_gateway);
+    raise_descriptor_limit();
     let outcome = command.run();
+    if is_gateway {
+        exit_soon(outcome.is_err().into());
+    }
     drop(flusher);
     outcome.unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        writeln!(io::stderr(), "error: {error:#}").ok();
         ExitCode::FAILURE
     })
+}
+
+/// A worker takes six, and the usual soft limit of 1,024 is only there for programs that call `select`.
+fn raise_descriptor_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    // If that is refused, whatever lacks a descriptor says so.
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
+}
+
+/// Whatever is still to be written may wait for a reader that never comes back.
+fn exit_soon(status: i32) {
+    let exit = move || {
+        thread::sleep(LAST_WORDS_MAX);
+        process::exit(status)
+    };
+    thread::Builder::new().spawn(exit).ok();
 }

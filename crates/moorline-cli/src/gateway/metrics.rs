@@ -4,20 +4,25 @@ use super::Settings;
 use axum::http::{StatusCode, header::CONTENT_TYPE};
 use axum::routing::get;
 use axum::serve::Listener;
+use hyper::server::conn::http1;
+use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use moorline::{Endpoint, HandedOver, Health, files};
 use prometheus_client::encoding::prometheus_text;
 use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge};
 use prometheus_client::registry::Registry;
+use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinHandle, spawn_blocking};
 
 /// Under the 1 s for which Kubernetes waits, so that the answer names the cause.
 const LIVENESS_PATIENCE: Duration = Duration::from_millis(800);
+/// Past this the oldest is closed, so that idle ones can neither use up the descriptors nor keep a probe out.
+const CONNECTIONS_MAX: usize = 128;
 
 type Info<const LABELS: usize> = Family<[(&'static str, String); LABELS], Gauge>;
 
@@ -111,7 +116,7 @@ impl Listener for Scrapes {
     }
 }
 
-pub async fn serve(listener: Scrapes, endpoint: Endpoint, health: Health, report: Arc<Report>) {
+pub async fn serve(mut listener: Scrapes, endpoint: Endpoint, health: Health, report: Arc<Report>) {
     let page = get(async move || ([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], report.page(&endpoint)));
     let for_readiness = health.clone();
     let readiness = get(async move || verdict(for_readiness.is_ready(), "draining\n"));
@@ -120,8 +125,18 @@ pub async fn serve(listener: Scrapes, endpoint: Endpoint, health: Health, report
         verdict(is_live.unwrap_or(false), "a worker is stuck\n")
     });
     let routes = axum::Router::new().route("/metrics", page).route("/readyz", readiness).route("/healthz", liveness);
-    if let Err(error) = axum::serve(listener, routes).await {
-        tracing::error!("metrics are no longer served: {error}");
+    let mut served = VecDeque::<JoinHandle<_>>::new();
+    loop {
+        let (stream, _) = listener.accept().await;
+        served.retain(|connection| !connection.is_finished());
+        if served.len() == CONNECTIONS_MAX
+            && let Some(oldest) = served.pop_front()
+        {
+            oldest.abort();
+            oldest.await.ok();
+        }
+        let service = TowerToHyperService::new(routes.clone());
+        served.push_back(tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(stream), service)));
     }
 }
 

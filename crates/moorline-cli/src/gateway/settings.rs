@@ -45,15 +45,19 @@ impl Settings {
 fn read_siblings(path: &Path, Arguments { id, listen, .. }: &Arguments) -> Result<HashMap<u16, SocketAddr>> {
     let (list, name, id) = (files::read_gateway_list(path)?, path.display(), id.context("--gateways needs --id")?);
     let is_ours = |address: &SocketAddr| {
-        let is_local = || listen.ip().is_unspecified() && UdpSocket::bind((address.ip(), 0)).is_ok();
+        // Where any address may be bound (`ip_nonlocal_bind`), only the host's own have a route.
+        let bind_and_route = || UdpSocket::bind((address.ip(), 0))?.connect(address);
+        let is_local = || listen.ip().is_unspecified() && bind_and_route().is_ok();
         address.port() == listen.port() && (address.ip() == listen.ip() || is_local())
     };
-    if let Some((other, _)) = list.iter().find(|&(&number, address)| number != id && address == listen) {
-        bail!("{name} lists {listen} as gateway {other}, but --id is {id}");
+    let is_listed_here = list.get(&id).is_some_and(is_ours);
+    let contradicts = |address| address == listen || !is_listed_here && is_ours(address);
+    if let Some((other, address)) = list.iter().find(|&(&number, address)| number != id && contradicts(address)) {
+        bail!("{name} lists {address} as gateway {other}, but --id is {id}");
     }
     // Only warnings, since a NAT or a list that leaves its reader out can make either right.
     match list.get(&id) {
-        Some(address) if is_ours(address) => {}
+        Some(_) if is_listed_here => {}
         Some(address) => tracing::warn!("{name} lists gateway {id} at {address}, where this one does not listen"),
         None => tracing::warn!("{name} does not list gateway {id}: others that use it cannot forward to this one"),
     }

@@ -22,6 +22,7 @@ fn a_misspelt_level_or_a_size_without_its_unit_is_refused() {
     for (flags, cause) in [
         ("--log warning", "\"warning\" is not a level"),
         ("--log verbose,moorline=debug", "\"verbose\" is not a level"),
+        ("--log info,moorline=", "\"moorline=\" has no level"),
         ("--memory-budget 512", "512 B is under 1 MiB"),
     ] {
         let output = site.run(&format!("gateway --cert missing.pem {flags}"), b"");
@@ -87,4 +88,26 @@ fn a_state_directory_that_cannot_be_used_is_counted_and_keeps_no_gateway_down() 
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     });
+}
+
+#[test]
+fn a_blank_filter_or_a_stray_comma_silences_nothing() {
+    let site = Site::new();
+    fs::set_permissions(site.path("keyring"), Permissions::from_mode(0o644)).unwrap();
+    for filter in ["", " ", "info,", ",warn", "error, moorline=warn"] {
+        let output = site.command("keys show keyring").env("MOORLINE_LOG", filter).output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains("every user may read"), "{filter:?}: {output:?}");
+    }
+}
+
+#[test]
+fn a_gateway_on_the_wildcard_address_is_refused_a_siblings_number() {
+    let site = Site::new();
+    let port = Gateway::start(site.gateway_command("0.0.0.0:0".parse().unwrap(), "")).address.port();
+    site.write("list", format!("1 127.0.0.1:{port}\n2 127.0.0.1:9\n"));
+    let listen = ([0; 4], port).into();
+    let mut twin = Gateway::spawn(site.gateway_command(listen, "--id 2 --gateways list"));
+    twin.await_log(&format!("lists 127.0.0.1:{port} as gateway 1, but --id is 2"));
+    assert_eq!(twin.await_exit().code(), Some(1));
+    Gateway::start(site.gateway_command(listen, "--id 1 --gateways list"));
 }

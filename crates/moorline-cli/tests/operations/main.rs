@@ -7,6 +7,7 @@ mod last_words;
 mod lifecycle;
 mod players;
 mod protocol;
+mod resources;
 mod site;
 mod supervision;
 mod take_over;
