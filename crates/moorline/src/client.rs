@@ -164,6 +164,7 @@ impl Client {
         server_name: &str,
         service: impl Service,
     ) -> Result<FailoverRef, DialError> {
+        self.pool.leave_runtime();
         self.endpoint().dial_any(self.dials(addresses, server_name), FailoverConfig::default(), Arc::new(service))
     }
 

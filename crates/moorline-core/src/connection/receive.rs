@@ -5,7 +5,7 @@ use super::path::{Origin, PathManager};
 use super::recovery::AckPolicy;
 use super::{Connection, Context, Event};
 use crate::keys::{IdContents, Opened};
-use crate::wire::{DATAGRAM_SIZE_MIN, Header, LOCAL_ID_LEN, Level, LongType, ResetToken};
+use crate::wire::{DATAGRAM_SIZE_MIN, Frame, Header, LOCAL_ID_LEN, Level, LongType, Reader, ResetToken};
 use crate::{
     Code, ConnectionError, Ecn, Incoming, Metric, Micros, Route, SECOND, Side, TapEvent, TapPacket, TransportError,
 };
@@ -244,7 +244,8 @@ impl Connection {
         }
         let policy = if level == Level::OneRtt { self.recovery.ack_frequency.ours } else { AckPolicy::AT_ONCE };
         let policy = if content.wants_immediate_ack { AckPolicy::AT_ONCE } else { policy };
-        if let Some(space) = self.space_mut(level).filter(|_| !content.unfinished) {
+        let may_acknowledge = !content.unfinished && !self.withholds_ack(frames);
+        if let Some(space) = self.space_mut(level).filter(|_| may_acknowledge) {
             space.received.record(cx.now, number, size, arrival.ecn, content.ack_eliciting, policy);
         }
         if self.handshake.is_none() && !self.has_ended() {
@@ -262,6 +263,19 @@ impl Connection {
             self.on_newest_packet(cx, packet, origin, id);
         }
         Ok(true)
+    }
+
+    /// A client that may yet be thrown away keeps the stream data that comes, and confirms it only when it is repeated
+    /// after the standby (P1).
+    pub fn set_standby(&mut self, is_on_standby: bool) {
+        self.client_state_mut().into_iter().for_each(|client| client.is_on_standby = is_on_standby);
+    }
+
+    #[inline]
+    fn withholds_ack(&self, frames: &[u8]) -> bool {
+        self.side == Side::Client
+            && self.client_state().is_some_and(|client| client.is_on_standby)
+            && is_for_application(frames)
     }
 
     fn on_peer_heard(&mut self, cx: &mut Context, level: Level) {
@@ -292,4 +306,11 @@ impl Connection {
         }
         self.ids.in_use = id;
     }
+}
+
+#[cold]
+fn is_for_application(frames: &[u8]) -> bool {
+    let mut reader = Reader::new(frames);
+    std::iter::from_fn(|| Frame::parse(&mut reader).ok())
+        .any(|frame| matches!(frame, Frame::Stream { .. } | Frame::Datagram(_)))
 }

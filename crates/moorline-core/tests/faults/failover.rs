@@ -275,3 +275,101 @@ fn a_certificate_that_no_server_has_ends_it_after_one_round() {
     fleet.world.run_for(60 * SECOND);
     assert_eq!((fleet.world[CLIENT].failures().len(), fleet.given().len()), (3, 0));
 }
+
+impl Fleet {
+    /// Cuts the first server off until the second has a candidate, and returns that server's end of it.
+    fn standby(&mut self) -> App {
+        self.kill(&[0]);
+        let second = self.servers[1];
+        self.world.expect(3 * SECOND, |world| !world[second].accepted().is_empty());
+        self.open_at(1).remove(0)
+    }
+}
+
+#[test]
+fn a_candidate_that_is_dismissed_has_confirmed_nothing() {
+    let mut fleet = Fleet::new();
+    fleet.connect();
+    let gateway = fleet.standby();
+    let streams = [0, 20].map(|len| fleet.world.upload(&gateway, len));
+    fleet.world.run_for(RTT / 2 + MS);
+    fleet.world.heal();
+    fleet.world.turn(&fleet.given()[0], |turn| turn.ping());
+    fleet.world.run_for(5 * SECOND);
+    assert_eq!((fleet.given().len(), fleet.open()), (1, [1, 0, 0]));
+    assert!(streams.iter().all(|&stream| gateway.send_end(stream) != Some(Ok(()))));
+}
+
+#[test]
+fn a_last_message_to_a_candidate_is_read_and_the_code_after_it_is_obeyed() {
+    let mut fleet = Fleet::new();
+    let failover = fleet.connect();
+    let gateway = fleet.standby();
+    let stream = fleet.world.upload(&gateway, 20);
+    gateway.connection.close(7, "").unwrap();
+    fleet.world.run_for(20 * SECOND);
+    assert_eq!((gateway.error(), fleet.given().len()), (Some(ConnectionError::Closed { delivered: true }), 2));
+    fleet.world.expect_whole(0, &fleet.given()[1], stream, 20);
+    assert_eq!(failover.end_cause(), Some(ConnectionError::PeerClosed { code: 7, reason: String::new() }));
+}
+
+#[test]
+fn a_server_that_aborts_a_candidate_with_a_code_ends_the_dialling() {
+    let mut fleet = Fleet::new();
+    let failover = fleet.connect();
+    fleet.standby().connection.abort(7, "").unwrap();
+    fleet.world.run_for(20 * SECOND);
+    assert_eq!((fleet.given().len(), &fleet.open()[1..]), (1, &[0, 0][..]));
+    assert_eq!(failover.end_cause(), Some(ConnectionError::PeerClosed { code: 7, reason: String::new() }));
+}
+
+#[test]
+fn a_slow_path_is_not_taken_for_a_tunnel_for_ever() {
+    let mut fleet = Fleet::new();
+    fleet.world.one_way = 1050 * MS;
+    fleet.kill(&[0]);
+    fleet.dial_with(fleet.world.client_tls());
+    fleet.world.expect(30 * SECOND, |world| world[CLIENT].accepted().len() == 1);
+    fleet.world.run_for(5 * SECOND);
+    assert_eq!(fleet.open(), [0, 1, 0]);
+}
+
+#[test]
+fn a_client_certificate_that_every_server_rejects_ends_it_after_one_round() {
+    let mut fleet = Fleet::new();
+    let roots = Credentials::new(0).chain;
+    let tls = fleet.world.credentials.server().require_client_certificates(roots).build().unwrap();
+    fleet.servers = [(); 3].map(|()| fleet.world.add_server(|setup| setup.server.as_mut().unwrap().0 = tls.clone()));
+    let failover = fleet.connect();
+    fleet.world.run_for(60 * SECOND);
+    assert_eq!((fleet.world[CLIENT].failures().len(), fleet.given().len()), (3, 3));
+    assert!(matches!(failover.end_cause(), Some(ConnectionError::PeerFailed(it)) if it.code.tls_alert().is_some()));
+}
+
+#[test]
+fn a_new_list_is_not_charged_with_the_failure_of_a_dial_from_the_old() {
+    for is_hopeless in [false, true] {
+        let mut fleet = Fleet::new();
+        let tls = if is_hopeless { Credentials::new(0).client().build().unwrap() } else { fleet.world.client_tls() };
+        fleet.kill(if is_hopeless { &[] } else { &[0] });
+        let failover = fleet.dial_with(tls);
+        fleet.world.run_for(MS);
+        let list = if is_hopeless { &[1][..] } else { &[1, 2] };
+        let dials = list.iter().map(|&server| Dial::new(fleet.world.client_tls(), fleet.address(server), NAME));
+        failover.set_dials(dials.collect()).unwrap();
+        fleet.world.run_for(5 * SECOND);
+        assert_eq!(fleet.open(), [0, 1, 0]);
+    }
+}
+
+#[test]
+fn a_dial_that_still_waits_follows_a_new_list() {
+    let mut fleet = Fleet::new();
+    let failover = fleet.connect();
+    fleet.open_at(0)[0].connection.abort(0, "").unwrap();
+    let old = fleet.given().remove(0);
+    fleet.world.expect(SECOND, |_| old.error().is_some());
+    failover.set_dials(vec![Dial::new(fleet.world.client_tls(), fleet.address(2), NAME)]).unwrap();
+    fleet.world.run_for(5 * SECOND);
+    assert_eq!(fleet.open(), [0, 0, 1]);
+}

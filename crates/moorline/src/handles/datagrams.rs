@@ -50,6 +50,10 @@ impl Datagrams {
         has_changed
     }
 
+    pub fn has_unread(&self) -> bool {
+        self.queues.as_ref().is_some_and(|queues| !queues.unread.is_empty())
+    }
+
     pub fn take_outgoing(&mut self) -> Vec<(Bytes, DatagramOptions)> {
         self.queues.as_mut().map(|queues| std::mem::take(&mut queues.outgoing)).unwrap_or_default()
     }

@@ -5,18 +5,24 @@ use super::bridge::Bridge;
 use super::shared::Shared;
 use super::watched::{Topic, Watched};
 use crate::{Client, ConnectionError, Dial, DialError, FailoverConfig, FailoverRef, Handler, Service, Turn};
+use std::collections::VecDeque;
 use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use thiserror::Error;
 
+/// Connections that may wait to be taken. One more ends the failover, so that memory stays bounded.
+const UNTAKEN_MAX: usize = 64;
+
 /// A [`Failover`] will dial no more.
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
-#[error("no more servers are dialled{}", .last_failure.as_ref().map(|(at, error)| format!("; {at}: {error}")).unwrap_or_default())]
+#[error("no more servers are dialled; {}{cause}", .last_failure.as_ref().map(|(at, _)| format!("{at}: ")).unwrap_or_default())]
 #[non_exhaustive]
 pub struct FailoverEnded {
-    /// The last dial that failed, unless a connection came after it. That one's own end is then the cause.
+    /// The dial whose failure ended it, if one did.
     pub last_failure: Option<(SocketAddr, ConnectionError)>,
+    /// How its last connection or dial ended.
+    pub cause: ConnectionError,
 }
 
 impl Client {
@@ -36,6 +42,9 @@ impl Client {
 /// Gives out one [`Connection`] after another, each when the one before has ended. A connection that is silent is kept
 /// unless another server answers while it does not, and is then closed. Nothing is sent again on its successor.
 ///
+/// A connection that ends before it is taken is still given out if a stream or a datagram has arrived on it. When 64
+/// wait so, the next is aborted, and the failover ends.
+///
 /// It ends when the application closes or drops the connection, when the server closes that with a code other than 0,
 /// or when every server has failed in TLS. Dropping it ends the dialling, and not the connection.
 pub struct Failover {
@@ -46,12 +55,18 @@ pub struct Failover {
 impl Failover {
     /// The next connection. It waits for as long as no server can be reached, and is cancel-safe.
     pub async fn connection(&self) -> Result<Connection, FailoverEnded> {
-        self.outcomes.0.wait(Topic::Connection, State::take).await
+        self.outcomes.0.wait(Topic::Connection, State::take).await.ok_or_else(|| self.ended())
     }
 
     /// [`Self::connection`] without waiting.
     pub fn try_connection(&self) -> Result<Option<Connection>, FailoverEnded> {
-        self.outcomes.0.lock().take().transpose()
+        let next = self.outcomes.0.lock().take();
+        next.map(|connection| connection.ok_or_else(|| self.ended())).transpose()
+    }
+
+    fn ended(&self) -> FailoverEnded {
+        let cause = self.failover.end_cause().expect("a failover records its cause before it tells of its end");
+        FailoverEnded { last_failure: self.last_failure().filter(|(_, error)| *error == cause), cause }
     }
 
     /// The last dial that has failed since a connection was made. [`ConnectionError::refused`] tells a drain from an
@@ -70,7 +85,7 @@ impl Drop for Failover {
     fn drop(&mut self) {
         self.failover.stop();
         // The failover's connections hold `outcomes`, so one that nobody has taken would hold itself open.
-        let untaken = self.outcomes.0.lock().connection.take();
+        let untaken = std::mem::take(&mut self.outcomes.0.lock().untaken);
         drop(untaken);
     }
 }
@@ -86,17 +101,23 @@ struct Outcomes(Watched<State>);
 
 #[derive(Default)]
 struct State {
-    /// A newer one takes the place of one that has ended untaken.
-    connection: Option<Connection>,
+    /// All but the last have ended.
+    untaken: VecDeque<Connection>,
     last_failure: Option<(SocketAddr, ConnectionError)>,
     has_ended: bool,
 }
 
 impl State {
-    fn take(&mut self) -> Option<Result<Connection, FailoverEnded>> {
-        let ended = self.has_ended.then(|| Err(FailoverEnded { last_failure: self.last_failure.clone() }));
-        self.connection.take().map(Ok).or(ended)
+    /// `Some(None)` is the end.
+    fn take(&mut self) -> Option<Option<Connection>> {
+        self.untaken.pop_front().map(Some).or(self.has_ended.then_some(None))
     }
+}
+
+/// Its server may count that as delivered.
+fn holds_unread(untaken: &Connection) -> bool {
+    let state = untaken.state();
+    state.accepted.iter().any(|streams| !streams.is_empty()) || state.datagrams.has_unread()
 }
 
 impl Service for Outcomes {
@@ -105,12 +126,15 @@ impl Service for Outcomes {
         let bridge = Bridge::new(shared.clone());
         bridge.establish(turn);
         let mut state = self.0.lock();
-        if state.has_ended {
+        let useless = state.untaken.pop_back_if(|ended| !holds_unread(ended));
+        if state.has_ended || state.untaken.len() == UNTAKEN_MAX {
             turn.abort(0, "");
         } else {
-            (state.connection, state.last_failure) = (Some(Connection::new(turn.handle(), shared)), None);
+            state.untaken.push_back(Connection::new(turn.handle(), shared));
+            state.last_failure = None;
             state.wake(Topic::Connection);
         }
+        drop((state, useless));
         Box::new(bridge)
     }
 

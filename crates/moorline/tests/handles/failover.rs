@@ -47,3 +47,57 @@ async fn a_failover_follows_a_drain_to_the_next_server_and_ends_with_a_close() {
     assert_eq!(patiently(failover.connection()).await.unwrap_err().last_failure, None);
     patiently(client.wait_idle()).await;
 }
+
+#[tokio::test]
+async fn connections_that_end_before_they_are_taken_are_given_out_if_they_hold_data() {
+    let ends = Ends::new();
+    let failover = ends.client.connect_any(&[ends.listener.local_addr()], "localhost").unwrap();
+    for message in [Some(b"one"), None, Some(b"two")] {
+        let gateway = patiently(ends.listener.accept()).await.unwrap();
+        if let Some(message) = message {
+            gateway.open_uni().await.unwrap().send_last(&message[..]).await.unwrap();
+        }
+        patiently(gateway.close(0, "")).await.unwrap();
+    }
+    let _gateway = patiently(ends.listener.accept()).await.unwrap();
+    for message in [b"one", b"two"] {
+        let phone = patiently(failover.connection()).await.unwrap();
+        assert_eq!(phone.try_accept_uni().unwrap().unwrap().recv_to_end(3).await.unwrap(), message);
+    }
+    assert_eq!(patiently(failover.connection()).await.unwrap().close_reason(), None);
+}
+
+#[tokio::test]
+async fn a_failover_whose_connections_nobody_takes_ends_and_loses_nothing() {
+    let (ends, mut config) = (Ends::new(), moorline::FailoverConfig::default());
+    (config.backoff_min, config.backoff_max) = (Duration::from_millis(1), Duration::from_millis(1));
+    let dials = ends.client.dials(&[ends.listener.local_addr()], "localhost");
+    let failover = ends.client.connect_any_with(dials, config).unwrap();
+    for _ in 0..64 {
+        let gateway = patiently(ends.listener.accept()).await.unwrap();
+        gateway.open_uni().await.unwrap().send_last(&b"x"[..]).await.unwrap();
+        patiently(gateway.close(0, "")).await.unwrap();
+    }
+    patiently(ends.client.wait_idle()).await;
+    for _ in 0..64 {
+        assert!(failover.try_connection().unwrap().unwrap().try_accept_uni().unwrap().is_some());
+    }
+    assert!(matches!(patiently(failover.connection()).await.unwrap_err().cause, ConnectionError::Closed { .. }));
+}
+
+#[tokio::test]
+async fn a_failover_does_not_blame_its_end_on_a_dial_from_an_earlier_silence() {
+    let ends = Ends::new();
+    let failover = ends.client.connect_any(&[ends.listener.local_addr()], "localhost").unwrap();
+    let phone = patiently(failover.connection()).await.unwrap();
+    let _gateway = patiently(ends.listener.accept()).await.unwrap();
+    ends.listener.stop();
+    ends.loss.set_percent(100);
+    phone.set_keep_alive(Some(Duration::from_millis(50))).unwrap();
+    until(async || failover.last_failure().is_some()).await;
+    ends.loss.set_percent(0);
+    patiently(phone.heard()).await.unwrap();
+    patiently(phone.close(0, "")).await.unwrap();
+    let ended = patiently(failover.connection()).await.unwrap_err();
+    assert_eq!((ended.last_failure, ended.cause), (None, ConnectionError::Closed { delivered: true }));
+}

@@ -38,6 +38,7 @@ impl PostHandshake {
             server_name: server_name.into(),
             server_addresses: None,
             no_migration_at: None,
+            is_on_standby: false,
         }))
     }
 }
@@ -101,6 +102,8 @@ pub(in crate::connection) struct ClientState {
     pub server_addresses: Option<Box<[SocketAddr; 2]>>,
     /// The address that it dialled, if the server there forbids migration.
     pub no_migration_at: Option<Box<SocketAddr>>,
+    /// No application has the connection yet, and perhaps none will.
+    pub is_on_standby: bool,
 }
 
 impl ClientState {

@@ -1,8 +1,9 @@
 //! One of a failover's connections: first a candidate, and then perhaps the application's.
 
+use super::order::is_hopeless;
 use super::{Current, FailoverRef, State};
 use crate::connection::{Application, Connection, Context, Event};
-use crate::{ConnectionError, ConnectionRef, Instant, MILLISECOND, Micros, Turn, micros};
+use crate::{Code, ConnectionError, ConnectionRef, Instant, MILLISECOND, Micros, Turn, micros};
 use std::net::SocketAddr;
 use std::sync::MutexGuard;
 
@@ -11,8 +12,10 @@ const ANSWER_SLACK: Micros = 50 * MILLISECOND;
 
 /// What a failover's connections tell each other. They may be on different threads.
 enum Signal {
-    /// To a new candidate: how long its handshake may take.
-    Limit(Micros),
+    /// To a new candidate: how long its first packet waits, and how long its handshake may then take.
+    Limit { wait: Micros, limit: Micros },
+    /// To a candidate: the list has been set anew.
+    Review,
     /// To a silent connection: a candidate is established, so ask once more.
     Probe,
     /// To a silent connection: that candidate has waited long enough.
@@ -22,15 +25,18 @@ enum Signal {
 }
 
 enum Role {
-    Dialling,
+    /// With the time at which its first packet leaves.
+    Dialling(Instant),
     /// It has been aborted for its limit.
     Overdue,
-    /// It waits to learn whether it is needed, and keeps what the application would have been told.
+    /// It waits to learn whether it is needed, and keeps what the application would have been told. It confirms no
+    /// data meanwhile, since it may be dismissed with that unread.
     Standby(Vec<Event<'static>>),
     InUse {
         application: Option<Box<dyn Application>>,
         since: Instant,
         has_yielded: bool,
+        is_confirmed: bool,
     },
     Ended,
 }
@@ -49,11 +55,15 @@ fn signal(connection: &ConnectionRef, signal: Signal) {
 
 impl Member {
     pub fn new(failover: FailoverRef, address: SocketAddr) -> Self {
-        Self { failover, address, role: Role::Dialling }
+        Self { failover, address, role: Role::Dialling(Instant::default()) }
     }
 
-    pub fn limit_handshake(candidate: &ConnectionRef, limit: Micros) {
-        signal(candidate, Signal::Limit(limit));
+    pub fn limit_handshake(candidate: &ConnectionRef, wait: Micros, limit: Micros) {
+        signal(candidate, Signal::Limit { wait, limit });
+    }
+
+    pub fn review_dial(candidate: &ConnectionRef) {
+        signal(candidate, Signal::Review);
     }
 
     /// `None` if it has been dismissed.
@@ -65,19 +75,27 @@ impl Member {
     fn on_candidate_event(&mut self, turn: &mut Turn<'_>, event: Event<'_>) -> bool {
         match (event, &mut self.role) {
             (Event::Established, _) => return self.stand_by(turn),
-            (Event::Timer, Role::Dialling) => {
+            (Event::Timer, Role::Dialling(_)) => {
                 self.role = Role::Overdue;
                 turn.abort(self.failover.0.config.replaced_code, "");
             }
             (Event::Timer, _) => return self.claim(turn),
             (Event::Message(message), role) => match (message.downcast_ref(), role) {
-                (Some(&Signal::Limit(limit)), Role::Dialling) => turn.set_timer(Some(turn.now() + limit)),
+                (Some(&Signal::Limit { wait, limit }), Role::Dialling(start)) => {
+                    *start = turn.now() + wait;
+                    turn.set_timer(Some(*start + limit));
+                }
+                (Some(Signal::Review), &mut Role::Dialling(start)) if turn.now() < start => {
+                    self.redial_if_outdated(turn, start - turn.now());
+                }
                 (Some(Signal::Succeed), Role::Standby(_)) => return self.claim(turn),
                 _ => {}
             },
             (Event::Closed(_), Role::Overdue) => self.on_dial_failed(turn, &ConnectionError::HandshakeTimedOut),
             (Event::Closed(error), _) => self.on_dial_failed(turn, error),
             (Event::Confirmed, Role::Standby(held)) => held.push(Event::Confirmed),
+            (Event::Silent, Role::Standby(held)) => held.push(Event::Silent),
+            (Event::Heard, Role::Standby(held)) => held.retain(|event| !matches!(event, Event::Silent)),
             (Event::StreamOpened(stream), Role::Standby(held)) => held.push(Event::StreamOpened(stream)),
             (Event::ReadFailed(stream, error), Role::Standby(held)) => held.push(Event::ReadFailed(stream, error)),
             (Event::SendEnded(stream, outcome), Role::Standby(held)) => held.push(Event::SendEnded(stream, outcome)),
@@ -88,6 +106,15 @@ impl Member {
             _ => {}
         }
         false
+    }
+
+    fn redial_if_outdated(&self, turn: &Turn<'_>, wait: Micros) {
+        if let Some(mut state) = Self::state_as_candidate(&self.failover, turn)
+            && state.order.is_dial_outdated()
+        {
+            self.failover.dismiss_candidate(&mut state);
+            self.failover.dial(state, wait);
+        }
     }
 
     fn stand_by(&mut self, turn: &mut Turn<'_>) -> bool {
@@ -123,27 +150,35 @@ impl Member {
         if Self::state_as_candidate(&self.failover, turn).is_some() {
             self.failover.0.service.on_handshake_failed(self.address, error);
         }
+        // A server's application cannot tell a candidate from any other connection, so its word counts the same.
+        let is_final =
+            matches!(error, ConnectionError::PeerClosed { .. }) && !(self.failover.0.config.redials_after)(error);
         self.role = Role::Ended;
         let Some(mut state) = Self::state_as_candidate(&self.failover, turn) else { return };
         state.candidate = None;
+        if is_final { self.failover.finish(state, error) } else { self.dial_after_failure(state, error) }
+    }
+
+    fn dial_after_failure(&self, mut state: MutexGuard<'_, State>, error: &ConnectionError) {
         match state.order.on_dial_failed(error) {
             Some(wait) if *error != ConnectionError::EndpointStopped => self.failover.dial(state, wait),
             // The silent connection may still come back.
             _ if state.current.is_some() => {}
-            _ => self.failover.finish(state),
+            _ => self.failover.finish(state, error),
         }
     }
 
     fn take_up(&mut self, connection: &mut Connection, cx: &mut Context) {
-        let in_use = Role::InUse { application: None, since: cx.now, has_yielded: false };
+        let in_use = Role::InUse { application: None, since: cx.now, has_yielded: false, is_confirmed: false };
         let Role::Standby(held) = std::mem::replace(&mut self.role, in_use) else { unreachable!("it was established") };
         let Role::InUse { application, .. } = &mut self.role else { unreachable!("it has just been set") };
-        let application = application.insert(self.failover.0.service.application_for(connection, cx));
+        *application = Some(self.failover.0.service.application_for(connection, cx));
+        connection.set_standby(false);
         for event in held {
             if let Event::StreamOpened(stream) = event {
                 Turn::new(connection, cx).resume_reading(stream);
             }
-            application.on_event(connection, cx, event);
+            self.on_event(connection, cx, event);
         }
     }
 
@@ -178,13 +213,22 @@ impl Member {
     }
 
     fn on_ended(&mut self, now: Instant, error: &ConnectionError) {
-        let Role::InUse { since, has_yielded, .. } = std::mem::replace(&mut self.role, Role::Ended) else { return };
+        let Role::InUse { since, has_yielded, is_confirmed, .. } = std::mem::replace(&mut self.role, Role::Ended)
+        else {
+            return;
+        };
         let redials = has_yielded || (self.failover.0.config.redials_after)(error);
+        // In TLS 1.3 a client is established before the server has judged its certificate.
+        let was_rejected = !is_confirmed && is_hopeless(error);
+        if was_rejected {
+            self.failover.0.service.on_handshake_failed(self.address, error);
+        }
         let mut state = self.failover.state();
         state.current = None;
         match &state.candidate {
-            _ if !redials || *error == ConnectionError::EndpointStopped => self.failover.finish(state),
+            _ if !redials || *error == ConnectionError::EndpointStopped => self.failover.finish(state, error),
             Some(candidate) => signal(candidate, Signal::Succeed),
+            None if was_rejected => self.dial_after_failure(state, error),
             None => {
                 let wait = state.order.on_lost(now - since);
                 self.failover.dial(state, wait);
@@ -196,6 +240,9 @@ impl Member {
 impl Application for Member {
     fn on_event(&mut self, connection: &mut Connection, cx: &mut Context, event: Event<'_>) -> usize {
         let Role::InUse { since, .. } = self.role else {
+            if let Event::Established = event {
+                connection.set_standby(true);
+            }
             if self.on_candidate_event(&mut Turn::new(connection, cx), event) {
                 self.take_up(connection, cx);
             }
@@ -214,7 +261,8 @@ impl Application for Member {
             Event::Closed(error) => ending = Some(*error),
             _ => {}
         }
-        let Role::InUse { application: Some(application), .. } = &mut self.role else { return 0 };
+        let Role::InUse { application: Some(application), is_confirmed, .. } = &mut self.role else { return 0 };
+        *is_confirmed |= matches!(event, Event::Confirmed);
         let taken = application.on_event(connection, cx, event);
         if let Some(error) = ending {
             self.on_ended(cx.now, error);
@@ -241,8 +289,9 @@ impl Drop for Member {
         match self.role {
             Role::InUse { .. } => self.failover.state().current = None,
             Role::Overdue | Role::Standby(_) => {}
-            Role::Dialling | Role::Ended => return,
+            Role::Dialling(_) | Role::Ended => return,
         }
-        self.failover.stop();
+        let cause = ConnectionError::Failed(Code::INTERNAL_ERROR.because("the application panicked"));
+        self.failover.finish(self.failover.state(), &cause);
     }
 }

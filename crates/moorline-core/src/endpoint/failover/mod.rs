@@ -9,7 +9,7 @@ mod order;
 
 use super::{Endpoint, lock};
 use crate::config::require;
-use crate::{ConfigError, ConnectionError, ConnectionRef, Dial, DialError, MILLISECOND, Micros, Service, micros};
+use crate::{Code, ConfigError, ConnectionError, ConnectionRef, Dial, DialError, MILLISECOND, Micros, Service, micros};
 use member::Member;
 use order::Order;
 use std::fmt;
@@ -78,7 +78,8 @@ struct State {
     /// The connection that the application has.
     current: Option<Current>,
     candidate: Option<ConnectionRef>,
-    is_stopped: bool,
+    /// Why it dials no more.
+    end_cause: Option<ConnectionError>,
 }
 
 struct Current {
@@ -92,7 +93,8 @@ impl Endpoint {
     /// fails. A silent connection is kept unless another server answers while it does not.
     ///
     /// [`Service::accept`] makes the handler of each connection that is taken up, after the last one's `on_closed`.
-    /// Nothing is sent again on the new one. [`Service::on_handshake_failed`] hears of each dial that fails.
+    /// Nothing is sent again on the new one, and what its server sends is acknowledged only once it has been taken up.
+    /// [`Service::on_handshake_failed`] hears of each dial that fails.
     /// [`Service::on_stopped`] hears that there will be no more: [`FailoverConfig::redials_after`] or
     /// [`FailoverRef::stop`] has said so, or every server has failed in TLS or speaks another version.
     pub fn dial_any(
@@ -104,7 +106,7 @@ impl Endpoint {
         config.validate()?;
         check(&dials)?;
         let order = Order::new(dials, &config, self.fork_rng());
-        let state = Mutex::new(State { order, current: None, candidate: None, is_stopped: false });
+        let state = Mutex::new(State { order, current: None, candidate: None, end_cause: None });
         let failover = FailoverRef(Arc::new(Shared { endpoint: self.clone(), config, service, state }));
         failover.try_dial(&mut failover.state(), 0)?;
         Ok(failover)
@@ -125,13 +127,21 @@ impl FailoverRef {
     /// Replaces the list, for dials that have yet to begin. The connection in use stays.
     pub fn set_dials(&self, dials: Vec<Dial>) -> Result<(), DialError> {
         check(&dials)?;
-        self.state().order.set_dials(dials);
+        let mut state = self.state();
+        state.order.set_dials(dials);
+        state.candidate.iter().for_each(Member::review_dial);
         Ok(())
     }
 
     /// Dials no more. The connection in use stays.
     pub fn stop(&self) {
-        self.finish(self.state());
+        self.finish(self.state(), &ConnectionError::Closed { delivered: false });
+    }
+
+    /// Why it dials no more, if so: how its last connection or dial ended, or [`ConnectionError::Closed`] after
+    /// [`Self::stop`].
+    pub fn end_cause(&self) -> Option<ConnectionError> {
+        self.state().end_cause.clone()
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -139,19 +149,25 @@ impl FailoverRef {
     }
 
     fn try_dial(&self, state: &mut State, wait: Micros) -> Result<(), DialError> {
-        debug_assert!(state.candidate.is_none() && !state.is_stopped);
-        let dial = Dial { delay: wait, initial_rtt: Some(INITIAL_RTT), ..state.order.next().clone() };
+        debug_assert!(state.candidate.is_none() && state.end_cause.is_none());
+        let dial = Dial { delay: wait, initial_rtt: Some(INITIAL_RTT), ..state.order.begin_dial().clone() };
         let address = dial.route.remote;
-        let limit = wait + micros(self.0.config.dial_timeout) * state.order.round();
+        let limit = micros(self.0.config.dial_timeout) * state.order.round();
         let connection = self.0.endpoint.dial_application(dial, Box::new(Member::new(self.clone(), address)))?;
-        Member::limit_handshake(&connection, limit);
+        Member::limit_handshake(&connection, wait, limit);
         state.candidate = Some(connection);
         Ok(())
     }
 
     fn dial(&self, mut state: MutexGuard<'_, State>, wait: Micros) {
-        if !state.is_stopped && self.try_dial(&mut state, wait).is_err() {
-            self.finish(state);
+        if state.end_cause.is_none()
+            && let Err(error) = self.try_dial(&mut state, wait)
+        {
+            let cause = match error {
+                DialError::EndpointStopped => ConnectionError::EndpointStopped,
+                error => ConnectionError::Failed(Code::INTERNAL_ERROR.because(error.to_string())),
+            };
+            self.finish(state, &cause);
         }
     }
 
@@ -161,9 +177,10 @@ impl FailoverRef {
         }
     }
 
-    fn finish(&self, mut state: MutexGuard<'_, State>) {
+    fn finish(&self, mut state: MutexGuard<'_, State>, cause: &ConnectionError) {
         self.dismiss_candidate(&mut state);
-        if !std::mem::replace(&mut state.is_stopped, true) {
+        if state.end_cause.is_none() {
+            state.end_cause = Some(cause.clone());
             drop(state);
             self.0.service.on_stopped();
         }

@@ -19,6 +19,8 @@ pub(super) struct Order {
     /// The address that was last taken up.
     home: Option<SocketAddr>,
     round: Round,
+    /// The list has been replaced since the last dial was made, so that dial says nothing about this round.
+    is_dial_outdated: bool,
     rounds_failed: u64,
     /// No address at all has answered in some round, so the fault was probably this end's network.
     was_cut_off: bool,
@@ -42,18 +44,34 @@ impl Order {
     pub fn new(dials: Vec<Dial>, config: &FailoverConfig, rng: StdRng) -> Self {
         let (backoff_min, backoff_max) = (micros(config.backoff_min), micros(config.backoff_max));
         let (round, backoff) = (Round::default(), backoff_min);
-        Self { dials, home: None, round, rounds_failed: 0, was_cut_off: false, backoff, backoff_min, backoff_max, rng }
+        Self {
+            dials,
+            home: None,
+            round,
+            is_dial_outdated: false,
+            rounds_failed: 0,
+            was_cut_off: false,
+            backoff,
+            backoff_min,
+            backoff_max,
+            rng,
+        }
     }
 
     /// A round that is under way goes on if the addresses are the same.
     pub fn set_dials(&mut self, dials: Vec<Dial>) {
         if !dials.iter().map(|dial| dial.route.remote).eq(self.dials.iter().map(|dial| dial.route.remote)) {
-            self.round = Round::default();
+            (self.round, self.is_dial_outdated) = (Round::default(), true);
         }
         self.dials = dials;
     }
 
-    pub fn next(&self) -> &Dial {
+    pub fn is_dial_outdated(&self) -> bool {
+        self.is_dial_outdated
+    }
+
+    pub fn begin_dial(&mut self) -> &Dial {
+        self.is_dial_outdated = false;
         &self.dials[(self.round.first + self.round.failed) % self.dials.len()]
     }
 
@@ -67,7 +85,7 @@ impl Order {
     }
 
     fn begin_at(&mut self, first: usize) {
-        (self.round, self.rounds_failed, self.was_cut_off) = (Round { first, ..Round::default() }, 0, false);
+        (self.round, self.was_cut_off) = (Round { first, ..Round::default() }, false);
     }
 
     fn draw_wait(&mut self) -> Micros {
@@ -83,6 +101,7 @@ impl Order {
     /// The connection has ended or fallen silent, this long after it was taken up. Returns the wait.
     pub fn on_lost(&mut self, age: Micros) -> Micros {
         self.begin_at(self.home().map_or(0, |home| home + 1));
+        self.rounds_failed = 0;
         if age >= LASTING {
             self.backoff = self.backoff_min;
         }
@@ -96,6 +115,9 @@ impl Order {
 
     /// Returns the wait, or `None` if no address can ever work.
     pub fn on_dial_failed(&mut self, error: &ConnectionError) -> Option<Micros> {
+        if self.is_dial_outdated {
+            return Some(0);
+        }
         let (round, count) = (&mut self.round, self.dials.len());
         if error.refused() == Some(Refused::Overloaded) && round.overloads < OVERLOAD_RETRIES {
             round.overloads += 1;
@@ -114,7 +136,7 @@ impl Order {
     }
 
     /// A client that comes out of a tunnel reaches whichever address it was just trying. Returns true if it should
-    /// drop that one and begin again where it last was.
+    /// drop that one and begin again where it last was. The dials keep their longer limit, since a slow path looks the same.
     pub fn begins_again(&mut self, reached: SocketAddr) -> bool {
         let home = self.home().unwrap_or(0);
         let is_astray = self.was_cut_off && self.dials[home].route.remote != reached;
@@ -132,7 +154,7 @@ fn is_unanswered(error: &ConnectionError) -> bool {
     )
 }
 
-fn is_hopeless(error: &ConnectionError) -> bool {
+pub(super) fn is_hopeless(error: &ConnectionError) -> bool {
     match error {
         ConnectionError::Failed(error) | ConnectionError::PeerFailed(error) => error.code.tls_alert().is_some(),
         error => *error == ConnectionError::VersionMismatch,
