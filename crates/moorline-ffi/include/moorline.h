@@ -76,7 +76,8 @@ enum MoorlineEventKind
  {
   // The handshake is done, and streams can be opened.
   MOORLINE_EVENT_KIND_CONNECTED = 1,
-  // The connection's last event, also if it never connected. Its streams can still be read. Free it afterwards.
+  // The last event of the connection and its streams, also if it never connected. They can still be read. Free it
+  // afterwards.
   MOORLINE_EVENT_KIND_CLOSED = 2,
   // The peer opened `stream`.
   MOORLINE_EVENT_KIND_STREAM_ACCEPTED = 3,
@@ -96,8 +97,12 @@ enum MoorlineEventKind
   MOORLINE_EVENT_KIND_SILENT = 10,
   // It has been heard again.
   MOORLINE_EVENT_KIND_HEARD = 11,
-  // The failover in `value` will dial no more, for the cause in `status`. Free it afterwards.
+  // The failover in `value` will dial no more, for the cause in `status`. It follows its last connection's CLOSED.
+  // Free it afterwards.
   MOORLINE_EVENT_KIND_FAILOVER_ENDED = 12,
+  // The peer has stopped `stream`, or it has overflowed, so what it took may not all arrive. `status` says which, and
+  // `value` is the peer's code. It also comes for a stream that was finished and freed.
+  MOORLINE_EVENT_KIND_SEND_FAILED = 13,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -236,7 +241,8 @@ uint64_t moorline_last_code(void);
 // Connects to the first of `addresses` that works, and to the next whenever that one falls silent, drains or fails.
 // They are separated by commas, and every server's certificate must be valid for `server_name`.
 //
-// Each connection comes in a CONNECTED event whose `value` is `failover`. Nothing is sent again on it, so rejoin.
+// Each connection comes in a CONNECTED event whose `value` is `failover`, after the CLOSED of the one before. Nothing
+// is sent again on it, so rejoin.
 MoorlineStatus moorline_connect_any(MoorlineClient client,
                                     const char *addresses,
                                     const char *server_name,
@@ -262,7 +268,8 @@ MoorlineStatus moorline_stream_post(MoorlineStream stream, const uint8_t *data, 
 // Only the peer's own finish reads as END_OF_STREAM.
 MoorlineStatus moorline_stream_recv(MoorlineStream stream, uint8_t *buffer, size_t capacity, size_t *length);
 
-// Ends the sending half after what it has taken.
+// Ends the sending half after what it has taken. If that then fails, a SEND_FAILED or a CLOSED event says so, and so
+// does this call when it is made again.
 MoorlineStatus moorline_stream_finish(MoorlineStream stream);
 
 // Abandons the sending half. The reader gets `code` in place of whatever it has not read.

@@ -2,12 +2,12 @@
 
 use crate::edge;
 use crate::events::{Event, EventKind, Woken};
-use crate::registry::{Client, Connection, Failover, Object, Registry, call};
+use crate::registry::{Client, Connection, Failover, Object, Registry, Stream, call};
 use crate::status::{Failure, Result, Status, WOULD_BLOCK};
 use crate::stream::{Halves, StreamEntry};
-use futures_util::future::{BoxFuture, FutureExt};
+use futures_util::future::{BoxFuture, FutureExt, ready};
 use futures_util::stream::{self, BoxStream, SelectAll, StreamExt};
-use moorline::{Bytes, ConnectError, ConnectionError, DatagramOptions, DatagramOutcome};
+use moorline::{Bytes, ConnectError, ConnectionError, DatagramOptions, DatagramOutcome, Delivered, SendError};
 use std::ffi::c_char;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
@@ -18,20 +18,30 @@ pub struct ConnectionEntry {
     pub woken: Woken,
     waker: Waker,
     dialling: Option<Dialling>,
-    /// Or 0.
-    failover: Failover,
+    /// The failover that gave it, until that has been woken to go on.
+    failover: Option<(Failover, Waker)>,
     established: Option<moorline::Connection>,
     /// Each of these ends with the connection, after all that it has to say.
     news: SelectAll<BoxStream<'static, News>>,
     datagram: Option<Bytes>,
     awaits_datagram: bool,
-    has_ended: bool,
+    stage: Stage,
+}
+
+/// A handle's last event comes after all those of its children.
+enum Stage {
+    Live,
+    /// It has ended, and these streams may still have something to say.
+    Ending(ConnectionError, Vec<Stream>),
+    Told,
 }
 
 enum News {
     Accepted(Halves),
     Other(EventKind, u64),
-    Closed(Option<Failure>),
+    SendFailed(Stream, SendError),
+    DialFailed(Failure),
+    Ended(ConnectionError),
 }
 
 /// Calls `next` until it fails.
@@ -80,7 +90,7 @@ impl ConnectionEntry {
         registry: &mut Registry,
         client: Client,
         woken: Woken,
-        failover: Failover,
+        failover: Option<(Failover, Waker)>,
         dialling: Dialling,
     ) -> Connection {
         registry.insert(client, |handle| {
@@ -93,7 +103,7 @@ impl ConnectionEntry {
                 news: SelectAll::new(),
                 datagram: None,
                 awaits_datagram: true,
-                has_ended: false,
+                stage: Stage::Live,
             }))
         })
     }
@@ -102,28 +112,93 @@ impl ConnectionEntry {
         self.established.as_ref().ok_or(Status::NotOpen.because("the connection is not established"))
     }
 
+    pub fn has_given_last_event(&self) -> bool {
+        matches!(self.stage, Stage::Told)
+    }
+
+    /// Tells of the sending half's failure, even after the stream is freed. The host knows of its own reset, and
+    /// learns of the connection's end from CLOSED.
+    pub fn watch_delivery(&mut self, stream: Stream, delivered: Delivered) {
+        let failure = delivered.into_stream().filter_map(move |outcome| {
+            let error = outcome.err().filter(|error| !matches!(error, SendError::Reset(_) | SendError::Connection(_)));
+            ready(error.map(|error| News::SendFailed(stream, error)))
+        });
+        self.news.push(failure.boxed());
+        self.waker.wake_by_ref();
+    }
+
     pub fn next_event(registry: &mut Registry, handle: Connection) -> Option<Event> {
-        let connection = registry.connection(handle).ok().filter(|connection| !connection.has_ended)?;
+        let event = match registry.connection(handle).ok()?.stage {
+            Stage::Live => Self::next_live_event(registry, handle),
+            Stage::Ending(..) => Self::next_final_event(registry, handle),
+            Stage::Told => None,
+        }?;
+        registry.connection(handle).ok()?.waker.wake_by_ref();
+        Some(event)
+    }
+
+    fn next_live_event(registry: &mut Registry, handle: Connection) -> Option<Event> {
+        let connection = registry.connection(handle).ok()?;
+        if connection.announces_datagram() {
+            return Some(EventKind::DatagramReady.on(handle, 0));
+        }
         let Poll::Ready(news) = connection.poll() else { return None };
-        connection.has_ended = matches!(news, News::Closed(_));
-        connection.waker.wake_by_ref();
         Some(match news {
             News::Accepted(halves) => {
                 EventKind::StreamAccepted.on(handle, StreamEntry::insert(registry, handle, halves).ok()?)
             }
             News::Other(kind, value) => Event { value, ..kind.on(handle, 0) },
-            News::Closed(failure) => {
-                let (value, status) = failure.map_or((0, Status::Ok), |it| (it.code, edge::remember(it)));
-                Event { status, value, ..EventKind::Closed.on(handle, 0) }
+            News::SendFailed(stream, error) => EventKind::SendFailed.on(handle, stream).failing(error.into()),
+            News::DialFailed(failure) => connection.last_event(handle).failing(failure),
+            News::Ended(error) => {
+                let streams = registry.children(handle);
+                for &stream in &streams {
+                    registry.stream(stream).ok()?.cut_off(error.clone());
+                }
+                registry.connection(handle).ok()?.stage = Stage::Ending(error, streams);
+                return Self::next_final_event(registry, handle);
             }
         })
     }
 
-    fn poll(&mut self) -> Poll<News> {
-        if self.awaits_datagram && self.fetch_datagram().is_ok() {
-            self.awaits_datagram = false;
-            return Poll::Ready(News::Other(EventKind::DatagramReady, 0));
+    fn next_final_event(registry: &mut Registry, handle: Connection) -> Option<Event> {
+        loop {
+            let connection = registry.connection(handle).ok()?;
+            if connection.announces_datagram() {
+                return Some(EventKind::DatagramReady.on(handle, 0));
+            }
+            let Stage::Ending(error, streams) = &mut connection.stage else { return None };
+            let Some(&stream) = streams.last() else {
+                let (error, event) = (error.clone(), connection.last_event(handle));
+                let is_clean = error == ConnectionError::Closed { delivered: true };
+                return Some(if is_clean { event } else { event.failing(error.into()) });
+            };
+            if let Some(event) = registry.stream(stream).ok().and_then(|entry| entry.next_event(stream)) {
+                return Some(event);
+            }
+            if let Stage::Ending(_, streams) = &mut registry.connection(handle).ok()?.stage {
+                streams.pop();
+            }
         }
+    }
+
+    fn last_event(&mut self, handle: Connection) -> Event {
+        self.stage = Stage::Told;
+        self.wake_failover();
+        EventKind::Closed.on(handle, 0)
+    }
+
+    fn wake_failover(&mut self) {
+        self.failover.take().into_iter().for_each(|(_, waker)| waker.wake());
+    }
+
+    fn announces_datagram(&mut self) -> bool {
+        let announces = self.awaits_datagram && self.fetch_datagram().is_ok();
+        self.awaits_datagram &= !announces;
+        announces
+    }
+
+    fn poll(&mut self) -> Poll<News> {
         let context = &mut Context::from_waker(&self.waker);
         if let Some(dialling) = &mut self.dialling {
             let outcome = std::task::ready!(dialling.poll_unpin(context));
@@ -131,27 +206,35 @@ impl ConnectionEntry {
             return Poll::Ready(match outcome {
                 Ok(connection) => {
                     (self.news, self.established) = (all_news(&connection), Some(connection));
-                    News::Other(EventKind::Connected, self.failover)
+                    News::Other(EventKind::Connected, self.failover.as_ref().map_or(0, |failover| failover.0))
                 }
-                Err(error) => News::Closed(Some(error.into())),
+                Err(error) => News::DialFailed(error.into()),
             });
         }
         match (std::task::ready!(self.news.poll_next_unpin(context)), &mut self.established) {
             (Some(news), _) => Poll::Ready(news),
-            (None, Some(connection)) => connection.poll_closed(context).map(|error| {
-                News::Closed((error != ConnectionError::Closed { delivered: true }).then(|| error.into()))
-            }),
-            (None, None) => Poll::Ready(News::Closed(Some(Status::Closed.because("the dial was given up")))),
+            (None, Some(connection)) => connection.poll_closed(context).map(News::Ended),
+            (None, None) => Poll::Ready(News::DialFailed(Status::Closed.because("the dial was given up"))),
         }
     }
 
     fn fetch_datagram(&mut self) -> Result<&Bytes> {
-        if let (None, Some(connection)) = (&self.datagram, &mut self.established)
-            && let Poll::Ready(datagram) = connection.poll_recv_datagram(&mut Context::from_waker(&self.waker))
-        {
-            self.datagram = Some(datagram?);
+        if let (None, Some(connection)) = (&self.datagram, &mut self.established) {
+            // A poll yields now and then although one waits, and the host would take that for an empty queue.
+            self.datagram = connection.try_recv_datagram()?;
+            if self.datagram.is_none()
+                && let Poll::Ready(datagram) = connection.poll_recv_datagram(&mut Context::from_waker(&self.waker))
+            {
+                self.datagram = Some(datagram?);
+            }
         }
         self.datagram.as_ref().ok_or(WOULD_BLOCK)
+    }
+}
+
+impl Drop for ConnectionEntry {
+    fn drop(&mut self) {
+        self.wake_failover();
     }
 }
 
@@ -171,7 +254,7 @@ pub unsafe extern "C" fn moorline_connect(
         let (address, name, entry) = (edge::address(address)?, name.to_owned(), registry.client(client)?);
         let (owner, woken) = (entry.client.clone(), entry.woken.clone());
         let dialling = async move { owner.connect(address, &name).await }.boxed();
-        connection.write(ConnectionEntry::insert(registry, client, woken, 0, dialling));
+        connection.write(ConnectionEntry::insert(registry, client, woken, None, dialling));
         Ok(())
     })
 }

@@ -1,7 +1,8 @@
 //! Events, and the wakers that say which handle may have one.
 
+use crate::edge;
 use crate::registry::{Connection, Stream};
-use crate::status::Status;
+use crate::status::{Failure, Status};
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -13,7 +14,8 @@ use std::task::{Wake, Waker};
 pub enum EventKind {
     /// The handshake is done, and streams can be opened.
     Connected = 1,
-    /// The connection's last event, also if it never connected. Its streams can still be read. Free it afterwards.
+    /// The last event of the connection and its streams, also if it never connected. They can still be read. Free it
+    /// afterwards.
     Closed = 2,
     /// The peer opened `stream`.
     StreamAccepted = 3,
@@ -33,8 +35,12 @@ pub enum EventKind {
     Silent = 10,
     /// It has been heard again.
     Heard = 11,
-    /// The failover in `value` will dial no more, for the cause in `status`. Free it afterwards.
+    /// The failover in `value` will dial no more, for the cause in `status`. It follows its last connection's CLOSED.
+    /// Free it afterwards.
     FailoverEnded = 12,
+    /// The peer has stopped `stream`, or it has overflowed, so what it took may not all arrive. `status` says which, and
+    /// `value` is the peer's code. It also comes for a stream that was finished and freed.
+    SendFailed = 13,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -53,6 +59,12 @@ pub struct Event {
 impl EventKind {
     pub fn on(self, connection: Connection, stream: Stream) -> Event {
         Event { kind: self, status: Status::Ok, connection, stream, value: 0 }
+    }
+}
+
+impl Event {
+    pub fn failing(self, failure: Failure) -> Self {
+        Self { value: failure.code, status: edge::remember(failure), ..self }
     }
 }
 

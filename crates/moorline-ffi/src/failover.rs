@@ -3,7 +3,7 @@
 use crate::connection::ConnectionEntry;
 use crate::edge;
 use crate::events::{Event, EventKind, Woken};
-use crate::registry::{Client, Failover, Object, Registry, call};
+use crate::registry::{Client, Connection, Failover, Object, Registry, call};
 use crate::status::{Failure, Result, Status};
 use futures_util::FutureExt;
 use futures_util::future::ready;
@@ -16,30 +16,34 @@ pub struct FailoverEntry {
     client: Client,
     woken: Woken,
     waker: Waker,
+    /// The connection that it gave last, or 0.
+    latest: Connection,
     /// `None` after its last event.
     connections: Option<BoxStream<'static, std::result::Result<moorline::Connection, FailoverEnded>>>,
 }
 
 impl FailoverEntry {
     pub fn next_event(registry: &mut Registry, handle: Failover) -> Option<Event> {
+        // That connection wakes it, with its last event or when it is freed.
+        let latest = registry.failover(handle).ok()?.latest;
+        if registry.connection(latest).is_ok_and(|latest| !latest.has_given_last_event()) {
+            return None;
+        }
         let failover = registry.failover(handle).ok()?;
         let next = failover.connections.as_mut()?.poll_next_unpin(&mut Context::from_waker(&failover.waker));
         match next {
             Poll::Ready(Some(Ok(connection))) => {
-                failover.waker.wake_by_ref();
-                let (client, woken) = (failover.client, failover.woken.clone());
+                let (client, woken, parent) =
+                    (failover.client, failover.woken.clone(), (handle, failover.waker.clone()));
                 let connection =
-                    ConnectionEntry::insert(registry, client, woken, handle, ready(Ok(connection)).boxed());
+                    ConnectionEntry::insert(registry, client, woken, Some(parent), ready(Ok(connection)).boxed());
+                registry.failover(handle).ok()?.latest = connection;
                 ConnectionEntry::next_event(registry, connection)
             }
             Poll::Ready(Some(Err(ended))) => {
                 failover.connections = None;
-                let cause = ended.last_failure.clone().map_or(Status::Closed, |(_, error)| Failure::from(error).status);
-                Some(Event {
-                    status: edge::remember(cause.of(ended)),
-                    value: handle,
-                    ..EventKind::FailoverEnded.on(0, 0)
-                })
+                let failure = Failure { text: ended.to_string().into(), ..ended.cause.into() };
+                Some(Event { value: handle, ..EventKind::FailoverEnded.on(0, 0).failing(failure) })
             }
             _ => None,
         }
@@ -49,7 +53,8 @@ impl FailoverEntry {
 /// Connects to the first of `addresses` that works, and to the next whenever that one falls silent, drains or fails.
 /// They are separated by commas, and every server's certificate must be valid for `server_name`.
 ///
-/// Each connection comes in a CONNECTED event whose `value` is `failover`. Nothing is sent again on it, so rejoin.
+/// Each connection comes in a CONNECTED event whose `value` is `failover`, after the CLOSED of the one before. Nothing
+/// is sent again on it, so rejoin.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn moorline_connect_any(
     client: Client,
@@ -67,7 +72,7 @@ pub unsafe extern "C" fn moorline_connect_any(
         let connections = stream::unfold(dialler, |dialler| async { Some((dialler.connection().await, dialler)) });
         let (woken, connections) = (entry.woken.clone(), Some(connections.boxed()));
         failover.write(registry.insert(client, |handle| {
-            Object::Failover(FailoverEntry { client, waker: woken.waker(handle), woken, connections })
+            Object::Failover(FailoverEntry { client, waker: woken.waker(handle), woken, latest: 0, connections })
         }));
         Ok(())
     })

@@ -4,7 +4,8 @@ use crate::edge;
 use crate::events::{Event, EventKind};
 use crate::registry::{Connection, Object, Registry, Stream, call};
 use crate::status::{Failure, Result, Status, WOULD_BLOCK};
-use moorline::{Bytes, ReadError, RecvStream, SendStream};
+use futures_util::FutureExt;
+use moorline::{Bytes, ConnectionError, ReadError, RecvStream, SendStream};
 use std::mem;
 use std::task::{Context, Poll, Waker};
 
@@ -20,16 +21,37 @@ pub struct StreamEntry {
     /// What the next read returns. An end or an error stays.
     unread: Poll<std::result::Result<Option<Bytes>, ReadError>>,
     awaits_data: bool,
+    /// Only giving WRITABLE clears it.
     awaits_room: bool,
+    /// Why the connection ended. The halves may hear of that a moment after it does, and no event may come so late.
+    ending: Option<ConnectionError>,
 }
 
 impl StreamEntry {
     pub fn insert(registry: &mut Registry, connection: Connection, (send, recv): Halves) -> Result<Stream> {
         let woken = registry.connection(connection)?.woken.clone();
-        Ok(registry.insert(connection, |handle| {
-            let (waker, unread) = (woken.waker(handle), Poll::Pending);
-            Object::Stream(Self { connection, send, recv, waker, unread, awaits_data: true, awaits_room: false })
-        }))
+        let delivered = send.as_ref().map(SendStream::delivery);
+        let stream = registry.insert(connection, |handle| {
+            let (waker, unread, ending) = (woken.waker(handle), Poll::Pending, None);
+            Object::Stream(Self {
+                connection,
+                send,
+                recv,
+                waker,
+                unread,
+                awaits_data: true,
+                awaits_room: false,
+                ending,
+            })
+        });
+        if let Some(delivered) = delivered {
+            registry.connection(connection)?.watch_delivery(stream, delivered);
+        }
+        Ok(stream)
+    }
+
+    pub fn cut_off(&mut self, error: ConnectionError) {
+        self.ending = Some(error);
     }
 
     pub fn next_event(&mut self, handle: Stream) -> Option<Event> {
@@ -46,8 +68,15 @@ impl StreamEntry {
 
     fn fetch(&mut self) -> Result {
         let recv = self.recv.as_mut().ok_or(NO_HALF)?;
+        // A poll yields now and then although bytes wait, and the host would take that for an empty stream.
         if self.unread.is_pending() {
-            self.unread = recv.poll_recv(&mut Context::from_waker(&self.waker));
+            self.unread = recv.try_recv();
+        }
+        if self.unread.is_pending() {
+            self.unread = match &self.ending {
+                Some(error) => Poll::Ready(Err(ReadError::Connection(error.clone()))),
+                None => recv.poll_recv(&mut Context::from_waker(&self.waker)),
+            };
         }
         Ok(())
     }
@@ -91,8 +120,10 @@ pub unsafe extern "C" fn moorline_stream_send(
         let (taken, data) = unsafe { (edge::out(taken)?.write(0), edge::bytes(data, length)?) };
         let stream = registry.stream(stream)?;
         let sent = stream.send.as_mut().ok_or(NO_HALF)?.poll_send(&mut Context::from_waker(&stream.waker), data);
-        stream.awaits_room = sent.is_pending();
-        let Poll::Ready(count) = sent else { return Err(WOULD_BLOCK) };
+        let Poll::Ready(count) = sent else {
+            stream.awaits_room |= stream.ending.is_none();
+            return Err(stream.ending.clone().map_or(WOULD_BLOCK, Failure::from));
+        };
         *taken = count?;
         Ok(())
     })
@@ -134,10 +165,16 @@ pub unsafe extern "C" fn moorline_stream_recv(
     })
 }
 
-/// Ends the sending half after what it has taken.
+/// Ends the sending half after what it has taken. If that then fails, a SEND_FAILED or a CLOSED event says so, and so
+/// does this call when it is made again.
 #[unsafe(no_mangle)]
 pub extern "C" fn moorline_stream_finish(stream: Stream) -> Status {
-    call(|registry| Ok(registry.stream(stream)?.sender()?.finish()?))
+    call(|registry| {
+        let send = registry.stream(stream)?.sender()?;
+        send.finish()?;
+        send.delivery().now_or_never().transpose()?;
+        Ok(())
+    })
 }
 
 /// Abandons the sending half. The reader gets `code` in place of whatever it has not read.

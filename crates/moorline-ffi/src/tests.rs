@@ -2,6 +2,8 @@
 
 #![expect(clippy::undocumented_unsafe_blocks, reason = "every pointer here is to a local, or null on purpose")]
 
+mod event_order;
+
 use crate::client::*;
 use crate::connection::*;
 use crate::edge::*;

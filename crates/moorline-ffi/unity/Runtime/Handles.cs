@@ -175,6 +175,7 @@ namespace Moorline
             return status;
         }
 
+        /// <summary>If the stream then fails, a SendFailed or a Closed event says so.</summary>
         public Status Finish() => Check(moorline_stream_finish(Handle));
 
         public Status Reset(ulong code) => Check(moorline_stream_reset(Handle, code));

@@ -44,6 +44,7 @@ namespace Moorline
         Silent = 10,
         Heard = 11,
         FailoverEnded = 12,
+        SendFailed = 13,
     }
 
     [StructLayout(LayoutKind.Sequential)]

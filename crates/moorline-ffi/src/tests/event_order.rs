@@ -1,0 +1,209 @@
+//! A game that follows the manual misses nothing, however late it polls.
+
+use super::*;
+use std::thread::sleep;
+
+fn events(client: u64) -> impl Iterator<Item = Event> {
+    let mut event = MaybeUninit::uninit();
+    std::iter::from_fn(move || unsafe {
+        (moorline_client_poll(client, event.as_mut_ptr()) == Status::Ok).then(|| event.assume_init())
+    })
+}
+
+/// Every event up to the first of `last`'s kind. `react` sees each as it comes.
+fn play_until(client: u64, last: EventKind, mut react: impl FnMut(Event)) -> Vec<EventKind> {
+    let (started, mut kinds) = (Instant::now(), Vec::new());
+    loop {
+        assert!(started.elapsed() < Duration::from_secs(20), "no {last:?} event after {kinds:?}");
+        for event in events(client) {
+            kinds.push(event.kind);
+            react(event);
+            if event.kind == last {
+                return kinds;
+            }
+        }
+        sleep(Duration::from_millis(1));
+    }
+}
+
+/// Waits for the connection's end, and takes no event.
+fn await_end(connection: u64) {
+    let established = crate::registry::lock().connection(connection).ok().unwrap().established().ok().unwrap().clone();
+    block_on(established.closed());
+}
+
+/// Reads until a status other than OK.
+fn read(stream: u64, all: &mut Vec<u8>) -> Status {
+    let (mut buffer, mut length) = (vec![0; 1 << 16], 0);
+    loop {
+        match unsafe { moorline_stream_recv(stream, buffer.as_mut_ptr(), buffer.len(), &mut length) } {
+            Status::Ok => all.extend(&buffer[..length]),
+            other => return other,
+        }
+    }
+}
+
+fn deliver(peer: &moorline::Connection, message: &[u8]) {
+    let mut send = block_on(peer.open_uni()).unwrap();
+    block_on(send.send_last(message)).unwrap();
+    block_on(send.delivered()).unwrap();
+}
+
+fn connect_any(client: u64, scene: &Scene) -> u64 {
+    let (list, mut failover) = (CString::new(scene.listener.local_addr().to_string()).unwrap(), 0);
+    assert_eq!(
+        unsafe { moorline_connect_any(client, list.as_ptr(), c"localhost".as_ptr(), &mut failover) },
+        Status::Ok
+    );
+    failover
+}
+
+#[test]
+fn closed_comes_after_every_event_of_the_connections_streams() {
+    let scene = Scene::new();
+    let client = new_client(&scene.config());
+    let (connection, peer) = scene.connect(client);
+    let quiet = open(connection);
+    assert_eq!(events(client).count(), 0);
+    deliver(&peer, b"farewell");
+    block_on(peer.close(0, "")).unwrap();
+    await_end(connection);
+    let (mut all, mut ends) = (Vec::new(), Vec::new());
+    play_until(client, EventKind::Closed, |event| {
+        if event.kind == EventKind::Readable {
+            ends.push((event.stream == quiet, read(event.stream, &mut all) as i32));
+        }
+    });
+    ends.sort();
+    assert_eq!(all, b"farewell");
+    assert_eq!(ends, [(false, Status::EndOfStream as i32), (true, Status::PeerClosed as i32)]);
+    assert_eq!(events(client).count(), 0);
+}
+
+#[test]
+fn a_read_does_not_say_would_block_while_bytes_wait() {
+    let scene = Scene::new();
+    let client = new_client(&scene.config());
+    let (_, peer) = scene.connect(client);
+    let (mut send, mut all, mut stream) = (block_on(peer.open_bi()).unwrap().0, Vec::new(), 0);
+    for index in 0..300 {
+        send.post(vec![7].into()).unwrap();
+        // A second stream's delivery shows that the byte before it has arrived.
+        deliver(&peer, b"");
+        if index == 0 {
+            stream = std::iter::repeat_with(|| wait_for(client, EventKind::StreamAccepted).stream)
+                .take(2)
+                .find(|&stream| moorline_stream_set_priority(stream, 0) == Status::Ok)
+                .unwrap();
+        }
+        for event in events(client).filter(|event| event.kind == EventKind::StreamAccepted) {
+            moorline_stream_free(event.stream);
+        }
+        let (mut byte, mut length) = (0, 0);
+        assert_eq!(unsafe { moorline_stream_recv(stream, &mut byte, 1, &mut length) }, Status::Ok, "read {index}");
+        all.push(byte);
+    }
+    assert_eq!(all, [7; 300]);
+}
+
+#[test]
+fn every_datagram_is_read_before_closed() {
+    let scene = Scene::new();
+    let client = new_client(&scene.config());
+    let (connection, peer) = scene.connect(client);
+    for id in 0..300 {
+        peer.send_datagram_with(vec![1].into(), moorline::DatagramOptions::default().report_as(id)).unwrap();
+    }
+    (0..300).for_each(|_| {
+        assert_eq!(block_on(peer.datagram_outcome()).unwrap().1, moorline::DatagramOutcome::Acknowledged)
+    });
+    block_on(peer.close(0, "")).unwrap();
+    await_end(connection);
+    assert_eq!(wait_for(client, EventKind::DatagramReady).connection, connection);
+    let statuses = std::iter::repeat_with(|| unsafe { moorline_datagram_recv(connection, &mut 0, 1, &mut 0) });
+    assert_eq!(Vec::from_iter(statuses.take(301)), [&[Status::Ok; 300][..], &[Status::PeerClosed]].concat());
+}
+
+#[test]
+fn an_empty_send_does_not_cancel_the_writable_event() {
+    let scene = Scene::new();
+    let client = new_client(&Config { host_thread: 1, ..scene.config() });
+    let connection = scene.dial(client, c"localhost");
+    wait_for(client, EventKind::Connected);
+    let (stream, data) = (open(connection), [0; 4000]);
+    let send = |length| unsafe { moorline_stream_send(stream, data.as_ptr(), length, &mut 0) };
+    while send(data.len()) == Status::Ok {}
+    assert_eq!((send(data.len()), send(0)), (Status::WouldBlock, Status::Ok));
+    assert_eq!(wait_for(client, EventKind::Writable).stream, stream);
+}
+
+#[test]
+fn a_finished_stream_that_overflows_says_so_even_if_it_was_freed() {
+    for is_freed in [false, true] {
+        let scene = Scene::new();
+        let client = new_client(&Config { host_thread: 1, ..scene.config() });
+        let connection = scene.dial(client, c"localhost");
+        wait_for(client, EventKind::Connected);
+        let stream = open(connection);
+        (0..100)
+            .for_each(|_| assert_eq!(unsafe { moorline_stream_post(stream, [0; 4000].as_ptr(), 4000) }, Status::Ok));
+        assert_eq!(moorline_stream_finish(stream), Status::Ok);
+        if is_freed {
+            moorline_stream_free(stream);
+        }
+        let failed = wait_for(client, EventKind::SendFailed);
+        assert_eq!((failed.connection, failed.stream, failed.status), (connection, stream, Status::StreamOverflow));
+        assert_eq!(moorline_stream_finish(stream), if is_freed { Status::BadHandle } else { Status::StreamOverflow });
+    }
+}
+
+#[test]
+fn a_peers_stop_is_an_event_and_a_delivery_or_an_own_reset_is_none() {
+    let scene = Scene::new();
+    let client = new_client(&scene.config());
+    let (connection, peer) = scene.connect(client);
+    let [stopped, delivered, reset] = [(); 3].map(|()| open(connection));
+    assert_eq!(unsafe { moorline_stream_post(stopped, [0].as_ptr(), 1) }, Status::Ok);
+    assert_eq!([moorline_stream_finish(delivered), moorline_stream_reset(reset, 1)], [Status::Ok; 2]);
+    let [(_send, recv), _second, _third] = [(); 3].map(|()| block_on(peer.accept_bi()).unwrap());
+    recv.stop(5);
+    let failed = wait_for(client, EventKind::SendFailed);
+    assert_eq!((failed.stream, failed.status, failed.value), (stopped, Status::StreamStopped, 5));
+    unsafe { moorline_connection_close(connection, true, 0, null()) };
+    assert!(!play_until(client, EventKind::Closed, |_| {}).contains(&EventKind::SendFailed));
+}
+
+#[test]
+fn a_failovers_connections_follow_each_other_whole_and_its_end_comes_last_with_the_cause() {
+    let scene = Scene::new();
+    let client = new_client(&scene.config());
+    let failover = connect_any(client, &scene);
+    for (message, code) in [(b"one", 0), (b"two", 7)] {
+        let peer = block_on(scene.listener.accept()).unwrap();
+        deliver(&peer, message);
+        block_on(peer.close(code, "")).unwrap();
+    }
+    let mut all = Vec::new();
+    let kinds = play_until(client, EventKind::FailoverEnded, |event| match event.kind {
+        EventKind::Readable => assert_eq!(read(event.stream, &mut all), Status::EndOfStream),
+        EventKind::Closed => assert_eq!(moorline_connection_free(event.connection), Status::Ok),
+        EventKind::FailoverEnded => {
+            assert_eq!((event.value, event.status, moorline_last_code()), (failover, Status::PeerClosed, 7));
+        }
+        _ => {}
+    });
+    let life = [EventKind::Connected, EventKind::StreamAccepted, EventKind::Readable, EventKind::Closed];
+    assert_eq!((&all[..], kinds), (&b"onetwo"[..], [&life[..], &life, &[EventKind::FailoverEnded]].concat()));
+}
+
+#[test]
+fn a_failover_goes_on_when_its_connection_is_freed_before_closed() {
+    let scene = Scene::new();
+    let client = new_client(&scene.config());
+    connect_any(client, &scene);
+    let first = wait_for(client, EventKind::Connected).connection;
+    block_on(scene.listener.accept()).unwrap().abort(0, "");
+    let _second = block_on(scene.listener.accept()).unwrap();
+    moorline_connection_free(first);
+    assert_ne!(wait_for(client, EventKind::Connected).connection, first);
+}
