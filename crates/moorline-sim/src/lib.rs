@@ -6,6 +6,7 @@
 //! - [`run_seed`] fills a world with random applications (`app`) and faults (`run`), and has a checker (`check`)
 //!   judge what they saw against the five promises.
 //! - [`run_crowd`] overloads one gateway with hundreds of phones, and judges their delays.
+//! - [`run_room`] plays one group whose members publish, stall and move, and judges each of them.
 
 #![forbid(unsafe_code)]
 #![warn(missing_docs)]
@@ -17,10 +18,12 @@ mod choice;
 mod crowd;
 pub mod grid;
 mod panics;
+mod room;
 mod run;
 pub mod script;
 pub mod world;
 
 pub use check::Violation;
 pub use crowd::run_crowd;
+pub use room::run_room;
 pub use run::{Report, run_seed};

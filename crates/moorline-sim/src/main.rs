@@ -1,7 +1,7 @@
 //! `moorline-sim`: runs seeds, and replays one with its trace.
 
 use clap::{ArgGroup, Parser};
-use moorline_sim::{Report, run_crowd, run_seed};
+use moorline_sim::{Report, run_crowd, run_room, run_seed};
 use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::io::{self, Write};
@@ -24,6 +24,9 @@ struct Arguments {
     /// Plays crowds: hundreds of phones that overload one gateway. Each seed takes seconds
     #[arg(long)]
     crowd: bool,
+    /// Plays rooms: one group whose members publish, stall and move
+    #[arg(long, conflicts_with = "crowd")]
+    room: bool,
     /// Starts no more seeds once this many have failed
     #[arg(long, value_name = "N", default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
     failures_max: u32,
@@ -40,7 +43,11 @@ fn parse_range(text: &str) -> Result<Range<u64>, String> {
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let mut out = io::stdout().lock();
-    let run: Run = if arguments.crowd { |seed, _| run_crowd(seed) } else { run_seed };
+    let run: Run = match arguments {
+        Arguments { crowd: true, .. } => |seed, _| run_crowd(seed),
+        Arguments { room: true, .. } => |seed, _| run_room(seed),
+        _ => run_seed,
+    };
     let passed = match (arguments.seed, arguments.seeds) {
         (Some(seed), _) => replay(&mut out, run, seed),
         (None, seeds) => sweep(&mut out, run, seeds.unwrap_or_default(), arguments.failures_max as usize),
