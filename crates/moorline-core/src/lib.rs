@@ -6,6 +6,7 @@
 
 #[doc(hidden)]
 pub mod bottleneck;
+mod budget;
 mod charge;
 mod config;
 mod connection;

@@ -2,7 +2,9 @@
 
 use crate::harness::*;
 use crate::room::*;
-use moorline_core::SendError;
+use moorline_core::{Group, SendError};
+use moorline_sim::world::Bottleneck;
+use std::task::{Context, Waker};
 
 const OVERFLOWED: Option<Result<(), SendError>> = Some(Err(SendError::Overflow));
 
@@ -41,4 +43,143 @@ fn members_that_join_during_a_sweep_take_nobodys_turn() {
             member,
         }));
     }
+}
+
+#[test]
+fn a_member_is_not_reset_for_its_own_messages() {
+    for size in SIZES {
+        let (mut world, group, mut phones) = room(size, |_| {});
+        phones[0].client.log().paused = true;
+        group.publish(&pattern(40_000)).unwrap();
+        for _ in 0..50 {
+            world.run_for(5 * RTT);
+            phones[0].member().publish(&[0; 20_000]).unwrap();
+        }
+        phones[0].member.take().unwrap().finish();
+        world.resume(&phones[0].client, phones[0].stream);
+        world.expect_whole(SECOND, &phones[0].client, phones[0].stream, 40_000);
+    }
+}
+
+#[test]
+fn a_member_that_has_left_is_reset_for_later_messages_only_once_they_fill_the_log() {
+    for (messages, end) in [(60, Some(Ok(()))), (200, OVERFLOWED)] {
+        let (mut world, group, mut phones) = room(3, |_| {});
+        phones[0].client.log().paused = true;
+        group.publish(&pattern(100_000)).unwrap();
+        phones[0].member.take().unwrap().finish();
+        for _ in 0..messages {
+            world.run_for(5 * RTT);
+            while group.publish(&[0; 100_000]).is_err() {
+                world.run_for(RTT);
+            }
+        }
+        world.resume(&phones[0].client, phones[0].stream);
+        world.run_for(SECOND);
+        assert_eq!(phones[0].server.send_end(phones[0].stream), end);
+        assert_eq!(phones[1].read_len(), (messages + 1) * 100_000);
+    }
+}
+
+/// A member behind a link of its own.
+fn join_far(world: &mut World, group: &Group, one_way: Micros, bytes_per_s: u64) -> Phone {
+    let host = world.add_client(|_| {});
+    let (address, mut link) = (world[host].address, Bottleneck::new(bytes_per_s, bytes_per_s as usize / 10));
+    world.set_link(move |datagram| match datagram.to == address {
+        true => link.enter(datagram.sent, datagram.bytes.len()).map_or(Fate::Lose, |it| Fate::Delay(it + 2 * one_way)),
+        false => Fate::Pass,
+    });
+    let client = world.dial_with(host, world[SERVER].address, world.client_tls());
+    world.run_for(2 * SECOND);
+    let server = world[SERVER].accepted().pop().unwrap();
+    Phone::join(world, (client, server), group)
+}
+
+#[test]
+fn memory_pressure_does_not_cut_the_time_that_a_slow_path_has() {
+    let (mut world, group, phones) = room(1, |config| config.memory_budget = 64 << 20);
+    let far = join_far(&mut world, &group, 100 * MS, 10_000_000);
+    let _charge = world.turn(&phones[0].server, |turn| turn.charge(34 << 20));
+    group.publish(&pattern(500_000)).unwrap();
+    world.expect(4 * SECOND, |_| far.read_len() == 500_000);
+}
+
+#[test]
+fn a_member_that_does_not_catch_up_on_such_a_lag_is_reset() {
+    let (mut world, group, _phones) = room(2, |_| {});
+    let far = join_far(&mut world, &group, 30 * MS, 200_000);
+    for beat in 0..300 {
+        world[SERVER].paused = (20..170).contains(&beat);
+        group.publish(&[0; 40_000]).unwrap();
+        world.run_for(100 * MS);
+    }
+    assert_eq!(far.server.send_end(far.stream), OVERFLOWED);
+}
+
+#[test]
+fn a_publisher_that_was_woken_gets_in_once_although_another_has_filled_the_log_again() {
+    let (mut world, group, phones) = room(2, |_| {});
+    let (member, context) = (phones[0].member(), &mut Context::from_waker(Waker::noop()));
+    let fill = || while group.publish(&[0; 1 << 20]).is_ok() {};
+    fill();
+    assert!(member.publish(b"quiet").is_err() && group.poll_publish(context, b"quiet").is_pending());
+    world.run_for(10 * RTT);
+    fill();
+    assert!(member.publish(b"quiet").is_ok() && group.poll_publish(context, b"quiet").is_ready());
+    assert!(member.publish(b"again").is_err() && group.poll_publish(context, b"again").is_pending());
+}
+
+/// Rooms of one member each, which is sent 200 KB, on a budget for a fifth of that. Returns the world, and the members.
+fn many_rooms(is_deaf: bool) -> (World, Vec<(Group, Phone)>) {
+    const ROOMS: u64 = 100;
+    let mut world = World::pair(|config| config.memory_budget = ROOMS * 40_000);
+    world.recording = false;
+    let join = |name| {
+        let (group, ends) = (world[SERVER].endpoint.group(name), world.connect());
+        ends.0.log().paused = is_deaf;
+        let phone = Phone::join(&mut world, ends, &group);
+        (group, phone)
+    };
+    let rooms: Vec<_> = (0..ROOMS).map(join).collect();
+    for _ in 0..40 {
+        rooms.iter().for_each(|(group, _)| _ = group.publish(&[0; 5_000]));
+        world.run_for(2 * RTT);
+        assert!(held(&world) as u64 <= ROOMS * 40_000 * 5 / 4, "{}", held(&world));
+    }
+    (world, rooms)
+}
+
+#[test]
+fn members_that_have_stopped_within_their_bound_cannot_keep_incoming_connections_out() {
+    let (mut world, rooms) = many_rooms(true);
+    world.run_for(6 * SECOND);
+    let newcomer = world.dial();
+    world.expect(SECOND, |_| newcomer.log().confirmed);
+    assert!(rooms.iter().any(|(_, phone)| phone.server.send_end(phone.stream) == OVERFLOWED));
+
+    let (world, rooms) = many_rooms(false);
+    assert!(rooms.iter().all(|(_, phone)| phone.read_len() == 200_000));
+    assert_eq!(world[SERVER].count(Metric::StreamOverflows), 0);
+}
+
+#[test]
+fn a_log_that_filled_before_memory_was_short_goes_once_it_is() {
+    let (mut world, group, phones) = room(2, |config| config.memory_budget = 10 << 20);
+    phones[0].client.log().paused = true;
+    group.publish(&[0; 200_000]).unwrap();
+    world.run_for(20 * SECOND);
+    assert_eq!(group.members(), 2);
+    let _charge = world.turn(&phones[1].server, |turn| turn.charge(7 << 20));
+    world.expect(20 * SECOND, |_| phones[0].server.send_end(phones[0].stream) == OVERFLOWED);
+    assert_eq!(group.members(), 1);
+}
+
+#[test]
+fn a_short_broadcast_takes_memory_once_and_keeps_nobody_out() {
+    let (mut world, group, phones) = room(200, |config| config.memory_budget = 2 << 20);
+    world.one_way = 100 * MS;
+    group.publish(&[0; 10_000]).unwrap();
+    world.run_for(20 * MS);
+    assert!(held(&world) < 500_000, "{}", held(&world));
+    world.expect(SECOND, |_| phones.iter().all(|phone| phone.read_len() == 10_000));
 }

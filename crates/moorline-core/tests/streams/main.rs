@@ -9,6 +9,7 @@ mod group_lag;
 mod groups;
 mod memory;
 mod posts;
+mod pressure;
 mod priority;
 #[path = "../properties/snapshots.rs"]
 mod properties;

@@ -57,6 +57,11 @@ impl Streams {
         self.table.streams().iter().map(|stream| stream.held(why, now_ms)).map(|(send, receive)| send + receive).sum()
     }
 
+    /// The bytes that the peer has taken so far, by its credit and its acknowledgements.
+    pub fn sent(&self) -> u64 {
+        self.sent
+    }
+
     /// The bytes sent and read so far.
     pub fn moved(&self) -> u64 {
         self.sent

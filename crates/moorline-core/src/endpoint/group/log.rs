@@ -4,10 +4,13 @@ use crate::connection::Source;
 use crate::spares::Spares;
 use bytes::Bytes;
 use std::collections::VecDeque;
+use std::ops::Range;
 
 /// Send buffers share full segments, and copy from the last. A smaller size would mean more reference counting for
 /// each member, and a larger one more copying.
 pub(super) const SEGMENT_LEN: usize = 16 << 10;
+/// Send buffers copy anything shorter.
+const SHARED_LEN_MIN: u64 = 2048;
 /// Most messages fit this, and in a small group are gone before the next is published.
 const SPARE_TAIL: usize = 256;
 
@@ -44,6 +47,8 @@ pub(super) struct Log {
     tail: Vec<u8>,
     #[expect(clippy::box_collection, reason = "few groups ever fill a segment")]
     segments: Option<Box<VecDeque<Segment>>>,
+    /// A copy of a part of the tail, and its offset.
+    shared_tail: Option<Box<(u64, Bytes)>>,
     cursors: u32,
     cursors_in_tail: u32,
     cursors_at_head: u32,
@@ -90,7 +95,7 @@ impl Log {
         self.cursors_at_head -= u32::from(offset == self.head());
         self.cursors -= 1;
         if self.cursors_at_head == self.cursors {
-            (self.start, self.segments) = (self.head(), None);
+            (self.start, self.segments, self.shared_tail) = (self.head(), None, None);
             Spares::keep(&SPARE_TAILS, std::mem::take(&mut self.tail));
         }
         while self.segments.as_mut().and_then(|segments| segments.pop_front_if(|first| first.cursors == 0)).is_some() {
@@ -122,8 +127,24 @@ impl Log {
         }
     }
 
-    /// The first bytes of `from..to`: those that lie in one segment.
+    /// Lets members share a long `run` of the tail, of which each would otherwise keep a copy.
+    #[inline]
+    pub fn share_tail(&mut self, run: Range<u64>) {
+        if run.end >= run.start + SHARED_LEN_MIN
+            && self.cursors > 2
+            && let Piece::Tail(bytes) = self.read(run.start, run.end)
+        {
+            self.shared_tail = Some(Box::new((run.start, Bytes::copy_from_slice(bytes))));
+        }
+    }
+
+    /// The first bytes of `from..to`: those that lie in one segment, or in the copy of the tail.
     pub fn read(&self, from: u64, to: u64) -> Piece<'_> {
+        if let Some((start, bytes)) = self.shared_tail.as_deref()
+            && (*start..start + bytes.len() as u64).contains(&from)
+        {
+            return Piece::Shared(bytes.slice((from - start) as usize..bytes.len().min((to - start) as usize)));
+        }
         let (index, skipped) = ((from - self.start) as usize / SEGMENT_LEN, (from - self.start) as usize % SEGMENT_LEN);
         let range = skipped..SEGMENT_LEN.min(skipped + (to - from) as usize);
         match self.segments.as_ref().and_then(|segments| segments.get(index)) {
@@ -151,6 +172,9 @@ mod tests {
                     written.extend((0..len).map(|_| rng.random::<u8>()));
                     log.append(&written[written.len() - len..]);
                     continue;
+                }
+                if rng.random() {
+                    log.share_tail(*cursor..log.head());
                 }
                 let bytes = log.read(*cursor, log.head()).source().as_slice().to_vec();
                 assert!(!bytes.is_empty() && written[*cursor as usize..].starts_with(&bytes));

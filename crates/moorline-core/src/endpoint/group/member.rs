@@ -35,7 +35,7 @@ impl Member {
     /// this member's stream are offered again when there is room, or when its connection ends, and then the group takes
     /// them however full it is. So a relay just leaves the message unread.
     pub fn publish(&self, message: &[u8]) -> Result<(), Full> {
-        self.group.append(Some(self.index), message, || Some(Publisher::Member(self.index)))
+        self.group.append(Some(self.index), message, Some(Publisher::Member(self.index)))
     }
 
     /// Like [`Self::publish`], and waits while the group is full. Cancel-safe.

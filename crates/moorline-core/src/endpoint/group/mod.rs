@@ -4,8 +4,10 @@
 //! behind. The partition's part, a large group's sweep, is in `partition/fan_out.rs`.
 
 mod last_call;
+mod limits;
 mod log;
 mod member;
+mod own;
 mod registry;
 mod roster;
 mod saved;
@@ -21,14 +23,11 @@ pub(crate) use subscription::Subscription;
 use super::{Key, Mail, Operation};
 use crate::sync::{Mutex, lock};
 use crate::{Endpoint, Full, SendError};
-use log::SEGMENT_LEN;
+use limits::{LOG_LEN_MAX, LOG_LEN_MIN, Limits};
 use roster::{Effects, Index, Publisher, RareEffects, Roster};
 use std::fmt;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-
-/// What a group's log may hold before publishers must wait: seconds of the busiest chat.
-const LOG_LEN_MAX: u64 = if cfg!(loom) { 0 } else { 16 << 20 };
 
 struct Shared {
     roster: Mutex<Roster>,
@@ -45,7 +44,8 @@ struct Shared {
 /// It is stored once however many have yet to get it. A member whose own credit or path keeps it more than
 /// [`backlog_max`](crate::TransportConfig::backlog_max) behind is reset, with an error at both ends: after 9 s on a slow
 /// path, after 3 s without credit, and in a group of up to 64 at once without credit. A member that only waits for this
-/// endpoint is not. If 16 MiB wait, or less when memory is short, publishers are slowed.
+/// endpoint is not, nor for the lag that this left. If 16 MiB wait, or less when memory is short, publishers are slowed,
+/// and those that wait get in by turns.
 #[derive(Clone)]
 pub struct Group(Arc<Shared>);
 
@@ -74,7 +74,7 @@ impl Group {
     /// Gives a whole message to every member. After [`Full`], nothing was published. A group is also full from
     /// a take-over's freeze on, unless that fails. It is not full for a handler whose connection has ended.
     pub fn publish(&self, message: &[u8]) -> Result<(), Full> {
-        self.append(None, message, || None)
+        self.append(None, message, None)
     }
 
     /// Like [`Self::publish`], and waits while the group is full. Cancel-safe.
@@ -92,28 +92,27 @@ impl Group {
     }
 
     fn poll_append(&self, sender: Option<Index>, context: &Context<'_>, message: &[u8]) -> Poll<()> {
-        let outcome = self.append(sender, message, || Some(Publisher::Task(context.waker().clone())));
-        outcome.map_or(Poll::Pending, Poll::Ready)
+        self.append(sender, message, Some(Publisher::Task(context.waker()))).map_or(Poll::Pending, Poll::Ready)
     }
 
-    fn append(
-        &self,
-        sender: Option<Index>,
-        message: &[u8],
-        publisher: impl FnOnce() -> Option<Publisher>,
-    ) -> Result<(), Full> {
+    fn append(&self, sender: Option<Index>, message: &[u8], publisher: Option<Publisher<'_>>) -> Result<(), Full> {
         self.change(|roster, effects| {
             if roster.log.len() > self.bound() && roster.is_small() {
                 slow_members::suspect_those_without_credit(roster, self.bound(), effects);
             }
-            let is_full = roster.log.len() > self.bound() && roster.log.len() >= self.log_max();
-            if !message.is_empty() && (roster.is_saved || (is_full && !LastCall::admits(message.len()))) {
-                publisher().into_iter().for_each(|publisher| roster.await_room(publisher, message.len()));
+            if message.is_empty() {
+                return Ok(());
+            }
+            let has_turn = publisher.is_some_and(|publisher| roster.takes_turn(publisher, message.len()));
+            let is_full = !has_turn && roster.log.len() >= LOG_LEN_MIN && roster.log.len() >= self.limits().log_max;
+            if roster.is_saved || (is_full && !LastCall::admits(message.len())) {
+                publisher.into_iter().for_each(|publisher| roster.await_room(publisher, message.len()));
+                roster.watch(effects);
                 return Err(Full);
             }
             roster.append(sender, message, effects);
-            if roster.log.len() > self.bound() && !roster.set_watched(true) {
-                effects.rare().watcher = roster.entries.first().map(|entry| entry.partition.into());
+            if roster.log.len() > self.bound() {
+                roster.watch(effects);
             }
             Ok(())
         })
@@ -123,10 +122,8 @@ impl Group {
         self.0.bound.into()
     }
 
-    /// Never so little that the publishers wait for a member that is within its bound.
-    fn log_max(&self) -> u64 {
-        let least = 2 * (self.bound() + SEGMENT_LEN as u64);
-        if self.0.endpoint.is_under_pressure() { least } else { least.max(LOG_LEN_MAX) }
+    fn limits(&self) -> Limits {
+        Limits::now(&self.0.endpoint, self.bound())
     }
 
     /// The only way to change the roster. Connections and tasks are told once the lock is released, since a refused
@@ -139,12 +136,11 @@ impl Group {
         if roster.log.footprint() != footprint {
             roster.charge(|| self.0.endpoint.charge(0));
         }
-        // Publishers wait only while the log is over the bound, and their list is cold memory.
-        if roster.log.len() < len && len > self.bound() {
+        // Their line is cold memory, and reviews wake any that are left in it by the time the log is short.
+        if roster.log.len() < len && len >= LOG_LEN_MIN {
             self.wake_publishers(&mut roster, &mut effects);
         }
-        let may_wait = roster.log.len() > self.bound() || roster.is_saved;
-        debug_assert!(may_wait || !roster.has_waiting_publishers(), "nothing would wake them");
+        debug_assert!(roster.is_watched() || !roster.has_waiting_publishers(), "nothing would wake them");
         drop(roster);
         if !effects.activated.is_empty() || effects.rare.is_some() {
             self.apply(&mut effects);
@@ -152,15 +148,10 @@ impl Group {
         result
     }
 
-    /// A publisher that is woken may not use its room. While the log is over the bound, reviews wake more of them.
     #[inline]
     fn wake_publishers(&self, roster: &mut Roster, effects: &mut Effects) {
-        if roster.has_waiting_publishers() {
-            let len = roster.log.len();
-            roster.wake_publishers(
-                if len > self.bound() { self.log_max().saturating_sub(len) } else { u64::MAX },
-                effects,
-            );
+        if roster.has_waiting_publishers() && !roster.is_saved {
+            roster.wake_publishers(self.limits().log_max.saturating_sub(roster.log.len()), effects);
         }
     }
 
@@ -200,23 +191,45 @@ impl Group {
     /// Resets the members that hold the log up. Returns whether the group must still be watched.
     pub(crate) fn review(&self, slow_members: &mut SlowMembers) -> bool {
         self.change(|roster, effects| {
+            let limits = self.limits();
             roster.locate_blocked(|connection| self.0.endpoint.directory().owner(connection));
-            slow_members.review(roster, self.bound(), self.log_max(), effects);
+            slow_members.review(roster, limits, effects);
+            roster.lapse_promises(effects);
             self.wake_publishers(roster, effects);
-            let is_backed_up = roster.log.len() > self.bound();
+            let is_backed_up =
+                roster.log.len() > limits.bound_if_stopped || roster.has_waiting_publishers() || roster.expects_tasks();
             roster.set_watched(is_backed_up);
             is_backed_up
         })
     }
 
+    /// Memory is short, so a log that is within its bound may have to go too.
+    pub(crate) fn watch_for_memory(&self) {
+        self.change(|roster, effects| {
+            if roster.log.footprint() > 0 && roster.log.len() > self.limits().bound_if_stopped {
+                roster.watch(effects);
+            }
+        });
+    }
+
     /// Notes what `find` says of each of the partition's members that may be slow.
     pub(crate) fn inspect(&self, partition: usize, find: impl Fn(Key) -> Inspection) {
-        self.change(|roster, effects| slow_members::inspect(roster, partition as u16, self.bound(), find, effects));
+        self.change(|roster, effects| slow_members::inspect(roster, partition as u16, self.limits(), find, effects));
     }
 
     /// Returns whether every member that is behind had a turn coming, and repairs that if not.
     pub(crate) fn audit(&self) -> bool {
         self.change(Roster::audit)
+    }
+}
+
+impl Endpoint {
+    /// Whether a member of the connection waits for room to publish, or has yet to use it.
+    pub(crate) fn is_held_by_group(&self, connection: Key) -> bool {
+        self.seats_of(connection).any(|(group, index)| {
+            let roster = lock(&group.0.roster);
+            roster.entries.get(index as usize).is_some_and(|entry| entry.connection == connection && entry.is_in_line())
+        })
     }
 }
 

@@ -2,17 +2,21 @@
 //!
 //! Nothing here reaches a connection. What must be done once the lock is released is returned as [`Effects`].
 
+mod line;
 mod saved;
 
+pub(super) use line::Publisher;
 pub(super) use saved::Backlog;
 
 use super::log::{Log, Piece};
+use super::own::Own;
 use super::slow_members::Inspection;
 use crate::endpoint::Key;
 use crate::prefetch::prefetch;
 use crate::{Charge, StreamId};
+use line::Line;
 use smallvec::SmallVec;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::task::Waker;
 
@@ -40,8 +44,7 @@ pub(super) enum Place {
 /// What few members need.
 #[derive(Default)]
 struct Rare {
-    /// The member's own messages ahead of its cursor, which it skips.
-    own: VecDeque<Range<u64>>,
+    own: Own,
     /// Where the stream ends, and whether with a FIN.
     end: Option<(u64, bool)>,
     /// The head when the stream last ran out of credit, until it takes more.
@@ -65,6 +68,8 @@ pub(super) struct Entry {
     pub place: Place,
     has_handle: bool,
     awaits_room: bool,
+    /// It waited for room, and has yet to use its turn.
+    was_woken: bool,
 }
 
 impl Entry {
@@ -91,6 +96,16 @@ impl Entry {
         !std::mem::replace(&mut self.rare.get_or_insert_default().is_suspected, true)
     }
 
+    pub fn is_in_line(&self) -> bool {
+        self.awaits_room || self.was_woken
+    }
+
+    /// The bytes that it has yet to be given: neither its own messages, nor those published since it left.
+    pub fn owed(&self, head: u64) -> u64 {
+        let (end, own) = (self.end().map_or(head, |(end, _)| end), self.rare.as_ref().map_or(0, |rare| rare.own.len()));
+        self.cursor.map_or(0, |cursor| end.saturating_sub(cursor + own))
+    }
+
     fn end(&self) -> Option<(u64, bool)> {
         self.rare.as_ref()?.end
     }
@@ -107,18 +122,11 @@ struct Sweep {
     is_scheduled: bool,
 }
 
-/// Somebody who found the log full.
-pub(super) enum Publisher {
-    Task(Waker),
-    Member(Index),
-}
-
 /// What only a large or backed-up group needs.
 #[derive(Default)]
 struct Crowd {
     sweeps: Vec<Sweep>,
-    /// Each with the length of its message.
-    publishers: VecDeque<(Publisher, u64)>,
+    line: Line,
     charge: Option<Charge>,
     is_watched: bool,
 }
@@ -197,8 +205,9 @@ impl Roster {
     /// The new member has its handle, and an active subscription at the head.
     pub fn join(&mut self, connection: Key, stream: StreamId) -> Index {
         let (cursor, place) = (Some(self.log.head()), Place::Active);
+        let (has_handle, awaits_room, was_woken) = (true, false, false);
         let entry =
-            Entry { connection, stream, cursor, rare: None, partition: 0, place, has_handle: true, awaits_room: false };
+            Entry { connection, stream, cursor, rare: None, partition: 0, place, has_handle, awaits_room, was_woken };
         self.log.add_cursor(self.log.head());
         let index = (self.first_free as usize..self.entries.len()).find(|&index| self.entries[index].is_free());
         let index = index.unwrap_or(self.entries.len());
@@ -265,10 +274,8 @@ impl Roster {
             entry.cursor = Some(message.end);
             return self.log.move_cursor(message.start, message.end);
         }
-        let own = &mut entry.rare.get_or_insert_default().own;
-        match own.back_mut() {
-            Some(last) if last.end == message.start => last.end = message.end,
-            _ => own.push_back(message),
+        if entry.end().is_none() {
+            entry.rare.get_or_insert_default().own.push(message);
         }
     }
 
@@ -310,23 +317,34 @@ impl Roster {
         let Some(from) = entry.cursor.filter(|_| len > 0) else { return };
         let mut to = from + len as u64;
         entry.rare.take_if(|rare| {
-            to = rare.own.pop_front_if(|own| own.start == to).map_or(to, |own| own.end);
+            to = rare.own.skip(to);
             rare.out_of_credit_at = None;
-            rare.own.is_empty() && rare.end.is_none() && rare.inspection.is_none()
+            rare.own.len() == 0 && rare.end.is_none() && rare.inspection.is_none()
         });
         entry.cursor = Some(to);
         self.log.move_cursor(from, to);
     }
 
-    pub fn read(&self, index: Index) -> Found<'_> {
+    /// The next bytes that the member is owed without a break.
+    fn next_run(&self, index: Index) -> Option<Range<u64>> {
         let entry = &self.entries[index as usize];
-        let Some(cursor) = entry.cursor else { return Found::Cut };
-        let own = entry.rare.as_ref().and_then(|rare| rare.own.front()).map_or(u64::MAX, |own| own.start);
-        match (own.min(entry.end().map_or(self.log.head(), |(end, _)| end)), entry.end()) {
-            (to, _) if cursor < to => Found::Bytes(self.log.read(cursor, to)),
+        let own = entry.rare.as_ref().and_then(|rare| rare.own.next()).unwrap_or(u64::MAX);
+        Some(entry.cursor?..own.min(entry.end().map_or(self.log.head(), |(end, _)| end)))
+    }
+
+    pub fn read(&self, index: Index) -> Found<'_> {
+        match (self.next_run(index), self.entries[index as usize].end()) {
+            (None, _) => Found::Cut,
+            (Some(run), _) if !run.is_empty() => Found::Bytes(self.log.read(run.start, run.end)),
             (_, Some((_, fin))) => Found::End { fin },
             (_, None) => Found::Nothing,
         }
+    }
+
+    /// [`Self::read`] for a member that is about to send, and may share the bytes with the next.
+    pub fn read_to_send(&mut self, index: Index) -> Found<'_> {
+        self.next_run(index).into_iter().for_each(|run| self.log.share_tail(run));
+        self.read(index)
     }
 
     pub fn block(&mut self, index: Index, partition: u16, has_credit: bool) {
@@ -424,11 +442,7 @@ impl Roster {
         let entry = self.entry(index);
         let name = (entry.connection, entry.stream);
         entry.has_handle = false;
-        if std::mem::take(&mut entry.awaits_room)
-            && let Some(crowd) = &mut self.crowd
-        {
-            crowd.publishers.retain(|(publisher, _)| !matches!(publisher, Publisher::Member(it) if *it == index));
-        }
+        self.leave_line(index);
         self.free_if_unused(index);
         name
     }
@@ -442,44 +456,23 @@ impl Roster {
         }
     }
 
-    pub fn await_room(&mut self, publisher: Publisher, len: usize) {
-        let publishers = &mut self.crowd.get_or_insert_default().publishers;
-        let is_waiting = match (&publisher, publishers.back()) {
-            (Publisher::Member(index), _) => std::mem::replace(&mut self.entries[*index as usize].awaits_room, true),
-            (Publisher::Task(waker), Some((Publisher::Task(last), _))) => waker.will_wake(last),
-            (Publisher::Task(_), _) => false,
-        };
-        if !is_waiting {
-            publishers.push_back((publisher, len as u64));
-        }
-    }
-
-    pub fn has_waiting_publishers(&self) -> bool {
-        self.crowd.as_ref().is_some_and(|crowd| !crowd.publishers.is_empty())
-    }
-
-    /// Wakes as many publishers as have messages to fill `room`, so that a crowd of them never wakes in vain.
-    pub fn wake_publishers(&mut self, mut room: u64, effects: &mut Effects) {
-        let Some(crowd) = &mut self.crowd else { return };
-        while let Some((publisher, len)) = crowd.publishers.pop_front_if(|_| room > 0) {
-            room = room.saturating_sub(len);
-            match publisher {
-                Publisher::Task(waker) => effects.rare().wakers.push(waker),
-                Publisher::Member(index) => {
-                    let entry = &mut self.entries[index as usize];
-                    entry.awaits_room = false;
-                    effects.rare().resumed.push((entry.connection, entry.stream));
-                }
-            }
-        }
-    }
-
     /// Counts the log against the memory budget.
     pub fn charge(&mut self, new_charge: impl FnOnce() -> Charge) {
         let footprint = self.log.footprint();
         if footprint > 0 || self.crowd.is_some() {
             self.crowd.get_or_insert_default().charge.get_or_insert_with(new_charge).resize(footprint);
         }
+    }
+
+    /// Has a partition review the group, unless one does.
+    pub fn watch(&mut self, effects: &mut Effects) {
+        if !self.set_watched(true) {
+            effects.rare().watcher = Some(self.entries.first().map_or(0, |entry| entry.partition.into()));
+        }
+    }
+
+    pub fn is_watched(&self) -> bool {
+        self.crowd.as_ref().is_some_and(|crowd| crowd.is_watched)
     }
 
     /// Returns whether it was watched before.

@@ -37,8 +37,8 @@ impl Endpoint {
         let (group, backlog) = (self.group(saved.try_get_u64()?), Backlog::read(saved)?);
         let unclaimed = group.change(|roster, effects| {
             let unclaimed = roster.restore(backlog, effects);
-            if roster.log.len() > group.bound() && !roster.set_watched(true) {
-                effects.rare().watcher = roster.entries.first().map(|entry| entry.partition.into());
+            if roster.log.len() > group.bound() {
+                roster.watch(effects);
             }
             unclaimed
         });

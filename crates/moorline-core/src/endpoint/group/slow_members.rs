@@ -4,10 +4,11 @@
 //! its own partition knows that. So a review asks each partition to *inspect* its blocked members, and the next review
 //! blames only those that were found to wait for nothing here.
 
+use super::limits::{LOG_LEN_MAX, LOG_LEN_MIN, Limits};
 use super::roster::{Effects, Entry, Index, Place, Roster};
 use crate::endpoint::Key;
 use crate::{MILLISECOND, Micros, StreamId};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
 pub(crate) const REVIEW_EVERY: Micros = 100 * MILLISECOND;
 /// A review gives one strike to a member that its path holds back, which so has 9 s. Our own bursts can cause loss.
@@ -16,6 +17,10 @@ const STRIKES_MAX: u8 = 90;
 const STRIKES_WITHOUT_CREDIT: u8 = 3;
 /// One that would soon fill the log, and so slow the publishers, has 0.3 s.
 const URGENT_STRIKES: u8 = 30;
+/// That is one whose own fault has put it this far behind.
+const URGENT_LAG: u64 = LOG_LEN_MAX / 4;
+/// One packet. While memory is short, a member within its bound has stopped unless it takes this much.
+const PROGRESS_MIN: u64 = 1200;
 /// A wait for us stretches the member's round trip and its probe timeouts, so it excuses this many reviews: a second.
 const REVIEWS_EXCUSED: u8 = 10;
 
@@ -28,75 +33,150 @@ pub(crate) enum Inspection {
     KeptWaiting(u16),
 }
 
-/// What the reviews have seen of a member that was lately blocked far behind.
-#[derive(Clone, Copy, Default)]
+/// What one review sees of a member.
+struct Sighting {
+    cursor: u64,
+    /// By the bytes that it is owed, or by the log that it keeps once that is full.
+    behind: u64,
+    /// How far the furthest member is ahead of it.
+    trails_by: u64,
+    /// Publishers wait for it.
+    keeps_log_full: bool,
+    is_blocked: bool,
+    has_credit: bool,
+    inspection: Option<Inspection>,
+}
+
+/// What the reviews have seen of a member that is behind.
 struct Record {
-    cursor: Option<u64>,
+    name: (Key, StreamId),
+    /// Where it last made progress, and how far behind it was at the last verdict.
+    cursor: u64,
+    behind: u64,
+    /// The part of its lag that grew while it waited for us. It shrinks with the lag, so that the member is judged
+    /// against the best that it has done.
+    excused: u64,
     strikes: u8,
     reviews_excused: u8,
     awaited_turn: Option<u16>,
+    was_blocked: bool,
 }
 
 impl Record {
-    /// `weight` is what the member's state deserves if nothing here has delayed it.
-    fn judge(&mut self, inspection: Inspection, has_moved: bool, is_behind: bool, weight: u8) {
-        let (strikes, excused) = (self.strikes, self.reviews_excused);
-        (self.strikes, self.reviews_excused) = match inspection {
-            // A peer cannot hide behind our overload by making itself heavy: each turn in which it takes nothing counts.
-            Inspection::KeptWaiting(turn) => {
-                let has_had_turn = self.awaited_turn.replace(turn).is_some_and(|awaited| awaited != turn);
-                (if has_moved { 0 } else { strikes + u8::from(has_had_turn) }, REVIEWS_EXCUSED)
+    fn new(name: (Key, StreamId), cursor: u64) -> Self {
+        let (behind, excused, strikes, reviews_excused) = Default::default();
+        Self { name, cursor, behind, excused, strikes, reviews_excused, awaited_turn: None, was_blocked: false }
+    }
+
+    fn judge(&mut self, seen: &Sighting, bound: u64) {
+        let was_asked_about = std::mem::replace(&mut self.was_blocked, seen.is_blocked);
+        let inspection = match seen.inspection {
+            Some(inspection) if seen.is_blocked || inspection != Inspection::Heard => inspection,
+            None if seen.is_blocked && !was_asked_about => return,
+            // Its partition has not answered, or the member waits for its turn.
+            _ => {
+                self.note_lag(seen, true);
+                let relief = if seen.is_blocked { 0 } else { self.weight(seen, bound) };
+                return self.strikes = self.strikes.saturating_sub(relief);
             }
-            Inspection::Heard if excused > 0 => (if has_moved { 0 } else { strikes + 1 }, excused - 1),
-            Inspection::Heard if is_behind || !has_moved => (strikes + weight, 0),
-            Inspection::Heard => (strikes.saturating_sub(weight), 0),
         };
+        let is_within_bound = seen.behind <= bound;
+        let has_moved = seen.cursor - self.cursor >= if is_within_bound { PROGRESS_MIN } else { 1 };
+        if has_moved {
+            self.cursor = seen.cursor;
+        }
+        let (is_delayed_by_us, has_had_turn) = match inspection {
+            Inspection::KeptWaiting(turn) => {
+                self.reviews_excused = REVIEWS_EXCUSED;
+                (true, self.awaited_turn.replace(turn).is_some_and(|awaited| awaited != turn))
+            }
+            Inspection::Heard => {
+                let is_excused = self.reviews_excused > 0;
+                self.reviews_excused -= u8::from(is_excused);
+                (is_excused, true)
+            }
+        };
+        self.note_lag(seen, is_delayed_by_us && (has_moved || !has_had_turn));
+        let (strikes, weight) = (self.strikes, self.weight(seen, bound));
+        let is_behind = if seen.keeps_log_full { seen.trails_by } else { self.own_lag(seen) } > bound;
+        self.strikes = match () {
+            _ if has_moved && is_within_bound && !is_behind => 0,
+            // A peer cannot hide behind our overload by making itself heavy: each turn in which it takes nothing
+            // counts, and one in which it takes a little does not wipe the others out.
+            _ if is_delayed_by_us && has_moved => strikes.saturating_sub(STRIKES_WITHOUT_CREDIT),
+            _ if is_delayed_by_us => strikes + u8::from(has_had_turn) * weight.min(STRIKES_WITHOUT_CREDIT),
+            _ if is_behind || !has_moved => strikes + weight,
+            _ => strikes.saturating_sub(weight),
+        };
+    }
+
+    fn note_lag(&mut self, seen: &Sighting, is_our_doing: bool) {
+        let growth = seen.behind.saturating_sub(std::mem::replace(&mut self.behind, seen.behind));
+        self.excused = seen.behind.min(self.excused + if is_our_doing { growth } else { 0 });
+    }
+
+    fn own_lag(&self, seen: &Sighting) -> u64 {
+        seen.trails_by.min(seen.behind - self.excused)
+    }
+
+    /// The strikes that the member's state deserves if nothing here has delayed it.
+    fn weight(&self, seen: &Sighting, bound: u64) -> u8 {
+        match () {
+            _ if self.own_lag(seen) > bound.max(URGENT_LAG) => URGENT_STRIKES,
+            _ if seen.is_blocked && seen.has_credit => 1,
+            _ => STRIKES_WITHOUT_CREDIT,
+        }
     }
 }
 
+/// By the member's place, in order.
 #[derive(Default)]
-pub(crate) struct SlowMembers(HashMap<(Key, StreamId), Record>);
+pub(crate) struct SlowMembers(Vec<(Index, Record)>);
 
 impl SlowMembers {
-    /// Resets members that stay blocked more than `bound` behind the others, or behind the head without moving.
-    pub(super) fn review(&mut self, roster: &mut Roster, bound: u64, log_max: u64, effects: &mut Effects) {
-        let (head, leaders) = (roster.log.head(), Leaders::of(roster, bound));
-        let before = std::mem::take(&mut self.0);
-        let mut overflowed = Vec::new();
-        for (entry, index) in roster.entries.iter_mut().zip(0 as Index..) {
-            let inspection = entry.take_inspection();
-            let Some(cursor) = entry.cursor.filter(|cursor| head - cursor > bound) else { continue };
-            let (name, is_blocked) = ((entry.connection, entry.stream), entry.place == Place::Blocked);
-            if !is_blocked && before.is_empty() {
+    /// Resets members that stay blocked more than the bound behind the others, or behind the head without moving.
+    pub(super) fn review(&mut self, roster: &mut Roster, limits: Limits, effects: &mut Effects) {
+        let (head, leaders) = (roster.log.head(), Leaders::of(roster, limits.bound));
+        let mut before = std::mem::take(&mut self.0).into_iter().peekable();
+        for index in 0..roster.entries.len() as Index {
+            let entry = roster.entry(index);
+            let (name, inspection) = ((entry.connection, entry.stream), entry.take_inspection());
+            let last = before.next_if(|(at, _)| *at == index).map(|(_, it)| it).filter(|it| it.name == name);
+            let Some((cursor, behind)) = entry.cursor.zip(lag_to_judge(entry, head, limits)) else { continue };
+            let seen = Sighting {
+                cursor,
+                behind,
+                trails_by: leaders.for_member_on(entry.partition) - cursor,
+                keeps_log_full: keeps_log_full(head - cursor, limits),
+                is_blocked: entry.place == Place::Blocked,
+                has_credit: entry.out_of_credit_at().is_none(),
+                inspection,
+            };
+            let mut record = last.unwrap_or_else(|| Record::new(name, cursor));
+            record.judge(&seen, limits.bound);
+            if record.strikes >= STRIKES_MAX {
+                roster.cut_off(index, effects);
                 continue;
             }
-            let mut record = before.get(&name).copied().unwrap_or_default();
-            let lag = leaders.for_member_on(entry.partition) - cursor;
-            let weight = match entry.out_of_credit_at() {
-                _ if lag > bound.max(log_max / 4) => URGENT_STRIKES,
-                None if is_blocked => 1,
-                _ => STRIKES_WITHOUT_CREDIT,
-            };
-            match inspection {
-                Some(inspection) if is_blocked || inspection != Inspection::Heard => {
-                    let has_moved = record.cursor.replace(cursor) != Some(cursor);
-                    record.judge(inspection, has_moved, lag > bound, weight);
-                }
-                // Its partition has not answered.
-                None if is_blocked => {}
-                _ => record.strikes = record.strikes.saturating_sub(weight),
-            }
-            if record.strikes >= STRIKES_MAX {
-                overflowed.push(index);
-            } else if is_blocked || record.strikes > 0 || record.reviews_excused > 0 {
-                self.0.insert(name, record);
-            }
-            if is_blocked {
+            if seen.is_blocked {
                 effects.ask_to_inspect(entry.partition);
             }
+            self.0.push((index, record));
         }
-        overflowed.into_iter().for_each(|index| roster.cut_off(index, effects));
     }
+}
+
+/// A log stays about full while its publishers refill it, and is freed a segment at a time.
+fn keeps_log_full(kept: u64, limits: Limits) -> bool {
+    kept > limits.log_max - LOG_LEN_MIN / 2
+}
+
+/// `None` for a member that is in nobody's way. One that is owed little keeps all the log after its cursor too, which
+/// counts once that holds others up.
+fn lag_to_judge(entry: &Entry, head: u64, limits: Limits) -> Option<u64> {
+    let kept = head - entry.cursor?;
+    let is_in_the_way = keeps_log_full(kept, limits) || limits.bound_if_stopped < limits.bound;
+    Some(if is_in_the_way { kept } else { entry.owed(head) }).filter(|&behind| behind > limits.bound_if_stopped)
 }
 
 /// A small group's member that does not read is reset at its bound, as it would be for posts. It has given no credit
@@ -105,7 +185,7 @@ fn without_credit(roster: &Roster, bound: u64) -> impl Fn(&Entry) -> bool + use<
     let entries = if roster.is_small() { &roster.entries[..] } else { &[] };
     let (head, leader) = (roster.log.head(), entries.iter().filter_map(|entry| entry.cursor).max().unwrap_or(0));
     move |entry| {
-        let lag = |(since, cursor): (u64, u64)| (head - since).min(leader.saturating_sub(cursor));
+        let lag = |(since, cursor): (u64, u64)| (head - since).min(leader.saturating_sub(cursor)).min(entry.owed(head));
         entry.out_of_credit_at().zip(entry.cursor).map_or(0, lag) > bound
     }
 }
@@ -124,14 +204,14 @@ pub(super) fn suspect_those_without_credit(roster: &mut Roster, bound: u64, effe
 pub(super) fn inspect(
     roster: &mut Roster,
     partition: u16,
-    bound: u64,
+    limits: Limits,
     find: impl Fn(Key) -> Inspection,
     effects: &mut Effects,
 ) {
-    let (head, is_without_credit) = (roster.log.head(), without_credit(roster, bound));
+    let (head, is_without_credit) = (roster.log.head(), without_credit(roster, limits.bound));
     for index in 0..roster.entries.len() as Index {
         let entry = roster.entry(index);
-        let is_behind = entry.cursor.is_some_and(|cursor| head - cursor > bound);
+        let is_behind = lag_to_judge(entry, head, limits).is_some();
         if !is_behind || (entry.place, entry.partition) != (Place::Blocked, partition) {
             continue;
         }

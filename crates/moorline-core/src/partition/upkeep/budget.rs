@@ -6,14 +6,12 @@
 
 use super::sharing;
 use super::slow_peers::{SlowPeers, patience};
+use crate::budget::{FLOOR, Mark};
 use crate::connection::{Connection, Held};
-use crate::{Instant, MILLISECOND, Micros, Partition};
+use crate::{Endpoint, Instant, MILLISECOND, Micros, Partition};
 use std::collections::{BTreeSet, BinaryHeap};
 use std::num::NonZeroU16;
 
-/// A connection that holds no more than this is never slowed or reset for memory. It is about an initial congestion
-/// window, which is all that an ordinary phone on a lossy path has waiting.
-pub(super) const FLOOR: u64 = 16 << 10;
 const CHECK_EVERY: Micros = 10 * MILLISECOND;
 /// A review reads the streams of every connection above the floor.
 pub(super) const REVIEW_EVERY: Micros = 200 * MILLISECOND;
@@ -21,22 +19,15 @@ pub(super) const REVIEW_EVERY: Micros = 200 * MILLISECOND;
 const WATCH_AFTER_PRESSURE: Micros = 5 * REVIEW_EVERY;
 /// The search for those connections is spread over a review's checks, unless it is this short.
 const SEARCHED_PER_CHECK_MIN: usize = 4096;
-
-/// What happens once more than this many sixteenths of the budget are held.
-#[derive(Clone, Copy)]
-enum Mark {
-    Pressure = 8,
-    /// The memory that senders share. This is above `Pressure`, so that a lasting pressure does not switch on and off.
-    Senders = 9,
-    EvictStopped = 10,
-    Refuse = 12,
-    EvictAnyone = 16,
-}
+/// A connection that holds less has no chunk to share.
+const SHARER_MIN: u64 = 2 << 10;
 
 #[derive(Default)]
 pub(super) struct Budget {
     next_check: Instant,
     watch_until: Instant,
+    /// How many parts of the endpoint's groups this partition has looked at.
+    group_parts: usize,
     /// `None` unless the connections' charges have lately added up to half of the budget.
     watch: Option<Box<Watch>>,
 }
@@ -45,6 +36,8 @@ pub(super) struct Budget {
 struct Watch {
     /// The slots of the connections above the floor, as the last whole search found them.
     holders: Vec<u32>,
+    /// The same for those that may hold a chunk, however few bytes that is for each.
+    sharers: Vec<u32>,
     /// The search that is under way.
     found: Vec<u32>,
     cursor: u32,
@@ -55,20 +48,24 @@ struct Watch {
     drops: u64,
     dropped_at: Instant,
     slow_peers: SlowPeers,
+    /// Whether the last check found the endpoint past [`Mark::EvictStopped`].
+    evicts_stopped: bool,
 }
 
 impl Partition {
     fn level(&self, mark: Mark) -> u64 {
-        self.endpoint.config().memory_budget / 16 * mark as u64
+        mark.of(self.endpoint.config().memory_budget)
     }
 
     fn excess_over(&self, mark: Mark) -> u64 {
         self.endpoint.held().saturating_sub(self.level(mark))
     }
 
-    /// What this partition may hold whatever the others do. Charges cannot be evicted, so they come off the top.
+    /// What this partition may hold whatever the others do. Charges cannot be evicted, so they come off the top. But
+    /// once they alone keep newcomers out, ending more of the connections that are here would cure nothing.
     fn share(&self, mark: Mark) -> u64 {
-        self.level(mark).saturating_sub(self.endpoint.charged()) / self.endpoint.partitions() as u64
+        let charged = self.endpoint.charged().min(self.level(Mark::Refuse));
+        self.level(mark).saturating_sub(charged) / self.endpoint.partitions() as u64
     }
 
     fn held_here(&self) -> u64 {
@@ -99,8 +96,8 @@ impl Partition {
         let has_jumped = charged > watch.measured_at + watch.measured_at / 8;
         self.search(&mut watch, has_jumped);
         if is_review || has_jumped {
-            let holders: Vec<_> = watch.holders.iter().filter_map(|&slot| self.connections.get(slot)).collect();
-            self.cx.usage().set_overlap(sharing::overlap(&holders));
+            let sharers: Vec<_> = watch.sharers.iter().filter_map(|&slot| self.connections.get(slot)).collect();
+            self.cx.usage().set_overlap(sharing::overlap(&sharers));
             watch.measured_at = charged;
         }
         self.cx.windows_may_grow = self.excess_over(Mark::Pressure) == 0;
@@ -109,14 +106,31 @@ impl Partition {
             watch.next_review = self.cx.now + REVIEW_EVERY;
             self.review(&mut watch);
         }
+        watch.evicts_stopped = self.excess_over(Mark::EvictStopped) > 0;
+        if watch.evicts_stopped {
+            self.watch_some_groups();
+        }
         self.evict_above(Mark::EvictAnyone, &watch.holders, |_| [Some(Held::BeyondAdmission)]);
         self.upkeep.budget.watch = Some(watch);
     }
 
-    /// A partition that holds more than its share stays awake, or it could have connections refused on the others.
+    /// Every partition that is awake goes through all of them, each from a place of its own.
+    fn watch_some_groups(&mut self) {
+        self.upkeep.budget.group_parts += 1;
+        let start = self.cx.partition * Endpoint::GROUP_PARTS / self.cx.partitions;
+        let part = (start + self.upkeep.budget.group_parts) % Endpoint::GROUP_PARTS;
+        self.endpoint.groups_in(part).iter().for_each(|group| group.watch_for_memory());
+    }
+
+    /// A partition that holds more than its share stays awake, or it could have connections refused on the others. So
+    /// does one that has seen memory short, since groups' logs are in nobody's share.
     pub(super) fn budget_deadline(&self) -> Instant {
         let is_over = self.cx.usage().held.get() > self.share(Mark::EvictStopped).max(FLOOR);
-        if is_over { self.upkeep.budget.next_check } else { Instant::NEVER }
+        if is_over || self.upkeep.budget.watch.as_ref().is_some_and(|watch| watch.evicts_stopped) {
+            self.upkeep.budget.next_check
+        } else {
+            Instant::NEVER
+        }
     }
 
     /// Looks at the next connections for holders, or at all of them.
@@ -127,9 +141,11 @@ impl Partition {
         }
         for _ in 0..count {
             let Some(slot) = self.connections.advance(&mut watch.cursor) else {
-                return watch.holders = std::mem::take(&mut watch.found);
+                watch.sharers = std::mem::take(&mut watch.found);
+                let is_holder = |&slot: &u32| self.connections.get(slot).is_some_and(|it| it.held() > FLOOR);
+                return watch.holders = watch.sharers.iter().copied().filter(is_holder).collect();
             };
-            watch.found.extend(self.connections.get(slot).filter(|it| it.held() > FLOOR).map(|_| slot));
+            watch.found.extend(self.connections.get(slot).filter(|it| it.held() >= SHARER_MIN).map(|_| slot));
         }
     }
 
@@ -145,22 +161,30 @@ impl Partition {
         let drops = self.connections.dropped;
         let is_dropping = std::mem::replace(&mut watch.drops, drops) != drops;
         let slots: BTreeSet<_> = watch.slow_peers.slots().chain(watch.holders.iter().copied()).collect();
-        watch.slow_peers.review(slots.iter().filter_map(|&slot| self.connections.get(slot)), is_dropping);
+        let connections = slots.iter().filter_map(|&slot| self.connections.get(slot));
+        watch.slow_peers.review(connections.map(|it| (it, self.connections.inspect(it.key))), is_dropping);
         if is_dropping {
             watch.dropped_at = self.cx.now;
         }
         let calm = self.cx.now - watch.dropped_at;
         let stopped = |connection: &Connection, why| watch.slow_peers.has_stopped(connection, why).then_some(why);
+        let since_stall = self.cx.now - self.cx.resumed_at;
         self.evict_above(Mark::EvictStopped, &watch.holders, |connection| {
             let for_ms = (patience(connection) / MILLISECOND) as u32;
+            // A stream's age says nothing while what would end its wait lies here, or was lost in a stall.
+            let has_aged = since_stall >= patience(connection) && watch.slow_peers.was_heard(connection);
             [
-                Some(Held::WithoutCredit { for_ms }),
-                (calm >= patience(connection)).then_some(Held::BehindOldGap { for_ms }),
+                has_aged.then_some(Held::WithoutCredit { for_ms }),
+                (has_aged && calm >= patience(connection)).then_some(Held::BehindOldGap { for_ms }),
                 stopped(connection, Held::ForReader),
                 stopped(connection, Held::BehindGaps),
             ]
         });
-        self.evict_above(Mark::Refuse, &watch.holders, |connection| [stopped(connection, Held::InHalfMessages)]);
+        // What a relay has left unread for want of room is whole.
+        let endpoint = self.endpoint.clone();
+        self.evict_above(Mark::Refuse, &watch.holders, |connection| {
+            [stopped(connection, Held::InHalfMessages).filter(|_| !endpoint.is_held_by_group(connection.key))]
+        });
     }
 
     /// If the endpoint is past `mark`, ends the largest streams of those `holders` that are above the floor for one of

@@ -3,9 +3,10 @@
 //! A peer can make each of its streams look busy, by renewing it or by reading a byte now and then. So this judges
 //! whole connections, by the bytes that they move. It runs only under pressure.
 
-use super::budget::{FLOOR, REVIEW_EVERY};
+use super::budget::REVIEW_EVERY;
+use crate::budget::FLOOR;
 use crate::connection::{Connection, Held};
-use crate::endpoint::Key;
+use crate::endpoint::{Inspection, Key};
 use crate::{Micros, SECOND};
 use std::collections::BTreeMap;
 
@@ -36,29 +37,42 @@ struct Watch {
     strikes: u8,
 }
 
+#[derive(Clone, Copy)]
+struct Peer {
+    key: Key,
+    inspection: Inspection,
+    watches: [Watch; JUDGED.len()],
+}
+
 /// By slot.
 #[derive(Default)]
-pub(super) struct SlowPeers(BTreeMap<u32, (Key, [Watch; JUDGED.len()])>);
+pub(super) struct SlowPeers(BTreeMap<u32, Peer>);
 
 impl SlowPeers {
     /// Takes the connections above the floor, and those that are watched. While we drop packets, senders are excused.
-    pub fn review<'a>(&mut self, connections: impl Iterator<Item = &'a Connection>, is_dropping: bool) {
-        let review = |connection: &Connection| {
-            let (moved, last) = (connection.streams.moved(), self.watches_of(connection));
+    pub fn review<'a>(&mut self, connections: impl Iterator<Item = (&'a Connection, Inspection)>, is_dropping: bool) {
+        let review = |(connection, inspection): (&Connection, Inspection)| {
+            let last = self.peer(connection);
+            // Its progress may lie in the datagrams that wait for its turn.
+            let has_had_turn = inspection == Inspection::Heard || last.is_some_and(|it| it.inspection != inspection);
             let watches = std::array::from_fn(|index| {
-                let (why, fresh) = (JUDGED[index], Watch { moved, strikes: 0 });
-                let Some(last) = last.map(|watches| watches[index]) else { return fresh };
+                let why = JUDGED[index];
+                // What a peer sends says nothing of whether it reads.
+                let moved = if why == Held::ForReader { connection.streams.sent() } else { connection.streams.moved() };
+                let fresh = Watch { moved, strikes: 0 };
+                let Some(last) = last.map(|peer| peer.watches[index]) else { return fresh };
                 let held = connection.streams.held_for(why, 0);
                 // A sender must move as much as it leaves here, or it could keep any amount with a trickle.
                 let enough = if why == Held::ForReader { READER_PROGRESS_MIN } else { held.max(FLOOR) };
+                let strikes = strikes_max(connection, why).min(last.strikes + u8::from(has_had_turn));
                 match held > FLOOR {
                     _ if moved.saturating_sub(last.moved) >= enough || (is_dropping && why != Held::ForReader) => fresh,
-                    true => Watch { strikes: strikes_max(connection, why).min(last.strikes + 1), ..last },
+                    true => Watch { strikes, ..last },
                     false => Watch { strikes: last.strikes.saturating_sub(1), ..last },
                 }
             });
             let is_watched = connection.held() > FLOOR || watches.iter().any(|watch| watch.strikes > 0);
-            is_watched.then_some((connection.key.slot, (connection.key, watches)))
+            is_watched.then_some((connection.key.slot, Peer { key: connection.key, inspection, watches }))
         };
         self.0 = connections.filter_map(review).collect();
     }
@@ -67,12 +81,17 @@ impl SlowPeers {
         self.0.keys().copied()
     }
 
+    /// Whether nothing that its peer had sent was waiting here at the review.
+    pub fn was_heard(&self, connection: &Connection) -> bool {
+        self.peer(connection).is_some_and(|peer| peer.inspection == Inspection::Heard)
+    }
+
     pub fn has_stopped(&self, connection: &Connection, why: Held) -> bool {
-        let mut watches = self.watches_of(connection).into_iter().flatten().zip(JUDGED);
+        let mut watches = self.peer(connection).into_iter().flat_map(|peer| peer.watches).zip(JUDGED);
         watches.any(|(watch, judged)| judged == why && watch.strikes >= strikes_max(connection, why))
     }
 
-    fn watches_of(&self, connection: &Connection) -> Option<[Watch; JUDGED.len()]> {
-        self.0.get(&connection.key.slot).filter(|(key, _)| *key == connection.key).map(|&(_, watches)| watches)
+    fn peer(&self, connection: &Connection) -> Option<&Peer> {
+        self.0.get(&connection.key.slot).filter(|peer| peer.key == connection.key)
     }
 }

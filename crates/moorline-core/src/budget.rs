@@ -1,0 +1,22 @@
+//! The marks of an endpoint's memory budget (Rule 3). `partition/upkeep/budget.rs` and groups act on them.
+
+/// A connection that holds no more than this is never slowed or reset for memory. It is about an initial congestion
+/// window, which is all that an ordinary phone on a lossy path has waiting.
+pub(crate) const FLOOR: u64 = 16 << 10;
+
+/// What happens once more than this many sixteenths of the budget are held.
+#[derive(Clone, Copy)]
+pub(crate) enum Mark {
+    Pressure = 8,
+    /// The memory that senders share. This is above `Pressure`, so that a lasting pressure does not switch on and off.
+    Senders = 9,
+    EvictStopped = 10,
+    Refuse = 12,
+    EvictAnyone = 16,
+}
+
+impl Mark {
+    pub fn of(self, budget: u64) -> u64 {
+        budget / 16 * self as u64
+    }
+}
