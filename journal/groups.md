@@ -64,8 +64,8 @@ also judges at each message.
 
 ## What a close promises
 
-A connection does not know its parked subscriptions, so a close cannot vouch for messages that they have yet to fetch.
-It vouches for a member that has left, and `Turn::leave` tells it so within the turn.
+A close answers for all that was published before it. At first it could not, since a connection does not know its parked
+subscriptions. It now [looks them up](bug-overload-11-K4-close-passes-group.md).
 
 ## Checks
 
