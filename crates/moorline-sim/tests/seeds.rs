@@ -21,6 +21,7 @@ fn a_fixed_set_of_seeds_keeps_every_promise_and_reaches_the_rare_events() {
         "judged: an unharmed packet was decrypted",
         "judged: a reset owed after a restart",
         "judged: stream bytes sent again",
+        "judged: a dropped reader's stop",
         "empty send",
         "FIN alone",
         "asked for fewer ACKs",

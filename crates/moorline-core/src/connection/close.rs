@@ -5,8 +5,7 @@ use super::path::PathManager;
 use super::{Connection, Context};
 use crate::wire::Level;
 use crate::{
-    Code, ConnectionError, Instant, MILLISECOND, Metric, Micros, SendError, Side, StreamId, TapEvent, TransportError,
-    micros,
+    Code, ConnectionError, Instant, MILLISECOND, Metric, Micros, SendError, Side, TapEvent, TransportError, micros,
 };
 
 const NO_APPLICATION_PROTOCOL: Code = Code::from_tls_alert(120);
@@ -74,12 +73,8 @@ impl Connection {
 
     fn flush(&mut self, cx: &Context, frame: CloseFrame, manner: Manner, limit: Micros) {
         cx.host.end_memberships(self);
-        self.lifecycle.flush(cx.now, frame, manner, limit, self.closing_period());
-        self.streams.publish(None);
-    }
-
-    pub(super) fn is_repeat(&mut self, stream: StreamId, end: u64, fin: bool) -> bool {
-        self.streams.is_repeat(stream, end, fin, self.lifecycle.is_flushing_for_drain())
+        self.lifecycle.flush(frame, manner, cx.now + limit);
+        self.streams.on_closing();
     }
 
     /// A server that lacks its client's Finished cannot read the application's code, and counts a failed handshake.

@@ -20,6 +20,8 @@ pub(crate) struct Context {
     pub own_delay: Micros,
     /// What the handler at hand has just passed to `Turn::set_allowance`, for the guard.
     pub stated_allowance: Option<u16>,
+    /// What the guard has yet to apply of the queue of the connection at hand, if its application may need that.
+    pub batch: Option<Box<dyn std::any::Any + Send>>,
     /// The wall clock, for tokens only.
     pub unix_s: u64,
     /// The wall clock in microseconds, less `now`.

@@ -1,6 +1,7 @@
 //! What each received frame does (RFC 9000 19).
 
 use super::path::{Origin, PathManager};
+use super::streams::Arrival;
 use super::{Connection, Context, Event, TOKEN_LEN_MAX};
 use crate::tls::unexpected_message;
 use crate::wire::{Frame, Level, Reader};
@@ -12,7 +13,7 @@ pub(super) struct Content {
     pub ack_eliciting: bool,
     pub non_probing: bool,
     pub wants_immediate_ack: bool,
-    /// The connection is closing and did not apply all of them, so the packet must not be acknowledged.
+    /// The connection has ended and did not apply all of them, so the packet must not be acknowledged.
     pub unfinished: bool,
 }
 
@@ -40,8 +41,10 @@ impl Connection {
             content.ack_eliciting |= frame.is_ack_eliciting();
             content.non_probing |= !frame.is_probing();
             content.wants_immediate_ack |= matches!(frame, Frame::ImmediateAck);
-            self.receive_frame(cx, frame, origin, &mut content, &mut responses)?;
+            self.receive_frame(cx, frame, origin, &mut responses)?;
         }
+        let is_closing = !self.is_open();
+        self.space.received.release(|stream| !self.streams.withholds_ack(stream, is_closing));
         // A response can have all that is in flight sent again, so an ACK beside it must count first.
         while let Some(token) = responses.pop().filter(|_| !self.has_ended()) {
             self.on_path_response(cx, token);
@@ -54,7 +57,6 @@ impl Connection {
         cx: &mut Context,
         frame: Frame<'_>,
         origin: Origin,
-        content: &mut Content,
         responses: &mut Vec<u64>,
     ) -> Result<(), TransportError> {
         let (us, peer) = (self.side, self.side.peer());
@@ -63,12 +65,16 @@ impl Connection {
             Frame::Ack(ack) => self.on_ack(cx, origin.level, &ack, self.path.is_timed_by(origin.route))?,
             Frame::Stream { stream, offset, data, fin } => {
                 self.open_implied(cx, stream, peer)?;
-                if !self.is_open() && !self.is_repeat(stream, offset + data.len() as u64, fin) {
-                    content.unfinished = true;
-                    self.lifecycle.on_data_refused(cx.now, stream);
-                } else if let Some((data, fin)) = self.streams.on_data(stream, offset, data, fin)? {
-                    let taken = self.offer(cx, stream, data, fin);
-                    self.streams.after_direct_read(stream, data, taken, fin);
+                match self.streams.on_data(stream, offset, data, fin, !self.is_open())? {
+                    Arrival::Direct(data, fin) => {
+                        let taken = self.offer(cx, stream, data, fin);
+                        self.streams.after_direct_read(stream, data, taken, fin);
+                    }
+                    Arrival::Kept => {}
+                    Arrival::Withheld { is_higher, needs_notice } => {
+                        self.space.received.release(|earlier| is_higher && earlier == stream);
+                        self.space.received.withhold(stream, needs_notice);
+                    }
                 }
             }
             // After its own close the application is given nothing new.
@@ -83,7 +89,10 @@ impl Connection {
             }
             Frame::MaxStreamData { stream, limit } => {
                 self.open_implied(cx, stream, us)?;
-                self.streams.on_max_stream_data(stream, limit);
+                match limit {
+                    0 => self.streams.on_discard_notice(stream, self.config.dropped_code, !self.is_open()),
+                    _ => self.streams.on_max_stream_data(stream, limit),
+                }
             }
             Frame::StreamDataBlocked { stream, .. } => self.open_implied(cx, stream, peer)?,
             Frame::MaxData(limit) => self.streams.on_max_data(limit),
@@ -122,10 +131,12 @@ impl Connection {
     }
 
     fn open_implied(&mut self, cx: &mut Context, stream: StreamId, sender: Side) -> Result<(), TransportError> {
-        while self.is_open()
-            && let Some(opened) = self.streams.open_implied(stream, sender)?
-        {
-            self.notify(cx, Event::StreamOpened(opened));
+        while let Some(opened) = self.streams.open_implied(stream, sender)? {
+            if self.is_open() {
+                self.notify(cx, Event::StreamOpened(opened));
+            } else {
+                self.streams.hide(opened);
+            }
         }
         Ok(())
     }

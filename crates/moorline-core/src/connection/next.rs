@@ -214,7 +214,7 @@ impl Connection {
     pub(super) fn has_own_frames(&self) -> bool {
         self.owes_ping
             || (self.datagrams.has_frames() && self.may_send_datagrams())
-            || self.lifecycle.owes_stops()
+            || self.space.received.owes_notices()
             || self.ids.has_frames()
             || self.server_frames().is_some_and(|frames| frames.has_frames())
     }

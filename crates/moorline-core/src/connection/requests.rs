@@ -53,9 +53,21 @@ impl Connection {
     }
 
     /// Refused once a close has begun, as a FIN after a refused post would pass off a part as the whole.
-    pub fn finish(&mut self, stream: StreamId) -> Result<(), SendError> {
+    pub fn finish(&mut self, stream: StreamId, by_writer: bool) -> Result<(), SendError> {
         self.check_takes_data()?;
-        self.streams.finish(stream)
+        self.streams.finish(stream, by_writer)
+    }
+
+    /// The same for a sender that has been told that it succeeded.
+    pub fn finish_queued(&mut self, stream: StreamId, by_writer: bool) {
+        match self.finish(stream, by_writer) {
+            Err(SendError::Stopped(_)) => self.streams.has_discarded = true,
+            // It has another feed, or has been finished already.
+            Err(SendError::NotOpen) if self.streams.is_open(stream) => {
+                self.streams.reset(stream, self.config.dropped_code, SendError::NotOpen);
+            }
+            _ => {}
+        }
     }
 
     /// Ignored once a close has begun, which must deliver what was accepted. A writer is often dropped just then.
@@ -65,9 +77,10 @@ impl Connection {
         }
     }
 
-    /// A queued post or FIN was refused, and its sender cannot be told. A stream that is in a group has not failed yet.
-    pub fn on_queued_write_refused(&mut self, stream: StreamId) {
-        if self.streams.is_in_group(stream) {
+    /// A queued post was refused, and its sender cannot be told. A stream that a group has fed has not failed yet.
+    pub fn on_queued_post_refused(&mut self, stream: StreamId) {
+        self.streams.on_post_dropped(stream);
+        if self.streams.has_joined_group(stream) {
             self.streams.reset(stream, self.config.dropped_code, SendError::NotOpen);
         }
     }
@@ -77,10 +90,10 @@ impl Connection {
         cx.metrics.add(Metric::StreamOverflows, was_live.into());
     }
 
-    /// A reader is often dropped once a drain refuses its sends. The peer is to hear only the close.
+    /// A handler often stops a stream once a drain refuses its sends. The peer is to hear only the close.
     pub fn stop_stream(&mut self, stream: StreamId, code: u64) {
         if self.lifecycle.is_flushing_for_drain() {
-            self.streams.stop_silently(stream);
+            self.streams.drop_reader(stream, code.min(VARINT_MAX), true);
         } else {
             self.streams.stop(stream, code.min(VARINT_MAX));
         }

@@ -305,6 +305,11 @@ impl<O: Queued, M> Directory<O, M> {
         self.drain(key, |state| State(state.0 & !State::SCHEDULED))
     }
 
+    /// The owner takes these ahead of the rest, which stay scheduled.
+    pub fn take_some(&self, key: Key, is_wanted: impl Fn(&O) -> bool) -> Vec<O> {
+        self.lock(key).map_or_else(Vec::new, |(_, _, mut queue)| queue.take_some(is_wanted, &self.memory))
+    }
+
     /// The connection has ended: its queue refuses operations, and gives up those that it held.
     pub fn close(&self, key: Key) -> Operations<O> {
         self.drain(key, |state| State(state.0 & !State::SCHEDULED | State::CLOSED))

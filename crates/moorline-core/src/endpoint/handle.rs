@@ -37,9 +37,9 @@ impl ConnectionRef {
         self.push(Operation::Post { stream, data, is_counted })
     }
 
-    /// [`Turn::finish`].
+    /// [`Turn::finish`]. Where that would refuse, because a writer or a group has the stream, this resets it.
     pub fn finish(&self, stream: StreamId) -> Result<(), Gone> {
-        self.push(Operation::Finish(stream))
+        self.push(Operation::FinishPosts(stream))
     }
 
     /// [`Turn::reset`].

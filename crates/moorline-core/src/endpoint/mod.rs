@@ -2,6 +2,7 @@
 //!
 //! Any thread may use what is in this folder, except a [`Turn`]. A partition and its connections belong to one thread.
 
+mod batch;
 mod dial;
 mod directory;
 mod failover;
@@ -20,6 +21,7 @@ mod usage;
 mod writer;
 
 pub(crate) use crate::connection::Key;
+pub(crate) use batch::Batch;
 pub(crate) use directory::{Delivery, Refusal};
 pub use failover::{FailoverConfig, FailoverRef};
 pub use group::{Group, Member};

@@ -31,7 +31,10 @@ pub(crate) enum Operation {
     },
     /// Stands in for a post that the queue had no room for.
     Overflow(StreamId),
+    /// From the stream's writer.
     Finish(StreamId),
+    /// From a [`crate::ConnectionRef`], for a stream that its handler still has.
+    FinishPosts(StreamId),
     /// A [`crate::StreamOpener`] has named a stream.
     Open(StreamId, WriterHold),
     /// Whether anybody waits for the peer to allow another stream.
@@ -79,8 +82,20 @@ impl Operation {
             Self::Join(_, subscription) | Self::Rejoin(_, subscription) | Self::Supply(subscription) => {
                 subscription.is_ending()
             }
-            _ => matches!(self, Self::Post { .. } | Self::Overflow(_) | Self::Finish(_) | Self::Send { fin: true, .. }),
+            _ => self.posts_to().is_some() || matches!(self, Self::Finish(_) | Self::Send { fin: true, .. }),
         }
+    }
+
+    /// The stream that it writes to without being that stream's feed.
+    pub(super) fn posts_to(&self) -> Option<StreamId> {
+        match *self {
+            Self::Post { stream, .. } | Self::Overflow(stream) | Self::FinishPosts(stream) => Some(stream),
+            _ => None,
+        }
+    }
+
+    pub(super) fn may_call_application(&self) -> bool {
+        matches!(self, Self::Open(..) | Self::Run(_) | Self::Message(_) | Self::Packet(_) | Self::Tls(_))
     }
 
     /// The connection ended before its turn.
@@ -161,7 +176,7 @@ impl Connection {
             Operation::Send { stream, data, fin } => {
                 self.streams.send_reserved(stream, &Source::Shared(&data));
                 if fin {
-                    _ = self.finish(stream);
+                    self.finish_queued(stream, true);
                 }
             }
             Operation::Open(stream, hold) => {
@@ -174,15 +189,15 @@ impl Connection {
             Operation::Post { stream, data, is_counted } => {
                 let post = Post { source: Source::Shared(&data), is_counted };
                 if self.post(cx, stream, &post).is_err() {
-                    self.streams.on_post_dropped(stream);
-                    self.on_queued_write_refused(stream);
+                    self.on_queued_post_refused(stream);
                 }
             }
             Operation::Overflow(stream) => {
                 self.streams.has_discarded = true;
                 self.overflow(cx, stream);
             }
-            Operation::Finish(stream) => self.finish(stream).unwrap_or_else(|_| self.on_queued_write_refused(stream)),
+            Operation::Finish(stream) => self.finish_queued(stream, true),
+            Operation::FinishPosts(stream) => self.finish_queued(stream, false),
             // A restored member may have finished in the predecessor.
             Operation::Dropped(stream) if !self.streams.is_in_group(stream) => {}
             Operation::Dropped(stream) => self.reset(stream, self.config.dropped_code),

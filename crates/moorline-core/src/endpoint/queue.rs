@@ -118,6 +118,18 @@ impl<O: Queued> Queue<O> {
         self.operations.push(operation);
     }
 
+    /// What it takes still counts against the bounds, until the rest is taken.
+    pub fn take_some(&mut self, is_wanted: impl Fn(&O) -> bool, memory: &QueueMemory) -> Vec<O> {
+        if !self.operations.iter().any(&is_wanted) {
+            return Vec::new();
+        }
+        let Self { posted, droppable, .. } = *self;
+        let (wanted, others): (Vec<_>, Vec<_>) = self.take(memory).into_iter().partition(is_wanted);
+        others.into_iter().for_each(|operation| self.push(operation, memory));
+        (self.posted, self.droppable) = (posted, droppable);
+        wanted
+    }
+
     pub fn take(&mut self, memory: &QueueMemory) -> Operations<O> {
         let counted = self.operations.iter().enumerate().map(|(place, operation)| operation.cost().counted(place));
         if let counted @ 1.. = counted.sum() {

@@ -74,10 +74,12 @@ impl<'a> Turn<'a> {
         self.connection.post(self.cx, stream, &Post { source: Source::Shared(&data), is_counted: false })
     }
 
-    /// Ends the stream after what it has taken. [`on_send_ended`](crate::Handler::on_send_ended) says
-    /// whether all of it arrived.
+    /// Ends the stream after what it has taken, and what has been posted to it from any thread.
+    /// [`on_send_ended`](crate::Handler::on_send_ended) says whether all of it arrived. A stream that a writer or a group
+    /// has gives [`SendError::NotOpen`], since only they can finish it.
     pub fn finish(&mut self, stream: StreamId) -> Result<(), SendError> {
-        self.connection.finish(stream)
+        self.connection.apply_posts(self.cx, stream);
+        self.connection.finish(stream, false)
     }
 
     /// Abandons the stream's sending half, unless it has already ended, and tells the peer `code`. Once the connection
@@ -89,6 +91,17 @@ impl<'a> Turn<'a> {
     /// Discards what is unread and what is to come, and asks the peer to stop sending.
     pub fn stop(&mut self, stream: StreamId, code: u64) {
         self.connection.stop_stream(stream, code);
+    }
+
+    /// [`Self::stop`] for a reader that was merely dropped. The peer is asked only once the stream's finished sending half
+    /// has arrived, and not at all during a close.
+    #[doc(hidden)]
+    pub fn drop_reader(&mut self, stream: StreamId) {
+        let (code, is_closing) = (self.config().dropped_code, self.is_closing());
+        if self.connection.streams.is_in_group(stream) {
+            self.cx.endpoint().note_if_finished(self.connection, stream);
+        }
+        self.connection.streams.drop_reader(stream, code, is_closing);
     }
 
     /// When streams wait for room, higher priorities get seven turns in eight, and lower ones leave room for a
@@ -145,9 +158,10 @@ impl<'a> Turn<'a> {
     }
 
     /// Hands the stream's sending half to another thread. There is one writer for each stream, and [`Self::send`]
-    /// then gives [`SendError::NotOpen`].
+    /// and [`Self::finish`] then give [`SendError::NotOpen`].
     pub fn writer(&mut self, stream: StreamId) -> Result<StreamWriter, SendError> {
         self.connection.check_open()?;
+        self.connection.apply_posts(self.cx, stream);
         let link = self.connection.streams.attach_writer(stream)?;
         self.connection.publish();
         Ok(StreamWriter::new(self.handle(), stream, link, self.config().dropped_code))
@@ -163,6 +177,7 @@ impl<'a> Turn<'a> {
     pub fn join(&mut self, stream: StreamId, group: &Group) -> Result<Member, SendError> {
         self.connection.check_open()?;
         group.check_belongs_to(self.cx.endpoint())?;
+        self.connection.apply_posts(self.cx, stream);
         self.connection.streams.join_group(stream, false)?;
         let (member, subscription) = Member::join(group, self.connection.key, stream);
         subscription.supply(self.connection, self.cx);
@@ -242,7 +257,8 @@ impl<'a> Turn<'a> {
     /// Takes no more data, waits for the peer to acknowledge all that was taken, and closes. `on_closed`
     /// says whether that succeeded within [`TransportConfig::close_timeout`]. The reason is cut to 256 bytes.
     ///
-    /// Streams, stream data and datagrams that arrive meanwhile are not offered, and the data is not acknowledged.
+    /// Streams, stream data and datagrams that arrive meanwhile are not offered, and their sender is never told that
+    /// such stream data was delivered. No stream is stopped.
     pub fn close(&mut self, code: u64, reason: &str) {
         self.connection.close(self.cx, code, reason);
     }

@@ -89,6 +89,7 @@ impl Partition {
                 resumed_at: Instant::default(),
                 own_delay: 0,
                 stated_allowance: None,
+                batch: None,
                 unix_s: 0,
                 unix_offset: 0,
                 partition: index,

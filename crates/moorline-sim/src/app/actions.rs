@@ -25,6 +25,8 @@ pub(crate) enum Action {
     Reset,
     DropWriter,
     Stop,
+    /// Often just after finishing the stream, as a program does that has no use for the answer.
+    DropReader,
     PauseReading,
     ResumeReading,
     DeferCredit,
@@ -57,6 +59,7 @@ impl Action {
         (Self::Reset, 4),
         (Self::DropWriter, 4),
         (Self::Stop, 4),
+        (Self::DropReader, 4),
         (Self::PauseReading, 4),
         (Self::ResumeReading, 6),
         (Self::DeferCredit, 4),
@@ -110,9 +113,24 @@ impl State {
                 self.note(Call::Stopped { stream, code: STOP_CODE });
                 self.readings.remove(&stream);
                 match turn {
-                    Some(turn) => turn.stop(stream, STOP_CODE),
+                    Some(turn) => {
+                        turn.stop(stream, STOP_CODE);
+                        self.note(Call::ReaderGone { stream, is_dropped: false });
+                    }
                     None => _ = handle.stop(stream, STOP_CODE),
                 }
+            }
+            (Action::DropReader, _, Some(stream)) => {
+                if self.rng.random_bool(0.7) && Some(stream) != self.match_stream {
+                    self.finish(turn, stream);
+                }
+                self.note(Call::DropsReader(stream));
+                self.readings.remove(&stream);
+                let (recorder, end) = (self.recorder.clone(), self.end);
+                _ = handle.run(move |turn| {
+                    turn.drop_reader(stream);
+                    recorder.note_call(end, Call::ReaderGone { stream, is_dropped: true });
+                });
             }
             (Action::ResumeReading, _, Some(stream))
                 if turn.is_none() && self.readings[&stream].owed.is_some() && self.rng.random() =>

@@ -230,7 +230,10 @@ impl State {
         if sending.wants_finish && !sending.is_waiting() {
             sending.is_done = true;
             let is_finished = match (&mut sending.way, turn) {
-                (Way::Writer(writer, _), _) => writer.finish().is_ok(),
+                // Only the writer can finish it, but an application may try the turn first.
+                (Way::Writer(writer, _), Some(turn)) => turn.finish(stream).or_else(|_| writer.finish()).is_ok(),
+                (Way::Writer(writer, _), None) => writer.finish().is_ok(),
+                (Way::Posts, Some(turn)) if sending.offset % 2 == 0 => turn.finish(stream).is_ok(),
                 (Way::Turn, Some(turn)) => turn.finish(stream).is_ok(),
                 (Way::Group(member), Some(turn)) => member.take().map(|member| turn.leave(member)).is_some(),
                 (Way::Group(member), None) => member.take().map(Member::finish).is_some(),

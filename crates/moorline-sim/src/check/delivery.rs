@@ -59,15 +59,11 @@ impl Checker {
 
     pub(super) fn judge_outcome(&mut self, sender: End, stream: StreamId, outcome: &Result<(), SendError>) -> Verdict {
         let (overflow_code, may_evict) = (self.terms.of(sender.peer()).overflow_code, self.may_evict(sender.peer()));
-        let may_overflow = self.may_overflow(sender, stream);
+        let (may_overflow, now) = (self.may_overflow(sender, stream), self.now);
         let flow = self.flow(sender, stream);
         let has_cause = match outcome {
             Ok(()) => flow.is_finished && flow.has_fin_left,
-            Err(SendError::Stopped(code)) => {
-                flow.stop_codes.contains(code)
-                    || flow.closing_stop_codes.contains(code)
-                    || *code == overflow_code && may_evict
-            }
+            Err(SendError::Stopped(code)) => flow.stop_codes.contains(code) || *code == overflow_code && may_evict,
             Err(SendError::Reset(code)) => flow.reset_codes.contains(code),
             Err(SendError::Overflow) => may_overflow,
             Err(SendError::Connection(_)) => return Ok(()),
@@ -75,7 +71,7 @@ impl Checker {
         };
         demand!(has_cause, "P1 false outcome", "{sender} got {outcome:?} on stream {stream}: {flow:?}");
         match outcome {
-            Ok(()) => flow.confirmed = (flow.accepted, true),
+            Ok(()) => (flow.confirmed, flow.confirmed_at) = ((flow.accepted, true), now),
             Err(_) => flow.has_failed = true,
         }
         Ok(())
@@ -144,15 +140,14 @@ impl Checker {
     /// Once all is over: whatever a sender was told had been delivered, was.
     pub fn judge_confirmations(&self) -> Verdict {
         for sender in self.ends().filter(|sender| self.party(sender.peer()).life != Life::Lost) {
-            for (stream, flow) in self.party(sender).flows.iter().filter(|(_, flow)| flow.stop_codes.is_empty()) {
+            for (stream, flow) in &self.party(sender).flows {
                 let (bytes, fin) = flow.confirmed;
                 // A close vouches only for acknowledged bytes, which an unfinished stream can still lose to the budget.
                 let has_bytes = flow.read >= bytes || flow.has_reader_overflowed;
-                // A reader that is closing stops the stream, and needs no FIN.
-                let needs_fin = fin && flow.closing_stop_codes.is_empty();
-                // Nor does one that the budget stopped before the FIN could leave, once the sender has been told so.
-                let was_stopped = flow.has_reader_overflowed && flow.has_failed && !flow.has_fin_left;
-                let was_read = has_bytes && (!needs_fin || was_stopped || flow.read_end == Some(ReadEnd::Fin));
+                let was_read = match flow.stop_codes.is_empty() {
+                    true => has_bytes && (!fin || flow.read_end == Some(ReadEnd::Fin)),
+                    false => flow.had_arrived_when_reader_went(),
+                };
                 demand!(was_read, "P1 false confirmation", "{sender} was told that stream {stream} arrived: {flow:?}");
             }
         }

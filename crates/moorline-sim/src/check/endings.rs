@@ -69,8 +69,12 @@ impl Checker {
                 demand!(!party.close_codes.is_empty(), "P5 needless end", "{end} closed without being asked");
                 self.judge_drained(end)?;
                 if *delivered {
-                    let flows = self.party_mut(end).flows.values_mut().filter(|flow| !flow.was_reset_before_close);
-                    flows.for_each(|flow| flow.confirmed = flow.confirmed.max(flow.owed_at_close));
+                    let now = self.now;
+                    for flow in self.party_mut(end).flows.values_mut().filter(|flow| !flow.was_reset_before_close) {
+                        if flow.owed_at_close > flow.confirmed {
+                            (flow.confirmed, flow.confirmed_at) = (flow.owed_at_close, now);
+                        }
+                    }
                 } else {
                     self.reach("closed with data unconfirmed");
                 }

@@ -152,6 +152,7 @@ pub(super) struct Flow {
     pub has_failed: bool,
     /// What the sender has been told was delivered: the bytes, and whether the FIN.
     pub confirmed: (u64, bool),
+    pub confirmed_at: Instant,
 
     pub credit: u64,
     pub left: u64,
@@ -170,8 +171,20 @@ pub(super) struct Flow {
     pub read_end: Option<ReadEnd>,
     pub stop_codes: Vec<u64>,
     pub has_reader_overflowed: bool,
-    /// The codes of the STOP_SENDING frames that the reader's transport sent while it was closing.
-    pub closing_stop_codes: Vec<u64>,
+    pub gone: Option<Gone>,
+    /// Its reader was dropped when the stream's other half had been finished.
+    pub was_dropped_behind_fin: bool,
+    pub has_stop_left: bool,
+    /// Its sender has had notice that the reader discards it.
+    pub is_discarded: bool,
+}
+
+/// When a reader stopped a stream or was dropped, and how much had arrived by then.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Gone {
+    pub at: Instant,
+    pub arrived: u64,
+    pub is_dropped: bool,
 }
 
 impl Flow {

@@ -13,6 +13,7 @@ mod progress;
 mod recorder;
 mod resends;
 mod resets;
+mod stops;
 mod trace;
 
 pub(crate) use content::{datagram_bytes, is_stream_content, stream_bytes};
@@ -238,6 +239,14 @@ impl Checker {
             Call::Read { stream, data, fin } => self.on_read(end, stream, data.0, fin)?,
             Call::ReadFailed { stream, error } => self.on_read_failed(end, stream, error)?,
             Call::Stopped { stream, code } => self.flow(end.peer(), stream).stop_codes.push(code),
+            Call::DropsReader(stream) => {
+                let (code, own) = (self.terms.of(end).dropped_code, self.party(end).flows.get(&stream));
+                let is_behind_fin = own.is_some_and(|own| own.is_finished);
+                let flow = self.flow(end.peer(), stream);
+                flow.stop_codes.push(code);
+                flow.was_dropped_behind_fin = is_behind_fin;
+            }
+            Call::ReaderGone { stream, is_dropped } => self.on_reader_gone(end, stream, is_dropped),
             Call::DatagramSent(number) => _ = self.party_mut(end).datagrams_unreceived.insert(number),
             Call::DatagramReceived(data) => self.on_datagram(end, data.0)?,
             Call::MailSent(number) => self.expect(end, SLACK, Deadline::Mail(number)),

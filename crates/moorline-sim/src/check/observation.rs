@@ -121,6 +121,12 @@ pub(crate) enum Call<'a> {
         stream: StreamId,
         code: u64,
     },
+    DropsReader(StreamId),
+    /// A stop or a drop has taken effect.
+    ReaderGone {
+        stream: StreamId,
+        is_dropped: bool,
+    },
     /// It has asked for its unread bytes again.
     Resumed(StreamId),
     LeftUnread,
@@ -149,9 +155,10 @@ impl Call<'_> {
                 Some((end, stream))
             }
             Self::Blocked(stream) | Self::Finished(stream) => Some((end, stream)),
-            Self::Read { stream, .. } | Self::Stopped { stream, .. } | Self::CreditDeferred(stream) => {
-                Some((end.peer(), stream))
-            }
+            Self::Read { stream, .. }
+            | Self::Stopped { stream, .. }
+            | Self::DropsReader(stream)
+            | Self::CreditDeferred(stream) => Some((end.peer(), stream)),
             _ => None,
         }
     }

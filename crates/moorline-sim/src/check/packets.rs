@@ -7,7 +7,7 @@ use super::{Checker, End, Fate, SLACK, Terms, Verdict, demand};
 use crate::addresses::dial_of;
 use crate::world::{HostId, MS, SECOND};
 use moorline_core::wire::{Ack, Frame, Level, Reader, reachability_probe};
-use moorline_core::{ConnectionError, Instant, Micros, Route, Side, TapEvent, TapPacket};
+use moorline_core::{ConnectionError, Instant, Micros, Route, Side, StreamId, TapEvent, TapPacket};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// Longer than anything but its path holds up a datagram that the network does not count as harmed.
@@ -53,6 +53,10 @@ pub(super) struct Wire {
     /// Its packets that a closing peer took and left unacknowledged, and when it last gave one of those up.
     refused: BTreeSet<u64>,
     pub last_refusal_at: Instant,
+    /// When the last 1-RTT packet came, its number, and the streams of which it held data.
+    at_hand: (Instant, u64, Vec<StreamId>),
+    /// The packets that it may have left unacknowledged for the sake of a stop.
+    withheld: BTreeSet<u64>,
     /// When the first ack-eliciting packet left, of those since the last receipt.
     pub unanswered_since: Option<Instant>,
     /// One of those packets retired an ID.
@@ -101,6 +105,8 @@ impl Wire {
             last_late_loss_at: Instant::default(),
             refused: BTreeSet::new(),
             last_refusal_at: Instant::default(),
+            at_hand: Default::default(),
+            withheld: BTreeSet::new(),
             unanswered_since: None,
             has_retired_unanswered: false,
             undecrypted: BTreeMap::new(),
@@ -280,9 +286,7 @@ impl Checker {
                 }
             }
             Frame::ResetStream { stream, .. } => self.flow(end, stream).is_cancelled_on_wire = true,
-            Frame::StopSending { stream, code } if !self.party(end).close_codes.is_empty() => {
-                self.flow(end.peer(), stream).closing_stop_codes.push(code);
-            }
+            Frame::StopSending { stream, code } => self.on_stop_sent(end, stream, code)?,
             Frame::MaxStreamData { stream, limit } => {
                 let flow = self.flow(end.peer(), stream);
                 flow.granted = flow.granted.max(limit);
@@ -348,11 +352,16 @@ impl Checker {
                 self.disturb(end, Fate::Jostled);
             }
         }
+        let streams =
+            frames(packet).filter_map(|it| if let Frame::Stream { stream, .. } = it { Some(stream) } else { None });
+        self.wires[tap].at_hand = (self.now, packet.number, streams.collect());
+        let is_withheld = self.note_if_withheld(end);
         let (wire, number) = (&mut self.wires[tap], packet.number);
         // A connection that has ended looks only for a close, and keeps no record.
         demand!(wire.received.insert(number) || wire.has_ended, "P3 once", "{end} processed packet {number} twice");
         let is_awaited = wire.awaited_acknowledgement > wire.acknowledged_until || number < wire.acknowledged_until;
-        if wire.is_confirmed && !wire.is_validating() && !is_awaited && frames(packet).any(|f| f.is_ack_eliciting()) {
+        let is_owed = !is_awaited && !is_withheld && frames(packet).any(|frame| frame.is_ack_eliciting());
+        if wire.is_confirmed && !wire.is_validating() && is_owed {
             wire.awaited_acknowledgement = number + 1;
             let within = wire.max_ack_delay + ACK_SLACK;
             self.expect(end, within, Deadline::Acknowledges(number));
@@ -374,6 +383,22 @@ impl Checker {
             self.reach("judged: an unharmed packet was decrypted");
         }
         Ok(())
+    }
+
+    /// Whether `reader` may leave the packet at hand unacknowledged. A handler can stop a stream in the middle of one.
+    pub(super) fn note_if_withheld(&mut self, reader: End) -> bool {
+        let Some(tap) = self.party(reader).tap else { return false };
+        let (at, number, streams) = self.wires[tap].at_hand.clone();
+        let is_withheld = at == self.now && streams.into_iter().any(|stream| self.may_withhold_ack(reader, stream));
+        if is_withheld {
+            self.wires[tap].withheld.insert(number);
+            if let Some(sender) = self.wires.iter_mut().rfind(|wire| wire.end == Some(reader.peer())) {
+                sender.refused.insert(number);
+                // Until it is released, it takes room in the window as a lost one does.
+                sender.last_refusal_at = self.now;
+            }
+        }
+        is_withheld
     }
 
     fn on_frame_received(&mut self, tap: usize, end: End, level: Level, frame: Frame<'_>) -> Verdict {
@@ -401,6 +426,7 @@ impl Checker {
             Frame::MaxStreamData { stream, limit } => {
                 let flow = self.flow(end, stream);
                 flow.credit = flow.credit.max(limit);
+                flow.is_discarded |= limit == 0;
                 self.watch_progress(end);
             }
             Frame::Stream { stream, offset, data, fin } => {
@@ -465,7 +491,8 @@ impl Checker {
     }
 
     pub(super) fn judge_acknowledgement(&mut self, end: End, since: Instant, number: u64) -> Verdict {
-        let is_acknowledged = self.wire(end).is_some_and(|wire| wire.acknowledged_until > number);
+        let is_acknowledged =
+            self.wire(end).is_some_and(|wire| wire.acknowledged_until > number || wire.withheld.contains(&number));
         let is_excused = !self.party(end).is_open() || self.troubled_until(end) >= since;
         // What lay in the socket through a pause is read just after it, and its ACK waits for a fresh packet.
         let is_excused = is_excused || self.down_until(end) + 50 * MS >= since;

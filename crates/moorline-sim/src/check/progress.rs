@@ -21,8 +21,8 @@ pub(super) struct Arrivals {
     pub until: u64,
     /// The end of each piece behind a gap, by its start.
     beyond: BTreeMap<u64, u64>,
-    has_fin: bool,
-    has_reset: bool,
+    pub has_fin: bool,
+    pub has_reset: bool,
     /// Since when it has been owed something and has not moved, and its connection's `arrived_bytes` then.
     waiting_since: Option<(Instant, u64)>,
     is_watched: bool,

@@ -16,10 +16,10 @@ use std::sync::Arc;
 
 const PATH_CHANGES_MAX: usize = 4;
 
-/// Tells the bridge that a reader is done. The code goes to the peer if the stream has not ended.
+/// Tells the bridge that a reader is done. It has a code if it asked for a stop.
 pub(super) struct Release {
     pub stream: StreamId,
-    pub code: u64,
+    pub code: Option<u64>,
 }
 
 pub(super) struct Bridge {
@@ -159,7 +159,10 @@ impl Handler for Bridge {
     fn on_message(&mut self, turn: &mut Turn<'_>, message: Box<dyn Any + Send>) {
         if let Some(&Release { stream, code }) = message.downcast_ref() {
             self.inboxes.remove(&stream);
-            turn.stop(stream, code);
+            match code {
+                Some(code) => turn.stop(stream, code),
+                None => turn.drop_reader(stream),
+            }
         } else if message.is::<SendDatagrams>() {
             let outgoing = self.shared.state.lock().datagrams.take_outgoing();
             outgoing.into_iter().for_each(|(data, options)| turn.offer_datagram(data, options));

@@ -26,7 +26,8 @@ pub enum RecvToEndError {
 }
 
 /// The receiving half of a stream. Dropping it before the end asks the peer to stop, with
-/// [`dropped_code`](crate::TransportConfig::dropped_code).
+/// [`dropped_code`](crate::TransportConfig::dropped_code). If the stream's sending half is finished, that waits until
+/// the peer has all of it. During a close the peer is not asked.
 ///
 /// Only the peer's FIN reads as the end. Bytes that arrived before the connection ended stay
 /// readable, while a reset discards them. Through tokio's `AsyncRead`, the `io::Error` holds a [`ReadError`].
@@ -97,9 +98,9 @@ impl RecvStream {
         })
     }
 
-    /// Discards the rest, and asks the peer to stop sending.
+    /// Discards the rest, and at once asks the peer to stop sending.
     pub fn stop(mut self, code: u64) {
-        self.release(code);
+        self.release(Some(code));
     }
 
     /// The worker may refill the inbox as fast as it is read, and the task must still yield now and then.
@@ -128,16 +129,17 @@ impl RecvStream {
                 Ok(Some(value))
             }
             end => {
-                self.release(self.hold.established().dropped_code);
+                self.release(None);
                 end.map(|_| None)
             }
         })
     }
 
     /// Gives up the stream's place within the limit that the peer was given.
-    fn release(&mut self, code: u64) {
+    fn release(&mut self, code: Option<u64>) {
         if !std::mem::replace(&mut self.released, true) {
             if let Some(carried) = self.hold.carried() {
+                let code = code.unwrap_or(self.hold.established().dropped_code);
                 carried.on_released(self.id, self.inbox.end_reached().unwrap_or(Err(ReadError::Reset(code))));
             }
             _ = self.hold.connection.message(Box::new(Release { stream: self.id, code }));
@@ -155,7 +157,7 @@ fn take_chunk(chunk: &mut BytesMut) -> Bytes {
 
 impl Drop for RecvStream {
     fn drop(&mut self) {
-        self.release(self.hold.established().dropped_code);
+        self.release(None);
         if let Some(carried) = self.hold.carried() {
             carried.on_receiver_dropped(self.id);
             carried.on_changed(&self.hold.connection);

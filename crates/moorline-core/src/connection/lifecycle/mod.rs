@@ -9,14 +9,9 @@ pub(super) use wind_down::{ANSWER_TIME, Verdict};
 use super::recovery::FrameSink;
 use super::streams::Requests;
 use crate::snapshot::{Saved, load, saved};
-use crate::wire::{Frame, Level};
-use crate::{ConnectionError, Instant, MILLISECOND, Micros, SendError, StreamId};
+use crate::wire::Level;
+use crate::{ConnectionError, Instant, Micros, SendError, StreamId};
 use wind_down::WindDown;
-
-/// Streams that wait to be stopped by a graceful close. The peer repeats the data of any that find no room.
-const STOPS_MAX: usize = 16;
-/// Most closes are over by then, even if a thread was late, and the peer's writers then get the close's own code.
-const STOPS_AFTER_MIN: Micros = 500 * MILLISECOND;
 
 /// All of it is protocol state. The phases come in this order, and any but the first and last may be skipped.
 #[derive(Default)]
@@ -39,7 +34,7 @@ enum Phase {
 pub(super) enum Manner {
     /// Every accepted byte's acknowledgement.
     Graceful,
-    /// The same, for a drain. The peer's streams are never stopped, since it is to hear only the close.
+    /// The same, for a drain. Not even the application's own stops are sent, since the peer is to hear only the close.
     Drain,
     /// Only a client's Finished leaving.
     Abort,
@@ -51,8 +46,7 @@ struct Flushing {
     frame: CloseFrame,
     manner: Manner,
     deadline: Instant,
-    /// New data is not acknowledged. A peer that still sends some after this time is asked to stop, since it may be
-    /// waiting to close too, or have filled its window.
+    /// Only version 1 of the snapshot has a use for these: the release that wrote it stops streams in a close.
     stops_from: Instant,
     stops: Vec<StreamId>,
 }
@@ -116,11 +110,10 @@ impl Lifecycle {
         Some((winding.0.check(now, requests()), winding.1.clone()))
     }
 
-    /// `closing_period` is three PTOs.
-    pub fn flush(&mut self, now: Instant, frame: CloseFrame, manner: Manner, limit: Micros, closing_period: Micros) {
+    pub fn flush(&mut self, frame: CloseFrame, manner: Manner, deadline: Instant) {
         debug_assert!(!self.has_ended());
-        let (deadline, stops_from) = (now + limit, now + closing_period.max(STOPS_AFTER_MIN));
-        self.0 = Phase::Flushing(Box::new(Flushing { frame, manner, deadline, stops_from, stops: Vec::new() }));
+        self.0 =
+            Phase::Flushing(Box::new(Flushing { frame, manner, deadline, stops_from: deadline, stops: Vec::new() }));
     }
 
     /// The close that has begun, and has yet to be sent.
@@ -140,31 +133,6 @@ impl Lifecycle {
             Phase::WindingDown(winding) => winding.0.next_check,
             Phase::Flushing(flushing) => flushing.deadline,
             Phase::Open | Phase::Ended(_) => Instant::NEVER,
-        }
-    }
-
-    /// A closing application would never read the stream's new data, so its packet is not acknowledged (P1).
-    pub fn on_data_refused(&mut self, now: Instant, stream: StreamId) {
-        if let Phase::Flushing(flushing) = &mut self.0
-            && flushing.manner != Manner::Drain
-            && now >= flushing.stops_from
-            && flushing.stops.len() < STOPS_MAX
-            && !flushing.stops.contains(&stream)
-        {
-            flushing.stops.push(stream);
-        }
-    }
-
-    #[inline]
-    pub fn owes_stops(&self) -> bool {
-        matches!(&self.0, Phase::Flushing(flushing) if !flushing.stops.is_empty())
-    }
-
-    /// If a STOP_SENDING is lost, the peer repeats its data, and so draws another.
-    #[inline]
-    pub fn write_stops(&mut self, code: u64, sink: &mut FrameSink<'_>) {
-        if let Phase::Flushing(flushing) = &mut self.0 {
-            flushing.stops.retain(|&stream| !sink.put_once(Frame::StopSending { stream, code }));
         }
     }
 

@@ -13,6 +13,7 @@ mod repeat;
 mod room;
 mod rtt;
 mod sent;
+mod withheld;
 
 pub(crate) use loss::AckContext;
 pub(crate) use received::{AckPolicy, MAX_ACK_DELAY, MIN_ACK_DELAY, ReceivedPackets};

@@ -1,10 +1,12 @@
 //! Which packets have arrived, and when they must be acknowledged (RFC 9000 13.2).
 
+use super::FrameSink;
 use super::gaps::{Gap, Gaps};
+use super::withheld::{Packet, Withheld};
 use crate::range_set::RangeSet;
-use crate::snapshot::saved;
-use crate::wire::{self, EcnCounts, Writer};
-use crate::{Ecn, Instant, MILLISECOND, Micros, SECOND};
+use crate::snapshot::{Saved, load, load_record, save_record, saved};
+use crate::wire::{self, EcnCounts, Frame, Reader, Writer};
+use crate::{Ecn, Instant, MILLISECOND, Micros, SECOND, StreamId};
 use std::cmp::Ordering;
 
 /// The RFC's defaults.
@@ -36,6 +38,14 @@ impl AckPolicy {
     pub const AT_ONCE: Self = Self { threshold: 0, delay: 0, reports_reordering: true };
 }
 
+/// What few connections need.
+#[derive(Debug, Default)]
+struct Rare {
+    /// `None` unless the path has lately reordered bulk.
+    gaps: Option<Gaps>,
+    withheld: Withheld,
+}
+
 /// One packet number space's receiving side.
 #[derive(Debug)]
 pub(crate) struct ReceivedPackets {
@@ -48,8 +58,7 @@ pub(crate) struct ReceivedPackets {
     /// No ACK leaves before the deadline, since all that has lately come is stale.
     is_held: bool,
     ecn: Option<Box<EcnCounts>>,
-    /// `None` unless the path has lately reordered bulk.
-    gaps: Option<Box<Gaps>>,
+    rare: Option<Box<Rare>>,
     eliciting_unacked: u16,
     has_news: bool,
 }
@@ -63,7 +72,7 @@ impl Default for ReceivedPackets {
             deadline: Instant::NEVER,
             is_held: false,
             ecn: None,
-            gaps: None,
+            rare: None,
             eliciting_unacked: 0,
             has_news: false,
         }
@@ -81,6 +90,10 @@ impl ReceivedPackets {
     }
 
     pub fn is_duplicate(&self, number: u64) -> bool {
+        self.is_recorded(number) || self.rare.as_ref().is_some_and(|rare| rare.withheld.may_contain(number))
+    }
+
+    fn is_recorded(&self, number: u64) -> bool {
         number < self.expected() && (number < self.floor || self.ranges.contains(number))
     }
 
@@ -95,15 +108,60 @@ impl ReceivedPackets {
     }
 
     pub fn record(&mut self, now: Instant, number: u64, size: usize, ecn: Ecn, eliciting: bool, policy: AckPolicy) {
+        match self.rare.as_mut().map(|rare| &mut rare.withheld).filter(|withheld| !withheld.at_hand.is_empty()) {
+            Some(withheld) => {
+                let streams = std::mem::take(&mut withheld.at_hand);
+                withheld.push(Packet { number, arrived: now, ecn, policy, streams });
+            }
+            None => self.record_for_ack(now, number, size, ecn, eliciting, policy),
+        }
+    }
+
+    /// The packet at hand is not acknowledged until it is released for `stream`.
+    pub fn withhold(&mut self, stream: StreamId, needs_notice: bool) {
+        let withheld = &mut self.rare.get_or_insert_default().withheld;
+        withheld.at_hand.push(stream);
+        if needs_notice {
+            withheld.owe_notice(stream);
+        }
+    }
+
+    /// Acknowledges the earlier packets that waited only for streams that are now `free`.
+    #[inline]
+    pub fn release(&mut self, is_free: impl FnMut(StreamId) -> bool) {
+        let Some(rare) = &mut self.rare else { return };
+        for Packet { number, arrived, ecn, policy, .. } in rare.withheld.release(is_free) {
+            if !self.is_recorded(number) {
+                self.record_for_ack(arrived, number, 0, ecn, true, policy);
+            }
+        }
+    }
+
+    #[inline]
+    pub fn owes_notices(&self) -> bool {
+        self.rare.as_ref().is_some_and(|rare| !rare.withheld.notices.is_empty())
+    }
+
+    /// A notice says that a stream's data is being discarded. It is a MAX_STREAM_DATA of 0, which other stacks ignore
+    /// (RFC 9000 4.1). If it is lost, the peer repeats its data, and so draws another.
+    #[inline]
+    pub fn write_notices(&mut self, sink: &mut FrameSink<'_>) {
+        if let Some(rare) = &mut self.rare {
+            rare.withheld.notices.retain(|&stream| !sink.put_once(Frame::MaxStreamData { stream, limit: 0 }));
+        }
+    }
+
+    #[inline(always)]
+    fn record_for_ack(&mut self, now: Instant, number: u64, size: usize, ecn: Ecn, eliciting: bool, policy: AckPolicy) {
         let (expected, is_bulk) = (self.expected(), size >= BULK_SIZE_MIN);
         let delay_max = if ecn == Ecn::Ce { 0 } else { Micros::from(policy.delay).saturating_sub(TIMER_MARGIN) };
         self.ranges.insert(number..number + 1);
         if number < expected && is_bulk && delay_max > 0 {
-            self.gaps.get_or_insert_with(|| Box::new(Gaps::new(now)));
+            self.rare.get_or_insert_default().gaps.get_or_insert_with(|| Gaps::new(now));
         }
         // ECN counts would run ahead of an ACK that stops short, and the next would then fail the peer's validation.
         let has_counts = ecn != Ecn::NotEct || self.ecn.is_some();
-        if let Some(gaps) = &mut self.gaps {
+        if let Some(Rare { gaps: Some(gaps), .. }) = self.rare.as_deref_mut() {
             if is_bulk {
                 gaps.on_bulk(now);
             }
@@ -157,19 +215,20 @@ impl ReceivedPackets {
     /// The gap short of which an ACK stops now, if any.
     #[inline]
     fn withheld_gap(&self, now: Instant) -> Option<&Gap> {
-        self.gaps.as_ref()?.withheld(now).filter(|gap| gap.numbers.start > self.floor)
+        self.rare.as_ref()?.gaps.as_ref()?.withheld(now).filter(|gap| gap.numbers.start > self.floor)
     }
 
     /// Has the next ACK cover all that has come, even after a fresh gap or through a pause.
     pub fn report_all(&mut self, now: Instant) {
         self.is_held = false;
         self.has_news |= self.withheld_gap(now).is_some();
-        self.gaps.iter_mut().for_each(|gaps| gaps.report_all());
+        self.rare.iter_mut().flat_map(|rare| &mut rare.gaps).for_each(Gaps::report_all);
     }
 
     /// The next ACK is the last, and must cover all that has arrived.
     pub fn withhold_nothing(&mut self) {
-        (self.gaps, self.is_held) = (None, false);
+        self.is_held = false;
+        self.rare.iter_mut().for_each(|rare| rare.gaps = None);
     }
 
     fn forget_lowest(&mut self) {
@@ -203,10 +262,43 @@ impl ReceivedPackets {
     }
 
     pub fn shrink(&mut self, now: Instant) {
-        self.gaps.take_if(|gaps| gaps.is_unused(now));
+        self.rare.take_if(|rare| {
+            rare.gaps.take_if(|gaps| gaps.is_unused(now));
+            rare.gaps.is_none() && rare.withheld.is_unused()
+        });
         self.ranges.shrink();
     }
 }
 
 saved!(AckPolicy { threshold, delay, reports_reordering });
-saved!(ReceivedPackets { ranges, floor, largest_time, deadline, is_held, ecn, eliciting_unacked, has_news } afresh { gaps: None });
+
+impl Saved for ReceivedPackets {
+    fn save(&self, out: &mut Vec<u8>) {
+        let Self { ranges, floor, largest_time, deadline, is_held, ecn, rare, eliciting_unacked, has_news } = self;
+        save_record(out, |out| {
+            ranges.save(out);
+            floor.save(out);
+            (*largest_time, *deadline).save(out);
+            is_held.save(out);
+            ecn.save(out);
+            (*eliciting_unacked, *has_news).save(out);
+            // Appended, so the first release of this version skips it.
+            rare.iter().filter(|rare| !rare.withheld.is_unused()).for_each(|rare| rare.withheld.save(out));
+        });
+    }
+
+    fn load(from: &mut Reader<'_>) -> Option<Self> {
+        let from = &mut load_record(from)?;
+        Some(Self {
+            ranges: load(from)?,
+            floor: load(from)?,
+            largest_time: load(from)?,
+            deadline: load(from)?,
+            is_held: load(from)?,
+            ecn: load(from)?,
+            eliciting_unacked: load(from)?,
+            has_news: load(from)?,
+            rare: if from.is_empty() { None } else { Some(Box::new(Rare { gaps: None, withheld: load(from)? })) },
+        })
+    }
+}

@@ -1,7 +1,8 @@
-//! What a close and a drain need to know about the streams.
+//! What a stop, a close and a drain do to the streams, and need to know about them.
 
-use super::{Stream, Streams};
-use crate::{Direction, StreamId};
+use super::receive::{Situation, Stop};
+use super::{Growth, SendHalf, Stream, Streams};
+use crate::{ConnectionError, Direction, SendError, StreamId};
 
 /// How far the peer's requests have got. The transport cannot see messages, so it goes by the streams' states.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -13,20 +14,57 @@ pub(crate) enum Requests {
 }
 
 impl Streams {
-    /// Whether a STREAM frame that ends at `end` holds only what the application has had, or the peer knows to be
-    /// refused. A drain's flush stops streams without telling the peer.
-    pub fn is_repeat(&mut self, id: StreamId, end: u64, fin: bool, is_drain: bool) -> bool {
-        let direction = id.direction() as usize;
-        let opened =
-            if id.initiator() == self.side { self.ours[direction].opened } else { self.theirs[direction].opened };
-        let is_old = |Stream { receive, .. }: &mut Stream| {
-            (!is_drain && !receive.is_reading()) || (end <= receive.consumed() && (!fin || receive.size_is_final()))
-        };
-        id.index() < opened && self.update(id, is_old).unwrap_or(true)
+    pub fn stop(&mut self, id: StreamId, code: u64) {
+        let now_ms = self.growth.now_ms;
+        self.update(id, |stream| stream.receive.stop(code, Stop::Urgent, now_ms));
     }
 
-    pub fn stop_silently(&mut self, id: StreamId) {
-        self.update(id, |stream| stream.receive.stop_silently());
+    /// A stop that nobody asked for. It waits for the stream's finished sending half, and in a close is never sent.
+    pub fn drop_reader(&mut self, id: StreamId, code: u64, is_closing: bool) {
+        let now_ms = self.growth.now_ms;
+        self.update(id, |Stream { send, receive, .. }| {
+            receive.stop(code, Stop::Dropped, now_ms);
+            if is_closing {
+                receive.on_closing();
+            } else if receive.holds_stop(send.is_finishing()) {
+                receive.credit_discarded();
+            }
+        });
+    }
+
+    /// From now on all that arrives is discarded.
+    pub fn on_closing(&mut self) {
+        self.publish(None);
+        self.credit.return_on_receipt();
+        self.update_all(|stream| stream.receive.on_closing());
+    }
+
+    /// The peer has opened a stream during the close, so the application never hears of it.
+    pub fn hide(&mut self, id: StreamId) {
+        self.update(id, |stream| stream.send = SendHalf::new(None));
+    }
+
+    #[inline]
+    pub(super) fn situation(&self, stream: &Stream, is_closing: bool) -> Situation {
+        let Growth { now_ms, within_ms: two_round_trips_ms, .. } = self.growth;
+        Situation { is_closing, is_finishing: stream.send.is_finishing(), now_ms, two_round_trips_ms }
+    }
+
+    /// A stream that has been refused only its FIN may have been compacted since.
+    pub fn withholds_ack(&self, id: StreamId, is_closing: bool) -> bool {
+        self.get(id).map_or(is_closing, |stream| stream.receive.withholds_ack(self.situation(stream, is_closing)))
+    }
+
+    /// The peer discards this stream's data, and holds its stop back. If this end waits too, both would wait in vain.
+    pub fn on_discard_notice(&mut self, id: StreamId, code: u64, is_closing: bool) {
+        let Some(Stream { send, receive, .. }) = self.get(id).filter(|stream| stream.send.is_undelivered()) else {
+            return;
+        };
+        if is_closing {
+            self.reset(id, code, SendError::Connection(ConnectionError::Closed { delivered: false }));
+        } else if receive.holds_stop(send.is_finishing()) {
+            self.update(id, |stream| stream.receive.release_stop());
+        }
     }
 
     /// An upload counts as under way until it has paused for `pause_ms`.

@@ -141,6 +141,7 @@ mod tests {
     use super::super::{Room, Source};
     use super::*;
     use crate::connection::recovery::{FrameSink, SentFrame};
+    use crate::connection::streams::Arrival;
     use crate::wire::TransportParameters;
     use crate::{Code, ConnectionError, Side, TransportConfig};
 
@@ -161,7 +162,9 @@ mod tests {
     }
 
     fn receive(streams: &mut Streams, id: StreamId, offset: u64, data: &[u8]) -> Vec<u8> {
-        let (fresh, fin) = streams.on_data(id, offset, data, false).unwrap().unwrap();
+        let Ok(Arrival::Direct(fresh, fin)) = streams.on_data(id, offset, data, false, false) else {
+            panic!("not offered")
+        };
         streams.after_direct_read(id, fresh, fresh.len(), fin);
         fresh.to_vec()
     }
@@ -201,7 +204,7 @@ mod tests {
         assert_eq!(receive(&mut streams, IDS[1], 1, b"bcd"), b"d");
         assert_eq!((streams.len(), streams.moved()), (3, moved + 1));
         assert_eq!(send(&mut streams, IDS[1], b"0123456789"), (4, 6));
-        assert_eq!(streams.on_data(IDS[0], 10, b"x", false).unwrap_err().code, Code::FLOW_CONTROL_ERROR);
+        assert_eq!(streams.on_data(IDS[0], 10, b"x", false, false).unwrap_err().code, Code::FLOW_CONTROL_ERROR);
     }
 
     #[test]
@@ -223,7 +226,7 @@ mod tests {
     fn a_stream_that_holds_bytes_stays_in_the_table() {
         let mut streams = streams();
         send(&mut streams, IDS[1], b"1234");
-        assert_eq!(streams.on_data(IDS[2], 1, b"b", false).unwrap(), None);
+        assert_eq!(streams.on_data(IDS[2], 1, b"b", false, false).unwrap(), Arrival::Kept);
         assert_eq!(shrink_after(&mut streams, IDLE_MS), IDS[1..]);
     }
 
@@ -242,11 +245,11 @@ mod tests {
     fn a_stream_that_ends_after_it_came_back_is_gone_for_good() {
         let mut streams = streams();
         shrink_after(&mut streams, IDLE_MS);
-        streams.finish(IDS[0]).unwrap();
+        streams.finish(IDS[0], false).unwrap();
         streams.on_data_acked_or_lost(IDS[0], 0..0, true, true);
         streams.on_reset(IDS[0], 0, 0).unwrap();
         while streams.next_event().is_some() {}
         assert_eq!(streams.len(), 2);
-        assert_eq!(streams.on_data(IDS[0], 0, b"a", false).unwrap(), None);
+        assert_eq!(streams.on_data(IDS[0], 0, b"a", false, false).unwrap(), Arrival::Kept);
     }
 }

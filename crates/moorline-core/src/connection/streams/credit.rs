@@ -42,6 +42,12 @@ impl Credit {
         }
     }
 
+    /// For a close, after which nothing more is kept.
+    pub fn return_on_receipt(&mut self) {
+        (self.limits_unread, self.unread) = (false, 0);
+        self.update(0, 0, 0);
+    }
+
     pub fn check(&self) -> Result<(), TransportError> {
         if self.left < 0 { Err(Code::FLOW_CONTROL_ERROR.because("data beyond the connection's limit")) } else { Ok(()) }
     }

@@ -97,6 +97,19 @@ impl Streams {
         Ok(())
     }
 
+    pub fn is_open(&mut self, id: StreamId) -> bool {
+        self.position_fed(id, |_| true).is_ok()
+    }
+
+    pub fn is_fed_by_handler(&mut self, id: StreamId) -> bool {
+        self.position_fed(id, |feed| feed == Feed::Handler).is_ok()
+    }
+
+    /// Whether or not it has left again.
+    pub fn has_joined_group(&mut self, id: StreamId) -> bool {
+        self.fetch(id).is_some_and(|position| self.table.streams()[position].send.feed.is_group())
+    }
+
     pub fn is_in_group(&mut self, id: StreamId) -> bool {
         self.position_fed(id, Feed::is_group).is_ok()
     }

@@ -2,7 +2,7 @@
 
 use super::admission::credit_kept_back;
 use super::table::Interest;
-use super::{DIRECTIONS, SMALL_WRITE_MAX, Stream, Streams};
+use super::{Arrival, DIRECTIONS, SMALL_WRITE_MAX, Stream, Streams};
 use crate::connection::recovery::{Delivery, FrameSink, SentFrame};
 use crate::wire::Frame;
 use crate::{Code, Direction, SendError, Side, StreamId, TransportError};
@@ -43,20 +43,19 @@ impl Streams {
         Ok(Some(next))
     }
 
-    /// Returns bytes to offer at once, and whether they end the stream.
+    #[inline]
     pub fn on_data<'a>(
         &mut self,
         id: StreamId,
         offset: u64,
         data: &'a [u8],
         fin: bool,
-    ) -> Result<Option<(&'a [u8], bool)>, TransportError> {
-        let now_ms = self.growth.now_ms;
-        let direct = self
-            .fetch(id)
-            .map(|position| self.update_receive(position, |receive| receive.on_data(offset, data, fin, now_ms)))
-            .transpose()?;
-        self.credit.check().map(|()| direct.flatten())
+        is_closing: bool,
+    ) -> Result<Arrival<'a>, TransportError> {
+        let Some(position) = self.fetch(id) else { return Ok(Arrival::Kept) };
+        let situation = self.situation(&self.table.streams()[position], is_closing);
+        let arrival = self.update_receive(position, |receive| receive.on_data(offset, data, fin, situation))?;
+        self.credit.check().map(|()| arrival)
     }
 
     pub fn on_reset(&mut self, id: StreamId, code: u64, final_size: u64) -> Result<(), TransportError> {
@@ -213,10 +212,10 @@ impl Streams {
             self.write_connection_control(sink);
         }
         while let Some(position) = { self.table.filed_under(Interest::Control, 0).next() } {
-            let unfinished = self.update_at(position, |Stream { id, send, receive, .. }| {
-                receive.write_control(*id, sink);
-                send.write_control(*id, sink);
-                receive.has_control() || send.has_control()
+            let unfinished = self.update_at(position, |stream| {
+                stream.receive.write_control(stream.id, stream.send.is_finishing(), sink);
+                stream.send.write_control(stream.id, sink);
+                stream.has_control()
             });
             if unfinished {
                 return false;

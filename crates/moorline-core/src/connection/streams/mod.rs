@@ -35,7 +35,7 @@ pub(crate) use feed::Supplier;
 pub(crate) use holdings::Held;
 pub(crate) use link::{Blueprint, Link, WriterHold};
 pub(crate) use priority::Retry;
-pub(crate) use receive::{Growth, over_budget};
+pub(crate) use receive::{Arrival, Growth, over_budget};
 pub(crate) use send_buffer::{SendBuffer, Source};
 
 use super::recovery::Delivery;
@@ -46,6 +46,7 @@ use allowance::Allowance;
 use compacted::Compacted;
 use counts::{Ours, Theirs};
 use credit::Credit;
+use feed::Feed;
 use priority::Priorities;
 use receive::ReceiveHalf;
 use send::SendHalf;
@@ -253,18 +254,18 @@ impl Streams {
         self.totals.undelivered == 0 && self.allowance.taken() == self.sent
     }
 
-    pub fn finish(&mut self, id: StreamId) -> Result<(), SendError> {
+    pub fn finish(&mut self, id: StreamId, by_writer: bool) -> Result<(), SendError> {
         self.priorities.release_claim_of(id);
-        self.update(id, |stream| stream.send.finish()).unwrap_or(Err(SendError::NotOpen))
+        let by = if by_writer { Feed::Writer } else { Feed::Handler };
+        self.update(id, |stream| stream.send.finish(by)).unwrap_or(Err(SendError::NotOpen))
     }
 
     /// Returns whether the stream was still live.
     pub fn reset(&mut self, id: StreamId, code: u64, cause: SendError) -> bool {
         let reset = |Stream { send, .. }: &mut Stream| {
-            // A peer that stops a stream has no use for its FIN.
             let discards = match cause {
                 SendError::Reset(_) => false,
-                SendError::Stopped(_) => send.owes_bytes(),
+                SendError::Stopped(_) => send.is_undelivered(),
                 _ => true,
             };
             (send.reset(code, cause), discards)
@@ -283,10 +284,6 @@ impl Streams {
     pub fn early_repeat(&self, id: StreamId) -> Option<EarlyRepeat> {
         let code = self.get(id)?.send.early_repeat;
         [EarlyRepeat::Never, EarlyRepeat::WhenOverdue, EarlyRepeat::Eager].into_iter().find(|&it| it as u8 + 1 == code)
-    }
-
-    pub fn stop(&mut self, id: StreamId, code: u64) {
-        self.update(id, |stream| stream.receive.stop(code));
     }
 
     pub fn resume(&mut self, id: StreamId) {

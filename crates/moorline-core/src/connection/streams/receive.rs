@@ -1,5 +1,9 @@
 //! The receiving half of a stream (RFC 9000 3.2).
 
+mod discarding;
+
+pub(super) use discarding::{Situation, Stop};
+
 use super::assembler::Assembler;
 use crate::connection::recovery::{FrameSink, SentFrame};
 use crate::snapshot::saved;
@@ -25,6 +29,17 @@ enum Reader {
     /// The handler has heard the end but defers credit, so the stream stays until the handler stops it.
     Lingering,
     Gone,
+}
+
+/// What became of a STREAM frame.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Arrival<'a> {
+    /// In-order bytes with nothing before them, to offer at once, and whether they end the stream.
+    Direct(&'a [u8], bool),
+    /// There is nothing more to do, and its packet is acknowledged.
+    Kept,
+    /// It was discarded, and its packet must not be acknowledged. If it `is_higher`, the stream's earlier ones may be.
+    Withheld { is_higher: bool, needs_notice: bool },
 }
 
 /// What few streams need.
@@ -59,6 +74,9 @@ pub(super) struct ReceiveHalf {
     size_is_final: bool,
     owes_limit: bool,
     owes_stop: bool,
+    stop: Stop,
+    /// The byte below `highest` was discarded on arrival.
+    has_discarded: bool,
     pub defers_credit: bool,
 }
 
@@ -104,13 +122,15 @@ impl ReceiveHalf {
             size_is_final: window.is_none(),
             owes_limit: false,
             owes_stop: false,
+            stop: Stop::Unasked,
+            has_discarded: false,
             defers_credit: false,
         }
     }
 
     pub fn compact(&self) -> Option<CompactReceive> {
         let Self { window, probation, defers_credit, .. } = *self;
-        let is_open = self.reader == Reader::Current && !self.size_is_final && !self.has_control();
+        let is_open = self.reader == Reader::Current && !self.size_is_final && !self.owes_limit;
         let holds_nothing = self.consumed == self.highest && self.withheld == 0 && self.rare.is_none();
         let (consumed, limit) = (self.consumed.try_into().ok()?, self.limit.try_into().ok()?);
         let compact = CompactReceive { consumed, limit, window, probation, is_open, defers_credit };
@@ -182,8 +202,14 @@ impl ReceiveHalf {
         self.size_is_final
     }
 
-    pub fn has_control(&self) -> bool {
-        !self.size_is_final && (self.owes_stop || (self.owes_limit && self.is_reading()))
+    #[inline(always)]
+    pub fn has_control(&self, is_finishing: bool) -> bool {
+        (self.owes_limit && self.gives_credit()) || self.sends_stop(is_finishing)
+    }
+
+    #[inline(always)]
+    fn sends_stop(&self, is_finishing: bool) -> bool {
+        self.owes_stop && self.is_unannounced() && !self.holds_stop(is_finishing)
     }
 
     pub fn has_event(&self) -> bool {
@@ -191,7 +217,7 @@ impl ReceiveHalf {
     }
 
     pub fn is_over(&self) -> bool {
-        self.reader == Reader::Gone && self.size_is_final
+        self.reader == Reader::Gone && self.size_is_final && !self.is_unannounced()
     }
 
     /// The bytes that can be read now, and whether they are the last.
@@ -213,35 +239,49 @@ impl ReceiveHalf {
         Ok(())
     }
 
-    /// Takes a STREAM frame. In-order bytes with nothing before them are returned, not copied, and the
-    /// caller reports through [`Self::after_direct_read`].
+    /// Takes a STREAM frame. After [`Arrival::Direct`] the caller reports through [`Self::after_direct_read`].
     pub fn on_data<'a>(
         &mut self,
         offset: u64,
         data: &'a [u8],
         fin: bool,
-        now_ms: u32,
-    ) -> Result<Option<(&'a [u8], bool)>, TransportError> {
+        situation: Situation,
+    ) -> Result<Arrival<'a>, TransportError> {
         let (end, new_fin) = (offset + data.len() as u64, fin && !self.size_is_final);
-        self.extend_to(end, fin)?;
         // Acknowledging this FIN would pass off bytes that were discarded as delivered (P1).
         if new_fin && self.rare.as_ref().is_some_and(|rare| rare.unannounced_overflow) {
             return Err(over_budget());
         }
-        if !self.is_reading() || (end <= self.consumed && !new_fin) {
-            return Ok(None);
+        if self.withholds_ack(situation) {
+            return self.discard((data.len(), end, fin), situation);
+        }
+        self.extend_to(end, fin)?;
+        if !self.is_reading() {
+            self.credit_discarded();
+            return Ok(Arrival::Kept);
+        }
+        if end <= self.consumed && !new_fin {
+            return Ok(Arrival::Kept);
         }
         if self.assembler().is_none() {
-            self.progressed_at = now_ms;
+            self.progressed_at = situation.now_ms;
         }
         if offset <= self.consumed && self.assembler().is_none() {
-            self.reader = Reader::Reading;
-            return Ok(Some((&data[(self.consumed - offset) as usize..], self.size_is_final && end == self.highest)));
+            let is_last = self.size_is_final && end == self.highest;
+            self.begin_offer(is_last);
+            return Ok(Arrival::Direct(&data[(self.consumed - offset) as usize..], is_last));
         }
         if self.store(offset, data)? || (new_fin && self.unread().1) {
             self.reader = Reader::Behind;
         }
-        Ok(None)
+        Ok(Arrival::Kept)
+    }
+
+    fn begin_offer(&mut self, is_last: bool) {
+        self.reader = Reader::Reading;
+        if is_last {
+            self.stop = Stop::Needless;
+        }
     }
 
     fn store(&mut self, offset: u64, data: &[u8]) -> Result<bool, TransportError> {
@@ -263,7 +303,7 @@ impl ReceiveHalf {
     pub fn begin_read(&mut self) -> Option<(Option<Assembler>, bool)> {
         (self.reader == Reader::Behind).then(|| {
             let fin = self.unread().1;
-            self.reader = Reader::Reading;
+            self.begin_offer(fin);
             (self.rare.as_mut().and_then(|rare| rare.assembler.take()), fin)
         })
     }
@@ -362,7 +402,7 @@ impl ReceiveHalf {
     }
 
     fn raise_limit(&mut self, now_ms: u32) {
-        self.limit = self.consumed - self.withheld() + u64::from(self.window);
+        self.limit = self.limit.max(self.consumed - self.withheld() + u64::from(self.window));
         (self.raised_at, self.progressed_at, self.owes_limit) = (now_ms, now_ms, true);
     }
 
@@ -370,6 +410,7 @@ impl ReceiveHalf {
         // Everything has arrived, so the reader may as well have it (RFC 9000 3.2).
         let complete = self.unread().1;
         self.extend_to(final_size, true)?;
+        self.stop = Stop::Needless;
         if self.is_reading() && !complete {
             self.rare = Some(Box::new(Rare { reset_code: code, ..Rare::default() }));
             self.reader = Reader::Reset;
@@ -387,37 +428,19 @@ impl ReceiveHalf {
         Some(failure)
     }
 
-    /// Discards what is unread, and asks the peer to stop unless it already has.
-    pub fn stop(&mut self, code: u64) {
-        if self.is_reading() {
-            self.owes_stop = true;
-            self.rare = (!self.size_is_final).then(|| Box::new(Rare { stop_code: code, ..Rare::default() }));
-        }
-        self.stop_silently();
-    }
-
-    /// Discards what is unread, and asks nothing of the peer.
-    pub fn stop_silently(&mut self) {
-        if self.is_reading() && !self.owes_stop {
-            self.rare = None;
-        }
-        (self.reader, self.withheld) = (Reader::Gone, 0);
-    }
-
     pub fn overflow(&mut self, code: u64) {
-        self.stop(code);
+        self.stop(code, Stop::Urgent, self.progressed_at);
         self.reader = Reader::Overflowed;
         self.rare.get_or_insert_default().unannounced_overflow = true;
     }
 
-    pub fn write_control(&mut self, stream: StreamId, sink: &mut FrameSink<'_>) {
-        if !self.has_control() {
-            return;
-        }
-        if self.owes_stop {
+    pub fn write_control(&mut self, stream: StreamId, is_finishing: bool, sink: &mut FrameSink<'_>) {
+        if self.sends_stop(is_finishing) {
             let code = self.rare.as_ref().map_or(0, |rare| rare.stop_code);
             self.owes_stop = !sink.put(Frame::StopSending { stream, code }, SentFrame::Stop(stream));
-        } else {
+            // There is no taking it back, so nothing is gained by holding a repeat.
+            self.stop = Stop::Urgent;
+        } else if self.owes_limit && self.gives_credit() {
             let frame = Frame::MaxStreamData { stream, limit: self.limit };
             self.owes_limit = !sink.put(frame, SentFrame::MaxStreamData(stream));
         }
@@ -425,8 +448,10 @@ impl ReceiveHalf {
 
     pub fn on_stop_acked_or_lost(&mut self, acked: bool) {
         if !acked {
-            self.owes_stop = true;
-        } else if let Some(rare) = &mut self.rare {
+            return self.owes_stop = true;
+        }
+        self.stop = Stop::Needless;
+        if let Some(rare) = &mut self.rare {
             rare.unannounced_overflow = false;
         }
     }
@@ -442,4 +467,4 @@ saved!(CompactReceive { consumed, limit, window, probation, is_open, defers_cred
 saved!(ReceiveHalf {
     consumed, highest, limit, rare, window, withheld, raised_at, progressed_at, probation, reader, size_is_final,
     owes_limit, owes_stop, defers_credit,
-} if |it| [it.withheld(), it.consumed, it.highest, it.limit, crate::wire::VARINT_MAX].is_sorted());
+} afresh { stop: Stop::Unasked, has_discarded: false } if |it| [it.withheld(), it.consumed, it.highest, it.limit, crate::wire::VARINT_MAX].is_sorted());

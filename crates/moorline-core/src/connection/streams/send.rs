@@ -263,6 +263,12 @@ impl SendHalf {
         }
     }
 
+    /// Whether all that it will carry is fixed, and the peer has yet to acknowledge that.
+    #[inline]
+    pub fn is_finishing(&self) -> bool {
+        matches!(self.state, State::Finished(_)) || (self.state == State::Open && self.feed == Feed::LeavingGroup)
+    }
+
     pub fn is_out_of_credit(&self) -> bool {
         self.wants_admission() && self.sent == self.limit
     }
@@ -382,9 +388,10 @@ impl SendHalf {
         });
     }
 
-    pub fn finish(&mut self) -> Result<(), SendError> {
+    /// Only the feed may finish it, since nobody else knows what has been accepted and is still on its way here.
+    pub fn finish(&mut self, by: Feed) -> Result<(), SendError> {
         self.check_open()?;
-        if self.feed.is_group() {
+        if self.feed != by {
             return Err(SendError::NotOpen);
         }
         (self.state, self.feed_waits) = (State::Finished(Delivery::Unsent), None);

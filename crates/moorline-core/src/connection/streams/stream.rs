@@ -21,11 +21,16 @@ impl Stream {
     pub fn interests(&self) -> Interests {
         let Self { send, receive, .. } = self;
         [
-            send.has_control() || receive.has_control(),
+            self.has_control(),
             send.has_lost_data(),
             send.wants_admission() && send.credit() > 0,
             send.has_outcome() || receive.has_event() || self.is_over(),
         ]
+    }
+
+    #[inline(always)]
+    pub fn has_control(&self) -> bool {
+        self.send.has_control() || self.receive.has_control(self.send.is_finishing())
     }
 
     pub fn is_over(&self) -> bool {

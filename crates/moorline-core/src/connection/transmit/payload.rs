@@ -85,7 +85,7 @@ impl Connection {
         if let Some(frames) = self.server_frames_mut() {
             frames.write_frames(sink);
         }
-        self.lifecycle.write_stops(self.config.dropped_code, sink);
+        self.space.received.write_notices(sink);
         self.ids.local.write_frames(sink);
         if self.ids.peer.has_frames() {
             self.change_peer_id(cx, |ids| ids.write_frames(sink));

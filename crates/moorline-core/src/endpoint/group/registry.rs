@@ -1,9 +1,10 @@
 //! An endpoint's groups, by name and by their members' connections. A group lasts for as long as anything refers to it.
 
-use super::roster::Index;
+use super::roster::{Index, Place};
 use super::{Group, Shared};
+use crate::connection::Connection;
 use crate::endpoint::{Key, lock};
-use crate::{ConnectionRef, Endpoint};
+use crate::{ConnectionRef, Endpoint, StreamId};
 use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Mutex, Weak};
 
@@ -71,6 +72,20 @@ impl Endpoint {
         let all = (connection.slot, 0, 0)..=(connection.slot, u64::MAX, Index::MAX);
         let seats = Vec::from_iter(lock(self.0.groups.seats(connection)).range(all).copied());
         seats.into_iter().map(|(_, name, index)| (self.group(name), index))
+    }
+
+    /// Tells the stream if its member has finished, which it would otherwise learn only at its next send.
+    pub(in crate::endpoint) fn note_if_finished(&self, connection: &mut Connection, stream: StreamId) {
+        let has_finished = |(group, index): (Group, Index)| {
+            group.change(|roster, _| {
+                let entry = roster.entries.get(index as usize).filter(|entry| entry.place != Place::Ended);
+                entry.is_some_and(|entry| (entry.connection, entry.stream) == (connection.key, stream))
+                    && roster.ends_with_fin(index)
+            })
+        };
+        if self.seats_of(connection.key).any(has_finished) {
+            connection.streams.begin_leaving_group(stream);
+        }
     }
 
     /// One of [`Self::GROUP_PARTS`] parts of the groups, for the auditor.

@@ -8,7 +8,7 @@ use super::scheduler::{Scheduler, Supplied, Ticket};
 use super::wheel::Wheel;
 use crate::connection::{Connection, Context, Next, Use};
 use crate::driver::Clock;
-use crate::endpoint::{Inspection, Key, Mail, Operation};
+use crate::endpoint::{Batch, Inspection, Key, Mail, Operation};
 use crate::keys::IdContents;
 use crate::partition::tuning::*;
 use crate::prefetch::{Reach, prefetch};
@@ -442,7 +442,8 @@ impl ConnectionTable {
             let mut supplied = Supplied::default();
             if cx.endpoint().directory().is_scheduled(connection.key) {
                 connection.check_idle(cx);
-                for operation in cx.endpoint().directory().take(connection.key) {
+                let mut batch = Batch::take(cx, connection.key);
+                while let Some(operation) = batch.next(cx) {
                     messages += 1;
                     match operation {
                         Operation::Supply(subscription) => supplied.add(subscription.supply(connection, cx)),

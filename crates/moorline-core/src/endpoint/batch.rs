@@ -1,0 +1,64 @@
+//! The operations that a connection's owner has taken from its queue, and has yet to apply.
+//!
+//! A call in a turn goes ahead of those and of the queue. One that ends a stream's posts must not, since each was
+//! accepted, so it first has them applied.
+
+use super::{Key, Operation};
+use crate::StreamId;
+use crate::connection::{Connection, Context};
+use std::collections::VecDeque;
+
+pub(crate) enum Batch {
+    Own(<super::queue::Operations<Operation> as IntoIterator>::IntoIter),
+    /// It is in the context, where the application's calls can reach it.
+    Lent,
+}
+
+type Lent = (Key, VecDeque<Operation>);
+
+fn lent(cx: &mut Context) -> Option<&mut Lent> {
+    cx.batch.as_mut()?.downcast_mut()
+}
+
+impl Batch {
+    #[inline]
+    pub fn take(cx: &mut Context, key: Key) -> Self {
+        let operations = cx.endpoint().directory().take(key);
+        let mut from_first_call = operations.iter().skip_while(|operation| !operation.may_call_application());
+        if !from_first_call.any(|operation| operation.posts_to().is_some()) {
+            return Self::Own(operations.into_iter());
+        }
+        cx.batch = Some(Box::<Lent>::new((key, operations.into_vec().into())));
+        Self::Lent
+    }
+
+    #[inline]
+    pub fn next(&mut self, cx: &mut Context) -> Option<Operation> {
+        match self {
+            Self::Own(operations) => operations.next(),
+            Self::Lent => lent(cx)?.1.pop_front().or_else(|| {
+                cx.batch = None;
+                None
+            }),
+        }
+    }
+}
+
+impl Connection {
+    /// Applies what has been posted to `stream` through the queue so far, unless that could pass its writer's sends.
+    pub(super) fn apply_posts(&mut self, cx: &mut Context, stream: StreamId) {
+        if !self.streams.is_fed_by_handler(stream) {
+            return;
+        }
+        let (is_post, mut posts) = (|operation: &Operation| operation.posts_to() == Some(stream), Vec::new());
+        if let Some((_, rest)) = lent(cx).filter(|(key, rest)| *key == self.key && rest.iter().any(is_post)) {
+            let others: Vec<_>;
+            (posts, others) = std::mem::take(rest).into_iter().partition(is_post);
+            *rest = others.into();
+        }
+        if cx.endpoint().directory().is_scheduled(self.key) {
+            posts.extend(cx.endpoint().directory().take_some(self.key, is_post));
+        }
+        posts.into_iter().for_each(|post| self.apply(cx, post));
+    }
+}

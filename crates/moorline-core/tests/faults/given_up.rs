@@ -1,0 +1,216 @@
+//! Data for a reader that has gone, by a close, a drop or a stop. Its sender is never told that it was delivered, and
+//! is never made to give up what is still on its way in the other direction.
+
+use crate::harness::*;
+use moorline_core::{Dial, Handler, SendError, Turn};
+use std::sync::{Arc, Mutex};
+
+fn closed(delivered: bool) -> Option<ConnectionError> {
+    Some(ConnectionError::Closed { delivered })
+}
+
+fn is_stop(frame: Frame<'_>) -> bool {
+    matches!(frame, Frame::StopSending { .. })
+}
+
+/// A stream of the client's that both ends know.
+fn shared_stream(world: &mut World, client: &App) -> StreamId {
+    let stream = world.turn(client, |turn| turn.open_stream(Bidirectional)).unwrap();
+    world.write(client, stream, pattern(1), false);
+    world.quieten();
+    stream
+}
+
+/// Posts the rest of a [`pattern`] of `len` bytes to a [`shared_stream`], and finishes it.
+fn post_rest(client: &App, stream: StreamId, len: usize) {
+    client.connection.post(stream, pattern(len).split_off(1).into()).and(client.connection.finish(stream)).unwrap();
+}
+
+#[test]
+fn a_close_that_an_outage_holds_up_stops_no_stream() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = shared_stream(&mut world, &client);
+    world.lose(|_| true);
+    post_rest(&client, stream, 100_000);
+    client.connection.close(0, "").unwrap();
+    world.write(&server, stream, pattern(100_000), false);
+    world.run_for(2 * SECOND);
+    world.heal();
+    world.expect(5 * SECOND, |_| server.error().is_some());
+    world.expect_whole(0, &server, stream, 100_000);
+    assert_eq!((client.error(), client.read_len(stream)), (closed(true), 0));
+    assert!(!world.frames().any(is_stop));
+}
+
+/// Reads only as fast as it can send the bytes back, and gives up both halves once it is stopped.
+struct Echo(Arc<Mutex<Reading>>);
+
+impl Handler for Echo {
+    fn on_data(&mut self, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> usize {
+        let Ok(taken) = turn.send(stream, data).inspect_err(|_| turn.stop(stream, 0)) else { return 0 };
+        let mut reading = self.0.lock().unwrap();
+        reading.data.extend_from_slice(&data[..taken]);
+        reading.end = (fin && taken == data.len()).then_some(Ok(()));
+        taken
+    }
+}
+
+#[test]
+fn an_echo_that_nobody_reads_takes_all_that_a_close_or_a_dropped_reader_still_delivers() {
+    const LEN: usize = 1_000_000;
+    for (closes, receive_limit) in [(true, None), (true, Some(100_000)), (false, None)] {
+        let mut world = World::pair(|config| config.transport.receive_limit = receive_limit);
+        let echoed = Arc::<Mutex<Reading>>::default();
+        let dial = Dial::new(world.client_tls(), world[SERVER].address, NAME);
+        world[CLIENT].endpoint.dial(dial, Box::new(Echo(echoed.clone()))).unwrap();
+        world.quieten();
+        let sender = world[SERVER].accepted().pop().unwrap();
+        sender.log().paused = true;
+        let stream = shared_stream(&mut world, &sender);
+        post_rest(&sender, stream, LEN);
+        world.run_for(SECOND);
+        assert!(echoed.lock().unwrap().data.len() < LEN / 2, "the echo waits for credit");
+        world.turn(&sender, move |turn| if closes { turn.close(0, "") } else { turn.drop_reader(stream) });
+        world.expect(5 * SECOND, |_| sender.send_end(stream).is_some() || sender.error().is_some());
+        assert_eq!(sender.send_end(stream), Some(Ok(())), "{:?}", sender.error());
+        world.quieten();
+        assert!(
+            echoed.lock().unwrap().data.len() > LEN - 200_000 && pattern(LEN).starts_with(&echoed.lock().unwrap().data)
+        );
+    }
+}
+
+#[test]
+fn a_close_confirms_no_fin_that_a_closing_peer_refused() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = shared_stream(&mut world, &client);
+    client.log().paused = true;
+    let download = world.open(&server);
+    server.connection.post(download, pattern(200_000).into()).unwrap();
+    world.turn(&server, |turn| turn.close(0, ""));
+    client.connection.finish(stream).unwrap();
+    world.run_for(SECOND);
+    client.connection.close(0, "").unwrap();
+    world.expect(2 * SECOND, |_| client.error().is_some());
+    assert_eq!(server.read_end(stream), None);
+    assert_ne!(client.error(), closed(true));
+}
+
+#[test]
+fn a_close_confirms_no_fin_that_a_stop_came_ahead_of() {
+    for is_finished_first in [true, false] {
+        let (mut world, client, server) = World::connected(|_| {});
+        let stream = shared_stream(&mut world, &client);
+        world.lose(|datagram| datagram.frames().any(is_fin));
+        server.connection.stop(stream, 5).unwrap();
+        if !is_finished_first {
+            world.quieten();
+        }
+        client.connection.finish(stream).and(client.connection.close(0, "")).unwrap();
+        world.expect(SECOND, |_| client.error().is_some());
+        assert_eq!(client.error(), closed(false));
+    }
+}
+
+#[test]
+fn a_dropped_reader_stops_the_peer_only_once_the_finished_half_has_arrived() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = shared_stream(&mut world, &client);
+    server.log().paused = true;
+    post_rest(&client, stream, 200_000);
+    world.turn(&client, move |turn| turn.drop_reader(stream));
+    world.run_for(3 * SECOND);
+    assert!(!world.frames().any(is_stop));
+    world.resume(&server, stream);
+    world.expect_whole(SECOND, &server, stream, 200_000);
+    world.quieten();
+    assert_eq!(server.send_end(stream), Some(Err(SendError::Stopped(0))));
+    assert_eq!((world.stats(&client).open_streams, world.stats(&server).open_streams), (0, 0));
+}
+
+#[test]
+fn a_dropped_reader_stops_the_peer_at_once_if_the_other_half_is_not_finished() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = shared_stream(&mut world, &client);
+    world.turn(&client, move |turn| turn.drop_reader(stream));
+    world.expect(RTT, |_| server.send_end(stream) == Some(Err(SendError::Stopped(0))));
+}
+
+#[test]
+fn an_answer_that_a_dropped_reader_discards_while_its_stop_waits_is_not_confirmed() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = shared_stream(&mut world, &client);
+    post_rest(&client, stream, 200_000);
+    world.turn(&client, move |turn| turn.drop_reader(stream));
+    world.write(&server, stream, pattern(5000), true);
+    world.expect_whole(SECOND, &server, stream, 200_000);
+    world.quieten();
+    assert_eq!(server.send_end(stream), Some(Err(SendError::Stopped(0))));
+}
+
+#[test]
+fn two_ends_that_finish_a_stream_and_drop_its_reader_are_both_told_at_once() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = shared_stream(&mut world, &client);
+    for app in [&client, &server] {
+        post_rest(app, stream, 100);
+        app.connection.run(move |turn| turn.drop_reader(stream)).unwrap();
+    }
+    world.run_for(3 * RTT);
+    for app in [&client, &server] {
+        assert_eq!(app.send_end(stream), Some(Err(SendError::Stopped(0))));
+    }
+}
+
+#[test]
+fn bytes_that_cross_a_stop_are_not_confirmed_while_it_is_on_its_way() {
+    for (len, fin) in [(100, false), (100, true), (10_000, false), (10_000, true)] {
+        let (mut world, client, server) = World::connected(|_| {});
+        let stream = shared_stream(&mut world, &client);
+        world.lose(|datagram| datagram.frames().any(is_stop));
+        server.connection.stop(stream, 5).unwrap();
+        world.write(&client, stream, pattern(len), fin);
+        client.connection.close(0, "").unwrap();
+        world.run_for(200 * MS);
+        world.heal();
+        world.expect(2 * SECOND, |_| client.error().is_some());
+        assert_eq!((client.send_end(stream), client.error()), (Some(Err(SendError::Stopped(5))), closed(false)));
+    }
+}
+
+#[test]
+fn a_stop_is_sent_although_the_fin_has_overtaken_lost_bytes() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = shared_stream(&mut world, &client);
+    world.treat(1, Fate::Lose, |datagram| datagram.frames().any(is_data));
+    world.write(&client, stream, pattern(2000), true);
+    world.run_for(RTT / 2 + MS);
+    server.connection.stop(stream, 5).unwrap();
+    world.quieten();
+    assert_eq!(client.send_end(stream), Some(Err(SendError::Stopped(5))));
+    assert_eq!(world.stats(&server).open_streams, 1, "its own half is still open");
+}
+
+#[test]
+fn a_download_that_is_stopped_in_full_flow_loses_no_packet() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = world.upload(&server, 10_000_000);
+    world.run_for(5 * RTT + RTT / 4);
+    client.connection.stop(stream, 5).unwrap();
+    world.quieten();
+    assert_eq!((server.send_end(stream), world.stats(&server).packets_lost), (Some(Err(SendError::Stopped(5))), 0));
+}
+
+#[test]
+fn a_datagram_beside_withheld_bytes_is_given_once_however_often_its_packet_comes() {
+    let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
+    let data = |offset| Frame::Stream { stream: client_stream(0), offset, data: b"ab", fin: false };
+    world[raw].send(&[data(0)]);
+    world.quieten();
+    world[raw].acks = false;
+    server.connection.stop(client_stream(0), 5).unwrap();
+    world.set_link(|_| Fate::Duplicate);
+    world[raw].send(&[Frame::Datagram(b"once"), data(2)]);
+    world.quieten();
+    assert_eq!(server.log().datagrams, [b"once"]);
+}

@@ -1,0 +1,84 @@
+//! No FIN goes ahead of bytes that a call has accepted, whichever way each of them takes.
+
+use crate::harness::*;
+use bytes::Bytes;
+use moorline_core::{ReadError, SendError};
+
+fn whole(data: &[u8]) -> Reading {
+    Reading { data: data.into(), end: Some(Ok(())) }
+}
+
+#[test]
+fn a_turn_cannot_finish_a_writers_stream() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = world.open(&server);
+    let (mut writer, finished) = world.turn(&server, move |turn| {
+        let mut writer = turn.writer(stream).unwrap();
+        assert_eq!(writer.try_send(b"the answer"), Ok(10));
+        (writer, turn.finish(stream))
+    });
+    assert_eq!((finished, writer.finish()), (Err(SendError::NotOpen), Ok(())));
+    world.quieten();
+    assert_eq!((client.read(stream), server.send_end(stream)), (whole(b"the answer"), Some(Ok(()))));
+}
+
+#[test]
+fn a_queued_fin_that_is_not_the_writers_own_resets_the_stream() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = world.open(&server);
+    let mut writer = world.turn(&server, move |turn| turn.writer(stream)).unwrap();
+    server.connection.finish(stream).unwrap();
+    assert_eq!(writer.try_send(b"late"), Ok(4));
+    world.quieten();
+    assert_eq!(client.read_end(stream), Some(Err(ReadError::Reset(0))));
+    assert_eq!(server.send_end(stream), Some(Err(SendError::NotOpen)));
+}
+
+#[test]
+fn a_stream_whose_fin_is_queued_gets_no_writer() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = world.open(&server);
+    let writer = world.turn(&server, move |turn| turn.handle().finish(stream).map(|()| turn.writer(stream).err()));
+    assert_eq!(writer, Ok(Some(SendError::NotOpen)));
+    world.quieten();
+    assert_eq!(client.read(stream), whole(b""));
+}
+
+#[test]
+fn a_turns_fin_follows_what_was_posted_during_that_turn() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let (stream, other) = (world.open(&server), world.open(&server));
+    world.turn(&server, move |turn| {
+        for (stream, message) in [(stream, "one"), (other, "other"), (stream, "two")] {
+            turn.handle().poster(stream).post(Bytes::from(message)).unwrap();
+        }
+        turn.finish(stream).unwrap();
+        turn.handle().finish(other).unwrap();
+    });
+    world.quieten();
+    assert_eq!((client.read(stream), client.read(other)), (whole(b"onetwo"), whole(b"other")));
+}
+
+#[test]
+fn a_turns_fin_follows_what_was_posted_behind_the_job_that_makes_it() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = world.open(&server);
+    let post = move |turn: &mut moorline_core::Turn<'_>| turn.handle().post(stream, Bytes::from("two"));
+    server.connection.run(move |turn| post(turn).map(|()| turn.finish(stream)).unwrap().unwrap()).unwrap();
+    server.connection.post(stream, Bytes::from("one")).and(server.connection.message(Box::new(7u32))).unwrap();
+    world.quieten();
+    assert_eq!((client.read(stream), server.log().messages.clone()), (whole(b"onetwo"), vec![7]));
+}
+
+#[test]
+fn a_post_that_a_members_fin_has_overtaken_resets_the_stream() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = world.open(&server);
+    let member = world.turn(&server, move |turn| turn.join(stream, &turn.group(1))).unwrap();
+    // The group's supply is queued first, and by its turn the member has left.
+    member.group().publish(b"line").unwrap();
+    server.connection.post(stream, Bytes::from("aside")).unwrap();
+    member.finish();
+    world.quieten();
+    assert_eq!(client.read_end(stream), Some(Err(ReadError::Reset(0))));
+}
