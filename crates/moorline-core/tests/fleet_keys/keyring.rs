@@ -40,14 +40,13 @@ fn ids_outlive_every_stage_of_a_roll() {
 }
 
 #[test]
-fn a_config_id_takes_new_bytes_only_once_retired() {
+fn a_config_id_takes_no_new_bytes_while_its_secret_is_held() {
     let keys = gateway(1).reloaded(&keyring(&[(0, Minting, 1), (1, Accepted, 2)])).unwrap();
     assert!(keys.reloaded(&keyring(&[(0, Minting, 9)])).unwrap_err().0.contains("config ID 0 is in use"));
     assert!(keys.reloaded(&keyring(&[(1, Minting, 9)])).unwrap_err().0.contains("config ID 1 is in use"));
 
-    let reused = keyring(&[(1, Minting, 2), (0, Accepted, 9)]);
-    let keys = keys.reloaded(&keyring(&[(1, Minting, 2)])).unwrap().reloaded(&reused).unwrap();
-    assert_eq!(keys.keyring(), &reused);
+    let (retiring, reused) = (keyring(&[(1, Minting, 2)]), keyring(&[(1, Minting, 2), (0, Accepted, 9)]));
+    assert!(keys.reloaded(&retiring).unwrap().reloaded(&reused).unwrap_err().0.contains("until its grace is over"));
 }
 
 #[test]

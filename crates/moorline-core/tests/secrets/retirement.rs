@@ -110,3 +110,16 @@ fn a_retirement_that_is_taken_back_ends_nothing() {
     world.run_for(2 * GRACE);
     assert_eq!((world[holdout].close_code(), honours_old_secret(&mut world)), (None, [true; 2]));
 }
+
+#[test]
+fn a_config_id_is_free_for_a_new_secret_only_once_the_grace_is_over() {
+    let mut world = world(10);
+    load(&mut world, &[new(Stage::Minting)]);
+    let reused = Keyring::new(vec![new(Stage::Minting), Secret { bytes: [9; 32], ..old(Stage::Accepted) }]).unwrap();
+    world.run_for(GRACE - RTT);
+    assert!(world[SERVER].endpoint.set_keyring(&reused).is_err());
+    assert_eq!(honours_old_secret(&mut world), [true; 2]);
+    world.run_for(2 * RTT);
+    load(&mut world, reused.secrets());
+    assert_eq!(world[SERVER].endpoint.keyring(), reused);
+}

@@ -110,6 +110,11 @@ impl Keyring {
                         format!("the secret with config ID {} is in use: give the new one another ID", old.config_id);
                     return Err(ConfigError(cause.into()));
                 }
+                Some(new) if new.bytes != old.bytes && new.stage != Stage::Retired => {
+                    let id = old.config_id;
+                    let cause = format!("config ID {id} is a retired secret's until its grace is over: try again then");
+                    return Err(ConfigError(cause.into()));
+                }
                 _ if secrets.iter().any(|new| new.config_id == old.config_id) => {}
                 _ => secrets.push(Secret { stage: Stage::Retired, ..old.clone() }),
             }
