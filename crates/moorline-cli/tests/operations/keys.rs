@@ -124,3 +124,12 @@ fn a_roll_keeps_the_keyrings_acl_and_takes_none_from_its_directory() {
         assert_eq!(getxattr(site.path(file), ACCESS, &mut acl[..]).map(|len| acl[..len].to_vec()), expected, "{file}");
     }
 }
+
+#[test]
+fn a_roll_removes_the_secrets_that_a_killed_one_left_behind() {
+    let site = Site::new();
+    let [left, anothers] = [".keyring.moorline-a1B2c3", ".keyring2.moorline-a1B2c3"].map(|name| site.path(name));
+    [&left, &anothers].iter().for_each(|path| _ = fs::copy(site.path("keyring"), path).unwrap());
+    site.succeed("keys roll keyring");
+    assert!(!left.exists() && anothers.exists());
+}

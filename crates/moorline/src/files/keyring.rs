@@ -72,8 +72,15 @@ pub fn fingerprint(secret: &Secret) -> String {
 fn put(path: &Path, keyring: &Keyring, may_replace: bool) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
+    let prefix = format!(".{}.moorline-", path.file_name().ok_or(io::ErrorKind::IsADirectory)?.display());
+    if may_replace {
+        // What a killed writer has left holds secrets, which would outlive their retirement.
+        let entries = directory.read_dir()?.flatten();
+        let left = entries.filter(|entry| entry.file_name().as_encoded_bytes().starts_with(prefix.as_bytes()));
+        left.for_each(|entry| _ = std::fs::remove_file(entry.path()));
+    }
     // Created with mode 0600.
-    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    let mut file = tempfile::NamedTempFile::with_prefix_in(prefix, directory)?;
     #[cfg(unix)]
     if may_replace && path.exists() {
         crate::sys::copy_access(&path, file.as_file())?;
@@ -89,7 +96,9 @@ fn put(path: &Path, keyring: &Keyring, may_replace: bool) -> io::Result<()> {
         file.persist_noclobber(&path)?
     };
     #[cfg(unix)]
-    std::fs::File::open(directory)?.sync_all()?;
+    std::fs::File::open(directory).and_then(|directory| directory.sync_all()).map_err(|error| {
+        io::Error::new(error.kind(), format!("the new keyring is in place, but may not survive a crash: {error}"))
+    })?;
     Ok(())
 }
 
