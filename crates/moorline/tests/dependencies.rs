@@ -13,3 +13,26 @@ fn the_library_turns_on_neither_of_rustlss_providers() {
         rustls.unwrap_or_else(|| panic!("{}", String::from_utf8_lossy(&output.stderr))).split([':', ',', ' ']);
     assert_eq!(features.filter(|feature| ["ring", "aws_lc_rs", "custom-provider"].contains(feature)).count(), 0);
 }
+
+/// Cargo keeps any version in a program's lock file that a manifest allows, and only the locked ones are ever built here.
+#[test]
+fn no_library_allows_an_older_dependency_than_it_is_tested_with() {
+    let arguments = "metadata --offline --locked --no-deps --format-version 1";
+    let output = Command::new(env!("CARGO")).args(arguments.split(' ')).output().unwrap();
+    let workspace: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    let lock =
+        std::fs::read_to_string(format!("{}/Cargo.lock", workspace["workspace_root"].as_str().unwrap())).unwrap();
+    let libraries = ["moorline", "moorline-core", "moorline-heap", "moorline-io"];
+    let packages = workspace["packages"].as_array().unwrap().iter();
+    let needs = packages.filter(|it| libraries.iter().any(|name| it["name"] == *name));
+    let needs =
+        Vec::from_iter(needs.flat_map(|it| it["dependencies"].as_array().unwrap()).filter(|it| it["kind"].is_null()));
+    assert!(needs.len() > 20);
+    for need in needs {
+        let (name, least) = (&need["name"], need["req"].as_str().unwrap().trim_start_matches('^'));
+        assert!(
+            lock.contains(&format!("name = {name}\nversion = \"{least}\"")),
+            "require the locked {name}, not {least}"
+        );
+    }
+}
