@@ -8,6 +8,8 @@ use crate::{Instant, Micros};
 const BURST_NS_MIN: f32 = 2e6;
 /// A fall in the rate may add this much to the wait of accepted bytes, so that its usual swings earn no bursts.
 const ADDED_WAIT_NS_MAX: f32 = 5e6;
+/// How much of its own lateness a sender makes up for: a game's frame, at 20 a second.
+const CATCH_UP_NS_MAX: u64 = 50_000_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct Pacer {
@@ -18,6 +20,9 @@ pub(crate) struct Pacer {
     ns_per_byte: f32,
     /// Bytes that were accepted when bursts were large or the rate was high, and so must not wait for a slower pace (P1).
     owed: u16,
+    /// Accepted bytes wait for nothing but their time. If the worker comes later than that, as one does that is stepped
+    /// once a frame, all that fell due meanwhile may leave (P1).
+    is_holding: bool,
 }
 
 impl Pacer {
@@ -36,7 +41,7 @@ impl Pacer {
 
     /// No accepted byte waits any more.
     pub(super) fn on_drained(&mut self) {
-        self.owed = 0;
+        (self.owed, self.is_holding) = (0, false);
     }
 
     /// Charges `size` bytes, which may be none, and takes the rate from the window and round trip as they are now.
@@ -68,7 +73,9 @@ impl Pacer {
         };
         // What is no longer in flight has left the path, however long a stale round trip says that it should take.
         let debt = (debt + f32::from(size) - unpaced).min(in_flight as f32);
-        self.drained_ns = now_ns + (debt * self.ns_per_byte) as u64;
+        let overdue_ns = if self.is_holding { now_ns.saturating_sub(self.drained_ns).min(CATCH_UP_NS_MAX) } else { 0 };
+        self.is_holding = (self.is_holding || size > 0) && in_flight + u64::from(datagram_size) <= window;
+        self.drained_ns = now_ns - overdue_ns + (debt * self.ns_per_byte) as u64;
         let burst_ns = (pace.burst_time as f32 * 1e3).max(f32::from(datagram_size) * self.ns_per_byte);
         let burst_ns = burst_ns.min(INITIAL_WINDOW as f32 * self.ns_per_byte).max(BURST_NS_MIN) as u64;
         self.release = Instant(self.drained_ns.saturating_sub(burst_ns) / 1000);
@@ -88,6 +95,31 @@ mod tests {
         assert!(pacer.release > now + SECOND / 3);
         pacer.update(now, 0, INITIAL_WINDOW - 1200, &limits, SECOND, 1200);
         assert!(pacer.release <= now);
+    }
+
+    #[test]
+    fn what_fell_due_between_two_frames_leaves_in_the_second_but_a_rest_earns_nothing() {
+        // 1,200 bytes in a millisecond.
+        let limits = Limits { window: 120_000, pace: Pace { gain: 1.0, burst_time: 1000 }, ..Limits::INITIAL };
+        for (is_drained, expected) in [(false, 30..40), (true, 1..5)] {
+            let (mut pacer, mut in_flight) = (Pacer::default(), 0);
+            let mut frame = |pacer: &mut Pacer, now: Instant| {
+                pacer.update(now, 0, in_flight, &limits, SECOND / 10, 1200);
+                let before = in_flight;
+                while pacer.release <= now {
+                    in_flight += 1200;
+                    pacer.update(now, 1200, in_flight, &limits, SECOND / 10, 1200);
+                }
+                (in_flight - before) / 1200
+            };
+            frame(&mut pacer, Instant(10 * SECOND));
+            pacer.owed = 0;
+            if is_drained {
+                pacer.on_drained();
+            }
+            let packets = frame(&mut pacer, Instant(10 * SECOND + 33_000));
+            assert!(expected.contains(&packets), "{packets}");
+        }
     }
 
     #[test]
