@@ -22,6 +22,8 @@ pub(crate) trait Backend: Send + Sized + 'static {
 
     fn new(options: SocketOptions) -> io::Result<Self>;
     fn adopt(socket: Socket) -> Self::Socket;
+    /// Comes before the socket is closed. The host may have kept a duplicate, so that alone ends nothing.
+    fn release(&mut self, _socket: &mut Self::Socket) {}
     /// Fills the empty batch, or else no more datagrams wait.
     fn receive(&mut self, socket: &Self::Socket, batch: &mut ReceiveBatch) -> io::Result<()>;
     fn send(&mut self, socket: &Self::Socket, is_v6: bool, transmits: &[Transmit<'_>]) -> io::Result<usize>;

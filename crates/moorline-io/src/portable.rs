@@ -9,6 +9,7 @@ use moorline_core::driver::{BATCH, SocketStats, canonical};
 use moorline_core::{Ecn, Transmit};
 use socket2::Socket;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::task::{Wake, Waker};
 use std::time::Duration;
@@ -58,6 +59,29 @@ impl Portable {
     }
 }
 
+/// A host that has kept a duplicate can make the socket blocking again, so each call says that it must not wait.
+#[cfg(unix)]
+fn receive_from(socket: &UdpSocket, slot: &mut [u8]) -> io::Result<(usize, SocketAddr)> {
+    let (len, _, remote) =
+        socket.try_io(|| Ok(rustix::net::recvfrom(socket, &mut *slot, rustix::net::RecvFlags::DONTWAIT)?))?;
+    Ok((len, remote.ok_or(io::ErrorKind::InvalidData)?.try_into()?))
+}
+
+#[cfg(unix)]
+fn send_to(socket: &UdpSocket, bytes: &[u8], remote: SocketAddr) -> io::Result<usize> {
+    socket.try_io(|| Ok(rustix::net::sendto(socket, bytes, rustix::net::SendFlags::DONTWAIT, &remote)?))
+}
+
+#[cfg(not(unix))]
+fn receive_from(socket: &UdpSocket, slot: &mut [u8]) -> io::Result<(usize, SocketAddr)> {
+    socket.recv_from(slot)
+}
+
+#[cfg(not(unix))]
+fn send_to(socket: &UdpSocket, bytes: &[u8], remote: SocketAddr) -> io::Result<usize> {
+    socket.send_to(bytes, remote)
+}
+
 impl Backend for Portable {
     type Socket = Registered;
 
@@ -84,10 +108,14 @@ impl Backend for Portable {
         Registered { socket: UdpSocket::from_std(socket.into()), interest: None, capacity_bytes }
     }
 
+    fn release(&mut self, registered: &mut Registered) {
+        self.register(registered, None).ok();
+    }
+
     fn receive(&mut self, registered: &Registered, batch: &mut ReceiveBatch) -> io::Result<()> {
         while batch.len() < BATCH {
             let Some(slot) = batch.free_slots().next() else { break };
-            let (len, remote) = registered.socket.recv_from(slot)?;
+            let (len, remote) = receive_from(&registered.socket, slot)?;
             batch.commit(len, len, canonical(remote).into(), Ecn::NotEct);
         }
         Ok(())
@@ -95,7 +123,7 @@ impl Backend for Portable {
 
     fn send(&mut self, registered: &Registered, is_v6: bool, transmits: &[Transmit<'_>]) -> io::Result<usize> {
         let Some(first) = transmits.first() else { return Ok(0) };
-        registered.socket.send_to(first.bytes, for_socket(first.route.remote, is_v6)).map(|_| 1)
+        send_to(&registered.socket, first.bytes, for_socket(first.route.remote, is_v6)).map(|_| 1)
     }
 
     /// The events are edges, so only trying tells whether a socket is empty.

@@ -142,7 +142,9 @@ impl<B: Backend> Datapath for Udp<B> {
     }
 
     fn close(&mut self, socket: SocketId) {
-        self.entries.retain(|entry| entry.interest.socket != socket);
+        if let Some(at) = self.position(socket) {
+            self.backend.release(&mut self.entries.remove(at).socket);
+        }
     }
 
     fn request_rebind(&mut self) -> io::Result<()> {

@@ -11,6 +11,9 @@ use std::net::{SocketAddr, SocketAddrV6};
 use std::os::fd::AsRawFd;
 use std::{io, mem, ptr};
 
+/// A host that has kept a duplicate can make the socket blocking again.
+const NO_WAIT: libc::c_int = libc::MSG_DONTWAIT;
+
 #[repr(C)]
 union Address {
     v4: sockaddr_in,
@@ -81,8 +84,9 @@ impl Batch {
         }
         // SAFETY: each of the first `count` headers points at its own address and control buffers and
         // its own slot of the batch, with their true sizes. All are exclusively borrowed for the call.
-        let result =
-            unsafe { libc::recvmmsg(socket.as_raw_fd(), self.0.headers.as_mut_ptr(), count as _, 0, ptr::null_mut()) };
+        let result = unsafe {
+            libc::recvmmsg(socket.as_raw_fd(), self.0.headers.as_mut_ptr(), count as _, NO_WAIT as _, ptr::null_mut())
+        };
         for (index, header) in self.0.headers[..checked(result)?].iter().enumerate() {
             let (local, ecn, segment_size) = self.0.controls[index].read(header.msg_hdr.msg_controllen as _);
             let len = header.msg_len as usize;
@@ -107,7 +111,7 @@ impl Batch {
         }
         // SAFETY: the first `count` headers point at buffers of the stated sizes that outlive the call.
         // The kernel only reads those, and writes only to the headers.
-        checked(unsafe { libc::sendmmsg(socket.as_raw_fd(), self.0.headers.as_mut_ptr(), count as _, 0) })
+        checked(unsafe { libc::sendmmsg(socket.as_raw_fd(), self.0.headers.as_mut_ptr(), count as _, NO_WAIT as _) })
     }
 
     fn link(&mut self, index: usize, address_len: usize, control_len: usize) {

@@ -10,10 +10,11 @@ use std::net::IpAddr;
 const WORD: usize = size_of::<usize>();
 const HEADER: usize = WORD + 2 * size_of::<c_int>();
 
-/// Room for all three messages.
+/// Room for our three messages, and for all of fixed size that a host can have asked for on a socket that it supplies.
+/// Timestamps come first, and would cut the size of segments off.
 #[derive(Clone, Copy)]
 #[repr(C, align(8))]
-pub(super) struct Control(pub [u8; 96]);
+pub(super) struct Control(pub [u8; 576]);
 
 impl Control {
     /// Writes what the transmit needs, usually nothing, and returns the length.

@@ -17,6 +17,9 @@ pub(crate) fn configure(socket: &Socket, address: SocketAddr, options: SocketOpt
     let switch = |level, name, on: bool| set(socket, level, name, &c_int::from(on));
     // A kernel without it delivers them one by one.
     switch(libc::SOL_UDP, libc::UDP_GRO, options.coalesces).ok();
+    // Nothing reads the queue of errors, which takes its room from the receive buffer.
+    switch(IPPROTO_IP, libc::IP_RECVERR, false).ok();
+    switch(IPPROTO_IPV6, libc::IPV6_RECVERR, false).ok();
     switch(IPPROTO_IP, libc::IP_RECVTOS, options.ecn)?;
     if address.is_ipv4() {
         return switch(IPPROTO_IP, libc::IP_PKTINFO, options.local_addresses);

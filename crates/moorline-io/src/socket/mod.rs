@@ -73,6 +73,9 @@ pub(crate) fn unbound(address: SocketAddr, options: SocketOptions) -> io::Result
 
 /// Sets the options that every socket of ours has.
 pub(crate) fn prepare(socket: &Socket, address: SocketAddr, options: SocketOptions) -> io::Result<()> {
+    if socket.r#type()? != Type::DGRAM {
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, "it is not a UDP socket"));
+    }
     socket.set_nonblocking(true)?;
     fragments::forbid(socket, address)?;
     // Linux cuts the request to its limit. Other systems refuse it, and keep their default.
