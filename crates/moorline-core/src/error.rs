@@ -107,7 +107,7 @@ pub enum ConnectionError {
     /// The peer has lost the connection's state, and proved that with a stateless reset.
     #[error("reset: the peer has lost the connection's state")]
     Reset,
-    /// Nothing arrived for the idle timeout.
+    /// Nothing arrived for the idle timeout, or a failover gave a silent server up for one that answered.
     #[error("timed out: nothing arrived from the peer")]
     TimedOut,
     /// The handshake did not finish by its deadline.

@@ -146,6 +146,11 @@ impl Connection {
         self.end(cx, ConnectionError::TimedOut, Some(frame));
     }
 
+    /// Gives a silent peer up before the idle timeout. If it lives after all, it hears `code`.
+    pub fn give_up(&mut self, cx: &mut Context, code: u64, reason: &str) {
+        self.end(cx, ConnectionError::TimedOut, Some(CloseFrame::application(code, reason)));
+    }
+
     /// Ends an unfinished handshake now, as its deadline would have.
     pub fn expire_handshake(&mut self, cx: &mut Context) {
         self.end_silently(cx, ConnectionError::HandshakeTimedOut);

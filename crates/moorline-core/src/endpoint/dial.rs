@@ -43,7 +43,12 @@ impl Dialling {
 impl Endpoint {
     /// Starts a connection. The handler hears `on_established`, or else `on_closed` with the cause.
     pub fn dial(&self, dial: Dial, handler: Box<dyn Handler>) -> Result<ConnectionRef, DialError> {
-        self.dial_application(dial, handler)
+        let server = dial.route.remote;
+        self.dial_application(dial, handler).inspect(|connection| self.note_server(connection.key, server))
+    }
+
+    pub(super) fn note_server(&self, key: Key, server: SocketAddr) {
+        lock(&self.0.dialling).servers.insert(key.slot, (key, as_it_will_answer(server)));
     }
 
     pub(super) fn dial_application(
@@ -63,7 +68,6 @@ impl Endpoint {
         let tag = dialling.rng.next_u64();
         drop(dialling);
         let key = self.directory().register(tag, partition).ok_or(DialError::TooManyConnections)?;
-        lock(&self.0.dialling).servers.insert(key.slot, (key, dial.route.remote));
         if self.directory().send(partition, Mail::Dial(Box::new((key, dial, handler)))).is_err() {
             self.directory().release(key);
             return Err(DialError::EndpointStopped);
@@ -71,7 +75,7 @@ impl Endpoint {
         Ok(self.connection(key))
     }
 
-    /// The addresses that a client's open connections were dialled at.
+    /// The addresses that a client's open connections were dialled at. A failover's count once they are taken up.
     pub fn servers(&self) -> Vec<SocketAddr> {
         let dialling = lock(&self.0.dialling);
         dialling.servers.values().filter(|(key, _)| self.directory().is_open(*key)).map(|&(_, server)| server).collect()

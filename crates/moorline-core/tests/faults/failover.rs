@@ -134,7 +134,7 @@ fn the_phones_of_a_dead_server_meet_again_on_the_next_within_three_seconds_but_n
     fleet.kill(&[0]);
     fleet.world.expect(3 * SECOND, |world| world[CLIENT].accepted().len() == 100);
     assert_eq!(fleet.open()[1..], [50, 0]);
-    assert!(fleet.given()[..50].iter().all(|old| matches!(old.error(), Some(ConnectionError::Closed { .. }))));
+    assert!(fleet.given()[..50].iter().all(|old| old.error() == Some(ConnectionError::TimedOut)));
 
     // A drain tells them all at the same moment.
     fleet.world[fleet.servers[1]].endpoint.drain(1000, Duration::ZERO, 0);
@@ -372,4 +372,96 @@ fn a_dial_that_still_waits_follows_a_new_list() {
     failover.set_dials(vec![Dial::new(fleet.world.client_tls(), fleet.address(2), NAME)]).unwrap();
     fleet.world.run_for(5 * SECOND);
     assert_eq!(fleet.open(), [0, 0, 1]);
+}
+
+#[test]
+fn a_close_ends_it_even_if_the_servers_close_or_a_reset_overtakes_that() {
+    for restarts in [false, true] {
+        let mut fleet = Fleet::new();
+        let failover = fleet.connect();
+        let phone = fleet.given().remove(0);
+        match restarts {
+            true => fleet.world.restart_server(|_| {}),
+            false => fleet.open_at(0)[0].connection.abort(0, "").unwrap(),
+        }
+        fleet.world.upload(&phone, 100);
+        phone.connection.close(0, "").unwrap();
+        fleet.world.run_for(10 * SECOND);
+        assert!(matches!(phone.error(), Some(ConnectionError::PeerClosed { .. } | ConnectionError::Reset)));
+        assert_eq!(
+            (fleet.given().len(), failover.end_cause()),
+            (1, Some(ConnectionError::Closed { delivered: false }))
+        );
+    }
+}
+
+#[test]
+fn a_candidate_that_fell_silent_in_standby_is_soon_left_for_the_next() {
+    let mut fleet = Fleet::new();
+    let one_way = std::mem::replace(&mut fleet.world.one_way, 400 * MS);
+    fleet.connect();
+    fleet.world.run_for(5 * SECOND);
+    fleet.kill(&[0]);
+    fleet.world.one_way = one_way;
+    let second = fleet.servers[1];
+    fleet.world.expect(10 * SECOND, |world| !world[second].accepted().is_empty());
+    fleet.kill(&[0, 1]);
+    fleet.world.expect(6 * SECOND, |world| world[CLIENT].accepted().len() == 3);
+}
+
+#[test]
+fn only_the_connection_in_use_restricts_a_rebind() {
+    let mut fleet = Fleet::new();
+    fleet.connect();
+    fleet.standby();
+    assert_eq!(fleet.world[CLIENT].endpoint.servers(), [fleet.address(0)]);
+    fleet.world.run_for(5 * SECOND);
+    assert_eq!(fleet.world[CLIENT].endpoint.servers(), [fleet.address(1)]);
+}
+
+#[test]
+fn a_panic_over_a_failed_dial_ends_it() {
+    struct Touchy;
+    impl moorline_core::Service for Touchy {
+        fn accept(&self, _: &mut Turn<'_>) -> Box<dyn Handler> {
+            Box::new(Listener(channel().0))
+        }
+
+        fn on_handshake_failed(&self, _: SocketAddr, _: &ConnectionError) {
+            panic!("on purpose");
+        }
+    }
+    let mut fleet = Fleet::new();
+    fleet.world[SERVER].endpoint.stop_accepting();
+    fleet.world[CLIENT].expected_panics = 1;
+    let dials = vec![Dial::new(fleet.world.client_tls(), fleet.address(0), NAME)];
+    let failover = fleet.world[CLIENT].endpoint.dial_any(dials, FailoverConfig::default(), std::sync::Arc::new(Touchy));
+    fleet.world.run_for(SECOND);
+    assert!(matches!(failover.unwrap().end_cause(), Some(ConnectionError::Failed(_))));
+}
+
+#[test]
+#[should_panic(expected = "a full handshake")]
+fn a_failover_still_resumes_after_a_tunnel() {
+    let mut fleet = Fleet::new();
+    fleet.connect();
+    fleet.world.lose(|_| true);
+    fleet.world.run_for(3 * SECOND);
+    fleet.world.heal();
+    fleet.world.run_for(5 * SECOND);
+    fleet.world[SERVER].endpoint.drain(1000, Duration::ZERO, 0);
+    fleet.world.run_for(5 * SECOND);
+    let phone = fleet.given().remove(1);
+    assert!(fleet.world.turn(&phone, |turn| turn.peer().unwrap().resumed), "a full handshake");
+}
+
+#[test]
+fn a_replaced_connection_has_timed_out_here_and_its_server_hears_code_zero() {
+    let mut fleet = Fleet::new();
+    fleet.connect();
+    let (mute, gateway) = (fleet.address(0), fleet.open_at(0).remove(0));
+    fleet.world.lose(move |datagram| datagram.from == mute);
+    fleet.world.run_for(5 * SECOND);
+    assert_eq!((fleet.given()[0].error(), fleet.open()), (Some(ConnectionError::TimedOut), [0, 1, 0]));
+    assert!(matches!(gateway.error(), Some(ConnectionError::PeerClosed { code: 0, .. })));
 }

@@ -27,7 +27,7 @@ enum Signal {
 enum Role {
     /// With the time at which its first packet leaves.
     Dialling(Instant),
-    /// It has been aborted for its limit.
+    /// It has been aborted for its limit, or has failed and is telling the service.
     Overdue,
     /// It waits to learn whether it is needed, and keeps what the application would have been told. It confirms no
     /// data meanwhile, since it may be dismissed with that unread.
@@ -37,6 +37,8 @@ enum Role {
         since: Instant,
         has_yielded: bool,
         is_confirmed: bool,
+        /// The application has begun a close, which a reset, a timeout or the peer's own may yet overtake.
+        is_left: bool,
     },
     Ended,
 }
@@ -112,7 +114,7 @@ impl Member {
         if let Some(mut state) = Self::state_as_candidate(&self.failover, turn)
             && state.order.is_dial_outdated()
         {
-            self.failover.dismiss_candidate(&mut state);
+            self.failover.dismiss(state.candidate.take());
             self.failover.dial(state, wait);
         }
     }
@@ -134,7 +136,7 @@ impl Member {
             return false;
         };
         if state.order.begins_again(self.address) {
-            self.failover.dismiss_candidate(&mut state);
+            self.failover.dismiss(state.candidate.take());
             self.failover.dial(state, 0);
         } else if let Some(current) = &state.current {
             signal(&current.connection, Signal::Yield(turn.handle()));
@@ -147,6 +149,7 @@ impl Member {
     }
 
     fn on_dial_failed(&mut self, turn: &Turn<'_>, error: &ConnectionError) {
+        self.role = Role::Overdue;
         if Self::state_as_candidate(&self.failover, turn).is_some() {
             self.failover.0.service.on_handshake_failed(self.address, error);
         }
@@ -169,11 +172,13 @@ impl Member {
     }
 
     fn take_up(&mut self, connection: &mut Connection, cx: &mut Context) {
-        let in_use = Role::InUse { application: None, since: cx.now, has_yielded: false, is_confirmed: false };
+        let in_use =
+            Role::InUse { application: None, since: cx.now, has_yielded: false, is_confirmed: false, is_left: false };
         let Role::Standby(held) = std::mem::replace(&mut self.role, in_use) else { unreachable!("it was established") };
         let Role::InUse { application, .. } = &mut self.role else { unreachable!("it has just been set") };
         *application = Some(self.failover.0.service.application_for(connection, cx));
         connection.set_standby(false);
+        self.failover.0.endpoint.note_server(connection.key, self.address);
         for event in held {
             if let Event::StreamOpened(stream) = event {
                 Turn::new(connection, cx).resume_reading(stream);
@@ -182,16 +187,16 @@ impl Member {
         }
     }
 
-    fn on_signal(&mut self, turn: &mut Turn<'_>, signal: &Signal) {
+    fn on_signal(&mut self, connection: &mut Connection, cx: &mut Context, signal: &Signal) {
         match (signal, &mut self.role) {
             // The application has had enough, although its close cannot get through.
-            (Signal::Probe | Signal::Yield(_), _) if turn.is_closing() => self.failover.stop(),
-            (Signal::Probe, _) => turn.probe_silent_peer(),
+            (Signal::Probe | Signal::Yield(_), _) if !connection.is_open() => self.failover.stop(),
+            (Signal::Probe, _) => Turn::new(connection, cx).probe_silent_peer(),
             (Signal::Yield(to), Role::InUse { has_yielded, .. })
                 if self.failover.state().candidate.as_ref() == Some(to) =>
             {
                 *has_yielded = true;
-                turn.abort(self.failover.0.config.replaced_code, "another server has answered instead");
+                connection.give_up(cx, self.failover.0.config.replaced_code, "another server has answered instead");
             }
             _ => {}
         }
@@ -208,21 +213,30 @@ impl Member {
 
     fn on_heard(&self) {
         let mut state = self.failover.state();
-        self.failover.dismiss_candidate(&mut state);
+        self.failover.dismiss(state.candidate.take());
         state.order.on_heard();
     }
 
+    fn note_close(&mut self, connection: &Connection) {
+        if let Role::InUse { is_left, .. } = &mut self.role {
+            *is_left |= !connection.is_open() && !connection.has_ended();
+        }
+    }
+
     fn on_ended(&mut self, now: Instant, error: &ConnectionError) {
-        let Role::InUse { since, has_yielded, is_confirmed, .. } = std::mem::replace(&mut self.role, Role::Ended)
-        else {
+        let Role::InUse { since, has_yielded, is_confirmed, is_left, .. } = self.role else {
             return;
         };
+        let is_overtaken =
+            is_left && !matches!(error, ConnectionError::Closed { .. } | ConnectionError::EndpointStopped);
+        let error = if is_overtaken { &ConnectionError::Closed { delivered: false } } else { error };
         let redials = has_yielded || (self.failover.0.config.redials_after)(error);
         // In TLS 1.3 a client is established before the server has judged its certificate.
         let was_rejected = !is_confirmed && is_hopeless(error);
         if was_rejected {
             self.failover.0.service.on_handshake_failed(self.address, error);
         }
+        self.role = Role::Ended;
         let mut state = self.failover.state();
         state.current = None;
         match &state.candidate {
@@ -251,7 +265,7 @@ impl Application for Member {
         if let Event::Message(message) = &event
             && let Some(signal) = message.downcast_ref()
         {
-            self.on_signal(&mut Turn::new(connection, cx), signal);
+            self.on_signal(connection, cx, signal);
             return 0;
         }
         let mut ending = None;
@@ -264,6 +278,7 @@ impl Application for Member {
         let Role::InUse { application: Some(application), is_confirmed, .. } = &mut self.role else { return 0 };
         *is_confirmed |= matches!(event, Event::Confirmed);
         let taken = application.on_event(connection, cx, event);
+        self.note_close(connection);
         if let Some(error) = ending {
             self.on_ended(cx.now, error);
         }
@@ -274,6 +289,7 @@ impl Application for Member {
         if let Role::InUse { application: Some(application), .. } = &mut self.role {
             application.end_turn(connection, cx);
         }
+        self.note_close(connection);
     }
 
     fn prefetch_state(&self) {

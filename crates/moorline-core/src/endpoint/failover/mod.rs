@@ -31,7 +31,8 @@ pub struct FailoverConfig {
     pub backoff_min: Duration,
     /// Where that doubling ends. 8 s.
     pub backoff_max: Duration,
-    /// The code with which the connection that loses is closed. 0.
+    /// The code with which the connection that loses is closed. 0. If that is the one in use, it ends here as
+    /// [`ConnectionError::TimedOut`].
     pub replaced_code: u64,
     /// Whether to dial again after the connection has ended so. By default yes, unless this end's application closed
     /// it, or the server's did with a code other than 0.
@@ -129,7 +130,9 @@ impl FailoverRef {
         check(&dials)?;
         let mut state = self.state();
         state.order.set_dials(dials);
-        state.candidate.iter().for_each(Member::review_dial);
+        let candidate = state.candidate.clone();
+        drop(state);
+        candidate.iter().for_each(Member::review_dial);
         Ok(())
     }
 
@@ -171,17 +174,19 @@ impl FailoverRef {
         }
     }
 
-    fn dismiss_candidate(&self, state: &mut State) {
-        if let Some(candidate) = state.candidate.take() {
+    fn dismiss(&self, candidate: Option<ConnectionRef>) {
+        if let Some(candidate) = candidate {
             _ = candidate.abort(self.0.config.replaced_code, "the connection is not needed");
         }
     }
 
     fn finish(&self, mut state: MutexGuard<'_, State>, cause: &ConnectionError) {
-        self.dismiss_candidate(&mut state);
-        if state.end_cause.is_none() {
-            state.end_cause = Some(cause.clone());
-            drop(state);
+        let (candidate, is_news) = (state.candidate.take(), state.end_cause.is_none());
+        state.end_cause.get_or_insert_with(|| cause.clone());
+        // The abort wakes the worker, and a host may step that at once.
+        drop(state);
+        self.dismiss(candidate);
+        if is_news {
             self.0.service.on_stopped();
         }
     }
