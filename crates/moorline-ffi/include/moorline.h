@@ -91,7 +91,7 @@ enum MoorlineEventKind
   MOORLINE_EVENT_KIND_PATH_CHANGED = 7,
   // The peer acknowledged the datagram whose `report_as` was `value`.
   MOORLINE_EVENT_KIND_DATAGRAM_ACKNOWLEDGED = 8,
-  // That datagram was lost, went stale or was replaced.
+  // That datagram was lost, went stale or was replaced, or the connection ended before its acknowledgement.
   MOORLINE_EVENT_KIND_DATAGRAM_LOST = 9,
   // The server owes an answer and has been silent for `value` ms. The connection lives on, as in a tunnel.
   MOORLINE_EVENT_KIND_SILENT = 10,

@@ -9,7 +9,6 @@ use crate::status::{Result, Status, WOULD_BLOCK};
 use moorline::{ClientBuilder, ClientTls, ClientTlsBuilder, Driver, EndpointConfig, Next};
 use std::ffi::c_char;
 use std::net::{Ipv4Addr, Ipv6Addr};
-use std::sync::Arc;
 use std::time::Duration;
 
 /// So that a poll returns even while datagrams never stop arriving.
@@ -40,8 +39,7 @@ pub struct Config {
 }
 
 pub struct ClientEntry {
-    /// Shared only with dials, which are freed before it.
-    pub client: Arc<moorline::Client>,
+    pub client: moorline::Client,
     pub woken: Woken,
     /// Empty if the client has its own thread.
     drivers: Vec<Driver>,
@@ -98,7 +96,7 @@ pub unsafe extern "C" fn moorline_client_new(config: *const Config, client: *mut
     edge::call(|| {
         // SAFETY: the header's rule for pointers, and a `Config` has only integers and pointers.
         let (handle, (client, drivers)) = unsafe { (edge::out(client)?, start(&edge::read_sized(config)?)?) };
-        let entry = Box::new(ClientEntry { client: client.into(), woken: Woken::default(), drivers });
+        let entry = Box::new(ClientEntry { client, woken: Woken::default(), drivers });
         handle.write(registry::lock().insert(0, |_| Object::Client(entry)));
         Ok(())
     })

@@ -7,7 +7,10 @@ use crate::status::{Failure, Result, Status, WOULD_BLOCK};
 use crate::stream::{Halves, StreamEntry};
 use futures_util::future::{BoxFuture, FutureExt, ready};
 use futures_util::stream::{self, BoxStream, SelectAll, StreamExt};
-use moorline::{Bytes, ConnectError, ConnectionError, DatagramOptions, DatagramOutcome, Delivered, SendError};
+use moorline::{
+    Bytes, ConnectError, ConnectionError, DatagramError, DatagramOptions, DatagramOutcome, Delivered, SendError,
+};
+use std::collections::BTreeMap;
 use std::ffi::c_char;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
@@ -25,6 +28,8 @@ pub struct ConnectionEntry {
     news: SelectAll<BoxStream<'static, News>>,
     datagram: Option<Bytes>,
     awaits_datagram: bool,
+    /// How many outcomes are owed for each `report_as`.
+    unreported: BTreeMap<u64, usize>,
     stage: Stage,
 }
 
@@ -39,6 +44,7 @@ enum Stage {
 enum News {
     Accepted(Halves),
     Other(EventKind, u64),
+    Outcome(u64, DatagramOutcome),
     SendFailed(Stream, SendError),
     DialFailed(Failure),
     Ended(ConnectionError),
@@ -61,12 +67,10 @@ fn all_news(connection: &moorline::Connection) -> SelectAll<BoxStream<'static, N
         }),
         repeat(connection, |it| async move { it.accept_uni().await.map(|recv| News::Accepted((None, Some(recv)))) }),
         repeat(connection, |it| async move { it.path_changed().await.map(|_| News::Other(EventKind::PathChanged, 0)) }),
-        repeat(connection, |it| async move {
-            match it.datagram_outcome().await? {
-                (id, DatagramOutcome::Acknowledged) => Ok(News::Other(EventKind::DatagramAcknowledged, id)),
-                (id, _) => Ok(News::Other(EventKind::DatagramLost, id)),
-            }
-        }),
+        repeat(
+            connection,
+            |it| async move { it.datagram_outcome().await.map(|(id, outcome)| News::Outcome(id, outcome)) },
+        ),
     ])
 }
 
@@ -103,6 +107,7 @@ impl ConnectionEntry {
                 news: SelectAll::new(),
                 datagram: None,
                 awaits_datagram: true,
+                unreported: BTreeMap::new(),
                 stage: Stage::Live,
             }))
         })
@@ -148,6 +153,7 @@ impl ConnectionEntry {
                 EventKind::StreamAccepted.on(handle, StreamEntry::insert(registry, handle, halves).ok()?)
             }
             News::Other(kind, value) => Event { value, ..kind.on(handle, 0) },
+            News::Outcome(id, outcome) => connection.report(handle, id, outcome),
             News::SendFailed(stream, error) => EventKind::SendFailed.on(handle, stream).failing(error.into()),
             News::DialFailed(failure) => connection.last_event(handle).failing(failure),
             News::Ended(error) => {
@@ -167,6 +173,9 @@ impl ConnectionEntry {
             if connection.announces_datagram() {
                 return Some(EventKind::DatagramReady.on(handle, 0));
             }
+            if let Some(&id) = connection.unreported.keys().next() {
+                return Some(connection.report(handle, id, DatagramOutcome::Lost));
+            }
             let Stage::Ending(error, streams) = &mut connection.stage else { return None };
             let Some(&stream) = streams.last() else {
                 let (error, event) = (error.clone(), connection.last_event(handle));
@@ -180,6 +189,15 @@ impl ConnectionEntry {
                 streams.pop();
             }
         }
+    }
+
+    fn report(&mut self, handle: Connection, id: u64, outcome: DatagramOutcome) -> Event {
+        if let Some(owed @ 2..) = self.unreported.remove(&id) {
+            self.unreported.insert(id, owed - 1);
+        }
+        let has_arrived = outcome == DatagramOutcome::Acknowledged;
+        let kind = if has_arrived { EventKind::DatagramAcknowledged } else { EventKind::DatagramLost };
+        Event { value: id, ..kind.on(handle, 0) }
     }
 
     fn last_event(&mut self, handle: Connection) -> Event {
@@ -251,9 +269,9 @@ pub unsafe extern "C" fn moorline_connect(
         // SAFETY: the header's rule for pointers.
         let (address, name, connection) =
             unsafe { (edge::required_text(address)?, edge::required_text(server_name)?, edge::out(connection)?) };
-        let (address, name, entry) = (edge::address(address)?, name.to_owned(), registry.client(client)?);
-        let (owner, woken) = (entry.client.clone(), entry.woken.clone());
-        let dialling = async move { owner.connect(address, &name).await }.boxed();
+        let (address, entry) = (edge::address(address)?, registry.client(client)?);
+        let (connecting, woken) = (entry.client.try_connect(address, name), entry.woken.clone());
+        let dialling = async move { Ok(connecting?.await?) }.boxed();
         connection.write(ConnectionEntry::insert(registry, client, woken, None, dialling));
         Ok(())
     })
@@ -271,9 +289,11 @@ pub unsafe extern "C" fn moorline_connection_close(
         // SAFETY: the header's rule for pointers.
         let reason = unsafe { edge::text(reason) }?.unwrap_or_default();
         let connection = registry.connection(connection)?;
-        connection.dialling = None;
+        // The handshake may be done although the host has yet to hear of that.
+        let dialled = connection.dialling.take().and_then(FutureExt::now_or_never);
+        connection.dialling = dialled.clone().map(|outcome| ready(outcome).boxed());
         connection.waker.wake_by_ref();
-        match &connection.established {
+        match connection.established.clone().or(dialled.and_then(|outcome| outcome.ok())) {
             Some(established) if graceful => drop(established.close(code, reason)),
             Some(established) => established.abort(code, reason),
             None => {}
@@ -364,7 +384,18 @@ pub unsafe extern "C" fn moorline_datagram_send(
         if report_as != 0 {
             options = options.report_as(report_as);
         }
-        Ok(registry.connection(connection)?.established()?.send_datagram_with(data, options)?)
+        let connection = registry.connection(connection)?;
+        let established = connection.established()?;
+        established.send_datagram_with(data, options).map_err(|error| match (error, established.close_reason()) {
+            (DatagramError::Closed, Some(cause)) => Failure::from(cause),
+            // The worker has ended it, and is about to say why.
+            (DatagramError::Closed, None) => WOULD_BLOCK,
+            (error, _) => error.into(),
+        })?;
+        if report_as != 0 {
+            *connection.unreported.entry(report_as).or_default() += 1;
+        }
+        Ok(())
     })
 }
 

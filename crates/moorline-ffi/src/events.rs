@@ -29,7 +29,7 @@ pub enum EventKind {
     PathChanged = 7,
     /// The peer acknowledged the datagram whose `report_as` was `value`.
     DatagramAcknowledged = 8,
-    /// That datagram was lost, went stale or was replaced.
+    /// That datagram was lost, went stale or was replaced, or the connection ended before its acknowledgement.
     DatagramLost = 9,
     /// The server owes an answer and has been silent for `value` ms. The connection lives on, as in a tunnel.
     Silent = 10,

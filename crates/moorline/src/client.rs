@@ -1,6 +1,7 @@
 //! The side that makes connections.
 
 use crate::bind::{BindError, Settings, shared_builder_methods};
+use crate::deferral::Deferral;
 use crate::driver::{Driver, Signals};
 use crate::link::{Link, Linked};
 use crate::sys;
@@ -24,6 +25,7 @@ pub struct ClientBuilder {
     tls: ClientTls,
     source_addresses: bool,
     auto_rebind: bool,
+    tls_threads: bool,
     links: Option<MakeLink>,
 }
 
@@ -47,6 +49,12 @@ impl ClientBuilder {
     /// for a quarter of its idle timeout and nothing at all arrives, though the server answers another port. On.
     pub fn auto_rebind(mut self, rebind: bool) -> Self {
         self.auto_rebind = rebind;
+        self
+    }
+
+    /// Whether a verifier that may be slow runs on threads of its own. On. Otherwise it holds up its worker.
+    pub fn tls_threads(mut self, tls_threads: bool) -> Self {
+        self.tls_threads = tls_threads;
         self
     }
 
@@ -107,6 +115,7 @@ impl ClientBuilder {
         let mut setup = self.settings.endpoint_setup(&signals, options)?;
         // A move would change the connection's port.
         setup.config.balance_load = false;
+        setup.tls_pool = setup.tls_pool.filter(|_| self.tls_threads);
         bindings.set_wakers(setup.wakers.clone());
         let taps = setup.taps.clone();
         let (endpoint, partitions) = Endpoint::new(setup)?;
@@ -136,7 +145,14 @@ impl Client {
 
     /// Starts setting one up.
     pub fn builder(tls: ClientTls) -> ClientBuilder {
-        ClientBuilder { settings: Settings::new(1), tls, source_addresses: false, auto_rebind: true, links: None }
+        ClientBuilder {
+            settings: Settings::new(1),
+            tls,
+            source_addresses: false,
+            auto_rebind: true,
+            tls_threads: true,
+            links: None,
+        }
     }
 
     /// Starts a connection to a server whose certificate must be valid for `server_name`. The handler
@@ -165,7 +181,18 @@ impl Client {
         service: impl Service,
     ) -> Result<FailoverRef, DialError> {
         self.pool.leave_runtime();
-        self.endpoint().dial_any(self.dials(addresses, server_name), FailoverConfig::default(), Arc::new(service))
+        self.start_failover(self.dials(addresses, server_name), FailoverConfig::default(), Arc::new(service))
+    }
+
+    pub(crate) fn start_failover(
+        &self,
+        dials: Vec<Dial>,
+        config: FailoverConfig,
+        service: Arc<dyn Service>,
+    ) -> Result<FailoverRef, DialError> {
+        // The first dial is made under the failover's lock.
+        let _deferral = Deferral::begin();
+        self.endpoint().dial_any(dials, config, service)
     }
 
     /// A dial to each address, with this client's settings.

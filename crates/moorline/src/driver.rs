@@ -68,7 +68,7 @@ impl Wake for Signals {
     fn wake_by_ref(self: &Arc<Self>) {
         // A host's waker may step the worker at once, so it is not called under the lock.
         let waker = lock(&self.waker).clone();
-        waker.wake();
+        crate::deferral::wake(waker);
     }
 }
 
@@ -175,7 +175,7 @@ impl Driver {
     }
 
     /// For a host that sleeps by its own means, and not in [`Self::wait`]: this waker is called from now on when
-    /// another thread has work for the worker.
+    /// another thread has work for the worker. It may call [`Self::step`], unless a step is under way.
     pub fn set_waker(&mut self, waker: &Waker) {
         lock(&self.signals.waker).clone_from(waker);
     }

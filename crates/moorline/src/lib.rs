@@ -15,6 +15,7 @@ extern crate self as moorline;
 
 mod bind;
 mod client;
+mod deferral;
 mod diagnostics;
 mod disk;
 mod driver;

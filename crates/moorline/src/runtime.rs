@@ -21,10 +21,11 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::runtime::Handle;
 
-/// How often the thread looks whether the task still runs. It starts often, since a program that blocks its runtime
-/// does so early, and slows down as the runtime proves itself, since each look is a wake-up.
-const WATCH_MIN: Duration = Duration::from_millis(10);
-const WATCH_MAX: Duration = Duration::from_millis(250);
+/// How often the thread looks whether the task still runs. A blocked runtime holds the worker for up to two of these,
+/// which must stay within the 50 ms that accepted bytes may wait (P1).
+const WATCH: Duration = Duration::from_millis(15);
+/// How long a worker stays on its thread after it has fallen idle, so that sparse messages do not each move it twice.
+const IDLE_INTERVAL: Micros = 250_000;
 /// A task that waits this long for its turns, on average, is better off on its thread.
 const LATENESS_MAX: Micros = 2_000;
 /// How long a worker stays on its thread after the runtime has failed it, or after it has served a crowd.
@@ -108,7 +109,7 @@ impl Handover {
 
     /// [`Driver::run`], for the worker's thread.
     pub fn run(&self, mut driver: Driver) -> Driver {
-        let (mut traffic, mut next_attempt, mut watch) = (driver.traffic(), Instant::default(), WATCH_MIN);
+        let (mut traffic, mut next_attempt) = (driver.traffic(), Instant::default());
         let (mut is_taken_back, mut has_io_driver) = (false, false);
         loop {
             let next = driver.step();
@@ -119,7 +120,7 @@ impl Handover {
                     let was_busy = std::mem::replace(&mut traffic, driver.traffic()) != traffic;
                     if std::mem::take(&mut is_taken_back) && was_busy {
                         tracing::debug!("the runtime left a worker waiting, so that is back on its thread");
-                        (next_attempt, watch) = (now() + ATTEMPT_INTERVAL, WATCH_MIN);
+                        next_attempt = now() + ATTEMPT_INTERVAL;
                     } else if was_busy
                         && now() >= next_attempt
                         && let Some(task) = self.responsive_task()
@@ -129,10 +130,8 @@ impl Handover {
                             next_attempt = now() + ATTEMPT_INTERVAL;
                             continue;
                         }
-                        let delegation = self.lend(driver, task, &mut watch);
-                        if delegation.is_given_back {
-                            next_attempt = now() + ATTEMPT_INTERVAL;
-                        }
+                        let delegation = self.lend(driver, task);
+                        next_attempt = now() + if delegation.is_given_back { ATTEMPT_INTERVAL } else { IDLE_INTERVAL };
                         (traffic, is_taken_back) = (delegation.driver.traffic(), !delegation.is_given_back);
                         driver = delegation.driver;
                         driver.reset_waker();
@@ -157,7 +156,7 @@ impl Handover {
     }
 
     /// Blocks until the task has given the driver back, or has not run for a while.
-    fn lend(&self, mut driver: Driver, task: Waker, watch: &mut Duration) -> Delegation {
+    fn lend(&self, mut driver: Driver, task: Waker) -> Delegation {
         let wake_up = Arc::new(WakeUp { task, since: AtomicU64::new(0) });
         driver.set_waker(&wake_up.clone().into());
         lock(&self.state).delegation = Some(Delegation::new(driver, wake_up.clone()));
@@ -167,10 +166,9 @@ impl Handover {
             let polls = state.polls;
             let is_running =
                 |state: &mut State| state.task.is_some() && !state.delegation.as_ref().is_some_and(Delegation::is_over);
-            let woken = self.returned.wait_timeout_while(state, *watch, is_running);
+            let woken = self.returned.wait_timeout_while(state, WATCH, is_running);
             let waited;
             (state, waited) = woken.unwrap_or_else(PoisonError::into_inner);
-            *watch = WATCH_MAX.min(*watch * 2);
             if !waited.timed_out() || state.polls == polls {
                 return state.delegation.take().expect("only the thread ends a delegation");
             }

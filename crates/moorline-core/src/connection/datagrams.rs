@@ -31,6 +31,7 @@ const PACKET_OVERHEAD: usize = 1 + 20 + 4 + TAG_LEN;
 #[must_use]
 pub struct DatagramOptions {
     lifetime: Option<Micros>,
+    since: Option<Instant>,
     key: Option<u32>,
     id: Option<u64>,
 }
@@ -42,6 +43,12 @@ impl DatagramOptions {
     /// Drops it if it has not left within `lifetime`. The default is a second and four round trips.
     pub fn expires_after(self, lifetime: Duration) -> Self {
         Self { lifetime: Some(micros(lifetime)), ..self }
+    }
+
+    /// Counts its lifetime from `since`. The handles do that for each call. A [`ConnectionRef`](crate::ConnectionRef) has
+    /// no clock, so without this its datagrams count from the connection's next turn.
+    pub fn counted_from(self, since: Instant) -> Self {
+        Self { since: Some(self.since.map_or(since, |known| known.min(since))), ..self }
     }
 
     /// Puts it in the place of the datagram with the same key, if that one still waits.
@@ -177,7 +184,8 @@ impl Datagrams {
         if data.len() > limit {
             return Err(DatagramError::TooLarge { limit });
         }
-        let expiry = now + options.lifetime.unwrap_or(DEFAULT_LIFETIME + 4 * limits.rtt_min).max(1);
+        let expiry =
+            options.since.unwrap_or(now) + options.lifetime.unwrap_or(DEFAULT_LIFETIME + 4 * limits.rtt_min).max(1);
         let new = Waiting { data, expiry, key: options.key, id: options.id };
         let room = self.room(limits.is_short_of_memory);
         let state = self.0.get_or_insert_default();

@@ -207,3 +207,69 @@ fn a_failover_goes_on_when_its_connection_is_freed_before_closed() {
     moorline_connection_free(first);
     assert_ne!(wait_for(client, EventKind::Connected).connection, first);
 }
+
+#[test]
+fn every_reported_datagram_has_one_outcome_before_closed_and_a_later_send_gives_the_cause() {
+    let scene = Scene::new();
+    let client = new_client(&Config { host_thread: 1, ..scene.config() });
+    let send = |connection| unsafe { moorline_datagram_send(connection, [1].as_ptr(), 1, 0, 0, 7) };
+    let connection = scene.dial(client, c"localhost");
+    wait_for(client, EventKind::Connected);
+    assert_eq!([send(connection), send(connection)], [Status::Ok; 2]);
+    unsafe { moorline_connection_close(connection, false, 0, null()) };
+    let lost = EventKind::DatagramLost;
+    assert_eq!(play_until(client, EventKind::Closed, |_| {}), [lost, lost, EventKind::Closed]);
+
+    let scene = (drop(scene), Scene::new()).1;
+    let client = new_client(&scene.config());
+    let (connection, peer) = scene.connect(client);
+    peer.abort(9, "");
+    wait_for(client, EventKind::Closed);
+    assert_eq!((send(connection), moorline_last_code()), (Status::PeerClosed, 9));
+}
+
+#[test]
+fn a_dial_needs_no_poll_and_a_close_before_the_first_keeps_its_code() {
+    let scene = Scene::new();
+    let client = new_client(&scene.config());
+    let (connection, started) = (scene.dial(client, c"localhost"), Instant::now());
+    let peer = loop {
+        assert!(started.elapsed() < Duration::from_secs(20), "nothing was dialled");
+        match scene.listener.try_accept().unwrap() {
+            Some(peer) => break peer,
+            None => sleep(Duration::from_millis(1)),
+        }
+    };
+    unsafe { moorline_connection_close(connection, true, 7, c"bye".as_ptr()) };
+    assert_eq!(block_on(peer.closed()), moorline::ConnectionError::PeerClosed { code: 7, reason: "bye".into() });
+    assert_eq!(wait_for(client, EventKind::Closed).status, Status::Ok);
+}
+
+#[test]
+fn freeing_a_finished_stream_or_its_connection_does_not_make_the_peer_give_it_up() {
+    let frees: [fn(u64, u64); 3] = [
+        |_, stream| _ = moorline_stream_free(stream),
+        |connection, _| _ = moorline_connection_free(connection),
+        |connection, _| {
+            unsafe { moorline_connection_close(connection, true, 0, null()) };
+            moorline_connection_free(connection);
+        },
+    ];
+    for free in frees {
+        let scene = Scene::new();
+        let client = new_client(&scene.config());
+        let (connection, peer) = scene.connect(client);
+        let stream = open(connection);
+        assert_eq!(unsafe { moorline_stream_post(stream, [7; 200_000].as_ptr(), 200_000) }, Status::Ok);
+        assert_eq!(moorline_stream_finish(stream), Status::Ok);
+        free(connection, stream);
+        // As a gateway does, the peer abandons the whole stream when it is stopped.
+        let (mut send, mut recv) = block_on(peer.accept_bi()).unwrap();
+        let mut length = 0;
+        while length < 100_000 {
+            assert_eq!(send.try_send(&[]), Ok(0), "stopped after {length} bytes");
+            length += block_on(recv.recv()).unwrap().unwrap().len();
+        }
+        assert_eq!(length + block_on(recv.recv_to_end(200_000)).unwrap().len(), 200_000);
+    }
+}

@@ -63,7 +63,7 @@ impl Bridge {
             state.wake(Topic::DatagramRoom);
         }
         if state.opener.as_mut().is_some_and(|opener| opener.update(turn)) {
-            opening::serve_lines(&mut state);
+            opening::on_more_streams(&mut state, turn);
         }
     }
 
@@ -154,6 +154,10 @@ impl Handler for Bridge {
 
     fn on_heard(&mut self, _: &mut Turn<'_>) {
         self.set_silent_since(None);
+    }
+
+    fn on_timer(&mut self, _: &mut Turn<'_>) {
+        opening::end_reservations(&mut self.shared.state.lock());
     }
 
     fn on_message(&mut self, turn: &mut Turn<'_>, message: Box<dyn Any + Send>) {

@@ -152,7 +152,7 @@ impl Connection {
             self.hold.connection.message(Box::new(SendDatagrams)).map_err(|_| DatagramError::Closed)?;
         }
         datagrams.room -= size(&data) as u32;
-        outgoing.push((data, options));
+        outgoing.push((data, options.counted_from(crate::sys::now())));
         Ok(())
     }
 

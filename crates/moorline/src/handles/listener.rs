@@ -36,16 +36,18 @@ pub struct HandshakeFailure {
     pub error: ConnectionError,
 }
 
+type AdmitHook = Box<dyn Fn(SocketAddr, bool) -> Admission + Send + Sync>;
+
 /// Whom a [`Listener`] lets in.
 pub struct ListenerOptions {
     backlog: usize,
-    admit: Box<dyn Fn(SocketAddr, bool) -> Admission + Send + Sync>,
+    admit: Option<AdmitHook>,
     save: Option<Box<dyn Fn() -> Vec<u8> + Send + Sync>>,
 }
 
 impl Default for ListenerOptions {
     fn default() -> Self {
-        Self { backlog: 1024, admit: Box::new(|_, _| Admission::Accept), save: None }
+        Self { backlog: 1024, admit: None, save: None }
     }
 }
 
@@ -57,9 +59,9 @@ impl ListenerOptions {
     }
 
     /// Decides on each incoming connection before any TLS work, from its address and whether it has proved
-    /// that address. It runs on a worker, so it must be quick.
+    /// that address. It runs on a worker's own thread, outside any runtime, so it must be quick.
     pub fn admit(self, hook: impl Fn(SocketAddr, bool) -> Admission + Send + Sync + 'static) -> Self {
-        Self { admit: Box::new(hook), ..self }
+        Self { admit: Some(Box::new(hook)), ..self }
     }
 
     /// Carries connections through a [take-over](ServerBuilder::take_over), if both processes ask for it. Otherwise the
@@ -93,7 +95,9 @@ impl ServerBuilder {
         self.start_listener(Local::Supplied(socket), options)
     }
 
-    fn start_listener(self, local: Local, options: ListenerOptions) -> Result<Listener, BindError> {
+    fn start_listener(mut self, local: Local, options: ListenerOptions) -> Result<Listener, BindError> {
+        // A hook may count on being outside any runtime.
+        self.settings.own_threads |= options.admit.is_some();
         let arrivals = Arc::new(Watched::default());
         let gate = options.save.is_some().then(|| Arc::new(Gate::new(self.succession.clone())));
         self.succession.set_starting(gate.is_some());
@@ -258,7 +262,7 @@ impl Service for Door {
         if self.arrivals.lock().connections.len() >= self.options.backlog {
             return Admission::Refuse;
         }
-        (self.options.admit)(remote, address_validated)
+        self.options.admit.as_ref().map_or(Admission::Accept, |admit| admit(remote, address_validated))
     }
 
     fn on_handshake_failed(&self, remote: SocketAddr, error: &ConnectionError) {

@@ -4,18 +4,21 @@ use super::inbox::Inbox;
 use super::shared::{Halves, State};
 use super::watched::{Guard, Ticket, Topic};
 use super::{Connection, RecvStream, SendStream};
-use crate::{ConnectionError, Direction};
+use crate::{ConnectionError, Direction, Micros, Turn};
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
 const DIRECTIONS: [Direction; 2] = [Direction::Bidirectional, Direction::Unidirectional];
 
+/// How long streams are kept for callers that have been woken. A future that nobody polls would keep its own for ever.
+const RESERVATION: Micros = 10_000;
+
 impl Connection {
     /// Opens a stream on which both ends send. The peer learns of it when it is first used.
     ///
     /// It is ready at once, unless the peer's limit is reached. Then it waits in line, and a call that is cancelled
-    /// gives up its place.
+    /// gives up its place. A stream is kept for it for 10 ms, and then goes to whoever is polled first.
     pub async fn open_bi(&self) -> Result<(SendStream, RecvStream), ConnectionError> {
         Ok(self.both_halves(self.open(Direction::Bidirectional).await?))
     }
@@ -122,6 +125,27 @@ fn serve_line(state: &mut Guard<'_, State>, direction: Direction) {
 
 pub(super) fn serve_lines(state: &mut Guard<'_, State>) {
     DIRECTIONS.into_iter().for_each(|direction| serve_line(state, direction));
+}
+
+/// The peer allows more streams. Only that leaves any unused while callers stand in line.
+pub(super) fn on_more_streams(state: &mut Guard<'_, State>, turn: &Turn<'_>) {
+    serve_lines(state);
+    if DIRECTIONS.into_iter().any(|direction| is_reserving(state, direction)) {
+        _ = turn.handle().run(|turn| turn.set_timer(Some(turn.now() + RESERVATION)));
+    }
+}
+
+fn is_reserving(state: &Guard<'_, State>, direction: Direction) -> bool {
+    state.count(Topic::open(direction)) > 0 && state.opener.as_ref().is_some_and(|it| it.available(direction) > 0)
+}
+
+pub(super) fn end_reservations(state: &mut Guard<'_, State>) {
+    for direction in DIRECTIONS {
+        if is_reserving(state, direction) {
+            state.dissolve(Topic::open(direction));
+            serve_line(state, direction);
+        }
+    }
 }
 
 /// A caller's place in line. Dropping it leaves nothing behind.

@@ -1,6 +1,7 @@
 //! State behind a lock, and the tasks that wait for it to change. It needs no runtime.
 
 use crate::Direction;
+use crate::deferral::Deferral;
 use crate::sync::lock;
 use smallvec::SmallVec;
 use std::future::poll_fn;
@@ -96,6 +97,7 @@ pub(super) struct Watched<T>(Mutex<Inner<T>>);
 /// The locked state. Tasks are woken after the unlock, since they are about to want the lock.
 pub(super) struct Guard<'a, T> {
     inner: MutexGuard<'a, Inner<T>>,
+    _deferral: Deferral,
     woken: Woken,
 }
 
@@ -110,7 +112,7 @@ impl Drop for Woken {
 
 impl<T> Watched<T> {
     pub fn lock(&self) -> Guard<'_, T> {
-        Guard { inner: lock(&self.0), woken: Woken::default() }
+        Guard { inner: lock(&self.0), _deferral: Deferral::begin(), woken: Woken::default() }
     }
 
     /// Waits until `check` gives something. Cancelling leaves nothing behind.
@@ -190,6 +192,14 @@ impl<T> Guard<'_, T> {
     pub fn wake_first(&mut self, topic: Topic, count: usize) {
         let waiting = self.waiting_for(topic);
         self.wake_at(waiting.start..waiting.start + count.min(waiting.len()));
+    }
+
+    /// Wakes all who wait for `topic`, and takes them out of it. Each that joins again has its old place.
+    pub fn dissolve(&mut self, topic: Topic) {
+        self.wake(topic);
+        let waiting = self.waiting_for(topic);
+        self.inner.waiters.drain(waiting);
+        self.shrink();
     }
 
     pub fn count(&self, topic: Topic) -> usize {

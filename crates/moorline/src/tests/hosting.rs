@@ -59,3 +59,58 @@ fn a_supplied_socket_is_refused_for_several_workers() {
     let error = client().workers(2).adopt(UdpSocket::bind(ANY_PORT).unwrap()).unwrap_err();
     assert!(error.to_string().contains("only one worker"), "{error}");
 }
+
+/// A host that steps the worker from its waker, and from nowhere else unless the test does.
+struct Stepper(std::sync::Mutex<Driver>);
+
+impl std::task::Wake for Stepper {
+    fn wake(self: std::sync::Arc<Self>) {
+        if let Ok(mut driver) = self.0.try_lock() {
+            while driver.step() == Next::Again {}
+        }
+    }
+}
+
+fn hosted_by_waker(listener: &Listener) -> (Client, Connection, std::task::Waker) {
+    let (client, mut drivers) = client().bind_hosted(ANY_PORT).unwrap();
+    let stepper = std::sync::Arc::new(Stepper(drivers.remove(0).into()));
+    let waker = std::task::Waker::from(stepper.clone());
+    let connecting = client.try_connect(listener.local_addr(), "localhost").unwrap();
+    stepper.0.lock().unwrap().set_waker(&waker);
+    eventually(|| (waker.wake_by_ref(), connecting.try_established().unwrap().is_some()).1);
+    (client, connecting.try_established().unwrap().unwrap(), waker)
+}
+
+#[test]
+fn a_hosts_waker_may_step_the_worker_at_once() {
+    let game = thread::spawn(|| {
+        let listener = server().listen(ANY_PORT).unwrap();
+        let (client, connection, _waker) = hosted_by_waker(&listener);
+        assert!(connection.try_open_bi().unwrap().is_some());
+        connection.send_datagram("ahoy".into()).unwrap();
+        let failover = client.connect_any(&[listener.local_addr()], "localhost").unwrap();
+        failover.set_dials(client.dials(&[ANY_PORT], "localhost")).unwrap();
+    });
+    eventually(|| game.is_finished());
+    game.join().unwrap();
+}
+
+#[test]
+fn a_datagrams_lifetime_counts_from_the_call() {
+    let listener = server().listen(ANY_PORT).unwrap();
+    let (client, mut drivers) = client().bind_hosted(ANY_PORT).unwrap();
+    let connecting = client.try_connect(listener.local_addr(), "localhost").unwrap();
+    eventually(|| (drivers[0].step(), connecting.try_established().unwrap().is_some()).1);
+    let connection = connecting.try_established().unwrap().unwrap();
+    eventually(|| drivers[0].step() != Next::Again);
+    let options = DatagramOptions::default().expires_after(Duration::from_millis(20)).report_as(1);
+    connection.send_datagram_with("stale".into(), options).unwrap();
+    thread::sleep(Duration::from_millis(40));
+    let mut outcome = None;
+    eventually(|| {
+        _ = drivers[0].step();
+        outcome = connection.try_datagram_outcome().unwrap();
+        outcome.is_some()
+    });
+    assert_eq!(outcome, Some((1, DatagramOutcome::Expired)));
+}

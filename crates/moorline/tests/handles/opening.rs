@@ -135,3 +135,21 @@ async fn check_open_while_ending(client: Connection, server: Connection) {
         assert_eq!(patiently(recv.recv()).await, Err(ReadError::Connection(end.clone())));
     }
 }
+
+#[tokio::test]
+async fn waiters_that_nobody_polls_do_not_keep_free_streams_from_one_behind_them() {
+    let ends = Ends::with(|config| config.unidirectional_streams = 2);
+    let (client, server) = ends.connect().await;
+    let open = [client.open_uni().await.unwrap(), client.open_uni().await.unwrap()];
+    let mut forgotten: Vec<_> = (0..10).map(|_| Box::pin(client.open_uni())).collect();
+    assert!(forgotten.iter_mut().all(|waiter| poll_once(waiter).is_pending()));
+    let last = tokio::spawn({
+        let client = client.clone();
+        async move { client.open_uni().await.unwrap() }
+    });
+    tokio::task::yield_now().await;
+    open.into_iter().for_each(|mut stream| stream.finish().unwrap());
+    retire(&server, 2).await;
+    assert_eq!(patiently(last).await.unwrap().id().index(), 2);
+    assert_eq!(patiently(forgotten.remove(0)).await.unwrap().id().index(), 3);
+}

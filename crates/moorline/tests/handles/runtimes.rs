@@ -170,3 +170,88 @@ fn a_runtime_without_an_io_driver_leaves_the_worker_to_its_thread() {
         (0..200).for_each(|_| runtime.block_on(scene.ask()));
     });
 }
+
+#[test]
+fn messages_leave_while_a_runtime_blocks_again_and_again() {
+    let runtime = runtime();
+    let scene = Scene::new(&runtime, |client| client);
+    runtime.block_on(async {
+        scene.ask_until_the_worker_is_a_task().await;
+        let calm = std::time::Instant::now();
+        while calm.elapsed() < Duration::from_secs(1) {
+            scene.ask().await;
+        }
+        until(async || {
+            scene.ask_until_the_worker_is_a_task().await;
+            let mut send = scene.connection.open_uni().await.unwrap();
+            send.finish().unwrap();
+            thread::sleep(Duration::from_millis(200));
+            let has_left = scene.served.try_accept_uni().unwrap().is_some();
+            if !has_left {
+                scene.served.accept_uni().await.unwrap();
+            }
+            has_left
+        })
+        .await;
+    });
+}
+
+/// Whether its hooks ever ran inside a runtime.
+#[derive(Clone, Default)]
+struct Spy(Arc<Mutex<Vec<bool>>>);
+
+impl Spy {
+    fn look(&self) {
+        self.0.lock().unwrap().push(tokio::runtime::Handle::try_current().is_ok());
+    }
+
+    fn saw_a_runtime(&self) -> bool {
+        self.0.lock().unwrap().contains(&true)
+    }
+}
+
+impl moorline::Handler for Spy {
+    fn on_data(&mut self, _: &mut moorline::Turn<'_>, _: moorline::StreamId, data: &[u8], _: bool) -> usize {
+        data.len()
+    }
+
+    fn on_message(&mut self, _: &mut moorline::Turn<'_>, _: Box<dyn std::any::Any + Send>) {
+        self.look();
+    }
+}
+
+#[test]
+fn a_failovers_handlers_run_outside_the_runtime() {
+    let (runtime, spy) = (runtime(), Spy::default());
+    let scene = Scene::new(&runtime, |client| client);
+    runtime.block_on(async {
+        scene.ask_until_the_worker_is_a_task().await;
+        let handler = spy.clone();
+        let service = move |_: &mut moorline::Turn<'_>| handler.clone();
+        let failover = scene.client.dial_any(&[scene.connection.remote_addr()], "localhost", service).unwrap();
+        until(async || failover.connection().is_some()).await;
+        for _ in 0..2000 {
+            failover.connection().unwrap().message(Box::new(())).unwrap();
+            scene.ask().await;
+        }
+        until(async || spy.0.lock().unwrap().len() == 2000).await;
+    });
+    assert!(!spy.saw_a_runtime());
+}
+
+#[tokio::test]
+async fn an_admit_hook_runs_outside_the_runtime() {
+    let (identity, spy) = (Identity::named("localhost"), Spy::default());
+    let hook = spy.clone();
+    let options = moorline::ListenerOptions::default().admit(move |_, _| (hook.look(), moorline::Admission::Accept).1);
+    let listener =
+        Server::builder(identity.server().build().unwrap()).workers(1).listen_with(ANY_PORT, options).unwrap();
+    let client = Client::new(identity.client().build().unwrap()).unwrap();
+    for _ in 0..50 {
+        let (phone, gateway) =
+            patiently(async { tokio::join!(client.connect(listener.local_addr(), "localhost"), listener.accept()) })
+                .await;
+        assert!(phone.is_ok() && gateway.is_ok());
+    }
+    assert!(!spy.saw_a_runtime());
+}
