@@ -21,14 +21,15 @@ async fn answer(resolver: h3::server::RequestResolver<Connection, Bytes>) -> Res
     while let Some(data) = stream.recv_data().await? {
         body.put(data);
     }
-    body.extend(pattern(request.uri().path()[1..].parse()?));
     stream.send_response(http::Response::new(())).await?;
-    stream.send_data(body.into()).await?;
-    Ok(stream.finish().await?)
+    body.extend(pattern(request.uri().path()[1..].parse()?));
+    // A careless server finishes a response that its client has cancelled.
+    let sent = stream.send_data(body.into()).await;
+    Ok(stream.finish().await.and(sent)?)
 }
 
 async fn attend(connection: moorline::Connection) -> Result<()> {
-    let mut connection = h3::server::Connection::new(Connection(connection)).await?;
+    let mut connection = h3::server::builder().max_field_section_size(4000).build(Connection(connection)).await?;
     while let Some(resolver) = connection.accept().await? {
         tokio::spawn(answer(resolver));
     }
@@ -103,4 +104,41 @@ async fn the_adapter_also_carries_h3s_own_client() -> Result<()> {
     };
     let tasks: JoinSet<_> = (0..1000).map(|index| ask(index * 101)).collect();
     tokio::time::timeout(PATIENCE, tasks.join_all()).await?.into_iter().collect()
+}
+
+#[tokio::test]
+async fn too_many_header_bytes_are_answered_and_an_abandoned_answer_is_reset() -> Result<()> {
+    let (address, tls) = start_server()?;
+    let client = Client::new(tls)?;
+    // Its driver does not run, so this client never learns of the limit.
+    let (_driver, mut requests) = h3::client::new(Connection(client.connect(address, "localhost").await?)).await?;
+    let mut ask = async |path: &str, padding: usize| {
+        let request = http::Request::get(format!("https://localhost/{path}")).header("padding", "x".repeat(padding));
+        let mut stream = requests.send_request(request.body(())?).await?;
+        stream.finish().await?;
+        let status = stream.recv_response().await?.status().as_u16();
+        anyhow::Ok((status, stream.recv_data().await?.is_some()))
+    };
+    assert_eq!(tokio::time::timeout(PATIENCE, ask("1", 5000)).await??, (431, false));
+    assert!(tokio::time::timeout(PATIENCE, ask("no-number", 1)).await?.is_err());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_cancelled_response_ends_no_other() -> Result<()> {
+    let (address, tls) = start_server()?;
+    let client = Client::new(tls)?;
+    let (mut driver, mut requests) = h3::client::new(Connection(client.connect(address, "localhost").await?)).await?;
+    tokio::spawn(async move { driver.wait_idle().await });
+    for cancels in [true, false] {
+        let mut stream = requests.send_request(http::Request::get("https://localhost/5000000").body(())?).await?;
+        stream.finish().await?;
+        stream.recv_response().await?;
+        let mut length = 0;
+        while !cancels && let Some(data) = tokio::time::timeout(PATIENCE, stream.recv_data()).await?? {
+            length += data.remaining();
+        }
+        assert_eq!(length, if cancels { 0 } else { 5_000_000 });
+    }
+    Ok(())
 }
