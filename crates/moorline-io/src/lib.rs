@@ -30,7 +30,7 @@ pub use clock::Timer;
 pub use clock::{SystemClock, now};
 pub use host::*;
 #[cfg(target_os = "linux")]
-pub use linux::{Line, LineListener, Message, Port, WorkerSockets};
+pub use linux::{Line, LineListener, Message, Port, WorkerSockets, bind_beside, stop_listening};
 pub use receive_batch::ReceiveBatch;
 pub use socket::{SocketOptions, bind, bind_server, local_addr, send_error};
 pub use udp::{open_client, open_server, open_supplied};

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 #[derive(Default)]
 pub(crate) struct Succession {
     is_starting: AtomicBool,
+    is_withdrawn: AtomicBool,
     version: AtomicU32,
 }
 
@@ -17,6 +18,15 @@ impl Succession {
 
     pub fn set_starting(&self, is_starting: bool) {
         self.is_starting.store(is_starting, SeqCst);
+    }
+
+    /// The server is being dropped.
+    pub fn is_withdrawn(&self) -> bool {
+        self.is_withdrawn.load(SeqCst)
+    }
+
+    pub fn withdraw(&self) {
+        self.is_withdrawn.store(true, SeqCst);
     }
 
     /// That of the take-over under way.

@@ -9,7 +9,7 @@ use moorline_io::{Line, LineListener, Message};
 use rustix::process::Signal;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -41,7 +41,9 @@ pub fn relay((old, listener): (Line, LineListener), meddle: impl Fn(usize, &mut 
 
 /// Calls the old process, and then listens under a name that sorts first, so that a successor dials that.
 pub fn stand_before(old: &Gateway) -> (Line, LineListener) {
-    (Line::dial(old.address).unwrap().unwrap(), LineListener::bind(old.address, 0).unwrap())
+    // A child that another test is starting may still hold an earlier one.
+    static NEXT: AtomicU64 = AtomicU64::new(1 << 20);
+    (Line::dial(old.address).unwrap().unwrap(), LineListener::bind(old.address, NEXT.fetch_sub(1, SeqCst)).unwrap())
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

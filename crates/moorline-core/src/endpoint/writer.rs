@@ -37,6 +37,18 @@ impl StreamWriter {
         Self { connection, stream, link, code: dropped_code, shut: None }
     }
 
+    /// For a successor, in place of a writer whose stream takes no more. It is finished, unless it has failed already.
+    /// The function tells it its outcome.
+    #[doc(hidden)]
+    pub fn detached(
+        connection: ConnectionRef,
+        stream: StreamId,
+        has_failed: bool,
+    ) -> (Self, impl FnOnce(Result<(), SendError>) + Send + Sync + use<>) {
+        let ((link, hold), shut) = (Link::detached(), (!has_failed).then_some(Shut::Finished));
+        (Self { connection, stream, link, code: 0, shut }, move |outcome| hold.end(outcome))
+    }
+
     /// The stream's ID.
     pub fn id(&self) -> StreamId {
         self.stream

@@ -3,10 +3,10 @@
 use super::Partition;
 use super::schedule::{Class, Position};
 use crate::connection::{Connection, Key, OwnedDatagram};
-use crate::keys::Steering;
-use crate::take_over::Unfit;
+use crate::snapshot::chunks::{Chunks, Exported};
 use crate::take_over::record::{self, Kind};
-use crate::{Code, Endpoint, Group, Outbox, Refused};
+use crate::take_over::{Terms, Unfit};
+use crate::{Code, Endpoint, Group, Metric, Outbox, Refused};
 use bytes::{Buf, BufMut};
 use smallvec::SmallVec;
 use std::collections::{BTreeSet, VecDeque};
@@ -21,9 +21,26 @@ const BATCH: usize = 8;
 
 /// The old partition's progress.
 pub(super) struct Export {
-    /// The successor's.
-    steering: Steering,
+    terms: Terms,
     round: VecDeque<Position>,
+    /// From version 2.
+    chunks: Option<Exported>,
+}
+
+impl Export {
+    /// Appends the chunks that the successor lacks, until `out` has `len` bytes.
+    fn write_chunks(&mut self, len: usize, out: &mut Vec<u8>) {
+        while out.len() < len
+            && let Some(chunk) = self.chunks.as_mut().and_then(|chunks| chunks.unwritten.pop_front())
+        {
+            record::put_chunk(out, &chunk);
+        }
+    }
+
+    /// The connections and chunks that the round has yet to copy.
+    fn left(&self) -> usize {
+        self.round.len() + self.chunks.as_ref().map_or(0, |chunks| chunks.unwritten.len())
+    }
 }
 
 /// What the new partition keeps for the commit.
@@ -31,19 +48,29 @@ pub(super) struct Export {
 pub(super) struct Import {
     /// Slots whose connection no handler has claimed, or is void.
     to_close: BTreeSet<u32>,
+    pub chunks: Option<Chunks>,
 }
 
 impl Partition {
-    pub(super) fn set_export(&mut self, steering: Option<Steering>) {
-        self.connections.track_changes(steering.is_some());
-        self.export = steering.map(|steering| Export { steering, round: VecDeque::new() });
+    pub(super) fn set_export(&mut self, terms: Option<Terms>) {
+        self.connections.track_changes(terms.is_some());
+        self.export = terms.map(|terms| Export {
+            round: VecDeque::new(),
+            chunks: (terms.version > 1).then(Exported::default),
+            terms,
+        });
     }
 
-    /// Returns how many connections the round has.
-    pub(super) fn begin_round(&mut self, is_last: bool) -> usize {
-        let Some(export) = &mut self.export else { return 0 };
+    /// Returns how many connections and chunks the round has. The last appends this partition's share of the groups.
+    pub(super) fn begin_round(&mut self, is_last: bool, out: &mut Vec<u8>) -> usize {
+        let Some(mut export) = self.export.take() else { return 0 };
+        if is_last {
+            Exported::during(&mut export.chunks, || self.groups().for_each(|group| export.terms.save(&group, out)));
+        } else if let Some(chunks) = &mut export.chunks {
+            self.groups().for_each(|group| group.copy_ahead(chunks));
+        }
         export.round.extend(self.connections.take_changed(self.cx.now, is_last));
-        export.round.len()
+        self.export.insert(export).left()
     }
 
     /// Appends the next records, until `out` has `len` bytes. Returns whether the round goes on.
@@ -52,6 +79,7 @@ impl Partition {
         for key in connections.take_removed() {
             record::put(out, Kind::Gone, 0, |out| record::put_key(out, key));
         }
+        export.write_chunks(len, out);
         let mut copied = 0;
         while out.len() < len && !export.round.is_empty() {
             if copied % BATCH == 0 {
@@ -61,26 +89,28 @@ impl Partition {
             let next = export.round.pop_front().and_then(|position| connections.take_for_copy(position));
             let Some((connection, stated)) = next else { continue };
             let (key, start) = (connection.key, out.len());
-            let saved = record::put(out, Kind::Connection, connection.partition_under(cx, &export.steering), |out| {
-                record::put_key(out, key);
-                let flags = out.len();
-                out.put_u8(if cx.endpoint().directory().is_open(key) { 0 } else { IS_CLOSED });
-                out.put_u16(stated);
-                if record::put_bytes(out, |out| connection.save_application(out)) {
-                    out[flags] |= IS_SAVED;
-                }
-                connection.save(out)
-            });
+            let saved =
+                record::put(out, Kind::Connection, connection.partition_under(cx, &export.terms.steering), |out| {
+                    record::put_key(out, key);
+                    let flags = out.len();
+                    out.put_u8(if cx.endpoint().directory().is_open(key) { 0 } else { IS_CLOSED });
+                    out.put_u16(stated);
+                    if record::put_bytes(out, |out| connection.save_application(out)) {
+                        out[flags] |= IS_SAVED;
+                    }
+                    Exported::during(&mut export.chunks, || connection.save(out))
+                });
             if saved.is_err() {
                 out.truncate(start);
                 record::put(out, Kind::Gone, 0, |out| record::put_key(out, key));
             }
+            export.write_chunks(usize::MAX, out);
         }
-        !export.round.is_empty()
+        export.left() > 0
     }
 
     pub(super) fn left_in_round(&self) -> usize {
-        self.export.as_ref().map_or(0, |export| export.round.len())
+        self.export.as_ref().map_or(0, Export::left)
     }
 
     /// The handshakes that rustls is in the middle of.
@@ -128,8 +158,8 @@ impl Partition {
         }
         let Some(export) = &self.export else { return };
         for datagram in spool {
-            let partition = export.steering.partition_of_datagram(&datagram.bytes);
-            record::put(out, Kind::Datagram, partition, |out| record::put_datagram(out, datagram));
+            let partition = export.terms.steering.partition_of_datagram(&datagram.bytes);
+            record::put_datagram(out, export.terms.version, partition, datagram);
         }
     }
 
@@ -141,8 +171,8 @@ impl Partition {
             }
             imported += 1;
             let record::Record { kind, mut body, .. } = record::take(&mut records)?;
-            if kind == Kind::Datagram {
-                spool.push(record::take_datagram(body)?);
+            if kind.is_datagram() {
+                spool.push(record::take_datagram(kind, body)?);
                 continue;
             }
             let key = record::take_key(&mut body)?;
@@ -161,7 +191,7 @@ impl Partition {
 
     fn prefetch_replaced(&self, mut records: &[u8]) {
         let next = std::iter::from_fn(|| record::take(&mut records).ok()).take(BATCH);
-        let keys = next.filter(|it| it.kind != Kind::Datagram).filter_map(|mut it| record::take_key(&mut it.body).ok());
+        let keys = next.filter(|it| !it.kind.is_datagram()).filter_map(|mut it| record::take_key(&mut it.body).ok());
         let positions = SmallVec::<[_; BATCH]>::from_iter(keys.filter_map(|key| self.connections.position(key.slot)));
         self.connections.prefetch_whole(positions.iter().copied());
     }
@@ -169,11 +199,14 @@ impl Partition {
     fn restore(&mut self, key: Key, mut body: &[u8]) -> Result<(), Unfit> {
         let (flags, stated, saved) = (body.try_get_u8()?, body.try_get_u16()?, record::take_bytes(&mut body)?);
         let (cx, tls) = (&mut self.cx, self.tls.as_ref().expect("only a server takes over"));
-        let mut connection = Connection::load(cx, key, tls, body).map_err(|_| Unfit::Unreadable)?;
+        let chunks = self.import.chunks.get_or_insert_default();
+        let mut connection = chunks.during(|| Connection::load(cx, key, tls, body)).map_err(|_| Unfit::Unreadable)?;
         self.endpoint.directory().adopt(key, cx.partition, flags & IS_CLOSED != 0);
         if flags & IS_SAVED != 0 {
             connection.restore_application(cx, saved);
         }
+        // What would have had them offered again, such as a group's room, may not have passed.
+        connection.streams.offer_unread_again();
         if connection.lacks_application() {
             self.import.to_close.insert(key.slot);
         }
@@ -186,10 +219,18 @@ impl Partition {
     pub(super) fn commit(&mut self) {
         self.is_disowned = false;
         self.rewrite_hints();
-        for slot in std::mem::take(&mut self.import.to_close) {
+        self.restart_retirements();
+        for slot in std::mem::take(&mut self.import).to_close {
             let error = Code::NO_ERROR.because("the server was replaced");
             self.connections.with(&mut self.cx, slot, |connection, cx| connection.fail(cx, error));
         }
+    }
+
+    /// This process has no connections any more, whatever its tables still hold.
+    pub(super) fn disown(&mut self) {
+        self.is_disowned = true;
+        self.cx.usage().connections.set(0);
+        self.cx.metrics.set(Metric::Connections, 0);
     }
 
     /// Forgets every connection, with no word to its peer or its handler.

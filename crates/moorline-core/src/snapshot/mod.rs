@@ -4,12 +4,13 @@
 //! becomes of the struct. A reader skips fields that a later release has appended. Any other change needs a new
 //! [`VERSION`]. Times are those of the machine's boot clock, which both processes read.
 
+pub(crate) mod chunks;
 mod values;
 
 use crate::wire::Reader;
 
 /// The newest version that this release reads and writes.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 
 /// The bytes are not a record of the expected kind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -4,7 +4,11 @@ use crate::endpoint::Key;
 use crate::snapshot::{Saved, load};
 use crate::tls::PeerInfo;
 use crate::wire::Reader;
-use crate::{ConnectionError, ConnectionRef, Endpoint, Group, Member, Route, StreamId};
+use crate::{
+    ConnectionError, ConnectionRef, DatagramOutcome, Endpoint, Group, Instant, Member, Route, SendError, StreamId,
+};
+use bytes::Bytes;
+use std::collections::VecDeque;
 
 /// All that is left of it, besides what its application saves.
 #[derive(Debug)]
@@ -14,6 +18,36 @@ pub struct Ended {
     pub route: Route,
     pub error: ConnectionError,
 }
+
+/// What an application on other threads may have to pass on, in the form that it has in a snapshot.
+pub trait Portable: Sized {
+    /// Appends it.
+    fn put(&self, out: &mut Vec<u8>);
+    /// Reads what [`Self::put`] wrote.
+    fn take(from: &mut &[u8]) -> Option<Self>;
+}
+
+macro_rules! portable {
+    ($($type:ty),*) => {$(
+        impl Portable for $type {
+            fn put(&self, out: &mut Vec<u8>) {
+                super::put_bytes(out, |out| self.save(out));
+            }
+
+            fn take(from: &mut &[u8]) -> Option<Self> {
+                load(&mut Reader::new(super::take_bytes(from).ok()?))
+            }
+        }
+    )*};
+}
+
+portable!(
+    Option<Option<SendError>>,
+    Option<Instant>,
+    VecDeque<Route>,
+    VecDeque<Bytes>,
+    VecDeque<(u64, DatagramOutcome)>
+);
 
 /// It names no slot, so every operation gives [`Gone`](crate::Gone).
 const NOWHERE: Key = Key { slot: u32::MAX, tag: 0 };

@@ -30,6 +30,11 @@ impl Endpoint {
 }
 
 impl Heritage {
+    /// The secrets in force.
+    pub fn keyring(&self) -> &Keyring {
+        &self.keyring
+    }
+
     /// It holds the secrets.
     pub fn to_bytes(&self) -> Zeroizing<Vec<u8>> {
         let mut out = Zeroizing::new(Vec::with_capacity(1024));

@@ -8,11 +8,14 @@ mod ended;
 mod heritage;
 pub(crate) mod record;
 mod sorter;
+mod terms;
 
-pub use ended::Ended;
+pub use crate::snapshot::chunks::Chunks;
+pub use ended::{Ended, Portable};
 pub use heritage::Heritage;
 pub use record::{put_bytes, take_bytes};
 pub use sorter::Sorter;
+pub use terms::Terms;
 
 use std::time::Duration;
 use thiserror::Error;

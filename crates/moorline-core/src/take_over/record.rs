@@ -9,6 +9,10 @@
 //! | 3, void | key |
 //! | 4, datagram | the peer's IP address (16) and port (2), ours or zeros (16), ECN (1), the datagram |
 //! | 5, group | name (8), the log's *bytes*, and for each member that is behind: key, stream (8), cursor (8), flags (1), end (8), and its own messages as *bytes* of starts and ends (8 each) |
+//! | 6, chunk | From version 2: its address in the old process (8), and the bytes that other records refer to |
+//! | 7, scoped datagram | From version 2: the IPv6 scope of the peer's address (4), and the fields of a datagram |
+//!
+//! From version 2 a group's log may instead be `ffffffff` and *bytes* that refer to chunks.
 //!
 //! A key is a slot (4) and a tag (8).
 
@@ -26,6 +30,14 @@ pub(crate) enum Kind {
     Void,
     Datagram,
     Group,
+    Chunk,
+    ScopedDatagram,
+}
+
+impl Kind {
+    pub fn is_datagram(self) -> bool {
+        matches!(self, Self::Datagram | Self::ScopedDatagram)
+    }
 }
 
 pub(crate) struct Record<'a> {
@@ -63,7 +75,8 @@ pub(crate) fn put<R>(out: &mut Vec<u8>, kind: Kind, partition: usize, body: impl
 pub(crate) fn take<'a>(from: &mut &'a [u8]) -> Result<Record<'a>, Unfit> {
     let (all, mut body) = (*from, take_bytes(from)?);
     let (kind, partition) = (body.try_get_u8()?, body.try_get_u16()?.into());
-    let kinds = [Kind::Connection, Kind::Gone, Kind::Void, Kind::Datagram, Kind::Group];
+    let kinds =
+        [Kind::Connection, Kind::Gone, Kind::Void, Kind::Datagram, Kind::Group, Kind::Chunk, Kind::ScopedDatagram];
     let kind = kinds.into_iter().find(|&known| known as u8 == kind).ok_or(Unfit::Unreadable)?;
     Ok(Record { kind, partition, body, whole: &all[..all.len() - from.len()] })
 }
@@ -77,22 +90,58 @@ pub(crate) fn take_key(from: &mut &[u8]) -> Result<Key, Unfit> {
     Ok(Key { slot: from.try_get_u32()?, tag: from.try_get_u64()? })
 }
 
-pub(crate) fn put_datagram(out: &mut Vec<u8>, OwnedDatagram { bytes, route, ecn }: &OwnedDatagram) {
+pub(crate) fn put_chunk(out: &mut Vec<u8>, chunk: &[u8]) {
+    put(out, Kind::Chunk, 0, |out| {
+        out.put_u64(chunk.as_ptr().addr() as u64);
+        out.put_slice(chunk);
+    });
+}
+
+/// Appends a whole record.
+pub(crate) fn put_datagram(out: &mut Vec<u8>, version: u32, partition: usize, datagram: &OwnedDatagram) {
+    let OwnedDatagram { bytes, route, ecn } = datagram;
     let bits = |ip| match ip {
         IpAddr::V4(v4) => v4.to_ipv6_mapped().to_bits(),
         IpAddr::V6(v6) => v6.to_bits(),
     };
-    out.put_u128(bits(route.remote.ip()));
-    out.put_u16(route.remote.port());
-    out.put_u128(route.local.map_or(0, bits));
-    out.put_u8(*ecn as u8);
-    out.put_slice(bytes);
+    let scope = match route.remote {
+        SocketAddr::V6(remote) if version > 1 && remote.scope_id() != 0 => Some(remote.scope_id()),
+        _ => None,
+    };
+    put(out, scope.map_or(Kind::Datagram, |_| Kind::ScopedDatagram), partition, |out| {
+        scope.into_iter().for_each(|scope| out.put_u32(scope));
+        out.put_u128(bits(route.remote.ip()));
+        out.put_u16(route.remote.port());
+        out.put_u128(route.local.map_or(0, bits));
+        out.put_u8(*ecn as u8);
+        out.put_slice(bytes);
+    });
 }
 
-pub(crate) fn take_datagram(mut from: &[u8]) -> Result<OwnedDatagram, Unfit> {
+pub(crate) fn take_datagram(kind: Kind, mut from: &[u8]) -> Result<OwnedDatagram, Unfit> {
+    let scope = if kind == Kind::ScopedDatagram { from.try_get_u32()? } else { 0 };
     let ip = |bits| Ipv6Addr::from_bits(bits).to_canonical();
-    let remote = SocketAddr::new(ip(from.try_get_u128()?), from.try_get_u16()?);
+    let mut remote = SocketAddr::new(ip(from.try_get_u128()?), from.try_get_u16()?);
+    if let SocketAddr::V6(remote) = &mut remote {
+        remote.set_scope_id(scope);
+    }
     let local = Some(from.try_get_u128()?).filter(|&bits| bits != 0).map(ip);
     let ecn = [Ecn::NotEct, Ecn::Ect1, Ecn::Ect0, Ecn::Ce][usize::from(from.try_get_u8()? & 3)];
     Ok(OwnedDatagram { bytes: from.to_vec(), route: Route { remote, local }, ecn })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_datagram_keeps_its_scope_where_the_version_has_room_for_it() {
+        for (version, passed) in [(1, "[fe80::1]:7"), (2, "[fe80::1%3]:7")] {
+            let (route, mut out) = (Route { remote: "[fe80::1%3]:7".parse().unwrap(), local: None }, Vec::new());
+            put_datagram(&mut out, version, 0, &OwnedDatagram { bytes: b"hi".into(), route, ecn: Ecn::Ce });
+            let Record { kind, body, .. } = take(&mut &out[..]).unwrap();
+            let OwnedDatagram { bytes, route, ecn } = take_datagram(kind, body).unwrap();
+            assert_eq!((&bytes[..], route.remote, ecn), (&b"hi"[..], passed.parse().unwrap(), Ecn::Ce));
+        }
+    }
 }

@@ -7,15 +7,15 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::net::{
     AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendAncillaryBuffer,
-    SendAncillaryMessage, SendFlags, Shutdown, SocketAddrUnix, SocketFlags, SocketType,
+    SendAncillaryMessage, SendFlags, Shutdown, SocketAddrUnix, SocketFlags, SocketType, sockopt,
 };
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::io::ErrorKind::{InvalidData, PermissionDenied, TimedOut, UnexpectedEof};
 use std::io::{IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 /// A message's length, and then its kind.
@@ -25,6 +25,8 @@ const DESCRIPTORS_MAX: usize = 250;
 /// The kind of the empty messages that carry descriptors ahead of their own message.
 const DESCRIPTORS: u8 = 0;
 const SEND_BUFFER: usize = 1 << 20;
+/// How long a call waits for a place in a backlog.
+const BUSY_MAX: Duration = Duration::from_secs(2);
 
 fn prefix(address: SocketAddr) -> String {
     format!("moorline/{address}/")
@@ -70,7 +72,10 @@ impl LineListener {
             }
             match rustix::net::accept_with(&self.0, SocketFlags::CLOEXEC | SocketFlags::NONBLOCK) {
                 Err(Errno::AGAIN) => {}
-                socket => return Line::checked(socket?).map(Some),
+                socket => {
+                    let name = SocketAddrUnix::try_from(rustix::net::getsockname(&self.0)?)?;
+                    return Line::checked(socket?, name.abstract_name().unwrap_or_default().into()).map(Some);
+                }
             }
         }
     }
@@ -104,6 +109,7 @@ pub struct Message {
 pub struct Line {
     socket: OwnedFd,
     peer_pid: u32,
+    name: Vec<u8>,
 }
 
 impl Line {
@@ -113,21 +119,35 @@ impl Line {
         let (table, prefix) = (fs::read("/proc/thread-self/net/unix")?, prefix(address));
         let table = String::from_utf8_lossy(&table);
         let names = table.lines().filter_map(|row| row.split_whitespace().nth(7)?.strip_prefix('@'));
-        let mut outcome = Ok(None);
-        for name in BTreeSet::from_iter(names.filter(|name| name.starts_with(&prefix))) {
+        let mut names = VecDeque::from_iter(BTreeSet::from_iter(names.filter(|name| name.starts_with(&prefix))));
+        let (mut outcome, mut untried, began) = (Ok(None), names.len(), Instant::now());
+        while let Some(name) = names.pop_front() {
             let socket = unix_socket()?;
-            let name = SocketAddrUnix::new_abstract_name(name.as_bytes());
-            if name.and_then(|name| rustix::net::connect(&socket, &name)).is_ok() {
-                outcome = Self::checked(socket).map(Some);
-                if outcome.is_ok() {
-                    break;
+            // Anybody can fill a listener's backlog, and only a call that waits gets a place then. Anybody can also
+            // pose as a server with a full one, so all are tried first, and then each in turn.
+            let waits = untried == 0;
+            untried -= usize::from(!waits);
+            if waits && began.elapsed() > BUSY_MAX {
+                return Err(io::Error::new(TimedOut, "its line is busy with other callers"));
+            }
+            rustix::io::ioctl_fionbio(&socket, !waits)?;
+            sockopt::set_socket_timeout(&socket, sockopt::Timeout::Send, Some(BUSY_MAX / 20))?;
+            match SocketAddrUnix::new_abstract_name(name.as_bytes()).and_then(|it| rustix::net::connect(&socket, &it)) {
+                Ok(()) => {
+                    rustix::io::ioctl_fionbio(&socket, true)?;
+                    outcome = Self::checked(socket, name.into()).map(Some);
+                    if outcome.is_ok() {
+                        break;
+                    }
                 }
+                Err(Errno::AGAIN | Errno::INTR) => names.push_back(name),
+                Err(_) => {}
             }
         }
         outcome
     }
 
-    fn checked(socket: OwnedFd) -> io::Result<Self> {
+    fn checked(socket: OwnedFd, name: Vec<u8>) -> io::Result<Self> {
         // Not rustix's call, which has no room for the 0 of a process in another PID namespace.
         let [peer_pid, theirs, _group] =
             super::options::get(&socket, libc::SOL_SOCKET, libc::SO_PEERCRED).ok_or_else(io::Error::last_os_error)?;
@@ -142,13 +162,30 @@ impl Line {
             return Err(io::Error::new(PermissionDenied, cause));
         }
         // The less often the two ends wait for each other, the shorter the freeze.
-        rustix::net::sockopt::set_socket_send_buffer_size(&socket, SEND_BUFFER).ok();
-        Ok(Self { socket, peer_pid })
+        sockopt::set_socket_send_buffer_size(&socket, SEND_BUFFER).ok();
+        Ok(Self { socket, peer_pid, name })
     }
 
     /// The ID of the process that dialled, or 0 if that is in another PID namespace.
     pub fn peer_pid(&self) -> u32 {
         self.peer_pid
+    }
+
+    /// The listener's, which no other can have while that is open.
+    pub fn name(&self) -> &[u8] {
+        &self.name
+    }
+
+    /// Whether the other process is known to be, and not in one above, beside or below it.
+    pub fn is_in_our_pid_namespace(&self) -> bool {
+        // A process has an ID in its own namespace and in each above it (proc_pid_status(5)).
+        let depth = |process: &str| {
+            let status = fs::read(format!("/proc/{process}/status")).ok()?;
+            let status = String::from_utf8_lossy(&status);
+            Some(status.lines().find_map(|line| line.strip_prefix("NSpid:")).map(|ids| ids.split_whitespace().count()))
+        };
+        let theirs = Some(self.peer_pid).filter(|&pid| pid != 0).and_then(|pid| depth(&pid.to_string()));
+        theirs.is_some() && theirs == depth("self")
     }
 
     /// Ends the line for every thread that uses it. What was sent can still be received.
@@ -255,7 +292,6 @@ mod tests {
     use super::*;
     use std::net::UdpSocket;
     use std::os::unix::net::UnixStream;
-    use std::time::Duration;
 
     fn later() -> Instant {
         Instant::now() + Duration::from_secs(60)
@@ -316,6 +352,20 @@ mod tests {
             let received = other.receive(later()).map(|message| message.kind);
             other.hang_up();
             assert_eq!(received.map_err(|error| error.kind()), Err(UnexpectedEof));
+        });
+    }
+
+    #[test]
+    fn a_call_waits_for_a_place_in_a_backlog_that_others_have_filled() {
+        let (listener, address, _port) = listen();
+        let name = rustix::net::getsockname(&listener).unwrap();
+        let call = || Some(unix_socket().unwrap()).filter(|socket| rustix::net::connect(socket, &name).is_ok());
+        while call().is_some() {}
+        std::thread::scope(|scope| {
+            let dialled = scope.spawn(|| Line::dial(address));
+            std::thread::sleep(Duration::from_millis(100));
+            accept(&listener).unwrap();
+            assert!(dialled.join().unwrap().unwrap().is_some());
         });
     }
 

@@ -10,10 +10,12 @@ mod members;
 pub(crate) mod netlink;
 mod port;
 mod steering;
+mod tcp;
 
 pub(crate) use group::open_group;
 pub use line::{Line, LineListener, Message};
 pub use port::{Port, WorkerSockets};
+pub use tcp::{bind_beside, stop_listening};
 
 use crate::backend::{Backend, Entry};
 use crate::socket::{SocketOptions, linux as options};

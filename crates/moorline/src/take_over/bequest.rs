@@ -3,6 +3,7 @@
 use super::predecessor::Predecessor;
 use super::{messages, patiently};
 use crate::server::OnHandedOver;
+use crate::succession::Succession;
 use crate::sync::lock;
 use crate::{HandedOver, Server, Service};
 use moorline_io::{Io, Line, LineListener, Port, SocketOptions};
@@ -16,7 +17,7 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-/// Keeps a listener that fails, or a caller that is refused, from filling a core and the log.
+/// Keeps a listener or a successor that fails from filling a core and the log.
 const AFTER_FAILED_CALL: Duration = Duration::from_millis(50);
 
 /// The sockets that pass from each server at an address to the next.
@@ -43,7 +44,9 @@ pub(super) enum Call {
 pub(crate) struct Bequest {
     call: Arc<Mutex<Call>>,
     stop: UnixStream,
-    /// Until it is opened.
+    /// Once it is opened.
+    succession: Option<Arc<Succession>>,
+    /// Until then.
     opening: Option<Sender<(Predecessor, OnHandedOver)>>,
     thread: Option<JoinHandle<()>>,
 }
@@ -70,10 +73,11 @@ impl Bequest {
             leave_hints.into_iter().for_each(|leave| leave());
             on_handed_over(successor);
         })?;
-        Ok(Self { call, stop, opening: Some(opening), thread: Some(thread) })
+        Ok(Self { call, stop, succession: None, opening: Some(opening), thread: Some(thread) })
     }
 
     pub(super) fn open(mut self, predecessor: Predecessor, on_handed_over: OnHandedOver) -> Box<Self> {
+        self.succession = Some(predecessor.succession.clone());
         if let Some(opening) = self.opening.take() {
             opening.send((predecessor, on_handed_over)).ok();
         }
@@ -83,8 +87,17 @@ impl Bequest {
 
 /// `None` once the server is dropped.
 fn await_successor(predecessor: &mut Predecessor, call: &Mutex<Call>, stopped: &UnixStream) -> Option<HandedOver> {
+    let mut quiet_until = Instant::now();
     loop {
         let outcome = predecessor.estate.listener.accept(stopped.as_fd()).transpose()?.map(Arc::new);
+        // A rest after each would let any user keep the backlog full.
+        if let Some(error) = outcome.as_ref().err().filter(|error| error.kind() == io::ErrorKind::PermissionDenied) {
+            if Instant::now() >= quiet_until {
+                tracing::warn!("a take-over was refused: {error}");
+                quiet_until = Instant::now() + Duration::from_secs(1);
+            }
+            continue;
+        }
         let until = patiently();
         while predecessor.succession.is_starting() && Instant::now() < until && !matches!(*lock(call), Call::Withdrawn)
         {
@@ -112,6 +125,7 @@ impl Drop for Bequest {
         if let Call::On(line) = std::mem::replace(&mut *lock(&self.call), Call::Withdrawn) {
             line.hang_up();
         }
+        self.succession.iter().for_each(|succession| succession.withdraw());
         self.opening = None;
         self.stop.shutdown(std::net::Shutdown::Both).ok();
         // The application may drop its server when it hears of the successor.

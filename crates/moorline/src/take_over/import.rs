@@ -3,10 +3,10 @@
 use super::messages::{self, COMMIT, END_OF_ROUND, RECORDS, unfit};
 use super::patiently;
 use super::pieces::{Pieces, wipe};
-use super::workers::{self, Workers};
+use super::workers::Workers;
 use crate::Server;
 use moorline_core::take_over::{Sorter, Unfit};
-use moorline_io::{Line, Message, WorkerSockets, now};
+use moorline_io::{Line, Message, SystemClock, WorkerSockets, now};
 use std::io;
 use std::os::unix::net::UnixDatagram;
 use std::sync::mpsc::{Receiver, Sender, channel};
@@ -33,9 +33,10 @@ pub(super) struct Import {
 
 impl Import {
     /// The workers must have taken no step yet.
-    pub fn new(server: &Server) -> Self {
-        let (workers, sorter) = (Workers(server.pool.signals().to_vec()), Sorter::new(server.endpoint().clone()));
-        workers.tell_all(|worker, _| worker.await_commit(now()));
+    pub fn new(server: &Server, version: u32) -> Self {
+        let (workers, sorter) = (Workers::of(server), Sorter::new(server.endpoint().clone(), version));
+        let chunks = sorter.chunks();
+        workers.tell_all(|worker, _| worker.await_commit(now(), chunks));
         let pieces = Pieces::default();
         let shares = (0..workers.len()).map(|_| pieces.take()).collect();
         Self { workers, sorter, shares, pieces, outcomes: channel(), pending: 0, connections: 0, is_committed: false }
@@ -84,7 +85,7 @@ impl Import {
             self.pending += 1;
         }
         while self.pending > pending_max {
-            let (outcome, share) = workers::next(&self.outcomes.1, patiently())?;
+            let (outcome, share) = self.workers.next(&self.outcomes.1, patiently())?;
             self.pieces.put_back(share);
             outcome.map_err(unfit)?;
             self.pending -= 1;
@@ -103,7 +104,7 @@ impl Import {
         for (index, sockets) in sockets.into_iter().enumerate() {
             self.workers.ask(index, &channel().0, move |worker, io| {
                 io.adopt(sockets);
-                worker.commit(now(), frozen_at);
+                worker.commit(io, &mut SystemClock, frozen_at);
             });
         }
         self.is_committed = true;

@@ -2,8 +2,8 @@
 //!
 //! | from | kind | body |
 //! |---|---|---|
-//! | new | 1, hello | the lowest and highest version that it reads (4 each), its workers (2) |
-//! | old | 2, offer | the version that it will write (4), and as *bytes*: the heritage, the name of its hints' file, and for each TCP listener the address asked for and the one bound, as text |
+//! | new | 1, hello | the lowest and highest version that it reads (4 each), its workers (2), and from version 2 its proofs of secrets as *bytes* (32 each) |
+//! | old | 2, offer | the version that it will write (4), and as *bytes*: the heritage, the name of its hints' file, and for each TCP listener the address asked for and the one bound, as text. From version 2: the Unix time in microseconds at which its clock began (8), and as *bytes* each retired secret's config ID (1) and the end of its grace (8). |
 //! | new | 3, ready | |
 //! | old | 4, records | whole records, as the core writes them |
 //! | old | 5, end of a round | whether it was the freeze's (1). The answer is *ready*, once all is imported. |
@@ -17,18 +17,20 @@
 //!
 //! The hello and the refusal are the same in every version, and a reader ignores what follows the fields that it knows.
 
+use super::trust::Proof;
 use bytes::{Buf, BufMut};
+use moorline_core::driver::Clock;
+use moorline_core::snapshot;
 use moorline_core::take_over::{Heritage, Unfit, put_bytes, take_bytes};
-use moorline_io::{Line, Message};
+use moorline_io::{Line, Message, SystemClock};
 use std::io;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::time::Instant;
 use zeroize::Zeroizing;
 
-const VERSION: u32 = 2;
 /// What this release reads and writes.
-const VERSIONS: RangeInclusive<u32> = 1..=VERSION;
+const VERSIONS: RangeInclusive<u32> = 1..=snapshot::VERSION;
 
 pub(super) const HELLO: u8 = 1;
 pub(super) const OFFER: u8 = 2;
@@ -107,17 +109,21 @@ pub(super) fn send_taken(line: &Line, deadline: Instant) -> io::Result<()> {
 pub(super) struct Hello {
     versions: RangeInclusive<u32>,
     pub workers: usize,
+    pub proofs: Vec<Proof>,
 }
 
 impl Hello {
-    pub fn write(workers: usize) -> Vec<u8> {
+    pub fn write(workers: usize, proofs: &[Proof]) -> Vec<u8> {
         let [lowest, highest] = [VERSIONS.start(), VERSIONS.end()].map(|version| version.to_be_bytes());
-        [&lowest[..], &highest, &(workers as u16).to_be_bytes()].concat()
+        let mut out = [&lowest[..], &highest, &(workers as u16).to_be_bytes()].concat();
+        put_bytes(&mut out, |out| out.put_slice(proofs.as_flattened()));
+        out
     }
 
     pub fn read(mut from: &[u8]) -> Result<Self, Unfit> {
         let versions = from.try_get_u32()?..=from.try_get_u32()?;
-        Ok(Self { versions, workers: from.try_get_u16()?.into() })
+        let workers = from.try_get_u16()?.into();
+        Ok(Self { versions, workers, proofs: take_bytes(&mut from).unwrap_or_default().as_chunks().0.to_vec() })
     }
 
     /// The newest that both know. So an older release can take over from a newer one.
@@ -139,6 +145,13 @@ pub(super) struct Offer {
     pub hints_file: String,
     /// The address that was asked for, and the one that is bound.
     pub tcp_listeners: Vec<[SocketAddr; 2]>,
+    pub booted_at: Option<u64>,
+    pub graces: Vec<(u8, moorline_core::Instant)>,
+}
+
+/// The records' times count from this. It differs between time namespaces, while the Unix time does not.
+pub(super) fn booted_at() -> u64 {
+    SystemClock.unix_us().wrapping_sub(SystemClock.now().0)
 }
 
 impl Offer {
@@ -148,6 +161,15 @@ impl Offer {
         out.put_u32(self.version);
         for bytes in [&self.heritage.to_bytes()[..], self.hints_file.as_bytes(), addresses.as_bytes()] {
             put_bytes(&mut out, |out| out.put_slice(bytes));
+        }
+        if let Some(booted_at) = self.booted_at.filter(|_| self.version > 1) {
+            out.put_u64(booted_at);
+            put_bytes(&mut out, |out| {
+                for &(config_id, end) in &self.graces {
+                    out.put_u8(config_id);
+                    out.put_u64(end.0);
+                }
+            });
         }
         out
     }
@@ -159,7 +181,11 @@ impl Offer {
         let hints_file = text()?.into();
         let addresses: Result<Vec<_>, _> = text()?.split_whitespace().map(str::parse).collect();
         let tcp_listeners = addresses.map_err(|_| Unfit::Unreadable)?.as_chunks().0.to_vec();
-        Ok(Self { version, heritage, hints_file, tcp_listeners })
+        let booted_at = (version > 1).then(|| from.try_get_u64()).transpose()?;
+        let graces = if version > 1 { take_bytes(&mut from)?.as_chunks::<9>().0 } else { &[] };
+        let graces =
+            graces.iter().map(|&[id, end @ ..]| (id, moorline_core::Instant(u64::from_be_bytes(end)))).collect();
+        Ok(Self { version, heritage, hints_file, tcp_listeners, booted_at, graces })
     }
 }
 

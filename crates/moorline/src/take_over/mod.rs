@@ -9,6 +9,7 @@ mod pauser;
 mod pieces;
 mod predecessor;
 mod successor;
+mod trust;
 mod workers;
 
 pub(crate) use bequest::{Bequest, Estate};

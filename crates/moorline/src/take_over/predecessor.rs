@@ -2,17 +2,16 @@
 
 use super::bequest::{Call, Estate};
 use super::messages::{self, Commit, END_OF_ROUND, HELLO, Hello, Offer, PASSING, READY, RECORDS, unfit};
-use super::patiently;
 use super::pauser::Pauser;
 use super::pieces::{PIECE_LEN, Pieces};
-use super::workers::{self, Workers};
+use super::workers::Workers;
+use super::{patiently, trust};
 use crate::bind::WORKERS_MAX;
 use crate::succession::Succession;
 use crate::sync::lock;
 use crate::{Server, Service};
 use moorline_core::driver::Worker;
-use moorline_core::keys::Steering;
-use moorline_core::take_over::{Heritage, STEP_MAX, Unfit};
+use moorline_core::take_over::{Heritage, STEP_MAX, Terms, Unfit};
 use moorline_core::{Endpoint, Micros};
 use moorline_io::{Io, Line, SystemClock, now};
 use std::net::{SocketAddr, TcpListener};
@@ -67,10 +66,8 @@ impl Deadline {
 struct Attempt<'a> {
     line: &'a Line,
     call: &'a Mutex<Call>,
-    version: u32,
     heritage: Heritage,
-    /// The successor's.
-    steering: Steering,
+    terms: Terms,
 }
 
 impl Predecessor {
@@ -80,7 +77,7 @@ impl Predecessor {
             estate,
             succession: server.succession.clone(),
             endpoint: server.endpoint().clone(),
-            workers: Workers(server.pool.signals().to_vec()),
+            workers: Workers::of(server),
             pauser: Pauser::new(service),
             pieces: Pieces::default(),
             hints_file: server.hints.as_ref().map(|hints| hints.file_name().into()).unwrap_or_default(),
@@ -96,7 +93,8 @@ impl Predecessor {
             return Err(unfit(Unfit::Unreadable));
         }
         let (heritage, steering) = (self.endpoint.heritage(), self.endpoint.steering().among(hello.workers));
-        let attempt = Attempt { line, call, version, heritage, steering };
+        trust::check(line, &hello.proofs, heritage.keyring())?;
+        let attempt = Attempt { line, call, heritage, terms: Terms::new(steering, version) };
         let outcome = self.offer(&attempt).and_then(|()| self.copy_ahead(&attempt)).and_then(|()| {
             self.freeze(&attempt).map_err(|error| match error.kind() {
                 io::ErrorKind::TimedOut => io::Error::new(PASSING, format!("the freeze took too long: {error}")),
@@ -104,7 +102,7 @@ impl Predecessor {
             })
         });
         if outcome.is_err() {
-            self.resume();
+            self.resume(&attempt.terms);
         }
         self.pieces = Pieces::default();
         outcome
@@ -123,23 +121,32 @@ impl Predecessor {
 
     fn offer(&mut self, attempt: &Attempt<'_>) -> io::Result<()> {
         self.check(attempt)?;
+        self.endpoint.check_room_for_copies(attempt.terms.version).map_err(unfit)?;
         self.pauser.prepare()?;
-        self.succession.set_version(attempt.version);
+        self.succession.set_version(attempt.terms.version);
         let tcp_listeners = self.tcp_listeners.iter().map(|(asked, it)| Ok([*asked, it.local_addr()?]));
         let offer = Offer {
-            version: attempt.version,
+            version: attempt.terms.version,
             heritage: attempt.heritage.clone(),
             hints_file: self.hints_file.clone(),
+            booted_at: Some(messages::booted_at()),
+            graces: self.endpoint.graces(),
             tcp_listeners: tcp_listeners.collect::<io::Result<_>>()?,
         };
         attempt.line.send(messages::OFFER, &[&offer.write()], &[], patiently())?;
         messages::expect(attempt.line, READY, patiently())?;
-        self.estate.port.make_room_for(attempt.steering.partitions())
+        self.estate.port.make_room_for(attempt.terms.steering.partitions())
     }
 
     /// Copies every connection, and then those that have changed, for as long as they become fewer.
-    fn copy_ahead(&self, &Attempt { line, steering, .. }: &Attempt<'_>) -> io::Result<()> {
-        self.workers.tell_all(move |worker, _| worker.begin_copying(steering));
+    fn copy_ahead(&self, attempt: &Attempt<'_>) -> io::Result<()> {
+        let (line, terms) = (attempt.line, attempt.terms.clone());
+        self.workers.tell_all(move |worker, _| worker.begin_copying(terms));
+        while self.workers.ask_all(patiently(), |worker, _| worker.is_replaying())?.contains(&true) {
+            thread::sleep(Duration::from_millis(20));
+            // It keeps the successor waiting.
+            self.send_round(line, UNHURRIED)?;
+        }
         let mut before = usize::MAX;
         for round in 0..ROUNDS_MAX {
             let changed = self.copy_round(line)?;
@@ -186,7 +193,7 @@ impl Predecessor {
             let mut piece = self.pieces.take();
             self.workers.ask(index, &sender, move |worker, io| (write(worker, io, &mut piece), piece));
         }
-        (0..self.workers.len()).map(|_| workers::next(&answers, deadline.next())).collect()
+        (0..self.workers.len()).map(|_| self.workers.next(&answers, deadline.next())).collect()
     }
 
     /// Returns its size, once the successor has imported it.
@@ -198,7 +205,7 @@ impl Predecessor {
         let (mut asked, mut bytes) = (PIECES_AHEAD * self.workers.len(), 0);
         (0..asked).for_each(|piece| ask(piece % self.workers.len(), self.pieces.take()));
         while asked > 0 {
-            let (index, has_more, piece) = workers::next(&pieces, deadline.next())?;
+            let (index, has_more, piece) = self.workers.next(&pieces, deadline.next())?;
             if has_more {
                 ask(index, self.pieces.take())
             } else {
@@ -215,10 +222,11 @@ impl Predecessor {
         let (line, began) = (attempt.line, Instant::now());
         let (frozen_at, deadline) = (now(), Deadline { freeze_ends: Some(began + FREEZE_MAX) });
         self.workers.ask_all(deadline.next(), |worker, io| worker.freeze(io, &mut SystemClock))?;
-        // Queued datagrams still run handlers, which may count on the application's other threads.
-        self.apply_queues(deadline)?;
+        // Queued datagrams still run handlers, which may count on the application's other threads. Those go on queueing
+        // until the pause, so this waits only for what was queued before, and for what came with a moving connection.
+        self.apply_queues(2, deadline)?;
         let saved = self.pauser.pause()?;
-        self.apply_queues(deadline)?;
+        self.apply_queues(PASSES_MAX, deadline)?;
 
         let changed = self.begin_round(line, deadline, Worker::begin_last_round)?;
         let bytes = self.send_round(line, deadline)?;
@@ -229,7 +237,7 @@ impl Predecessor {
             return Err(io::ErrorKind::TimedOut.into());
         }
         self.endpoint.set_sealed(true);
-        self.estate.port.steer(&attempt.steering)?;
+        self.estate.port.steer(&attempt.terms.steering)?;
         let spools = self.collect(deadline, |worker, io, records| worker.copy_spool(io, records))?;
         self.commit(attempt, &Commit::head(frozen_at, &saved), spools.iter().map(|(_, it)| &it[..]), deadline)?;
         self.pauser.commit();
@@ -239,8 +247,8 @@ impl Predecessor {
         Ok(())
     }
 
-    fn apply_queues(&self, deadline: Deadline) -> io::Result<()> {
-        for _ in 0..PASSES_MAX {
+    fn apply_queues(&self, passes_max: usize, deadline: Deadline) -> io::Result<()> {
+        for _ in 0..passes_max {
             if !self.workers.ask_all(deadline.next(), |worker, _| worker.apply_queues(now()))?.contains(&true) {
                 break;
             }
@@ -258,19 +266,19 @@ impl Predecessor {
     ) -> io::Result<()> {
         let mut descriptors = vec![self.estate.listener.as_fd()];
         descriptors.extend(self.tcp_listeners.iter().map(|(_, listener)| listener.as_fd()));
-        descriptors.extend(self.estate.port.sockets_for(attempt.steering.partitions()));
+        descriptors.extend(self.estate.port.sockets_for(attempt.terms.steering.partitions()));
         let body = Vec::from_iter([head].into_iter().chain(records));
         let _undisturbed = lock(attempt.call);
         attempt.line.send(messages::COMMIT, &body, &descriptors, deadline.next())?;
-        if attempt.version == 1 { Ok(()) } else { messages::await_taken(attempt.line, patiently()) }
+        if attempt.terms.version == 1 { Ok(()) } else { messages::await_taken(attempt.line, patiently()) }
     }
 
-    fn resume(&mut self) {
+    fn resume(&mut self, terms: &Terms) {
         if let Err(error) = self.estate.port.steer(&self.endpoint.steering()) {
             tracing::warn!(%error, "the kernel refused the steering program");
         }
         self.estate.port.close_spares();
-        self.endpoint.set_sealed(false);
+        terms.abandon(&self.endpoint);
         self.workers.tell_all(|worker, _| worker.resume(now()));
         self.pauser.resume();
     }

@@ -4,13 +4,13 @@ use super::bequest::{Bequest, Estate};
 use super::import::Import;
 use super::messages::{self, Commit, HELLO, Hello, OFFER, Offer, PASSING, unfit};
 use super::predecessor::Predecessor;
-use super::{PATIENCE, patiently};
+use super::{PATIENCE, patiently, trust};
 use crate::hints::Hints;
 use crate::server::Parts;
-use crate::tcp_listeners::{self, TcpListeners};
-use crate::{BindError, Server, ServerBuilder, Service};
+use crate::tcp_listeners;
+use crate::{BindError, Keyring, Secret, Server, ServerBuilder, Service, Stage};
 use moorline_core::take_over::Unfit;
-use moorline_io::{Line, Message, Port, await_sockets};
+use moorline_io::{Line, Message, Port, await_sockets, bind_beside, stop_listening};
 use std::net::{SocketAddr, TcpListener};
 use std::os::unix::net::UnixDatagram;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -19,6 +19,8 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 use zeroize::Zeroizing;
 
+/// Timers that are so much early or late do no more harm than a freeze.
+const SKEW_MAX: Duration = Duration::from_millis(50);
 const ATTEMPTS_MAX: u8 = 6;
 /// Lets the running server catch up after a freeze that was abandoned, and a dead one's sockets close.
 const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(200);
@@ -32,14 +34,14 @@ pub(crate) fn succeed(
     address: SocketAddr,
     service: &Arc<dyn Service>,
 ) -> Result<io::Result<Server>, BindError> {
-    let mut attempts = 0;
+    let (mut attempts, mut running_keyring) = (0, None);
     loop {
         let line = match Line::dial(address) {
             Ok(Some(line)) => line,
             Ok(None) => return Ok(Err(io::Error::other("the program that has it cannot hand over"))),
             Err(error) => return Ok(Err(error)),
         };
-        let error = match attempt(builder, &line, address, service) {
+        let error = match attempt(builder, &line, address, service, &mut running_keyring) {
             Ok(server) => return Ok(Ok(server)),
             Err(error) => error,
         };
@@ -70,12 +72,18 @@ fn attempt(
     line: &Line,
     address: SocketAddr,
     service: &Arc<dyn Service>,
+    running_keyring: &mut Option<Keyring>,
 ) -> Result<Server, BindError> {
     let (options, count, failed) = (builder.socket_options(address)?, builder.settings.workers, failed(address));
-    let offer = greet(line, count).map_err(failed)?;
+    let offer = greet(line, count, builder.keyring.as_ref()).map_err(failed)?;
     // From the offer on, the running server notices a change of its keyring. One before it must not be undone.
+    let running = offer.heritage.keyring();
+    let was_reloaded =
+        running_keyring.replace(running.clone()).is_some_and(|before| !in_use(&before).eq(in_use(running)));
     if let Some(read) = &builder.read_keyring {
         builder.keyring = Some(read().map_err(failed)?);
+    } else if was_reloaded && builder.keyring.as_ref().is_some_and(|ours| !in_use(ours).eq(in_use(running))) {
+        return Err(failed(io::Error::other("the running server has loaded another keyring since this one started")));
     }
     let sources = Source::for_each(&builder.tcp_addresses, &offer)?;
     let hints = builder.hints_dir().map(|it| Hints::continuing(&it, address, builder.gateway_id, &offer.hints_file));
@@ -90,7 +98,8 @@ fn attempt(
         offer.heritage.pass_to(setup, builder.keyring.as_ref()).map_err(unfit).map_err(failed)
     })?;
     // Declared after the server, so that on a failure the workers leave before it is shut down.
-    let mut import = Import::new(&server);
+    let mut import = Import::new(&server, offer.version);
+    server.endpoint().inherit_graces(&offer.graces);
     builder.spawn(&mut server, drivers)?;
     let bequest = builder.on_handed_over.is_some().then(|| Bequest::prepare(&server)).transpose().map_err(failed)?;
     let reserve = reserve_descriptors(count, offer.tcp_listeners.len() + sources.len()).map_err(failed)?;
@@ -105,7 +114,14 @@ fn attempt(
     let listener = listener.map_err(unfit).map_err(failed)?.into();
     let port = Port::inherit(sockets, address, count, options);
     let sockets = (0..count).map(|index| port.worker_sockets(index)).collect::<io::Result<_>>().map_err(failed)?;
-    server.tcp_listeners = Source::resolve(sources, listeners.map(|it| Some(it.into())).collect());
+    let mut inherited = Vec::from_iter(listeners.map(|it| Some(it.into())));
+    for (asked, source) in sources {
+        match source.resolve(asked, &mut inherited) {
+            Ok(listener) => server.tcp_listeners.0.push((asked, listener)),
+            Err(error) if can_decline => return Err(error),
+            Err(error) => tracing::error!("this server serves all the same, since its predecessor has gone: {error}"),
+        }
+    }
     let predecessor = bequest.is_some().then(|| Predecessor::new(Estate { port, listener }, &server, service.clone()));
     let predecessor = predecessor.transpose().map_err(failed)?;
     let Commit { frozen_at, application, records } = Commit::read(&body).map_err(unfit).map_err(failed)?;
@@ -122,11 +138,20 @@ fn attempt(
 
     // Nothing below can fail.
     import.commit(frozen_at, sockets, &server);
+    // Until the predecessor ends, one at a narrower address would take the callers of its replacement.
+    let is_replaced = |old: &&TcpListener| {
+        old.local_addr().is_ok_and(|old| builder.tcp_addresses.iter().any(|new| new.port() == old.port()))
+    };
+    inherited.iter().flatten().filter(is_replaced).for_each(stop_listening);
     server.hints.iter_mut().for_each(|hints| hints.commit());
     let opening = bequest.zip(predecessor).zip(builder.on_handed_over.take());
     server.bequest = opening.map(|((bequest, predecessor), on_handed_over)| bequest.open(predecessor, on_handed_over));
     tracing::info!(connections = import.connections, "took over");
     Ok(server)
+}
+
+fn in_use(keyring: &Keyring) -> impl Iterator<Item = &Secret> {
+    keyring.secrets().iter().filter(|secret| secret.stage != Stage::Retired)
 }
 
 /// Holds the places of the descriptors that the commit brings, and of the copies that are made of them.
@@ -144,10 +169,19 @@ fn tell(service: &dyn Service, saved: &[u8]) -> io::Result<()> {
         .map_err(|_| io::Error::other("the successor's application panicked in `on_taken_over`"))
 }
 
-fn greet(line: &Line, workers: usize) -> io::Result<Offer> {
-    line.send(HELLO, &[&Hello::write(workers)], &[], patiently())?;
+fn greet(line: &Line, workers: usize, keyring: Option<&Keyring>) -> io::Result<Offer> {
+    line.send(HELLO, &[&Hello::write(workers, &trust::prove(line, keyring))], &[], patiently())?;
     let offer = Zeroizing::new(messages::expect(line, OFFER, Instant::now() + QUEUE_PATIENCE)?.body);
-    Offer::read(&offer).map_err(unfit)
+    let offer = Offer::read(&offer).map_err(unfit)?;
+    let skew = offer.booted_at.map_or(0, |theirs| theirs.wrapping_sub(messages::booted_at()).cast_signed());
+    let skew = Duration::from_micros(skew.unsigned_abs());
+    if skew > SKEW_MAX {
+        // Either process may have been paused between its two readings.
+        let cause =
+            format!("the running server's boot clock is {skew:.1?} off this one's, as in another time namespace");
+        return Err(io::Error::new(PASSING, cause));
+    }
+    Ok(offer)
 }
 
 /// Where one of the application's TCP listeners comes from.
@@ -155,23 +189,31 @@ enum Source {
     Bound(TcpListener),
     /// Its place among the predecessor's.
     Inherited(usize),
+    /// One of the predecessor's is in the way, at another address with the same port.
+    Moved,
 }
 
 impl Source {
     fn for_each(addresses: &[SocketAddr], offer: &Offer) -> Result<Vec<(SocketAddr, Self)>, BindError> {
         let mut unclaimed = Vec::from_iter(offer.tcp_listeners.iter().enumerate());
-        let mut source = |address| match unclaimed.iter().position(|(_, names)| names.contains(&address)) {
+        let mut source = |address: SocketAddr| match unclaimed.iter().position(|(_, names)| names.contains(&address)) {
             Some(at) => Ok(Self::Inherited(unclaimed.remove(at).0)),
-            None => tcp_listeners::bind(address).map(Self::Bound),
+            None => tcp_listeners::bind(address).map(Self::Bound).or_else(|error| {
+                let is_in_use =
+                    matches!(&error, BindError::TcpListener { error, .. } if error.kind() == io::ErrorKind::AddrInUse);
+                let is_theirs = unclaimed.iter().any(|(_, [_, bound])| bound.port() == address.port());
+                if is_in_use && is_theirs { Ok(Self::Moved) } else { Err(error) }
+            }),
         };
         addresses.iter().map(|&address| Ok((address, source(address)?))).collect()
     }
 
-    fn resolve(sources: Vec<(SocketAddr, Self)>, mut inherited: Vec<Option<TcpListener>>) -> TcpListeners {
-        let resolve = |(address, source)| match source {
-            Self::Bound(listener) => Some((address, listener)),
-            Self::Inherited(at) => Some((address, inherited[at].take()?)),
+    fn resolve(self, address: SocketAddr, inherited: &mut [Option<TcpListener>]) -> Result<TcpListener, BindError> {
+        let listener = match self {
+            Self::Bound(listener) => Ok(listener),
+            Self::Inherited(at) => inherited.get_mut(at).and_then(Option::take).ok_or_else(|| unfit(Unfit::Unreadable)),
+            Self::Moved => bind_beside(address, inherited.iter().flatten()),
         };
-        TcpListeners(sources.into_iter().filter_map(resolve).collect())
+        listener.map_err(|error| BindError::TcpListener { address, error })
     }
 }

@@ -1,18 +1,29 @@
 //! Has a server's workers do a take-over's steps, each on its own thread and between its rounds.
 
+use crate::Server;
 use crate::driver::Signals;
+use crate::succession::Succession;
 use moorline_core::driver::Worker;
 use moorline_io::Io;
 use std::io;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, Sender, channel};
-use std::time::Instant;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::time::{Duration, Instant};
 
-pub(super) struct Workers(pub Vec<Arc<Signals>>);
+const LOOK_UP_EVERY: Duration = Duration::from_millis(10);
+
+pub(super) struct Workers {
+    signals: Vec<Arc<Signals>>,
+    succession: Arc<Succession>,
+}
 
 impl Workers {
+    pub fn of(server: &Server) -> Self {
+        Self { signals: server.pool.signals().to_vec(), succession: server.succession.clone() }
+    }
+
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.signals.len()
     }
 
     /// The answer is sent before the worker's next step.
@@ -23,7 +34,7 @@ impl Workers {
         job: impl FnOnce(&mut Worker, &mut dyn Io) -> R + Send + 'static,
     ) {
         let answers = answers.clone();
-        self.0[worker].give(Box::new(move |worker, io| _ = answers.send(job(worker, io))));
+        self.signals[worker].give(Box::new(move |worker, io| _ = answers.send(job(worker, io))));
     }
 
     /// Does not wait. Each worker does its jobs in the order of their giving.
@@ -43,11 +54,18 @@ impl Workers {
         job: impl FnOnce(&mut Worker, &mut dyn Io) -> R + Clone + Send + 'static,
     ) -> io::Result<Vec<R>> {
         let answers = self.tell_all(job);
-        (0..self.len()).map(|_| next(&answers, deadline)).collect()
+        (0..self.len()).map(|_| self.next(&answers, deadline)).collect()
     }
-}
 
-pub(super) fn next<R>(answers: &Receiver<R>, deadline: Instant) -> io::Result<R> {
-    let answer = answers.recv_timeout(deadline.saturating_duration_since(Instant::now()));
-    answer.map_err(|_| io::Error::new(io::ErrorKind::TimedOut, "a worker did not answer in time"))
+    /// It gives up once the server is being dropped, since the thread that does so may be the one that runs the workers.
+    pub fn next<R>(&self, answers: &Receiver<R>, deadline: Instant) -> io::Result<R> {
+        loop {
+            match answers.recv_timeout(deadline.saturating_duration_since(Instant::now()).min(LOOK_UP_EVERY)) {
+                Ok(answer) => return Ok(answer),
+                _ if self.succession.is_withdrawn() => return Err(io::Error::other("the running server is stopping")),
+                Err(RecvTimeoutError::Timeout) if Instant::now() < deadline => {}
+                Err(_) => return Err(io::Error::new(io::ErrorKind::TimedOut, "a worker did not answer in time")),
+            }
+        }
+    }
 }

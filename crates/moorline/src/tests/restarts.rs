@@ -135,3 +135,17 @@ fn hints_come_back_when_their_directory_is_emptied_or_restored_under_a_quiet_ser
     // What is overwritten in place has no copy.
     eventually(|| fs::write(&name, "").is_ok() && server.endpoint().total(Metric::HintFailures) > 0);
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_take_over_straight_after_a_restart_waits_for_the_replay() {
+    let Orphans { phones, address, state, _client } = orphans();
+    // Hints that are listed many times make the replay outlast a take-over.
+    let file = fs::read_dir(state.path()).unwrap().next().unwrap().unwrap().path();
+    let hints = fs::read(&file).unwrap();
+    (0..30).for_each(|copy| fs::write(file.with_extension(format!("{copy}.hints")), &hints).unwrap());
+    let _restarted = keyed_server(state.path()).hand_over(|_| {}).serve(address, echo).unwrap();
+    let _new = keyed_server(state.path()).take_over(true).serve(address, echo).unwrap();
+    assert!(phones.iter().all(|phone| phone.ending() == ConnectionError::Reset));
+    eventually(|| fs::read_dir(state.path()).unwrap().count() == 1);
+}

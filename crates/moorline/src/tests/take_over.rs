@@ -218,3 +218,37 @@ async fn a_listener_hands_over_only_once_its_application_has_restored_its_state_
     let mut report = third.try_accept().unwrap().unwrap().accept_uni().await.unwrap();
     assert_eq!(report.recv_to_end(6).await.unwrap(), b"report");
 }
+
+/// Has something in its connection's queue until it is paused, as a game's loop has in each frame.
+fn keep_busy(connection: ConnectionRef, witness: Witness) {
+    _ = connection.clone().run(move |_| {
+        if witness.calls().last().is_none_or(|call| call != "pause") {
+            std::thread::sleep(Duration::from_millis(14));
+            keep_busy(connection, witness);
+        }
+    });
+}
+
+#[test]
+fn an_application_that_queues_until_it_is_paused_is_paused() {
+    let client = client().bind(ANY_PORT).unwrap();
+    let (witness, old, phone, connection) = witnessed(&client);
+    keep_busy(connection, witness);
+    let _new = replaceable().serve(old.local_addr(), Witness::default()).unwrap();
+    phone.expect_echo(1);
+}
+
+#[test]
+fn the_thread_that_runs_a_hosted_server_can_drop_it_during_a_take_over() {
+    let (old, _drivers) = server().hand_over(|_| {}).serve_hosted(ANY_PORT, echo).unwrap();
+    let line = moorline_io::Line::dial(old.local_addr()).unwrap().unwrap();
+    let later = std::time::Instant::now() + Duration::from_secs(60);
+    // A hello for one worker in version 1, and then *ready*.
+    line.send(1, &[&[0, 0, 0, 1, 0, 0, 0, 1, 0, 1]], &[], later).unwrap();
+    line.receive(later).unwrap();
+    line.send(3, &[], &[], later).unwrap();
+    std::thread::sleep(Duration::from_millis(100));
+    let began = std::time::Instant::now();
+    drop(old);
+    assert!(began.elapsed() < Duration::from_secs(8), "it waited out its patience with the workers");
+}

@@ -57,6 +57,11 @@ impl Blueprint {
 }
 
 impl Link {
+    /// One that no stream has, and that only tells an outcome.
+    pub fn detached() -> (Arc<Self>, WriterHold) {
+        Self::new(super::Allowance::default().share(), &SendHalf::new(None))
+    }
+
     pub(super) fn new(offer: Arc<Offer>, send: &SendHalf) -> (Arc<Self>, WriterHold) {
         let link = Arc::new(Self {
             limit: AtomicU64::new(send.limit()),

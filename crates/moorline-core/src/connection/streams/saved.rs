@@ -88,6 +88,11 @@ impl Saved for Streams {
 }
 
 impl Streams {
+    pub fn offer_unread_again(&mut self) {
+        let unread = self.table.streams().iter().filter(|stream| !stream.receive.unread().0.is_empty());
+        Vec::from_iter(unread.map(|stream| stream.id)).into_iter().for_each(|id| self.resume(id));
+    }
+
     pub fn is_fed_by_handler_alone(&self) -> bool {
         let feeds = self.table.streams().iter().map(|stream| stream.send.feed);
         !self.has_writers() && feeds.chain(self.compacted.feeds()).all(|feed| feed == Feed::Handler)

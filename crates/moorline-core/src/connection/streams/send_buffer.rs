@@ -2,6 +2,7 @@
 
 use crate::prefetch::Reach;
 use crate::range_set::RangeSet;
+use crate::snapshot::chunks::{has_references, load_pieces, save_pieces};
 use crate::snapshot::{Saved, load, load_record, save_record};
 use crate::spares::Spares;
 use bytes::Bytes;
@@ -223,15 +224,28 @@ impl SendBuffer {
     }
 }
 
+/// One that shares a chunk is saved as an empty one, which its true start, its pieces and its true sets follow.
 impl Saved for SendBuffer {
     fn save(&self, out: &mut Vec<u8>) {
+        let none = RangeSet::default();
+        let sets = self.bulk.as_ref().map_or([&none; 2], |bulk| [&bulk.acked, &bulk.lost]);
+        let chunks = self.bulk.iter().flat_map(|bulk| &bulk.chunks);
         save_record(out, |out| {
-            (self.start..self.end).save(out);
-            let at = out.len();
-            out.resize(at + self.len() as usize, 0);
-            self.copy(self.start, &mut out[at..]);
-            let none = RangeSet::default();
-            let sets = self.bulk.as_ref().map_or([&none; 2], |bulk| [&bulk.acked, &bulk.lost]);
+            if chunks.clone().any(|(_, chunk)| !chunk.is_unique()) && has_references() {
+                (self.end..self.end).save(out);
+                [&none; 2].iter().for_each(|set| set.save(out));
+                // The first piece may begin with acknowledged bytes.
+                let held = self.tail.len() as u64 + self.bulk.as_ref().map_or(0, |bulk| bulk.chunks_len);
+                (self.end - held..self.start).save(out);
+                let piece =
+                    |chunk| if Bytes::is_unique(chunk) { Source::Borrowed(chunk) } else { Source::Shared(chunk) };
+                save_pieces(chunks.map(|(_, chunk)| piece(chunk)).chain([Source::Borrowed(&self.tail)]), out);
+            } else {
+                (self.start..self.end).save(out);
+                let at = out.len();
+                out.resize(at + self.len() as usize, 0);
+                self.copy(self.start, &mut out[at..]);
+            }
             sets.iter().for_each(|set| set.save(out));
         });
     }
@@ -239,11 +253,17 @@ impl Saved for SendBuffer {
     fn load(from: &mut crate::wire::Reader<'_>) -> Option<Self> {
         let from = &mut load_record(from)?;
         let Range { start, end }: Range<u64> = load(from)?;
-        let bytes = from.bytes((end - start).try_into().ok()?)?;
-        let (acked, lost): (RangeSet, RangeSet) = load(from)?;
+        let (mut buffer, bytes) = (Self::starting_at(start), from.bytes((end - start).try_into().ok()?)?);
+        buffer.push(&Source::Borrowed(bytes), bytes.len());
+        let (mut acked, mut lost): (RangeSet, RangeSet) = load(from)?;
+        if start == end && !from.is_empty() {
+            let done: Range<u64> = load(from)?;
+            buffer = Self::starting_at(done.start);
+            load_pieces(from, |piece| buffer.push(&piece, piece.as_slice().len()))?;
+            (buffer.end == end && done.end <= end).then(|| buffer.on_acked(done))?;
+            (acked, lost) = load(from)?;
+        }
         acked.iter().chain(lost.iter()).all(|range| range.end <= end).then(|| {
-            let mut buffer = Self::starting_at(start);
-            buffer.push(&Source::Borrowed(bytes), bytes.len());
             acked.iter().for_each(|range| buffer.on_acked(range));
             lost.iter().for_each(|range| buffer.on_lost(range));
             buffer

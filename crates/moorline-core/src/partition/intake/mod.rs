@@ -33,6 +33,11 @@ impl Intake {
         }
     }
 
+    /// No handshake begins before `until`, however much time there is.
+    pub fn hold_until(&mut self, until: Instant) {
+        self.waiting.held_until = until;
+    }
+
     /// Takes the datagrams of the incoming connections whose TLS work has not begun.
     pub fn take_waiting(&mut self, into: &mut Vec<OwnedDatagram>) {
         into.extend(std::iter::from_fn(|| self.waiting.pop()).flat_map(|(_, flight)| flight).map(|(_, owned)| owned));

@@ -28,6 +28,8 @@ pub(super) struct Waiting {
     places: VecDeque<Place>,
     flights: HashMap<Caller, Vec<(InitialHeader, OwnedDatagram)>>,
     datagrams: usize,
+    /// A wait before this is a take-over's doing, and says nothing about the load.
+    pub held_until: Instant,
 }
 
 impl Waiting {
@@ -63,7 +65,7 @@ impl Waiting {
     /// would take in clients that give up before their turn.
     pub fn expected_wait(&self, now: Instant) -> Micros {
         let Some(oldest) = self.places.front() else { return 0 };
-        let waited = now - oldest.since;
+        let waited = now - oldest.since.max(self.held_until);
         let growth = waited * self.places.len() as u64 / oldest.ahead.max(SAMPLE_MIN) as u64;
         if waited > RETRY_AFTER { waited.max(growth) } else { waited }
     }

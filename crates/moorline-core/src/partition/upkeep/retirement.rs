@@ -43,6 +43,13 @@ impl Partition {
         }
     }
 
+    /// A successor's began before it had any connection.
+    pub(in crate::partition) fn restart_retirements(&mut self) {
+        for Progress { pass, unvisited, due, .. } in &mut self.upkeep.retirements {
+            (*pass, *unvisited, *due) = (Pass::Reissuing, self.connections.slots(), self.cx.now);
+        }
+    }
+
     pub(super) fn continue_retirements(&mut self) {
         let (cx, connections) = (&mut self.cx, &mut self.connections);
         for Progress { retirement, pass, unvisited, due } in &mut self.upkeep.retirements {
@@ -65,7 +72,7 @@ impl Partition {
                 _ if !unvisited.is_empty() => cx.now + MILLISECOND,
                 Pass::Reissuing => {
                     *pass = Pass::AwaitingGrace;
-                    cx.now + micros(cx.endpoint().config().retired_secret_grace)
+                    retirement.begin_grace(cx.now + micros(cx.endpoint().config().retired_secret_grace)).max(cx.now)
                 }
                 _ => {
                     cx.endpoint().finish_retirement(retirement);

@@ -154,4 +154,9 @@ impl SocketIo {
         }
         SocketStats { drops, truncated, ..stats }
     }
+
+    /// An inherited socket's drops so far are its earlier owners'.
+    pub fn forget_drops(&mut self, io: &dyn Datapath) {
+        self.counted.drops = io.stats(self.id).drops;
+    }
 }

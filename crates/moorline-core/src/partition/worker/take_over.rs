@@ -3,8 +3,7 @@
 use super::{Edge, Next, Stage, Worker};
 use crate::connection::OwnedDatagram;
 use crate::driver::{BATCH, Clock, Datapath, SocketId};
-use crate::keys::Steering;
-use crate::take_over::Unfit;
+use crate::take_over::{Chunks, Terms, Unfit};
 use crate::{Incoming, Instant};
 
 /// Several times what arrives in the longest freeze. Any more stays in the socket.
@@ -51,16 +50,21 @@ impl Standstill {
 }
 
 impl Worker {
-    /// Starts to note which connections change. `steering` is the successor's.
-    pub fn begin_copying(&mut self, steering: Steering) {
-        self.partition.set_export(Some(steering));
+    /// Starts to note which connections change.
+    pub fn begin_copying(&mut self, terms: Terms) {
+        self.partition.set_export(Some(terms));
+    }
+
+    /// Whether peers of a crashed predecessor have yet to be reset. A successor would not know of them.
+    pub fn is_replaying(&self) -> bool {
+        self.replay.is_some()
     }
 
     /// Begins a round of the connections that have changed since they were copied, and returns how many those are.
     /// It appends the records of those that have gone.
     pub fn begin_round(&mut self, out: &mut Vec<u8>) -> usize {
         self.partition.expect_rush();
-        let changed = self.partition.begin_round(false);
+        let changed = self.partition.begin_round(false, out);
         self.partition.copy(0, out);
         changed
     }
@@ -77,6 +81,7 @@ impl Worker {
     /// certificate to come, a HelloRetryRequest or a running hook.
     pub fn hold_handshakes(&mut self, until: Instant) -> usize {
         self.handshakes_held_until = until;
+        self.partition.intake.hold_until(until);
         self.partition.unportable().len()
     }
 
@@ -103,8 +108,7 @@ impl Worker {
         // Connections that were moving arrive.
         self.partition.collect_mail();
         self.partition.take_unopened(&mut self.standstill.get_or_insert_default().spool);
-        self.partition.groups().for_each(|group| group.save(out));
-        self.partition.begin_round(true)
+        self.partition.begin_round(true, out)
     }
 
     /// Appends the datagrams that wait, once the endpoint is [sealed](crate::Endpoint::set_sealed) and the kernel
@@ -116,16 +120,17 @@ impl Worker {
         self.partition.copy_last(&standstill.spool, out);
     }
 
-    /// The take-over has failed, at whatever step, and the worker serves on.
+    /// The take-over has been [abandoned](Terms::abandon), at whatever step, and the worker serves on.
     pub fn resume(&mut self, now: Instant) {
         self.partition.set_export(None);
-        self.partition.groups().for_each(|group| group.resume());
-        self.handshakes_held_until = now;
+        // A hold that is under way ends now.
+        self.hold_handshakes(self.handshakes_held_until.min(now));
         self.thaw(now);
     }
 
     /// Has a successor's worker stand still until [`Self::commit`].
-    pub fn await_commit(&mut self, now: Instant) {
+    pub fn await_commit(&mut self, now: Instant, chunks: Chunks) {
+        self.partition.import.chunks = Some(chunks);
         self.partition.observe(now);
         self.partition.connections.schedule_due(now);
         self.partition.is_disowned = true;
@@ -139,7 +144,11 @@ impl Worker {
     }
 
     /// Serves the connections from now on. The predecessor last read a datagram at `frozen_at`.
-    pub fn commit(&mut self, now: Instant, frozen_at: Instant) {
+    pub fn commit(&mut self, io: &dyn Datapath, clock: &mut dyn Clock, frozen_at: Instant) {
+        let now = clock.now();
+        // The spool's tokens are judged by it.
+        self.partition.set_unix_time(now, clock.unix_us());
+        [&mut self.socket, &mut self.handshake_socket].into_iter().for_each(|socket| socket.forget_drops(io));
         (self.last_empty, self.last_read) = (frozen_at, frozen_at);
         self.meter = super::LoadMeter::new(now);
         self.partition.observe(now);
@@ -150,7 +159,7 @@ impl Worker {
     /// Ends an old worker after the commit, or a new one for want of it. It never sends again, and dropping it tells
     /// no peer and no handler.
     pub fn leave(&mut self) {
-        self.partition.is_disowned = true;
+        self.partition.disown();
         self.standstill = Some(Standstill { is_deaf: true, has_left: true, ..Standstill::default() });
     }
 

@@ -3,9 +3,13 @@
 mod gateway;
 mod phones;
 mod steps;
+mod what_passes;
 
 use crate::harness::*;
+use moorline_core::Service;
 use moorline_core::driver::EndpointSetup;
+use moorline_core::keys::Keyring;
+use moorline_core::take_over::Terms;
 use phones::Phone;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -25,18 +29,39 @@ struct Scene {
     phones: Vec<Phone>,
     /// How many rounds a take-over copies before its freeze.
     rounds: usize,
+    /// What a worker copies in one step.
+    piece_len: usize,
+    version: u32,
+    service: Arc<dyn Service>,
+    configure: fn(&mut EndpointSetup),
+    /// A successor's own.
+    keyring: Option<Keyring>,
+    /// In the last take-over.
+    copied_in_freeze: usize,
 }
 
 impl Scene {
-    fn new(seed: u64) -> Self {
+    /// With no phones.
+    fn bare(seed: u64, service: Arc<dyn Service>, configure: fn(&mut EndpointSetup)) -> Self {
         let mut scene = Self {
             world: World::new(),
             rng: StdRng::seed_from_u64(seed),
             gateway: SERVER,
             phones: Vec::new(),
             rounds: [1, 2, 5][seed as usize % 3],
+            version: [2, 1][seed as usize % 2],
+            piece_len: 3_000,
+            service,
+            configure,
+            keyring: None,
+            copied_in_freeze: 0,
         };
         scene.gateway = scene.start_process(|_| {});
+        scene
+    }
+
+    fn new(seed: u64) -> Self {
+        let mut scene = Self::bare(seed, Arc::new(gateway::Gateway), |_| {});
         (0..PHONES_AT_FIRST).for_each(|_| scene.dial());
         scene.world.quieten();
         for phone in &mut scene.phones {
@@ -51,9 +76,10 @@ impl Scene {
         let workers = self.rng.random_range(1..=3);
         self.world.add_server(|setup| {
             setup.partitions = workers;
-            setup.server.as_mut().unwrap().1 = Arc::new(gateway::Gateway);
+            setup.server.as_mut().unwrap().1 = self.service.clone();
             setup.config.shuffle_per_s = 100;
             setup.config.rotate_reset_key_every = Duration::from_secs(1);
+            (self.configure)(setup);
             configure(setup);
         })
     }
@@ -71,6 +97,9 @@ impl Scene {
 
     /// Lets `span` pass while phones send and dial.
     fn play(&mut self, span: Micros) {
+        if self.phones.is_empty() {
+            return self.world.run_for(span);
+        }
         let end = self.world.now + span;
         while self.world.now < end {
             let number = self.rng.random_range(0..self.phones.len());
@@ -157,8 +186,10 @@ fn the_new_process_is_paused_at_every_step() {
 fn a_publisher_on_another_thread_waits_once_its_group_is_saved_and_goes_on_if_the_take_over_fails() {
     let Scene { mut world, gateway, phones, .. } = Scene::new(0);
     let (room, workers) = (world[gateway].endpoint.group(0), world[gateway].partitions().count());
+    let terms = Terms::new(world[gateway].endpoint.steering(), 2);
     for index in 0..workers {
         world.on_worker(gateway, index, |worker, io, clock| {
+            worker.begin_copying(terms.clone());
             worker.freeze(io, clock);
             worker.begin_last_round(&mut Vec::new());
         });
@@ -166,6 +197,7 @@ fn a_publisher_on_another_thread_waits_once_its_group_is_saved_and_goes_on_if_th
     assert!(room.publish(b"lost").is_err());
     world.threads().spawn(0, async move { room.publish_waiting(b"late").await });
     world.run_for(50 * MS);
+    terms.abandon(&world[gateway].endpoint);
     (0..workers).for_each(|index| world.on_worker(gateway, index, |worker, _, clock| worker.resume(clock.now())));
     world.quieten();
     assert_eq!(phones[1].app.read(gateway::ROOM).data, b"late");

@@ -3,7 +3,7 @@
 use super::Scene;
 use crate::harness::*;
 use moorline_core::driver::{Clock, Datapath, Worker};
-use moorline_core::take_over::{Heritage, Sorter};
+use moorline_core::take_over::{Heritage, Sorter, Terms};
 use rand::Rng;
 
 /// The library gives up sooner if a single step takes 100 ms.
@@ -34,6 +34,7 @@ pub struct TakeOver<'a> {
     old: HostId,
     new: HostId,
     sorter: Sorter,
+    terms: Terms,
     /// With how many steps are left before it.
     fault: Option<(usize, Fault)>,
     /// Before the freeze.
@@ -46,10 +47,14 @@ impl<'a> TakeOver<'a> {
     pub fn new(scene: &'a mut Scene, fault: Option<(usize, Fault)>) -> Self {
         let (old, rounds) = (scene.gateway, scene.rounds);
         let heritage = Heritage::from_bytes(&scene.world[old].endpoint.heritage().to_bytes()).unwrap();
-        let new = scene.start_process(|setup| heritage.pass_to(setup, None).unwrap());
-        let sorter = Sorter::new(scene.world[new].endpoint.clone());
-        let mut this = Self { scene, old, new, sorter, fault, rounds, frozen_at: None, is_committed: false };
-        this.on_all(new, |worker, _, clock| worker.await_commit(clock.now()));
+        let keyring = scene.keyring.clone();
+        let new = scene.start_process(|setup| heritage.pass_to(setup, keyring.as_ref()).unwrap());
+        let sorter = Sorter::new(scene.world[new].endpoint.clone(), scene.version);
+        scene.world[new].endpoint.inherit_graces(&scene.world[old].endpoint.graces());
+        let terms = Terms::new(scene.world[new].endpoint.steering(), scene.version);
+        let chunks = sorter.chunks();
+        let mut this = Self { scene, old, new, sorter, terms, fault, rounds, frozen_at: None, is_committed: false };
+        this.on_all(new, |worker, _, clock| worker.await_commit(clock.now(), chunks.clone()));
         this
     }
 
@@ -60,7 +65,7 @@ impl<'a> TakeOver<'a> {
             self.scene.world.kill(self.new);
         }
         if outcome == Err(Failure::Abandoned) {
-            self.scene.world[self.old].endpoint.set_sealed(false);
+            self.terms.abandon(&self.scene.world[self.old].endpoint);
             self.on_all(self.old, |worker, _, clock| worker.resume(clock.now()));
         } else {
             self.scene.world.kill(self.old);
@@ -90,6 +95,7 @@ impl<'a> TakeOver<'a> {
             self.step()?;
             let (world, mut records) = (&mut self.scene.world, Vec::new());
             results.push(world.on_worker(self.old, index, |worker, io, clock| job(worker, io, clock, &mut records)));
+            self.scene.copied_in_freeze += records.len();
             let mut shares = vec![Vec::new(); self.workers(self.new)];
             self.sorter.sort(&records, &mut shares).unwrap();
             self.import(shares);
@@ -123,7 +129,8 @@ impl<'a> TakeOver<'a> {
     }
 
     fn copy_round(&mut self) -> Result<(), Failure> {
-        while self.ask_old(|worker, _, _, out| worker.copy(3_000, out))?.contains(&true) {}
+        let len = self.scene.piece_len;
+        while self.ask_old(|worker, _, _, out| worker.copy(len, out))?.contains(&true) {}
         let mut held = vec![Vec::new(); self.workers(self.new)];
         self.sorter.release(&mut held).unwrap();
         self.import(held);
@@ -131,9 +138,8 @@ impl<'a> TakeOver<'a> {
     }
 
     fn copy_ahead(&mut self) -> Result<(), Failure> {
-        let workers = self.workers(self.new);
-        let steering = self.scene.world[self.old].endpoint.steering().among(workers);
-        self.ask_old(|worker, _, _, _| worker.begin_copying(steering))?;
+        let terms = self.terms.clone();
+        self.ask_old(|worker, _, _, _| worker.begin_copying(terms.clone()))?;
         // Enough for connections to be left for the freeze as restless.
         for _ in 0..self.rounds {
             self.ask_old(|worker, _, _, out| worker.begin_round(out))?;
@@ -143,6 +149,7 @@ impl<'a> TakeOver<'a> {
     }
 
     fn freeze_and_commit(&mut self) -> Result<(), Failure> {
+        self.scene.copied_in_freeze = 0;
         let frozen_at = *self.frozen_at.insert(self.scene.world.now);
         self.ask_old(|worker, io, clock, _| worker.freeze(io, clock))?;
         while self.ask_old(|worker, _, clock, _| worker.apply_queues(clock.now()))?.contains(&true) {}
@@ -160,7 +167,11 @@ impl<'a> TakeOver<'a> {
         self.scene.world[self.new].endpoint.begin_accepting();
         let unread = self.scene.world[self.old].take_unread();
         self.scene.pass_address_to(self.new);
-        self.on_all(self.new, |worker, _, clock| worker.commit(clock.now(), frozen_at));
+        self.on_all(self.new, |worker, io, clock| {
+            // The world tells a worker the date before each job, and a real successor has not read it yet.
+            worker.partition_mut().set_unix_time(clock.now(), 0);
+            worker.commit(io, clock, frozen_at);
+        });
         unread.into_iter().for_each(|datagram| self.scene.world.deliver(datagram));
         self.step()
     }

@@ -2,16 +2,24 @@
 
 use super::{Effects, Entry, Index, Roster};
 use crate::StreamId;
+use crate::connection::Source;
 use crate::endpoint::Key;
+use crate::endpoint::group::Group;
+use crate::endpoint::group::log::{Piece, SEGMENT_LEN};
+use crate::snapshot::chunks::{Exported, has_references, load_pieces, save_pieces};
+use crate::sync::lock;
 use crate::take_over::Unfit;
 use crate::take_over::record::{put_bytes, put_key, take_bytes, take_key};
-use bytes::{Buf, BufMut};
+use crate::wire::Reader;
+use bytes::{Buf, BufMut, Bytes};
 use std::collections::HashMap;
 use std::ops::Range;
 
 const ENDS: u8 = 1;
 const ENDS_WITH_FIN: u8 = 2;
 const AWAITS_ROOM: u8 = 4;
+/// In place of the log's length.
+const IN_PIECES: [u8; 4] = [0xff; 4];
 
 /// A member as it was saved. Offsets count from the start of the saved log.
 struct Owed {
@@ -25,38 +33,72 @@ struct Owed {
 /// A group's log, and the members that are not simply at its head.
 pub(in crate::endpoint::group) struct Backlog<'a> {
     log: &'a [u8],
+    /// The log instead, from version 2.
+    pieces: Vec<Bytes>,
     members: Vec<Owed>,
 }
 
 impl<'a> Backlog<'a> {
     pub fn read(mut from: &'a [u8]) -> Result<Self, Unfit> {
-        let (log, mut members) = (take_bytes(&mut from)?, Vec::new());
+        let (mut pieces, mut members) = (Vec::new(), Vec::new());
+        if let Some(rest) = from.strip_prefix(&IN_PIECES) {
+            from = rest;
+            let keep = |piece: Source<'_>| match piece {
+                Source::Shared(bytes) => pieces.push(bytes.clone()),
+                Source::Borrowed(bytes) => pieces.push(Bytes::copy_from_slice(bytes)),
+            };
+            load_pieces(&mut Reader::new(take_bytes(&mut from)?), keep).ok_or(Unfit::Unreadable)?;
+        }
+        let log = if pieces.is_empty() { take_bytes(&mut from)? } else { &[] };
+        let len = log.len() + pieces.iter().map(Bytes::len).sum::<usize>();
         while !from.is_empty() {
             let name = (take_key(&mut from)?, StreamId(from.try_get_u64()?));
             let (cursor, flags, end) = (from.try_get_u64()?, from.try_get_u8()?, from.try_get_u64()?);
             let offsets = take_bytes(&mut from)?.as_chunks().0.iter().map(|&offset| u64::from_be_bytes(offset));
             let own = Vec::from_iter(offsets).as_chunks().0.iter().map(|&[start, end]| start..end).collect::<Vec<_>>();
-            if own.iter().map(|own| own.end).chain([cursor, end]).any(|offset| offset > log.len() as u64) {
+            if own.iter().map(|own| own.end).chain([cursor, end]).any(|offset| offset > len as u64) {
                 return Err(Unfit::Unreadable);
             }
             members.push(Owed { name, cursor, flags, end, own });
         }
-        Ok(Self { log, members })
+        Ok(Self { log, pieces, members })
+    }
+}
+
+impl Group {
+    /// Has the log's full segments, which never change, copied before the freeze.
+    pub(crate) fn copy_ahead(&self, exported: &mut Exported) {
+        let roster = lock(&self.0.roster);
+        if roster.log.len() >= SEGMENT_LEN as u64 {
+            for piece in roster.pieces(roster.log.head() - roster.log.len()) {
+                if let Piece::Shared(segment) = piece {
+                    exported.cover(&segment, |_, _, _| {});
+                }
+            }
+        }
     }
 }
 
 impl Roster {
+    fn pieces(&self, mut offset: u64) -> impl Iterator<Item = Piece<'_>> {
+        std::iter::from_fn(move || {
+            let piece = (offset < self.log.head()).then(|| self.log.read(offset, self.log.head()))?;
+            offset += piece.source().as_slice().len() as u64;
+            Some(piece)
+        })
+    }
+
     pub fn save(&self, out: &mut Vec<u8>) {
         let head = self.log.head();
-        let start = self.entries.iter().filter_map(|entry| entry.cursor).min().unwrap_or(head);
-        put_bytes(out, |out| {
-            let before = out.len();
-            while let offset = start + (out.len() - before) as u64
-                && offset < head
-            {
-                out.put_slice(self.log.read(offset, head).source().as_slice());
-            }
-        });
+        let mut start = self.entries.iter().filter_map(|entry| entry.cursor).min().unwrap_or(head);
+        if self.log.len() >= SEGMENT_LEN as u64 && has_references() {
+            // From a segment's start, so that the successor's segments can be these.
+            start = head - self.log.len();
+            out.put_slice(&IN_PIECES);
+            put_bytes(out, |out| save_pieces(Vec::from_iter(self.pieces(start)).iter().map(Piece::source), out));
+        } else {
+            put_bytes(out, |out| self.pieces(start).for_each(|piece| out.put_slice(piece.source().as_slice())));
+        }
         for entry @ &Entry { connection, stream, cursor, awaits_room, .. } in &self.entries {
             let Some(cursor) = cursor.filter(|&at| at < head || entry.end().is_some() || awaits_room) else { continue };
             let flag = |flag, holds| if holds { flag } else { 0 };
@@ -92,6 +134,9 @@ impl Roster {
         let members = Vec::from_iter(backlog.members.into_iter().map(place));
         if !members.is_empty() && !backlog.log.is_empty() {
             self.log.append(backlog.log);
+        }
+        if !members.is_empty() {
+            backlog.pieces.into_iter().for_each(|piece| self.log.append(&piece));
         }
         let head = self.log.head();
         at_head.into_values().for_each(|index| self.set_cursor(index, head));

@@ -1,0 +1,38 @@
+//! What the old workers share during one attempt.
+
+use crate::keys::Steering;
+use crate::{Endpoint, Group};
+use std::sync::{Arc, PoisonError, RwLock};
+
+/// One attempt's terms. Clones are the same attempt.
+#[derive(Clone)]
+pub struct Terms {
+    /// The successor's.
+    pub steering: Steering,
+    /// One that the successor reads.
+    pub version: u32,
+    is_abandoned: Arc<RwLock<bool>>,
+}
+
+impl Terms {
+    /// For a successor that steers so.
+    pub fn new(steering: Steering, version: u32) -> Self {
+        Self { steering, version, is_abandoned: Arc::default() }
+    }
+
+    /// A worker that comes late to an abandoned freeze must not close groups that the others use again.
+    pub(crate) fn save(&self, group: &Group, out: &mut Vec<u8>) {
+        let is_abandoned = self.is_abandoned.read().unwrap_or_else(PoisonError::into_inner);
+        if !*is_abandoned {
+            group.save(out);
+        }
+    }
+
+    /// Has the queues and every group take messages again. Call it before any worker
+    /// [resumes](crate::driver::Worker::resume), or that one would acknowledge messages that a group refuses.
+    pub fn abandon(&self, endpoint: &Endpoint) {
+        *self.is_abandoned.write().unwrap_or_else(PoisonError::into_inner) = true;
+        endpoint.set_sealed(false);
+        (0..Endpoint::GROUP_PARTS).flat_map(|part| endpoint.groups_in(part)).for_each(|group| group.resume());
+    }
+}

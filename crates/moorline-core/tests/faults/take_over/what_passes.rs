@@ -1,0 +1,226 @@
+//! What must pass beside the connections themselves, each with an application of its own.
+
+use super::Scene;
+use super::steps::TakeOver;
+use crate::harness::*;
+use bytes::Bytes;
+use moorline_core::driver::EndpointSetup;
+use moorline_core::keys::{Keyring, Secret, Stage};
+use moorline_core::take_over::Terms;
+use moorline_core::{Admission, Handler, Member, Service, Turn};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+const MESSAGE_LEN: usize = 1000;
+
+/// It has every caller prove its address. A stream that begins with `G` is sent the gift, and any other is in one room.
+#[derive(Default)]
+struct Relay {
+    gift: Bytes,
+}
+
+struct Guest {
+    gift: Bytes,
+    member: Option<Member>,
+}
+
+impl Service for Relay {
+    fn accept(&self, _: &mut Turn<'_>) -> Box<dyn Handler> {
+        Box::new(Guest { gift: self.gift.clone(), member: None })
+    }
+
+    fn admit(&self, _: SocketAddr, is_validated: bool) -> Admission {
+        if is_validated { Admission::Accept } else { Admission::Retry }
+    }
+
+    fn restore(&self, turn: &mut Turn<'_>, saved: &[u8]) -> Option<Box<dyn Handler>> {
+        Some(Box::new(Guest { gift: self.gift.clone(), member: (saved == [1]).then(|| turn.rejoin(StreamId(0), 0)) }))
+    }
+}
+
+impl Handler for Guest {
+    fn on_data(&mut self, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], _: bool) -> usize {
+        if self.member.is_none() {
+            if data == b"G" {
+                turn.post_bytes(stream, self.gift.clone()).and_then(|()| turn.finish(stream)).unwrap();
+            } else {
+                self.member = turn.join(stream, &turn.group(0)).ok();
+            }
+            return 1;
+        }
+        let is_published = |message: &&[u8]| self.member.as_ref().unwrap().publish(message).is_ok();
+        data.chunks_exact(MESSAGE_LEN).take_while(is_published).count() * MESSAGE_LEN
+    }
+
+    fn save(&self, out: &mut Vec<u8>) -> bool {
+        out.push(self.member.is_some().into());
+        true
+    }
+}
+
+impl Scene {
+    fn guest(&mut self, configure: fn(&mut EndpointSetup)) -> App {
+        let (host, gateway) = (self.world.add_client(configure), self.world[self.gateway].address);
+        self.world.dial_with(host, gateway, self.world.client_tls())
+    }
+
+    /// A guest whose first stream has had this byte.
+    fn guest_for(&mut self, role: &'static [u8], configure: fn(&mut EndpointSetup)) -> App {
+        let app = self.guest(configure);
+        self.world.expect(SECOND, |_| app.log().confirmed);
+        self.world.turn(&app, |turn| turn.open_stream(Bidirectional).map(|stream| turn.post(stream, role)));
+        self.world.run_for(2 * RTT);
+        app
+    }
+
+    /// Returns how many bytes were copied in the freeze.
+    fn deploy(&mut self) -> usize {
+        assert_eq!(TakeOver::new(self, None).run().0, Ok(()));
+        self.copied_in_freeze
+    }
+
+    fn hold_handshakes(&mut self, span: Micros) {
+        let until = self.world.now + span;
+        for index in 0..self.world[self.gateway].partitions().count() {
+            self.world.on_worker(self.gateway, index, |worker, _, _| worker.hold_handshakes(until));
+        }
+    }
+}
+
+#[test]
+fn a_handshake_that_has_answered_a_retry_and_waits_is_finished_by_the_successor() {
+    let mut scene = Scene::bare(0, Arc::new(Relay::default()), |_| {});
+    scene.hold_handshakes(500 * MS);
+    let app = scene.guest(|_| {});
+    scene.world.run_for(2 * RTT);
+    scene.deploy();
+    scene.world.expect(SECOND, |_| app.log().confirmed || app.error().is_some());
+    assert_eq!(app.error(), None);
+}
+
+#[test]
+fn handshakes_that_a_take_over_holds_back_are_no_overload() {
+    let mut scene = Scene::bare(0, Arc::new(Relay::default()), |setup| setup.partitions = 1);
+    scene.world.on_worker(scene.gateway, 0, |worker, _, _| worker.begin_round(&mut Vec::new()));
+    scene.hold_handshakes(500 * MS);
+    let mut apps = Vec::new();
+    for _ in 0..125 {
+        apps.push(scene.guest(|_| {}));
+        scene.world.run_for(2 * MS);
+    }
+    scene.deploy();
+    scene.world.expect(2 * SECOND, |_| apps.iter().all(|app| app.log().confirmed || app.error().is_some()));
+    apps.iter().for_each(|app| assert_eq!(app.error(), None));
+}
+
+#[test]
+fn bytes_that_many_connections_send_stay_one_copy() {
+    const LEN: usize = 3 << 20;
+    let relay = Relay { gift: pattern(LEN).into() };
+    let mut scene = Scene::bare(0, Arc::new(relay), |setup| setup.config.memory_budget = 32 << 20);
+    scene.world.recording = false;
+    let apps = [(); 20].map(|()| {
+        let app = scene.guest_for(b"G", |_| {});
+        app.log().paused = true;
+        app
+    });
+    for _ in 0..3 {
+        assert!(scene.world[scene.gateway].endpoint.check_room_for_copies(1).is_err());
+        scene.deploy();
+        scene.world.run_for(500 * MS);
+    }
+    apps.iter().for_each(|app| scene.world.resume(app, StreamId(0)));
+    apps.iter().for_each(|app| scene.world.expect_whole(60 * SECOND, app, StreamId(0), LEN));
+}
+
+/// A speaker that only publishes has filled the room, whose listener takes 32 KiB in each round trip.
+fn full_room(version: u32, len: usize) -> (Scene, App) {
+    let mut scene = Scene::bare(0, Arc::new(Relay::default()), |setup| {
+        (setup.config.transport.stream_window, setup.config.transport.stream_window_max) = (256 << 10, 256 << 10);
+    });
+    (scene.version, scene.piece_len, scene.rounds, scene.world.recording) = (version, 128 << 10, 3, false);
+    let slow = |setup: &mut EndpointSetup| {
+        (setup.config.transport.stream_window, setup.config.transport.stream_window_max) = (32 << 10, 32 << 10);
+    };
+    let (listener, speaker) = (scene.guest_for(b"R", slow), scene.guest_for(b"R", |_| {}));
+    scene.world.turn(&speaker, |turn| turn.stop(StreamId(0), 0));
+    scene.world.run_for(3 * RTT);
+    // The room learns of the stop when it has a message for that stream.
+    scene.world.write(&listener, StreamId(0), pattern(MESSAGE_LEN), false);
+    scene.world.run_for(3 * RTT);
+    scene.world.write(&speaker, StreamId(0), pattern(len), false);
+    let gateway = scene.gateway;
+    scene.world.expect(60 * SECOND, |world| world[gateway].count(Metric::HeldBytes) > 16 << 20);
+    // No more bytes are then on their way, whose coming would have the unread ones offered.
+    listener.log().paused = true;
+    scene.world.run_for(10 * RTT);
+    (scene, listener)
+}
+
+#[test]
+fn a_full_room_is_copied_before_the_freeze_and_its_waiting_publisher_goes_on() {
+    const LEN: usize = 30_000 * MESSAGE_LEN;
+    for version in [1, 2] {
+        let (mut scene, listener) = full_room(version, LEN);
+        let copied = scene.deploy();
+        scene.world.resume(&listener, StreamId(0));
+        scene.world.expect(120 * SECOND, |_| listener.read_len(StreamId(0)) == LEN);
+        assert!(listener.read(StreamId(0)).data == pattern(LEN));
+        assert_eq!(copied < 1 << 20, version == 2, "{copied} bytes in the freeze");
+    }
+}
+
+#[test]
+fn a_retired_secret_is_forgotten_on_time_however_often_its_server_is_replaced() {
+    fn keyring(first: Stage, second: Stage) -> Keyring {
+        let secret = |config_id, stage| Secret { config_id, stage, bytes: [config_id; 32] };
+        Keyring::new(vec![secret(0, first), secret(1, second)]).unwrap()
+    }
+    let mut scene =
+        Scene::bare(0, Arc::new(Relay::default()), |setup| setup.keyring = keyring(Stage::Accepted, Stage::Minting));
+    scene.world[scene.gateway].endpoint.set_keyring(&keyring(Stage::Retired, Stage::Minting)).unwrap();
+    for (span, secrets) in [(50, 2), (50, 2), (15, 2), (10, 1)] {
+        scene.world.run_for(span * SECOND);
+        assert_eq!(scene.world[scene.gateway].endpoint.keyring().secrets().len(), secrets);
+        scene.deploy();
+    }
+}
+
+#[test]
+fn a_successor_sends_every_connection_new_ids_for_a_secret_that_it_retires() {
+    let mut scene = Scene::bare(0, Arc::new(Relay::default()), |setup| {
+        let secret = |config_id, stage| Secret { config_id, stage, bytes: [config_id; 32] };
+        setup.keyring = Keyring::new(vec![secret(0, Stage::Minting), secret(1, Stage::Accepted)]).unwrap();
+        (setup.partitions, setup.config.shuffle_per_s) = (1, 0);
+        setup.config.rotate_reset_key_every = std::time::Duration::from_secs(3600);
+    });
+    let _app = scene.guest_for(b"R", |_| {});
+    scene.keyring = Some(Keyring::single([0; 32]));
+    scene.world.quieten();
+    scene.world.wire.clear();
+    scene.deploy();
+    scene.world.run_for(SECOND);
+    let retires = |frame: Frame<'_>| matches!(frame, Frame::RetireConnectionId(_));
+    assert!(scene.world.wire.iter().any(|datagram| datagram.has(retires)));
+}
+
+#[test]
+fn no_group_refuses_a_worker_that_has_resumed_however_late_another_is() {
+    for is_saved_late in [false, true] {
+        let Scene { mut world, gateway, .. } = Scene::bare(0, Arc::new(Relay::default()), |setup| setup.partitions = 2);
+        let endpoint = world[gateway].endpoint.clone();
+        let (terms, rooms) = (Terms::new(endpoint.steering(), 2), Vec::from_iter((0..20).map(|it| endpoint.group(it))));
+        let save = |world: &mut World, index| {
+            world.on_worker(gateway, index, |worker, io, clock| {
+                worker.begin_copying(terms.clone());
+                worker.freeze(io, clock);
+                worker.begin_last_round(&mut Vec::new());
+            });
+        };
+        (0..2 - usize::from(is_saved_late)).for_each(|index| save(&mut world, index));
+        terms.abandon(&endpoint);
+        world.on_worker(gateway, 0, |worker, _, clock| worker.resume(clock.now()));
+        is_saved_late.then(|| save(&mut world, 1));
+        assert!(rooms.iter().all(|room| room.publish(b"hello").is_ok()));
+    }
+}

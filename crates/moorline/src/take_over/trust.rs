@@ -1,0 +1,30 @@
+//! Who may be given the secrets and the connections.
+//!
+//! The line admits only this user's number, and reaches the whole network namespace. Containers that have nothing else in
+//! common often share both. So a caller from another PID namespace must prove that it has a secret already.
+
+use crate::{Keyring, Secret, Stage};
+use moorline_io::Line;
+use ring::hmac;
+use std::io;
+
+pub(super) type Proof = [u8; 32];
+
+/// It has the listener's name, so that one who poses as a server cannot pass the proof on to the true one.
+fn key(line: &Line) -> hmac::Key {
+    hmac::Key::new(hmac::HMAC_SHA256, &[b"moorline take-over proof ", line.name()].concat())
+}
+
+pub(super) fn prove(line: &Line, keyring: Option<&Keyring>) -> Vec<Proof> {
+    let prove = |secret: &Secret| hmac::sign(&key(line), &secret.bytes).as_ref().try_into().expect("it is SHA-256");
+    keyring.into_iter().flat_map(Keyring::secrets).map(prove).collect()
+}
+
+pub(super) fn check(line: &Line, proofs: &[Proof], keyring: &Keyring) -> io::Result<()> {
+    let is_proved = |secret: &Secret| proofs.iter().any(|proof| hmac::verify(&key(line), &secret.bytes, proof).is_ok());
+    let mut secrets = keyring.secrets().iter().filter(|secret| secret.stage != Stage::Retired);
+    let cause =
+        "the successor is in another PID namespace, and does not prove that it has the running server's keyring";
+    let is_trusted = secrets.any(is_proved) || line.is_in_our_pid_namespace();
+    is_trusted.then_some(()).ok_or_else(|| io::Error::other(cause))
+}
