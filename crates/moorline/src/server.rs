@@ -11,7 +11,7 @@ use crate::worker_pool::WorkerPool;
 use moorline_core::driver::{EndpointSetup, Replay, SendStealing, Worker};
 use moorline_core::keys::{Identity, Keyring};
 use moorline_core::tls::ServerTls;
-use moorline_core::{ConfigError, Endpoint, Metric, Service};
+use moorline_core::{ConfigError, Endpoint, Service};
 use moorline_io::{Io, Local, SocketOptions};
 use std::collections::HashMap;
 use std::net::{SocketAddr, TcpListener, UdpSocket};
@@ -361,7 +361,8 @@ impl Server {
     /// Like [`Self::drain`], with the code that clients hear.
     pub fn drain_with_code(&self, per_second: u32, deadline: Duration, code: u64) {
         self.endpoint().drain(per_second, deadline, code);
-        let is_empty = || self.pool.is_finished() && self.endpoint().total(Metric::Connections) == 0;
+        // Only the directory counts a connection that is between two workers.
+        let is_empty = || self.pool.is_finished() && self.endpoint().is_idle();
         while !is_empty() && !self.pool.has_left() {
             thread::sleep(Duration::from_millis(5));
         }

@@ -243,6 +243,10 @@ impl<O: Queued, M> Directory<O, M> {
         free.are_all()
     }
 
+    pub fn is_empty(&self) -> bool {
+        lock(&self.free).are_all()
+    }
+
     pub fn is_full(&self) -> bool {
         let free = lock(&self.free);
         free.returned.is_empty() && free.never_used >= self.capacity
@@ -279,7 +283,7 @@ impl<O: Queued, M> Directory<O, M> {
         if queue.has_already(&operation) {
             return Ok(());
         }
-        if !queue.make_room(cost, &self.memory) {
+        if !queue.make_room(&operation, &self.memory) {
             return Err(Refusal::Full);
         }
         if state.has(State::SCHEDULED) && !matches!(cost, Cost::Last) {

@@ -155,6 +155,7 @@ struct Shared {
     settings: Mutex<Settings>,
     settings_version: AtomicU64,
     accepting: AtomicBool,
+    drain_code: std::sync::OnceLock<u64>,
     /// Weak, because a service may hold connections, which hold the endpoint.
     service: Option<Weak<dyn Service>>,
     stopped: AtomicBool,
@@ -203,6 +204,7 @@ impl Endpoint {
             charged: Arc::default(),
             groups: group::Registry::default(),
             settings_version: AtomicU64::new(0),
+            drain_code: Default::default(),
             accepting: AtomicBool::new(service.is_some() && inherited.is_none()),
             service: service.as_ref().map(Arc::downgrade),
             stopped: AtomicBool::new(false),
@@ -250,15 +252,26 @@ impl Endpoint {
     /// Stops accepting, and closes connections gracefully with `code`: `per_second` of them, or more if
     /// the deadline needs it. Handshakes and requests that are under way finish first, and a connection is served as usual
     /// until it is closed. Requests have until 200 ms before the deadline, or an eighth of it if that is less. What is left
-    /// at the deadline is aborted.
+    /// at the deadline is aborted. A further call can only bring the deadline forward or raise the rate,
+    /// and the first code stands.
     pub fn drain(&self, per_second: u32, deadline: Duration, code: u64) {
+        let code = *self.0.drain_code.get_or_init(|| code);
         self.stop_accepting();
         self.tell_all(|| Mail::Drain { per_second, deadline, code });
+    }
+
+    pub(crate) fn drain_code(&self) -> Option<u64> {
+        self.0.drain_code.get().copied()
     }
 
     /// Waits until no connection is left, not even one that is in its handshake or still repeats its close.
     pub fn poll_idle(&self, context: &mut Context<'_>) -> Poll<()> {
         if self.directory().is_idle(context.waker()) { Poll::Ready(()) } else { Poll::Pending }
+    }
+
+    #[doc(hidden)]
+    pub fn is_idle(&self) -> bool {
+        self.directory().is_empty()
     }
 
     /// Ends every connection now, telling its peer.

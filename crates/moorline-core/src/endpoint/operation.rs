@@ -153,6 +153,10 @@ impl Queued for Operation {
     fn repeats(&self, earlier: &Self) -> bool {
         matches!((self, earlier), (Self::Overflow(stream), Self::Overflow(other)) if stream == other)
     }
+
+    fn shares_backlog(&self, earlier: &Self) -> bool {
+        self.posts_to() == earlier.posts_to()
+    }
 }
 
 impl Connection {

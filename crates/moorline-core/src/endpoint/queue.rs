@@ -5,7 +5,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// Posted bytes that may wait for an owner that has fallen behind.
 const POSTED_MAX: u32 = 16 << 20;
-/// The same while all queues together hold half of the budget.
+/// A stream's largest post does not count against that if it is larger than this, as in its backlog. Otherwise one large
+/// message would have the next post refused, whatever its stream.
+const LARGE: usize = 64 << 10;
+/// [`POSTED_MAX`] while all queues together hold half of the budget.
 const POSTED_MAX_UNDER_PRESSURE: u32 = 256 << 10;
 /// The same for datagrams to send, and for packets that reached another partition.
 const DROPPABLE_MAX: u32 = 256 << 10;
@@ -45,6 +48,11 @@ pub(crate) trait Queued {
 
     /// Whether this adds nothing to an `earlier` one. Only control operations are asked.
     fn repeats(&self, earlier: &Self) -> bool;
+
+    /// Whether both are posts to one stream.
+    fn shares_backlog(&self, _earlier: &Self) -> bool {
+        true
+    }
 }
 
 /// What all of an endpoint's queues hold.
@@ -92,13 +100,15 @@ impl<O: Queued> Queue<O> {
     }
 
     /// Returns false if the operation must be refused.
-    pub fn make_room(&mut self, cost: Cost, memory: &QueueMemory) -> bool {
+    pub fn make_room(&mut self, operation: &O, memory: &QueueMemory) -> bool {
         let add = |used: u32, size: usize| used.saturating_add(size.try_into().unwrap_or(u32::MAX));
-        match cost {
+        match operation.cost() {
             Cost::Reserved(_) | Cost::Last => true,
             Cost::Control(_) => self.operations.len() < OPERATIONS_MAX,
             Cost::Posted(size) => {
                 let is_pressed = self.posted >= POSTED_MAX_UNDER_PRESSURE && memory.total() >= memory.pressure_from;
+                let is_spared = size > LARGE && self.posted < POSTED_MAX && memory.total() < memory.pressure_from;
+                let size = if is_spared { size.min(self.largest_beside(operation)) } else { size };
                 let fits = self.posted < POSTED_MAX && !is_pressed;
                 self.posted = if fits { add(self.posted, size) } else { u32::MAX };
                 fits
@@ -109,6 +119,12 @@ impl<O: Queued> Queue<O> {
                 fits
             }
         }
+    }
+
+    #[cold]
+    fn largest_beside(&self, post: &O) -> usize {
+        let earlier = self.operations.iter().filter(|earlier| post.shares_backlog(earlier));
+        earlier.map(|it| if let Cost::Posted(size) = it.cost() { size } else { 0 }).fold(LARGE, usize::max)
     }
 
     pub fn push(&mut self, operation: O, memory: &QueueMemory) {

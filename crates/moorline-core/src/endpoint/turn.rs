@@ -268,6 +268,12 @@ impl<'a> Turn<'a> {
         self.connection.abort(self.cx, code, reason);
     }
 
+    /// The code of the endpoint's drain, once one has begun.
+    #[doc(hidden)]
+    pub fn drain_code(&self) -> Option<u64> {
+        self.cx.endpoint().drain_code()
+    }
+
     /// Whether this end has begun to close the connection, or it has ended.
     pub fn is_closing(&self) -> bool {
         !self.connection.is_open()

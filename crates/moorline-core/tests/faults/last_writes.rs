@@ -82,3 +82,15 @@ fn a_post_that_a_members_fin_has_overtaken_resets_the_stream() {
     world.quieten();
     assert_eq!(client.read_end(stream), Some(Err(ReadError::Reset(0))));
 }
+
+#[test]
+fn a_large_post_that_waits_in_the_queue_resets_no_other_stream() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let streams = [17_000_000, 17_000_000, 2].map(|len| (world.open(&server), len));
+    streams.iter().for_each(|&(stream, len)| server.connection.post(stream, pattern(len).into()).unwrap());
+    world.recording = false;
+    for (stream, len) in streams {
+        server.connection.finish(stream).unwrap();
+        world.expect_whole(10 * SECOND, &client, stream, len);
+    }
+}

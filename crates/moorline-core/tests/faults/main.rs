@@ -13,6 +13,7 @@ mod crowding;
 mod datagram_floods;
 mod deaf_peers;
 mod drained_requests;
+mod drained_transfers;
 mod drains;
 mod early_writes;
 mod failover;

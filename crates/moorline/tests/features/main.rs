@@ -1,5 +1,6 @@
 //! The optional features on real sockets, each through handles and through handlers.
 
+mod drains;
 mod ecn;
 mod handlers;
 mod logs;

@@ -104,10 +104,11 @@ impl Lifecycle {
     pub fn check_requests(
         &mut self,
         now: Instant,
-        requests: impl FnOnce() -> Requests,
+        requests: impl FnOnce() -> (Requests, u64),
     ) -> Option<(Verdict, CloseFrame)> {
         let Phase::WindingDown(winding) = &mut self.0 else { return None };
-        Some((winding.0.check(now, requests()), winding.1.clone()))
+        let (requests, moved) = requests();
+        Some((winding.0.check(now, requests, moved), winding.1.clone()))
     }
 
     pub fn flush(&mut self, frame: CloseFrame, manner: Manner, deadline: Instant) {

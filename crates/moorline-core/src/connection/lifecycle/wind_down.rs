@@ -1,5 +1,7 @@
 //! A drain's hold on one connection, which is served as usual until its requests have finished.
 
+use super::Phase;
+use crate::connection::Connection;
 use crate::connection::streams::Requests;
 use crate::snapshot::saved;
 use crate::{Instant, MILLISECOND, Micros, SECOND};
@@ -8,11 +10,17 @@ use crate::{Instant, MILLISECOND, Micros, SECOND};
 pub(in crate::connection) const ANSWER_TIME: Micros = SECOND;
 /// Looking at every stream after every packet would cost more than waiting for this.
 const CHECK_INTERVAL: Micros = 100 * MILLISECOND;
+/// More than this in one [`ANSWER_TIME`] is a transfer. A match's messages are far less.
+const TRANSFER_MIN: u64 = 32 << 10;
 
 pub(super) struct WindDown {
     began: Instant,
     deadline: Instant,
     pub next_check: Instant,
+    /// When the present count of bytes began, and how many had moved by then.
+    counting_from: Option<(Instant, u64)>,
+    /// A writer wants no admission while it reads its source, so one look says little.
+    transfer_seen_at: Option<Instant>,
 }
 
 pub(in crate::connection) enum Verdict {
@@ -24,22 +32,46 @@ pub(in crate::connection) enum Verdict {
 
 impl WindDown {
     pub fn new(now: Instant, deadline: Instant) -> Self {
-        Self { began: now, deadline, next_check: now }
+        Self { began: now, deadline, next_check: now, counting_from: None, transfer_seen_at: None }
     }
 
-    pub fn check(&mut self, now: Instant, requests: Requests) -> Verdict {
+    fn is_transferring(&mut self, now: Instant, requests: Requests, moved: u64) -> bool {
+        let (since, before) = *self.counting_from.get_or_insert((now, moved));
+        let has_moved_much = moved.saturating_sub(before) >= TRANSFER_MIN;
+        if has_moved_much || now - since >= ANSWER_TIME {
+            self.counting_from = Some((now, moved));
+        }
+        if has_moved_much || requests == Requests::HeldBack {
+            self.transfer_seen_at = Some(now);
+        }
+        self.transfer_seen_at.is_some_and(|at| now - at < ANSWER_TIME)
+    }
+
+    /// `moved` is all the stream bytes that have been sent and read.
+    pub fn check(&mut self, now: Instant, requests: Requests, moved: u64) -> Verdict {
+        let is_transferring = self.is_transferring(now, requests, moved);
         let serves_until = match requests {
             Requests::None => now,
-            Requests::Possible => self.deadline.min(self.began + ANSWER_TIME),
-            Requests::UnderWay => self.deadline,
+            Requests::Possible if !is_transferring => self.deadline.min(self.began + ANSWER_TIME),
+            Requests::Possible | Requests::UnderWay | Requests::HeldBack => self.deadline,
         };
         self.next_check = serves_until.min(now + CHECK_INTERVAL);
         match requests {
             _ if now < serves_until => Verdict::Serve,
-            Requests::UnderWay => Verdict::CutShort,
+            Requests::UnderWay | Requests::HeldBack => Verdict::CutShort,
             Requests::None | Requests::Possible => Verdict::Close,
         }
     }
 }
 
-saved!(WindDown { began, deadline, next_check });
+impl Connection {
+    /// A second drain has brought the first one's deadline forward.
+    pub fn serve_only_until(&mut self, deadline: Instant) {
+        if let Phase::WindingDown(winding) = &mut self.lifecycle.0 {
+            let WindDown { deadline: old, next_check, .. } = &mut winding.0;
+            (*old, *next_check) = (deadline.min(*old), deadline.min(*next_check));
+        }
+    }
+}
+
+saved!(WindDown { began, deadline, next_check } afresh { counting_from: None, transfer_seen_at: None });

@@ -8,9 +8,11 @@ use crate::{ConnectionError, Direction, SendError, StreamId};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Requests {
     None,
-    /// A stream that stays open both ways may hold a message that has not been answered.
+    /// A stream that stays open has lately been used, and may be about to carry more.
     Possible,
     UnderWay,
+    /// The same, with bytes that wait for admission.
+    HeldBack,
 }
 
 impl Streams {
@@ -67,21 +69,29 @@ impl Streams {
         }
     }
 
-    /// An upload counts as under way until it has paused for `pause_ms`.
-    pub fn requests(&self, pause_ms: u32) -> Requests {
+    /// An upload counts as under way until it has paused for `pause_ms`. Also gives the bytes moved so far.
+    pub fn requests(&self, pause_ms: u32) -> (Requests, u64) {
         let of = |stream @ Stream { id, send, receive, .. }: &Stream| {
             let owes_answer = id.direction() == Direction::Bidirectional && send.check_open().is_ok();
             let is_recent = self.growth.now_ms.wrapping_sub(stream.waiting_since) < pause_ms;
             let is_upload = receive.highest() > 0 && !receive.size_is_final() && send.written() == 0 && is_recent;
-            if send.wants_admission() || is_upload || (owes_answer && receive.size_is_final()) {
+            let is_sending = send.check_open().is_ok() && send.written() > 0;
+            let is_receiving =
+                receive.highest() > 0 && (owes_answer || receive.is_arriving(self.growth.now_ms, pause_ms));
+            if send.wants_admission() {
+                Requests::HeldBack
+            } else if is_upload
+                || receive.held() > receive.held_behind_gap()
+                || (owes_answer && receive.size_is_final())
+            {
                 Requests::UnderWay
-            } else if owes_answer && receive.highest() > 0 && is_recent {
+            } else if (is_sending || is_receiving) && is_recent {
                 Requests::Possible
             } else {
                 Requests::None
             }
         };
         let compacted = self.compacted.owes_answer().then_some(Requests::UnderWay);
-        self.table.streams().iter().map(of).chain(compacted).max().unwrap_or(Requests::None)
+        (self.table.streams().iter().map(of).chain(compacted).max().unwrap_or(Requests::None), self.moved())
     }
 }

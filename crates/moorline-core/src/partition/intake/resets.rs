@@ -44,7 +44,7 @@ impl ResetLimiter {
 impl Partition {
     /// Answers a datagram of `trigger_size` bytes. The reset is smaller, so that no loop can last.
     pub(super) fn answer_with_reset(&mut self, route: Route, id: &[u8], trigger_size: usize, out: &mut Outbox) {
-        if trigger_size <= ResetToken::RESET_SIZE_MIN {
+        if trigger_size <= ResetToken::RESET_SIZE_MIN || self.has_just_stopped() {
             self.cx.metrics.count(Metric::DroppedUnroutable);
         } else if self.intake.reset_limiter.allows(self.cx.now, route.remote) {
             self.send_reset(route, id, SIZE_MAX.min(trigger_size - 1), out);

@@ -9,6 +9,7 @@ use std::time::Duration;
 const STEP: Micros = 10 * MILLISECOND;
 /// The end of a drain, in which connections that still have requests under way are flushed.
 const LAST_FLUSH: Micros = 200 * MILLISECOND;
+const CLOSES_ANSWERED_WITHIN: Micros = SECOND;
 const REASON: &str = "the server is draining";
 
 pub(super) struct Drain {
@@ -18,6 +19,7 @@ pub(super) struct Drain {
     rate: (u64, Micros),
     /// Each is then served until this time while it has requests under way.
     serves_until: Instant,
+    per_second: u32,
     code: u64,
     taken: u64,
     cursor: u32,
@@ -32,8 +34,15 @@ fn cut_off(connection: &mut Connection, cx: &mut Context, code: u64) {
 }
 
 impl Partition {
-    pub(in crate::partition) fn begin_drain(&mut self, per_second: u32, deadline: Duration, code: u64) {
-        let (now, period) = (self.cx.now, micros(deadline));
+    /// A second drain can only hasten the first.
+    pub(in crate::partition) fn begin_drain(&mut self, mut per_second: u32, deadline: Duration, code: u64) {
+        let (now, mut period) = (self.cx.now, micros(deadline));
+        if let Some(first) = &self.upkeep.drain {
+            if first.deadline <= now + period && first.per_second >= per_second {
+                return;
+            }
+            (period, per_second) = (period.min(first.deadline - now), per_second.max(first.per_second));
+        }
         let count = self.connections.len().max(1) as u64;
         // The last quarter of the time is left for requests to finish, and for the last closes to be acknowledged.
         let needed = (count, (period / 4 * 3).max(1));
@@ -42,8 +51,11 @@ impl Partition {
         let rate = if spread < needed.1 { asked } else { needed };
         let serves_until = now + (period - LAST_FLUSH.min(period / 8));
         let deadline = now + period;
-        self.upkeep.drain =
-            Some(Drain { began: now, deadline, rate, serves_until, code, taken: 0, cursor: 0, next_step: now });
+        let drain =
+            Drain { began: now, deadline, rate, serves_until, per_second, code, taken: 0, cursor: 0, next_step: now };
+        if self.upkeep.drain.replace(drain).is_some_and(|first| first.serves_until > serves_until) {
+            self.for_all(|connection, _| connection.serve_only_until(serves_until));
+        }
     }
 
     pub(super) fn continue_drain(&mut self) {
@@ -70,7 +82,14 @@ impl Partition {
 
     pub(in crate::partition) fn stop(&mut self) {
         self.stopped = true;
+        self.upkeep.answers_closes_until = self.cx.now + CLOSES_ANSWERED_WITHIN;
         self.for_all(Connection::stop);
+    }
+
+    /// Whether a packet for a dead connection may be the answer to a close whose closing period was skipped. Some stacks
+    /// would let a reset replace that close's code (RFC 9000 10.2).
+    pub(in crate::partition) fn has_just_stopped(&self) -> bool {
+        self.cx.now < self.upkeep.answers_closes_until
     }
 
     /// Ends a connection that moved here after the partition stopped, in the same way as the partition's own.

@@ -25,6 +25,7 @@ pub(super) struct Upkeep {
     hints_until: Instant,
     balance: balance::Balance,
     drain: Option<drain::Drain>,
+    answers_closes_until: Instant,
 }
 
 impl Upkeep {
@@ -38,6 +39,7 @@ impl Upkeep {
             hints_until: Instant::default(),
             balance: balance::Balance::default(),
             drain: None,
+            answers_closes_until: Instant::default(),
         }
     }
 }

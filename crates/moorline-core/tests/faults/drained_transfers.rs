@@ -1,0 +1,112 @@
+//! A drain lets transfers finish, and a second drain never puts the first off.
+
+use crate::harness::*;
+use std::time::Duration;
+
+const CODE: u64 = 7;
+
+fn is_told(client: &App) -> bool {
+    matches!(client.error(), Some(ConnectionError::PeerClosed { code: CODE, .. }))
+}
+
+fn drain(world: &mut World, per_second: u32, seconds: u64) {
+    world[SERVER].endpoint.drain(per_second, Duration::from_secs(seconds), CODE);
+}
+
+/// Posts a [`pattern`] at 100 KB/s for 5 s, which the path takes at once, and finishes the stream.
+fn trickle(world: &mut World, sender: &App, stream: StreamId, mut meanwhile: impl FnMut(&mut World, usize)) -> usize {
+    for (index, piece) in pattern(500_000).chunks(1000).enumerate() {
+        _ = sender.connection.post(stream, piece.to_vec().into());
+        world.run_for(10 * MS);
+        meanwhile(world, index);
+    }
+    _ = sender.connection.finish(stream);
+    500_000
+}
+
+#[test]
+fn a_download_that_waits_for_its_source_finishes() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = world.open(&server);
+    let len = trickle(&mut world, &server, stream, |world, index| _ = (index == 50).then(|| drain(world, 1000, 60)));
+    world.expect_whole(SECOND, &client, stream, len);
+    world.expect(300 * MS, |_| is_told(&client));
+}
+
+#[test]
+fn an_upload_finishes_although_the_server_has_said_go_on() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = world.turn(&client, |turn| turn.open_stream(Bidirectional)).unwrap();
+    let len = trickle(&mut world, &client, stream, |world, index| match index {
+        10 => world.write(&server, stream, pattern(7), false),
+        50 => drain(world, 1000, 60),
+        _ => {}
+    });
+    world.expect_whole(SECOND, &server, stream, len);
+}
+
+#[test]
+fn bytes_that_were_acknowledged_and_are_still_unread_hold_the_close() {
+    // The first fills the window. The last has arrived whole.
+    for len in [300_000, 100] {
+        let (mut world, client, server) = World::connected(|_| {});
+        server.log().paused = true;
+        let stream = world.upload(&client, len);
+        world.quieten();
+        drain(&mut world, 1000, 60);
+        world.run_for(3 * SECOND);
+        world.resume(&server, stream);
+        world.expect_whole(SECOND, &server, stream, len);
+        world.expect(300 * MS, |_| is_told(&client));
+    }
+}
+
+#[test]
+fn ticks_hold_the_close_for_only_a_second() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = world.open(&server);
+    for tick in 0..70 {
+        _ = server.connection.post(stream, pattern(200).into());
+        world.run_for(20 * MS);
+        _ = (tick == 10).then(|| drain(&mut world, 1000, 60));
+    }
+    assert!(is_told(&client));
+}
+
+#[test]
+fn a_drain_that_is_asked_for_again_and_again_keeps_its_rate_and_its_deadline() {
+    let (mut world, quiet, _) = World::connected(|_| {});
+    let (stuck, server) = world.connect();
+    stuck.log().paused = true;
+    world.upload(&server, 1_000_000);
+    for _ in 0..610 {
+        drain(&mut world, 100, 3);
+        world.run_for(5 * MS);
+    }
+    assert!(is_told(&quiet) && is_told(&stuck));
+}
+
+#[test]
+fn a_second_drain_with_less_time_still_flushes_before_its_deadline() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = world.turn(&client, |turn| turn.open_stream(Bidirectional)).unwrap();
+    world.write(&client, stream, pattern(10), true);
+    world.quieten();
+    drain(&mut world, 1000, 60);
+    world.run_for(SECOND);
+    drain(&mut world, 1000, 2);
+    world.expect(1900 * MS, |_| is_told(&client));
+    assert_eq!(server.error(), Some(ConnectionError::Closed { delivered: true }));
+}
+
+#[test]
+fn an_endpoint_that_has_just_shut_down_resets_no_answer_to_its_own_close() {
+    let (mut world, raw, client) = World::with_raw_server(|_| {}, |_| {});
+    client.connection.close(42, "").unwrap();
+    world.run_for(2 * MS);
+    world[CLIENT].endpoint.shut_down();
+    world.run_for(RTT / 2);
+    world[raw].send(&[Frame::ApplicationClose { code: 0, reason: &[b' '; 40] }]);
+    world.quieten();
+    assert_eq!(world[CLIENT].count(Metric::ResetsSent), 0);
+}
