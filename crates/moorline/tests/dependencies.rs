@@ -36,3 +36,14 @@ fn no_library_allows_an_older_dependency_than_it_is_tested_with() {
         );
     }
 }
+
+/// Otherwise the first reading of the clock crashes under valgrind.
+#[cfg(target_os = "linux")]
+#[test]
+fn the_clock_is_found_through_the_c_library() {
+    let arguments =
+        "tree --offline --locked -p moorline --no-default-features --edges normal --prefix none --format {p}:{f}";
+    let tree =
+        String::from_utf8(Command::new(env!("CARGO")).args(arguments.split(' ')).output().unwrap().stdout).unwrap();
+    assert!(tree.lines().any(|line| line.starts_with("rustix v") && line.contains("use-libc-auxv")), "{tree}");
+}

@@ -6,6 +6,7 @@ mod support;
 
 use moorline::{Driver, Metric, Next, now};
 use std::net::UdpSocket;
+use std::os::fd::AsRawFd;
 use std::thread;
 use std::time::Duration;
 use support::ANY_PORT;
@@ -47,12 +48,8 @@ fn a_supplied_socket_that_its_host_makes_blocking_again_blocks_nothing() {
 fn a_download_arrives_on_a_supplied_socket_that_reports_timestamps() {
     let (server, socket) = (server().serve(ANY_PORT, echo).unwrap(), UdpSocket::bind(ANY_PORT).unwrap());
     let stamping = (libc::SOF_TIMESTAMPING_RX_SOFTWARE | libc::SOF_TIMESTAMPING_SOFTWARE) as libc::c_int;
-    for (name, value) in [(libc::SO_TIMESTAMPNS, 1), (libc::SO_TIMESTAMPING, stamping)] {
-        let descriptor = std::os::fd::AsRawFd::as_raw_fd(&socket);
-        // SAFETY: the kernel only reads the four bytes of `value`.
-        let result = unsafe { libc::setsockopt(descriptor, libc::SOL_SOCKET, name, (&raw const value).cast(), 4) };
-        assert_eq!(result, 0);
-    }
+    set_option(&socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, 1);
+    set_option(&socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPING, stamping);
     let client = client().adopt(socket).unwrap();
     Phone::connect(&client, server.local_addr()).expect_echo(1_000_000);
     assert_eq!(client.endpoint().metrics(0).get(Metric::DroppedUndecryptable), 0);
@@ -63,4 +60,33 @@ fn a_supplied_socket_must_be_for_udp() {
     let socket = std::os::fd::OwnedFd::from(std::net::TcpListener::bind(ANY_PORT).unwrap());
     let error = client().adopt(socket.into()).unwrap_err();
     assert!(error.to_string().contains("not a UDP socket"), "{error}");
+}
+
+#[test]
+fn a_supplied_socket_that_has_a_lasting_condition_still_works_and_lets_its_worker_sleep() {
+    let spoils: [fn(&UdpSocket); 2] = [
+        // As Mono does before it closes its own. It fails, and takes effect.
+        |socket| _ = socket2::SockRef::from(socket).shutdown(std::net::Shutdown::Read),
+        |socket| {
+            set_option(socket, libc::IPPROTO_IP, libc::IP_RECVERR, 1);
+            let closed = UdpSocket::bind(ANY_PORT).unwrap().local_addr().unwrap();
+            socket.send_to(&[0], closed).unwrap();
+        },
+    ];
+    for (spoil, portable) in spoils.into_iter().flat_map(|spoil| [(spoil, false), (spoil, true)]) {
+        let (server, socket) = (server().serve(ANY_PORT, echo).unwrap(), UdpSocket::bind(ANY_PORT).unwrap());
+        let builder = client().portable_sockets(portable);
+        let (client, mut drivers) = builder.adopt_hosted(socket.try_clone().unwrap()).unwrap();
+        spoil(&socket);
+        eventually(|| sleeps(&mut drivers[0]));
+        let worker = thread::spawn(move || drivers[0].run());
+        Phone::connect(&client, server.local_addr()).expect_echo(100_000);
+        drop(client);
+        worker.join().unwrap();
+    }
+}
+
+fn set_option(socket: &UdpSocket, level: libc::c_int, name: libc::c_int, value: libc::c_int) {
+    // SAFETY: the kernel only reads the four bytes of `value`.
+    assert_eq!(unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, (&raw const value).cast(), 4) }, 0);
 }

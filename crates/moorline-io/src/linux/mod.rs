@@ -11,6 +11,7 @@ pub(crate) mod netlink;
 mod port;
 mod steering;
 mod tcp;
+mod watch;
 
 pub(crate) use group::open_group;
 pub use line::{Line, LineListener, Message};
@@ -31,6 +32,7 @@ use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::task::{Wake, Waker};
 use std::time::Duration;
+use watch::Watched;
 
 struct EventWaker(OwnedFd);
 
@@ -53,7 +55,7 @@ pub(crate) struct Linux {
 }
 
 impl Backend for Linux {
-    type Socket = Socket;
+    type Socket = Watched;
 
     fn new(options: SocketOptions) -> io::Result<Self> {
         Ok(Self {
@@ -64,15 +66,15 @@ impl Backend for Linux {
         })
     }
 
-    fn adopt(socket: Socket) -> Socket {
-        socket
+    fn adopt(socket: Socket) -> Watched {
+        Watched::new(socket)
     }
 
-    fn receive(&mut self, socket: &Socket, batch: &mut ReceiveBatch) -> io::Result<()> {
+    fn receive(&mut self, Watched { socket, .. }: &Watched, batch: &mut ReceiveBatch) -> io::Result<()> {
         self.batch.receive(socket, self.reads_control, batch)
     }
 
-    fn send(&mut self, socket: &Socket, is_v6: bool, transmits: &[Transmit<'_>]) -> io::Result<usize> {
+    fn send(&mut self, Watched { socket, .. }: &Watched, is_v6: bool, transmits: &[Transmit<'_>]) -> io::Result<usize> {
         self.batch.send(socket, is_v6, transmits)
     }
 
@@ -81,14 +83,17 @@ impl Backend for Linux {
         let flag = |flag, is_wanted| if is_wanted { flag } else { PollFlags::empty() };
         let wanted = |it: &Entry<Self>| flag(PollFlags::IN, it.interest.read) | flag(PollFlags::OUT, it.interest.write);
         // A socket is reported for its errors even with no flags, so an unwanted one is left out.
-        let sockets = entries.iter().filter(|it| !wanted(it).is_empty()).map(|it| PollFd::new(&it.socket, wanted(it)));
         let own = [PollFd::new(&self.waker.0, PollFlags::IN), PollFd::new(&self.timer, PollFlags::IN)];
-        let mut watched: SmallVec<[_; 6]> = own.into_iter().chain(sockets).collect();
+        let mut watched: SmallVec<[_; 6]> = own.into_iter().collect();
+        for (wanted, entry) in entries.iter_mut().map(|it| (wanted(it), it)).filter(|it| !it.0.is_empty()) {
+            let (descriptor, flags) = entry.socket.prepare(wanted)?;
+            watched.push(PollFd::from_borrowed_fd(descriptor, flags));
+        }
         self.timer.set_after(timeout)?;
         poll(&mut watched, None)?;
         let found: SmallVec<[_; 6]> = watched.into_iter().map(|watched| watched.revents()).collect();
         for (entry, found) in entries.iter_mut().filter(|it| !wanted(it).is_empty()).zip(&found[2..]) {
-            entry.is_known_empty = entry.interest.read && found.difference(PollFlags::OUT).is_empty();
+            entry.is_known_empty = entry.socket.on_polled(wanted(entry), *found)?;
         }
         if !found[0].is_empty() {
             rustix::io::read(&self.waker.0, &mut [0; 8])?;
@@ -100,11 +105,11 @@ impl Backend for Linux {
         self.waker.clone().into()
     }
 
-    fn can_segment(socket: &Socket) -> bool {
+    fn can_segment(Watched { socket, .. }: &Watched) -> bool {
         options::can_segment(socket)
     }
 
-    fn stats(socket: &Socket) -> SocketStats {
+    fn stats(Watched { socket, .. }: &Watched) -> SocketStats {
         options::stats(socket).unwrap_or_default()
     }
 }
