@@ -115,7 +115,7 @@ typedef int32_t MoorlineEventKind;
 // Start from zeros, which are the defaults, and set `size` to its sizeof. Later releases only add fields at the end.
 typedef struct {
   uint32_t size;
-  // 1 to start no thread. All work is then done inside `moorline_client_poll`.
+  // 1 to start no thread. All work is then done inside `moorline_client_poll`, the system's check of a certificate too.
   uint32_t host_thread;
   // 0 for 30 s. Keep-alives start at a third of it.
   uint32_t idle_timeout_ms;
@@ -194,7 +194,8 @@ MoorlineStatus moorline_client_rebind_socket(MoorlineClient client, uint64_t soc
 // client's thread has ended: at once, or within 250 ms if the socket is blocked.
 MoorlineStatus moorline_client_free(MoorlineClient client);
 
-// Frees every client, as before a game reloads its scripts. The library can be used again afterwards.
+// Frees every client, and waits for every thread to end, as before a game reloads its scripts. The library can be used
+// again afterwards.
 void moorline_shutdown(void);
 
 // Starts a connection to `address`, such as "192.0.2.1:4433", whose certificate must be valid for `server_name`.

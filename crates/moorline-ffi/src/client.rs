@@ -5,6 +5,7 @@ use crate::edge;
 use crate::events::{Event, Woken};
 use crate::failover::FailoverEntry;
 use crate::registry::{self, Client, Object, Registry, call};
+use crate::stack::SpareStack;
 use crate::status::{Result, Status, WOULD_BLOCK};
 use moorline::{ClientBuilder, ClientTls, ClientTlsBuilder, Driver, EndpointConfig, Next};
 use std::ffi::c_char;
@@ -18,7 +19,7 @@ const STEPS_PER_POLL: usize = 64;
 #[repr(C)]
 pub struct Config {
     pub size: u32,
-    /// 1 to start no thread. All work is then done inside `moorline_client_poll`.
+    /// 1 to start no thread. All work is then done inside `moorline_client_poll`, the system's check of a certificate too.
     pub host_thread: u32,
     /// 0 for 30 s. Keep-alives start at a third of it.
     pub idle_timeout_ms: u32,
@@ -43,6 +44,7 @@ pub struct ClientEntry {
     pub woken: Woken,
     /// Empty if the client has its own thread.
     drivers: Vec<Driver>,
+    stack: SpareStack,
 }
 
 fn trust(authorities: Option<&str>, pinned: Option<&str>) -> Result<ClientTlsBuilder> {
@@ -76,8 +78,9 @@ unsafe fn start(config: &Config) -> Result<(moorline::Client, Vec<Driver>)> {
     if config.handshake_timeout_ms != 0 {
         settings.transport.handshake_timeout = Duration::from_millis(config.handshake_timeout_ms);
     }
-    let builder = || -> ClientBuilder { moorline::Client::builder(tls.clone()).config(settings.clone()) };
     let (is_hosted, threaded) = (config.host_thread != 0, |client| (client, Vec::new()));
+    let builder =
+        || -> ClientBuilder { moorline::Client::builder(tls.clone()).config(settings.clone()).tls_threads(!is_hosted) };
     let bind = |address| if is_hosted { builder().bind_hosted(address) } else { builder().bind(address).map(threaded) };
     Ok(match address? {
         _ if config.has_socket != 0 => {
@@ -94,9 +97,11 @@ unsafe fn start(config: &Config) -> Result<(moorline::Client, Vec<Driver>)> {
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn moorline_client_new(config: *const Config, client: *mut Client) -> Status {
     edge::call(|| {
+        let mut stack = SpareStack::default();
         // SAFETY: the header's rule for pointers, and a `Config` has only integers and pointers.
-        let (handle, (client, drivers)) = unsafe { (edge::out(client)?, start(&edge::read_sized(config)?)?) };
-        let entry = Box::new(ClientEntry { client, woken: Woken::default(), drivers });
+        let (handle, (client, drivers)) =
+            unsafe { (edge::out(client)?, stack.run(|| start(&edge::read_sized(config)?))?) };
+        let entry = Box::new(ClientEntry { client, woken: Woken::default(), drivers, stack });
         handle.write(registry::lock().insert(0, |_| Object::Client(entry)));
         Ok(())
     })
@@ -111,8 +116,9 @@ pub unsafe extern "C" fn moorline_client_poll(client: Client, event: *mut Event)
         let event = unsafe { edge::out(event) }?;
         let woken = registry.client(client)?.woken.clone();
         let next = next_event(registry, &woken).or_else(|| {
-            for driver in &mut registry.client(client).ok()?.drivers {
-                (0..STEPS_PER_POLL).all(|_| driver.step() == Next::Again);
+            let ClientEntry { drivers, stack, .. } = registry.client(client).ok()?;
+            for driver in drivers {
+                stack.run(|| (0..STEPS_PER_POLL).all(|_| driver.step() == Next::Again));
             }
             next_event(registry, &woken)
         });
@@ -162,15 +168,17 @@ pub extern "C" fn moorline_client_free(client: Client) -> Status {
         drop(registry);
         if let Some(Object::Client(mut entry)) = removed {
             drop(entry.client);
-            entry.drivers.iter_mut().for_each(Driver::run);
+            entry.drivers.iter_mut().for_each(|driver| entry.stack.run(|| driver.run()));
         }
         Ok(())
     })
 }
 
-/// Frees every client, as before a game reloads its scripts. The library can be used again afterwards.
+/// Frees every client, and waits for every thread to end, as before a game reloads its scripts. The library can be used
+/// again afterwards.
 #[unsafe(no_mangle)]
 pub extern "C" fn moorline_shutdown() {
     let clients = registry::lock().children(0);
     clients.into_iter().for_each(|client| _ = moorline_client_free(client));
+    moorline::join_tls_threads();
 }

@@ -361,3 +361,46 @@ fn an_older_headers_structures_are_read_and_written_only_to_their_size() {
     assert_eq!(unsafe { moorline_connection_stats(scene.connect(client).0, &mut stats) }, Status::Ok);
     assert!(stats.size == size && stats.congestion_window > 0 && stats.packets_lost == 99);
 }
+
+#[cfg(all(target_os = "linux", feature = "platform-trust"))]
+#[test]
+fn the_systems_trust_starts_no_thread_with_host_thread_and_leaves_none_after_a_shutdown() {
+    let scene = Scene::new();
+    let tls_threads = || {
+        let names =
+            std::fs::read_dir("/proc/self/task").unwrap().map(|it| std::fs::read(it.unwrap().path().join("comm")));
+        names.flatten().filter(|name| name.starts_with(b"moorline-tls")).count()
+    };
+    for host_thread in [1, 0] {
+        let client = new_client(&Config { host_thread, trust_pem: null(), ..scene.config() });
+        scene.dial(client, c"localhost");
+        assert_eq!(wait_for(client, EventKind::Closed).status, Status::Tls);
+        assert_eq!(tls_threads() == 0, host_thread == 1);
+        moorline_shutdown();
+        // The kernel wakes a joiner a moment before it unlists the thread.
+        assert!((0..1000).any(|_| tls_threads() == 0 || (std::thread::sleep(Duration::from_millis(1)), false).1));
+    }
+}
+
+/// Without the spare stack this ends the whole process.
+#[test]
+fn a_hosted_client_runs_on_a_small_thread_and_on_a_fiber() {
+    let scene = Scene::new();
+    let (certificate, listener) = (&scene.certificate, &scene.listener);
+    let address = CString::new(listener.local_addr().to_string()).unwrap();
+    let play = || {
+        let size = size_of::<Config>() as u32;
+        let client =
+            new_client(&Config { size, host_thread: 1, trust_pem: certificate.as_ptr(), ..unsafe { zeroed() } });
+        let mut connection = 0;
+        unsafe { moorline_connect(client, address.as_ptr(), c"localhost".as_ptr(), &mut connection) };
+        wait_for(client, EventKind::Connected);
+        assert_eq!(unsafe { moorline_stream_post(open(connection), [1].as_ptr(), 1) }, Status::Ok);
+        unsafe { moorline_connection_close(connection, true, 0, null()) };
+        assert_eq!(wait_for(client, EventKind::Closed).status, Status::Ok);
+        assert_eq!(moorline_client_free(client), Status::Ok);
+    };
+    std::thread::scope(|scope| std::thread::Builder::new().stack_size(48 << 10).spawn_scoped(scope, play).map(drop))
+        .unwrap();
+    corosensei::on_stack(corosensei::stack::DefaultStack::new(32 << 10).unwrap(), play);
+}

@@ -66,6 +66,7 @@ pub use moorline_io::now;
 pub use prometheus::prometheus;
 pub use rustls;
 pub use server::{Datapath, HandedOver, Server, ServerBuilder};
+pub use tls_pool::join_tls_threads;
 #[cfg(feature = "platform-trust")]
 pub use trust::platform_trust;
 

@@ -6,12 +6,22 @@ use moorline_core::TlsPool;
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
-use std::thread;
+use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 /// Hooks mostly wait, for a database or a key server, so there can be more threads than cores.
 const THREADS_MAX: usize = 32;
 const IDLE_LIFETIME: Duration = Duration::from_secs(10);
+
+/// The threads of every pool in the process. A pool does not wait for its own, since a hook may hang.
+static THREADS: Mutex<Vec<JoinHandle<()>>> = Mutex::new(Vec::new());
+
+/// Waits until the threads that ran TLS hooks have ended, as a library must before it is unloaded. Drop every client and
+/// server first, with all their handles.
+pub fn join_tls_threads() {
+    let threads = std::mem::take(&mut *lock(&THREADS));
+    threads.into_iter().for_each(|thread| _ = thread.join());
+}
 
 #[derive(Default)]
 struct State {
@@ -44,6 +54,9 @@ impl TlsPool for ThreadPool {
             let shared = self.0.clone();
             let spawned = thread::Builder::new().name("moorline-tls".into()).spawn(move || shared.work());
             state.threads += usize::from(spawned.is_ok());
+            let mut threads = lock(&THREADS);
+            threads.retain(|thread| !thread.is_finished());
+            threads.extend(spawned);
         }
         if state.threads == 0 {
             return false;
