@@ -21,5 +21,5 @@ can then shift it, and a list that lacks one of ours is read again.
 **Test.** `a_twin_is_always_seen_and_never_imagined_while_other_sockets_come_and_go` in `linux/group.rs`. With the old reading it
 failed with `NotFound`.
 
-**Cost.** The kernel needs `udp_diag`, which `ss` uses too. Without it a start warns, as it did without `/proc`, and a take-over with
-more workers is refused with that cause.
+**Cost.** The kernel needs `udp_diag`, which `ss` uses too. Without it a start warns, as it did without `/proc`, and
+[so does](bug-retest-5-no-sock-diag.md) a take-over with more workers.

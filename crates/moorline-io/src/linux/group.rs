@@ -60,7 +60,7 @@ pub(super) fn bind_member(address: SocketAddr, options: SocketOptions) -> io::Re
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::linux::refuse_option;
+    use crate::linux::refuse;
     use crate::tests::{OPTIONS, receive};
     use moorline_core::driver::SocketId;
     use std::net::UdpSocket;
@@ -81,7 +81,7 @@ mod tests {
     #[test]
     fn where_the_kernel_refuses_to_steer_everything_arrives_on_the_established_socket() {
         let test = || {
-            refuse_option(libc::SO_ATTACH_REUSEPORT_CBPF);
+            refuse(libc::SYS_setsockopt, libc::SO_ATTACH_REUSEPORT_CBPF);
             let first = crate::bind("127.0.0.1:0".parse().unwrap(), OPTIONS).unwrap();
             let address = local_addr(&first).unwrap();
             let (mut datapaths, steer) = crate::open_server(first, 1, OPTIONS).unwrap();

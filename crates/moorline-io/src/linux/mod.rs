@@ -114,16 +114,16 @@ impl Backend for Linux {
     }
 }
 
-/// Makes `setsockopt` fail for this option, on the calling thread alone, as a sandbox would.
+/// Makes a system call fail for this third argument, on the calling thread alone, as a sandbox would.
 #[cfg(test)]
-pub(crate) fn refuse_option(name: libc::c_int) {
+pub(crate) fn refuse(call: libc::c_long, name: libc::c_int) {
     use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W, seccomp_data, sock_filter};
     let step = |code: u32, k, jf| sock_filter { code: code as u16, jt: 0, jf, k };
     let third_argument =
         std::mem::offset_of!(seccomp_data, args) + 16 + if cfg!(target_endian = "big") { 4 } else { 0 };
     let mut code = [
         step(BPF_LD | BPF_W | BPF_ABS, std::mem::offset_of!(seccomp_data, nr) as u32, 0),
-        step(BPF_JMP | BPF_JEQ, libc::SYS_setsockopt as u32, 3),
+        step(BPF_JMP | BPF_JEQ, call as u32, 3),
         step(BPF_LD | BPF_W | BPF_ABS, third_argument as u32, 0),
         step(BPF_JMP | BPF_JEQ, name as u32, 1),
         step(BPF_RET, libc::SECCOMP_RET_ERRNO | libc::EPERM as u32, 0),

@@ -70,7 +70,12 @@ impl Port {
     /// Binds what a successor with more workers will need. Nothing is steered to those sockets yet.
     pub fn make_room_for(&mut self, workers: usize) -> io::Result<()> {
         let deadline = Instant::now() + RELEASE_WAIT;
-        while workers > self.workers && has_strangers(&self.sockets, self.address)? {
+        // Growing too soon only puts the sockets in another order than steering expects, and that is just a hint.
+        let unknown = |error| {
+            tracing::warn!(%error, "cannot check that an earlier process has closed its sockets");
+            false
+        };
+        while workers > self.workers && has_strangers(&self.sockets, self.address).unwrap_or_else(unknown) {
             if Instant::now() > deadline {
                 return Err(io::Error::other("there is no room for more workers until an earlier process has ended"));
             }
@@ -145,5 +150,14 @@ mod tests {
         assert!(successor(&mut second, 2).unwrap_err().to_string().contains("earlier process"));
         drop(first);
         successor(&mut second, 2).unwrap();
+    }
+
+    #[test]
+    fn a_group_grows_in_a_sandbox_that_lists_no_sockets() {
+        let test = || {
+            crate::linux::refuse(libc::SYS_socket, libc::NETLINK_SOCK_DIAG);
+            successor(&mut serve(1), 2).unwrap();
+        };
+        std::thread::spawn(test).join().unwrap();
     }
 }
