@@ -9,6 +9,9 @@ use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::path::Path;
 
+/// How long a reordered packet is held back.
+pub const REORDERED_BY: std::ops::Range<Micros> = 5_000..25_000;
+
 /// Fails, naming the key, unless each of a table's keys is from 0 to `$most`.
 macro_rules! up_to {
     ($most:literal, $table:ident: $($key:ident),+) => {$(
@@ -230,6 +233,11 @@ impl Network {
     /// The longest round trip of a packet that is neither lost nor reordered.
     pub fn round_trip(&self) -> Micros {
         2 * (self.delay() + self.jitter() + from_secs(self.buffer_ms / 1e3))
+    }
+
+    /// The most by which two crossings that lose nothing take longer than its delay.
+    pub fn noise(&self) -> Micros {
+        self.round_trip() - 2 * self.delay() + if self.reorder > 0.0 { 2 * REORDERED_BY.end } else { 0 }
     }
 
     pub fn jitter(&self) -> Micros {

@@ -2,7 +2,7 @@
 
 use crate::phones::clock::{MS, Micros, SECOND};
 use crate::phones::rng::Rng;
-use crate::phones::workload::Network;
+use crate::phones::workload::{Network, REORDERED_BY};
 
 /// A burst ends after this long even if few packets were sent. Otherwise a burst would swallow
 /// probe after backed-off probe, and the gateway would be blamed for a path that never worked.
@@ -27,7 +27,7 @@ impl Impairment {
             out = self.last_out;
         }
         if rng.chance(network.reorder) {
-            out += 5 * MS + rng.below(20 * MS);
+            out += REORDERED_BY.start + rng.below(REORDERED_BY.end - REORDERED_BY.start);
         }
         [Some(out), rng.chance(network.duplicate).then(|| out + rng.below(2 * MS))]
     }

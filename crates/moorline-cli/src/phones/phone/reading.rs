@@ -8,6 +8,7 @@ use crate::phones::results::accepting::Strain;
 use crate::phones::results::stats::Group;
 use crate::phones::stream::Check;
 use crate::phones::workload::Kind;
+use crate::phones::workload::Network;
 use moorline::Turn;
 
 /// A tick stream on a clean path that is this much overdue went silent, even if it comes back.
@@ -88,7 +89,9 @@ impl Phone {
         let is_measured = stats.delivered(self.part.population_index, kind, scheduled, now, delay);
         if is_measured && kind != Kind::Download {
             let scheduled = scheduled - stats.window.start;
-            stats.strain(self.gateway).delivered(scheduled, delay, is_at_fault);
+            // A room's message has crossed its sender's network too, which may be any.
+            let noise = || self.world.workload.networks().map(Network::noise).max().unwrap_or(0);
+            stats.strain(self.gateway).delivered(scheduled, delay, noise, is_at_fault);
         }
         drop(stats);
         // A room message also depends on its sender's path, which is not known here.
