@@ -181,7 +181,7 @@ pub struct EndpointConfig {
     pub connections_max: u32,
     /// Unfinished handshakes, about 12 KB each. Past a quarter of this, incoming connections must first prove
     /// their address with a Retry, and handshakes older than 3 s make way for them. Past all of it they
-    /// are refused. 16,384.
+    /// are refused. 16,384, or what connections leave of `connections_max` if that is less.
     pub handshakes_max: u32,
     /// Memory that all stream buffers, queues and groups may take. Past a half, windows stop growing and bulk senders
     /// are held to even shares. Past five eighths, the largest streams of peers that have stopped reading or leave gaps

@@ -2,6 +2,7 @@
 
 use super::lifecycle::{ANSWER_TIME, CloseFrame, Manner, Verdict};
 use super::path::PathManager;
+use super::recovery::Rtt;
 use super::{Connection, Context};
 use crate::wire::Level;
 use crate::{
@@ -151,9 +152,10 @@ impl Connection {
         self.end(cx, ConnectionError::TimedOut, Some(CloseFrame::application(code, reason)));
     }
 
-    /// Ends an unfinished handshake now, as its deadline would have.
+    /// Ends an unfinished handshake now, as its deadline would have. One that has failed lingers no longer.
     pub fn expire_handshake(&mut self, cx: &mut Context) {
         self.end_silently(cx, ConnectionError::HandshakeTimedOut);
+        self.lifecycle.skip_closing_period(cx.now);
         self.tell_end(cx);
     }
 
@@ -199,9 +201,10 @@ impl Connection {
         self.lifecycle.end(cx.now, error, frame, self.closing_period());
     }
 
-    /// RFC 9000 10.2.
+    /// RFC 9000 10.2. A stranger's ACK delay, stated or real, must not decide how long a failed handshake is kept.
     pub(super) fn closing_period(&self) -> Micros {
-        3 * self.recovery.pto()
+        let pto = self.recovery.pto();
+        3 * if self.is_being_accepted() { pto.min(Rtt::default().pto()) } else { pto }
     }
 }
 

@@ -119,3 +119,23 @@ fn one_caller_cannot_fill_the_queue_or_a_workers_turn() {
     (0..100).for_each(|_| world.deliver(first.clone()));
     assert_eq!(world[SERVER].partition(0).handshakes_waiting(), 32);
 }
+
+#[test]
+fn a_retry_token_that_is_damaged_on_its_way_does_not_end_the_handshake() {
+    let mut world = World::pair(|_| {});
+    world[SERVER].set_admission(Admission::Retry);
+    let mut is_damaged = false;
+    world.set_link(move |datagram| {
+        if let Some(Header::Long { token: [_, ..], number_offset, .. }) = Header::parse(&datagram.bytes)
+            && !std::mem::replace(&mut is_damaged, true)
+        {
+            // The token ends before the packet's length.
+            datagram.bytes[number_offset - 5] ^= 1;
+        }
+        Fate::Pass
+    });
+    let client = world.dial();
+    world.run_for(3 * SECOND);
+    assert_eq!((client.peer_failure(), world[SERVER].count(Metric::DroppedUndecryptable)), (None, 1));
+    assert!(client.log().confirmed);
+}

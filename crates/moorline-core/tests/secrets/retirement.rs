@@ -44,6 +44,7 @@ fn honours_old_secret(world: &mut World) -> [bool; 2] {
     let kind = moorline_core::wire::LongType::Initial;
     let offset = moorline_core::wire::write_long_header(&mut Writer::new(&mut initial), kind, &id, &id, &token, 0, 1);
     moorline_core::wire::set_long_length(&mut initial, offset);
+    moorline_core::keys::LevelKeys::initial(Side::Client, &id).seal(0, &mut initial, offset);
     world[SERVER].set_admission(Admission::Retry);
     let refused = world[SERVER].count(Metric::HandshakeFailedToken);
     world.deliver(Datagram::new(sibling, server, initial.to_vec()));

@@ -81,6 +81,8 @@ impl Partition {
             }
             AddressToken::Validated => initial.validated = true,
             AddressToken::Unknown => {}
+            // A token that was damaged on its way must not end the handshake.
+            AddressToken::InvalidRetry if self.keys_that_open(&initial, datagram.bytes).is_none() => return,
             // It may not be sent a second Retry (RFC 9000 8.1.2).
             AddressToken::InvalidRetry => return self.turn_away(route, &initial, Code::INVALID_TOKEN.because(""), out),
         }
@@ -106,17 +108,24 @@ impl Partition {
         (self.endpoint.config().handshakes_max as usize).div_ceil(self.endpoint.partitions())
     }
 
+    /// Whether handshakes have a quarter of the places that they could have. Each takes a connection's place too.
     fn is_crowded(&self) -> bool {
-        let unexpected = if self.expects_rush() { 0 } else { self.intake.waiting.len() };
-        self.cx.handshakes.len() + unexpected > self.handshakes_max() / 4
+        let (begun, waiting) = (self.cx.handshakes.len(), self.intake.waiting.len());
+        let wanted = begun + if self.expects_rush() { 0 } else { waiting };
+        let free = u64::from(self.cx.config.connections_max).saturating_sub(self.endpoint.total(Metric::Connections));
+        let places = begun + free as usize / self.endpoint.partitions();
+        // The last places go only to proved addresses, or a flood would take each one as it became free.
+        wanted > self.handshakes_max() / 4 || wanted >= places / 4
     }
 
-    /// Times out the oldest handshake early. Otherwise a flood's abandoned ones would fill the table,
+    /// Removes the oldest handshake early. Otherwise a flood's abandoned or failed ones would fill the table,
     /// and keep everyone out until their deadlines.
     fn make_room(&mut self) {
         while let Some(oldest) = self.intake.begun.front() {
             let unfinished = self.cx.handshakes.get(&oldest.client).copied().filter(|&key| key == oldest.key);
-            if unfinished.is_some() && !(self.is_crowded() && self.cx.now - oldest.at > CROWDED_PATIENCE) {
+            // A pause of ours is not the client's fault.
+            let is_old = self.cx.now - oldest.at.max(self.cx.resumed_at) > CROWDED_PATIENCE;
+            if unfinished.is_some() && !(is_old && self.is_crowded()) {
                 return;
             }
             self.intake.begun.pop_front();
@@ -206,13 +215,16 @@ impl Partition {
         true
     }
 
+    fn keys_that_open(&self, initial: &InitialHeader, bytes: &[u8]) -> Option<LevelKeys> {
+        let keys = LevelKeys::initial(Side::Server, &initial.destination);
+        let opens = keys.open(&mut bytes[..initial.length].to_vec(), initial.number_offset, 0).is_some();
+        self.cx.metrics.add(Metric::DroppedUndecryptable, (!opens).into());
+        opens.then_some(keys)
+    }
+
     fn admit(&mut self, route: Route, initial: &InitialHeader, bytes: &[u8], out: &mut Outbox) -> Option<Key> {
         // What does not decrypt leaves no state behind.
-        let keys = LevelKeys::initial(Side::Server, &initial.destination);
-        if keys.open(&mut bytes[..initial.length].to_vec(), initial.number_offset, 0).is_none() {
-            self.cx.metrics.count(Metric::DroppedUndecryptable);
-            return None;
-        }
+        let keys = self.keys_that_open(initial, bytes)?;
         let (has_room, cx) = (self.has_room(), &mut self.cx);
         let key = has_room.then(|| self.endpoint.directory().register(cx.rng.next_u64(), cx.partition)).flatten();
         let (Some(key), Some(tls)) = (key, &self.tls) else {
