@@ -40,6 +40,8 @@ resumption brings the next.
 
 ## Traps
 
+- **Each resumption brings a ticket with a new day**, so a client could go on for ever with a server whose certificate had
+  expired. See `bug-handshake-6-resumes-past-expiry.md`.
 - **A resumed session skips the client's certificate check.** With fleet-wide keys, a ticket from an
   open listener would have got its holder into one that requires certificates. Ticket keys are therefore
   bound to the trusted roots, or for a custom verifier to its root hints and whether it is mandatory.

@@ -73,5 +73,5 @@ The price is that `moorline::rustls::crypto::aws_lc_rs` exists only if the progr
 ## A server's own chain
 
 A server does not know its clients' roots, so it cannot verify its chain. It checks what needs none: that every certificate parses,
-that each one named as an issuer did sign, and the dates of the leaf and its issuer. Later certificates may be expired, as
-cross-signatures often are on purpose.
+that each one named as an issuer did sign, and the dates. At first only the leaf and its issuer were dated, as cross-signatures are
+often expired on purpose. That let a bad chain replace a good one: see `bug-handshake-5-operator-3-expired-upper-issuer.md`.

@@ -70,7 +70,7 @@ fn serve(arguments: Arguments) -> Result<ExitCode> {
     let (handed_over, successor) = watch::channel(None);
     let mut signals = Signals::catch(successor.clone()).context("cannot catch signals")?;
 
-    let settings = Settings::read(&arguments)?;
+    let settings = Settings::read_at_start(&arguments)?;
     let report = Arc::new(metrics::Report::new(arguments.id, &settings));
     let mut server = start(&arguments, settings, handed_over.clone(), stops_at_once.clone())?;
     stops_at_once.store(false, SeqCst);

@@ -5,6 +5,7 @@ use crate::harbor;
 use anyhow::{Context, Result, bail};
 use moorline::{Endpoint, Keyring, ServerTls, ServerTlsBuilder, files};
 use std::collections::HashMap;
+use std::convert::identity;
 use std::fs;
 use std::net::{SocketAddr, UdpSocket};
 use std::path::Path;
@@ -16,9 +17,21 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// A spare cross-signature that has expired must not keep a gateway down. A successor has a chain to lose.
+    pub fn read_at_start(arguments: &Arguments) -> Result<Self> {
+        Self::read_with(
+            arguments,
+            if arguments.take_over { identity } else { ServerTlsBuilder::allow_invalid_upper_dates },
+        )
+    }
+
     pub fn read(arguments: &Arguments) -> Result<Self> {
+        Self::read_with(arguments, identity)
+    }
+
+    fn read_with(arguments: &Arguments, adjust: fn(ServerTlsBuilder) -> ServerTlsBuilder) -> Result<Self> {
         Ok(Self {
-            tls: read_tls(arguments)?,
+            tls: read_tls(arguments, adjust)?,
             keyring: arguments.secret_file.as_ref().map(files::read_keyring).transpose()?,
             siblings: arguments.gateways.as_ref().map(|path| read_siblings(path, arguments)).transpose()?,
         })
@@ -64,11 +77,15 @@ fn read_siblings(path: &Path, Arguments { id, listen, .. }: &Arguments) -> Resul
     Ok(list)
 }
 
-fn read_tls(Arguments { cert, key, .. }: &Arguments) -> Result<ServerTls> {
+fn read_tls(
+    Arguments { cert, key, .. }: &Arguments,
+    adjust: fn(ServerTlsBuilder) -> ServerTlsBuilder,
+) -> Result<ServerTls> {
     let cert_pem = fs::read(cert).with_context(|| format!("cannot read the certificate {}", cert.display()))?;
     let key_pem = fs::read(key).with_context(|| format!("cannot read the private key {}", key.display()))?;
     let key_log = crate::logging::key_log()?;
     ServerTls::from_pem(&cert_pem, &key_pem)
+        .map(adjust)
         .and_then(|builder| key_log.into_iter().fold(builder.alpn([harbor::ALPN]), ServerTlsBuilder::key_log).build())
         .with_context(|| format!("cannot use {} with {}", cert.display(), key.display()))
 }

@@ -1,5 +1,6 @@
 //! The gateway and the operators' tools, run as processes on loopback.
 
+mod chains;
 mod connect;
 mod input;
 mod keys;

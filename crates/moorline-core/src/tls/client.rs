@@ -1,6 +1,7 @@
 //! A client's TLS settings.
 
 use super::identity::{Credentials, certificates_from_pem, root_store};
+use super::peer::{PeerChecks, Verifier};
 use super::provider::{CIPHER_SUITES, provider};
 use super::{Protocols, unusable};
 use crate::ConfigError;
@@ -10,17 +11,19 @@ use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls13_signature};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{
-    CertificateError, CipherSuite, ClientConfig, DigitallySignedStruct, Error, KeyLog, PeerIncompatible,
+    CertificateError, CipherSuite, ClientConfig, DigitallySignedStruct, Error, KeyLog, PeerIncompatible, RootCertStore,
     SignatureScheme,
 };
 use std::fmt;
 use std::sync::Arc;
+use webpki::KeyUsage;
 
 /// Whom a client trusts, and its other TLS settings. Clones share them, and the session tickets.
 #[derive(Clone)]
 pub struct ClientTls {
     pub(super) config: Arc<ClientConfig>,
     pub(super) protocols: Protocols,
+    pub(super) checks: Arc<PeerChecks>,
     resumes: bool,
     has_slow_hooks: bool,
 }
@@ -45,12 +48,16 @@ impl ClientTls {
     }
 
     /// Lets `verifier` judge servers. It may block, since it runs on the TLS pool.
+    ///
+    /// It judges a resumed session's chain again, with no OCSP response. If that no longer passes, the handshake
+    /// fails, and the next is a full one.
     pub fn with_verifier(verifier: Arc<dyn ServerCertVerifier>) -> ClientTlsBuilder {
         ClientTlsBuilder::new(Trust::Custom(verifier))
     }
 
     pub(super) fn adopted(config: ClientConfig, protocols: Protocols) -> Self {
-        Self { config: Arc::new(config), protocols, resumes: true, has_slow_hooks: true }
+        let checks = checks(&config, Verifier::None, None);
+        Self { config: Arc::new(config), protocols, checks, resumes: true, has_slow_hooks: true }
     }
 
     /// Whether it takes session tickets, for which a session must be kept a little past its handshake.
@@ -68,6 +75,12 @@ impl fmt::Debug for ClientTls {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_struct("ClientTls").finish_non_exhaustive()
     }
+}
+
+fn checks(config: &ClientConfig, verifier: Verifier, roots: Option<Arc<RootCertStore>>) -> Arc<PeerChecks> {
+    let (decompressors, clock) = (config.cert_decompressors.clone(), config.time_provider.clone());
+    let roots = roots.map(|roots| (roots, KeyUsage::server_auth()));
+    Arc::new(PeerChecks { verifier, roots, decompressors, clock })
 }
 
 enum Trust {
@@ -113,6 +126,7 @@ impl ClientTlsBuilder {
     }
 
     /// Whether to keep servers' tickets in memory and resume with them. On by default.
+    /// No session is resumed once a certificate of its server's chain has expired.
     pub fn resumption(self, enabled: bool) -> Self {
         Self { resumption: enabled, ..self }
     }
@@ -145,13 +159,17 @@ impl ClientTlsBuilder {
         let builder = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .map_err(|cause| unusable("cannot set up TLS", cause))?;
+        let (mut verifier, mut store) = (Verifier::None, None);
         let builder = match self.trust {
-            Trust::Roots(roots) => builder.with_root_certificates(root_store(roots)?),
+            Trust::Roots(roots) => builder.with_root_certificates(store.insert(root_store(roots)?).clone()),
             Trust::Pinned(certificate) => {
                 let pin = Pin { certificate, algorithms: provider.signature_verification_algorithms };
                 builder.dangerous().with_custom_certificate_verifier(Arc::new(pin))
             }
-            Trust::Custom(verifier) => builder.dangerous().with_custom_certificate_verifier(verifier),
+            Trust::Custom(custom) => {
+                verifier = Verifier::OfServers(custom.clone());
+                builder.dangerous().with_custom_certificate_verifier(custom)
+            }
         };
         let mut config = match self.certificate {
             Some(own) => builder.with_client_cert_resolver(Arc::new(SingleCertAndKey::from(own?))),
@@ -162,7 +180,8 @@ impl ClientTlsBuilder {
         if !self.resumption {
             config.resumption = Resumption::disabled();
         }
-        Ok(ClientTls { config: Arc::new(config), protocols: self.protocols, resumes: self.resumption, has_slow_hooks })
+        let (checks, protocols, resumes) = (checks(&config, verifier, store), self.protocols, self.resumption);
+        Ok(ClientTls { config: Arc::new(config), protocols, checks, resumes, has_slow_hooks })
     }
 }
 

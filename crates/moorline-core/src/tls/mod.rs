@@ -3,10 +3,14 @@
 mod adopting;
 mod chain;
 mod client;
+mod der;
 mod finished;
 mod identity;
 mod job;
+mod messages;
 mod negotiation;
+mod path_search;
+mod peer;
 mod provider;
 mod secrets;
 mod server;

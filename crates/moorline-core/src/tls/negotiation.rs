@@ -1,6 +1,8 @@
 //! The part of a handshake that rustls conducts.
 
 use super::finished::{AwaitingFinished, finished};
+use super::messages::Messages;
+use super::peer::{PeerChecks, Verifier};
 use super::provider::packet_suite;
 use super::secrets::Collector;
 use super::session::wrong_level;
@@ -10,8 +12,7 @@ use crate::wire::Level;
 use crate::{Code, Side, TransportError};
 use rustls::pki_types::{ServerName, UnixTime};
 use rustls::quic::{ClientConnection, Connection, KeyChange, Space, Version};
-use rustls::server::danger::ClientCertVerifier;
-use rustls::{AlertDescription, ClientConfig, Error, HandshakeKind, PeerMisbehaved, ServerConfig};
+use rustls::{AlertDescription, ClientConfig, Error, HandshakeKind, HandshakeType, PeerMisbehaved, ServerConfig};
 use std::sync::Arc;
 
 /// A post-quantum exchange and one certificate.
@@ -22,15 +23,16 @@ pub(super) struct Negotiation {
     protocols: Protocols,
     dialled_name: Option<Arc<str>>,
     secrets: Arc<Collector>,
-    /// A server's, if it asks for certificates.
-    client_verifier: Option<Arc<dyn ClientCertVerifier>>,
+    checks: Arc<PeerChecks>,
+    /// A client's.
+    began: UnixTime,
     /// Whether a message of the Initial level may call a slow hook, and one of the Handshake level.
     slow_hooks: [bool; 2],
     /// Every message so far, while the client's Finished can be foreseen from them.
     transcript: Option<Vec<u8>>,
     /// A server's own transport parameters.
     parameters: Vec<u8>,
-    message: MessageBounds,
+    messages: Messages,
     reading: Level,
     writing: Level,
 }
@@ -41,10 +43,13 @@ impl Negotiation {
             .map_err(|_| Code::INTERNAL_ERROR.because(format!("{server_name} is not a DNS name or an IP address")))?;
         let mut config = ClientConfig::clone(&tls.config);
         let secrets = Collector::install(&mut config.key_log);
+        // Before rustls judges a ticket by its clock.
+        let began = tls.checks.now();
         let connection = ClientConnection::new(config.into(), Version::V1, name.to_owned(), parameters);
-        let session = Self::new(connection.map_err(internal)?.into(), &tls.protocols, secrets);
+        let session = Self::new(connection.map_err(internal)?.into(), &tls.protocols, secrets, &tls.checks);
         Ok(Box::new(Self {
             dialled_name: Some(server_name.into()),
+            began,
             slow_hooks: [false, tls.has_slow_hooks()],
             ..session
         }))
@@ -53,30 +58,26 @@ impl Negotiation {
     pub fn server(tls: &ServerTls, parameters: Vec<u8>) -> Result<Box<Self>, TransportError> {
         let mut config = ServerConfig::clone(&tls.config);
         let secrets = Collector::install(&mut config.key_log);
-        let session = Self::new((tls.accept)(config, parameters.clone()).map_err(internal)?, &tls.protocols, secrets);
+        let connection = (tls.accept)(config, parameters.clone()).map_err(internal)?;
+        let session = Self::new(connection, &tls.protocols, secrets, &tls.checks);
         let slow_hooks = [tls.has_slow_hooks(), tls.has_slow_verifier];
-        let transcript =
-            (tls.client_verifier.is_none() && !tls.has_slow_verifier).then(|| Vec::with_capacity(TRANSCRIPT_LEN_USUAL));
-        Ok(Box::new(Self {
-            client_verifier: tls.client_verifier.clone(),
-            slow_hooks,
-            transcript,
-            parameters,
-            ..session
-        }))
+        let asks_nothing = matches!(tls.checks.verifier, Verifier::None) && !tls.has_slow_verifier;
+        let transcript = asks_nothing.then(|| Vec::with_capacity(TRANSCRIPT_LEN_USUAL));
+        Ok(Box::new(Self { slow_hooks, transcript, parameters, ..session }))
     }
 
-    fn new(tls: Connection, protocols: &Protocols, secrets: Arc<Collector>) -> Self {
+    fn new(tls: Connection, protocols: &Protocols, secrets: Arc<Collector>, checks: &Arc<PeerChecks>) -> Self {
         Self {
             tls,
             protocols: protocols.clone(),
             dialled_name: None,
             secrets,
-            client_verifier: None,
+            checks: checks.clone(),
+            began: UnixTime::since_unix_epoch(Default::default()),
             slow_hooks: [false; 2],
             transcript: None,
             parameters: Vec::new(),
-            message: MessageBounds::default(),
+            messages: Messages::default(),
             reading: Level::Initial,
             writing: Level::Initial,
         }
@@ -89,12 +90,25 @@ impl Negotiation {
             if level != self.reading {
                 return Err(wrong_level());
             }
-            let (piece, rest) = bytes.split_at(self.message.take(bytes));
-            bytes = rest;
-            self.read(piece)?;
-            self.record(piece);
+            let Some(message) = self.messages.take(&mut bytes) else { break };
+            self.take_message(&message)?;
             self.write(out)?;
         }
+        Ok(())
+    }
+
+    fn take_message(&mut self, message: &[u8]) -> Result<(), TransportError> {
+        match (self.reading, self.side(), message[0].into()) {
+            (Level::Handshake, ..) => self.checks.screen(message)?,
+            (Level::OneRtt, Side::Client, HandshakeType::NewSessionTicket) => {
+                let chain = self.tls.peer_certificates().unwrap_or_default();
+                let ticket = self.checks.shorten_ticket(message, chain, self.began);
+                return ticket.map_or(Ok(()), |ticket| self.read(&ticket));
+            }
+            _ => {}
+        }
+        self.read(message)?;
+        self.record(message);
         Ok(())
     }
 
@@ -115,17 +129,16 @@ impl Negotiation {
 
     /// While a server has said nothing: its parameters and the ClientHello so far, from which it can begin again.
     pub fn beginning(&self) -> Option<(&[u8], &[u8])> {
-        Some((&self.parameters, self.transcript.as_ref().filter(|_| self.writing == Level::Initial)?))
+        let has_said_nothing = self.transcript.is_some() && self.writing == Level::Initial;
+        has_said_nothing.then(|| (&self.parameters[..], self.messages.unfinished()))
     }
 
     pub fn keys_ahead(&self) -> Option<OneRttKeys> {
         self.secrets.one_rtt_keys(self.side(), self.suite().ok()?)
     }
 
-    /// rustls only buffers a message until it is whole.
     pub fn may_block(&self, level: Level, bytes: &[u8]) -> bool {
-        let mut message = self.message;
-        self.slow_hooks.get(level as usize) == Some(&true) && message.take(bytes) > 0 && message.header_seen == 0
+        self.slow_hooks.get(level as usize) == Some(&true) && self.messages.is_finished_by(bytes)
     }
 
     fn read(&mut self, bytes: &[u8]) -> Result<(), TransportError> {
@@ -197,7 +210,7 @@ impl Negotiation {
         };
         let resumed = self.tls.handshake_kind() == Some(HandshakeKind::Resumed);
         if resumed {
-            self.verify_resumed_client()?;
+            self.checks.verify_resumed(self.tls.peer_certificates().unwrap_or_default(), server_name.as_deref())?;
         }
         let keys = self.secrets.one_rtt_keys(self.side(), self.suite()?);
         out.push(Output::OneRttKeys(keys.ok_or_else(|| internal("no 1-RTT secrets"))?));
@@ -207,26 +220,9 @@ impl Negotiation {
             // rustls has already failed a handshake that agreed on none (RFC 9001 8.1).
             alpn: self.tls.alpn_protocol().and_then(|agreed| self.protocols.find(agreed)),
             server_name,
-            certificates: self.tls.peer_certificates().map(Arc::from),
+            certificates: self.tls.peer_certificates().map(|chain| self.checks.verified_part(chain)),
             resumed,
         })
-    }
-
-    /// The ticket may be from a server with another verifier, or from before the certificate expired or was revoked.
-    fn verify_resumed_client(&self) -> Result<(), TransportError> {
-        let Some(verifier) = &self.client_verifier else { return Ok(()) };
-        let (alert, cause) = match self.tls.peer_certificates().and_then(<[_]>::split_first) {
-            None if verifier.client_auth_mandatory() => {
-                (AlertDescription::CertificateRequired, Error::NoCertificatesPresented)
-            }
-            None => return Ok(()),
-            Some((leaf, rest)) => match verifier.verify_client_cert(leaf, rest, UnixTime::now()) {
-                Ok(_) => return Ok(()),
-                Err(Error::InvalidCertificate(cause)) => (cause.clone().into(), cause.into()),
-                Err(cause) => (AlertDescription::HandshakeFailure, cause),
-            },
-        };
-        Err(Code::from_tls_alert(alert.into()).because(cause.to_string()))
     }
 
     fn peer_parameters(&self) -> Result<Output, TransportError> {
@@ -247,30 +243,4 @@ impl Negotiation {
 
 fn internal(cause: impl ToString) -> TransportError {
     Code::INTERNAL_ERROR.because(cause.to_string())
-}
-
-/// Finds where handshake messages end. Each is a type byte, a three-byte length and a body.
-#[derive(Clone, Copy, Default)]
-struct MessageBounds {
-    header_seen: u8,
-    body_left: usize,
-}
-
-impl MessageBounds {
-    const HEADER_LEN: u8 = 4;
-
-    /// How many of `bytes` belong to the current message.
-    fn take(&mut self, bytes: &[u8]) -> usize {
-        let header_len = bytes.len().min((Self::HEADER_LEN - self.header_seen).into());
-        for byte in &bytes[..header_len] {
-            self.body_left = (self.body_left << 8 | usize::from(*byte)) & 0xff_ffff;
-            self.header_seen += 1;
-        }
-        let body_len = self.body_left.min(bytes.len() - header_len);
-        self.body_left -= body_len;
-        if self.header_seen == Self::HEADER_LEN && self.body_left == 0 {
-            self.header_seen = 0;
-        }
-        header_len + body_len
-    }
 }

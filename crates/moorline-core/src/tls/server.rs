@@ -1,7 +1,8 @@
 //! A server's TLS settings.
 
-use super::chain;
+use super::chain::{self, Dated};
 use super::identity::{Credentials, certificates_from_pem, private_key_from_pem, root_store};
+use super::peer::{PeerChecks, Verifier};
 use super::provider::{CIPHER_SUITES, provider};
 use super::tickets::Tickets;
 use super::{Protocols, unusable};
@@ -12,10 +13,14 @@ use rustls::pki_types::{CertificateDer, DnsName, PrivateKeyDer, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ClientHello, NoServerSessionStorage, ResolvesServerCert, WebPkiClientVerifier};
 use rustls::sign::CertifiedKey;
-use rustls::{CipherSuite, KeyLog, ServerConfig, quic};
+use rustls::{CipherSuite, DistinguishedName, KeyLog, RootCertStore, ServerConfig, quic};
 use std::collections::HashMap;
 use std::fmt;
 use std::sync::Arc;
+use webpki::KeyUsage;
+
+/// What the names of the roots may take of a CertificateRequest, which like any message has 64 KiB.
+const HINTS_LEN_MAX: usize = 63 << 10;
 
 /// A server's certificates and TLS settings. Clones share them.
 #[derive(Clone)]
@@ -26,8 +31,9 @@ pub struct ServerTls {
     pub(super) accept: fn(ServerConfig, Vec<u8>) -> Result<quic::Connection, rustls::Error>,
     /// What tickets are bound to. None if there is no resumption.
     ticket_policy: Option<Arc<[u8]>>,
-    /// None if clients are not asked for certificates.
-    pub(super) client_verifier: Option<Arc<dyn ClientCertVerifier>>,
+    /// Whether clients that are asked for certificates may resume too.
+    always_resumes: bool,
+    pub(super) checks: Arc<PeerChecks>,
     pub(super) has_slow_verifier: bool,
     has_resolver: bool,
     expiry: Option<UnixTime>,
@@ -45,7 +51,7 @@ impl ServerTls {
             resumption: None,
             key_log: None,
             cipher_suites: None,
-            checks_dates: true,
+            dated: Dated::All,
         }
     }
 
@@ -59,9 +65,17 @@ impl ServerTls {
 
     /// The user's client verifier is opaque, so it is assumed to be slow and to ask for certificates.
     pub(super) fn adopted(config: ServerConfig, protocols: Protocols) -> Self {
-        let (ticket_policy, client_verifier, expiry) = (None, None, None);
-        let (config, has_slow_verifier, has_resolver) = (Arc::new(config), true, true);
-        Self { config, accept, protocols, ticket_policy, client_verifier, has_slow_verifier, has_resolver, expiry }
+        Self {
+            checks: checks(&config, Verifier::None, None),
+            config: Arc::new(config),
+            protocols,
+            accept,
+            ticket_policy: None,
+            always_resumes: false,
+            has_slow_verifier: true,
+            has_resolver: true,
+            expiry: None,
+        }
     }
 
     /// Whether handshakes call the application's resolver or verifier, and so run on the TLS pool.
@@ -69,7 +83,7 @@ impl ServerTls {
         self.has_resolver || self.has_slow_verifier
     }
 
-    /// When the first of its certificates, or of their issuers, expires. None if a resolver chooses them.
+    /// When the first certificate of any of its chains expires. None if a resolver chooses them.
     pub fn expiry(&self) -> Option<UnixTime> {
         self.expiry
     }
@@ -80,7 +94,11 @@ impl ServerTls {
         let Some(policy) = &self.ticket_policy else { return self.clone() };
         let mut config = ServerConfig::clone(&self.config);
         let random = config.crypto_provider().secure_random;
-        config.ticketer = Arc::new(Tickets::new(keyring, policy, config.time_provider.clone(), random));
+        let mut tickets = Tickets::new(keyring, policy, config.time_provider.clone(), random);
+        if let (Verifier::OfClients(verifier), false) = (&self.checks.verifier, self.always_resumes) {
+            tickets.suspended_by = Some(verifier.clone());
+        }
+        config.ticketer = Arc::new(tickets);
         config.send_tls13_tickets = 1;
         Self { config: Arc::new(config), ..self.clone() }
     }
@@ -96,6 +114,12 @@ fn accept(config: ServerConfig, parameters: Vec<u8>) -> Result<quic::Connection,
     quic::ServerConnection::new(config.into(), quic::Version::V1, parameters).map(Into::into)
 }
 
+fn checks(config: &ServerConfig, verifier: Verifier, roots: Option<Arc<RootCertStore>>) -> Arc<PeerChecks> {
+    let (decompressors, clock) = (config.cert_decompressors.clone(), config.time_provider.clone());
+    let roots = roots.map(|roots| (roots, KeyUsage::client_auth()));
+    Arc::new(PeerChecks { verifier, roots, decompressors, clock })
+}
+
 /// What tickets are bound to on a server that admits every client.
 pub(super) const OPEN_POLICY: &[u8] = b"anyone";
 
@@ -105,26 +129,45 @@ enum ClientCheck {
     Custom(Arc<dyn ClientCertVerifier>),
 }
 
+#[derive(Default)]
+struct LoadedCheck {
+    verifier: Option<Arc<dyn ClientCertVerifier>>,
+    roots: Option<Arc<RootCertStore>>,
+    /// Bytes that differ between servers that admit different clients.
+    policy: Vec<u8>,
+}
+
 impl ClientCheck {
-    /// The verifier, and bytes that differ between servers that admit different clients.
-    fn load(self, provider: &Arc<CryptoProvider>) -> Result<(Arc<dyn ClientCertVerifier>, Vec<u8>), ConfigError> {
+    fn load(self, provider: &Arc<CryptoProvider>) -> Result<LoadedCheck, ConfigError> {
         match self {
-            Self::None => Ok((WebPkiClientVerifier::no_client_auth(), OPEN_POLICY.to_vec())),
+            Self::None => Ok(LoadedCheck { policy: OPEN_POLICY.to_vec(), ..Default::default() }),
             Self::Roots(roots) => {
                 let policy = b"roots".iter().chain(roots.iter().flat_map(|root| root.iter())).copied().collect();
-                let verifier = WebPkiClientVerifier::builder_with_provider(root_store(roots)?, provider.clone());
-                Ok((verifier.build().map_err(|cause| unusable("cannot verify clients", cause))?, policy))
+                let roots = root_store(roots)?;
+                let mut builder = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
+                // With no names, a client may send any certificate (RFC 8446 4.4.2.3).
+                if !hints_fit(&roots.subjects()) {
+                    builder = builder.clear_root_hint_subjects();
+                }
+                let verifier = builder.build().map_err(|cause| unusable("cannot verify clients", cause))?;
+                Ok(LoadedCheck { verifier: Some(verifier), roots: Some(roots), policy })
             }
             Self::Custom(verifier) => {
                 let mut policy = [b"custom", &[u8::from(verifier.client_auth_mandatory())][..]].concat();
                 // One that asks for no certificate need not have hints, and rustls's own panics.
-                if verifier.offer_client_auth() {
-                    verifier.root_hint_subjects().iter().for_each(|name| policy.extend(name.as_ref()));
+                let hints = if verifier.offer_client_auth() { verifier.root_hint_subjects() } else { &[] };
+                if !hints_fit(hints) {
+                    return Err(unusable("cannot verify clients", "the verifier's root hints take more than 63 KiB"));
                 }
-                Ok((verifier, policy))
+                hints.iter().for_each(|name| policy.extend(name.as_ref()));
+                Ok(LoadedCheck { verifier: Some(verifier), roots: None, policy })
             }
         }
     }
+}
+
+fn hints_fit(names: &[DistinguishedName]) -> bool {
+    names.iter().map(|name| size_of::<u16>() + name.as_ref().len()).sum::<usize>() <= HINTS_LEN_MAX
 }
 
 /// Builds a [`ServerTls`].
@@ -138,7 +181,7 @@ pub struct ServerTlsBuilder {
     resumption: Option<bool>,
     key_log: Option<Arc<dyn KeyLog>>,
     cipher_suites: Option<Vec<CipherSuite>>,
-    checks_dates: bool,
+    dated: Dated,
 }
 
 impl ServerTlsBuilder {
@@ -177,7 +220,7 @@ impl ServerTlsBuilder {
 
     /// Whether each client gets a ticket with which to resume. There is never 0-RTT data.
     ///
-    /// It is on by default unless clients present certificates. A resumed client's certificate is verified
+    /// By default it is on while clients are not asked for certificates. A resumed client's certificate is verified
     /// again. If it no longer passes, that handshake fails, and the client's next is a full one.
     pub fn resumption(self, enabled: bool) -> Self {
         Self { resumption: Some(enabled), ..self }
@@ -196,7 +239,13 @@ impl ServerTlsBuilder {
 
     /// Serves certificates that have expired or are not valid yet, for clients that pin them and for tests.
     pub fn allow_invalid_dates(self) -> Self {
-        Self { checks_dates: false, ..self }
+        Self { dated: Dated::None, ..self }
+    }
+
+    /// Only warns of a certificate that is outside its dates, unless it is the leaf or the leaf's issuer. It may be a
+    /// cross-signature that most clients do without, so this is for a start, when there is no older chain to keep.
+    pub fn allow_invalid_upper_dates(self) -> Self {
+        Self { dated: self.dated.min(Dated::LeafAndIssuer), ..self }
     }
 
     /// Checks the settings and loads the keys.
@@ -211,16 +260,16 @@ impl ServerTlsBuilder {
         }
         let (has_resolver, has_slow_verifier) =
             (self.resolver.is_some(), matches!(self.clients, ClientCheck::Custom(_)));
-        let now = (self.checks_dates && !has_resolver).then(UnixTime::now);
-        let certificates = Certificates::load(self.default, self.named, now)?;
+        let dated = if has_resolver { Dated::None } else { self.dated };
+        let certificates = Certificates::load(self.default, self.named, dated)?;
         let expiry = (!has_resolver).then_some(certificates.expiry);
-        let (verifier, policy) = self.clients.load(&provider)?;
-        let client_verifier = verifier.offer_client_auth().then(|| verifier.clone());
-        let ticket_policy = self.resumption.unwrap_or(client_verifier.is_none()).then(|| policy.into());
+        let LoadedCheck { verifier, roots, policy } = self.clients.load(&provider)?;
+        let asks = verifier.as_ref().is_some_and(|verifier| verifier.offer_client_auth());
+        let ticket_policy = self.resumption.unwrap_or(!asks).then(|| policy.into());
         let mut config = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])
             .map_err(|cause| unusable("cannot set up TLS", cause))?
-            .with_client_cert_verifier(verifier)
+            .with_client_cert_verifier(verifier.clone().unwrap_or_else(WebPkiClientVerifier::no_client_auth))
             .with_cert_resolver(self.resolver.unwrap_or_else(|| Arc::new(certificates)));
         config.ignore_client_order = self.cipher_suites.is_some();
         config.alpn_protocols = self.protocols.for_rustls()?;
@@ -228,11 +277,12 @@ impl ServerTlsBuilder {
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
         let tls = ServerTls {
+            checks: checks(&config, verifier.map_or(Verifier::None, Verifier::OfClients), roots),
             config: Arc::new(config),
             protocols: self.protocols,
             accept,
             ticket_policy,
-            client_verifier,
+            always_resumes: self.resumption == Some(true),
             has_slow_verifier,
             has_resolver,
             expiry,
@@ -256,18 +306,14 @@ struct Certificates {
 }
 
 impl Certificates {
-    fn load(
-        default: Credentials,
-        named: Vec<(String, Credentials)>,
-        now: Option<UnixTime>,
-    ) -> Result<Self, ConfigError> {
+    fn load(default: Credentials, named: Vec<(String, Credentials)>, dated: Dated) -> Result<Self, ConfigError> {
         let default = default.load()?;
-        let mut expiry = chain::check(&default.cert, now)?;
+        let mut expiry = chain::check(&default.cert, dated)?;
         let load_named = |(name, credentials): (String, Credentials)| {
             let what = format!("the certificate for {name:?}");
             DnsName::try_from(name.strip_prefix("*.").unwrap_or(&name)).map_err(|cause| unusable(&what, cause))?;
             let loaded = credentials.load().map_err(|cause| unusable(&what, cause))?;
-            expiry = expiry.min(chain::check(&loaded.cert, now).map_err(|cause| unusable(&what, cause))?);
+            expiry = expiry.min(chain::check(&loaded.cert, dated).map_err(|cause| unusable(&what, cause))?);
             Ok((name.trim_start_matches('*').trim_end_matches('.').to_ascii_lowercase(), loaded))
         };
         let named = named.into_iter().map(load_named).collect::<Result<_, ConfigError>>()?;

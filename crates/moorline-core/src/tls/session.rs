@@ -17,7 +17,9 @@ pub struct PeerInfo {
     pub alpn: Option<Arc<[u8]>>,
     /// The name that the client dialled. A server sees none if that was an address.
     pub server_name: Option<Arc<str>>,
-    /// The peer's verified chain, leaf first. None for a client that presented none.
+    /// The peer's verified chain: its leaf, and then the issuers that lead to one of the trusted roots, without that
+    /// root. It is the leaf alone with a pin, or with a verifier other than the built-in one, since that does not say
+    /// which issuers it checked. None for a client that presented none.
     pub certificates: Option<Arc<[CertificateDer<'static>]>>,
     /// Whether the session was resumed from a ticket.
     pub resumed: bool,

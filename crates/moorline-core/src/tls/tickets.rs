@@ -9,6 +9,7 @@ use crate::keys::{Keyring, PacketKey, Stage, Suite};
 use crate::wire::TAG_LEN;
 use rustls::crypto::SecureRandom;
 use rustls::server::ProducesTickets;
+use rustls::server::danger::ClientCertVerifier;
 use rustls::time_provider::TimeProvider;
 use std::fmt;
 use std::sync::Arc;
@@ -27,6 +28,8 @@ pub(super) struct Tickets {
     secrets: Vec<(u8, Kdf)>,
     clock: Arc<dyn TimeProvider>,
     random: &'static dyn SecureRandom,
+    /// No ticket is issued or opened while it asks for certificates.
+    pub suspended_by: Option<Arc<dyn ClientCertVerifier>>,
 }
 
 impl Tickets {
@@ -43,7 +46,11 @@ impl Tickets {
             let fleet = Kdf::new(Hash::Sha256, &secret.bytes);
             (secret.config_id, child(&fleet, [b"moorline session tickets", client_policy]))
         });
-        Self { secrets: secrets.collect(), clock, random }
+        Self { secrets: secrets.collect(), clock, random, suspended_by: None }
+    }
+
+    fn is_suspended(&self) -> bool {
+        self.suspended_by.as_ref().is_some_and(|verifier| verifier.offer_client_auth())
     }
 
     fn period(&self) -> Option<u32> {
@@ -71,7 +78,7 @@ impl ProducesTickets for Tickets {
     }
 
     fn encrypt(&self, session: &[u8]) -> Option<Vec<u8>> {
-        let (config_id, secret) = self.secrets.first()?;
+        let (config_id, secret) = self.secrets.first().filter(|_| !self.is_suspended())?;
         let mut salt = [0; SALT_LEN];
         self.random.fill(&mut salt).ok()?;
         let mut ticket = [&[*config_id][..], &self.period()?.to_be_bytes(), &salt, session, &[0; TAG_LEN]].concat();
@@ -81,7 +88,7 @@ impl ProducesTickets for Tickets {
     }
 
     fn decrypt(&self, ticket: &[u8]) -> Option<Vec<u8>> {
-        let (header, body) = ticket.split_first_chunk::<HEADER_LEN>()?;
+        let (header, body) = ticket.split_first_chunk::<HEADER_LEN>().filter(|_| !self.is_suspended())?;
         let (_, secret) = self.secrets.iter().find(|(config_id, _)| *config_id == header[0])?;
         let (issued, now) = (u32::from_be_bytes(*header[1..].first_chunk()?), self.period()?);
         if issued.saturating_sub(now) > SKEW_PERIODS || now.saturating_sub(issued) > LIFETIME_PERIODS {

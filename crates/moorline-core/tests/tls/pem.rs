@@ -1,4 +1,4 @@
-use crate::pair::{Identity, NAME, connect};
+use crate::pair::{Identity, NAME, Pair, connect};
 use moorline_core::tls::{ClientTls, ServerTls};
 
 /// The DER element at the start of `bytes`: its contents, and what follows it.
@@ -40,7 +40,13 @@ fn files_load_as_people_save_them() {
             let client = ClientTls::trusting_pem(chain.as_bytes()).unwrap().resumption(false).build().unwrap();
             for (chain, key) in [(&chain, key.trim_end()), (&both, &both)] {
                 let server = ServerTls::from_pem(chain.as_bytes(), key.as_bytes()).unwrap().build().unwrap();
-                assert_eq!(connect(&client, &server).unwrap().server_info().certificates.as_ref().unwrap().len(), 2);
+                let mut pair = Pair::start(&client, &server, NAME, b"");
+                pair.client.send_to(&mut pair.server, 1200).unwrap();
+                let flight = &pair.server.unsent[1].1;
+                for der in [identity.certificate.der(), issuer.certificate.der()] {
+                    assert!(flight.windows(der.len()).any(|bytes| bytes == &der[..]));
+                }
+                connect(&client, &server).unwrap();
             }
         }
     }

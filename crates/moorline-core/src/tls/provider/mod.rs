@@ -17,7 +17,9 @@ use crate::keys::Suite;
 use crate::keys::kdf::Hash;
 use key_exchange::{Ecdh, Hybrid};
 use no_keys::NoKeys;
-use rustls::crypto::{CipherSuiteCommon, CryptoProvider, GetRandomFailed, SecureRandom, SupportedKxGroup};
+use rustls::crypto::{
+    CipherSuiteCommon, CryptoProvider, GetRandomFailed, SecureRandom, SupportedKxGroup, WebPkiSupportedAlgorithms,
+};
 use rustls::{CipherSuite, SupportedCipherSuite, Tls13CipherSuite};
 
 /// AES-128 leads because it is the cheapest, and as strong as the key exchange and the certificate.
@@ -26,6 +28,8 @@ pub(super) const CIPHER_SUITES: [CipherSuite; 3] = [
     CipherSuite::TLS13_AES_256_GCM_SHA384,
     CipherSuite::TLS13_CHACHA20_POLY1305_SHA256,
 ];
+
+pub(super) const ALGORITHMS: WebPkiSupportedAlgorithms = library::ALGORITHMS;
 
 const PACKET_SUITES: [Suite; 3] = [Suite::Aes128, Suite::Aes256, Suite::ChaCha20];
 
@@ -69,7 +73,7 @@ fn without_key_loader() -> CryptoProvider {
     CryptoProvider {
         cipher_suites: TLS_SUITES.iter().map(SupportedCipherSuite::Tls13).collect(),
         kx_groups: GROUPS.to_vec(),
-        signature_verification_algorithms: library::ALGORITHMS,
+        signature_verification_algorithms: ALGORITHMS,
         secure_random: &Random,
         key_provider: &NoKeys,
     }

@@ -1,0 +1,54 @@
+//! A peer's chain cannot keep a verifier busy.
+
+use crate::authority::Subject;
+use crate::pair::{Identity, NAME, connect};
+use moorline_core::tls::{ClientTls, crypto_provider};
+use rustls::pki_types::CertificateDer;
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use std::sync::Arc;
+
+const REFUSAL: &str = "ordered in too many ways";
+
+/// Six issuers that share a name can be put in 1,956 orders.
+fn tangle(leaf: &Subject) -> Vec<CertificateDer<'static>> {
+    let issuers = [(); 6].map(|()| Subject::authority("issuer"));
+    [leaf.signed_by(&issuers[0])].into_iter().chain(issuers.iter().map(Subject::self_signed)).collect()
+}
+
+#[test]
+fn a_server_refuses_a_tangled_chain_without_a_search() {
+    let (identity, stranger) = (Identity::new(NAME), Subject::leaf("stranger"));
+    let server = identity.server().require_client_certificates(identity.chain()).build().unwrap();
+    let client = identity.client().client_certificate(tangle(&stranger), stranger.key()).build().unwrap();
+    let error = connect(&client, &server).err().unwrap();
+    assert!(error.reason.contains(REFUSAL), "{error}");
+}
+
+#[test]
+fn a_client_refuses_a_tangled_chain_without_a_search_whatever_its_verifier() {
+    let (identity, stranger) = (Identity::new(NAME), Subject::leaf(NAME));
+    let key = CertifiedKey::from_der(tangle(&stranger), stranger.key(), &crypto_provider()).unwrap();
+    let server = identity.server().resolver(Arc::new(SingleCertAndKey::from(key))).build().unwrap();
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add_parsable_certificates(identity.chain());
+    let mut config = rustls::ClientConfig::builder_with_provider(crypto_provider().into())
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    config.alpn_protocols = vec![b"moorline/1".into()];
+    for client in [identity.client().build().unwrap(), ClientTls::from_rustls(config).unwrap()] {
+        let error = connect(&client, &server).err().unwrap();
+        assert!(error.reason.contains(REFUSAL), "{error}");
+    }
+}
+
+#[test]
+fn an_untidy_chain_still_passes() {
+    let ([root, upper, lower], leaf) = (["root", "upper", "lower"].map(Subject::authority), Subject::leaf(NAME));
+    let issuers = [root.self_signed(), upper.signed_by(&root), lower.signed_by(&upper)];
+    let unrelated = (0..50).map(|index| Subject::authority(&format!("other{index}")).self_signed());
+    let mut chain = vec![leaf.signed_by(&lower)];
+    chain.extend(unrelated.chain(issuers.clone()).chain(issuers));
+    connect(&root.trusted(), &leaf.serving(&chain).build().unwrap()).unwrap();
+}

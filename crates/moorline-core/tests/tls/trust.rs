@@ -1,0 +1,175 @@
+//! Nobody is let in on less than the settings demand, and only what was verified is reported.
+
+use crate::authority::Subject;
+use crate::pair::{Identity, NAME, connect};
+use moorline_core::tls::{ClientTls, crypto_provider};
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::time_provider::TimeProvider;
+use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, RootCertStore, SignatureScheme};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+fn store(roots: Vec<CertificateDer<'static>>) -> RootCertStore {
+    let mut store = RootCertStore::empty();
+    store.add_parsable_certificates(roots);
+    store
+}
+
+/// Content with any peer until it is made strict, and with none after that.
+#[derive(Debug, Default)]
+struct Switched(AtomicBool);
+
+type Signed = Result<HandshakeSignatureValid, Error>;
+
+impl ClientCertVerifier for Switched {
+    fn offer_client_auth(&self) -> bool {
+        self.0.load(SeqCst)
+    }
+
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        _: &CertificateDer,
+        _: &[CertificateDer],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        Err(CertificateError::Revoked.into())
+    }
+
+    fn verify_tls12_signature(&self, _: &[u8], _: &CertificateDer, _: &DigitallySignedStruct) -> Signed {
+        unreachable!()
+    }
+
+    fn verify_tls13_signature(&self, _: &[u8], _: &CertificateDer, _: &DigitallySignedStruct) -> Signed {
+        unreachable!()
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        vec![SignatureScheme::ECDSA_NISTP256_SHA256]
+    }
+}
+
+impl ServerCertVerifier for Switched {
+    fn verify_server_cert(
+        &self,
+        _: &CertificateDer,
+        _: &[CertificateDer],
+        _: &ServerName,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        if self.0.load(SeqCst) { Err(CertificateError::Revoked.into()) } else { Ok(ServerCertVerified::assertion()) }
+    }
+
+    fn verify_tls12_signature(&self, _: &[u8], _: &CertificateDer, _: &DigitallySignedStruct) -> Signed {
+        unreachable!()
+    }
+
+    fn verify_tls13_signature(&self, _: &[u8], _: &CertificateDer, _: &DigitallySignedStruct) -> Signed {
+        Ok(HandshakeSignatureValid::assertion())
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        vec![SignatureScheme::ECDSA_NISTP256_SHA256]
+    }
+}
+
+#[test]
+fn a_ticket_does_not_pass_a_verifier_that_has_begun_to_ask_for_certificates() {
+    for always_resumes in [false, true] {
+        let (identity, verifier) = (Identity::new(NAME), Arc::new(Switched::default()));
+        let server = identity.server().client_verifier(verifier.clone());
+        let server = if always_resumes { server.resumption(true) } else { server }.build().unwrap();
+        let client = identity.client().build().unwrap();
+        assert_eq!([(); 2].map(|()| connect(&client, &server).unwrap().client_info().resumed), [false, true]);
+        verifier.0.store(true, SeqCst);
+        let error = connect(&client, &server).err().expect("it was let in");
+        assert_eq!(error.code.tls_alert(), Some(rustls::AlertDescription::CertificateRequired.into()));
+    }
+}
+
+#[test]
+fn a_resumed_server_must_still_pass_the_clients_verifier() {
+    let (server, verifier) = (Identity::new(NAME).server().build().unwrap(), Arc::new(Switched::default()));
+    let client = ClientTls::with_verifier(verifier.clone()).build().unwrap();
+    assert_eq!([(); 2].map(|()| connect(&client, &server).unwrap().server_info().resumed), [false, true]);
+    verifier.0.store(true, SeqCst);
+    assert!(connect(&client, &server).is_err());
+}
+
+#[derive(Debug)]
+struct Clock(AtomicU64);
+
+impl TimeProvider for Clock {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(Duration::from_secs(self.0.load(SeqCst))))
+    }
+}
+
+#[test]
+fn a_client_does_not_resume_past_the_end_of_the_chain_that_it_verified() {
+    let ([root, issuer], leaf) = (["root", "issuer"].map(Subject::authority), Subject::leaf(NAME));
+    let (short, long, end) = ([2000, 2500], [2000, 3000], rcgen::date_time_ymd(2500, 1, 1).unix_timestamp() as u64);
+    let keyring = moorline_core::keys::Keyring::single([1; 32]);
+    let server = |leaf_years, issuer_years| {
+        let chain = [leaf.signed_for(leaf_years, &issuer), issuer.signed_for(issuer_years, &root)];
+        leaf.serving(&chain).build().unwrap().with_ticket_keys(&keyring)
+    };
+    for expiring in [server(short, long), server(long, short)] {
+        let clock = Arc::new(Clock(0.into()));
+        let builder = rustls::ClientConfig::builder_with_details(crypto_provider().into(), clock.clone());
+        let builder = builder.with_protocol_versions(&[&rustls::version::TLS13]).unwrap();
+        let mut config = builder.with_root_certificates(store(vec![root.self_signed()])).with_no_client_auth();
+        config.alpn_protocols = vec![b"moorline/1".into()];
+        let client = ClientTls::from_rustls(config).unwrap();
+        let resumes_at = |now, server| {
+            clock.0.store(now, SeqCst);
+            connect(&client, server).map(|pair| pair.server_info().resumed).ok()
+        };
+        let outcomes = [end - 100, end - 50, end - 5, end + 1].map(|now| resumes_at(now, &expiring));
+        assert_eq!(outcomes, [Some(false), Some(true), Some(true), None]);
+        // A renewed certificate costs a full handshake, and no failure.
+        let renewed = server(long, long);
+        assert_eq!([resumes_at(end - 5, &expiring), resumes_at(end + 1, &renewed)], [Some(false); 2]);
+    }
+}
+
+#[test]
+fn only_the_certificates_on_the_verified_path_are_reported() {
+    let [root, upper, lower, admins] = ["root", "upper", "lower", "admins"].map(Subject::authority);
+    let leaf = Subject::leaf(NAME);
+    let path = [leaf.signed_by(&lower), lower.signed_by(&upper), upper.signed_by(&root)];
+    // The last has the true issuer's name and key, and a signature that no root vouches for.
+    let sent = [path[0].clone(), admins.self_signed(), path[2].clone(), path[1].clone(), lower.signed_by(&admins)];
+    let roots = vec![root.self_signed()];
+    let server = leaf.serving(&sent).require_client_certificates(roots.clone()).resumption(true).build().unwrap();
+    let custom = WebPkiServerVerifier::builder_with_provider(store(roots.clone()).into(), crypto_provider().into())
+        .build()
+        .unwrap();
+    for (client, known) in [(ClientTls::trusting(roots), 3), (ClientTls::with_verifier(custom), 1)] {
+        let client = client.client_certificate(sent.to_vec(), leaf.key()).build().unwrap();
+        for resumed in [false, true] {
+            let pair = connect(&client, &server).unwrap();
+            assert_eq!(pair.client_info().resumed, resumed);
+            assert_eq!(pair.client_info().certificates.as_deref(), Some(&path[..]));
+            assert_eq!(pair.server_info().certificates.as_deref(), Some(&path[..known]));
+        }
+    }
+}
+
+#[test]
+fn clients_connect_when_the_names_of_the_roots_fit_no_message() {
+    let [identity, phone] = [NAME, "phone"].map(Identity::new);
+    let others = (0..1000).map(|index| Subject::authority(&format!("{index:060}")).self_signed());
+    let server = identity.server().require_client_certificates(others.chain(phone.chain()).collect());
+    let client = identity.client().client_certificate(phone.chain(), phone.key()).build().unwrap();
+    connect(&client, &server.build().unwrap()).unwrap();
+}
