@@ -16,6 +16,8 @@ pub(crate) struct Context {
     pub now: Instant,
     /// When the partition last came back from a stall.
     pub resumed_at: Instant,
+    /// When it was last away for longer than it should have been, however briefly.
+    pub was_late: std::ops::Range<Instant>,
     /// The longest that the datagram at hand may have waited for this partition. That delay is not the path's.
     pub own_delay: Micros,
     /// What the handler at hand has just passed to `Turn::set_allowance`, for the guard.
@@ -42,6 +44,8 @@ pub(crate) struct Context {
     /// This partition's unconfirmed server connections, by client address and the DCID of the client's Initials.
     pub handshakes: HashMap<(SocketAddr, ConnectionId), Key>,
     pub windows_may_grow: bool,
+    /// The memory budget is nearly spent, so streams with unread bytes take no more.
+    pub refuses_data: bool,
     /// Each sender's share of the memory budget, while that is under pressure.
     pub send_max_kib: Option<std::num::NonZeroU16>,
     pub has_time_to_spare: bool,
@@ -55,9 +59,9 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    /// Whether the queues that are being served may have filled during a stall.
+    /// Whether the queues that are being served may have filled while the partition was late.
     pub(super) fn has_just_resumed(&self) -> bool {
-        self.now - self.resumed_at < 50 * crate::MILLISECOND
+        self.now - self.resumed_at.max(self.was_late.end) < 50 * crate::MILLISECOND
     }
 
     pub(super) fn stamp(&self) -> Stamp {

@@ -3,9 +3,10 @@
 use super::path::{Origin, PathManager};
 use super::streams::Arrival;
 use super::{Connection, Context, Event, TOKEN_LEN_MAX};
+use crate::budget::FLOOR;
 use crate::tls::unexpected_message;
 use crate::wire::{Frame, Level, Reader};
-use crate::{Code, Side, StreamId, TransportError};
+use crate::{Code, Metric, Side, StreamId, TransportError};
 
 /// What kinds of frame a packet held.
 #[derive(Default)]
@@ -13,8 +14,13 @@ pub(super) struct Content {
     pub ack_eliciting: bool,
     pub non_probing: bool,
     pub wants_immediate_ack: bool,
-    /// The connection has ended and did not apply all of them, so the packet must not be acknowledged.
+    /// Not all of them were applied, so the packet must not be acknowledged.
     pub unfinished: bool,
+}
+
+fn frames(payload: &[u8]) -> impl Iterator<Item = Frame<'_>> {
+    let mut reader = Reader::new(payload);
+    std::iter::from_fn(move || Frame::parse(&mut reader).ok())
 }
 
 impl Connection {
@@ -30,6 +36,10 @@ impl Connection {
         }
         let (mut reader, mut content) = (Reader::new(payload), Content::default());
         let mut responses = Vec::new();
+        if cx.refuses_data && self.held() > FLOOR && frames(payload).any(|frame| self.adds_to_unread(&frame)) {
+            cx.metrics.count(Metric::DroppedOverload);
+            content.unfinished = true;
+        }
         while !reader.is_empty() {
             if self.has_ended() {
                 return Ok(Content { unfinished: true, ..content });
@@ -41,7 +51,10 @@ impl Connection {
             content.ack_eliciting |= frame.is_ack_eliciting();
             content.non_probing |= !frame.is_probing();
             content.wants_immediate_ack |= matches!(frame, Frame::ImmediateAck);
-            self.receive_frame(cx, frame, origin, &mut responses)?;
+            // A packet that is not acknowledged is not known again either, so its datagrams could come twice.
+            if !(content.unfinished && (matches!(frame, Frame::Datagram(_)) || self.adds_to_unread(&frame))) {
+                self.receive_frame(cx, frame, origin, &mut responses)?;
+            }
         }
         let is_closing = !self.is_open();
         self.space.received.release(|stream| !self.streams.withholds_ack(stream, is_closing));
@@ -50,6 +63,11 @@ impl Connection {
             self.on_path_response(cx, token);
         }
         Ok(content)
+    }
+
+    fn adds_to_unread(&self, frame: &Frame<'_>) -> bool {
+        let &Frame::Stream { stream, offset, data, .. } = frame else { return false };
+        self.is_open() && self.streams.adds_to_unread(stream, offset + data.len() as u64)
     }
 
     fn receive_frame(

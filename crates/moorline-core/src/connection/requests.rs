@@ -42,7 +42,7 @@ impl Connection {
 
     pub fn post(&mut self, cx: &Context, stream: StreamId, post: &Post<'_>) -> Result<(), SendError> {
         self.check_takes_data()?;
-        if (self.accounting.admit_max.is_some() || cx.has_just_resumed()) && cx.windows_may_grow {
+        if self.accounting.admit_max.is_some() || (cx.has_just_resumed() && !self.had_stopped_before(cx, stream)) {
             self.streams.excuse_post(stream, post.source.as_slice().len() as u64);
         }
         if self.streams.post(stream, post, self.room(), self.config.backlog_max.into())? {
@@ -50,6 +50,12 @@ impl Connection {
         }
         self.overflow(cx, stream);
         Err(SendError::Overflow)
+    }
+
+    /// A worker that is often a little late must not spare a peer that does not read at all.
+    #[cold]
+    fn had_stopped_before(&self, cx: &Context, stream: StreamId) -> bool {
+        self.streams.is_without_credit(stream, cx.now - cx.was_late.start + self.patience(), cx.now)
     }
 
     /// Refused once a close has begun, as a FIN after a refused post would pass off a part as the whole.

@@ -4,10 +4,11 @@
 
 use super::Partition;
 use super::schedule::Class;
-use crate::connection::Use;
+use super::tuning::LATE;
+use crate::connection::{Connection, Use};
 use crate::driver::BATCH;
-use crate::endpoint::{GROUP_REVIEW_EVERY, Key, Operation, SlowMembers, Subscription};
-use crate::{Endpoint, Group, Instant, Metric, Outbox, micros};
+use crate::endpoint::{GROUP_REVIEW_EVERY, Inspection, Key, Operation, SlowMembers, Subscription};
+use crate::{Endpoint, Group, Instant, Metric, Micros, Outbox, micros};
 use std::collections::VecDeque;
 
 /// With at most 32 KiB each, this is about a slice of work.
@@ -103,6 +104,26 @@ impl Partition {
         if goes_on {
             self.fan_out.queue_sweep(self.cx.now, group, visits.saturating_add(1));
         }
+    }
+
+    /// Tells a group's next review whether its blocked members here have been waiting for us.
+    pub(super) fn inspect_members(&self, group: &Group) {
+        // What piled up in a stall is first looked at two reviews later.
+        let has_stalled = self.cx.now - self.cx.resumed_at <= 3 * GROUP_REVIEW_EVERY;
+        let scheduler = &self.connections.scheduler;
+        let wait = Class::ALL.into_iter().map(|class| scheduler.wait(class)).fold(scheduler.socket_wait, u64::max);
+        let lacks_credit = |key: Key, stream, span: &dyn Fn(&Connection) -> Micros| {
+            let connection = self.connections.get(key.slot).filter(|connection| connection.key == key);
+            connection.is_some_and(|it| it.streams.is_without_credit(stream, span(it), self.cx.now))
+        };
+        let find = |key, stream| match () {
+            _ if has_stalled => Inspection::KeptWaiting(0),
+            _ if lacks_credit(key, stream, &|it| 2 * (wait + it.rtt()) + LATE) => Inspection::WithoutCredit,
+            _ => self.connections.inspect(key),
+        };
+        // Credit that is on its way, or must be sent again, comes within two probe timeouts.
+        let has_stopped = |key, stream| lacks_credit(key, stream, &|it| it.patience() / 2);
+        group.inspect(self.cx.partition, find, has_stopped);
     }
 
     /// Audits the groups that have come due since the last call. The partitions share them out.

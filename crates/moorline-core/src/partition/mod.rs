@@ -87,6 +87,7 @@ impl Partition {
             cx: Context {
                 now: Instant::default(),
                 resumed_at: Instant::default(),
+                was_late: Instant::default()..Instant::default(),
                 own_delay: 0,
                 stated_allowance: None,
                 batch: None,
@@ -106,6 +107,7 @@ impl Partition {
                 handshakes: HashMap::new(),
                 last_peers: Default::default(),
                 windows_may_grow: true,
+                refuses_data: false,
                 send_max_kib: None,
                 has_time_to_spare: true,
                 suspects_network: false,
@@ -191,7 +193,7 @@ impl Partition {
             Mail::Drain { per_second, deadline, code } => return self.begin_drain(per_second, deadline, code),
             Mail::Sweep(group) => return self.fan_out.queue_sweep(self.cx.now, group, 0),
             Mail::Watch(group) => return self.fan_out.watch(self.cx.now, group),
-            Mail::Inspect(group) => return group.inspect(self.cx.partition, |key| self.connections.inspect(key)),
+            Mail::Inspect(group) => return self.inspect_members(&group),
             Mail::Reset(reset) => return self.heed_reset(reset.0, reset.1, reset.2),
             Mail::ShutDown => return self.stop(),
             Mail::NetworkChanged => return self.for_all(|connection, cx| connection.on_network_changed(cx, None)),
@@ -218,8 +220,14 @@ impl Partition {
     }
 
     fn note_stall(&mut self, now: Instant) {
-        if now - self.cx.now > STALL && now - self.next_deadline() > STALL {
-            self.cx.resumed_at = now;
+        if now - self.cx.now > tuning::LATE {
+            let lateness = now - self.cx.now.max(self.next_deadline());
+            if lateness > tuning::LATE {
+                self.cx.was_late = self.cx.now..now;
+            }
+            if lateness > STALL {
+                self.cx.resumed_at = now;
+            }
         }
     }
 

@@ -41,11 +41,12 @@ fn a_stream_evicted_at_its_reader_is_not_delivered_at_its_sender_when_the_stop_i
         true => Fate::Lose,
         false => Fate::Pass,
     });
-    for (stream, len) in streams.into_iter().zip([20_000, 12_000]) {
+    for (stream, len) in streams.into_iter().zip([20_000, 3_000]) {
         world.write(&client, stream, pattern(len), false);
         world.run_for(5 * RTT);
     }
-    world.expect(SECOND, |_| server.read_end(streams[0]) == Some(Err(ReadError::Overflow)));
+    // They are half messages, which keep incoming connections out.
+    world.expect(7 * SECOND, |_| server.read_end(streams[0]) == Some(Err(ReadError::Overflow)));
 
     world.write(&client, streams[0], vec![], true);
     world.run_for(2 * RTT);

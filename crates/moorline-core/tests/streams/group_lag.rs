@@ -105,6 +105,20 @@ fn memory_pressure_does_not_cut_the_time_that_a_slow_path_has() {
 }
 
 #[test]
+fn a_member_that_catches_up_on_the_lag_that_our_pause_made_is_not_reset() {
+    for size in [2, 70] {
+        let (mut world, group, _phones) = room(size, |_| {});
+        let far = join_far(&mut world, &group, 30 * MS, 1_000_000);
+        for beat in 0..400 {
+            world[SERVER].paused = (20..170).contains(&beat);
+            group.publish(&[0; 40_000]).unwrap();
+            world.run_for(100 * MS);
+        }
+        world.expect(SECOND, |_| far.read_len() == 400 * 40_000);
+    }
+}
+
+#[test]
 fn a_member_that_does_not_catch_up_on_such_a_lag_is_reset() {
     let (mut world, group, _phones) = room(2, |_| {});
     let far = join_far(&mut world, &group, 30 * MS, 200_000);
@@ -114,6 +128,19 @@ fn a_member_that_does_not_catch_up_on_such_a_lag_is_reset() {
         world.run_for(100 * MS);
     }
     assert_eq!(far.server.send_end(far.stream), OVERFLOWED);
+}
+
+#[test]
+fn a_burst_does_not_reset_a_reader_whose_credit_is_on_its_way() {
+    let (mut world, _, phones) = room(3, |config| config.transport.stream_window_max = 32 << 10);
+    phones[0].member().publish(&[0; 100_000]).unwrap();
+    world.run_for(RTT + MS);
+    for _ in 0..3 {
+        phones[0].member().publish(&[0; BOUND / 2]).unwrap();
+        world.run_for(MS);
+    }
+    phones[0].member().publish(b"x").unwrap();
+    world.expect(2 * SECOND, |_| phones[1].read_len() == 100_001 + 3 * BOUND / 2);
 }
 
 #[test]

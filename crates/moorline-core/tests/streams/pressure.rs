@@ -40,3 +40,95 @@ fn a_connection_that_holds_little_for_a_moment_does_not_pay_for_what_cannot_be_e
     world.turn(&server, move |turn| turn.post(stream, &pattern(60_000)).and_then(|()| turn.finish(stream))).unwrap();
     world.expect_whole(SECOND, &client, stream, 60_000);
 }
+
+/// Sends `count` streams of 30,000 bytes to an application that reads nothing, on a budget of 200,000.
+fn upload_unread(count: usize, fin: bool) -> (World, App, App, Vec<StreamId>) {
+    let (mut world, client, server) = World::connected(|config| config.memory_budget = 200_000);
+    server.log().paused = true;
+    let upload = |_| {
+        let stream = world.open(&client);
+        world.write(&client, stream, pattern(30_000), fin);
+        world.run_for(5 * RTT);
+        stream
+    };
+    let streams = (0..count).map(upload).collect();
+    (world, client, server, streams)
+}
+
+#[test]
+fn senders_wait_before_any_unread_byte_goes_for_memory() {
+    for fin in [false, true] {
+        let (mut world, client, server, streams) = upload_unread(10, fin);
+        world.run_for(2 * SECOND);
+        assert!(world[SERVER].count(Metric::HeldBytes) <= 200_000);
+        assert_eq!((world[SERVER].count(Metric::StreamOverflows), server.error()), (0, None));
+
+        streams.iter().for_each(|&stream| world.resume(&server, stream));
+        world.expect(5 * SECOND, |_| streams.iter().all(|&stream| server.read_len(stream) == 30_000));
+        assert_eq!(client.error(), None);
+    }
+}
+
+#[test]
+fn unread_bytes_that_must_go_end_their_connection_and_are_offered_once_more() {
+    let (mut world, client, server, streams) = upload_unread(4, false);
+    let _charge = world.turn(&server, |turn| turn.charge(140_000));
+    // Nothing offers the bytes again before the end.
+    server.log().paused = false;
+    world.turn(&client, |turn| turn.ping());
+    world.expect(SECOND, |_| client.error().is_some());
+    assert_eq!(client.peer_failure(), Some(Code::INTERNAL_ERROR));
+    assert!(streams.iter().all(|&stream| server.read(stream).data == pattern(30_000)));
+}
+
+#[test]
+fn a_peer_that_does_not_read_loses_its_answers_and_not_the_requests_that_were_acknowledged() {
+    let (mut world, client, server) = World::connected(|config| config.memory_budget = 60_000);
+    let stream = world.turn(&client, |turn| turn.open_stream(Bidirectional)).unwrap();
+    (client.log().paused, server.log().paused) = (true, true);
+    world.write(&client, stream, pattern(32 << 10), false);
+    for len in [16 << 10, 16 << 10, 10_000] {
+        world.quieten();
+        world.turn(&server, move |turn| turn.post(stream, &vec![0; len])).unwrap();
+    }
+    world.expect(3 * SECOND, |world| world[SERVER].count(Metric::StreamOverflows) > 0);
+    world.resume(&server, stream);
+    assert_eq!((server.send_end(stream), server.read_len(stream)), (Some(Err(SendError::Overflow)), 32 << 10));
+}
+
+/// Posts `len` bytes a millisecond for `span`.
+fn tick(world: &mut World, server: &App, stream: StreamId, len: usize, span: Micros) {
+    for _ in 0..span / MS {
+        server.connection.post(stream, vec![0; len].into()).unwrap();
+        world.run_for(MS);
+    }
+}
+
+#[test]
+fn a_short_pause_of_ours_resets_no_reader_of_posts_even_while_memory_is_short() {
+    for (pause, charged) in [(100 * MS, 0), (200 * MS, 0), (200 * MS, 550 << 20)] {
+        let (mut world, client, server) = World::connected(|config| config.transport.stream_window = 1 << 20);
+        (world.recording, world.one_way) = (false, MS);
+        let (stream, _charge) = (world.open(&server), world.turn(&server, move |turn| turn.charge(charged)));
+        tick(&mut world, &server, stream, 4000, SECOND);
+        world[SERVER].paused = true;
+        tick(&mut world, &server, stream, 4000, pause);
+        world[SERVER].paused = false;
+        tick(&mut world, &server, stream, 4000, SECOND);
+        world.expect(SECOND, |_| client.read_len(stream) as u64 == (2 * SECOND + pause) * 4);
+    }
+}
+
+#[test]
+fn a_worker_that_is_always_a_little_late_still_resets_a_peer_that_does_not_read() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = world.open(&server);
+    client.log().paused = true;
+    for _ in 0..100 {
+        world.turn(&server, |turn| turn.set_timer(Some(turn.now() + MS)));
+        world[SERVER].paused = true;
+        tick(&mut world, &server, stream, 200, 30 * MS);
+        world[SERVER].paused = false;
+    }
+    assert_eq!(server.send_end(stream), Some(Err(SendError::Overflow)));
+}

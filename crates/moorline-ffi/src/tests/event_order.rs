@@ -145,7 +145,8 @@ fn a_finished_stream_that_overflows_says_so_even_if_it_was_freed() {
         let connection = scene.dial(client, c"localhost");
         wait_for(client, EventKind::Connected);
         let stream = open(connection);
-        (0..100)
+        // More than may pile up even if this thread is late.
+        (0..5000)
             .for_each(|_| assert_eq!(unsafe { moorline_stream_post(stream, [0; 4000].as_ptr(), 4000) }, Status::Ok));
         assert_eq!(moorline_stream_finish(stream), Status::Ok);
         if is_freed {

@@ -355,7 +355,12 @@ impl Checker {
         let streams =
             frames(packet).filter_map(|it| if let Frame::Stream { stream, .. } = it { Some(stream) } else { None });
         self.wires[tap].at_hand = (self.now, packet.number, streams.collect());
-        let is_withheld = self.note_if_withheld(end);
+        let may_be_refused = frames(packet).any(|frame| self.may_refuse(end, frame));
+        if may_be_refused {
+            self.wires[tap].received.remove(&packet.number);
+            self.note_withheld(tap, end, packet.number);
+        }
+        let is_withheld = self.note_if_withheld(end) || may_be_refused;
         let (wire, number) = (&mut self.wires[tap], packet.number);
         // A connection that has ended looks only for a close, and keeps no record.
         demand!(wire.received.insert(number) || wire.has_ended, "P3 once", "{end} processed packet {number} twice");
@@ -391,14 +396,18 @@ impl Checker {
         let (at, number, streams) = self.wires[tap].at_hand.clone();
         let is_withheld = at == self.now && streams.into_iter().any(|stream| self.may_withhold_ack(reader, stream));
         if is_withheld {
-            self.wires[tap].withheld.insert(number);
-            if let Some(sender) = self.wires.iter_mut().rfind(|wire| wire.end == Some(reader.peer())) {
-                sender.refused.insert(number);
-                // Until it is released, it takes room in the window as a lost one does.
-                sender.last_refusal_at = self.now;
-            }
+            self.note_withheld(tap, reader, number);
         }
         is_withheld
+    }
+
+    fn note_withheld(&mut self, tap: usize, reader: End, number: u64) {
+        self.wires[tap].withheld.insert(number);
+        if let Some(sender) = self.wires.iter_mut().rfind(|wire| wire.end == Some(reader.peer())) {
+            sender.refused.insert(number);
+            // Until it is released, it takes room in the window as a lost one does.
+            sender.last_refusal_at = self.now;
+        }
     }
 
     fn on_frame_received(&mut self, tap: usize, end: End, level: Level, frame: Frame<'_>) -> Verdict {

@@ -157,7 +157,9 @@ async fn posts_to_a_reader_that_never_reads_end_in_an_error_at_both_ends() {
     let (client, server) = ends.connect().await;
     let mut send = server.open_uni().await.unwrap();
     let (poster, message) = (send.poster(), Bytes::from(pattern(10_000)));
-    (0..40).for_each(|_| poster.post(message.clone()).unwrap());
+    // What piles up while the worker is late does not count, so a fixed number of posts might not do.
+    let mut outcome = send.delivery();
+    until(async || poster.post(message.clone()).is_err() || poll_once(&mut outcome).is_ready()).await;
     assert_eq!(patiently(send.delivered()).await, Err(SendError::Overflow));
     assert_eq!(send.post(message), Err(SendError::Overflow));
     let outcome = patiently(async { client.accept_uni().await.unwrap().recv_to_end(1 << 20).await }).await;

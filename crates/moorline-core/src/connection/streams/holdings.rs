@@ -1,7 +1,7 @@
 //! The memory that streams hold, which end is to blame for it, and eviction.
 
 use super::{Stream, Streams};
-use crate::SendError;
+use crate::{Instant, MILLISECOND, Micros, SendError, StreamId};
 use std::ops::Range;
 
 /// Why memory is held, which selects the bytes that count against a peer.
@@ -22,6 +22,11 @@ pub(crate) enum Held {
 }
 
 impl Stream {
+    fn is_without_credit(&self, for_ms: u32, now_ms: u32) -> bool {
+        let has_stopped = self.send.is_out_of_credit() && self.send.held() == self.send.backlog();
+        has_stopped && now_ms.wrapping_sub(self.waiting_since) >= for_ms
+    }
+
     /// The bytes of its sending half and of its receiving half.
     fn held(&self, why: Held, now_ms: u32) -> (u64, u64) {
         let Self { send, receive, .. } = self;
@@ -31,14 +36,10 @@ impl Stream {
             Held::ForReader => (send.footprint(), if self.is_waiting() { receive.footprint() } else { 0 }),
             Held::BehindGaps => (0, receive.held_behind_gap()),
             Held::InHalfMessages => (0, receive.unfinished()),
-            Held::WithoutCredit { for_ms } => {
-                let has_stopped = send.is_out_of_credit() && send.held() == send.backlog();
-                if has_stopped && is_older(self.waiting_since, for_ms) {
-                    self.held(Held::ForReader, now_ms)
-                } else {
-                    (0, 0)
-                }
+            Held::WithoutCredit { for_ms } if self.is_without_credit(for_ms, now_ms) => {
+                self.held(Held::ForReader, now_ms)
             }
+            Held::WithoutCredit { .. } => (0, 0),
             Held::BehindOldGap { for_ms } => {
                 (0, receive.stuck_since().filter(|&since| is_older(since, for_ms)).map_or(0, |_| receive.footprint()))
             }
@@ -55,6 +56,12 @@ impl Streams {
 
     pub fn held_for(&self, why: Held, now_ms: u32) -> u64 {
         self.table.streams().iter().map(|stream| stream.held(why, now_ms)).map(|(send, receive)| send + receive).sum()
+    }
+
+    /// Whether the peer has acknowledged all that was sent on the stream, and has given no more credit for `span`.
+    pub fn is_without_credit(&self, id: StreamId, span: Micros, now: Instant) -> bool {
+        let for_ms = (span / MILLISECOND).try_into().unwrap_or(u32::MAX);
+        self.get(id).is_some_and(|stream| stream.is_without_credit(for_ms, (now.0 / MILLISECOND) as u32))
     }
 
     /// The bytes that the peer has taken so far, by its credit and its acknowledgements.
@@ -74,19 +81,30 @@ impl Streams {
         self.table.streams().iter().flat_map(|stream| stream.send.chunk_addresses())
     }
 
-    /// Ends the half that holds the most for that reason. Returns false if that cannot be done with an error at both
-    /// ends, because the sender may already count its data as delivered.
+    /// Whether a STREAM frame that ends at `end` would add to bytes that the application has yet to read.
+    pub fn adds_to_unread(&self, id: StreamId, end: u64) -> bool {
+        let adds =
+            |Stream { receive, .. }: &Stream| receive.is_reading() && receive.held() > 0 && end > receive.highest();
+        self.get(id).is_some_and(adds)
+    }
+
+    /// Ends the half that holds the most for that reason, with an error at both ends. Returns false if the connection
+    /// must end instead, since the sender may count the bytes as delivered, and only that leaves them readable.
     pub fn evict_largest(&mut self, why: Held, code: u64) -> bool {
-        let halves = self.table.streams().iter().flat_map(|stream| {
-            let (send, receive) = stream.held(why, self.growth.now_ms);
-            [(receive, false, stream.id), (send, true, stream.id)]
+        let halves = self.table.streams().iter().flat_map(|stream| match (why, stream.held(why, self.growth.now_ms)) {
+            // The application decides what becomes of the requests that it can no longer answer.
+            (Held::ForReader | Held::WithoutCredit { .. }, (send, receive)) => {
+                [(0, false, stream.id), (send + receive, true, stream.id)]
+            }
+            (_, (send, receive)) => [(receive, false, stream.id), (send, true, stream.id)],
         });
         let Some((1.., is_sending, id)) = halves.max() else { return true };
         if is_sending {
             return self.reset(id, code, SendError::Overflow);
         }
         let evict = |Stream { receive, .. }: &mut Stream| {
-            let can_stop = !receive.size_is_final();
+            let is_confirmed = receive.held_behind_gap() == 0 && why != Held::InHalfMessages;
+            let can_stop = !receive.size_is_final() && !is_confirmed;
             if can_stop {
                 receive.overflow(code);
             }

@@ -1,6 +1,6 @@
 //! A stream's place in a group, as the application holds it.
 
-use super::roster::{Index, Publisher};
+use super::roster::{Index, Publisher, Roster};
 use super::{Group, Subscription};
 use crate::endpoint::{Key, Operation};
 use crate::{Full, StreamId};
@@ -57,7 +57,7 @@ impl Member {
         self.has_left = true;
         self.group.change(|roster, effects| {
             roster.end_at_head(self.index, true, effects);
-            roster.drop_handle(self.index)
+            self.group.vacating(roster, self.index, Roster::drop_handle)
         })
     }
 
@@ -78,7 +78,7 @@ impl Member {
         operation(stream, has_finished).into_iter().for_each(|operation| self.group.tell(connection, operation));
         self.group.change(|roster, effects| {
             roster.abandon(self.index, effects);
-            roster.drop_handle(self.index);
+            self.group.vacating(roster, self.index, Roster::drop_handle);
         });
     }
 }

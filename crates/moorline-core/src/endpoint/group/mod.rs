@@ -22,7 +22,7 @@ pub(crate) use subscription::Subscription;
 
 use super::{Key, Mail, Operation};
 use crate::sync::{Mutex, lock};
-use crate::{Endpoint, Full, SendError};
+use crate::{Endpoint, Full, SendError, StreamId};
 use limits::{LOG_LEN_MAX, LOG_LEN_MIN, Limits};
 use roster::{Effects, Index, Publisher, RareEffects, Roster};
 use std::fmt;
@@ -155,6 +155,15 @@ impl Group {
         }
     }
 
+    /// Makes a change that may free the member's place. Its seat goes with that, before another member can have it.
+    fn vacating<R>(&self, roster: &mut Roster, index: Index, change: impl FnOnce(&mut Roster, Index) -> R) -> R {
+        let (connection, result) = (roster.entry(index).connection, change(roster, index));
+        if roster.entries.get(index as usize).is_none_or(|entry| entry.is_free()) {
+            self.forget_seat(connection, index);
+        }
+        result
+    }
+
     fn apply(&self, Effects { activated, rare }: &mut Effects) {
         // Looking at every slot first lets their cache misses overlap.
         activated.iter().skip(1).for_each(|(connection, _)| self.0.endpoint.directory().prefetch(connection.slot));
@@ -213,8 +222,15 @@ impl Group {
     }
 
     /// Notes what `find` says of each of the partition's members that may be slow.
-    pub(crate) fn inspect(&self, partition: usize, find: impl Fn(Key) -> Inspection) {
-        self.change(|roster, effects| slow_members::inspect(roster, partition as u16, self.limits(), find, effects));
+    pub(crate) fn inspect(
+        &self,
+        partition: usize,
+        find: impl Fn(Key, StreamId) -> Inspection,
+        has_stopped: impl Fn(Key, StreamId) -> bool,
+    ) {
+        self.change(|roster, effects| {
+            slow_members::inspect(roster, partition as u16, self.limits(), find, has_stopped, effects)
+        });
     }
 
     /// Returns whether every member that is behind had a turn coming, and repairs that if not.

@@ -73,7 +73,7 @@ pub(super) struct Entry {
 }
 
 impl Entry {
-    fn is_free(&self) -> bool {
+    pub fn is_free(&self) -> bool {
         self.place == Place::Ended && !self.has_handle
     }
 

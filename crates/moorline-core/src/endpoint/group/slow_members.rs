@@ -29,6 +29,8 @@ const REVIEWS_EXCUSED: u8 = 10;
 pub(crate) enum Inspection {
     /// All that its peer sent has been heard.
     Heard,
+    /// The member has acknowledged all, and has given no credit for longer than any wait for us explains.
+    WithoutCredit,
     /// It is kept waiting for a turn. The number changes with each turn.
     KeptWaiting(u16),
 }
@@ -71,7 +73,7 @@ impl Record {
     fn judge(&mut self, seen: &Sighting, bound: u64) {
         let was_asked_about = std::mem::replace(&mut self.was_blocked, seen.is_blocked);
         let inspection = match seen.inspection {
-            Some(inspection) if seen.is_blocked || inspection != Inspection::Heard => inspection,
+            Some(inspection) if seen.is_blocked || matches!(inspection, Inspection::KeptWaiting(_)) => inspection,
             None if seen.is_blocked && !was_asked_about => return,
             // Its partition has not answered, or the member waits for its turn.
             _ => {
@@ -90,6 +92,7 @@ impl Record {
                 self.reviews_excused = REVIEWS_EXCUSED;
                 (true, self.awaited_turn.replace(turn).is_some_and(|awaited| awaited != turn))
             }
+            Inspection::WithoutCredit => (false, true),
             Inspection::Heard => {
                 let is_excused = self.reviews_excused > 0;
                 self.reviews_excused -= u8::from(is_excused);
@@ -205,7 +208,8 @@ pub(super) fn inspect(
     roster: &mut Roster,
     partition: u16,
     limits: Limits,
-    find: impl Fn(Key) -> Inspection,
+    find: impl Fn(Key, StreamId) -> Inspection,
+    has_stopped: impl Fn(Key, StreamId) -> bool,
     effects: &mut Effects,
 ) {
     let (head, is_without_credit) = (roster.log.head(), without_credit(roster, limits.bound));
@@ -215,8 +219,12 @@ pub(super) fn inspect(
         if !is_behind || (entry.place, entry.partition) != (Place::Blocked, partition) {
             continue;
         }
-        match find(entry.connection) {
-            Inspection::Heard if is_without_credit(entry) => roster.cut_off(index, effects),
+        match find(entry.connection, entry.stream) {
+            Inspection::Heard | Inspection::WithoutCredit
+                if is_without_credit(entry) && has_stopped(entry.connection, entry.stream) =>
+            {
+                roster.cut_off(index, effects)
+            }
             inspection => entry.note_inspection(inspection),
         }
     }

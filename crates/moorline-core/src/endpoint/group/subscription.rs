@@ -141,10 +141,7 @@ impl Supplier for Subscription {
 impl Drop for Subscription {
     fn drop(&mut self) {
         if let Some(group) = &self.group {
-            group.change(|roster, _| {
-                group.forget_seat(roster.entry(self.index).connection, self.index);
-                roster.end_subscription(self.index);
-            });
+            group.change(|roster, _| group.vacating(roster, self.index, Roster::end_subscription));
         }
     }
 }

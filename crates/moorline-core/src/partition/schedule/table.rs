@@ -536,11 +536,14 @@ impl ConnectionTable {
         if had_ended || ended.is_err() { self.remove(cx, position) } else { self.schedule_at(position) }
     }
 
-    /// Whether what a connection's peer has sent may be waiting here: unread, unopened, or for the turn that acts on it.
+    /// Whether what a connection's peer has sent may be late here: unread, unopened, or for the turn that acts on it.
     pub fn inspect(&self, key: Key) -> Inspection {
         let Some(position) = self.find(key) else { return Inspection::KeptWaiting(0) };
+        let wait = |class| self.scheduler.wait(class).max(self.scheduler.wait(Class::Light));
         match self.entries[position as usize].queued {
-            Some(ticket) if self.scheduler.defers(ticket.class) => Inspection::KeptWaiting(ticket.number),
+            Some(ticket) if wait(ticket.class).max(self.scheduler.socket_wait) > LATE => {
+                Inspection::KeptWaiting(ticket.number)
+            }
             _ if self.scheduler.socket_wait > LATE => Inspection::KeptWaiting(0),
             _ => Inspection::Heard,
         }
