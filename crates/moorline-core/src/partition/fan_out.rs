@@ -5,10 +5,10 @@
 use super::Partition;
 use super::schedule::Class;
 use super::tuning::LATE;
-use crate::connection::{Connection, Use};
+use crate::connection::Use;
 use crate::driver::BATCH;
 use crate::endpoint::{GROUP_REVIEW_EVERY, Inspection, Key, Operation, SlowMembers, Subscription};
-use crate::{Endpoint, Group, Instant, Metric, Micros, Outbox, micros};
+use crate::{Endpoint, Group, Instant, Metric, Outbox, micros};
 use std::collections::VecDeque;
 
 /// With at most 32 KiB each, this is about a slice of work.
@@ -112,18 +112,17 @@ impl Partition {
         let has_stalled = self.cx.now - self.cx.resumed_at <= 3 * GROUP_REVIEW_EVERY;
         let scheduler = &self.connections.scheduler;
         let wait = Class::ALL.into_iter().map(|class| scheduler.wait(class)).fold(scheduler.socket_wait, u64::max);
-        let lacks_credit = |key: Key, stream, span: &dyn Fn(&Connection) -> Micros| {
-            let connection = self.connections.get(key.slot).filter(|connection| connection.key == key);
-            connection.is_some_and(|it| it.streams.is_without_credit(stream, span(it), self.cx.now))
-        };
-        let find = |key, stream| match () {
-            _ if has_stalled => Inspection::KeptWaiting(0),
-            _ if lacks_credit(key, stream, &|it| 2 * (wait + it.rtt()) + LATE) => Inspection::WithoutCredit,
-            _ => self.connections.inspect(key),
-        };
-        // Credit that is on its way, or must be sent again, comes within two probe timeouts.
-        let has_stopped = |key, stream| lacks_credit(key, stream, &|it| it.patience() / 2);
-        group.inspect(self.cx.partition, find, has_stopped);
+        group.inspect(self.cx.partition, |key, stream| {
+            let Some(connection) = self.connections.get(key.slot).filter(|it| it.key == key && !has_stalled) else {
+                return Inspection::KeptWaiting(0).of_member(0, false);
+            };
+            // It gives credit for half of its window or more, for a round trip and a wait at each end of that.
+            let (window, cycle) = (connection.streams.exhausted_window(stream), 2 * (wait + connection.rtt()) + LATE);
+            let eager_pace = (window / 2).saturating_mul(GROUP_REVIEW_EVERY) / cycle;
+            // Credit that must be sent again comes within two probe timeouts.
+            let has_stopped = connection.streams.is_without_credit(stream, connection.patience() / 2, self.cx.now);
+            self.connections.inspect(key).of_member(eager_pace.try_into().unwrap_or(u32::MAX), has_stopped)
+        });
     }
 
     /// Audits the groups that have come due since the last call. The partitions share them out.

@@ -4,6 +4,7 @@
 mod harness;
 
 mod crowd;
+mod hiding;
 mod lateness;
 mod neighbours;
 mod overload;

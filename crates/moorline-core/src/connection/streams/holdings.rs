@@ -64,6 +64,13 @@ impl Streams {
         self.get(id).is_some_and(|stream| stream.is_without_credit(for_ms, (now.0 / MILLISECOND) as u32))
     }
 
+    /// The window that the peer first gave the stream if that is out of credit, and otherwise 0.
+    pub fn exhausted_window(&self, id: StreamId) -> u64 {
+        let is_exhausted = self.get(id).is_some_and(|stream| stream.send.is_out_of_credit());
+        let kind = if id.initiator() == self.side { id.direction() as usize } else { 2 };
+        if is_exhausted { self.peer_windows.get(kind) } else { 0 }
+    }
+
     /// The bytes that the peer has taken so far, by its credit and its acknowledgements.
     pub fn sent(&self) -> u64 {
         self.sent

@@ -25,6 +25,7 @@ use crate::sync::{Mutex, lock};
 use crate::{Endpoint, Full, SendError, StreamId};
 use limits::{LOG_LEN_MAX, LOG_LEN_MIN, Limits};
 use roster::{Effects, Index, Publisher, RareEffects, Roster};
+use slow_members::Finding;
 use std::fmt;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -222,15 +223,8 @@ impl Group {
     }
 
     /// Notes what `find` says of each of the partition's members that may be slow.
-    pub(crate) fn inspect(
-        &self,
-        partition: usize,
-        find: impl Fn(Key, StreamId) -> Inspection,
-        has_stopped: impl Fn(Key, StreamId) -> bool,
-    ) {
-        self.change(|roster, effects| {
-            slow_members::inspect(roster, partition as u16, self.limits(), find, has_stopped, effects)
-        });
+    pub(crate) fn inspect(&self, partition: usize, find: impl Fn(Key, StreamId) -> Finding) {
+        self.change(|roster, effects| slow_members::inspect(roster, partition as u16, self.limits(), find, effects));
     }
 
     /// Returns whether every member that is behind had a turn coming, and repairs that if not.

@@ -10,7 +10,7 @@ pub(super) use saved::Backlog;
 
 use super::log::{Log, Piece};
 use super::own::Own;
-use super::slow_members::Inspection;
+use super::slow_members::Finding;
 use crate::endpoint::Key;
 use crate::prefetch::prefetch;
 use crate::{Charge, StreamId};
@@ -50,7 +50,7 @@ struct Rare {
     /// The head when the stream last ran out of credit, until it takes more.
     out_of_credit_at: Option<u64>,
     /// What its partition has found since the last review.
-    inspection: Option<Inspection>,
+    finding: Option<Finding>,
     /// Its partition has been asked to look at once.
     is_suspected: bool,
     /// Its handle was dropped or reset.
@@ -81,14 +81,14 @@ impl Entry {
         self.rare.as_ref()?.out_of_credit_at.filter(|_| self.place == Place::Blocked)
     }
 
-    pub fn note_inspection(&mut self, inspection: Inspection) {
-        self.rare.get_or_insert_default().inspection = Some(inspection);
+    pub fn note_finding(&mut self, finding: Finding) {
+        self.rare.get_or_insert_default().finding = Some(finding);
     }
 
-    pub fn take_inspection(&mut self) -> Option<Inspection> {
+    pub fn take_finding(&mut self) -> Option<Finding> {
         let rare = self.rare.as_mut()?;
         rare.is_suspected = false;
-        rare.inspection.take()
+        rare.finding.take()
     }
 
     /// Returns whether that is new.
@@ -319,7 +319,7 @@ impl Roster {
         entry.rare.take_if(|rare| {
             to = rare.own.skip(to);
             rare.out_of_credit_at = None;
-            rare.own.len() == 0 && rare.end.is_none() && rare.inspection.is_none()
+            rare.own.len() == 0 && rare.end.is_none() && rare.finding.is_none()
         });
         entry.cursor = Some(to);
         self.log.move_cursor(from, to);

@@ -29,10 +29,24 @@ const REVIEWS_EXCUSED: u8 = 10;
 pub(crate) enum Inspection {
     /// All that its peer sent has been heard.
     Heard,
-    /// The member has acknowledged all, and has given no credit for longer than any wait for us explains.
-    WithoutCredit,
     /// It is kept waiting for a turn. The number changes with each turn.
     KeptWaiting(u16),
+}
+
+/// What a partition found of a member.
+#[derive(Clone, Copy)]
+pub(crate) struct Finding {
+    pub inspection: Inspection,
+    /// If it is out of credit: the least that one which reads eagerly would take in a review, with its waits for us.
+    pub eager_pace: u32,
+    /// It has acknowledged all, and no credit can still be on its way.
+    pub has_stopped: bool,
+}
+
+impl Inspection {
+    pub fn of_member(self, eager_pace: u32, has_stopped: bool) -> Finding {
+        Finding { inspection: self, eager_pace, has_stopped }
+    }
 }
 
 /// What one review sees of a member.
@@ -46,7 +60,7 @@ struct Sighting {
     keeps_log_full: bool,
     is_blocked: bool,
     has_credit: bool,
-    inspection: Option<Inspection>,
+    finding: Option<Finding>,
 }
 
 /// What the reviews have seen of a member that is behind.
@@ -58,6 +72,8 @@ struct Record {
     /// The part of its lag that grew while it waited for us. It shrinks with the lag, so that the member is judged
     /// against the best that it has done.
     excused: u64,
+    /// Where it would be by now if it read eagerly, counted from its last turn.
+    eager_cursor: u64,
     strikes: u8,
     reviews_excused: u8,
     awaited_turn: Option<u16>,
@@ -67,13 +83,14 @@ struct Record {
 impl Record {
     fn new(name: (Key, StreamId), cursor: u64) -> Self {
         let (behind, excused, strikes, reviews_excused) = Default::default();
-        Self { name, cursor, behind, excused, strikes, reviews_excused, awaited_turn: None, was_blocked: false }
+        let (eager_cursor, awaited_turn, was_blocked) = (cursor, None, false);
+        Self { name, cursor, behind, excused, eager_cursor, strikes, reviews_excused, awaited_turn, was_blocked }
     }
 
     fn judge(&mut self, seen: &Sighting, bound: u64) {
         let was_asked_about = std::mem::replace(&mut self.was_blocked, seen.is_blocked);
-        let inspection = match seen.inspection {
-            Some(inspection) if seen.is_blocked || matches!(inspection, Inspection::KeptWaiting(_)) => inspection,
+        let Finding { inspection, eager_pace, .. } = match seen.finding {
+            Some(finding) if seen.is_blocked || finding.inspection != Inspection::Heard => finding,
             None if seen.is_blocked && !was_asked_about => return,
             // Its partition has not answered, or the member waits for its turn.
             _ => {
@@ -87,27 +104,29 @@ impl Record {
         if has_moved {
             self.cursor = seen.cursor;
         }
-        let (is_delayed_by_us, has_had_turn) = match inspection {
+        let (mut is_delayed_by_us, has_had_turn) = match inspection {
             Inspection::KeptWaiting(turn) => {
                 self.reviews_excused = REVIEWS_EXCUSED;
                 (true, self.awaited_turn.replace(turn).is_some_and(|awaited| awaited != turn))
             }
-            Inspection::WithoutCredit => (false, true),
             Inspection::Heard => {
                 let is_excused = self.reviews_excused > 0;
                 self.reviews_excused -= u8::from(is_excused);
                 (is_excused, true)
             }
         };
+        // A peer cannot hide behind our overload by making itself heavy. That explains only so low a pace.
+        self.eager_cursor += u64::from(eager_pace);
+        if has_had_turn {
+            is_delayed_by_us &= std::mem::replace(&mut self.eager_cursor, seen.cursor) <= seen.cursor;
+        }
         self.note_lag(seen, is_delayed_by_us && (has_moved || !has_had_turn));
         let (strikes, weight) = (self.strikes, self.weight(seen, bound));
         let is_behind = if seen.keeps_log_full { seen.trails_by } else { self.own_lag(seen) } > bound;
         self.strikes = match () {
             _ if has_moved && is_within_bound && !is_behind => 0,
-            // A peer cannot hide behind our overload by making itself heavy: each turn in which it takes nothing
-            // counts, and one in which it takes a little does not wipe the others out.
             _ if is_delayed_by_us && has_moved => strikes.saturating_sub(STRIKES_WITHOUT_CREDIT),
-            _ if is_delayed_by_us => strikes + u8::from(has_had_turn) * weight.min(STRIKES_WITHOUT_CREDIT),
+            _ if is_delayed_by_us => strikes + u8::from(has_had_turn),
             _ if is_behind || !has_moved => strikes + weight,
             _ => strikes.saturating_sub(weight),
         };
@@ -143,7 +162,7 @@ impl SlowMembers {
         let mut before = std::mem::take(&mut self.0).into_iter().peekable();
         for index in 0..roster.entries.len() as Index {
             let entry = roster.entry(index);
-            let (name, inspection) = ((entry.connection, entry.stream), entry.take_inspection());
+            let (name, finding) = ((entry.connection, entry.stream), entry.take_finding());
             let last = before.next_if(|(at, _)| *at == index).map(|(_, it)| it).filter(|it| it.name == name);
             let Some((cursor, behind)) = entry.cursor.zip(lag_to_judge(entry, head, limits)) else { continue };
             let seen = Sighting {
@@ -153,7 +172,7 @@ impl SlowMembers {
                 keeps_log_full: keeps_log_full(head - cursor, limits),
                 is_blocked: entry.place == Place::Blocked,
                 has_credit: entry.out_of_credit_at().is_none(),
-                inspection,
+                finding,
             };
             let mut record = last.unwrap_or_else(|| Record::new(name, cursor));
             record.judge(&seen, limits.bound);
@@ -208,8 +227,7 @@ pub(super) fn inspect(
     roster: &mut Roster,
     partition: u16,
     limits: Limits,
-    find: impl Fn(Key, StreamId) -> Inspection,
-    has_stopped: impl Fn(Key, StreamId) -> bool,
+    find: impl Fn(Key, StreamId) -> Finding,
     effects: &mut Effects,
 ) {
     let (head, is_without_credit) = (roster.log.head(), without_credit(roster, limits.bound));
@@ -220,12 +238,10 @@ pub(super) fn inspect(
             continue;
         }
         match find(entry.connection, entry.stream) {
-            Inspection::Heard | Inspection::WithoutCredit
-                if is_without_credit(entry) && has_stopped(entry.connection, entry.stream) =>
-            {
+            Finding { inspection: Inspection::Heard, has_stopped: true, .. } if is_without_credit(entry) => {
                 roster.cut_off(index, effects)
             }
-            inspection => entry.note_inspection(inspection),
+            finding => entry.note_finding(finding),
         }
     }
 }
