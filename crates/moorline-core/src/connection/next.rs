@@ -52,6 +52,7 @@ pub(super) enum Timer {
     KeepAlive,
     Silence,
     TellSilence,
+    Line,
     Application,
 }
 
@@ -136,6 +137,7 @@ impl Connection {
             (self.keep_alive_deadline(), Timer::KeepAlive),
             (self.idle.silence_deadline(self.idle_context()), Timer::Silence),
             (self.idle.telling_deadline(self.idle_context()), Timer::TellSilence),
+            (self.streams.line_deadline(self.idle.last_received()), Timer::Line),
             (self.application_timer, Timer::Application),
         ];
         let earlier = |best: (Instant, Timer), timer: (Instant, Timer)| if timer.0 < best.0 { timer } else { best };

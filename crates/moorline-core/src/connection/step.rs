@@ -80,6 +80,7 @@ impl Connection {
                 }
                 Timer::Silence => self.on_silence(cx),
                 Timer::TellSilence => self.tell_silence(cx),
+                Timer::Line => self.streams.on_line_deadline(),
                 Timer::Application => {
                     self.application_timer = Instant::NEVER;
                     self.notify(cx, Event::Timer);
@@ -91,13 +92,14 @@ impl Connection {
     /// Streams' events, datagrams' outcomes and admission alternate, since a handler can keep any of them busy.
     #[inline(never)]
     fn dispatch(&mut self, cx: &mut Context, rounds_max: usize, has_time: &mut dyn FnMut() -> bool) {
+        let mut parts = 0;
         for round in 0..rounds_max {
             let has_told = self.streams.has_events() && (round == 0 || has_time()) && self.tell_next(cx);
             let outcome = self.datagrams.take_outcome();
             if let Some((id, outcome)) = outcome {
                 self.notify(cx, Event::DatagramOutcome(id, outcome));
             }
-            let has_admitted = self.streams.has_waiting() && self.admit_next(cx);
+            let has_admitted = self.streams.has_waiting() && self.admit_next(cx, &mut parts);
             if !has_told && outcome.is_none() && !has_admitted {
                 return;
             }
@@ -110,8 +112,8 @@ impl Connection {
     }
 
     /// Returns whether any waiting stream had a turn.
-    fn admit_next(&mut self, cx: &mut Context) -> bool {
-        match self.streams.admit(self.room(), !self.is_open()) {
+    fn admit_next(&mut self, cx: &mut Context, parts: &mut u64) -> bool {
+        match self.streams.admit(self.room(), !self.is_open(), parts) {
             Some(Admitted::Writable(stream)) => {
                 self.notify(cx, Event::Writable(stream));
                 self.streams.resume(stream);

@@ -60,9 +60,14 @@ impl StreamWriter {
     }
 
     /// Takes as many bytes as can leave soon, which may be none, and returns how many.
-    /// After a short count, streams of lower priority leave room for the next try.
+    /// After a short count the stream waits its turn like any other, and its siblings leave room for the next try.
     pub fn try_send(&mut self, data: &[u8]) -> Result<usize, SendError> {
-        self.send_with(data.len(), Retry::ByPolling, false, |len| Bytes::copy_from_slice(&data[..len]))
+        let taken = self.send_with(data.len(), Retry::ByPolling, false, |len| Bytes::copy_from_slice(&data[..len]))?;
+        if taken < data.len() && self.link.ask() {
+            // What was taken must be reported even if the connection has just ended.
+            _ = self.push(Operation::AwaitRoom(self.stream, data.len()));
+        }
+        Ok(taken)
     }
 
     /// Takes at least one byte, unless `data` is empty. `Pending` has taken none.

@@ -3,6 +3,7 @@
 #[path = "../harness/mod.rs"]
 mod harness;
 
+mod abandoned_waits;
 mod busy_readers;
 mod group_endings;
 mod group_lag;
@@ -14,4 +15,5 @@ mod priority;
 #[path = "../properties/snapshots.rs"]
 mod properties;
 mod room;
+mod shares;
 mod snapshots;

@@ -60,7 +60,8 @@ impl Connection {
         // Our own stall is no part of the path (RFC 9002 5.3).
         let timed_from = if times_path { cx.resumed_at } else { Instant::NEVER };
         let (now, own_delay, unix_offset) = (cx.now, cx.own_delay, cx.unix_offset);
-        let context = AckContext { now, level, handshake: self.handshake_status(), timed_from, own_delay, unix_offset };
+        let (handshake, unsent) = (self.handshake_status(), self.streams.unsent());
+        let context = AckContext { now, level, handshake, timed_from, own_delay, unix_offset, unsent };
         let Some((recovery, space)) = self.recovery_of(level) else { return Ok(()) };
         let mut acked = std::mem::take(&mut cx.acked);
         if let Some(outcome) = recovery.on_ack(space, ack, context, &mut acked)? {

@@ -26,6 +26,8 @@ pub(crate) struct AckContext {
     pub own_delay: Micros,
     /// The Unix time in microseconds, less `now`.
     pub unix_offset: Micros,
+    /// What streams have accepted and still hold back.
+    pub unsent: u64,
 }
 
 /// What an ACK frame has changed, besides the packets that it acknowledged.
@@ -71,6 +73,7 @@ impl Recovery {
                 rtt,
                 smoothed_rtt: self.rtt.smoothed(),
                 in_flight: self.in_flight,
+                unsent: context.unsent,
                 datagram_size: self.mtu.size,
             });
         }

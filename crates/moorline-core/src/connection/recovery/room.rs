@@ -13,3 +13,10 @@ pub(crate) struct Room {
     /// What no limit of our own may hold back, because nothing in flight has asked for an ACK and one more packet would.
     pub to_prompt: u64,
 }
+
+impl Room {
+    /// Whether the controller limits bulk data for now, to drain the bottleneck's queue (Rule 8).
+    pub fn is_draining(self) -> bool {
+        self.bulk < u64::MAX - self.in_flight
+    }
+}

@@ -1,15 +1,16 @@
 //! Rule 3: which bytes are accepted, and what becomes of those that are not.
 
 use super::allowance::Ceiling;
-use super::feed::{Feed, Supplier};
+use super::feed::Feed;
 use super::priority::{Retry, Sharing};
 use super::send::{SendHalf, Size};
 use super::table::Interest;
-use super::{SMALL_WRITE_MAX, Source, Streams};
+use super::turns::Turns;
+use super::{SMALL_WRITE_MAX, Source, Stream, Streams};
 use crate::connection::recovery::Room;
 use crate::{SendError, StreamId};
 
-/// Connection credit that bulk streams leave to messages while anything is on its way.
+/// Connection credit that bulk streams leave to messages while more than that is on its way.
 const CREDIT_KEPT_BACK_MAX: u64 = 4096;
 /// A claim always leaves this much in flight to the lower streams, or they would wait out the peer's ACK delay with the
 /// window open. Where ACKs are thinned, its last packet or the next one asks for an ACK.
@@ -26,16 +27,6 @@ pub(crate) struct Post<'a> {
     pub is_counted: bool,
 }
 
-/// What became of a waiting stream's turn.
-pub(crate) enum Admitted {
-    /// The handler should be told that it can write.
-    Writable(StreamId),
-    /// Its group should be told.
-    Supplier(Box<dyn Supplier>),
-    /// Its backlog moved on, or its writer on another thread was woken.
-    Served,
-}
-
 /// A peer may wait for half of its window to be used before it gives more, so only a quarter is kept back.
 pub(super) fn credit_kept_back(window: u64) -> u16 {
     CREDIT_KEPT_BACK_MAX.min(window / 4) as u16
@@ -43,10 +34,8 @@ pub(super) fn credit_kept_back(window: u64) -> u16 {
 
 impl Streams {
     #[inline]
-    fn ceiling(&self, room: Room) -> Ceiling {
-        let (unsent, lost) = (self.totals.unsent, self.totals.lost);
-        // No acknowledgement is coming then, so nothing may wait for one.
-        let is_idle = room.in_flight == 0 && unsent == 0;
+    pub(super) fn ceiling(&self, room: Room) -> Ceiling {
+        let (unsent, lost) = (self.totals.unsent, self.lost());
         // Headers take a part of the window too. Uncounted, they would use up what is kept for messages.
         let free = room.free - room.free / HEADER_SHARE;
         // Messages may pass retransmissions, and so need no room behind them.
@@ -55,13 +44,19 @@ impl Streams {
         let in_budget =
             self.send_max_kib.map_or(u64::MAX, |kib| (u64::from(kib.get()) << 10).saturating_sub(room.in_flight));
         let for_bulk = room.bulk.min(free + room.beyond / 2).min(in_budget.max(room.to_prompt)).saturating_sub(lost);
-        let kept_back = if is_idle { 0 } else { self.credit_kept_back.into() };
+        // The peer may be waiting for these very bytes before it gives more, and a trickle would not use them up.
+        let is_trickle = self.totals.unacknowledged < self.credit_kept_back.into();
+        let kept_back = if is_trickle { 0 } else { self.credit_kept_back.into() };
         let bulk = self.send_limit.saturating_sub(kept_back).min(self.sent + for_bulk);
         let (claimed, claim_priority) = self.priorities.claimed();
         let unclaimable = bulk.min(self.sent + ACKED_AT_ONCE.saturating_sub(room.in_flight).max(room.to_prompt));
         let message = self.send_limit.min(self.sent + for_messages);
+        let (held, held_from_messages) = self.priorities.turns().map_or((0, 0), Turns::held);
         let ceiling = Ceiling {
             message,
+            held,
+            held_from_messages,
+            is_line_overdue: self.priorities.is_line_overdue() && !room.is_draining(),
             // A claimant shares the messages' room, which is all there is just after the window has shrunk.
             bulk: bulk + claimed.min((message - bulk).min(room.beyond) / 2),
             outranked: bulk.saturating_sub(claimed).max(unclaimable),
@@ -127,12 +122,15 @@ impl Streams {
     /// Takes allowance for as much of `len` more bytes as the stream at `position` may accept now.
     #[inline]
     fn reserve(&mut self, position: usize, len: u64, room: Room) -> u64 {
-        let send = &self.table.streams()[position].send;
+        let Stream { id, send, .. } = &self.table.streams()[position];
         if send.backlog() > 0 || len == 0 {
             return 0;
         }
         let (size, ceiling) = (self.size_of(send, len), self.ceiling(room));
-        self.allowance.take(len.min(ceiling.most_for(send)), ceiling.for_write(size, send.priority()))
+        let must_queue = size == Size::Bulk && self.table.any(Interest::Admission) && self.has_line_ahead_of(position);
+        let reach = if must_queue { 0 } else { ceiling.for_write(size, send.priority()) };
+        let reach = reach.max(self.room_in_turn(*id, ceiling).map_or(0, |part| self.allowance.taken() + part.len));
+        self.allowance.take(len.min(ceiling.most_for(send)), reach)
     }
 
     /// During loss recovery, a write that outranks others and can pass their retransmissions is a message too.
@@ -155,12 +153,11 @@ impl Streams {
     pub(super) fn send_at(&mut self, position: usize, source: &Source<'_>, room: Room) -> usize {
         let len = source.as_slice().len() as u64;
         let taken = self.reserve(position, len, room);
+        let waits = (taken < len).then(|| self.size_awaited(position, len));
         self.update_send(position, |send| {
             send.write(source, taken as usize);
             send.accept(taken);
-            if taken < len {
-                send.feed_waits = Some(Size::of(len));
-            }
+            send.feed_waits = waits.or(send.feed_waits);
         });
         taken as usize
     }
@@ -205,9 +202,12 @@ impl Streams {
         self.update_send(position, |send| send.append(source, accepted));
     }
 
-    /// The writer could send none of `len` bytes, and waits to be woken.
+    /// The writer's send of `len` bytes was cut short. It joins the line, whether it polls or waits to be woken.
     pub fn await_room(&mut self, id: StreamId, len: u64) {
-        self.update(id, |stream| stream.send.feed_waits = stream.send.check_open().is_ok().then_some(Size::of(len)));
+        if let Ok(position) = self.position_fed(id, |_| true) {
+            let size = self.size_awaited(position, len);
+            self.update_send(position, |send| send.await_room(size, len));
+        }
     }
 
     /// A send of `len` bytes was cut short. If credit was not the cause, lower streams leave room for the next try.
@@ -221,6 +221,9 @@ impl Streams {
     }
 
     pub fn set_priority(&mut self, id: StreamId, priority: i32) {
+        if self.get(id).is_some_and(|stream| stream.send.priority() == priority) {
+            return;
+        }
         self.priorities.include(priority);
         self.priorities.release_claim_of(id);
         self.update(id, |stream| stream.send.set_priority(priority));
@@ -229,57 +232,17 @@ impl Streams {
     /// Offers other threads what they may send now: nothing, if there is no `room`.
     pub fn publish(&mut self, room: Option<Room>) {
         match room {
-            Some(room) => self.allowance.publish(self.ceiling(room)),
+            Some(room) => {
+                let ceiling = self.ceiling(room);
+                self.allowance.publish(ceiling);
+                self.publish_turns(ceiling);
+            }
             None => self.allowance.reclaim(),
         }
-    }
-
-    #[inline(always)]
-    pub fn can_admit(&self, room: impl FnOnce() -> Room) -> bool {
-        self.table.any(Interest::Admission) && self.has_admissible(self.ceiling(room()), self.allowance.taken())
-    }
-
-    #[inline(never)]
-    fn has_admissible(&self, ceiling: Ceiling, taken: u64) -> bool {
-        if self.priorities.sharing().is_some() {
-            let mut waiting = self.table.filed_under(Interest::Admission, 0);
-            return waiting.any(|position| ceiling.admits(&self.table.streams()[position].send, taken));
+        // Any other wait ends by itself.
+        if self.totals.out_of_credit > 0 || (self.sent == self.send_limit && self.has_waiting()) {
+            self.priorities.plan_roll_call(self.growth.now_ms);
         }
-        let has_claimant = || {
-            let mut waiting = self.table.filed_under(Interest::Admission, 0);
-            waiting.any(|position| self.table.streams()[position].send.priority() >= ceiling.claim_priority)
-        };
-        taken < ceiling.outranked
-            || (taken < ceiling.message && self.totals.messages_waiting > 0)
-            || (taken < ceiling.bulk && has_claimant())
-    }
-
-    /// Gives the next waiting stream its turn. Once the connection is `closing`, only backlogs and groups move.
-    pub fn admit(&mut self, room: Room, closing: bool) -> Option<Admitted> {
-        if !self.can_admit(|| room) {
-            return None;
-        }
-        let (ceiling, taken) = (self.ceiling(room), self.allowance.taken());
-        let position = self.priorities.next_to_admit(&self.table, |send| ceiling.admits(send, taken))?;
-        let send = &self.table.streams()[position].send;
-        if send.backlog() > 0 {
-            let taken = self.allowance.take(send.backlog().min(ceiling.most_for(send)), ceiling.for_waiting(send));
-            self.update_at(position, |stream| stream.send.accept(taken));
-            return Some(Admitted::Served);
-        }
-        self.publish(Some(room).filter(|_| !closing));
-        Some(self.update_at(position, |stream| {
-            stream.send.feed_waits = None;
-            match stream.send.feed {
-                Feed::Group | Feed::LeavingGroup => {
-                    return stream.send.take_supplier().map_or(Admitted::Served, Admitted::Supplier);
-                }
-                _ if closing => {}
-                Feed::Handler => return Admitted::Writable(stream.id),
-                Feed::Writer => stream.send.writer().into_iter().for_each(|writer| writer.wake()),
-            }
-            Admitted::Served
-        }))
     }
 }
 

@@ -1,6 +1,7 @@
 //! Rule 3: how many more bytes a connection may accept, shared with writers on other threads.
 
 use super::send::{SendHalf, Size};
+use super::turns::Grant;
 use crate::sync::AtomicU64;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,6 +15,11 @@ pub(super) struct Ceiling {
     /// Lower still, for the bulk data of streams below `claim_priority`.
     pub outranked: u64,
     pub claim_priority: i32,
+    /// What bulk data leaves free for streams that have a turn, and the part of that which messages do too.
+    pub held: u64,
+    pub held_from_messages: u64,
+    /// Bulk data that waits is owed some of the messages' room.
+    pub is_line_overdue: bool,
     /// A stream of this priority outranks no other.
     pub lowest_priority: i32,
     /// The most that one stream may have accepted and unsent: below `claim_priority`, and from there up.
@@ -23,11 +29,13 @@ pub(super) struct Ceiling {
 
 impl Ceiling {
     pub fn for_write(self, size: Size, priority: i32) -> u64 {
-        match size {
+        let held = if size == Size::Message { self.held_from_messages } else { self.held };
+        let ceiling = match size {
             Size::Message => self.message,
             Size::Bulk if priority < self.claim_priority => self.outranked,
             Size::Bulk => self.bulk,
-        }
+        };
+        ceiling.saturating_sub(held)
     }
 
     pub fn for_waiting(self, send: &SendHalf) -> u64 {
@@ -58,20 +66,26 @@ pub(super) struct Offer {
     /// The claim's priority, and below it the further bytes that are claimed. This and the rest only order streams,
     /// and so are left out of the model checks.
     claim: std::sync::atomic::AtomicU64,
+    held: std::sync::atomic::AtomicU64,
+    held_from_messages: std::sync::atomic::AtomicU64,
     lowest_priority: std::sync::atomic::AtomicI32,
     share: std::sync::atomic::AtomicU32,
     claimant_share: std::sync::atomic::AtomicU32,
 }
 
 impl Offer {
-    /// Reserves up to `wanted` bytes.
-    pub fn take(&self, wanted: u64, size: Size, priority: i32) -> u64 {
+    /// Reserves up to `wanted` bytes, as far as [`Ceiling::for_write`] or the stream's `turn` allows.
+    pub fn take(&self, wanted: u64, size: Size, priority: i32, turn: Grant) -> u64 {
         let claimed = |claim: u64| if priority < (claim >> 32) as i32 { claim & u64::from(u32::MAX) } else { 0 };
-        let kept_back = match size {
+        let kept_back = |size| match size {
             Size::Message => 0,
             Size::Bulk => self.kept_from_bulk.load(Relaxed) + claimed(self.claim.load(Relaxed)),
         };
-        let share = |available: u64| wanted.min(available.saturating_sub(kept_back));
+        let held = if size == Size::Message { &self.held_from_messages } else { &self.held }.load(Relaxed);
+        let (usually, in_turn) = (kept_back(size) + held, if turn.len > 0 { kept_back(turn.size) } else { 0 });
+        let share = |available: u64| {
+            wanted.min(available.saturating_sub(usually).max(available.saturating_sub(in_turn).min(turn.len)))
+        };
         let reserve = |available| Some(share(available)).filter(|&share| share > 0).map(|share| available - share);
         self.available.fetch_update(Relaxed, Relaxed, reserve).map_or(0, share)
     }
@@ -89,6 +103,8 @@ impl Offer {
         let claimed = (ceiling.bulk - ceiling.outranked).min(u32::MAX.into());
         self.kept_from_bulk.store(ceiling.message - ceiling.bulk, Relaxed);
         self.claim.store((ceiling.claim_priority as u64) << 32 | claimed, Relaxed);
+        self.held.store(ceiling.held, Relaxed);
+        self.held_from_messages.store(ceiling.held_from_messages, Relaxed);
         self.lowest_priority.store(ceiling.lowest_priority, Relaxed);
         self.share.store(ceiling.share.try_into().unwrap_or(u32::MAX), Relaxed);
         self.claimant_share.store(ceiling.claimant_share.try_into().unwrap_or(u32::MAX), Relaxed);
@@ -111,6 +127,8 @@ impl Allowance {
                 available: zero(),
                 kept_from_bulk: zero(),
                 claim: 0.into(),
+                held: 0.into(),
+                held_from_messages: 0.into(),
                 lowest_priority: 0.into(),
                 share: u32::MAX.into(),
                 claimant_share: u32::MAX.into(),

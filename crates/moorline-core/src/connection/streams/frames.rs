@@ -129,7 +129,7 @@ impl Streams {
 
     /// The bytes that wait to be sent again.
     pub fn lost(&self) -> u64 {
-        self.totals.lost
+        self.totals.lost.into()
     }
 
     #[inline(always)]

@@ -2,6 +2,7 @@
 
 use super::allowance::Offer;
 use super::send::{SendHalf, Size};
+use super::turns::Grant;
 use crate::sync::{AtomicBool, AtomicU64, Mutex, lock};
 use crate::{Code, ConnectionError, Direction, SendError};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -18,8 +19,10 @@ pub(crate) struct Link {
     written: AtomicU64,
     /// Where the last posted message ends. Until that has left the backlog, a send could not leave soon.
     posted: AtomicU64,
-    /// These three only order streams, and so are left out of the model checks.
-    sent: atomic::AtomicU64,
+    /// These four only order streams, and so are left out of the model checks. This is the offset's low half.
+    sent: atomic::AtomicU32,
+    /// What is left of the stream's turn, above a bit that says whether it reaches the messages' ceiling.
+    turn: atomic::AtomicU32,
     priority: atomic::AtomicI32,
     /// A claim for room is in the connection's queue.
     is_claiming: atomic::AtomicBool,
@@ -68,7 +71,8 @@ impl Link {
             accepted: AtomicU64::new(send.accepted()),
             written: AtomicU64::new(send.written()),
             posted: AtomicU64::new(send.written()),
-            sent: send.sent().into(),
+            sent: (send.sent() as u32).into(),
+            turn: 0.into(),
             priority: send.priority().into(),
             is_claiming: false.into(),
             ended: AtomicBool::new(false),
@@ -86,9 +90,15 @@ impl Link {
         }
         let written = self.written.load(Relaxed);
         let credit = self.limit.load(Acquire).saturating_sub(written);
-        let unsent = written.saturating_sub(self.sent.load(Relaxed));
+        let unsent = u64::from((written as u32).wrapping_sub(self.sent.load(Relaxed)));
         let (size, share) = (Size::of(len + unsent), self.offer.share(self.priority()).saturating_sub(unsent));
-        let taken = self.offer.take(credit.min(len).min(share), size, self.priority());
+        let turn = self.turn.load(Relaxed);
+        let grant = Grant { len: (turn >> 1).into(), size: if turn & 1 == 1 { Size::Message } else { Size::Bulk } };
+        let taken = self.offer.take(credit.min(len).min(share), size, self.priority(), grant);
+        if grant.len > 0 {
+            // A turn that the owner has published meanwhile stands.
+            _ = self.turn.compare_exchange(turn, turn - 2 * taken.min(grant.len) as u32, Relaxed, Relaxed);
+        }
         self.written.fetch_add(taken, Relaxed);
         taken
     }
@@ -158,6 +168,11 @@ impl Link {
     pub fn await_room(&self, waker: &Waker) -> bool {
         let mut waiting = lock(&self.waiting);
         waiting.waker = Some(waker.clone());
+        self.ask()
+    }
+
+    /// The same for a caller that polls.
+    pub fn ask(&self) -> bool {
         !self.asked.swap(true, Relaxed)
     }
 }
@@ -175,7 +190,18 @@ impl WriterHold {
     }
 
     pub fn publish_sent(&self, sent: u64) {
-        self.0.sent.store(sent, Relaxed);
+        self.0.sent.store(sent as u32, Relaxed);
+    }
+
+    pub(super) fn publish_turn(&self, grant: Option<Grant>) {
+        let word =
+            |Grant { len, size }| (len.min(u64::from(u32::MAX >> 1)) as u32) << 1 | u32::from(size == Size::Message);
+        self.0.turn.store(grant.map_or(0, word), Relaxed);
+    }
+
+    /// Whether the writer has been refused since it was last woken.
+    pub fn has_asked(&self) -> bool {
+        self.0.asked.load(Relaxed)
     }
 
     pub fn publish_priority(&self, priority: i32) {

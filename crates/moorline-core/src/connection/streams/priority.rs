@@ -1,7 +1,9 @@
 //! Whose bytes are admitted first: the turns of the streams that wait, and the claim of one that polls.
 
-use super::send::SendHalf;
+use super::send::{SendHalf, Size};
 use super::table::{Cursor, Interest, Table};
+use super::turns::{Turn, Turns, time_until};
+use super::{SMALL_WRITE_MAX, Stream};
 use crate::StreamId;
 
 /// One turn in this many ignores priority, and one byte in this many ignores a claim, so that no stream starves.
@@ -9,7 +11,9 @@ const FAIR_SHARE: u8 = 8;
 /// A claim outlives its stream's last send by this much. A task that was woken comes back at once.
 const WAITER_CLAIM_MS: u32 = 100;
 /// A game loop may poll as seldom as once a second.
-const POLLER_CLAIM_MS: u32 = 1_100;
+const POLL_INTERVAL_MAX_MS: u32 = 1_100;
+/// Once this much has gone ahead of the line, that is owed a message's worth.
+const PASSED_MAX: u16 = (FAIR_SHARE as u16 - 1) * SMALL_WRITE_MAX as u16;
 
 /// How a caller that was refused will try again.
 #[derive(Clone, Copy)]
@@ -35,6 +39,9 @@ struct Claim {
 struct Contention {
     claim: Option<Claim>,
     sharing: Option<Sharing>,
+    turns: Turns,
+    /// When the writers that wait for credit are next asked whether they still do.
+    roll_call_ms: Option<u32>,
 }
 
 /// How the room of a turn is divided, while turns are far apart.
@@ -67,11 +74,12 @@ impl Sharing {
 pub(super) struct Priorities {
     contention: Option<Box<Contention>>,
     next_by_priority: Cursor,
-    next_in_fairness: Cursor,
     next_to_repair: Cursor,
     /// Events ignore priority.
     pub next_to_tell: Cursor,
-    turns: u8,
+    turns_given: u8,
+    /// The bytes that have gone ahead of the line since its lowest priority last had a turn.
+    passed: u16,
     /// No stream's priority is outside these.
     lowest: i32,
     highest: i32,
@@ -93,6 +101,79 @@ impl Priorities {
 
     pub fn begin_sharing(&mut self, sharing: Sharing) {
         self.contention.get_or_insert_default().sharing = Some(sharing);
+        self.end_turns();
+    }
+
+    #[inline]
+    pub fn is_contended(&self) -> bool {
+        self.contention.is_some()
+    }
+
+    pub fn are_all_equal(&self) -> bool {
+        self.lowest == self.highest
+    }
+
+    /// `None` if no stream has a turn.
+    #[inline]
+    pub fn turns(&self) -> Option<&Turns> {
+        Some(&self.contention.as_ref()?.turns).filter(|turns| !turns.is_empty())
+    }
+
+    #[inline]
+    pub fn has_turn(&self, stream: StreamId) -> bool {
+        self.turns().is_some_and(|turns| turns.has(stream))
+    }
+
+    pub fn turns_mut(&mut self) -> &mut Turns {
+        &mut self.contention.get_or_insert_default().turns
+    }
+
+    pub fn end_turns(&mut self) {
+        self.lessen_contention(|contention| contention.turns = Turns::default());
+    }
+
+    /// Follows a change to a sending half that has `accepted` so many bytes, while some stream waits or has a turn.
+    /// Returns whether this one has a turn for bulk data.
+    #[inline(never)]
+    pub fn on_change(
+        &mut self,
+        stream: StreamId,
+        accepted: u64,
+        is_in_line: bool,
+        has_passed: bool,
+        now_ms: u32,
+    ) -> bool {
+        let turn = self.contention.as_mut().and_then(|it| it.turns.on_change(stream, accepted, is_in_line, now_ms));
+        let is_in_bulk_turn = turn.is_some_and(|turn| turn.size == Size::Bulk && turn.len > 0);
+        if has_passed && !is_in_bulk_turn {
+            self.passed = (u64::from(self.passed) + accepted).min(PASSED_MAX.into()) as u16;
+        }
+        is_in_bulk_turn
+    }
+
+    pub fn is_line_overdue(&self) -> bool {
+        self.passed == PASSED_MAX && self.sharing().is_none()
+    }
+
+    pub fn on_line_served(&mut self) {
+        self.passed = 0;
+    }
+
+    pub fn plan_roll_call(&mut self, now_ms: u32) {
+        self.contention.get_or_insert_default().roll_call_ms.get_or_insert(now_ms.wrapping_add(POLL_INTERVAL_MAX_MS));
+    }
+
+    pub fn deadlines(&self) -> impl Iterator<Item = u32> {
+        self.contention.iter().flat_map(|contention| contention.turns.lapses().chain(contention.roll_call_ms))
+    }
+
+    /// The turns that have lapsed, and whether it is time for the roll call.
+    pub fn take_due(&mut self, now_ms: u32) -> (Vec<Turn>, bool) {
+        let mut due = Default::default();
+        self.lessen_contention(|Contention { turns, roll_call_ms, .. }| {
+            due = (turns.take_lapsed(now_ms), roll_call_ms.take_if(|at| time_until(*at, now_ms) <= 0).is_some());
+        });
+        due
     }
 
     pub fn claimant(&self) -> Option<StreamId> {
@@ -108,7 +189,8 @@ impl Priorities {
     fn lessen_contention(&mut self, change: impl FnOnce(&mut Contention)) {
         self.contention.take_if(|contention| {
             change(contention);
-            contention.claim.is_none() && contention.sharing.is_none()
+            let Contention { claim, sharing, turns, roll_call_ms } = &**contention;
+            claim.is_none() && sharing.is_none() && turns.is_empty() && roll_call_ms.is_none()
         });
     }
 
@@ -127,7 +209,7 @@ impl Priorities {
     /// Claims room for `len` bytes, but never all of `window`.
     pub fn claim(&mut self, stream: StreamId, priority: i32, len: u64, window: u64, retry: Retry, now_ms: u32) {
         let len = len.min(window - window / u64::from(FAIR_SHARE)).try_into().unwrap_or(u32::MAX);
-        let lifetime_ms = if let Retry::ByPolling = retry { POLLER_CLAIM_MS } else { WAITER_CLAIM_MS };
+        let lifetime_ms = if let Retry::ByPolling = retry { POLL_INTERVAL_MAX_MS } else { WAITER_CLAIM_MS };
         if priority <= self.lowest || self.current_claim().is_some_and(|claim| claim.priority > priority) {
             return;
         }
@@ -152,7 +234,10 @@ impl Priorities {
     }
 
     pub fn release_claim_of(&mut self, stream: StreamId) {
-        self.lessen_contention(|contention| _ = contention.claim.take_if(|claim| claim.stream == stream));
+        self.lessen_contention(|contention| {
+            contention.claim.take_if(|claim| claim.stream == stream);
+            contention.turns.end(stream);
+        });
     }
 
     /// This needs no timer: a stream that a claim holds back is waiting for an acknowledgement that is not delayed.
@@ -162,38 +247,49 @@ impl Priorities {
         self.lessen_contention(|contention| _ = contention.claim.take_if(has_expired));
     }
 
+    /// Counts a turn that goes by priority, unless one that ignores it is due. Returns whether it did.
+    pub fn take_turn_by_priority(&mut self) -> bool {
+        let is_due = self.turns_given == FAIR_SHARE - 1 && !self.are_all_equal();
+        self.turns_given = (self.turns_given + 1).min(FAIR_SHARE - 1);
+        !is_due
+    }
+
     /// The position of the waiting stream whose turn it is, of those that are `eligible`.
-    pub fn next_to_admit(&mut self, table: &Table, eligible: impl Fn(&SendHalf) -> bool) -> Option<usize> {
-        let waiting = |from: Cursor| {
-            table.filed_under(Interest::Admission, from.get()).filter(|&at| eligible(&table.streams()[at].send))
-        };
-        self.turns = (self.turns + 1) % FAIR_SHARE;
-        if self.turns == 0 {
-            let position = waiting(self.next_in_fairness).next()?;
-            self.next_in_fairness.pass(position);
-            return Some(position);
+    pub fn next_to_admit(&mut self, table: &Table, now_ms: u32, eligible: impl Fn(&SendHalf) -> bool) -> Option<usize> {
+        let waiting = table.filed_under(Interest::Admission, self.next_by_priority.get());
+        let waiting = waiting.filter(|&position| eligible(&table.streams()[position].send));
+        if !self.take_turn_by_priority() {
+            self.turns_given = 0;
+            return waiting.max_by_key(|&position| neglect(&table.streams()[position], now_ms));
         }
-        let position = self.first_by_priority(table, waiting(self.next_by_priority))?;
+        // Higher priorities move the cursor too, so it cannot take the lower ones round.
+        let position = self.first_by_priority(table, waiting, |it| neglect(it, now_ms))?;
         self.next_by_priority.pass(position);
         Some(position)
     }
 
     /// The position of the stream whose lost bytes leave next. Those of one priority take turns, a packet each.
     pub fn next_to_repair(&self, table: &Table) -> Option<usize> {
-        self.first_by_priority(table, table.filed_under(Interest::Retransmission, self.next_to_repair.get()))
+        self.first_by_priority(table, table.filed_under(Interest::Retransmission, self.next_to_repair.get()), |_| 0)
     }
 
     pub fn on_repaired(&mut self, position: usize) {
         self.next_to_repair.pass(position);
     }
 
-    /// The first of the `positions` that has their highest priority.
-    fn first_by_priority(&self, table: &Table, positions: impl Iterator<Item = usize>) -> Option<usize> {
-        let mut best: Option<(usize, i32)> = None;
+    /// The first of the `positions` that has their highest priority. Below the connection's highest, `rank` breaks ties.
+    fn first_by_priority(
+        &self,
+        table: &Table,
+        positions: impl Iterator<Item = usize>,
+        rank: impl Fn(&Stream) -> u32,
+    ) -> Option<usize> {
+        let mut best: Option<(usize, (i32, u32))> = None;
         for position in positions {
-            let priority = table.streams()[position].send.priority();
-            if best.is_none_or(|(_, best)| priority > best) {
-                best = Some((position, priority));
+            let stream = &table.streams()[position];
+            let (priority, rank) = (stream.send.priority(), rank(stream));
+            if best.is_none_or(|(_, best)| (priority, rank) > best) {
+                best = Some((position, (priority, rank)));
             }
             if priority >= self.highest {
                 break;
@@ -201,4 +297,9 @@ impl Priorities {
         }
         Some(best?.0)
     }
+}
+
+/// For how many milliseconds a waiting stream has had nothing to send.
+pub(super) fn neglect(stream: &Stream, now_ms: u32) -> u32 {
+    if stream.send.unsent() > 0 { 0 } else { now_ms.wrapping_sub(stream.waiting_since).saturating_add(1) }
 }

@@ -50,6 +50,8 @@ struct Rare {
     reset: Option<(u64, SendError)>,
     writer: Option<WriterHold>,
     priority: i32,
+    /// How long the writer's message is, if it waits with one.
+    message_awaited: u16,
     supplier: Option<Box<dyn Supplier>>,
     /// Where the largest message in the backlog is.
     largest_post: Range<u64>,
@@ -234,7 +236,8 @@ impl SendHalf {
         Totals {
             held: self.footprint(),
             unsent: self.unsent(),
-            lost: self.lost(),
+            lost: self.lost() as u32,
+            unacknowledged: (self.held() - self.backlog()) as u32,
             out_of_credit: (waits && self.is_out_of_credit()).into(),
             messages_waiting: (waits && self.waiting_size() == Some(Size::Message)).into(),
             undelivered: self.is_undelivered().into(),
@@ -315,6 +318,16 @@ impl SendHalf {
 
     pub fn attach_writer(&mut self, writer: WriterHold) {
         (self.feed, self.rare.get_or_insert_default().writer) = (Feed::Writer, Some(writer));
+    }
+
+    pub fn await_room(&mut self, size: Size, len: u64) {
+        self.feed_waits = Some(size);
+        self.rare.iter_mut().for_each(|rare| rare.message_awaited = len.min(SMALL_WRITE_MAX) as u16);
+    }
+
+    /// 0 unless it has a writer.
+    pub fn message_awaited(&self) -> u16 {
+        self.rare.as_ref().map_or(0, |rare| rare.message_awaited)
     }
 
     pub fn take_writer(&mut self) -> Option<WriterHold> {
@@ -519,7 +532,7 @@ impl SendHalf {
 
 saved!(enum State { 0 => Open, 1 => Finished(delivery), 2 => Reset(delivery), 3 => Done });
 saved!(enum Size { 0 => Message, 1 => Bulk });
-saved!(Rare { reset, priority, largest_post, excused } afresh { writer: None, supplier: None });
+saved!(Rare { reset, priority, largest_post, excused } afresh { writer: None, supplier: None, message_awaited: 0 });
 saved!(CompactSend { sent, limit, priority, early_repeat, is_open } afresh { feed: Feed::Handler });
 saved!(SendHalf {
     buffer, sent, accepted, limit, rare, state, blocked_frame, outcome_told, feed_waits, priority, early_repeat,

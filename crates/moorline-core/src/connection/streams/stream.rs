@@ -56,7 +56,9 @@ pub(super) struct Totals {
     /// Accepted bytes that have not left yet.
     pub unsent: u64,
     /// Bytes that must be sent again, and go ahead of those.
-    pub lost: u64,
+    pub lost: u32,
+    /// Accepted bytes that the peer has yet to acknowledge. It wraps.
+    pub unacknowledged: u32,
     pub out_of_credit: u32,
     /// Streams that wait for admission with no more than a message.
     pub messages_waiting: u32,
@@ -68,6 +70,8 @@ impl Totals {
         self.held = self.held + after.held - before.held;
         self.unsent = self.unsent + after.unsent - before.unsent;
         self.lost = self.lost + after.lost - before.lost;
+        self.unacknowledged =
+            self.unacknowledged.wrapping_add(after.unacknowledged).wrapping_sub(before.unacknowledged);
         self.out_of_credit = self.out_of_credit + after.out_of_credit - before.out_of_credit;
         self.messages_waiting = self.messages_waiting + after.messages_waiting - before.messages_waiting;
         self.undelivered = self.undelivered + after.undelivered - before.undelivered;

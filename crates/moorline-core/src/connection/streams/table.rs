@@ -152,6 +152,10 @@ impl Table {
         self.marks.iter().any(|words| words[interest as usize] != 0)
     }
 
+    pub fn count(&self, interest: Interest) -> u64 {
+        self.marks.iter().map(|words| u64::from(words[interest as usize].count_ones())).sum()
+    }
+
     /// The positions filed under `interest`, once round, starting at `from`.
     pub fn filed_under(&self, interest: Interest, from: usize) -> impl Iterator<Item = usize> {
         let at_or_after = move |from: usize| {

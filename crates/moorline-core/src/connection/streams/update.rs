@@ -2,8 +2,9 @@
 //! afterwards (Rule 2). A change to one half is lent only that half, and so spares the other's accounts.
 
 use super::receive::ReceiveHalf;
-use super::send::SendHalf;
+use super::send::{SendHalf, Size};
 use super::stream::{Stream, Totals};
+use super::table::Interest;
 use super::{SMALL_WRITE_MAX, Streams};
 use crate::StreamId;
 
@@ -95,6 +96,8 @@ impl Streams {
     #[inline(always)]
     fn account_send(&mut self, position: usize, before: SendAccount) {
         let streams = self.table.streams().len();
+        let is_in_bulk_turn = (self.priorities.is_contended() || self.table.any(Interest::Admission))
+            && self.account_turn(position, &before);
         let Stream { id, send, receive, waiting_since, .. } = self.table.stream_mut(position);
         if !before.is_waiting || send.sent() > before.sent {
             *waiting_since = self.growth.now_ms;
@@ -107,7 +110,10 @@ impl Streams {
                 receive.start_from(self.learned_window.min(share), self.growth.now_ms);
             }
             let outranks_repairs = self.totals.lost > 0 && send.priority() > self.priorities.lowest();
-            let may_pass = outranks_repairs || before.totals.unsent + len <= SMALL_WRITE_MAX;
+            // A small piece of bulk data is no message. Many streams' pieces would pass by more than a small window.
+            let is_piece = is_in_bulk_turn || send.feed_waits == Some(Size::Bulk);
+            let is_message = !is_piece && send.unsent() + send.backlog() <= SMALL_WRITE_MAX;
+            let may_pass = outranks_repairs || is_message;
             self.send_queue.push(*id, len as usize, may_pass, self.totals.lost > 0);
             self.priorities.on_accepted(*id, send.priority(), len, self.growth.now_ms);
         } else if send.accepted() < before.accepted {
@@ -116,6 +122,15 @@ impl Streams {
         }
         self.sent += send.sent() - before.sent;
         self.totals.replace(before.totals, send.totals());
+    }
+
+    /// Returns whether the stream has a turn for bulk data.
+    #[inline(never)]
+    fn account_turn(&mut self, position: usize, before: &SendAccount) -> bool {
+        let Stream { id, send, .. } = &self.table.streams()[position];
+        let accepted = send.accepted().saturating_sub(before.accepted);
+        let has_passed = accepted > 0 && self.table.filed_under(Interest::Admission, 0).any(|other| other != position);
+        self.priorities.on_change(*id, accepted, send.waiting_size().is_some(), has_passed, self.growth.now_ms)
     }
 
     #[inline(always)]

@@ -166,6 +166,7 @@ mod tests {
             rtt,
             smoothed_rtt,
             in_flight: 0,
+            unsent: 0,
             datagram_size,
         });
     }

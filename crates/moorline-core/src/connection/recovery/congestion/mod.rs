@@ -52,6 +52,8 @@ pub(super) struct Acked {
     pub smoothed_rtt: Micros,
     /// Without these packets.
     pub in_flight: u64,
+    /// What is accepted and still waits.
+    pub unsent: u64,
     pub datagram_size: u16,
 }
 

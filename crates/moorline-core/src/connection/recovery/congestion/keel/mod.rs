@@ -84,6 +84,8 @@ struct Queue {
 pub(super) struct Keel {
     phase: Phase,
     delay_window: f32,
+    /// What a dip has lowered it to, until the bytes that were accepted under the old one have left (P1).
+    lowered: Option<f32>,
     loss: LossWindow,
     delays: Delays,
     /// The window when the last dip began.
@@ -116,6 +118,7 @@ impl Keel {
         Self {
             phase: Phase::SlowStart,
             delay_window: INITIAL_WINDOW as f32,
+            lowered: None,
             loss: LossWindow::new(history),
             peak: 0.0,
             floor_found: delays.floor,
@@ -233,7 +236,8 @@ impl Keel {
         if ack.sent >= dip.drained && ack.rtt.is_some() {
             (dip.sum, dip.samples) = (dip.sum + self.delays.latest, dip.samples + 1.0);
             if (ack.sent - dip.drained) as f32 >= self.delays.latest / if dip.is_brief { 8.0 } else { 4.0 } {
-                return self.end_dip(dip, ack.now);
+                self.end_dip(dip, ack.now);
+                return self.lower_window(ack);
             }
         } else if dip.drained == Instant::NEVER && (ack.in_flight as f32 <= dip.limit || ack.sent > dip.began) {
             // A sibling's packets may be further back in the queue than ours were.
@@ -275,7 +279,14 @@ impl Keel {
         if resumed < 0.9 * window {
             // Messages alone need about this much.
             let least = 3.0 * self.segment + 0.008 * self.delays.foreign();
-            (self.peak, self.delay_window, self.age) = (window, resumed.min(self.delay_window).max(least), 0.0);
+            (self.peak, self.lowered, self.age) = (window, Some(resumed.min(self.delay_window).max(least)), 0.0);
+        }
+    }
+
+    /// Half of a window may wait, as it may beyond any window (Rule 3).
+    fn lower_window(&mut self, ack: &Acked) {
+        if let Some(window) = self.lowered.take_if(|window| 2.0 * ack.unsent as f32 <= *window) {
+            self.delay_window = window;
         }
     }
 
@@ -317,7 +328,7 @@ impl Controller for Keel {
             window: self.window() as u64,
             bulk_in_flight: match self.phase {
                 Phase::Dip(dip) if !dip.is_brief || dip.drained == Instant::NEVER => dip.limit as u64,
-                _ => u64::MAX,
+                _ => self.lowered.map_or(u64::MAX, |window| window as u64),
             },
             ack_interval: ACK_INTERVAL,
             pace: if self.is_slow_start() { PACE_IN_SLOW_START } else { PACE },
@@ -345,6 +356,9 @@ impl Controller for Keel {
         self.watch_queue(ack);
         if let Phase::Dip(dip) = self.phase {
             return self.continue_dip(dip, ack);
+        }
+        if self.lowered.is_some() {
+            return self.lower_window(ack);
         }
         // A floor that has fallen far may mean that a competitor has left.
         self.is_in_doubt |= self.delays.floor < 0.6 * self.floor_found;
@@ -382,6 +396,7 @@ impl Controller for Keel {
 
     fn on_persistent_congestion(&mut self, datagram_size: u16) {
         (self.delay_window, self.phase) = (2.0 * f32::from(datagram_size), Phase::SlowStart);
+        self.lowered = None;
         self.loss.on_persistent_congestion();
     }
 }

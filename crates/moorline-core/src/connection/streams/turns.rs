@@ -1,0 +1,142 @@
+//! The turns that waiting streams have been given, and have yet to use.
+//!
+//! A turn is room that all other streams leave free. It is no allowance: its bytes are taken like any others, under the
+//! ceilings of that moment. So it neither puts P1's deadline at risk, nor holds up a close.
+
+use super::allowance::Ceiling;
+use super::send::Size;
+use crate::StreamId;
+
+/// How long room is left free for a stream that does not come for it.
+const UNUSED_MS: u32 = 100;
+/// The same after each use, since a sender may write in pieces.
+const IN_USE_MS: u32 = 2;
+/// No stream waits for a smaller rest of its turn. One that writes messages would take a whole one for it.
+const REST_MIN: u64 = super::SMALL_WRITE_MAX / 2;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Grant {
+    pub len: u64,
+    /// Whose ceiling it reaches.
+    pub size: Size,
+}
+
+pub(super) struct Turn {
+    pub stream: StreamId,
+    /// What is left of it.
+    pub grant: Grant,
+    priority: i32,
+    /// How much of it the stream's writer has been told to take.
+    pub published: u64,
+    /// `None` while the stream is back in the line, because the room has yet to come.
+    lapses_ms: Option<u32>,
+    pub is_used: bool,
+    is_topped_up: bool,
+}
+
+impl Turn {
+    pub fn is_in_line(&self) -> bool {
+        self.lapses_ms.is_none()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Turns(Vec<Turn>);
+
+/// How long it is until `at_ms`, or less than 0 after it.
+pub(super) fn time_until(at_ms: u32, now_ms: u32) -> i32 {
+    at_ms.wrapping_sub(now_ms) as i32
+}
+
+impl Turns {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn has(&self, stream: StreamId) -> bool {
+        self.0.iter().any(|turn| turn.stream == stream)
+    }
+
+    /// The room that bulk data leaves free, and the part of that which messages do too.
+    pub fn held(&self) -> (u64, u64) {
+        self.0.iter().fold((0, 0), |(all, from_messages), Turn { grant, .. }| {
+            (all + grant.len, from_messages + if grant.size == Size::Message { grant.len } else { 0 })
+        })
+    }
+
+    /// Each turn, and the part of it that there is room for once the connection has `taken` so much. The oldest
+    /// come first. Otherwise a stream that is quick could rob one that is slow, turn after turn.
+    pub fn with_room(&self, ceiling: Ceiling, taken: u64) -> impl Iterator<Item = (&Turn, Grant)> {
+        self.0.iter().scan(Ceiling { held: 0, held_from_messages: 0, ..ceiling }, move |ceiling, turn| {
+            let Grant { len, size } = turn.grant;
+            let free = ceiling.for_write(size, turn.priority).saturating_sub(taken);
+            ceiling.held += len;
+            ceiling.held_from_messages += if size == Size::Message { len } else { 0 };
+            Some((turn, Grant { len: len.min(free), size }))
+        })
+    }
+
+    pub fn give(&mut self, stream: StreamId, priority: i32, grant: Grant) {
+        self.end(stream);
+        self.0.push(Turn {
+            stream,
+            grant,
+            priority,
+            published: 0,
+            lapses_ms: None,
+            is_used: false,
+            is_topped_up: false,
+        });
+    }
+
+    /// Only once, or a turn could go on for ever.
+    pub fn may_top_up(&self, stream: StreamId) -> bool {
+        self.0.iter().any(|turn| turn.stream == stream && !turn.is_topped_up)
+    }
+
+    pub fn top_up(&mut self, stream: StreamId, grant: Grant) {
+        let turns = self.0.iter_mut().filter(|turn| turn.stream == stream);
+        turns.for_each(|turn| (turn.grant, turn.is_topped_up) = (grant, true));
+    }
+
+    pub fn on_published(&mut self, stream: StreamId, len: u64) {
+        self.0.iter_mut().filter(|turn| turn.stream == stream).for_each(|turn| turn.published = len);
+    }
+
+    /// Follows every change to a sending half. Returns the turn that the stream had, if any. One that is used up stays
+    /// for a moment, to show whether its stream comes straight back for more.
+    pub fn on_change(&mut self, stream: StreamId, accepted: u64, is_in_line: bool, now_ms: u32) -> Option<Grant> {
+        let at = self.0.iter().position(|turn| turn.stream == stream)?;
+        let turn = &mut self.0[at];
+        let before = turn.grant;
+        turn.grant.len = before.len.saturating_sub(accepted);
+        turn.is_used |= accepted > 0;
+        turn.lapses_ms = match turn.lapses_ms {
+            _ if is_in_line => None,
+            _ if accepted > 0 || (turn.grant.len == 0 && turn.lapses_ms.is_none()) => {
+                Some(now_ms.wrapping_add(IN_USE_MS))
+            }
+            None => {
+                turn.is_used = false;
+                Some(now_ms.wrapping_add(UNUSED_MS))
+            }
+            unchanged => unchanged,
+        };
+        if is_in_line && turn.grant.len <= if turn.is_used { REST_MIN } else { 0 } {
+            self.0.remove(at);
+        }
+        Some(before)
+    }
+
+    pub fn end(&mut self, stream: StreamId) {
+        self.0.retain(|turn| turn.stream != stream);
+    }
+
+    pub fn lapses(&self) -> impl Iterator<Item = u32> {
+        self.0.iter().filter_map(|turn| turn.lapses_ms)
+    }
+
+    pub fn take_lapsed(&mut self, now_ms: u32) -> Vec<Turn> {
+        self.0.extract_if(.., |turn| turn.lapses_ms.is_some_and(|at| time_until(at, now_ms) <= 0)).collect()
+    }
+}

@@ -1,0 +1,67 @@
+//! A writer counts as waiting from the send that is cut short, and only for as long as it keeps trying.
+
+use crate::harness::*;
+use crate::shares::Woken;
+use moorline_core::{BlockReason, StreamWriter};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Waker};
+use std::time::Duration;
+
+const WINDOW: usize = 1000;
+
+/// A writer that has used all of its stream's credit. Nothing but a wait keeps the connection from idling out.
+fn out_of_credit() -> (World, App, App, StreamWriter) {
+    let (mut world, client, server) = World::connected(|config| {
+        let transport = &mut config.transport;
+        (transport.stream_window, transport.keep_alive) = (WINDOW as u32, None);
+        transport.idle_timeout = Duration::from_secs(4);
+    });
+    client.log().paused = true;
+    let stream = world.open(&server);
+    let mut writer = world.turn(&server, move |turn| turn.writer(stream)).unwrap();
+    assert_eq!(writer.try_send(&[0; WINDOW]), Ok(WINDOW));
+    world.quieten();
+    (world, client, server, writer)
+}
+
+fn blocked(world: &mut World, app: &App, stream: StreamId) -> Option<(BlockReason, u64)> {
+    world.turn(app, move |turn| turn.blocked(stream)).map(|it| (it.reason, it.duration.as_secs()))
+}
+
+#[test]
+fn a_send_that_was_cancelled_does_not_keep_its_connection_alive() {
+    let (mut world, _, server, mut writer) = out_of_credit();
+    assert!(writer.poll_send(&mut Context::from_waker(Waker::noop()), b"more").is_pending());
+    assert_eq!(blocked(&mut world, &server, writer.id()), Some((BlockReason::StreamCredit, 0)));
+    world.run_for(2500 * MS);
+    assert_eq!(blocked(&mut world, &server, writer.id()), None);
+    world.expect(6 * SECOND, |_| server.error() == Some(ConnectionError::TimedOut));
+}
+
+#[test]
+fn a_send_that_goes_on_waiting_keeps_its_connection_alive_and_is_woken() {
+    let (mut world, client, server, mut writer) = out_of_credit();
+    let woken = Arc::new(Woken(true.into()));
+    let mut is_sent = || {
+        let waker = Waker::from(woken.clone());
+        woken.0.swap(false, Relaxed) && writer.poll_send(&mut Context::from_waker(&waker), b"more").is_ready()
+    };
+    assert!(!world.run_until(20 * SECOND, |_| is_sent()));
+    let stream = *client.log().opened.first().unwrap();
+    assert_eq!(blocked(&mut world, &server, stream), Some((BlockReason::StreamCredit, 20)));
+    world.resume(&client, stream);
+    world.expect(2 * RTT, |_| is_sent());
+}
+
+#[test]
+fn a_loop_that_polls_is_reported_as_blocked_until_it_gives_up() {
+    let (mut world, _, server, mut writer) = out_of_credit();
+    for second in 0..10 {
+        assert_eq!(writer.try_send(b"more"), Ok(0));
+        assert_eq!(blocked(&mut world, &server, writer.id()), Some((BlockReason::StreamCredit, second)));
+        world.run_for(SECOND);
+    }
+    world.run_for(1500 * MS);
+    assert_eq!(blocked(&mut world, &server, writer.id()), None);
+}

@@ -1,0 +1,281 @@
+//! Every stream that is owed something gets its turn, whichever way it and its siblings are written.
+
+use crate::harness::*;
+use bytes::Bytes;
+use moorline_core::{Dial, Handler, StreamWriter, Turn};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Context, Poll, Wake, Waker};
+
+static ZEROS: [u8; 16 << 20] = [0; 16 << 20];
+
+#[derive(Clone, Copy, Debug)]
+enum Way {
+    /// One long post.
+    Post,
+    Handler,
+    /// A task that sends pieces of this size until it must wait. It runs this many milliseconds after it is woken.
+    Task(usize, u64),
+    /// A loop that tries pieces of this size until one is cut short, once in this many milliseconds.
+    Poller(usize, u64),
+    /// A task that gives up its first wait.
+    Cancelled,
+    /// A post of this size on a new stream, as often as the last has been taken.
+    Requests(usize),
+}
+
+pub struct Woken(pub AtomicBool);
+
+impl Wake for Woken {
+    fn wake(self: Arc<Self>) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+struct Sender {
+    way: Way,
+    stream: StreamId,
+    writer: Option<StreamWriter>,
+    woken: Arc<Woken>,
+    runs_at: Option<u64>,
+}
+
+impl Sender {
+    fn start(world: &mut World, server: &App, (way, priority): (Way, i8)) -> Self {
+        let (stream, mut writer) = (world.open(server), None);
+        world.turn(server, move |turn| turn.set_priority(stream, priority));
+        match way {
+            Way::Post => server.connection.post(stream, Bytes::from_static(&ZEROS)).unwrap(),
+            Way::Handler => world.write(server, stream, Bytes::from_static(&ZEROS), false),
+            Way::Requests(_) => {}
+            _ => writer = world.turn(server, move |turn| turn.writer(stream)).ok(),
+        }
+        Self { way, stream, writer, woken: Arc::new(Woken(true.into())), runs_at: None }
+    }
+
+    fn run(&mut self, world: &mut World, server: &App, ms: u64) {
+        let waker = Waker::from(self.woken.clone());
+        let send_all = |writer: &mut StreamWriter, len: usize| {
+            while let Poll::Ready(taken) = writer.poll_send(&mut Context::from_waker(&waker), &ZEROS[..len]) {
+                taken.unwrap();
+            }
+        };
+        match (self.way, &mut self.writer) {
+            (Way::Task(len, delay), Some(writer)) => {
+                if self.woken.0.swap(false, Relaxed) {
+                    self.runs_at.get_or_insert(ms + delay);
+                }
+                if self.runs_at.take_if(|at| *at <= ms).is_some() {
+                    send_all(writer, len);
+                }
+            }
+            (Way::Poller(len, period), Some(writer)) if ms.is_multiple_of(period) => {
+                while writer.try_send(&ZEROS[..len]).unwrap() == len {}
+            }
+            (Way::Cancelled, Some(writer)) if ms == 1500 => send_all(writer, 65_536),
+            (Way::Requests(len), _) => {
+                let last = self.stream;
+                self.stream = world.turn(server, move |turn| {
+                    let next = turn.blocked(last).is_none().then(|| turn.open_stream(Unidirectional)).flatten();
+                    next.inspect(|&it| turn.post(it, &ZEROS[..len]).and_then(|()| turn.finish(it)).unwrap())
+                        .unwrap_or(last)
+                });
+            }
+            _ => {}
+        }
+    }
+}
+
+/// The host's packets pass a bottleneck with 50 ms of buffer.
+fn limit_rate(world: &mut World, host: HostId, kbit: u64) {
+    let (sender, mut free_at) = (world[host].address, 0u64);
+    world.set_link(move |datagram| {
+        let wait = free_at.saturating_sub(datagram.sent.0);
+        if datagram.from != sender {
+            return Fate::Pass;
+        }
+        if wait > 50 * MS {
+            return Fate::Lose;
+        }
+        free_at = datagram.sent.0 + wait + datagram.bytes.len() as u64 * 8000 / kbit;
+        Fate::Delay(free_at - datagram.sent.0)
+    });
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Got {
+    bytes: usize,
+    longest_wait_ms: u64,
+}
+
+/// What each stream gets in 5 s, after one of warming up. The senders always run in the order given.
+fn race(kbit: u64, ways: &[(Way, i8)]) -> Vec<Got> {
+    let (mut world, client, server) = World::connected(|config| {
+        (config.transport.stream_window, config.transport.unidirectional_streams) = (4 << 20, 1000);
+    });
+    (world.recording, world.one_way) = (false, 20 * MS);
+    limit_rate(&mut world, SERVER, kbit);
+    let mut senders: Vec<_> = ways.iter().map(|&way| Sender::start(&mut world, &server, way)).collect();
+    let mut got = vec![(Got::default(), 0, 1000); ways.len()];
+    for ms in 0..6000 {
+        senders.iter_mut().for_each(|sender| sender.run(&mut world, &server, ms));
+        world.run_for(MS);
+        for (sender, (got, read, moved_at)) in senders.iter().zip(&mut got) {
+            let gain = client.read_len(sender.stream).saturating_sub(*read);
+            *read += gain;
+            if ms >= 1000 {
+                (got.bytes, got.longest_wait_ms) = (got.bytes + gain, got.longest_wait_ms.max(ms - *moved_at));
+                *moved_at = if gain > 0 { ms } else { *moved_at };
+            }
+        }
+    }
+    eprintln!(
+        "DBG {kbit} {:?} {:?}",
+        &ways[..ways.len().min(3)],
+        got.iter().map(|it| it.0).take(12).collect::<Vec<_>>()
+    );
+    got.into_iter().map(|it| it.0).collect()
+}
+
+fn equals(groups: &[(usize, Way)]) -> Vec<(Way, i8)> {
+    groups.iter().flat_map(|&(count, way)| vec![(way, 0); count]).collect()
+}
+
+#[track_caller]
+fn expect_even(kbit: u64, groups: &[(usize, Way)]) {
+    let got = race(kbit, &equals(groups));
+    let bytes = || got.iter().map(|it| it.bytes as u64);
+    assert!(bytes().max().unwrap() <= 2 * bytes().min().unwrap(), "{groups:?} at {kbit} kbit/s: {got:?}");
+    assert!(bytes().sum::<u64>() > kbit * 5000 / 8 * 7 / 10, "{groups:?} left {kbit} kbit/s unused: {got:?}");
+}
+
+const BULK: Way = Way::Task(65_536, 0);
+
+#[test]
+fn two_equal_downloads_share_evenly_whichever_way_each_is_written() {
+    let ways = [Way::Post, Way::Handler, BULK, Way::Task(2000, 0), Way::Task(1000, 0), Way::Task(65_536, 1)];
+    for kbit in [500, 10_000] {
+        for (first, second) in ways.into_iter().flat_map(|first| ways.map(|second| (first, second))) {
+            expect_even(kbit, &[(1, first), (1, second)]);
+        }
+    }
+}
+
+#[test]
+fn many_equal_downloads_share_evenly() {
+    for count in [3, 6, 16, 64] {
+        expect_even(5000, &[(count, BULK)]);
+        expect_even(5000, &[(count, Way::Task(2000, 0)), (2, Way::Post), (1, Way::Handler)]);
+    }
+}
+
+#[test]
+fn a_stream_of_large_pieces_has_its_share_beside_many_of_small_ones() {
+    for count in [8, 32] {
+        expect_even(2000, &[(count, Way::Task(1000, 0)), (1, BULK)]);
+    }
+}
+
+#[test]
+fn a_download_moves_beside_messages_that_would_fill_the_path() {
+    for messages in [Way::Requests(1000), Way::Poller(1000, 1)] {
+        for download in [Way::Post, BULK] {
+            let got = race(2000, &equals(&[(1, download), (20, messages)]))[0];
+            assert!(got.bytes > 10_000 && got.longest_wait_ms < 1000, "{download:?} beside {messages:?}: {got:?}");
+        }
+    }
+}
+
+#[test]
+fn downloads_of_lower_priority_get_some_of_the_path_and_share_it() {
+    for (high, low) in [(BULK, BULK), (Way::Post, BULK), (BULK, Way::Post), (Way::Poller(65_536, 1), BULK)] {
+        let got = race(5000, &[vec![(high, 1)], vec![(low, 0); 7]].concat());
+        let lows: usize = got[1..].iter().map(|it| it.bytes).sum();
+        assert!(got[0].bytes > 3 * lows && got[0].bytes < 16 * lows, "{high:?} above {low:?}: {got:?}");
+        let has_share = |it: &Got| it.bytes * 2 * 7 > lows && it.longest_wait_ms < 1000;
+        assert!(got.iter().all(has_share), "{high:?} above {low:?}: {got:?}");
+    }
+}
+
+#[test]
+fn a_sender_that_comes_late_for_its_turn_still_gets_room() {
+    for late in [Way::Poller(2000, 16), Way::Poller(2000, 250), Way::Task(2000, 30), Way::Task(2000, 250)] {
+        for download in [Way::Post, BULK] {
+            let got = race(5000, &equals(&[(1, download), (1, late)]));
+            assert!(got[1].bytes > 20_000 && got[1].longest_wait_ms < 700, "{late:?} beside {download:?}: {got:?}");
+            assert!(got[0].bytes + got[1].bytes > 2_400_000, "{late:?} beside {download:?}: {got:?}");
+        }
+    }
+}
+
+#[test]
+fn writers_that_never_come_for_their_turns_hold_a_download_up_only_briefly() {
+    for kbit in [500, 5000] {
+        let got = race(kbit, &equals(&[(1, Way::Post), (8, Way::Cancelled)]))[0];
+        assert!(got.bytes as u64 > kbit * 5000 / 8 * 6 / 10 && got.longest_wait_ms < 700, "{got:?}");
+    }
+}
+
+/// It answers each byte with a hundred, from `on_data`, and leaves unread what it cannot answer.
+struct Amplifier {
+    priority: i8,
+}
+
+impl Handler for Amplifier {
+    fn on_confirmed(&mut self, turn: &mut Turn<'_>) {
+        let stream = turn.open_stream(Unidirectional).unwrap();
+        turn.post(stream, &ZEROS).unwrap();
+    }
+
+    fn on_data(&mut self, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], _: bool) -> usize {
+        turn.set_priority(stream, self.priority);
+        turn.send(stream, &ZEROS[..100 * data.len()]).unwrap_or(0).div_ceil(100)
+    }
+}
+
+#[test]
+fn answers_that_are_sent_as_requests_arrive_do_not_pass_a_sibling_that_waits() {
+    for (priority, ratio_max) in [(0, 2), (1, 16)] {
+        let mut world = World::pair(|config| config.transport.stream_window = 8 << 20);
+        let dial = Dial::new(world.client_tls(), world[SERVER].address, NAME);
+        world[CLIENT].endpoint.dial(dial, Box::new(Amplifier { priority })).unwrap();
+        world.recording = false;
+        limit_rate(&mut world, CLIENT, 8000);
+        world.quieten();
+        let server = world[SERVER].accepted().pop().unwrap();
+        let asked = world.turn(&server, |turn| turn.open_stream(Bidirectional)).unwrap();
+        let before = server.read_len(client_stream(0));
+        // Each request carries an ACK, so that its answer is the first to see the room.
+        for _ in 0..3000 {
+            world.turn(&server, move |turn| turn.post(asked, &[0; 20])).unwrap();
+            world.run_for(MS);
+        }
+        let (posted, answers) = (server.read_len(client_stream(0)) - before, server.read_len(asked));
+        assert!(posted * ratio_max > answers && answers * 2 > posted, "{posted} posted, and {answers} of answers");
+    }
+}
+
+#[test]
+fn a_long_message_gets_the_last_of_the_connections_credit_beside_datagrams_or_ticks() {
+    for has_ticks in [false, true] {
+        let (mut world, client, server) = World::connected(|config| {
+            (config.transport.receive_limit, config.transport.stream_window) = (Some(64 << 10), 64 << 10);
+        });
+        let (ticks, first, second) = (world.open(&client), world.open(&client), world.open(&client));
+        let send_beside_traffic = |world: &mut World, stream, len| {
+            // Only whole messages are taken, so the ticks stay unread too.
+            server.log().message_len = len;
+            world.write(&client, stream, pattern(len), false);
+            for _ in 0..100 {
+                world.turn(&client, move |turn| match has_ticks {
+                    true => turn.post(ticks, b"t").unwrap(),
+                    false => turn.send_datagram(&[0; 40]).unwrap(),
+                });
+                world.run_for(8 * MS);
+            }
+            assert_eq!(server.read_len(stream), len);
+        };
+        send_beside_traffic(&mut world, first, 30_000);
+        send_beside_traffic(&mut world, second, 40_000);
+    }
+}
