@@ -1,12 +1,27 @@
 //! What a server's hand-over thread and the application's side of it tell each other.
 
+use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
+
+/// What the library passes on beside the application's own bytes, because no worker has it.
+#[cfg_attr(not(target_os = "linux"), allow(dead_code, reason = "take-over needs Linux"))]
+pub(crate) trait Annex: Send + Sync {
+    /// Sends what it can before the freeze, as attachments.
+    fn copy_ahead(&self, send: &mut dyn FnMut(&[u8]) -> io::Result<()>) -> io::Result<()>;
+
+    /// Adds the rest to what the application saved, once that is paused and its calls have been applied.
+    fn wrap(&self, application: &[u8]) -> Vec<u8>;
+}
 
 #[derive(Default)]
 pub(crate) struct Succession {
     is_starting: AtomicBool,
     is_withdrawn: AtomicBool,
     version: AtomicU32,
+    annex: OnceLock<Weak<dyn Annex>>,
+    /// A predecessor's.
+    pub attachments: Mutex<Vec<Vec<u8>>>,
 }
 
 #[cfg_attr(not(target_os = "linux"), allow(dead_code, reason = "take-over needs Linux"))]
@@ -27,6 +42,14 @@ impl Succession {
 
     pub fn withdraw(&self) {
         self.is_withdrawn.store(true, SeqCst);
+    }
+
+    pub fn annex(&self) -> Option<Arc<dyn Annex>> {
+        self.annex.get()?.upgrade()
+    }
+
+    pub fn set_annex(&self, annex: Weak<dyn Annex>) {
+        self.annex.get_or_init(|| annex);
     }
 
     /// That of the take-over under way.

@@ -354,6 +354,26 @@ fn a_gateway_that_cannot_have_af_xdp_does_not_start_and_names_what_is_missing() 
 }
 
 #[test]
+fn a_gateway_that_has_just_the_locked_memory_that_it_needs_can_be_replaced() {
+    let (site, network) = (Site::new(), Network::new(2));
+    // Locked memory counts by user, so this one is no other test's.
+    let user = 40_000 + std::process::id() % 20_000;
+    std::fs::copy(env!("CARGO_BIN_EXE_moorline"), site.path("moorline")).unwrap();
+    assert!(Command::new("chown").args(["-R", &user.to_string()]).arg(site.path("")).status().unwrap().success());
+    let start = |flags: &str| {
+        let rights = "--clear-groups --inh-caps +net_raw --ambient-caps +net_raw";
+        let words = format!("--memlock=2097152 setpriv --reuid {user} --regid {user} {rights} ./moorline");
+        let mut command = Command::new("prlimit");
+        command.args(words.split(' ')).args(gateway_command(&site, IPV4[1]).get_args()).args(flags.split_whitespace());
+        command.current_dir(site.path("")).stderr(std::process::Stdio::piped());
+        network.gateway.enter(|| Gateway::spawn(command))
+    };
+    let old = start("");
+    old.await_log("listening on");
+    start("--take-over").await_log("sending by AF_XDP");
+}
+
+#[test]
 fn what_the_kernel_learns_of_phones_narrow_paths_keeps_no_gateway_from_starting() {
     let network = Network::new(1);
     network.router.run("sysctl -qw net.ipv4.ip_forward=1; ip route add 100.128.0.0/16 dev rt0 mtu lock 1300");

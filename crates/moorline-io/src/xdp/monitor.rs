@@ -1,7 +1,7 @@
 //! The thread that follows the kernel's routes, and opens and replaces the rings, so that no worker waits for either.
 
 use super::routes::{Device, Routes};
-use super::socket::{Queue, Refusal, XdpSocket};
+use super::socket::{NO_LOCKED_MEMORY, Queue, Refusal, XdpSocket};
 use crate::linux::netlink;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use std::collections::HashMap;
@@ -76,7 +76,7 @@ impl Monitor {
             )
         })?;
         let queues = match is_taking_over {
-            true => XdpSocket::unbound(device, 0).map(|_| HashMap::new())?,
+            true => XdpSocket::check_rights(device).map(|()| HashMap::new())?,
             false => HashMap::from([(device.index, open_queues(device, workers, RELEASE_WAIT)?)]),
         };
         let released = eventfd(u32::from(!is_taking_over), EventfdFlags::CLOEXEC)?;
@@ -201,9 +201,12 @@ fn cpu_time() -> Duration {
 fn open_when_free(device: &Device, queue: u32, deadline: Instant) -> Result<XdpSocket, Refusal> {
     loop {
         match XdpSocket::open(device, queue) {
-            Err(Refusal::Busy) if Instant::now() < deadline => thread::sleep(Duration::from_millis(2)),
+            Err(Refusal::Busy) if Instant::now() < deadline => {}
+            // A closed socket's is freed as late as its queue.
+            Err(Refusal::Other(error)) if error.kind() == NO_LOCKED_MEMORY && Instant::now() < deadline => {}
             result => return result,
         }
+        thread::sleep(Duration::from_millis(2));
     }
 }
 

@@ -10,6 +10,7 @@ use rustix::io::Errno;
 use rustix::net::xdp::{SocketAddrXdp, SocketAddrXdpFlags, XDP_PGOFF_TX_RING, XDP_UMEM_PGOFF_COMPLETION_RING};
 use rustix::net::xdp::{XdpUmemReg, XdpUmemRegFlags};
 use rustix::net::{AddressFamily, SendFlags, SocketFlags, SocketType, sockopt};
+use rustix::process::{Resource, getrlimit};
 use socket2::Socket;
 use std::io;
 use std::os::fd::AsFd;
@@ -26,6 +27,8 @@ const PROOF_WAIT: Micros = 500_000;
 const PROOF_ETHER_TYPE: u16 = 0x88b5;
 /// Since Linux 6.17. Without it one call sends 32 frames.
 const XDP_MAX_TX_SKB_BUDGET: libc::c_int = 9;
+
+pub(super) const NO_LOCKED_MEMORY: io::ErrorKind = io::ErrorKind::QuotaExceeded;
 
 /// Why a queue could not be used.
 pub(super) enum Refusal {
@@ -46,7 +49,7 @@ pub(super) struct XdpSocket {
 
 impl XdpSocket {
     /// Does all that needs a privilege, and takes no queue.
-    pub fn unbound(device: &Device, queue: u32) -> io::Result<Self> {
+    fn unbound(device: &Device, queue: u32) -> io::Result<Self> {
         let explain = |what, error| explain(device, queue, what, error);
         let socket = rustix::net::socket_with(AddressFamily::XDP, SocketType::RAW, SocketFlags::CLOEXEC, None);
         let socket = Socket::from(socket.map_err(|error| match error {
@@ -54,10 +57,22 @@ impl XdpSocket {
             _ => explain("the kernel or a sandbox does not offer it", error.into()),
         })?);
         let ring = set_up_rings(&socket).map_err(|error| match Errno::from_io_error(&error) {
-            Some(Errno::NOBUFS) => explain("each queue needs 1 MiB of RLIMIT_MEMLOCK, or CAP_IPC_LOCK", error),
+            Some(Errno::NOBUFS) => explain(
+                "each queue needs 1 MiB of RLIMIT_MEMLOCK, or CAP_IPC_LOCK",
+                io::Error::new(NO_LOCKED_MEMORY, error),
+            ),
             _ => explain("cannot set up its rings", error),
         })?;
         Ok(Self { socket, ring, stuck_since: Instant::NEVER, drops_in_a_row: 0 })
+    }
+
+    /// Whether this process could have one, once a predecessor has given up its own. Locked memory counts by user.
+    pub fn check_rights(device: &Device) -> io::Result<()> {
+        let may_lock =
+            getrlimit(Resource::Memlock).current.is_none_or(|limit| limit >= u64::from(FRAMES) * FRAME_SIZE as u64);
+        Self::unbound(device, 0)
+            .map(drop)
+            .or_else(|error| if error.kind() == NO_LOCKED_MEMORY && may_lock { Ok(()) } else { Err(error) })
     }
 
     /// Binds the queue, and proves that a frame leaves by it.

@@ -72,7 +72,7 @@ impl Bridge {
         let inboxes = std::mem::take(&mut self.inboxes);
         inboxes.values().for_each(|inbox| inbox.cut_off(ReadError::Connection(error.clone())));
         if let Some(carried) = &self.shared.carried {
-            carried.on_ended(&self.shared, inboxes);
+            carried.on_ended(&self.shared, error, inboxes);
         }
     }
 
@@ -123,8 +123,10 @@ impl Handler for Bridge {
         }
     }
 
-    fn on_send_ended(&mut self, _: &mut Turn<'_>, stream: StreamId, _: Result<(), SendError>) {
-        self.shared.carried.iter().for_each(|carried| carried.on_send_ended(stream));
+    fn on_send_ended(&mut self, _: &mut Turn<'_>, stream: StreamId, outcome: Result<(), SendError>) {
+        if let Some(carried) = &self.shared.carried {
+            carried.on_send_ended(stream, outcome);
+        }
     }
 
     fn on_datagram(&mut self, turn: &mut Turn<'_>, data: &[u8]) {
@@ -187,7 +189,7 @@ impl Handler for Bridge {
     }
 
     fn save(&self, out: &mut Vec<u8>) -> bool {
-        self.shared.carried.as_ref().map(|carried| carried.save(&self.inboxes, out)).is_some()
+        self.shared.carried.as_ref().map(|carried| carried.save(&self.shared, &self.inboxes, out)).is_some()
     }
 }
 

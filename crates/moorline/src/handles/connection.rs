@@ -110,7 +110,7 @@ impl Connection {
             let route = pop(&mut state.path_changes);
             state.item_or_error(route)
         };
-        self.watched().wait(Topic::PathChange, next).await
+        self.hold.after_read(self.watched().wait(Topic::PathChange, next).await)
     }
 
     /// Round-trip time, loss, window and more, as of the connection's last turn. They outlive the connection.

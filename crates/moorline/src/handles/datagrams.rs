@@ -54,6 +54,19 @@ impl Datagrams {
         self.queues.as_ref().is_some_and(|queues| !queues.unread.is_empty())
     }
 
+    /// The datagrams and the outcomes that wait to be read, for a successor.
+    pub fn unread(&self) -> (VecDeque<Bytes>, VecDeque<(u64, DatagramOutcome)>) {
+        self.queues.as_ref().map(|queues| (queues.unread.clone(), queues.outcomes.clone())).unwrap_or_default()
+    }
+
+    /// They are charged for with the next to arrive.
+    pub fn restore(&mut self, unread: VecDeque<Bytes>, outcomes: VecDeque<(u64, DatagramOutcome)>) {
+        if !unread.is_empty() || !outcomes.is_empty() {
+            let unread_size = unread.iter().map(size).sum();
+            self.queues = Some(Box::new(Queues { unread, unread_size, outcomes, ..Queues::default() }));
+        }
+    }
+
     pub fn take_outgoing(&mut self) -> Vec<(Bytes, DatagramOptions)> {
         self.queues.as_mut().map(|queues| std::mem::take(&mut queues.outgoing)).unwrap_or_default()
     }
@@ -169,28 +182,30 @@ impl Connection {
 
     /// The next datagram. Only the newest 1 MiB wait to be read.
     pub async fn recv_datagram(&self) -> Result<Bytes, ConnectionError> {
-        self.watched().wait(Topic::Datagram, next_datagram).await
+        self.hold.after_read(self.watched().wait(Topic::Datagram, next_datagram).await)
     }
 
     /// [`Self::recv_datagram`] for hand-written futures.
     pub fn poll_recv_datagram(&mut self, context: &mut Context<'_>) -> Poll<Result<Bytes, ConnectionError>> {
-        self.poll(Topic::Datagram, context, next_datagram)
+        self.poll(Topic::Datagram, context, next_datagram).map(|read| self.hold.after_read(read))
     }
 
     /// [`Self::recv_datagram`] without waiting.
     pub fn try_recv_datagram(&self) -> Result<Option<Bytes>, ConnectionError> {
-        next_datagram(&mut self.state()).transpose()
+        let read = next_datagram(&mut self.state());
+        read.map(|read| self.hold.after_read(read)).transpose()
     }
 
     /// The ID and the outcome of the next datagram that was sent with [`DatagramOptions::report_as`].
     /// Only the newest 65,536 wait to be read.
     pub async fn datagram_outcome(&self) -> Result<(u64, DatagramOutcome), ConnectionError> {
-        self.watched().wait(Topic::DatagramOutcome, next_outcome).await
+        self.hold.after_read(self.watched().wait(Topic::DatagramOutcome, next_outcome).await)
     }
 
     /// [`Self::datagram_outcome`] without waiting.
     pub fn try_datagram_outcome(&self) -> Result<Option<(u64, DatagramOutcome)>, ConnectionError> {
-        next_outcome(&mut self.state()).transpose()
+        let read = next_outcome(&mut self.state());
+        read.map(|read| self.hold.after_read(read)).transpose()
     }
 }
 

@@ -5,6 +5,7 @@ use super::bridge::Bridge;
 use super::shared::{Shared, pop, push_evicting};
 use super::take_over::{Carried, Gate, restore_ended};
 use super::watched::{Ticket, Topic, Watched};
+use crate::sync::lock;
 use crate::{
     Admission, BindError, ConnectionError, ConnectionRef, Endpoint, Handler, Server, ServerBuilder, Service, Turn,
 };
@@ -69,8 +70,8 @@ impl ListenerOptions {
     ///
     /// The successor accepts each connection that was still held, even if it has ended, and then each of the peer's
     /// streams of which a half was held. Reads and
-    /// sends go on from the next byte. A sending half that was finished gives an error, even from `delivered`.
-    /// Unread datagrams are lost.
+    /// sends go on from the next byte, and a stream's outcome, unread datagrams and their outcomes pass too. An end is a
+    /// state: the successor's calls give it again, unless the saved bytes say that it has been dealt with.
     ///
     /// `save` is called once the tasks are paused, and the successor gets its bytes from [`Listener::saved`]. Restore
     /// from them before the first call that accepts: a successor waits for that call, and is refused after 10 s.
@@ -99,12 +100,13 @@ impl ServerBuilder {
         // A hook may count on being outside any runtime.
         self.settings.own_threads |= options.admit.is_some();
         let arrivals = Arc::new(Watched::default());
-        let gate = options.save.is_some().then(|| Arc::new(Gate::new(self.succession.clone())));
+        let gate = options.save.is_some().then(|| Gate::new(self.succession.clone()));
         self.succession.set_starting(gate.is_some());
         let server = self.start(local, Door { options, arrivals: arrivals.clone(), gate: gate.clone() })?;
         let mut state = arrivals.lock();
         if let Some(saved) = state.saved.take() {
-            let (saved, ended) = restore_ended(server.endpoint(), gate.as_ref(), saved);
+            let attachments = std::mem::take(&mut *lock(&server.succession.attachments));
+            let (saved, ended) = restore_ended(server.endpoint(), gate.as_ref(), saved, &attachments);
             state.saved = Some(saved);
             ended.into_iter().rev().for_each(|connection| state.restored.push_front(connection));
         }
@@ -282,7 +284,7 @@ impl Service for Door {
     fn pause(&self) -> Vec<u8> {
         let (Some(gate), Some(save)) = (&self.gate, &self.options.save) else { return Vec::new() };
         gate.pause();
-        gate.ended.save(&save())
+        save()
     }
 
     fn resume(&self) {

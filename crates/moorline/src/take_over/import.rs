@@ -1,10 +1,11 @@
 //! The new workers' part: import the records, and serve from the commit.
 
-use super::messages::{self, COMMIT, END_OF_ROUND, RECORDS, unfit};
+use super::messages::{self, ATTACHMENT, COMMIT, END_OF_ROUND, RECORDS, unfit};
 use super::patiently;
 use super::pieces::{Pieces, wipe};
 use super::workers::Workers;
 use crate::Server;
+use crate::sync::lock;
 use moorline_core::take_over::{Sorter, Unfit};
 use moorline_io::{Line, Message, SystemClock, WorkerSockets, now};
 use std::io;
@@ -28,6 +29,7 @@ pub(super) struct Import {
     /// Shares that have been given out, and not yet imported.
     pending: usize,
     pub connections: usize,
+    attachments: Vec<Vec<u8>>,
     is_committed: bool,
 }
 
@@ -39,7 +41,17 @@ impl Import {
         workers.tell_all(|worker, _| worker.await_commit(now(), chunks));
         let pieces = Pieces::default();
         let shares = (0..workers.len()).map(|_| pieces.take()).collect();
-        Self { workers, sorter, shares, pieces, outcomes: channel(), pending: 0, connections: 0, is_committed: false }
+        Self {
+            workers,
+            sorter,
+            shares,
+            pieces,
+            outcomes: channel(),
+            pending: 0,
+            connections: 0,
+            attachments: Vec::new(),
+            is_committed: false,
+        }
     }
 
     pub fn until_commit(&mut self, line: &Line, mut reserve: Vec<UnixDatagram>) -> io::Result<Message> {
@@ -55,6 +67,7 @@ impl Import {
                     sorted.map_err(unfit)?;
                     self.give(SHARES_AHEAD * self.workers.len())?;
                 }
+                ATTACHMENT => self.attachments.push(message.body),
                 END_OF_ROUND => {
                     let is_last = message.body.first() == Some(&1);
                     self.end_round(is_last)?;
@@ -100,6 +113,7 @@ impl Import {
     }
 
     pub fn commit(&mut self, frozen_at: moorline_core::Instant, sockets: Vec<WorkerSockets>, server: &Server) {
+        *lock(&server.succession.attachments) = std::mem::take(&mut self.attachments);
         server.endpoint().begin_accepting();
         for (index, sockets) in sockets.into_iter().enumerate() {
             self.workers.ask(index, &channel().0, move |worker, io| {

@@ -147,6 +147,9 @@ impl Predecessor {
             // It keeps the successor waiting.
             self.send_round(line, UNHURRIED)?;
         }
+        if let Some(annex) = self.succession.annex().filter(|_| attempt.terms.version > 1) {
+            annex.copy_ahead(&mut |attachment| line.send(messages::ATTACHMENT, &[attachment], &[], patiently()))?;
+        }
         let mut before = usize::MAX;
         for round in 0..ROUNDS_MAX {
             let changed = self.copy_round(line)?;
@@ -227,6 +230,8 @@ impl Predecessor {
         self.apply_queues(2, deadline)?;
         let saved = self.pauser.pause()?;
         self.apply_queues(PASSES_MAX, deadline)?;
+        // Only now can no more connections end.
+        let saved = self.succession.annex().into_iter().fold(saved, |saved, annex| annex.wrap(&saved));
 
         let changed = self.begin_round(line, deadline, Worker::begin_last_round)?;
         let bytes = self.send_round(line, deadline)?;

@@ -199,10 +199,8 @@ impl Source {
         let mut source = |address: SocketAddr| match unclaimed.iter().position(|(_, names)| names.contains(&address)) {
             Some(at) => Ok(Self::Inherited(unclaimed.remove(at).0)),
             None => tcp_listeners::bind(address).map(Self::Bound).or_else(|error| {
-                let is_in_use =
-                    matches!(&error, BindError::TcpListener { error, .. } if error.kind() == io::ErrorKind::AddrInUse);
                 let is_theirs = unclaimed.iter().any(|(_, [_, bound])| bound.port() == address.port());
-                if is_in_use && is_theirs { Ok(Self::Moved) } else { Err(error) }
+                if tcp_listeners::is_in_use(&error) && is_theirs { Ok(Self::Moved) } else { Err(error) }
             }),
         };
         addresses.iter().map(|&address| Ok((address, source(address)?))).collect()

@@ -252,3 +252,15 @@ fn the_thread_that_runs_a_hosted_server_can_drop_it_during_a_take_over() {
     drop(old);
     assert!(began.elapsed() < Duration::from_secs(8), "it waited out its patience with the workers");
 }
+
+#[test]
+fn a_start_waits_for_a_tcp_port_that_a_dying_predecessor_has_yet_to_close() {
+    let dying = std::net::TcpListener::bind(ANY_PORT).unwrap();
+    let address = dying.local_addr().unwrap();
+    let builder = replaceable().tcp_listener(address);
+    std::thread::spawn(move || {
+        std::thread::sleep(Duration::from_millis(100));
+        drop(dying);
+    });
+    drop(builder.serve(ANY_PORT, echo).unwrap());
+}

@@ -1,13 +1,18 @@
 //! What a task on the handles finds after a take-over, between two listeners of one process.
 
-use super::loopback::{patiently, pattern};
+use super::loopback::{patiently, pattern, until};
 use super::support::*;
 use crate::*;
 use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
 
 fn listen(address: SocketAddr) -> Listener {
+    listen_saving(address, Vec::new)
+}
+
+fn listen_saving(address: SocketAddr, save: impl Fn() -> Vec<u8> + Send + Sync + 'static) -> Listener {
     let builder = server().take_over(true).hand_over(|_| {});
-    builder.listen_with(address, ListenerOptions::default().carry_over(Vec::new)).unwrap()
+    builder.listen_with(address, ListenerOptions::default().carry_over(save)).unwrap()
 }
 
 /// One connection, and the listeners that have had it.
@@ -69,4 +74,132 @@ async fn a_stream_in_the_middle_of_send_all_is_reset_and_one_that_is_past_it_goe
     assert_eq!(patiently(cut.received_reset()).await, Ok(Some(code)));
     past.send_last(&b"end"[..]).await.unwrap();
     assert!(patiently(whole).await.unwrap().unwrap() == [&head[..], b"end"].concat());
+}
+
+#[tokio::test]
+async fn a_sending_half_has_the_outcome_that_it_would_have_had() {
+    let (mut scene, connection) = Scene::new().await;
+    let mut sends = Vec::new();
+    for len in [10, 10, 1 << 20, 1 << 20, 1 << 20] {
+        sends.push(connection.open_uni().await.unwrap());
+        sends.last_mut().unwrap().post(pattern(len).into()).unwrap();
+    }
+    [0, 2, 3, 4].into_iter().for_each(|index| sends[index].finish().unwrap());
+    let mut recvs = Vec::new();
+    for _ in 0..5 {
+        recvs.push(scene.phone.accept_uni().await.unwrap());
+    }
+    recvs.remove(1).stop(77);
+    assert_eq!(patiently(sends[0].delivered()).await, Ok(()));
+    assert_eq!(patiently(sends[1].delivered()).await, Err(SendError::Stopped(77)));
+
+    let _between = scene.deploy();
+    let connection = scene.deploy();
+    let [mut delivered, mut stopped, late, mut stopped_late, mut never] = connection.restored_uni().try_into().unwrap();
+    assert_eq!(patiently(delivered.delivered()).await, Ok(()));
+    assert_eq!(stopped.send(b"more").await, Err(SendError::Stopped(77)));
+    let delivery = late.delivery();
+    drop(late);
+    assert_eq!(patiently(recvs[1].recv_to_end(1 << 20)).await.unwrap().len(), 1 << 20);
+    assert_eq!(patiently(delivery).await, Ok(()));
+    recvs.remove(2).stop(78);
+    assert_eq!(patiently(stopped_late.delivered()).await, Err(SendError::Stopped(78)));
+    scene.phone.abort(42, "");
+    let outcome = patiently(never.delivered()).await;
+    assert!(matches!(outcome, Err(SendError::Connection(ConnectionError::PeerClosed { code: 42, .. }))), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn an_end_that_was_met_is_the_same_afterwards_and_a_note_of_it_passes() {
+    let (mut scene, connection) = Scene::new().await;
+    let (mut send, _answer) = scene.phone.open_bi().await.unwrap();
+    send.send_all(b"half").await.unwrap();
+    let (_send, mut recv) = connection.accept_bi().await.unwrap();
+    recv.recv().await.unwrap();
+    scene.phone.abort(42, "battery");
+    let end = patiently(recv.recv()).await;
+    connection.save("told");
+
+    let connection = scene.deploy();
+    assert_eq!(connection.accept_bi().await.unwrap().1.recv().await, end);
+    assert_eq!(connection.saved(), "told");
+}
+
+#[tokio::test]
+async fn unread_datagrams_and_outcomes_pass_and_those_that_were_read_do_not() {
+    let (mut scene, connection) = Scene::new().await;
+    for id in 0..3 {
+        scene.phone.send_datagram_with(vec![id].into(), DatagramOptions::default().report_as(0)).unwrap();
+        assert_eq!(patiently(scene.phone.datagram_outcome()).await, Ok((0, DatagramOutcome::Acknowledged)));
+        connection.send_datagram_with("state".into(), DatagramOptions::default().report_as(id.into())).unwrap();
+        patiently(scene.phone.recv_datagram()).await.unwrap();
+    }
+    // The answer acknowledges all that came before.
+    let mut marker = connection.open_uni().await.unwrap();
+    marker.finish().unwrap();
+    patiently(marker.delivered()).await.unwrap();
+    let mut held = vec![connection];
+    for id in 0..3 {
+        held.push(scene.deploy());
+        let connection = held.last().unwrap();
+        assert_eq!(connection.try_recv_datagram(), Ok(Some(vec![id].into())));
+        assert_eq!(connection.try_datagram_outcome(), Ok(Some((id.into(), DatagramOutcome::Acknowledged))));
+    }
+    let connection = scene.deploy();
+    assert_eq!((connection.try_recv_datagram(), connection.try_datagram_outcome()), (Ok(None), Ok(None)));
+}
+
+#[tokio::test]
+async fn a_connection_that_ends_in_the_pause_passes_with_its_unread_bytes() {
+    let (doomed, client) = (Arc::new(Mutex::new(None::<Connection>)), client().bind(ANY_PORT).unwrap());
+    let in_pause = doomed.clone();
+    let old = listen_saving(ANY_PORT, move || {
+        in_pause.lock().unwrap().iter().for_each(|connection| connection.abort(5, "kicked"));
+        Vec::new()
+    });
+    let phone = client.connect(old.local_addr(), "localhost").await.unwrap();
+    let connection = old.accept().await.unwrap();
+    *doomed.lock().unwrap() = Some(connection);
+    let mut send = phone.open_uni().await.unwrap();
+    send.send_last(&b"report"[..]).await.unwrap();
+    patiently(send.delivered()).await.unwrap();
+
+    let new = listen(old.local_addr());
+    let mut report = new.try_accept().unwrap().expect("it was lost").accept_uni().await.unwrap();
+    assert_eq!(report.recv_to_end(6).await.unwrap(), b"report");
+}
+
+#[tokio::test]
+async fn ended_connections_are_copied_before_the_freeze_and_again_if_they_change() {
+    let (to_read, client) = (Arc::new(Mutex::new(None::<RecvStream>)), client().bind(ANY_PORT).unwrap());
+    let in_pause = to_read.clone();
+    let options = ListenerOptions::default().carry_over(move || {
+        in_pause
+            .lock()
+            .unwrap()
+            .iter_mut()
+            .for_each(|recv| while let std::task::Poll::Ready(Ok(Some(_))) = recv.try_recv() {});
+        Vec::new()
+    });
+    let builder = server().hand_over(|_| {});
+    let succession = builder.succession.clone();
+    let old = builder.listen_with(ANY_PORT, options).unwrap();
+    let mut held = Vec::new();
+    for _ in 0..2 {
+        let phone = client.connect(old.local_addr(), "localhost").await.unwrap();
+        held.push(old.accept().await.unwrap());
+        phone.open_uni().await.unwrap().send_last(&pattern(20_000)[..]).await.unwrap();
+        patiently(phone.close(0, "")).await.unwrap();
+    }
+    until(async || held.iter().all(|connection| connection.close_reason().is_some())).await;
+    let recv = held[0].accept_uni().await.unwrap();
+    *to_read.lock().unwrap() = Some(recv);
+
+    let new = listen(old.local_addr());
+    for len in [0, 20_000] {
+        let mut report = new.try_accept().unwrap().unwrap().accept_uni().await.unwrap();
+        assert!(report.recv_to_end(20_000).await.unwrap() == pattern(len));
+    }
+    let in_freeze = succession.annex().unwrap().wrap(&[]).len();
+    assert!(in_freeze < 1000, "{in_freeze} bytes");
 }

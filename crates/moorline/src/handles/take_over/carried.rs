@@ -1,7 +1,7 @@
 //! What a connection keeps for a take-over, beside its inboxes.
 
 use super::Gate;
-use super::record::{self, StreamRecord};
+use super::record::{self, News, StreamRecord};
 use crate::handles::inbox::{Contents, Inbox};
 use crate::handles::shared::{Halves, Shared};
 use crate::sync::lock;
@@ -16,6 +16,8 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, Weak};
 
 type Inboxes = BTreeMap<StreamId, Arc<Inbox>>;
+/// Tells a detached writer its stream's outcome.
+type Ending = Box<dyn FnOnce(Result<(), SendError>) + Send + Sync>;
 
 pub(in crate::handles) struct Carried {
     pub(super) gate: Arc<Gate>,
@@ -33,12 +35,16 @@ struct Notes {
     streams: BTreeMap<StreamId, Note>,
     /// The streams that the predecessor had opened, until the application takes them.
     restored: Vec<Halves>,
+    /// For the streams that a predecessor had finished, until they have an outcome. A `Delivered` may outlive their notes.
+    endings: BTreeMap<StreamId, Ending>,
 }
 
 #[derive(Default)]
 struct Note {
     saved: Bytes,
     is_sending: bool,
+    /// How the sending half ended, if that is known.
+    send_end: Option<Box<Result<(), SendError>>>,
     /// How the receiving half ended, once its reader is done.
     read_end: Option<Box<Result<(), ReadError>>>,
     is_reading: bool,
@@ -94,6 +100,11 @@ impl Carried {
         }
     }
 
+    /// Whether the last copy is still right.
+    pub(super) fn is_copied(&self) -> bool {
+        self.is_copied.load(SeqCst)
+    }
+
     pub fn on_opened(&self, stream: StreamId, is_ours: bool) {
         lock(&self.notes).streams.insert(stream, Note::new(stream, is_ours));
     }
@@ -112,18 +123,23 @@ impl Carried {
 
     pub fn on_connection_dropped(&self) {
         lock(&self.notes).is_dropped = true;
+        self.is_copied.store(false, SeqCst);
     }
 
-    pub fn on_ended(&self, shared: &Arc<Shared>, mut inboxes: Inboxes) {
+    pub fn on_ended(&self, shared: &Arc<Shared>, error: &ConnectionError, mut inboxes: Inboxes) {
         let mut notes = lock(&self.notes);
         notes.streams.iter_mut().for_each(|(id, note)| note.inbox = inboxes.remove(id).filter(|_| note.is_reading));
         let over = Vec::from_iter(notes.streams.extract_if(.., |_, note| !note.holds_sender && !note.holds_receiver));
+        let endings = std::mem::take(&mut notes.endings);
         drop((notes, over));
+        endings.into_values().for_each(|end| end(Err(SendError::Connection(error.clone()))));
         self.gate.ended.add(shared);
     }
 
-    pub fn on_send_ended(&self, stream: StreamId) {
-        self.update(stream, |note| note.is_sending = false);
+    pub fn on_send_ended(&self, stream: StreamId, outcome: Result<(), SendError>) {
+        self.update(stream, |note| (note.is_sending, note.send_end) = (false, Some(Box::new(outcome.clone()))));
+        let ending = lock(&self.notes).endings.remove(&stream);
+        ending.into_iter().for_each(|end| end(outcome.clone()));
     }
 
     pub fn on_released(&self, stream: StreamId, end: Result<(), ReadError>) {
@@ -178,23 +194,28 @@ impl Carried {
     }
 
     /// A copy that is made while tasks run may be torn. Whatever tore it then asks for another.
-    pub fn save(&self, inboxes: &Inboxes, out: &mut Vec<u8>) {
+    pub fn save(&self, shared: &Shared, inboxes: &Inboxes, out: &mut Vec<u8>) {
         self.is_copied.store(true, SeqCst);
+        let state = shared.state.lock();
+        let (silent_since, path_changes) = (state.silent_since, state.path_changes.clone());
+        let (datagrams, outcomes) = state.datagrams.unread();
+        drop(state);
         let notes = lock(&self.notes);
         if notes.is_dropped {
             return;
         }
         let version = self.gate.succession.version();
-        record::put_head(out, version, &notes.saved);
+        record::put_head(out, version, &notes.saved, &News { silent_since, path_changes, datagrams, outcomes });
         for (&id, note @ &Note { is_sending, is_reading, group, .. }) in &notes.streams {
             let (saved, inbox, is_cut) = (note.saved.clone(), note.contents(inboxes.get(&id)), note.is_amid_send_all);
-            StreamRecord { id, is_reading, is_sending, group, saved, inbox, is_cut }.put(out, version);
+            let send_end = note.send_end.as_deref().cloned();
+            StreamRecord { id, is_reading, is_sending, group, saved, inbox, is_cut, send_end }.put(out, version);
         }
     }
 
     /// Makes the halves of each stream that the application still held, and returns the live inboxes.
     pub fn restore(&self, shared: &Shared, turn: &mut Turn<'_>, record: &[u8]) -> Option<Inboxes> {
-        self.restore_with(shared, turn.config().stream_window, record, |stream| {
+        self.restore_with(shared, &turn.handle(), turn.config().stream_window, None, record, |stream| {
             if stream.is_cut {
                 tracing::warn!(stream = %stream.id, "a take-over came in the middle of `send_all`, so the stream is reset");
                 turn.reset(stream.id, turn.config().dropped_code);
@@ -215,34 +236,57 @@ impl Carried {
         error: &ConnectionError,
         record: &[u8],
     ) -> Option<()> {
-        let inboxes = self.restore_with(shared, shared.established.get()?.stream_window, record, |stream| {
+        let (handle, stream_window) = (Ended::handle(endpoint), shared.established.get()?.stream_window);
+        let inboxes = self.restore_with(shared, &handle, stream_window, Some(error), record, |stream| {
             let member = stream.group.map(|name| Ended::member(&endpoint.group(name), stream.id));
             (Err(SendError::Connection(error.clone())), member)
         })?;
         inboxes.values().for_each(|inbox| inbox.cut_off(ReadError::Connection(error.clone())));
-        self.on_ended(shared, inboxes);
+        self.on_ended(shared, error, inboxes);
         Some(())
     }
 
     fn restore_with(
         &self,
         shared: &Shared,
+        connection: &ConnectionRef,
         stream_window: u32,
+        error: Option<&ConnectionError>,
         record: &[u8],
         mut sending_half: impl FnMut(&StreamRecord) -> (Result<StreamWriter, SendError>, Option<Member>),
     ) -> Option<Inboxes> {
-        let ((saved, streams), mut inboxes) = (record::read(record)?, Inboxes::new());
+        let ((saved, news, streams), mut inboxes) = (record::read(record)?, Inboxes::new());
         let mut notes = Notes { saved, ..Notes::default() };
+        let mut state = shared.state.lock();
+        (state.silent_since, state.path_changes) = (news.silent_since, news.path_changes);
+        state.datagrams.restore(news.datagrams, news.outcomes);
+        drop(state);
         for stream in streams {
             let (writer, member) = sending_half(&stream);
-            let StreamRecord { id, is_reading, is_sending, group, saved, mut inbox, .. } = stream;
+            let StreamRecord { id, is_reading, is_sending, group, saved, mut inbox, send_end, .. } = stream;
+            let writer = match (writer, &send_end) {
+                (_, Some(outcome)) => {
+                    let (writer, end) = StreamWriter::detached(connection.clone(), id, outcome.is_err());
+                    end(outcome.clone());
+                    Ok(writer)
+                }
+                // It takes no more, and its outcome is still to come.
+                (Err(SendError::NotOpen | SendError::Connection(_)), None) if is_sending && error.is_none() => {
+                    let (writer, end) = StreamWriter::detached(connection.clone(), id, false);
+                    notes.endings.insert(id, Box::new(end));
+                    Ok(writer)
+                }
+                (writer, None) => writer,
+            };
             if !is_reading {
                 // Its reader had met the connection's error, or there is none.
-                inbox.end.get_or_insert(Err(ReadError::Reset(0)));
+                inbox.end.get_or_insert(Err(error.cloned().map_or(ReadError::Reset(0), ReadError::Connection)));
             }
             let read_end = inbox.end.clone().filter(|_| !is_reading).map(Box::new);
             let is_ours = id.initiator() == Side::Server;
-            let note = Note { saved, is_sending, read_end, is_reading, group, member, ..Note::new(id, is_ours) };
+            let send_end = send_end.map(Box::new);
+            let note =
+                Note { saved, is_sending, send_end, read_end, is_reading, group, member, ..Note::new(id, is_ours) };
             notes.streams.insert(id, note);
             let inbox = Arc::new(Inbox::holding(inbox, stream_window));
             inboxes.extend(is_reading.then(|| (id, inbox.clone())));

@@ -6,32 +6,63 @@
 use super::{Carried, Gate, record};
 use crate::handles::Connection;
 use crate::handles::shared::{Established, Shared};
+use crate::succession::Annex;
 use crate::sync::lock;
 use crate::{Endpoint, TransportConfig};
 use bytes::Bytes;
 use moorline_core::take_over::Ended;
+use std::io;
 use std::sync::{Arc, Mutex, Weak};
 
 #[derive(Default)]
-pub(in crate::handles) struct EndedConnections(Mutex<Vec<Weak<Shared>>>);
+pub(in crate::handles) struct EndedConnections(Mutex<Vec<Entry>>);
+
+struct Entry {
+    shared: Weak<Shared>,
+    /// Its number, if the take-over under way has copied it ahead.
+    attachment: Option<u32>,
+}
 
 impl EndedConnections {
     pub fn add(&self, shared: &Arc<Shared>) {
         let mut all = lock(&self.0);
         if all.len() == all.capacity() {
-            all.retain(|it| it.strong_count() > 0);
+            all.retain(|it| it.shared.strong_count() > 0);
             let held = all.len();
             all.reserve(held);
         }
-        all.push(Arc::downgrade(shared));
+        all.push(Entry { shared: Arc::downgrade(shared), attachment: None });
+    }
+}
+
+impl Annex for Gate {
+    fn copy_ahead(&self, send: &mut dyn FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
+        let number = |(entry, number): (&mut Entry, u32)| {
+            entry.attachment = Some(number);
+            entry.shared.clone()
+        };
+        let numbered = Vec::from_iter(lock(&self.ended.0).iter_mut().zip(0..).map(number));
+        numbered.iter().try_for_each(|shared| {
+            let mut out = Vec::new();
+            if let Some((ended, handles)) = shared.upgrade().and_then(|shared| save_one(&shared)) {
+                record::put_ended(&mut out, &ended, &handles);
+            }
+            send(&out)
+        })
     }
 
-    /// The listener's record, once the application is paused.
-    pub fn save(&self, application: &[u8]) -> Vec<u8> {
-        let (mut out, held) = (Vec::new(), Vec::from_iter(lock(&self.0).iter().filter_map(Weak::upgrade)));
+    fn wrap(&self, application: &[u8]) -> Vec<u8> {
+        let held =
+            Vec::from_iter(lock(&self.ended.0).iter().filter_map(|it| Some((it.shared.upgrade()?, it.attachment))));
+        let mut out = Vec::new();
         record::put_listener(&mut out, application);
-        for (ended, handles) in held.iter().filter_map(|shared| save_one(shared)) {
-            record::put_ended(&mut out, &ended, &handles);
+        for (shared, attachment) in held {
+            let is_current = self.succession.version() > 1 && shared.carried.as_ref().is_some_and(|it| it.is_copied());
+            if let Some(number) = attachment.filter(|_| is_current) {
+                record::put_attached(&mut out, number);
+            } else if let Some((ended, handles)) = save_one(&shared) {
+                record::put_ended(&mut out, &ended, &handles);
+            }
         }
         out
     }
@@ -39,7 +70,7 @@ impl EndedConnections {
 
 fn save_one(shared: &Shared) -> Option<(Ended, Vec<u8>)> {
     let mut handles = Vec::new();
-    shared.carried.as_ref()?.save(&Default::default(), &mut handles);
+    shared.carried.as_ref()?.save(shared, &Default::default(), &mut handles);
     let (peer, state) = (shared.established.get()?.peer.clone(), shared.state.lock());
     (!handles.is_empty()).then_some((Ended { peer, route: state.route?, error: state.error()? }, handles))
 }
@@ -49,9 +80,10 @@ pub(in crate::handles) fn restore(
     endpoint: &Endpoint,
     gate: Option<&Arc<Gate>>,
     saved: Bytes,
+    attachments: &[Vec<u8>],
 ) -> (Bytes, Vec<Connection>) {
     // A predecessor on handlers writes only its own bytes.
-    let Some((application, all)) = record::read_listener(&saved) else { return (saved, Vec::new()) };
+    let Some((application, all)) = record::read_listener(&saved, attachments) else { return (saved, Vec::new()) };
     let restore_one = |(Ended { peer, route, error }, handles): (Ended, &[u8])| {
         let shared = Arc::new(Shared { carried: Some(Box::new(Carried::new(gate?.clone()))), ..Shared::default() });
         let TransportConfig { dropped_code, stream_window, .. } = TransportConfig::default();

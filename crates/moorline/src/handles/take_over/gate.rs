@@ -27,8 +27,10 @@ pub(in crate::handles) struct Gate {
 struct Inside<'a>(&'a Gate);
 
 impl Gate {
-    pub fn new(succession: Arc<Succession>) -> Self {
-        Self { succession, ..Self::default() }
+    pub fn new(succession: Arc<Succession>) -> Arc<Self> {
+        let gate = Arc::new(Self { succession, ..Self::default() });
+        gate.succession.set_annex(Arc::<Self>::downgrade(&gate));
+        gate
     }
 
     /// Returns once no poll is running, or else so late that the freeze is abandoned. None begins until [`Self::resume`].

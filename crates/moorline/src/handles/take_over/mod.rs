@@ -113,6 +113,12 @@ impl Hold {
         self.shared.carried.as_deref()
     }
 
+    /// What has been read must not pass again in an earlier copy.
+    pub(super) fn after_read<T>(&self, read: T) -> T {
+        self.carried().inspect(|carried| carried.on_changed(&self.connection));
+        read
+    }
+
     fn save(&self, stream: Option<StreamId>, bytes: impl Into<Bytes>) {
         if let Some(carried) = self.carried() {
             carried.set_saved(stream, bytes.into());

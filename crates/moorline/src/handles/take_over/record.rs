@@ -4,16 +4,19 @@
 //! has joined one, the peer's code (8) if that reset it, the credit that is owed and prepaid (4 each), the application's
 //! *bytes*, and the unread *bytes*. It is empty if the application has dropped the connection.
 //!
-//! From version 2 of a take-over it begins with `hnd2`, and each stream ends with *bytes* of notes: whether a `send_all`
-//! was under way (1). A reader ignores what follows the notes that it knows.
+//! From version 2 of a take-over it begins with `hnd2`. The application's bytes are followed by *bytes* of notes, in the
+//! core's forms: since when the peer is silent, the unread changes of path, the unread datagrams, and their unread outcomes.
+//! Each stream ends with *bytes* of notes too: whether a `send_all` was under way (1), and the sending half's outcome.
+//! A reader ignores what follows the notes that it knows.
 //!
 //! A listener's is `hnd1`, the application's *bytes*, and for each connection that has ended: the core's *bytes*, and
-//! the above as *bytes*.
+//! the above as *bytes*. From version 2 these two may instead be empty *bytes* and the number of an attachment (4) that has them.
 
 use crate::handles::inbox::Contents;
-use crate::{ReadError, StreamId};
+use crate::{DatagramOutcome, Instant, ReadError, Route, SendError, StreamId};
 use bytes::{Buf, BufMut, Bytes};
-use moorline_core::take_over::Ended;
+use moorline_core::take_over::{Ended, Portable};
+use std::collections::VecDeque;
 
 const FORMATS: [&[u8]; 2] = [b"hnd1", b"hnd2"];
 
@@ -36,15 +39,47 @@ pub(super) struct StreamRecord {
     pub inbox: Contents,
     /// It has taken a part of a `send_all`, and its task cannot know which.
     pub is_cut: bool,
+    pub send_end: Option<Result<(), SendError>>,
 }
 
-pub(super) fn put_head(out: &mut Vec<u8>, version: u32, saved: &[u8]) {
+/// What waits for the application, besides its streams.
+#[derive(Debug, Default)]
+pub(super) struct News {
+    pub silent_since: Option<Instant>,
+    pub path_changes: VecDeque<Route>,
+    pub datagrams: VecDeque<Bytes>,
+    pub outcomes: VecDeque<(u64, DatagramOutcome)>,
+}
+
+impl News {
+    fn put(&self, out: &mut Vec<u8>) {
+        self.silent_since.put(out);
+        self.path_changes.put(out);
+        self.datagrams.put(out);
+        self.outcomes.put(out);
+    }
+
+    fn take(mut from: &[u8]) -> Option<Self> {
+        Some(Self {
+            silent_since: Portable::take(&mut from)?,
+            path_changes: Portable::take(&mut from)?,
+            datagrams: Portable::take(&mut from)?,
+            outcomes: Portable::take(&mut from)?,
+        })
+    }
+}
+
+pub(super) fn put_head(out: &mut Vec<u8>, version: u32, saved: &[u8], news: &News) {
     out.put_slice(FORMATS[usize::from(version > 1)]);
     put_bytes(out, saved);
+    if version > 1 {
+        moorline_core::take_over::put_bytes(out, |out| news.put(out));
+    }
 }
 
 pub(super) fn put_listener(out: &mut Vec<u8>, saved: &[u8]) {
-    put_head(out, 1, saved);
+    out.put_slice(FORMATS[0]);
+    put_bytes(out, saved);
 }
 
 impl StreamRecord {
@@ -69,7 +104,10 @@ impl StreamRecord {
         put_bytes(out, saved);
         put_bytes(out, unread);
         if version > 1 {
-            put_bytes(out, &[self.is_cut.into()]);
+            moorline_core::take_over::put_bytes(out, |out| {
+                out.put_u8(self.is_cut.into());
+                self.send_end.clone().map(Result::err).put(out);
+            });
         }
     }
 
@@ -87,21 +125,27 @@ impl StreamRecord {
         let (saved, unread) = (Bytes::copy_from_slice(take_bytes(from)?), take_bytes(from)?.to_vec());
         let (is_reading, is_sending) = (flags & IS_READING != 0, flags & IS_SENDING != 0);
         let inbox = (prepaid as usize <= unread.len()).then_some(Contents { unread, owed, prepaid, end })?;
-        let is_cut = version > 1 && take_bytes(from)?.try_get_u8().ok()? != 0;
-        Some(Self { id, is_reading, is_sending, group, saved, inbox, is_cut })
+        let (mut is_cut, mut send_end) = (false, None);
+        if version > 1 {
+            let notes = &mut take_bytes(from)?;
+            is_cut = notes.try_get_u8().ok()? != 0;
+            send_end = <Option<Option<SendError>> as Portable>::take(notes)?.map(|error| error.map_or(Ok(()), Err));
+        }
+        Some(Self { id, is_reading, is_sending, group, saved, inbox, is_cut, send_end })
     }
 }
 
 /// `None` if it is not in this format, as a handler's bytes are not.
-pub(super) fn read(record: &[u8]) -> Option<(Bytes, Vec<StreamRecord>)> {
+pub(super) fn read(record: &[u8]) -> Option<(Bytes, News, Vec<StreamRecord>)> {
     let (mut rest, version) =
         FORMATS.iter().zip(1..).find_map(|(it, version)| Some((record.strip_prefix(*it)?, version)))?;
     let from = &mut rest;
     let (saved, mut streams) = (Bytes::copy_from_slice(take_bytes(from)?), Vec::new());
+    let news = if version > 1 { News::take(take_bytes(from)?)? } else { News::default() };
     while !from.is_empty() {
         streams.push(StreamRecord::take(from, version)?);
     }
-    Some((saved, streams))
+    Some((saved, news, streams))
 }
 
 pub(super) fn put_ended(out: &mut Vec<u8>, ended: &Ended, handles: &[u8]) {
@@ -109,13 +153,25 @@ pub(super) fn put_ended(out: &mut Vec<u8>, ended: &Ended, handles: &[u8]) {
     put_bytes(out, handles);
 }
 
+pub(super) fn put_attached(out: &mut Vec<u8>, number: u32) {
+    put_bytes(out, &[]);
+    out.put_u32(number);
+}
+
 type EndedRecord<'a> = (Ended, &'a [u8]);
 
-pub(super) fn read_listener(record: &[u8]) -> Option<(Bytes, Vec<EndedRecord<'_>>)> {
+pub(super) fn read_listener<'a>(record: &'a [u8], attachments: &'a [Vec<u8>]) -> Option<(Bytes, Vec<EndedRecord<'a>>)> {
     let from = &mut record.strip_prefix(FORMATS[0])?;
     let (saved, mut ended) = (Bytes::copy_from_slice(take_bytes(from)?), Vec::new());
     while !from.is_empty() {
-        ended.push((Ended::read(take_bytes(from)?)?, take_bytes(from)?));
+        let take_one = |from: &mut &'a [u8]| Some((Ended::read(take_bytes(from)?)?, take_bytes(from)?));
+        if let Some(rest) = from.strip_prefix(&[0; 4]) {
+            *from = rest;
+            // One that had been dropped is empty.
+            ended.extend(take_one(&mut &attachments.get(from.try_get_u32().ok()? as usize)?[..]));
+        } else {
+            ended.push(take_one(from)?);
+        }
     }
     Some((saved, ended))
 }
@@ -144,7 +200,7 @@ mod tests {
     #[test]
     fn the_stored_sample_is_read_and_written_alike_and_a_cut_one_is_refused() {
         let sample = hex::decode(SAMPLE.concat().replace(' ', "")).unwrap();
-        let (saved, streams) = read(&sample).unwrap();
+        let (saved, news, streams) = read(&sample).unwrap();
         let inbox = Contents { unread: b"up".into(), owed: 7, prepaid: 1, end: Some(Ok(())) };
         let first = StreamRecord {
             id: StreamId(4),
@@ -154,12 +210,13 @@ mod tests {
             saved: "s".into(),
             inbox,
             is_cut: false,
+            send_end: None,
         };
         assert_eq!((&saved[..], &streams[0]), (&b"hi"[..], &first));
         assert_eq!((streams[1].is_reading, &streams[1].inbox.end), (false, &Some(Err(ReadError::Reset(5)))));
 
         let mut written = Vec::new();
-        put_head(&mut written, 1, &saved);
+        put_head(&mut written, 1, &saved, &news);
         streams.iter().for_each(|stream| stream.put(&mut written, 1));
         assert_eq!(written, sample);
         assert!(read(&sample[..sample.len() - 1]).is_none() && read(&sample[1..]).is_none());
