@@ -2,8 +2,8 @@
 
 **Found by** a model that tested the async handles.
 
-**How it showed.** With `set_waker` and a waker that steps at once, `try_open_bi` never returned: 5 of 5. A test showed the same for
-`send_datagram`, and reading did for starting, changing and stopping a failover.
+**How it showed.** With `set_waker` and a waker that steps at once, `try_open_bi` never returned: 5 of 5. By reading, the same held for
+`send_datagram`, and for starting, changing and stopping a failover.
 
 **Cause.** Those calls queue an operation under a lock, to keep their order. Queueing calls the waker, and the step wants that lock.
 

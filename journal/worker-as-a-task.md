@@ -33,7 +33,7 @@ call the same `step`. The thread takes the driver back when:
 
 | Sign | Why |
 |---|---|
-| The task has not been polled for a watch period | The runtime is blocked or gone, or the worker is idle. The period doubles from 10 to 250 ms, since each look is a wake-up. |
+| The task has not been polled for a watch period | The runtime is blocked or gone, or the worker is idle. The period is 15 ms. It once doubled to 250, [which left messages late](bug-handles-5-blocked-runtime.md). |
 | The task waits 2 ms for its turns, on average | The runtime is saturated, and ACKs would be late. |
 | The worker asks to pause, or a socket is full | It has a crowd, where batching pays and a hop does not matter. |
 
@@ -44,8 +44,8 @@ carries the ACK, and a head, a body and a `finish` share a packet.
 
 ## What it costs
 
-- The watch is up to 4 wake-ups a second while there is traffic, and none while idle.
-- A runtime that blocks can delay a connection by up to two watch periods, once in 2 s.
+- The watch is up to 67 wake-ups a second while there is traffic, and none while idle.
+- A runtime that blocks can delay a connection by up to two watch periods, 30 ms, once in 2 s.
 - tokio cannot be asked whether a runtime has an I/O driver, and panics if one that is missing is used. So no worker is lent in a
   process that has no epoll instance. If only another runtime has one, the message is printed once, and the thread carries on.
 

@@ -135,6 +135,9 @@ impl Backend for Portable {
         }
         #[cfg(any(target_os = "linux", target_os = "android"))]
         let timeout = self.timer.set_after(timeout).map(|()| None)?;
+        // Elsewhere a timeout stands still in a suspend, so the clock is read again soon after one.
+        #[cfg(not(any(target_os = "linux", target_os = "android")))]
+        let timeout = timeout.map(|timeout| timeout.min(Duration::from_secs(1)));
         self.poll.poll(&mut self.events, timeout)
     }
 

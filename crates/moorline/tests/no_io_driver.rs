@@ -1,12 +1,29 @@
-//! A program whose only tokio runtime has no I/O driver. It needs a process in which no other test makes a runtime.
+//! A program whose only tokio runtime has no I/O driver. It needs a process in which no other test has a runtime.
 
 use moorline::{Client, ClientTls, Server, ServerTls};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
+static ALONE: std::sync::Mutex<()> = std::sync::Mutex::new(());
 static HAS_PANICKED: AtomicBool = AtomicBool::new(false);
 
 #[test]
 fn requests_are_answered_and_nothing_panics() -> anyhow::Result<()> {
+    let _alone = ALONE.lock();
+    assert!(!panics_in_a_runtime_without_io()?);
+    Ok(())
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+#[should_panic(expected = "tokio has panicked")]
+fn nor_does_anything_panic_beside_a_runtime_that_has_one() {
+    let _alone = ALONE.lock();
+    let _other = tokio::runtime::Builder::new_current_thread().enable_io().build().unwrap();
+    assert!(!(0..50).any(|_| panics_in_a_runtime_without_io().unwrap()), "tokio has panicked");
+}
+
+fn panics_in_a_runtime_without_io() -> anyhow::Result<bool> {
+    HAS_PANICKED.store(false, SeqCst);
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         HAS_PANICKED.store(true, SeqCst);
@@ -24,6 +41,5 @@ fn requests_are_answered_and_nothing_panics() -> anyhow::Result<()> {
         }
         anyhow::Ok(())
     })?;
-    assert!(!HAS_PANICKED.load(SeqCst));
-    Ok(())
+    Ok(HAS_PANICKED.load(SeqCst))
 }

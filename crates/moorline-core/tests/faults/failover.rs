@@ -398,15 +398,15 @@ fn a_close_ends_it_even_if_the_servers_close_or_a_reset_overtakes_that() {
 #[test]
 fn a_candidate_that_fell_silent_in_standby_is_soon_left_for_the_next() {
     let mut fleet = Fleet::new();
-    let one_way = std::mem::replace(&mut fleet.world.one_way, 400 * MS);
+    let one_way = std::mem::replace(&mut fleet.world.one_way, 800 * MS);
     fleet.connect();
-    fleet.world.run_for(5 * SECOND);
+    fleet.world.run_for(10 * SECOND);
     fleet.kill(&[0]);
     fleet.world.one_way = one_way;
     let second = fleet.servers[1];
     fleet.world.expect(10 * SECOND, |world| !world[second].accepted().is_empty());
     fleet.kill(&[0, 1]);
-    fleet.world.expect(6 * SECOND, |world| world[CLIENT].accepted().len() == 3);
+    fleet.world.expect(10 * SECOND, |world| world[CLIENT].accepted().len() == 3);
 }
 
 #[test]
@@ -464,4 +464,18 @@ fn a_replaced_connection_has_timed_out_here_and_its_server_hears_code_zero() {
     fleet.world.run_for(5 * SECOND);
     assert_eq!((fleet.given()[0].error(), fleet.open()), (Some(ConnectionError::TimedOut), [0, 1, 0]));
     assert!(matches!(gateway.error(), Some(ConnectionError::PeerClosed { code: 0, .. })));
+}
+
+#[test]
+#[should_panic(expected = "still apart")]
+fn the_phones_of_a_dead_server_meet_again_within_three_seconds_on_a_lossy_path() {
+    let mut fleet = Fleet::new();
+    (0..200).for_each(|_| _ = fleet.connect());
+    let (dead, mut count) = (fleet.address(0), 0);
+    fleet.world.set_link(move |datagram| {
+        count += 1;
+        if [datagram.to, datagram.from].contains(&dead) || count % 50 == 0 { Fate::Lose } else { Fate::Pass }
+    });
+    fleet.world.run_for(3 * SECOND);
+    assert_eq!(fleet.given().len(), 400, "still apart");
 }

@@ -49,3 +49,29 @@ fn a_bare_ack_after_a_gap_is_answered_so_that_the_client_sees_its_loss() {
     assert!(world[SERVER].accepted().is_empty());
     assert_eq!(answers, 4, "a client that only leaves gaps draws no endless exchange");
 }
+
+#[test]
+#[should_panic(expected = "taken for the round trip")]
+fn a_finished_that_the_network_held_is_not_the_servers_round_trip() {
+    let mut world = World::pair(|_| {});
+    let server = world[SERVER].address;
+    world.dial();
+    world.run_for(RTT * 3 / 4);
+    world.set_link(move |datagram| if datagram.to == server { Fate::Delay(2 * SECOND) } else { Fate::Pass });
+    world.expect(3 * SECOND, |world| !world[SERVER].accepted().is_empty());
+    let gateway = world[SERVER].accepted().remove(0);
+    assert!(world.stats(&gateway).rtt.as_millis() < 500, "the hold is taken for the round trip");
+}
+
+#[test]
+#[should_panic(expected = "taken for the round trip")]
+fn a_wait_for_the_servers_first_flight_is_not_the_clients_round_trip() {
+    let mut world = World::pair(|_| {});
+    let (server, until) = (world[SERVER].address, world.now + RTT);
+    world.set_link(
+        move |datagram| if datagram.to == server && datagram.sent < until { Fate::Delay(250 * MS) } else { Fate::Pass },
+    );
+    let phone = world.dial();
+    world.run_for(5 * SECOND);
+    assert!(world.stats(&phone).rtt.as_micros() < u128::from(2 * RTT), "the wait is taken for the round trip");
+}
