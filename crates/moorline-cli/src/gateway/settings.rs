@@ -7,7 +7,7 @@ use moorline::{Endpoint, Keyring, ServerTls, ServerTlsBuilder, files};
 use std::collections::HashMap;
 use std::convert::identity;
 use std::fs;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{Ipv6Addr, SocketAddr, UdpSocket};
 use std::path::Path;
 
 pub struct Settings {
@@ -55,13 +55,20 @@ impl Settings {
     }
 }
 
+/// Binding is no test where any address may be bound (`ip_nonlocal_bind`). IPv4 then has no route from another's address,
+/// and IPv6 chooses a destination as the source only if it is the host's own (RFC 6724 5). Nothing is sent.
+fn is_local(address: &SocketAddr) -> bool {
+    let source = if address.is_ipv4() { address.ip() } else { Ipv6Addr::UNSPECIFIED.into() };
+    let chosen =
+        UdpSocket::bind((source, 0)).and_then(|socket| socket.connect(address).and_then(|()| socket.local_addr()));
+    chosen.is_ok_and(|chosen| chosen.ip() == address.ip())
+}
+
 fn read_siblings(path: &Path, Arguments { id, listen, .. }: &Arguments) -> Result<HashMap<u16, SocketAddr>> {
     let (list, name, id) = (files::read_gateway_list(path)?, path.display(), id.context("--gateways needs --id")?);
     let is_ours = |address: &SocketAddr| {
-        // Where any address may be bound (`ip_nonlocal_bind`), only the host's own have a route.
-        let bind_and_route = || UdpSocket::bind((address.ip(), 0))?.connect(address);
-        let is_local = || listen.ip().is_unspecified() && bind_and_route().is_ok();
-        address.port() == listen.port() && (address.ip() == listen.ip() || is_local())
+        address.port() == listen.port()
+            && (address.ip() == listen.ip() || listen.ip().is_unspecified() && is_local(address))
     };
     let is_listed_here = list.get(&id).is_some_and(is_ours);
     let contradicts = |address| address == listen || !is_listed_here && is_ours(address);

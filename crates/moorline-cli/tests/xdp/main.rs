@@ -388,3 +388,17 @@ fn what_the_kernel_learns_of_phones_narrow_paths_keeps_no_gateway_from_starting(
     let lab = Lab::new(network, "0.0.0.0:4433");
     block_on(async { drop(lab.phone(IPV4).await) });
 }
+
+/// It needs no AF_XDP, only a host of its own.
+#[test]
+fn a_host_that_may_bind_any_address_still_knows_its_own_in_the_gateway_list() {
+    let (network, site) = (Network::new(1), Site::new());
+    network.gateway.run("sysctl -qw net.ipv4.ip_nonlocal_bind=1 net.ipv6.ip_nonlocal_bind=1");
+    let command = || site.gateway_command("[::]:4433".parse().unwrap(), "--id 2 --gateways list");
+    for [ours, theirs] in [[IPV4[1], "100.64.0.1:4433"], [IPV6[1], "[2001:db8:64::1]:4433"]] {
+        site.write("list", format!("1 {theirs}\n"));
+        network.gateway.enter(|| Gateway::start(command()));
+        site.write("list", format!("1 {ours}\n2 {theirs}\n"));
+        network.gateway.enter(|| Gateway::spawn(command())).await_log("as gateway 1, but --id is 2");
+    }
+}
