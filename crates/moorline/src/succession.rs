@@ -14,11 +14,21 @@ pub(crate) trait Annex: Send + Sync {
     fn wrap(&self, application: &[u8]) -> Vec<u8>;
 }
 
+impl crate::ServerBuilder {
+    /// Has a take-over keep `flag` true for as long as this process could end at no cost to any peer.
+    #[doc(hidden)]
+    pub fn tell_whether_it_can_end(self, flag: Arc<AtomicBool>) -> Self {
+        self.succession.can_end.get_or_init(|| flag);
+        self
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Succession {
     is_starting: AtomicBool,
     is_withdrawn: AtomicBool,
     version: AtomicU32,
+    can_end: OnceLock<Arc<AtomicBool>>,
     annex: OnceLock<Weak<dyn Annex>>,
     /// A predecessor's.
     pub attachments: Mutex<Vec<Vec<u8>>>,
@@ -50,6 +60,10 @@ impl Succession {
 
     pub fn set_annex(&self, annex: Weak<dyn Annex>) {
         self.annex.get_or_init(|| annex);
+    }
+
+    pub fn set_can_end(&self, can_end: bool) {
+        self.can_end.get().inspect(|flag| flag.store(can_end, SeqCst));
     }
 
     /// That of the take-over under way.

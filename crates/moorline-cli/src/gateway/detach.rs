@@ -40,7 +40,9 @@ pub fn run() -> Result<ExitCode> {
     };
     // Its predecessor says so too, unless that has died.
     tell_systemd(&[NotifyState::MainPid(pid), NotifyState::Ready]);
-    println!("{pid}");
+    // The gateway serves, whatever becomes of this line.
+    crate::exit_soon(0);
+    writeln!(io::stdout(), "{pid}").ok();
     Ok(ExitCode::SUCCESS)
 }
 

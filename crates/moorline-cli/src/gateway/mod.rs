@@ -173,13 +173,14 @@ fn start(
     if let Some(address) = arguments.metrics {
         builder = builder.tcp_listener(address);
     }
-    builder = builder.take_over(arguments.take_over).hand_over(move |successor| {
-        if let Some(pid) = successor.pid {
-            tell_systemd(&[NotifyState::MainPid(pid)]);
-        }
-        handed_over.send_replace(Some(successor));
-    });
-    builder.serve(arguments.listen, service::Harbor { ticker, stops_at_once }).map_err(|error| match error {
+    builder =
+        builder.take_over(arguments.take_over).tell_whether_it_can_end(stops_at_once).hand_over(move |successor| {
+            if let Some(pid) = successor.pid {
+                tell_systemd(&[NotifyState::MainPid(pid)]);
+            }
+            handed_over.send_replace(Some(successor));
+        });
+    builder.serve(arguments.listen, service::Harbor { ticker }).map_err(|error| match error {
         BindError::InUse(_) if !arguments.take_over => anyhow!("{error}. To replace a gateway there, add --take-over"),
         BindError::TcpListener { address, error } => anyhow!("cannot serve metrics on {address}: {error}"),
         error => error.into(),

@@ -4,12 +4,9 @@ use super::phone::Phone;
 use super::ticker::Ticker;
 use moorline::{Handler, Service, Turn};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 pub struct Harbor {
     pub ticker: Arc<Ticker>,
-    /// Whether a signal ends the process with no drain, since it has no phones yet.
-    pub stops_at_once: Arc<AtomicBool>,
 }
 
 impl Service for Harbor {
@@ -31,7 +28,6 @@ impl Service for Harbor {
     }
 
     fn on_taken_over(&self, saved: &[u8]) {
-        self.stops_at_once.store(false, SeqCst);
         self.ticker.take_over(saved.first_chunk().map_or(0, |&sent_until_ms| u64::from_be_bytes(sent_until_ms)));
     }
 }

@@ -13,8 +13,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::thread;
 use std::time::{Duration, Instant};
 
-const COMMIT: u8 = 6;
 const TAKEN: u8 = 9;
+const GO: u8 = 11;
 /// Longer than a freeze may last.
 const PAUSE: Duration = Duration::from_millis(300);
 
@@ -61,7 +61,7 @@ async fn strike(site: &Site, victim: Victim, signal: Signal, step: usize) -> Opt
     let target = if victim == Victim::Old { old.pid() } else { new.pid() };
     let steps = relay(ends, |number, message| {
         // The old process serves on until its commit is answered, but the new one does not wait for one that has died.
-        has_committed.fetch_or(message.kind == if victim == Victim::Old { COMMIT } else { TAKEN }, SeqCst);
+        has_committed.fetch_or(message.kind == if victim == Victim::Old { GO } else { TAKEN }, SeqCst);
         if number == step {
             rustix::process::kill_process(target, signal).unwrap();
             if signal == Signal::STOP {

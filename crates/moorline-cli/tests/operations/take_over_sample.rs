@@ -7,7 +7,8 @@ use crate::site::{Gateway, PATIENCE, Site, block_on, open};
 use crate::take_over::successor;
 use crate::take_over_faults::{relay, stand_before};
 use bytes::{Buf, BufMut};
-use moorline_io::LineListener;
+use moorline_core::driver::Clock;
+use moorline_io::{LineListener, SystemClock};
 use std::net::UdpSocket;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
@@ -16,13 +17,28 @@ use std::time::Instant;
 use tokio::io::AsyncReadExt;
 
 const HELLO: u8 = 1;
+const OFFER: u8 = 2;
 const READY: u8 = 3;
 const RECORDS: u8 = 4;
 const COMMIT: u8 = 6;
 const TAKEN: u8 = 9;
+const GO: u8 = 11;
 
 #[test]
 fn a_successor_imports_what_version_1_wrote() {
+    import(include_bytes!("take-over-1.bin"), |_| {});
+}
+
+#[test]
+fn a_successor_imports_what_version_2_wrote() {
+    // The offer ends with the start of its boot clock, and no graces.
+    import(include_bytes!("take-over-2.bin"), |offer| {
+        let (booted_at, at) = (SystemClock.unix_us() - SystemClock.now().0, offer.len() - 12);
+        offer[at..at + 8].copy_from_slice(&booted_at.to_be_bytes());
+    });
+}
+
+fn import(mut sample: &[u8], update_offer: fn(&mut [u8])) {
     // The socket keeps other tests from the address, and the successor from starting by itself.
     let (site, port) = (Site::new(), UdpSocket::bind("127.0.0.1:0").unwrap());
     let (address, later) = (port.local_addr().unwrap(), || Instant::now() + PATIENCE);
@@ -32,10 +48,14 @@ fn a_successor_imports_what_version_1_wrote() {
     let line = listener.accept(stop.as_fd()).unwrap().unwrap();
     assert_eq!(line.receive(later()).unwrap().kind, HELLO);
 
-    let (mut sample, mut record_bytes) = (&include_bytes!("take-over-1.bin")[..], 0);
+    let mut record_bytes = 0;
     while !sample.is_empty() {
         let (kind, len) = (sample.get_u8(), sample.get_u32() as usize);
-        line.send(kind, &[sample.split_off(..len).unwrap()], &[], later()).unwrap();
+        let mut body = sample.split_off(..len).unwrap().to_vec();
+        if kind == OFFER {
+            update_offer(&mut body);
+        }
+        line.send(kind, &[&body], &[], later()).unwrap();
         if kind == RECORDS {
             record_bytes += len;
         } else {
@@ -68,7 +88,7 @@ fn write_a_sample() {
         }
         let (ends, _new) = (stand_before(&old), Gateway::spawn(successor(&site, old.address, "")));
         relay(ends, |_, message| {
-            if ![HELLO, READY, COMMIT, TAKEN].contains(&message.kind) {
+            if ![HELLO, READY, COMMIT, TAKEN, GO].contains(&message.kind) {
                 let mut sample = sample.lock().unwrap();
                 sample.put_u8(message.kind);
                 sample.put_u32(message.body.len() as u32);

@@ -40,21 +40,20 @@ impl Port {
         let each = |id| datapaths.iter().filter_map(move |io| io.descriptor(id));
         let sockets = each(SocketId::ESTABLISHED).chain(each(SocketId::HANDSHAKE));
         let sockets = sockets.map(|socket| socket.try_clone_to_owned()).collect::<io::Result<_>>()?;
-        Ok(Self::new(sockets, address, datapaths.len(), options))
+        Ok(Self::inherit(sockets, address, datapaths.len(), options))
     }
 
-    /// From a predecessor's [`Self::sockets_for`] so many workers. The sockets get this server's options.
+    /// From a predecessor's [`Self::sockets_for`] so many workers.
     pub fn inherit(sockets: Vec<OwnedFd>, address: SocketAddr, workers: usize, options: SocketOptions) -> Self {
-        let port = Self::new(sockets, address, workers, options);
-        if let Err(error) = port.sockets.iter().try_for_each(|socket| prepare(socket, address, options)) {
-            tracing::warn!(%error, "the sockets keep their predecessor's options");
-        }
-        port
-    }
-
-    fn new(sockets: Vec<OwnedFd>, address: SocketAddr, workers: usize, options: SocketOptions) -> Self {
         let is_steered = sockets.len() == 2 * workers;
         Self { address, options, sockets: sockets.into_iter().map(Socket::from).collect(), workers, is_steered }
+    }
+
+    /// Gives inherited sockets this server's options, once the predecessor can no longer serve on with them.
+    pub fn set_options(&self) {
+        if let Err(error) = self.sockets.iter().try_for_each(|socket| prepare(socket, self.address, self.options)) {
+            tracing::warn!(%error, "the sockets keep their predecessor's options");
+        }
     }
 
     /// Copies of this worker's.

@@ -9,7 +9,6 @@ use crate::sync::lock;
 use moorline_core::take_over::{Sorter, Unfit};
 use moorline_io::{Line, Message, SystemClock, WorkerSockets, now};
 use std::io;
-use std::os::unix::net::UnixDatagram;
 use std::sync::mpsc::{Receiver, Sender, channel};
 
 /// Beyond this many shares for each worker, the line is left unread, which slows the copying.
@@ -54,7 +53,8 @@ impl Import {
         }
     }
 
-    pub fn until_commit(&mut self, line: &Line, mut reserve: Vec<UnixDatagram>) -> io::Result<Message> {
+    pub fn until_commit(&mut self, line: &Line, before_commit: impl FnOnce()) -> io::Result<Message> {
+        let mut before_commit = Some(before_commit);
         self.workers.ask_all(patiently(), |_, _| {})?;
         messages::send_ready(line, patiently())?;
         loop {
@@ -71,7 +71,7 @@ impl Import {
                 END_OF_ROUND => {
                     let is_last = message.body.first() == Some(&1);
                     self.end_round(is_last)?;
-                    reserve.retain(|_| !is_last);
+                    before_commit.take_if(|_| is_last).into_iter().for_each(|call| call());
                     messages::send_ready(line, patiently())?;
                 }
                 COMMIT => return Ok(message),

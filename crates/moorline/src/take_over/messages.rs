@@ -10,8 +10,9 @@
 //! | old | 6, commit | when it froze (8), the application's *bytes*, and the last records. With it go the line's listener, the TCP listeners and the port's sockets. |
 //! | old | 7, ask again | why, as text |
 //! | either | 8, refusal | why, as text |
-//! | new | 9, taken | From version 2. It answers the commit, and the new workers send nothing before it. |
+//! | new | 9, taken | From version 2. It answers *go*, and the new workers send nothing before it. |
 //! | old | 10, attachment | From version 2: bytes that the application's may refer to by their number, counted from 0 |
+//! | old | 11, go | From version 2. Message 6 is then answered with *ready*, and this is the commit. |
 //!
 //! So from version 2 the old process serves on after its commit, if a refusal or the line's end comes in place of *taken*.
 //! It sends a refusal before it does. A successor that cannot send *taken* serves only if no refusal comes.
@@ -43,6 +44,7 @@ pub(super) const ASK_AGAIN: u8 = 7;
 pub(super) const REFUSAL: u8 = 8;
 pub(super) const TAKEN: u8 = 9;
 pub(super) const ATTACHMENT: u8 = 10;
+pub(super) const GO: u8 = 11;
 
 /// Tells a failure that another attempt may well not meet.
 pub(super) const PASSING: io::ErrorKind = io::ErrorKind::Interrupted;

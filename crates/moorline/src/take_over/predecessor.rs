@@ -273,9 +273,16 @@ impl Predecessor {
         descriptors.extend(self.tcp_listeners.iter().map(|(_, listener)| listener.as_fd()));
         descriptors.extend(self.estate.port.sockets_for(attempt.terms.steering.partitions()));
         let body = Vec::from_iter([head].into_iter().chain(records));
+        let line = attempt.line;
+        line.send(messages::COMMIT, &body, &descriptors, deadline.next())?;
+        if attempt.terms.version == 1 {
+            return Ok(());
+        }
+        messages::expect(line, READY, Instant::now() + STEP_MAX)?;
         let _undisturbed = lock(attempt.call);
-        attempt.line.send(messages::COMMIT, &body, &descriptors, deadline.next())?;
-        if attempt.terms.version == 1 { Ok(()) } else { messages::await_taken(attempt.line, patiently()) }
+        line.send(messages::GO, &[], &[], Instant::now() + STEP_MAX)?;
+        // Only the application's `on_taken_over` is left, which cannot be tried twice.
+        messages::await_taken(line, patiently())
     }
 
     fn resume(&mut self, terms: &Terms) {

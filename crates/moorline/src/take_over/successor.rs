@@ -2,7 +2,7 @@
 
 use super::bequest::{Bequest, Estate};
 use super::import::Import;
-use super::messages::{self, Commit, HELLO, Hello, OFFER, Offer, PASSING, unfit};
+use super::messages::{self, Commit, GO, HELLO, Hello, OFFER, Offer, PASSING, unfit};
 use super::predecessor::Predecessor;
 use super::{PATIENCE, patiently, trust};
 use crate::hints::Hints;
@@ -45,6 +45,7 @@ pub(crate) fn succeed(
             Ok(server) => return Ok(Ok(server)),
             Err(error) => error,
         };
+        builder.succession.set_can_end(true);
         attempts += 1;
         match &error {
             // If the other process has ended, the next call finds nobody.
@@ -103,11 +104,22 @@ fn attempt(
     builder.spawn(&mut server, drivers)?;
     let bequest = builder.on_handed_over.is_some().then(|| Bequest::prepare(&server)).transpose().map_err(failed)?;
     let reserve = reserve_descriptors(count, offer.tcp_listeners.len() + sources.len()).map_err(failed)?;
-    let Message { body, mut descriptors, .. } = import.until_commit(line, reserve).map_err(failed)?;
-
-    // A predecessor of version 1 has gone, so that a failure is now a crash. A later one waits for the answer.
+    // A predecessor of version 1 goes with its commit, so that a failure is then a crash. A later one waits for the answer.
     let can_decline = offer.version > 1;
+    let before_commit = || {
+        drop(reserve);
+        server.succession.set_can_end(can_decline);
+    };
+    let Message { body, mut descriptors, .. } = import.until_commit(line, before_commit).map_err(failed)?;
+
     let failed = |error| if can_decline { failed(error) } else { BindError::at(address)(error) };
+    let decline = |error: BindError| {
+        if can_decline {
+            return Err(error);
+        }
+        tracing::error!("this server serves all the same, since its predecessor has gone: {error}");
+        Ok(())
+    };
     let sockets = descriptors.split_off(descriptors.len().min(1 + offer.tcp_listeners.len()));
     let mut listeners = descriptors.into_iter();
     let listener = listeners.next().filter(|_| sockets.len() >= count).ok_or(Unfit::Unreadable);
@@ -118,25 +130,25 @@ fn attempt(
     for (asked, source) in sources {
         match source.resolve(asked, &mut inherited) {
             Ok(listener) => server.tcp_listeners.0.push((asked, listener)),
-            Err(error) if can_decline => return Err(error),
-            Err(error) => tracing::error!("this server serves all the same, since its predecessor has gone: {error}"),
+            Err(error) => decline(error)?,
         }
     }
-    let predecessor = bequest.is_some().then(|| Predecessor::new(Estate { port, listener }, &server, service.clone()));
-    let predecessor = predecessor.transpose().map_err(failed)?;
+    let predecessor = Predecessor::new(Estate { port, listener }, &server, service.clone()).map_err(failed)?;
     let Commit { frozen_at, application, records } = Commit::read(&body).map_err(unfit).map_err(failed)?;
-    for step in [&mut || import.last(records), &mut || tell(&**service, application)] as [&mut dyn FnMut() -> _; 2] {
-        match step() {
-            Err(error) if can_decline => return Err(failed(error)),
-            Err(error) => tracing::error!("this server serves all the same, since its predecessor has gone: {error}"),
-            Ok(()) => {}
-        }
-    }
+    import.last(records).map_err(failed).or_else(decline)?;
     if can_decline {
+        messages::send_ready(line, patiently())
+            .and_then(|()| messages::expect(line, GO, patiently()))
+            .map_err(failed)?;
+    }
+    tell(&**service, application).map_err(failed).or_else(decline)?;
+    if can_decline {
+        server.succession.set_can_end(false);
         messages::send_taken(line, patiently()).map_err(failed)?;
     }
 
     // Nothing below can fail.
+    predecessor.estate.port.set_options();
     import.commit(frozen_at, sockets, &server);
     // Until the predecessor ends, one at a narrower address would take the callers of its replacement.
     let is_replaced = |old: &&TcpListener| {
@@ -144,8 +156,8 @@ fn attempt(
     };
     inherited.iter().flatten().filter(is_replaced).for_each(stop_listening);
     server.hints.iter_mut().for_each(|hints| hints.commit());
-    let opening = bequest.zip(predecessor).zip(builder.on_handed_over.take());
-    server.bequest = opening.map(|((bequest, predecessor), on_handed_over)| bequest.open(predecessor, on_handed_over));
+    let opening = bequest.zip(builder.on_handed_over.take());
+    server.bequest = opening.map(|(bequest, on_handed_over)| bequest.open(predecessor, on_handed_over));
     tracing::info!(connections = import.connections, "took over");
     Ok(server)
 }

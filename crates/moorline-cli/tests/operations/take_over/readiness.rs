@@ -13,6 +13,8 @@ use std::process::{Command, Stdio};
 
 const HELLO: u8 = 1;
 const END_OF_ROUND: u8 = 5;
+const COMMIT: u8 = 6;
+const ASK_AGAIN: u8 = 7;
 
 /// Has both processes speak the first version.
 pub fn as_version_1(message: &mut Message) {
@@ -122,4 +124,60 @@ fn a_detached_successor_is_an_orphan_before_anybody_can_name_it_to_systemd() {
     rustix::process::kill_process(rustix::process::Pid::from_raw(pid.0).unwrap(), Signal::KILL).unwrap();
     assert!(!ancestors.contains(&command.pid().as_raw_nonzero().get()), "{ancestors:?}");
     assert_eq!(command.await_exit().code(), Some(1));
+}
+
+#[test]
+fn a_successor_that_hangs_over_the_sockets_is_given_up_as_at_any_step_of_the_freeze_and_asks_again() {
+    let site = Site::new();
+    let (old, client) = (site.gateway(""), site.client());
+    block_on(async {
+        let mut players = Players::join(&client, old.address).await;
+        let (ends, new) = (stand_before(&old), Gateway::spawn(successor(&site, old.address, "")));
+        let pid = new.pid();
+        relay(ends, |_, message| match message.kind {
+            COMMIT => rustix::process::kill_process(pid, Signal::STOP).unwrap(),
+            ASK_AGAIN => rustix::process::kill_process(pid, Signal::CONT).unwrap(),
+            _ => {}
+        });
+        assert!(old.await_log("serves on").contains("the freeze took too long"));
+        new.await_log("listening on");
+        players.play().await.unwrap();
+    });
+}
+
+#[test]
+fn a_signal_that_comes_with_the_commit_of_version_1_drains_the_phones() {
+    let site = Site::new();
+    let (old, client) = (site.gateway(""), site.client());
+    block_on(async {
+        let connection = old.connect(&client).await;
+        let mut signalled = None;
+        // A busy machine may abandon a freeze.
+        while signalled.is_none() {
+            let (ends, new) = (stand_before(&old), Gateway::spawn(successor(&site, old.address, "")));
+            let (pid, has_committed) = (new.pid(), std::sync::OnceLock::new());
+            relay(ends, |_, message| {
+                as_version_1(message);
+                if message.kind == COMMIT {
+                    has_committed.set(rustix::process::kill_process(pid, Signal::INT)).unwrap();
+                    std::thread::sleep(std::time::Duration::from_millis(100));
+                }
+            });
+            signalled = has_committed.get().map(|_| new);
+        }
+        signalled.as_ref().unwrap().await_log("draining");
+        assert!(matches!(connection.closed().await, moorline::ConnectionError::PeerClosed { code: 0, .. }));
+    });
+}
+
+#[test]
+fn a_detached_deploy_succeeds_though_its_output_is_full() {
+    let site = Site::new();
+    let mut old = site.gateway("");
+    let mut command = successor(&site, old.address, "--detach");
+    let status = command.stdout(fs::File::create("/dev/full").unwrap()).stderr(Stdio::null()).status().unwrap();
+    assert!(old.await_exit().success());
+    // Its own successor ends it.
+    let _last = Gateway::start(successor(&site, old.address, ""));
+    assert_eq!(status.code(), Some(0));
 }
