@@ -20,9 +20,10 @@ pub trait Clock {
 pub struct SocketId(pub u16);
 
 impl SocketId {
-    /// A server's socket for short-header packets and for all its replies, and the socket that a client starts with.
+    /// A server's socket for established connections, in and out, and the socket that a client starts with.
     pub const ESTABLISHED: Self = Self(0);
-    /// A server's socket for long-header packets (Rule 5). Without steering nothing arrives on it.
+    /// A server's socket for long-header packets. It sends for unfinished handshakes, and the answers that need no
+    /// connection (Rule 5). Without steering nothing arrives on it, and the datapath sends by the other.
     pub const HANDSHAKE: Self = Self(1);
     /// Only sends envelopes, which may leave from any port. The datapath must not let those for a dead sibling fill it.
     pub const SIBLINGS: Self = Self(2);

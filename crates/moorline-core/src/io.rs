@@ -70,6 +70,7 @@ struct GsoBatch {
     segment_size: usize,
     route: Route,
     ecn: Ecn,
+    is_for_handshake: bool,
 }
 
 /// Datagrams that wait for the socket. The caller sends them and then calls [`Outbox::clear`].
@@ -152,6 +153,20 @@ impl Outbox {
         self.end_gso_batch();
     }
 
+    /// Moves the transmits of unfinished handshakes to the end of `other`.
+    pub(crate) fn move_handshakes_to(&mut self, other: &mut Self) {
+        for GsoBatch { range, segment_size, route, ecn, .. } in self.batches.extract_if(.., |it| it.is_for_handshake) {
+            other.end_gso_batch();
+            self.buffer[range].chunks(segment_size).for_each(|datagram| other.push(route, ecn, datagram));
+        }
+        self.retain(|_| true);
+    }
+
+    /// Marks the last transmit as a server's, in a handshake that has not finished.
+    pub(crate) fn mark_for_handshake(&mut self) {
+        self.batches.last_mut().into_iter().for_each(|batch| batch.is_for_handshake = true);
+    }
+
     /// Room in which to build the next datagram.
     pub(crate) fn space(&mut self, size: usize) -> &mut [u8] {
         if self.buffer.len() < self.used + size {
@@ -167,7 +182,7 @@ impl Outbox {
         match self.batches[self.ended..].last_mut() {
             Some(batch) if batch.route == route && batch.ecn == ecn && batch.takes(size) => batch.range.end = range.end,
             _ if size == 0 => {}
-            _ => self.batches.push(GsoBatch { range, segment_size: size, route, ecn }),
+            _ => self.batches.push(GsoBatch { range, segment_size: size, route, ecn, is_for_handshake: false }),
         }
     }
 
@@ -176,7 +191,7 @@ impl Outbox {
         let range = self.used..self.used + size;
         self.used = range.end;
         // A batch whose last datagram is short takes no more.
-        self.batches.push(GsoBatch { range, segment_size: size + 1, route, ecn });
+        self.batches.push(GsoBatch { range, segment_size: size + 1, route, ecn, is_for_handshake: false });
     }
 }
 

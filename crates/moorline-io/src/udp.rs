@@ -81,8 +81,13 @@ impl<B: Backend> Udp<B> {
         self.position(id).map(|at| &self.entries[at])
     }
 
+    /// A server without steering has one socket for everything.
+    fn sender(&self, id: SocketId) -> SocketId {
+        if id == SocketId::HANDSHAKE && self.position(id).is_none() { SocketId::ESTABLISHED } else { id }
+    }
+
     fn send_as_is(&mut self, by: SocketId, transmits: &[Transmit<'_>]) -> io::Result<usize> {
-        let entry = &self.entries[self.position(by).ok_or(NotConnected)?];
+        let entry = &self.entries[self.position(self.sender(by)).ok_or(NotConnected)?];
         self.backend.send(&entry.socket, entry.is_v6, transmits).map_err(send_error)
     }
 
@@ -163,6 +168,11 @@ impl<B: Backend> Io for Udp<B> {
         for Entry { interest, .. } in &mut self.entries {
             let wanted = interests.iter().find(|wanted| wanted.socket == interest.socket);
             (interest.read, interest.write) = wanted.map_or((false, false), |it| (it.read && self.receives, it.write));
+        }
+        for blocked in interests.iter().filter(|wanted| wanted.write) {
+            if let Some(at) = self.position(self.sender(blocked.socket)) {
+                self.entries[at].interest.write = true;
+            }
         }
         self.backend.wait(&mut self.entries, timeout)
     }

@@ -4,28 +4,61 @@ use super::handshake::{ClientState, PostHandshake, ServerFrames, parameters};
 use super::{Connection, Context, Event};
 use crate::tls::{Output, PeerInfo, Session, TlsJob, TlsStep};
 use crate::wire::{ConnectionId, Level, TransportParameters};
-use crate::{ConnectionError, Instant, Metric, Side, Timing, TransportError, micros};
+use crate::{Code, ConnectionError, Instant, Metric, Route, Side, Timing, TransportError, micros};
 
 impl Connection {
     /// A client's session gives its ClientHello, and a server's nothing.
     pub(super) fn start_tls(&mut self, cx: &mut Context, session: Session) -> Result<(), TransportError> {
-        self.on_tls_step(cx, TlsJob::new(session, Level::Initial, Vec::new()).run()?)
+        self.run_tls(cx, TlsJob::new(session, Level::Initial, Vec::new()))
     }
 
-    /// Gives TLS what has arrived, here or on the pool.
+    /// Whether a datagram from there could make this server sign, exchange keys or verify.
+    pub fn has_tls_work_ahead(&self, route: Route) -> bool {
+        let is_negotiating = self.handshake.as_ref().is_some_and(|handshake| handshake.tls.is_negotiating());
+        is_negotiating && self.is_being_accepted() && self.path.is_on(route)
+    }
+
+    /// Gives TLS what has arrived.
     pub(super) fn drive_tls(&mut self, cx: &mut Context) -> Result<(), TransportError> {
-        let Some(handshake) = &mut self.handshake else { return Ok(()) };
-        let Some(mut job) = handshake.next_tls_job() else { return Ok(()) };
-        if !(job.may_block() && cx.host.has_tls_pool()) {
+        let job = self.handshake.as_mut().and_then(|handshake| handshake.next_tls_job());
+        job.map_or(Ok(()), |job| self.run_tls(cx, job))
+    }
+
+    /// Here, or on the pool if it may call a slow hook.
+    fn run_tls(&mut self, cx: &mut Context, mut job: TlsJob) -> Result<(), TransportError> {
+        let Some(handshake) = self.handshake.as_mut().filter(|_| job.may_block() && cx.host.has_tls_pool()) else {
             return self.on_tls_step(cx, job.run()?);
-        }
+        };
         let is_first = handshake.tls.leave_for_pool(&mut job) && self.side == Side::Server;
         cx.host.queue_tls_job(cx.now, self.key, job, is_first);
         Ok(())
     }
 
+    /// Gives a client's session the tickets that have arrived. Its store may be a slow hook.
+    pub(super) fn store_tickets(&mut self, cx: &mut Context) {
+        let Some(job) = self.client_state_mut().and_then(ClientState::next_tls_job) else { return };
+        if job.may_block() && cx.host.has_tls_pool() {
+            cx.host.queue_tls_job(cx.now, self.key, job, false);
+        } else {
+            self.on_tickets_stored(cx, job.run());
+        }
+    }
+
+    fn on_tickets_stored(&mut self, cx: &mut Context, result: Result<TlsStep, TransportError>) {
+        match (result, self.client_state_mut()) {
+            (Ok(step), Some(client)) => client.keep_session(Some(step.session)),
+            // A refusal by the pool costs only the tickets.
+            (Err(error), _) if error.code != Code::CONNECTION_REFUSED => self.fail(cx, error),
+            _ => {}
+        }
+        self.store_tickets(cx);
+    }
+
     pub fn on_pool_result(&mut self, cx: &mut Context, result: Result<TlsStep, TransportError>) {
         cx.host.shed_tls_jobs(cx.now);
+        if self.established {
+            return self.on_tickets_stored(cx, result);
+        }
         match result.and_then(|step| self.on_tls_step(cx, step)) {
             Ok(()) => self.continue_handshake(cx),
             Err(error) => self.fail(cx, error),
@@ -93,7 +126,7 @@ impl Connection {
         self.ids.local.set_peer_limit(self.side, handshake.peer_id_limit);
         let session = handshake.tls.take_session();
         match &mut **post_handshake {
-            PostHandshake::Client(client) => client.on_established(session),
+            PostHandshake::Client(client) => client.keep_session(session),
             PostHandshake::Server(frames) => {
                 let (issue, client) = (cx.config.issue_address_tokens, self.path.route.remote.ip());
                 frames.announce(issue.then(|| cx.keys.address_token(&mut cx.rng, cx.unix_s, client)));

@@ -45,6 +45,7 @@ impl Connection {
         // Opening a packet overwrites it, even if it fails.
         let tail = ResetToken::tail_of(datagram.bytes);
         match self.receive_packets(cx, datagram.bytes, arrival) {
+            Ok(true) if self.side == Side::Client => self.store_tickets(cx),
             Ok(true) => {}
             Ok(false) => self.check_for_reset(cx, tail, arrival.route),
             Err(error) => self.fail(cx, error),
@@ -80,6 +81,7 @@ impl Connection {
                     self.fail(cx, error);
                 }
             }
+            self.store_tickets(cx);
         }
     }
 

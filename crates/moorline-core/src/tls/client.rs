@@ -26,6 +26,8 @@ pub struct ClientTls {
     pub(super) checks: Arc<PeerChecks>,
     resumes: bool,
     has_slow_hooks: bool,
+    /// Whether its session store is the application's.
+    pub(super) has_slow_store: bool,
 }
 
 impl ClientTls {
@@ -57,7 +59,7 @@ impl ClientTls {
 
     pub(super) fn adopted(config: ClientConfig, protocols: Protocols) -> Self {
         let checks = checks(&config, Verifier::None, None);
-        Self { config: Arc::new(config), protocols, checks, resumes: true, has_slow_hooks: true }
+        Self { config: Arc::new(config), protocols, checks, resumes: true, has_slow_hooks: true, has_slow_store: true }
     }
 
     /// Whether it takes session tickets, for which a session must be kept a little past its handshake.
@@ -181,7 +183,7 @@ impl ClientTlsBuilder {
             config.resumption = Resumption::disabled();
         }
         let (checks, protocols, resumes) = (checks(&config, verifier, store), self.protocols, self.resumption);
-        Ok(ClientTls { config: Arc::new(config), protocols, checks, resumes, has_slow_hooks })
+        Ok(ClientTls { config: Arc::new(config), protocols, checks, resumes, has_slow_hooks, has_slow_store: false })
     }
 }
 

@@ -26,8 +26,8 @@ pub(super) struct Negotiation {
     checks: Arc<PeerChecks>,
     /// A client's.
     began: UnixTime,
-    /// Whether a message of the Initial level may call a slow hook, and one of the Handshake level.
-    slow_hooks: [bool; 2],
+    /// For each level, whether its messages may call a slow hook.
+    slow_hooks: [bool; 3],
     /// Every message so far, while the client's Finished can be foreseen from them.
     transcript: Option<Vec<u8>>,
     /// A server's own transport parameters.
@@ -38,19 +38,22 @@ pub(super) struct Negotiation {
 }
 
 impl Negotiation {
-    pub fn client(tls: &ClientTls, server_name: &str, parameters: Vec<u8>) -> Result<Box<Self>, TransportError> {
-        let name = ServerName::try_from(server_name)
-            .map_err(|_| Code::INTERNAL_ERROR.because(format!("{server_name} is not a DNS name or an IP address")))?;
+    pub fn client(
+        tls: &ClientTls,
+        name: &ServerName<'static>,
+        dialled_name: &Arc<str>,
+        parameters: Vec<u8>,
+    ) -> Result<Box<Self>, TransportError> {
         let mut config = ClientConfig::clone(&tls.config);
         let secrets = Collector::install(&mut config.key_log);
         // Before rustls judges a ticket by its clock.
         let began = tls.checks.now();
-        let connection = ClientConnection::new(config.into(), Version::V1, name.to_owned(), parameters);
+        let connection = ClientConnection::new(config.into(), Version::V1, name.clone(), parameters);
         let session = Self::new(connection.map_err(internal)?.into(), &tls.protocols, secrets, &tls.checks);
         Ok(Box::new(Self {
-            dialled_name: Some(server_name.into()),
+            dialled_name: Some(dialled_name.clone()),
             began,
-            slow_hooks: [false, tls.has_slow_hooks()],
+            slow_hooks: [tls.has_slow_store, tls.has_slow_hooks(), tls.has_slow_store],
             ..session
         }))
     }
@@ -60,7 +63,7 @@ impl Negotiation {
         let secrets = Collector::install(&mut config.key_log);
         let connection = (tls.accept)(config, parameters.clone()).map_err(internal)?;
         let session = Self::new(connection, &tls.protocols, secrets, &tls.checks);
-        let slow_hooks = [tls.has_slow_hooks(), tls.has_slow_verifier];
+        let slow_hooks = [tls.has_slow_hooks(), tls.has_slow_verifier, false];
         let asks_nothing = matches!(tls.checks.verifier, Verifier::None) && !tls.has_slow_verifier;
         let transcript = asks_nothing.then(|| Vec::with_capacity(TRANSCRIPT_LEN_USUAL));
         Ok(Box::new(Self { slow_hooks, transcript, parameters, ..session }))
@@ -74,7 +77,7 @@ impl Negotiation {
             secrets,
             checks: checks.clone(),
             began: UnixTime::since_unix_epoch(Default::default()),
-            slow_hooks: [false; 2],
+            slow_hooks: [false; 3],
             transcript: None,
             parameters: Vec::new(),
             messages: Messages::default(),
@@ -138,7 +141,7 @@ impl Negotiation {
     }
 
     pub fn may_block(&self, level: Level, bytes: &[u8]) -> bool {
-        self.slow_hooks.get(level as usize) == Some(&true) && self.messages.is_finished_by(bytes)
+        self.slow_hooks[level as usize] && self.messages.is_finished_by(bytes)
     }
 
     fn read(&mut self, bytes: &[u8]) -> Result<(), TransportError> {

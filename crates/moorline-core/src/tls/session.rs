@@ -7,7 +7,7 @@ use crate::keys::{LevelKeys, OneRttKeys};
 use crate::snapshot::{Saved, load, load_bytes, load_record, save_bytes, save_list, save_record};
 use crate::wire::Level;
 use crate::{Code, TransportError};
-use rustls::pki_types::CertificateDer;
+use rustls::pki_types::{CertificateDer, ServerName};
 use std::sync::Arc;
 
 /// What the handshake established about the peer.
@@ -43,6 +43,8 @@ pub enum Output {
 pub struct Session(Phase);
 
 enum Phase {
+    /// A client has yet to make its ClientHello, for which rustls calls the session store.
+    Unstarted(Box<(ClientTls, ServerName<'static>, Arc<str>, Vec<u8>)>),
     /// rustls is at work. A client stays here, for its tickets.
     Negotiating(Box<Negotiation>),
     /// A server knows all that its client has yet to say, and no longer needs rustls.
@@ -61,7 +63,9 @@ impl Session {
     /// # Errors
     /// If it is neither.
     pub fn client(tls: &ClientTls, server_name: &str, parameters: Vec<u8>) -> Result<Self, TransportError> {
-        Ok(Self(Phase::Negotiating(Negotiation::client(tls, server_name, parameters)?)))
+        let name = ServerName::try_from(server_name)
+            .map_err(|_| Code::INTERNAL_ERROR.because(format!("{server_name} is not a DNS name or an IP address")))?;
+        Ok(Self(Phase::Unstarted(Box::new((tls.clone(), name.to_owned(), server_name.into(), parameters)))))
     }
 
     /// Awaits a client's handshake.
@@ -79,6 +83,12 @@ impl Session {
     /// A TLS alert, or `PROTOCOL_VIOLATION` for bytes at the wrong level. Each ends the connection.
     pub fn advance(&mut self, level: Level, bytes: &[u8], out: &mut Vec<Output>) -> Result<(), TransportError> {
         match &mut self.0 {
+            Phase::Unstarted(dial) => {
+                let (tls, name, dialled_name, parameters) = &mut **dial;
+                let negotiation = Negotiation::client(tls, name, dialled_name, std::mem::take(parameters))?;
+                self.0 = Phase::Negotiating(negotiation);
+                self.advance(level, bytes, out)?;
+            }
             Phase::Negotiating(negotiation) => {
                 negotiation.advance(level, bytes, out)?;
                 if let Some(awaiting) = negotiation.finish_ahead()? {
@@ -111,13 +121,23 @@ impl Session {
     pub(crate) fn take_keys_ahead(&mut self) -> Option<OneRttKeys> {
         match &self.0 {
             Phase::Negotiating(negotiation) => negotiation.keys_ahead(),
+            Phase::Unstarted(_) => None,
             _ => self.take_awaiting().map(|awaiting| awaiting.keys),
         }
     }
 
-    /// Whether [`Self::advance`] may call the application's resolver or verifier for these bytes.
+    /// Whether [`Self::advance`] may call the application's resolver, verifier or session store for these bytes.
     pub(crate) fn may_block(&self, level: Level, bytes: &[u8]) -> bool {
-        matches!(&self.0, Phase::Negotiating(negotiation) if negotiation.may_block(level, bytes))
+        match &self.0 {
+            Phase::Unstarted(dial) => dial.0.has_slow_store,
+            Phase::Negotiating(negotiation) => negotiation.may_block(level, bytes),
+            _ => false,
+        }
+    }
+
+    /// Whether rustls is at work. A server that only awaits a Finished which it has foreseen is not.
+    pub(crate) fn is_negotiating(&self) -> bool {
+        matches!(self.0, Phase::Negotiating(_))
     }
 }
 
@@ -154,7 +174,7 @@ impl Saved for Session {
             Phase::Negotiating(negotiation) => (Some(negotiation.beginning().expect("it is portable")), None),
             Phase::Carried { parameters, hello } => (Some((&parameters[..], &hello[..])), None),
             Phase::AwaitingFinished(awaiting) => (None, Some(awaiting)),
-            Phase::Over => (None, None),
+            Phase::Unstarted(_) | Phase::Over => (None, None),
         };
         beginning.map(|(parameters, hello)| (parameters.to_vec(), hello.to_vec())).save(out);
         save_list(awaiting.into_iter(), out);

@@ -3,5 +3,6 @@
 mod handshakes;
 #[path = "../harness/mod.rs"]
 mod harness;
+mod ration;
 mod retirement;
 mod slow_hooks;

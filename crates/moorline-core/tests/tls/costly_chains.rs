@@ -1,8 +1,9 @@
-//! A peer's chain cannot keep a verifier busy.
+//! A peer's chain cannot keep a verifier busy, nor its hello take memory twice.
 
 use crate::authority::Subject;
 use crate::pair::{Identity, NAME, connect};
-use moorline_core::tls::{ClientTls, crypto_provider};
+use moorline_core::tls::{ClientTls, Session, crypto_provider};
+use moorline_core::wire::Level;
 use rustls::pki_types::CertificateDer;
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use std::sync::Arc;
@@ -51,4 +52,15 @@ fn an_untidy_chain_still_passes() {
     let mut chain = vec![leaf.signed_by(&lower)];
     chain.extend(unrelated.chain(issuers.clone()).chain(issuers));
     connect(&root.trusted(), &leaf.serving(&chain).build().unwrap()).unwrap();
+}
+
+#[test]
+fn an_unfinished_client_hello_is_held_once() {
+    let tls = Identity::new(NAME).server().build().unwrap();
+    let mut session = Session::server(&tls, Vec::new()).unwrap();
+    let hello = [&[1, 0, 0xff, 0xff][..], &[0; 65_000]].concat();
+    let held = allocation_counter::measure(|| {
+        hello.chunks(1100).for_each(|piece| session.advance(Level::Initial, piece, &mut Vec::new()).unwrap());
+    });
+    assert!(held.bytes_current < 66_000, "{held:?}");
 }

@@ -20,13 +20,15 @@ use crate::keys::{LevelKeys, OneRttKeys};
 use crate::snapshot::{Saved, load, saved};
 use crate::tls::TlsJob;
 use crate::wire::{ConnectionId, Level, TransportParameters, VERSION_1};
-use crate::{Instant, Side, TransportConfig, TransportError, micros};
+use crate::{Code, Instant, Side, TransportConfig, TransportError, micros};
 use early_packets::EarlyPackets;
 use rand::RngCore;
 use std::net::{IpAddr, SocketAddr};
 use tls::Tls;
 
 const EARLY_REPEATS_MAX: u8 = 4;
+/// Under one level's keys, which cannot be updated. Far more than a handshake needs, and far less than any cipher allows.
+const PACKETS_MAX: u64 = 1 << 16;
 
 /// The Initial or the Handshake level, until its keys are dropped.
 pub(super) struct EarlyLevel {
@@ -100,6 +102,14 @@ impl Handshake {
         let is_allowed = self.early_repeats < EARLY_REPEATS_MAX;
         self.early_repeats += u8::from(is_allowed);
         is_allowed
+    }
+
+    /// RFC 9001 6.6.
+    pub fn check_confidentiality_limit(&self) -> Result<(), TransportError> {
+        if self.levels.iter().flatten().any(|level| level.space.sent.next_number() >= PACKETS_MAX) {
+            return Err(Code::AEAD_LIMIT_REACHED.because("too many packets before the handshake was confirmed"));
+        }
+        Ok(())
     }
 
     /// Failures count across all keys, against the limit of the cipher that is chosen (RFC 9001 6.6).

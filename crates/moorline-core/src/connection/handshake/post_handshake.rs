@@ -3,7 +3,7 @@
 use super::CryptoStream;
 use crate::connection::recovery::{Delivery, FrameSink, SentFrame};
 use crate::snapshot::{Saved, load, saved};
-use crate::tls::{Session, unexpected_message};
+use crate::tls::{Session, TlsJob, unexpected_message};
 use crate::wire::{Frame, Level, Reader};
 use crate::{Code, TransportError};
 use std::net::SocketAddr;
@@ -11,6 +11,8 @@ use std::net::SocketAddr;
 const NEW_SESSION_TICKET: u8 = 4;
 const CERTIFICATE_REQUEST: u8 = 13;
 const EARLY_DATA: u16 = 42;
+/// While this much waits for a slow store, further tickets are dropped.
+const TICKETS_LEN_ENOUGH: usize = 8 << 10;
 
 pub(in crate::connection) enum PostHandshake {
     /// Dropped once all of it is acknowledged.
@@ -35,6 +37,7 @@ impl PostHandshake {
             crypto: CryptoStream::default(),
             resumes,
             session: None,
+            tickets: Vec::new(),
             server_name: server_name.into(),
             server_addresses: None,
             no_migration_at: None,
@@ -94,8 +97,10 @@ impl ServerFrames {
 pub(in crate::connection) struct ClientState {
     crypto: CryptoStream,
     resumes: bool,
-    /// Only if it resumes sessions.
+    /// Only if it resumes sessions, and not while it is at the pool.
     session: Option<Session>,
+    /// Whole messages that the session has yet to read.
+    tickets: Vec<u8>,
     /// The name under which it files address tokens.
     pub server_name: Box<str>,
     /// The dialled address and the server's preferred address, once the client has tried the latter.
@@ -107,8 +112,13 @@ pub(in crate::connection) struct ClientState {
 }
 
 impl ClientState {
-    pub fn on_established(&mut self, session: Option<Session>) {
+    pub fn keep_session(&mut self, session: Option<Session>) {
         self.session = session.filter(|_| self.resumes);
+    }
+
+    pub fn next_tls_job(&mut self) -> Option<TlsJob> {
+        let session = self.session.take_if(|_| !self.tickets.is_empty())?;
+        Some(TlsJob::new(session, Level::OneRtt, std::mem::take(&mut self.tickets)))
     }
 
     /// Takes CRYPTO data, which may hold only tickets.
@@ -129,8 +139,8 @@ impl ClientState {
             if early_data_max(&body[..len]).is_some_and(|size| size != u32::MAX.to_be_bytes()) {
                 return Err(Code::PROTOCOL_VIOLATION.because("a ticket with a wrong max_early_data_size"));
             }
-            if let Some(session) = &mut self.session {
-                session.advance(Level::OneRtt, &self.crypto.incoming.readable()[..4 + len], &mut Vec::new())?;
+            if self.resumes && self.tickets.len() < TICKETS_LEN_ENOUGH {
+                self.tickets.extend(&self.crypto.incoming.readable()[..4 + len]);
             }
             self.crypto.incoming.consume(4 + len);
         }

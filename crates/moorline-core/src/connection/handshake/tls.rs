@@ -54,6 +54,10 @@ impl Tls {
         }
     }
 
+    pub fn is_negotiating(&self) -> bool {
+        matches!(&self.place, Place::Here(session) if session.is_negotiating())
+    }
+
     pub fn is_portable(&self) -> bool {
         match &self.place {
             Place::Here(session) => session.is_portable(),

@@ -53,6 +53,9 @@ impl Connection {
             Plan::MtuProbe(_) => out.commit_alone(route, ecn, size),
             _ => out.commit(route, ecn, size),
         }
+        if self.is_being_accepted() {
+            out.mark_for_handshake();
+        }
         self.path.on_sent(route, size);
         if self.ids.peer.is_current_unused() || matches!(plan, Plan::Path(_)) {
             self.change_peer_id(cx, |ids| ids.mark_used(&id));
@@ -96,6 +99,12 @@ impl Connection {
     #[inline]
     fn maintain_keys(&mut self, cx: &mut Context) -> bool {
         let ended = self.has_ended();
+        if let Some(handshake) = self.handshake.as_ref().filter(|_| !ended)
+            && let Err(error) = handshake.check_confidentiality_limit()
+        {
+            self.fail(cx, error);
+            return false;
+        }
         let Some(keys) = self.keys.as_mut().filter(|_| !ended) else { return true };
         match keys.maintain(cx.now, self.handshake.is_none(), self.config.update_keys_every_packets) {
             Ok(false) => {}

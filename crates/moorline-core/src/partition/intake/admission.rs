@@ -1,9 +1,11 @@
 //! Rule 5: incoming connections wait for spare time, then must prove their address, then are refused.
 
+use super::Intake;
+use super::sequels::Sequel;
 use crate::Partition;
 use crate::connection::{Connection, IncomingConnection, OwnedDatagram};
 use crate::endpoint::Key;
-use crate::keys::{self, AddressToken, LevelKeys};
+use crate::keys::{self, AddressToken, IdContents, LevelKeys};
 use crate::partition::schedule::Standing;
 use crate::partition::tuning::{CROWDED_PATIENCE, HANDSHAKE, REFUSE_AFTER, RETRY_AFTER, RUSH};
 use crate::wire::{self, ConnectionId, DATAGRAM_SIZE_MIN, Frame, Header, LongType, TAG_LEN, Writer};
@@ -103,6 +105,20 @@ impl Partition {
         }
     }
 
+    pub(super) fn queue_sequel(&mut self, key: Key, datagram: &Incoming<'_>, id: Option<IdContents>) {
+        if self.intake.sequels.held_for(key) < HELD_MAX && self.intake.sequels.len() < self.patience().waiting_max {
+            let datagram = OwnedDatagram { bytes: datagram.bytes.to_vec(), route: datagram.route, ecn: datagram.ecn };
+            self.intake.sequels.push(Sequel { since: self.cx.now, key, id, datagram });
+        } else {
+            self.cx.metrics.count(Metric::DroppedQueueFull);
+        }
+    }
+
+    /// Whether a handshake that has begun has a datagram waiting for [`Self::start_handshake`].
+    pub(in crate::partition) fn has_sequels(&self) -> bool {
+        self.intake.sequels.len() > 0
+    }
+
     /// This partition's share of the endpoint's unfinished handshakes.
     fn handshakes_max(&self) -> usize {
         (self.endpoint.config().handshakes_max as usize).div_ceil(self.endpoint.partitions())
@@ -187,14 +203,23 @@ impl Partition {
 
     /// How many incoming connections' datagrams wait for [`Self::start_handshake`].
     pub fn handshakes_waiting(&self) -> usize {
-        self.intake.waiting.len()
+        self.intake.waiting.len() + self.intake.sequels.len()
     }
 
     /// Does the TLS work of the oldest waiting incoming connection, or returns false if there is none. The caller
     /// limits this, and the partition turns incoming connections away when they have had to wait too long.
     pub fn start_handshake(&mut self, now: Instant, out: &mut Outbox) -> bool {
         self.advance_to(now);
-        let Some((since, flight)) = self.intake.waiting.pop() else { return false };
+        let Intake { waiting, sequels, .. } = &mut self.intake;
+        // A take-over holds new handshakes back, and waits for those that have begun.
+        let newcomer = waiting.oldest().filter(|_| now >= waiting.held_until);
+        if sequels.oldest().is_some_and(|since| newcomer.is_none_or(|newcomer| since <= newcomer))
+            && let Some(Sequel { key, id, datagram: OwnedDatagram { mut bytes, route, ecn }, .. }) = sequels.pop()
+        {
+            self.deliver(key, &mut Incoming { bytes: &mut bytes, route, ecn }, id);
+            return true;
+        }
+        let Some((since, flight)) = newcomer.and_then(|_| waiting.pop()) else { return false };
         // It may have given up. If not, a refusal spares it seconds of backoff.
         if now - since > RUSH + REFUSE_AFTER {
             self.cx.metrics.count(Metric::HandshakesShed);

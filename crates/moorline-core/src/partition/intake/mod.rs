@@ -5,6 +5,7 @@
 mod admission;
 mod resets;
 mod routing;
+mod sequels;
 mod unknown_secrets;
 mod waiting;
 
@@ -14,6 +15,7 @@ use std::collections::VecDeque;
 
 pub(super) struct Intake {
     waiting: waiting::Waiting,
+    sequels: sequels::Sequels,
     /// Oldest first.
     begun: VecDeque<admission::Begun>,
     reset_limiter: resets::ResetLimiter,
@@ -26,6 +28,7 @@ impl Intake {
     pub fn new(salt: u64) -> Self {
         Self {
             waiting: waiting::Waiting::default(),
+            sequels: Default::default(),
             begun: VecDeque::new(),
             reset_limiter: resets::ResetLimiter::new(salt),
             rush_until: Instant::default(),
@@ -38,8 +41,9 @@ impl Intake {
         self.waiting.held_until = until;
     }
 
-    /// Takes the datagrams of the incoming connections whose TLS work has not begun.
+    /// Takes the datagrams of the incoming connections that wait for TLS work.
     pub fn take_waiting(&mut self, into: &mut Vec<OwnedDatagram>) {
+        into.extend(std::iter::from_fn(|| self.sequels.pop()).map(|sequel| sequel.datagram));
         into.extend(std::iter::from_fn(|| self.waiting.pop()).flat_map(|(_, flight)| flight).map(|(_, owned)| owned));
     }
 }

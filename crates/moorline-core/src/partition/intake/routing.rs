@@ -55,6 +55,9 @@ impl Partition {
             let (gateway, mut is_deferred) = (self.cx.keys.gateway(), [false; DECODED_TOGETHER]);
             for (index, datagram) in batch.iter().enumerate() {
                 let Some(id) = ids[index].filter(|id| id.gateway == gateway) else { continue };
+                if self.is_sequel(key_of(id), datagram) {
+                    continue;
+                }
                 let defer = |position: &mut _| self.connections.defer(&self.cx, *position, datagram, id);
                 is_deferred[index] = positions[index].take_if(defer).is_some();
             }
@@ -78,7 +81,7 @@ impl Partition {
 
     fn route(&mut self, datagram: &mut Incoming<'_>, id: Option<IdContents>, out: &mut Outbox) {
         let ours = id.filter(|id| id.gateway == self.cx.keys.gateway());
-        if ours.is_some_and(|id| self.deliver(key_of(id), datagram, Some(id))) {
+        if ours.is_some_and(|id| self.deliver_or_queue(key_of(id), datagram, Some(id))) {
             return;
         }
         let may_be_reset = self.offer_as_reset(datagram);
@@ -95,7 +98,7 @@ impl Partition {
             }
             (Some(Header::Long { kind: LongType::Initial, destination, .. }), _) => {
                 let known = self.cx.handshakes.get(&(datagram.route.remote, destination)).copied();
-                if !known.is_some_and(|key| self.deliver(key, datagram, None)) {
+                if !known.is_some_and(|key| self.deliver_or_queue(key, datagram, None)) {
                     self.on_initial(datagram, out);
                 }
             }
@@ -106,6 +109,22 @@ impl Partition {
             (Some(Header::Short { destination }), None) if self.tls.is_some() => self.drop_undecodable(destination),
             _ => self.cx.metrics.count(Metric::DroppedUnroutable),
         }
+    }
+
+    #[inline]
+    fn deliver_or_queue(&mut self, key: Key, datagram: &mut Incoming<'_>, id: Option<IdContents>) -> bool {
+        if self.is_sequel(key, datagram) {
+            self.queue_sequel(key, datagram, id);
+            return true;
+        }
+        self.deliver(key, datagram, id)
+    }
+
+    /// Whether it has a long header, and may set off TLS work here.
+    #[inline]
+    fn is_sequel(&self, key: Key, datagram: &Incoming<'_>) -> bool {
+        datagram.bytes[0] & 0x80 != 0
+            && self.connections.get(key.slot).is_some_and(|it| it.key == key && it.has_tls_work_ahead(datagram.route))
     }
 
     /// Returns false if the connection does not exist.

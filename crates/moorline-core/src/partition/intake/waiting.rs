@@ -53,6 +53,10 @@ impl Waiting {
         self.datagrams += 1;
     }
 
+    pub fn oldest(&self) -> Option<Instant> {
+        self.places.front().map(|place| place.since)
+    }
+
     /// When the oldest incoming connection came, and all that it has sent.
     pub fn pop(&mut self) -> Option<(Instant, Vec<(InitialHeader, OwnedDatagram)>)> {
         let place = self.places.pop_front()?;

@@ -96,6 +96,9 @@ pub struct Worker {
     socket: SocketIo,
     handshake_socket: SocketIo,
     outbox: Outbox,
+    /// What a server sends to addresses that may be unproved. It leaves by the handshake socket, since a datagram for a
+    /// neighbour that does not answer takes room in its socket for seconds (Rule 5).
+    answers: Outbox,
     replay: Option<Replay>,
     rebinder: Option<Rebinder>,
     stealing: Option<SendStealing>,
@@ -133,6 +136,7 @@ impl Worker {
             socket: SocketIo::new(SocketId::ESTABLISHED),
             handshake_socket: SocketIo::new(SocketId::HANDSHAKE),
             outbox: Outbox::default(),
+            answers: Outbox::default(),
             replay: None,
             stealing: None,
             standstill: None,
@@ -216,6 +220,7 @@ impl Worker {
         catch_unwind(AssertUnwindSafe(|| self.run_stage(edge))).unwrap_or_else(|_| {
             self.partition.metrics().count(Metric::Panics);
             self.outbox.clear();
+            self.answers.clear();
             self.stage = Stage::Receive;
             if self.is_stopping { Next::Stopped } else { Next::Pause(edge.clock.now() + RETRY) }
         })
@@ -259,6 +264,7 @@ impl Worker {
         if self.socket.resume(edge.io, self.partition.metrics()) {
             self.last_unblocked = self.now;
         }
+        self.handshake_socket.resume(edge.io, self.partition.metrics());
         // First, so that a phone's Finished is read before the data that it sent next.
         self.round.handshakes_drained = self.drain_handshakes(edge);
         self.round.established_drained = self.drain_established(edge);
@@ -269,7 +275,7 @@ impl Worker {
         let end = self.now + SLICE;
         self.partition.set_socket_wait(self.socket_wait());
         for _ in 0..BATCHES_MAX {
-            if !self.handshake_socket.receive(self.now, edge.io, &mut self.partition, &mut self.outbox) {
+            if !self.handshake_socket.receive(self.now, edge.io, &mut self.partition, &mut self.answers) {
                 return true;
             }
             self.now = edge.clock.now();
@@ -288,7 +294,7 @@ impl Worker {
         for _ in 0..BATCHES_MAX {
             self.meter.note_wait(self.socket_wait());
             self.partition.set_socket_wait(self.socket_wait());
-            let more = self.socket.receive(self.now, edge.io, &mut self.partition, &mut self.outbox);
+            let more = self.socket.receive(self.now, edge.io, &mut self.partition, &mut self.answers);
             let began = std::mem::replace(&mut self.now, edge.clock.now());
             self.last_read = self.now;
             if !more {
@@ -330,7 +336,7 @@ impl Worker {
         match tier {
             _ if self.withholds_turns() => false,
             Tier::Flows(class) => self.partition.waiting_since(class).is_some(),
-            Tier::Handshakes if self.now < self.handshakes_held_until => false,
+            Tier::Handshakes if self.now < self.handshakes_held_until && !self.partition.has_sequels() => false,
             Tier::Handshakes => self.partition.handshakes_waiting() > 0 && self.now >= self.imposed.next_handshake,
         }
     }
@@ -387,7 +393,7 @@ impl Worker {
     /// New TLS work, and the turns that send its first flights.
     fn start_handshakes(&mut self, edge: &mut Edge<'_>) {
         let end = self.now + SLICE;
-        while self.now < end && self.imposed.start_handshake(self.now, &mut self.partition, &mut self.outbox) {
+        while self.now < end && self.imposed.start_handshake(self.now, &mut self.partition, &mut self.answers) {
             self.now = edge.clock.now();
         }
         self.serve(Class::Light, edge);
@@ -415,7 +421,8 @@ impl Worker {
         }
         if finished && self.is_stopping {
             self.last_flush_ends = self.last_flush_ends.min(self.now + LAST_FLUSH);
-            let may_wait = self.socket.is_blocked() && self.now < self.last_flush_ends;
+            let is_blocked = self.socket.is_blocked() || self.handshake_socket.is_blocked();
+            let may_wait = is_blocked && self.now < self.last_flush_ends;
             return if may_wait { Next::Pause(self.now + MILLISECOND) } else { Next::Stopped };
         }
         if self.round.caught_up {
@@ -444,6 +451,7 @@ impl Worker {
             Rest::Pause(_) | Rest::Skip if self.steal(edge) => {}
             Rest::Pause(pause) => return Next::Pause(self.deadline().min(self.now + pause)),
             Rest::Sleep if self.partition.prepare_to_sleep() => return Next::Sleep(self.deadline()),
+            Rest::Sleep if self.withholds_turns() => return Next::Sleep(self.deadline().min(self.now + SLICE)),
             Rest::Sleep if self.now < self.handshakes_held_until => {
                 return Next::Pause(self.deadline().min(self.now + SLICE));
             }
@@ -481,6 +489,7 @@ impl Worker {
     }
 
     fn flush(&mut self, edge: &mut Edge<'_>) {
+        self.send_answers(edge);
         self.change_socket(edge);
         // What a blocked socket holds must not be overtaken.
         let served_to =
@@ -489,6 +498,16 @@ impl Worker {
         match &self.stealing {
             Some(stealing) => stealing.flush(self.now, served_to, &mut self.outbox, send),
             None => send(&mut self.outbox),
+        }
+    }
+
+    /// A client has only the one socket.
+    fn send_answers(&mut self, edge: &mut Edge<'_>) {
+        if self.rebinder.is_none() {
+            self.outbox.move_handshakes_to(&mut self.answers);
+            self.handshake_socket.send(edge.io, &mut self.answers, self.partition.metrics());
+        } else if !self.answers.is_empty() {
+            self.outbox.append(&mut self.answers);
         }
     }
 
@@ -527,7 +546,7 @@ impl Worker {
         Traffic {
             datagrams_in: established.datagrams_in + handshake.datagrams_in,
             bytes_in: established.bytes_in + handshake.bytes_in,
-            ..established
+            transmits_out: established.transmits_out + handshake.transmits_out,
         }
     }
 }

@@ -1,0 +1,52 @@
+//! The later datagrams of handshakes that have begun, while they can still set off TLS work: the rest of a ClientHello,
+//! a second one, or a client's certificate. They share the time of new handshakes (Rule 5), and need no new verdict.
+
+use crate::Instant;
+use crate::connection::OwnedDatagram;
+use crate::endpoint::Key;
+use crate::keys::IdContents;
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, VecDeque};
+
+pub(super) struct Sequel {
+    pub since: Instant,
+    pub key: Key,
+    pub id: Option<IdContents>,
+    pub datagram: OwnedDatagram,
+}
+
+#[derive(Default)]
+pub(super) struct Sequels {
+    queue: VecDeque<Sequel>,
+    by_slot: HashMap<u32, usize>,
+}
+
+impl Sequels {
+    pub fn len(&self) -> usize {
+        self.queue.len()
+    }
+
+    pub fn held_for(&self, key: Key) -> usize {
+        self.by_slot.get(&key.slot).copied().unwrap_or(0)
+    }
+
+    pub fn oldest(&self) -> Option<Instant> {
+        self.queue.front().map(|sequel| sequel.since)
+    }
+
+    pub fn push(&mut self, sequel: Sequel) {
+        *self.by_slot.entry(sequel.key.slot).or_default() += 1;
+        self.queue.push_back(sequel);
+    }
+
+    pub fn pop(&mut self) -> Option<Sequel> {
+        let sequel = self.queue.pop_front()?;
+        if let Entry::Occupied(mut held) = self.by_slot.entry(sequel.key.slot) {
+            *held.get_mut() -= 1;
+            if *held.get() == 0 {
+                held.remove();
+            }
+        }
+        Some(sequel)
+    }
+}
