@@ -1,5 +1,6 @@
 //! What a server's hand-over thread and the application's side of it tell each other.
 
+use bytes::Bytes;
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
@@ -31,7 +32,7 @@ pub(crate) struct Succession {
     can_end: OnceLock<Arc<AtomicBool>>,
     annex: OnceLock<Weak<dyn Annex>>,
     /// A predecessor's.
-    pub attachments: Mutex<Vec<Vec<u8>>>,
+    pub attachments: Mutex<Vec<Bytes>>,
 }
 
 #[cfg_attr(not(target_os = "linux"), allow(dead_code, reason = "take-over needs Linux"))]

@@ -4,7 +4,7 @@
 
 use crate::sync::lock;
 use crate::{Charge, ReadError};
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use std::collections::VecDeque;
 use std::mem::take;
 use std::sync::Mutex;
@@ -37,6 +37,8 @@ struct State {
 
 #[derive(Default)]
 struct Rare {
+    /// A predecessor's, which come next. Each copy of the connection shares them.
+    restored: VecDeque<Bytes>,
     later: VecDeque<BytesMut>,
     error: Option<ReadError>,
     /// Keeps unread bytes within the memory budget after the connection, which counted them, has ended.
@@ -63,9 +65,18 @@ impl Inbox {
         Self(Mutex::new(State { debt_max: (stream_window / 4).max(1), ..State::default() }))
     }
 
-    pub fn holding(Contents { unread, owed, prepaid, end }: Contents, stream_window: u32) -> Self {
+    /// The credit for `head`, which comes before the contents, has been returned.
+    pub fn holding(
+        mut head: VecDeque<Bytes>,
+        Contents { unread, owed, prepaid, end }: Contents,
+        stream_window: u32,
+    ) -> Self {
         let inbox = Self::new(stream_window);
         inbox.update(|state| {
+            let prepaid = prepaid + head.iter().map(Bytes::len).sum::<usize>() as u32;
+            if let Some(first) = head.pop_front() {
+                (state.first, state.rare.get_or_insert_default().restored) = (first.into(), head);
+            }
             unread.chunks(CHUNK_SIZE).for_each(|chunk| state.append(chunk));
             (state.owed, state.prepaid, state.has_ended) = (owed, prepaid, end.is_some());
             end.and_then(Result::err).into_iter().for_each(|error| state.fail(error));
@@ -75,7 +86,7 @@ impl Inbox {
 
     pub fn contents(&self) -> Contents {
         let state = lock(&self.0);
-        let unread = Vec::from_iter([&state.first].into_iter().chain(state.later()).map(|chunk| &chunk[..])).concat();
+        let unread = Vec::from_iter(state.chunks()).concat();
         Contents { unread, owed: state.owed, prepaid: state.prepaid, end: state.end() }
     }
 
@@ -144,7 +155,7 @@ impl Inbox {
             charge.reduce(len as usize);
         }
         if state.first.is_empty() {
-            state.first = state.rare.as_mut().and_then(|rare| rare.later.pop_front()).unwrap_or_default();
+            state.first = state.rare.as_mut().and_then(|rare| rare.next_chunk()).unwrap_or_default();
         }
         // Bytes count against the memory budget until their credit is returned, so an empty inbox leaves no debt.
         let credit = if state.first.is_empty() || state.owed >= state.debt_max { take(&mut state.owed) } else { 0 };
@@ -168,16 +179,30 @@ impl Inbox {
     }
 }
 
+impl Rare {
+    fn next_chunk(&mut self) -> Option<BytesMut> {
+        self.restored.pop_front().map(BytesMut::from).or_else(|| self.later.pop_front())
+    }
+}
+
 impl State {
     fn later(&self) -> impl Iterator<Item = &BytesMut> {
         self.rare.iter().flat_map(|rare| &rare.later)
     }
 
     fn unread(&self) -> usize {
-        self.first.len() + self.later().map(BytesMut::len).sum::<usize>()
+        self.chunks().map(<[u8]>::len).sum()
+    }
+
+    fn chunks(&self) -> impl Iterator<Item = &[u8]> {
+        let restored = self.rare.iter().flat_map(|rare| &rare.restored).map(|chunk| &chunk[..]);
+        [&self.first[..]].into_iter().chain(restored).chain(self.later().map(|chunk| &chunk[..]))
     }
 
     fn append(&mut self, data: &[u8]) {
+        if let Some(rare) = self.rare.as_mut().filter(|rare| !rare.restored.is_empty() && rare.later.is_empty()) {
+            return rare.later.extend((!data.is_empty()).then(|| data.into()));
+        }
         let last = self.rare.as_mut().and_then(|rare| rare.later.back_mut()).unwrap_or(&mut self.first);
         if last.is_empty() {
             // An exact fit becomes `Bytes` with no second allocation.

@@ -78,10 +78,10 @@ impl RecvStream {
         let all = Arc::default();
         carried.on_gathering(self.id, &all);
         while let Some(chunk) = self.recv().await? {
-            append(&mut lock(&all), &chunk, limit)?;
-            self.hold.carried().inspect(|carried| carried.on_changed(&self.hold.connection));
+            append(&mut lock(&all).bytes, &chunk, limit)?;
+            self.hold.carried().inspect(|carried| carried.on_gathered(&self.hold.connection, &all));
         }
-        Ok(std::mem::take(&mut lock(&all)))
+        Ok(std::mem::take(&mut lock(&all).bytes))
     }
 
     /// Waits for the stream's end without reading: the code if the peer resets it, or `None` once all of it has arrived.

@@ -8,7 +8,7 @@ use std::fmt;
 use std::future::poll_fn;
 use std::io::IoSlice;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
 /// The sending half of a stream. Only [`Self::finish`] ends it cleanly: dropping it before that
 /// resets it, with [`dropped_code`](crate::TransportConfig::dropped_code).
@@ -55,20 +55,28 @@ impl SendStream {
             if data.is_empty() {
                 return Ok(());
             }
-            amid = amid.or_else(|| AmidSendAll::new(&self.hold, self.id()));
+            self.mark(&mut amid, true);
         }
     }
 
-    /// Sends all of `data` without copying it. Cancel-safe: what was not taken is left in `data`.
+    /// Sends all of `data` without copying it. Cancel-safe: what was not taken is left in `data`. That does not pass in a
+    /// [take-over](crate::ListenerOptions::carry_over), so one in the middle of this resets the stream.
     pub fn send_bytes(&mut self, data: &mut Bytes) -> impl Future<Output = Result<(), SendError>> {
-        poll_fn(|context| {
-            loop {
-                ready!(self.poll_send_buf(context, data))?;
-                if data.is_empty() {
-                    return Poll::Ready(Ok(()));
+        let (len, mut amid) = (data.len(), None);
+        poll_fn(move |context| {
+            let outcome = loop {
+                match self.poll_send_buf(context, data) {
+                    Poll::Ready(Ok(_)) if !data.is_empty() => {}
+                    outcome => break outcome.map_ok(drop),
                 }
-            }
+            };
+            self.mark(&mut amid, outcome.is_pending() && data.len() < len);
+            outcome
         })
+    }
+
+    fn mark(&self, amid: &mut Option<AmidSendAll>, is_amid: bool) {
+        *amid = amid.take().filter(|_| is_amid).or_else(|| is_amid.then(|| AmidSendAll::new(&self.hold, self.id()))?);
     }
 
     /// [`Self::send`] for bytes in several pieces. It joins what it takes, so a head and its body share a packet.
@@ -91,9 +99,16 @@ impl SendStream {
     }
 
     /// Sends all of `data` and finishes the stream, with the end in the packet of the last bytes. `head.chain(body)`
-    /// gives it several pieces. Cancel-safe if `data` is a reference: what was not taken is left there.
+    /// gives it several pieces. Cancel-safe if `data` is a reference: what was not taken is left there. A
+    /// [take-over](crate::ListenerOptions::carry_over) in the middle of it resets the stream.
     pub async fn send_last(&mut self, mut data: impl Buf) -> Result<(), SendError> {
-        poll_fn(|context| self.poll_send_last(context, &mut data)).await
+        let (len, mut amid) = (data.remaining(), None);
+        poll_fn(|context| {
+            let outcome = self.poll_send_last(context, &mut data);
+            self.mark(&mut amid, outcome.is_pending() && data.remaining() < len);
+            outcome
+        })
+        .await
     }
 
     /// [`Self::send_last`] for hand-written futures.

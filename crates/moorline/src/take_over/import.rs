@@ -5,10 +5,12 @@ use super::patiently;
 use super::pieces::{Pieces, wipe};
 use super::workers::Workers;
 use crate::Server;
+use crate::succession::Succession;
 use crate::sync::lock;
 use moorline_core::take_over::{Sorter, Unfit};
 use moorline_io::{Line, Message, SystemClock, WorkerSockets, now};
 use std::io;
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 
 /// Beyond this many shares for each worker, the line is left unread, which slows the copying.
@@ -28,7 +30,7 @@ pub(super) struct Import {
     /// Shares that have been given out, and not yet imported.
     pending: usize,
     pub connections: usize,
-    attachments: Vec<Vec<u8>>,
+    succession: Arc<Succession>,
     is_committed: bool,
 }
 
@@ -36,6 +38,7 @@ impl Import {
     /// The workers must have taken no step yet.
     pub fn new(server: &Server, version: u32) -> Self {
         let (workers, sorter) = (Workers::of(server), Sorter::new(server.endpoint().clone(), version));
+        lock(&server.succession.attachments).clear();
         let chunks = sorter.chunks();
         workers.tell_all(|worker, _| worker.await_commit(now(), chunks));
         let pieces = Pieces::default();
@@ -48,7 +51,7 @@ impl Import {
             outcomes: channel(),
             pending: 0,
             connections: 0,
-            attachments: Vec::new(),
+            succession: server.succession.clone(),
             is_committed: false,
         }
     }
@@ -67,7 +70,8 @@ impl Import {
                     sorted.map_err(unfit)?;
                     self.give(SHARES_AHEAD * self.workers.len())?;
                 }
-                ATTACHMENT => self.attachments.push(message.body),
+                ATTACHMENT if self.succession.annex().is_none() => {}
+                ATTACHMENT => lock(&self.succession.attachments).push(message.body.into()),
                 END_OF_ROUND => {
                     let is_last = message.body.first() == Some(&1);
                     self.end_round(is_last)?;
@@ -113,7 +117,6 @@ impl Import {
     }
 
     pub fn commit(&mut self, frozen_at: moorline_core::Instant, sockets: Vec<WorkerSockets>, server: &Server) {
-        *lock(&server.succession.attachments) = std::mem::take(&mut self.attachments);
         server.endpoint().begin_accepting();
         for (index, sockets) in sockets.into_iter().enumerate() {
             self.workers.ask(index, &channel().0, move |worker, io| {

@@ -20,14 +20,21 @@ struct Scene {
     listeners: Vec<Listener>,
     _client: Client,
     phone: Connection,
+    changed_in_pause: Arc<Mutex<Option<Connection>>>,
 }
 
 impl Scene {
     async fn new() -> (Self, Connection) {
-        let (listener, client) = (listen(ANY_PORT), client().bind(ANY_PORT).unwrap());
+        let changed_in_pause = Arc::new(Mutex::new(None::<Connection>));
+        let in_pause = changed_in_pause.clone();
+        let save = move || {
+            in_pause.lock().unwrap().iter().for_each(|connection| connection.save("late"));
+            Vec::new()
+        };
+        let (listener, client) = (listen_saving(ANY_PORT, save), client().bind(ANY_PORT).unwrap());
         let phone = client.connect(listener.local_addr(), "localhost").await.unwrap();
         let connection = listener.accept().await.unwrap();
-        (Self { listeners: vec![listener], _client: client, phone }, connection)
+        (Self { listeners: vec![listener], _client: client, phone, changed_in_pause }, connection)
     }
 
     fn deploy(&mut self) -> Connection {
@@ -74,6 +81,61 @@ async fn a_stream_in_the_middle_of_send_all_is_reset_and_one_that_is_past_it_goe
     assert_eq!(patiently(cut.received_reset()).await, Ok(Some(code)));
     past.send_last(&b"end"[..]).await.unwrap();
     assert!(patiently(whole).await.unwrap().unwrap() == [&head[..], b"end"].concat());
+}
+
+/// Starts a long answer in a task, replaces the server before the phone reads, and returns how the phone's stream ends
+/// once a new task has sent the answer again.
+async fn answer_twice<F: Future + Send + 'static>(answer: fn(SendStream, Bytes) -> F) -> Result<usize, RecvToEndError>
+where
+    F::Output: Send,
+{
+    let ((mut scene, connection), bytes) = (Scene::new().await, Bytes::from(pattern(4_000_000)));
+    tokio::spawn(connection.pausable(answer(connection.open_uni().await.unwrap(), bytes.clone())));
+    let mut recv = scene.phone.accept_uni().await.unwrap();
+    let connection = scene.deploy();
+    tokio::spawn(answer(connection.restored_uni().remove(0), bytes));
+    patiently(recv.recv_to_end(usize::MAX)).await.map(|read| read.len())
+}
+
+#[tokio::test]
+async fn a_stream_in_the_middle_of_send_last_or_send_bytes_is_reset() {
+    let reset = Err(ReadError::Reset(TransportConfig::default().dropped_code).into());
+    assert_eq!(answer_twice(|mut send, bytes| async move { send.send_last(bytes).await }).await, reset);
+    let by_reference =
+        |mut send: SendStream, mut bytes| async move { send.send_bytes(&mut bytes).await.and_then(|()| send.finish()) };
+    assert_eq!(answer_twice(by_reference).await, reset);
+}
+
+#[cfg(feature = "tokio")]
+#[tokio::test]
+#[should_panic(expected = "bytes were repeated")]
+async fn a_stream_in_the_middle_of_tokios_write_all_repeats_nothing() {
+    use tokio::io::AsyncWriteExt;
+    let read =
+        answer_twice(|mut send, bytes| async move { send.write_all(&bytes).await.map(|()| send.finish()) }).await;
+    assert!(read.is_err() || read == Ok(4_000_000), "bytes were repeated: {read:?}");
+}
+
+#[tokio::test]
+async fn a_long_recv_to_end_is_not_copied_in_the_freeze() {
+    const LEN: usize = 200 << 20;
+    let ((mut scene, connection), piece) = (Scene::new().await, Bytes::from(pattern(1 << 20)));
+    let mut send = scene.phone.open_uni().await.unwrap();
+    let read = |connection: Connection| {
+        let read =
+            async move |connection: Connection| connection.accept_uni().await.unwrap().recv_to_end(usize::MAX).await;
+        tokio::spawn(connection.clone().pausable(read(connection)))
+    };
+    read(connection.clone());
+    for _ in 0..LEN >> 20 {
+        patiently(send.send_bytes(&mut piece.clone())).await.unwrap();
+    }
+    // A change in the pause has the connection copied in the freeze.
+    *scene.changed_in_pause.lock().unwrap() = Some(connection);
+    let reader = read(scene.deploy());
+    send.finish().unwrap();
+    let read = patiently(reader).await.unwrap().unwrap();
+    assert!(read.len() == LEN && read.chunks(1 << 20).all(|it| it == piece));
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
 //! What a connection keeps for a take-over, beside its inboxes.
 
 use super::Gate;
+use super::gathered::Gathered;
 use super::record::{self, News, StreamRecord};
 use crate::handles::inbox::{Contents, Inbox};
 use crate::handles::shared::{Halves, Shared};
@@ -56,7 +57,7 @@ struct Note {
     /// The bridge's, once the connection has ended.
     inbox: Option<Arc<Inbox>>,
     /// What a `recv_to_end` has read so far.
-    gathered: Weak<Mutex<Vec<u8>>>,
+    gathered: Weak<Mutex<Gathered>>,
     is_amid_send_all: bool,
 }
 
@@ -67,19 +68,18 @@ impl Note {
         Self { is_sending, is_reading, holds_sender: is_sending, holds_receiver: is_reading, ..Self::default() }
     }
 
-    /// What a new task has yet to read. `live` is the bridge's inbox.
-    fn contents(&self, live: Option<&Arc<Inbox>>) -> Contents {
+    /// What a new task has yet to read, and the attachments that come before it. `live` is the bridge's inbox.
+    fn contents(&self, live: Option<&Arc<Inbox>>, version: u32) -> (Contents, Vec<u32>) {
         let Some(inbox) = live.or(self.inbox.as_ref()).filter(|_| self.is_reading) else {
-            return Contents { end: self.read_end.as_deref().cloned(), ..Contents::default() };
+            return (Contents { end: self.read_end.as_deref().cloned(), ..Contents::default() }, Vec::new());
         };
-        let mut contents = inbox.contents();
-        if let Some(gathered) = self.gathered.upgrade() {
-            let gathered = lock(&gathered);
-            contents.unread.splice(..0, gathered.iter().copied());
-            // Their credit was returned, or is owed.
-            contents.prepaid += gathered.len() as u32;
-        }
-        contents
+        let (mut contents, gathered) = (inbox.contents(), self.gathered.upgrade().unwrap_or_default());
+        let gathered = lock(&gathered);
+        let (attached, rest) = gathered.split(version);
+        contents.unread.splice(..0, rest.iter().copied());
+        // Their credit was returned, or is owed.
+        contents.prepaid += rest.len() as u32;
+        (contents, attached.to_vec())
     }
 
     /// A stream that has ended still counts, since its task may not have acted on what it has read.
@@ -147,8 +147,13 @@ impl Carried {
     }
 
     /// The bytes pass as unread, for as long as the caller has them.
-    pub fn on_gathering(&self, stream: StreamId, gathered: &Arc<Mutex<Vec<u8>>>) {
+    pub fn on_gathering(&self, stream: StreamId, gathered: &Arc<Mutex<Gathered>>) {
         self.update(stream, |note| note.gathered = Arc::downgrade(gathered));
+    }
+
+    pub fn on_gathered(&self, connection: &ConnectionRef, gathered: &Arc<Mutex<Gathered>>) {
+        self.gate.gatherings.on_grown(gathered);
+        self.on_changed(connection);
     }
 
     pub(super) fn set_amid_send_all(&self, stream: StreamId, is_amid: bool) {
@@ -207,9 +212,11 @@ impl Carried {
         let version = self.gate.succession.version();
         record::put_head(out, version, &notes.saved, &News { silent_since, path_changes, datagrams, outcomes });
         for (&id, note @ &Note { is_sending, is_reading, group, .. }) in &notes.streams {
-            let (saved, inbox, is_cut) = (note.saved.clone(), note.contents(inboxes.get(&id)), note.is_amid_send_all);
+            let (saved, is_cut) = (note.saved.clone(), note.is_amid_send_all);
+            let (inbox, attached) = note.contents(inboxes.get(&id), version);
             let send_end = note.send_end.as_deref().cloned();
-            StreamRecord { id, is_reading, is_sending, group, saved, inbox, is_cut, send_end }.put(out, version);
+            StreamRecord { id, is_reading, is_sending, group, saved, inbox, is_cut, send_end, attached }
+                .put(out, version);
         }
     }
 
@@ -217,7 +224,7 @@ impl Carried {
     pub fn restore(&self, shared: &Shared, turn: &mut Turn<'_>, record: &[u8]) -> Option<Inboxes> {
         self.restore_with(shared, &turn.handle(), turn.config().stream_window, None, record, |stream| {
             if stream.is_cut {
-                tracing::warn!(stream = %stream.id, "a take-over came in the middle of `send_all`, so the stream is reset");
+                tracing::warn!(stream = %stream.id, "a take-over came in the middle of a call that sends in parts, so the stream is reset");
                 turn.reset(stream.id, turn.config().dropped_code);
             }
             let mut writer = if stream.is_sending { turn.writer(stream.id) } else { Err(SendError::NotOpen) };
@@ -263,7 +270,7 @@ impl Carried {
         drop(state);
         for stream in streams {
             let (writer, member) = sending_half(&stream);
-            let StreamRecord { id, is_reading, is_sending, group, saved, mut inbox, send_end, .. } = stream;
+            let StreamRecord { id, is_reading, is_sending, group, saved, mut inbox, send_end, attached, .. } = stream;
             let writer = match (writer, &send_end) {
                 (_, Some(outcome)) => {
                     let (writer, end) = StreamWriter::detached(connection.clone(), id, outcome.is_err());
@@ -288,7 +295,9 @@ impl Carried {
             let note =
                 Note { saved, is_sending, send_end, read_end, is_reading, group, member, ..Note::new(id, is_ours) };
             notes.streams.insert(id, note);
-            let inbox = Arc::new(Inbox::holding(inbox, stream_window));
+            let attachment = |&number: &u32| lock(&self.gate.succession.attachments).get(number as usize).cloned();
+            let head = attached.iter().map(attachment).collect::<Option<_>>()?;
+            let inbox = Arc::new(Inbox::holding(head, inbox, stream_window));
             inboxes.extend(is_reading.then(|| (id, inbox.clone())));
             let halves = Halves { id, writer: writer.map_err(Box::new), inbox: Some(inbox) };
             if is_ours {

@@ -37,11 +37,13 @@ impl EndedConnections {
 
 impl Annex for Gate {
     fn copy_ahead(&self, send: &mut dyn FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
+        // An ended connection's record may refer to these.
+        let first = self.gatherings.copy_ahead(send)?;
         let number = |(entry, number): (&mut Entry, u32)| {
             entry.attachment = Some(number);
             entry.shared.clone()
         };
-        let numbered = Vec::from_iter(lock(&self.ended.0).iter_mut().zip(0..).map(number));
+        let numbered = Vec::from_iter(lock(&self.ended.0).iter_mut().zip(first..).map(number));
         numbered.iter().try_for_each(|shared| {
             let mut out = Vec::new();
             if let Some((ended, handles)) = shared.upgrade().and_then(|shared| save_one(&shared)) {
@@ -80,7 +82,7 @@ pub(in crate::handles) fn restore(
     endpoint: &Endpoint,
     gate: Option<&Arc<Gate>>,
     saved: Bytes,
-    attachments: &[Vec<u8>],
+    attachments: &[Bytes],
 ) -> (Bytes, Vec<Connection>) {
     // A predecessor on handlers writes only its own bytes.
     let Some((application, all)) = record::read_listener(&saved, attachments) else { return (saved, Vec::new()) };

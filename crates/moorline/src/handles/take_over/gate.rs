@@ -1,6 +1,7 @@
 //! Pausing an application between the polls of its tasks.
 
 use super::ended::EndedConnections;
+use super::gathered::Gatherings;
 use crate::succession::Succession;
 use crate::sync::lock;
 use moorline_core::take_over::STEP_MAX;
@@ -20,6 +21,7 @@ pub(in crate::handles) struct Gate {
     state: AtomicUsize,
     waiting: Mutex<Vec<Waker>>,
     pub ended: EndedConnections,
+    pub(super) gatherings: Gatherings,
     pub succession: Arc<Succession>,
 }
 

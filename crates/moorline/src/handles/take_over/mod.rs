@@ -7,6 +7,7 @@
 mod carried;
 mod ended;
 mod gate;
+mod gathered;
 mod record;
 
 pub(super) use carried::Carried;
@@ -86,7 +87,7 @@ impl RecvStream {
     }
 }
 
-/// Marks a stream that has taken a part of a `send_all`. A new task would repeat that part or leave out the rest.
+/// Marks a stream that has taken a part of one call's bytes, while that call waits. A new task would repeat that part or leave out the rest.
 pub(super) struct AmidSendAll(Arc<Hold>, StreamId);
 
 impl AmidSendAll {

@@ -6,7 +6,8 @@
 //!
 //! From version 2 of a take-over it begins with `hnd2`. The application's bytes are followed by *bytes* of notes, in the
 //! core's forms: since when the peer is silent, the unread changes of path, the unread datagrams, and their unread outcomes.
-//! Each stream ends with *bytes* of notes too: whether a `send_all` was under way (1), and the sending half's outcome.
+//! Each stream ends with *bytes* of notes too: whether a `send_all` was under way (1), the sending half's outcome,
+//! and as *bytes* the numbers (4 each) of the attachments that come before the unread bytes, and whose credit is paid.
 //! A reader ignores what follows the notes that it knows.
 //!
 //! A listener's is `hnd1`, the application's *bytes*, and for each connection that has ended: the core's *bytes*, and
@@ -40,6 +41,7 @@ pub(super) struct StreamRecord {
     /// It has taken a part of a `send_all`, and its task cannot know which.
     pub is_cut: bool,
     pub send_end: Option<Result<(), SendError>>,
+    pub attached: Vec<u32>,
 }
 
 /// What waits for the application, besides its streams.
@@ -107,6 +109,7 @@ impl StreamRecord {
             moorline_core::take_over::put_bytes(out, |out| {
                 out.put_u8(self.is_cut.into());
                 self.send_end.clone().map(Result::err).put(out);
+                moorline_core::take_over::put_bytes(out, |out| self.attached.iter().for_each(|&it| out.put_u32(it)));
             });
         }
     }
@@ -125,13 +128,14 @@ impl StreamRecord {
         let (saved, unread) = (Bytes::copy_from_slice(take_bytes(from)?), take_bytes(from)?.to_vec());
         let (is_reading, is_sending) = (flags & IS_READING != 0, flags & IS_SENDING != 0);
         let inbox = (prepaid as usize <= unread.len()).then_some(Contents { unread, owed, prepaid, end })?;
-        let (mut is_cut, mut send_end) = (false, None);
+        let (mut is_cut, mut send_end, mut attached) = (false, None, Vec::new());
         if version > 1 {
             let notes = &mut take_bytes(from)?;
             is_cut = notes.try_get_u8().ok()? != 0;
             send_end = <Option<Option<SendError>> as Portable>::take(notes)?.map(|error| error.map_or(Ok(()), Err));
+            attached.extend(take_bytes(notes)?.as_chunks().0.iter().map(|&number| u32::from_be_bytes(number)));
         }
-        Some(Self { id, is_reading, is_sending, group, saved, inbox, is_cut, send_end })
+        Some(Self { id, is_reading, is_sending, group, saved, inbox, is_cut, send_end, attached })
     }
 }
 
@@ -160,15 +164,15 @@ pub(super) fn put_attached(out: &mut Vec<u8>, number: u32) {
 
 type EndedRecord<'a> = (Ended, &'a [u8]);
 
-pub(super) fn read_listener<'a>(record: &'a [u8], attachments: &'a [Vec<u8>]) -> Option<(Bytes, Vec<EndedRecord<'a>>)> {
+pub(super) fn read_listener<'a>(record: &'a [u8], attachments: &'a [Bytes]) -> Option<(Bytes, Vec<EndedRecord<'a>>)> {
     let from = &mut record.strip_prefix(FORMATS[0])?;
     let (saved, mut ended) = (Bytes::copy_from_slice(take_bytes(from)?), Vec::new());
     while !from.is_empty() {
         let take_one = |from: &mut &'a [u8]| Some((Ended::read(take_bytes(from)?)?, take_bytes(from)?));
         if let Some(rest) = from.strip_prefix(&[0; 4]) {
             *from = rest;
-            // One that had been dropped is empty.
-            ended.extend(take_one(&mut &attachments.get(from.try_get_u32().ok()? as usize)?[..]));
+            // One that had been dropped is empty, and a successor that carries nothing over keeps none.
+            ended.extend(attachments.get(from.try_get_u32().ok()? as usize).and_then(|it| take_one(&mut &it[..])));
         } else {
             ended.push(take_one(from)?);
         }
@@ -211,6 +215,7 @@ mod tests {
             inbox,
             is_cut: false,
             send_end: None,
+            attached: Vec::new(),
         };
         assert_eq!((&saved[..], &streams[0]), (&b"hi"[..], &first));
         assert_eq!((streams[1].is_reading, &streams[1].inbox.end), (false, &Some(Err(ReadError::Reset(5)))));
