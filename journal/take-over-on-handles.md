@@ -56,7 +56,6 @@ not built: what they then publish or count would be lost.
 
 ## Left
 
-- `delivered` gives an error for a stream that the predecessor had finished, even if it arrived.
 - A restored connection that has ended does not count against the memory budget.
-- `send_all` and `recv_to_end` are not cancel-safe, and nothing detects a take-over in the middle of one.
+- Nothing detects a take-over in the middle of a loop outside the library, such as [tokio's `write_all`](bug-clientfixes-9-send-last.md).
 - The successor starts a task for every stream at once, and messages wait for that. It was not timed at Harbor's load.

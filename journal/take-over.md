@@ -29,6 +29,27 @@ writer. Without the second, the refusal that followed a cut commit could have co
 - **A call that is refused just before a commit that then fails** ends its connection. Its caller has dropped what it had.
 - **The restart hints' file passes on.** Writing each hint at import was 8% of the successor's work, so housekeeping rewrites them afterwards.
 
+## Version 2
+
+Testers found one fault many times: a take-over committed, and offered itself, before it was ready. Each has a file `bug-*.md`.
+Version 2 is spoken only where both processes know it, and changes four things.
+
+| | version 1 | version 2 |
+|---|---|---|
+| The commit | One message with the sockets. Whatever then failed was a crash. | The sockets are a step of the freeze. *Go* commits, and the successor answers *taken* after `on_taken_over` and before its workers start. |
+| Shared bytes | In each holder's record | Once, named by their address. Groups' full segments go ahead of the freeze in the same way. |
+| What only the handles hold | In the application's pause | Ended connections and long uploads go ahead as attachments. Outcomes and datagrams pass. |
+| Hello and offer | | A proof of the keyring, the boot clock's start, and the ends of graces |
+
+One owner is still the rule. The old process resumes after *go* only on evidence that the successor has not served: a refusal, the
+line's end, or its own shutting of the line after 10 s. It says so on the line before it resumes, and leaves if it cannot. A
+successor whose *taken* cannot be sent serves only if no such word comes, since its predecessor is then dead.
+
+The first form had no *go*, and gave the answer to the sockets the hook's 10 s ([what that did](bug-around-the-commit.md)).
+
+Ten take-overs among this version and the release with version 1, in all four pairings and with 2 to 4 workers, kept all of 8,000
+phones of `deploy.toml`, with freezes of 8 to 30 ms and a worst message of 69 ms. The host's load average was over 60 on 32 cores.
+
 ## Shortening the freeze
 
 The freeze is CPU: about 7 µs to save a connection and 15 to replace its copy, nearly all of it cache misses, on cores that both
@@ -54,7 +75,7 @@ last-level cache busy, so the gateway was 70% busy before any take-over, and sin
 | Full pace throughout | Freezes of 57 to 144 ms against 60 to 305, but messages were 120 to 190 ms late before them, against 20 to 120. Only a round's last 4,096 now go at full pace, whose gain was within the noise. |
 
 Not tried: decoding at first use, which the prototype did, and keeping a handler whose bytes have not changed. Leaving and rejoining
-groups and ticks is about a third of the successor's work. Groups' logs are copied only in the freeze, into fresh memory.
+groups and ticks is about a third of the successor's work.
 
 ## Results
 
