@@ -10,7 +10,8 @@ found the sibling.
 "does not read", although credit may be on its way.
 
 **Fix.** Urgency begins at 4 MiB whatever the limit. The small groups' rule needs a peer that has acknowledged all that it was
-sent, and given no credit, for two probe timeouts.
+sent, and given no credit, for as long as the
+budget waits: four probe timeouts, and at least a second. With two, 6 of 5,000 rooms still reset a reader whose credit was lost once.
 
 **Test.** `memory_pressure_does_not_cut_the_time_that_a_slow_path_has` and
 `a_burst_does_not_reset_a_reader_whose_credit_is_on_its_way` in `moorline-core/tests/streams/group_lag.rs`.

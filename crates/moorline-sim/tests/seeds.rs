@@ -1,6 +1,6 @@
 //! The seeds that every change must pass.
 
-use moorline_sim::{Report, run_crowd, run_seed};
+use moorline_sim::{Report, run_crowd, run_room, run_seed};
 use rayon::prelude::*;
 use std::process::Command;
 
@@ -61,6 +61,17 @@ fn crowds_of_each_kind_keep_the_bounds_on_overload() {
         "datagrams_dropped_total{cause=\"overload\"}",
     ] {
         assert!(reports.iter().any(|report| report.reached.get(event) > Some(&0)), "no crowd reached {event:?}");
+    }
+}
+
+#[test]
+fn rooms_keep_every_promise_to_each_member() {
+    let reports: Vec<_> = (0..200).into_par_iter().map(run_room).collect();
+    for (seed, report) in reports.iter().enumerate() {
+        assert_eq!(report.violation, None, "replay with `moorline-sim --room --seed {seed}`:\n{}", report.trace);
+    }
+    for event in ["a full group", "judged: a member's reset", "judged: a close of a member's connection"] {
+        assert!(reports.iter().any(|report| report.reached.get(event) > Some(&0)), "no room reached {event:?}");
     }
 }
 

@@ -1,6 +1,7 @@
 //! What a partition notes in each of its connections, so that the notes travel with a move.
 
-use crate::Instant;
+use super::Connection;
+use crate::{Instant, Micros};
 use std::num::NonZeroU16;
 
 pub(crate) struct Accounting {
@@ -18,5 +19,12 @@ pub(crate) struct Accounting {
 impl Accounting {
     pub fn new(now: Instant) -> Self {
         Self { held: 0, work: 0, work_since: now, is_placed: false, admit_max: None }
+    }
+}
+
+impl Connection {
+    /// If it can send next to nothing until its peer answers on a new path: how soon that answer can come.
+    pub fn awaited_path_rtt(&self) -> Option<Micros> {
+        (self.path.budget() != u64::MAX).then(|| self.recovery.rtt.min())
     }
 }

@@ -8,7 +8,7 @@ use super::tuning::LATE;
 use crate::connection::Use;
 use crate::driver::BATCH;
 use crate::endpoint::{GROUP_REVIEW_EVERY, Inspection, Key, Operation, SlowMembers, Subscription};
-use crate::{Endpoint, Group, Instant, Metric, Outbox, micros};
+use crate::{Endpoint, Group, Instant, Metric, Outbox, SECOND, micros};
 use std::collections::VecDeque;
 
 /// With at most 32 KiB each, this is about a slice of work.
@@ -119,8 +119,9 @@ impl Partition {
             // It gives credit for half of its window or more, for a round trip and a wait at each end of that.
             let (window, cycle) = (connection.streams.exhausted_window(stream), 2 * (wait + connection.rtt()) + LATE);
             let eager_pace = (window / 2).saturating_mul(GROUP_REVIEW_EVERY) / cycle;
-            // Credit that must be sent again comes within two probe timeouts.
-            let has_stopped = connection.streams.is_without_credit(stream, connection.patience() / 2, self.cx.now);
+            // Lost credit comes again after the peer's probe timeout, which our own delays may have stretched.
+            let has_stopped =
+                connection.streams.is_without_credit(stream, connection.patience().max(SECOND), self.cx.now);
             self.connections.inspect(key).of_member(eager_pace.try_into().unwrap_or(u32::MAX), has_stopped)
         });
     }

@@ -39,6 +39,8 @@ pub const HEAVY_FACTOR: f32 = 5.0;
 /// Turns are cut short so that every flow gets one in about this time, a sixth of P5's bound. An overload or an
 /// imbalance that lasts as long is no mere burst.
 pub const HEAVY_ROUND: Micros = 500 * MILLISECOND;
+/// A phone that has moved gets turns ahead of a long queue, but only one phone in this time.
+pub const HURRY_INTERVAL: Micros = LATE / 2;
 /// The memory of a partition's datagrams that wait unopened. It holds a round of 500,000 small ones a second.
 pub const DEFERRED_BYTES_MAX: usize = 32 << 20;
 /// Once half of that is taken, a connection may have only this many waiting: about a slice of work.

@@ -9,3 +9,4 @@ mod lateness;
 mod neighbours;
 mod overload;
 mod siblings;
+mod stalls;

@@ -67,6 +67,10 @@ impl Deferred {
         self.0.is_none()
     }
 
+    pub(super) fn last_route(&self) -> Option<Route> {
+        Some(self.0.as_ref()?.runs.last()?.origin.0)
+    }
+
     /// The memory that they take.
     pub(super) fn size(&self) -> usize {
         self.0.as_ref().map_or(0, |queue| size_of::<Queue>() + queue.records.capacity() + size_of_val(&*queue.runs))
@@ -119,9 +123,12 @@ impl Deferred {
     pub(super) fn reopen(&mut self, now: Instant) -> u64 {
         let Some(queue) = self.0.as_deref_mut() else { return 0 };
         (queue.since, queue.is_left_over) = (now, !queue.is_left_over);
-        if queue.is_left_over {
-            return 0;
-        }
+        if queue.is_left_over { 0 } else { self.keep_newest() }
+    }
+
+    /// Returns how many were dropped.
+    pub(super) fn keep_newest(&mut self) -> u64 {
+        let Some(queue) = self.0.as_deref_mut() else { return 0 };
         queue.runs.drain(..queue.runs.len() - 1);
         (queue.first, queue.runs[0].count) = (queue.last, 1);
         std::mem::replace(&mut queue.count, 1) as u64 - 1

@@ -16,6 +16,8 @@ use std::num::NonZeroU16;
 pub(super) struct Ticket {
     pub class: Class,
     pub number: u16,
+    /// The flow has this turn whatever its class.
+    pub is_hurried: bool,
 }
 
 /// What small groups had for a connection, beyond one message for each wake-up.
@@ -219,8 +221,17 @@ impl Scheduler {
 
     pub(super) fn push(&mut self, position: Position, flow: &Flow) -> Ticket {
         self.tickets = self.tickets.wrapping_add(1);
-        let ticket = Ticket { class: flow.class, number: self.tickets };
+        let ticket = Ticket { class: flow.class, number: self.tickets, is_hurried: false };
         self.queues[flow.class as usize].push_back((position, ticket, self.terms.now));
+        ticket
+    }
+
+    /// Puts a flow ahead of all, and leaves the queue's wait as it is.
+    pub(super) fn push_hurried(&mut self, position: Position) -> Ticket {
+        self.tickets = self.tickets.wrapping_add(1);
+        let ticket = Ticket { class: Class::Light, number: self.tickets, is_hurried: true };
+        let since = self.waiting_since(Class::Light).unwrap_or(self.terms.now);
+        self.queues[Class::Light as usize].push_front((position, ticket, since));
         ticket
     }
 

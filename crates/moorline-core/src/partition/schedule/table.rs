@@ -1,5 +1,6 @@
 //! A partition's connections, and the guard that files each after every use (Rule 2).
 
+mod hurry;
 mod take_over;
 
 use super::deferred::Deferred;
@@ -53,6 +54,10 @@ struct Entry {
     deferred: Deferred,
     /// Its round trip when it last had any.
     rtt_ms: u16,
+    /// A datagram from a new address waits for its turn.
+    has_moved: bool,
+    /// When that last got it a turn ahead of its queue.
+    hurried_at: Instant,
 }
 
 impl Entry {
@@ -80,6 +85,7 @@ pub(crate) struct ConnectionTable {
     vacant: Vec<Position>,
     pub scheduler: Scheduler,
     deferred_bytes: usize,
+    hurries: hurry::Hurries,
     wheel: Wheel,
     /// Kept only while a successor copies the connections.
     changes: Option<Box<take_over::Changes>>,
@@ -99,6 +105,7 @@ impl ConnectionTable {
             vacant: Vec::new(),
             scheduler: Scheduler::default(),
             deferred_bytes: 0,
+            hurries: Default::default(),
             wheel: Wheel::new(),
             changes: None,
             held: 0,
@@ -168,7 +175,7 @@ impl ConnectionTable {
         let tag = connection.key.tag;
         self.held += connection.accounting.held;
         (entry.slot, entry.connection, entry.flow) = (slot, Some(connection), standing.flow);
-        (entry.tag, entry.rtt_ms) = (tag, 0);
+        (entry.tag, entry.rtt_ms, entry.has_moved, entry.hurried_at) = (tag, 0, false, Instant::default());
         self.scheduler.adopt(&mut entry.flow);
         self.put_deferred(position, standing.deferred);
         self.changes.iter_mut().for_each(|changes| changes.note(position, cx.now));
@@ -200,6 +207,7 @@ impl ConnectionTable {
 
     pub fn schedule_due(&mut self, now: Instant) {
         self.wheel.take_due(now, |position| self.entries[position as usize].queue(&mut self.scheduler, position));
+        self.schedule_answers(now);
     }
 
     pub fn skip_stale_timers(&mut self) {
@@ -272,15 +280,19 @@ impl ConnectionTable {
         }
         let mut room = self.scheduler.room(entry.flow.class, self.deferred_bytes);
         room.span += Micros::from(entry.rtt_ms) * MILLISECOND;
+        entry.note_route(&self.scheduler, datagram.route);
         self.deferred_bytes -= entry.deferred.size();
-        let is_kept = entry.deferred.push(cx, datagram, id, room);
+        let mut dropped = u64::from(!entry.deferred.push(cx, datagram, id, room));
         self.deferred_bytes += entry.deferred.size();
         cx.metrics.count(Metric::DatagramsDeferred);
         // A whole message is charged for its reply or relay too, or waiting would hide half of the demand.
         let is_whole = datagram.bytes.len() < DATAGRAM_SIZE_MIN;
         self.scheduler.charge(&mut entry.flow, if is_whole { 2 * MESSAGE } else { MESSAGE });
         entry.queue(&mut self.scheduler, position);
-        self.count_drops(cx, (!is_kept).into());
+        if entry.has_moved {
+            dropped += self.hurry_if_due(cx.now, position);
+        }
+        self.count_drops(cx, dropped);
         true
     }
 
@@ -343,6 +355,8 @@ impl ConnectionTable {
         self.scheduler.done += u64::from(opened * MESSAGE);
         let entry = &mut self.entries[position as usize];
         entry.rtt_ms = rtt_ms.unwrap_or(entry.rtt_ms);
+        entry.has_moved &= !deferred.is_empty();
+        self.hurries.after_turn(cx.now, entry, position);
         // What is left must not keep out the repair of the oldest gap, which the peer sends in answer to this turn.
         if !deferred.is_empty() && self.scheduler.is_round_long(entry.flow.class) {
             self.count_drops(cx, deferred.reopen(cx.now));
@@ -393,7 +407,8 @@ impl ConnectionTable {
             let (position, ticket) = self.scheduler.pop(class)?;
             let entry = &mut self.entries[position as usize];
             if entry.queued == Some(ticket) {
-                entry.queued = self.scheduler.demote(class, position, &entry.flow);
+                entry.queued =
+                    (!ticket.is_hurried).then(|| self.scheduler.demote(class, position, &entry.flow)).flatten();
                 if entry.queued.is_none() {
                     return Some(position);
                 }

@@ -1,0 +1,71 @@
+//! Turns ahead of a long queue, for a peer that has moved (P5).
+//!
+//! A new path takes two turns to validate, and in long rounds the peer may have left it by then. So a new address gets
+//! one at once, and another when the answer is due.
+
+use super::{ConnectionTable, Entry, Position, Scheduler};
+use crate::connection::Connection;
+use crate::partition::tuning::{HEAVY_ROUND, HURRY_INTERVAL, LATE};
+use crate::{Instant, Route};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+#[derive(Default)]
+pub(super) struct Hurries {
+    last: Instant,
+    answers_due: BinaryHeap<Reverse<(Instant, Position)>>,
+}
+
+impl Hurries {
+    #[inline]
+    pub fn after_turn(&mut self, now: Instant, entry: &Entry, position: Position) {
+        if entry.hurried_at > Instant::default()
+            && now - entry.hurried_at < HEAVY_ROUND / 2
+            && let Some(rtt) = entry.connection.as_deref().and_then(Connection::awaited_path_rtt)
+        {
+            self.answers_due.push(Reverse((now + rtt + 2 * LATE, position)));
+        }
+    }
+}
+
+impl Entry {
+    /// Called before a datagram is set aside.
+    #[inline]
+    pub(super) fn note_route(&mut self, scheduler: &Scheduler, route: Route) {
+        if scheduler.wait(self.queued.map_or(self.flow.class, |ticket| ticket.class)) > HEAVY_ROUND / 2 {
+            let last = self.deferred.last_route().or_else(|| Some(self.connection.as_ref()?.route()));
+            self.has_moved |= last.is_some_and(|last| last.remote != route.remote);
+        }
+    }
+
+    fn hurry(&mut self, scheduler: &mut Scheduler, position: Position) {
+        if self.queued.is_some() {
+            self.queued = Some(scheduler.push_hurried(position));
+        }
+    }
+}
+
+impl ConnectionTable {
+    /// Returns how many datagrams were dropped. The turn might not get past the older ones, and would then answer to the
+    /// old address.
+    #[cold]
+    pub(super) fn hurry_if_due(&mut self, now: Instant, position: Position) -> u64 {
+        let entry = &mut self.entries[position as usize];
+        if now - entry.hurried_at <= HEAVY_ROUND || now - self.hurries.last < HURRY_INTERVAL {
+            return 0;
+        }
+        (entry.hurried_at, self.hurries.last) = (now, now);
+        entry.hurry(&mut self.scheduler, position);
+        self.deferred_bytes -= entry.deferred.size();
+        let dropped = entry.deferred.keep_newest();
+        self.deferred_bytes += entry.deferred.size();
+        dropped
+    }
+
+    pub(super) fn schedule_answers(&mut self, now: Instant) {
+        while let Some(&Reverse((_, position))) = self.hurries.answers_due.peek().filter(|it| it.0.0 <= now) {
+            self.hurries.answers_due.pop();
+            self.entries[position as usize].hurry(&mut self.scheduler, position);
+        }
+    }
+}

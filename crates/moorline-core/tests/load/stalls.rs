@@ -1,0 +1,105 @@
+//! P5's 3 s for a heavy phone, where overload meets something else.
+
+use crate::crowd::*;
+use crate::harness::*;
+use moorline_core::{Dial, Handler, Turn};
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+
+const WAIT_MAX: Micros = 3 * SECOND;
+
+/// It has 200 messages a second echoed, and notes when it heard any.
+struct Talker(Arc<Mutex<Vec<Instant>>>);
+
+impl Handler for Talker {
+    fn on_confirmed(&mut self, turn: &mut Turn<'_>) {
+        turn.open_stream(Bidirectional);
+        self.on_timer(turn);
+    }
+
+    fn on_timer(&mut self, turn: &mut Turn<'_>) {
+        turn.post(StreamId(0), &[0; 24]).unwrap();
+        turn.set_timer(Some(turn.now() + 5 * MS));
+    }
+
+    fn on_data(&mut self, turn: &mut Turn<'_>, _: StreamId, data: &[u8], _: bool) -> usize {
+        self.0.lock().unwrap().push(turn.now());
+        data.len()
+    }
+}
+
+/// The longest wait of a talker beside 400 others, whose NAT gives it a new port after each `period`.
+fn longest_wait(per_second: f64, period: Micros) -> Micros {
+    let mut world = gateway(40);
+    let (talkers, heard, host) = (dial_crowd(&mut world, 400, 1.0), Arc::default(), world.add_client(|_| {}));
+    let dial = Dial::new(world.client_tls(), world[SERVER].address, NAME);
+    world[host].endpoint.dial(dial, Box::new(Talker(Arc::clone(&heard)))).unwrap();
+    world.run_for(SECOND);
+    let inside = world[host].address;
+    world.set_link(move |datagram| {
+        let outside = SocketAddr::new(inside.ip(), 5000 + (datagram.sent.0 / period) as u16);
+        if datagram.from == inside {
+            datagram.from = outside;
+        } else if datagram.to == outside {
+            datagram.to = inside;
+        } else if datagram.to.ip() == inside.ip() {
+            return Fate::Lose;
+        }
+        Fate::Pass
+    });
+    talkers.record().per_second = per_second;
+    world.run_for(25 * SECOND);
+    let heard = [&heard.lock().unwrap()[..], &[world.now]].concat();
+    heard.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap()
+}
+
+#[test]
+fn a_heavy_phone_whose_port_changes_every_second_keeps_moving() {
+    // The others make 3.2 and 4 times the worker's capacity.
+    for (per_second, period) in [(20.0, 700 * MS), (25.0, SECOND)] {
+        let wait = longest_wait(per_second, period);
+        assert!(wait <= WAIT_MAX, "{wait} µs at {per_second} a second");
+    }
+}
+
+#[track_caller]
+fn expect_no_stall(talkers: &Crowd) {
+    let longest = talkers.record().longest_stall;
+    assert!(longest <= WAIT_MAX, "a stream stalled for {longest} µs");
+}
+
+#[test]
+#[should_panic(expected = "a stream stalled")]
+fn streams_keep_moving_at_six_times_the_workers_capacity() {
+    let mut world = gateway(40);
+    let talkers = dial_crowd(&mut world, 400, 1.0);
+    talkers.record().per_second = 40.0;
+    world.run_for(20 * SECOND);
+    expect_no_stall(&talkers);
+}
+
+#[test]
+#[should_panic(expected = "a stream stalled")]
+fn streams_keep_moving_while_a_quota_leaves_a_quarter_of_the_cpu_that_they_need() {
+    let mut world = gateway(10);
+    let talkers = dial_crowd(&mut world, 1200, 5.5);
+    world.run_for(4 * SECOND);
+    for (is_paused, span) in [(true, 84 * MS), (false, 16 * MS)].repeat(200) {
+        world[SERVER].paused = is_paused;
+        world.run_for(span);
+    }
+    expect_no_stall(&talkers);
+}
+
+/// The worker is slowed so that they are as 125,000 phones.
+#[test]
+#[should_panic(expected = "a stream stalled")]
+fn streams_keep_moving_when_all_of_a_workers_phones_change_network_at_once() {
+    let mut world = gateway(125);
+    let talkers = dial_crowd(&mut world, 1000, 0.3);
+    world.run_for(10 * SECOND);
+    talkers.record().longest_stall = 0;
+    world.rebind_client();
+    world.run_for(20 * SECOND);
+    expect_no_stall(&talkers);
+}
