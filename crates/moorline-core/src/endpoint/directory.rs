@@ -109,11 +109,17 @@ struct FreeSlots {
     never_used: u32,
     /// Who waits for every slot to be free.
     idle_waiters: Vec<Waker>,
+    /// The connections have passed to another process, and nobody here will free their slots.
+    is_disowned: bool,
 }
 
 impl FreeSlots {
     fn are_all(&self) -> bool {
-        self.returned.len() == self.never_used as usize
+        self.taken() == 0 || self.is_disowned
+    }
+
+    fn taken(&self) -> u32 {
+        self.never_used - self.returned.len() as u32
     }
 }
 
@@ -127,7 +133,8 @@ pub(crate) struct Directory<O, M> {
 }
 
 impl<O: Queued, M> Directory<O, M> {
-    pub fn new(capacity: u32, memory_budget: u64, wakers: Vec<Waker>) -> Self {
+    /// Any of the `slots` can be adopted, though no more than `capacity` connections are ever registered at once.
+    pub fn new(capacity: u32, slots: u32, memory_budget: u64, wakers: Vec<Waker>) -> Self {
         let contents = || {
             Mutex::new(MailboxState {
                 delivery: Delivery::default(),
@@ -138,7 +145,7 @@ impl<O: Queued, M> Directory<O, M> {
             })
         };
         Self {
-            chunks: (0..(capacity as usize).div_ceil(SLOTS_PER_CHUNK)).map(|_| OnceLock::new()).collect(),
+            chunks: (0..(slots as usize).div_ceil(SLOTS_PER_CHUNK)).map(|_| OnceLock::new()).collect(),
             free: Mutex::new(FreeSlots::default()),
             capacity,
             memory: QueueMemory::new(memory_budget),
@@ -177,14 +184,13 @@ impl<O: Queued, M> Directory<O, M> {
     /// Makes a connection exist. Operations wait in its queue until its owner has set it up.
     pub fn register(&self, random: u64, owner: usize) -> Option<Key> {
         let mut free = lock(&self.free);
-        let index = match free.returned.pop() {
-            Some(index) => index,
-            None if free.never_used < self.capacity => {
-                free.never_used += 1;
-                free.never_used - 1
-            }
-            None => return None,
-        };
+        if free.taken() >= self.capacity {
+            return None;
+        }
+        let index = free.returned.pop().unwrap_or_else(|| {
+            free.never_used += 1;
+            free.never_used - 1
+        });
         let slot = self.allocated(index);
         drop(free);
         let key = Key { slot: index, tag: (random >> 24).max(1) };
@@ -218,6 +224,15 @@ impl<O: Queued, M> Directory<O, M> {
         (free.never_used, free.returned) = (used, returned);
     }
 
+    /// It counts as idle from now on.
+    pub fn disown(&self) {
+        let mut free = lock(&self.free);
+        free.is_disowned = true;
+        let idle_waiters = std::mem::take(&mut free.idle_waiters);
+        drop(free);
+        idle_waiters.into_iter().for_each(Waker::wake);
+    }
+
     /// While it is sealed, a queue that is empty stays so, and the owner of any other has been told.
     /// Returns the connections that it has refused an operation so far.
     pub fn set_sealed(&self, is_sealed: bool) -> Vec<Key> {
@@ -248,8 +263,7 @@ impl<O: Queued, M> Directory<O, M> {
     }
 
     pub fn is_full(&self) -> bool {
-        let free = lock(&self.free);
-        free.returned.is_empty() && free.never_used >= self.capacity
+        lock(&self.free).taken() >= self.capacity
     }
 
     /// `None` means that the connection is dead, for good.

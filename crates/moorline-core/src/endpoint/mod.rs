@@ -187,8 +187,9 @@ impl Endpoint {
         let dialling = Mutex::new(Dialling::new(StdRng::from_rng(&mut rng)));
         let inherited = setup.heritage.as_ref().map(|it| (it.steering.among(setup.partitions), it.first_epoch));
         let (steering, first_epoch) = inherited.unwrap_or((steering, rng.random()));
+        let slots = if inherited.is_some() { crate::take_over::SLOTS } else { setup.config.connections_max };
         let endpoint = Self(Arc::new(Shared {
-            directory: Directory::new(setup.config.connections_max, setup.config.memory_budget, setup.wakers),
+            directory: Directory::new(setup.config.connections_max, slots, setup.config.memory_budget, setup.wakers),
             transport: Arc::new(setup.config.transport.clone()),
             config: setup.config,
             steering,

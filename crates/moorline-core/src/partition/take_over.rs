@@ -231,6 +231,7 @@ impl Partition {
         self.is_disowned = true;
         self.cx.usage().connections.set(0);
         self.cx.metrics.set(Metric::Connections, 0);
+        self.endpoint.directory().disown();
     }
 
     /// Forgets every connection, with no word to its peer or its handler.

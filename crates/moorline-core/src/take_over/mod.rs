@@ -23,6 +23,9 @@ use thiserror::Error;
 /// A freeze is abandoned if one of its steps takes this long, as when the successor or the application hangs.
 pub const STEP_MAX: Duration = Duration::from_millis(100);
 
+/// As many as a connection ID can name. A connection keeps its slot, whatever its successor's limit is.
+pub(crate) const SLOTS: u32 = 1 << 24;
+
 /// Why the new endpoint cannot take what the old one has written.
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
 #[non_exhaustive]

@@ -1,7 +1,7 @@
 //! Shares records out among the new partitions, so that no two ever work on one slot.
 
-use super::Unfit;
 use super::record::{self, Kind, Record};
+use super::{SLOTS, Unfit};
 use crate::Endpoint;
 use crate::connection::Key;
 use crate::snapshot::chunks::Chunks;
@@ -79,13 +79,12 @@ impl Sorter {
     }
 
     fn sort_by_slot(&mut self, record: &Record<'_>, shares: &mut [Vec<u8>]) -> Result<(), Unfit> {
-        let (key @ Key { slot, tag }, limit) = (record::take_key(&mut &*record.body)?, self.limit());
-        if record.kind == Kind::Connection && slot >= limit {
-            let cause = format!("the running server has had more connections than this one's limit of {limit}");
-            return Err(Unfit::Setting(cause));
+        let key @ Key { slot, tag } = record::take_key(&mut &*record.body)?;
+        if slot >= SLOTS {
+            return Err(Unfit::Unreadable);
         }
-        self.slots.resize(self.slots.len().max(slot.min(limit) as usize + 1), Slot::default());
-        let known = &mut self.slots[slot.min(limit) as usize];
+        self.slots.resize(self.slots.len().max(slot as usize + 1), Slot::default());
+        let known = &mut self.slots[slot as usize];
         match (record.kind, known.partition.map(usize::from)) {
             (Kind::Connection, Some(former)) if former != record.partition => {
                 record::put(&mut shares[former], Kind::Gone, former, |out| record::put_key(out, key));
@@ -110,12 +109,14 @@ impl Sorter {
         Ok(())
     }
 
-    fn limit(&self) -> u32 {
-        self.endpoint.config().connections_max
-    }
-
     /// Appends the records that had to wait. Call it when the workers have imported all the others.
     pub fn release(&mut self, shares: &mut [Vec<u8>]) -> Result<(), Unfit> {
+        let limit = self.endpoint.config().connections_max as usize;
+        if self.slots.len() > limit && self.slots.iter().filter(|slot| slot.tag != 0).count() > limit {
+            return Err(Unfit::Setting(format!(
+                "the running server has more connections than this one's limit of {limit}"
+            )));
+        }
         let held = std::mem::take(&mut self.held);
         held.keys().for_each(|&slot| self.slots[slot as usize].partition = None);
         held.into_values().try_for_each(|record| self.sort(&record, shares))

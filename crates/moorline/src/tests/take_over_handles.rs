@@ -265,3 +265,17 @@ async fn ended_connections_are_copied_before_the_freeze_and_again_if_they_change
     let in_freeze = succession.annex().unwrap().wrap(&[]).len();
     assert!(in_freeze < 1000, "{in_freeze} bytes");
 }
+
+#[tokio::test]
+async fn a_listener_that_has_handed_over_is_idle_and_its_drain_returns() {
+    let (mut scene, _connection) = Scene::new().await;
+    let old = Arc::new(scene.listeners.remove(0));
+    let waiting = old.clone();
+    let idle = tokio::spawn(async move { waiting.wait_idle().await });
+    tokio::task::yield_now().await;
+    let new = listen(old.local_addr());
+    patiently(idle).await.unwrap();
+    patiently(old.drain(1000, std::time::Duration::from_secs(3600))).await;
+    until(async || old.endpoint().connections() == 0).await;
+    assert_eq!(new.accept().await.unwrap().close_reason(), None);
+}

@@ -127,6 +127,16 @@ impl Log {
         }
     }
 
+    /// [`Self::append`], with no copy of a predecessor's whole segment.
+    pub fn append_shared(&mut self, bytes: Bytes) {
+        if bytes.len() != SEGMENT_LEN || !self.tail.is_empty() {
+            return self.append(&bytes);
+        }
+        self.cursors_at_head = 0;
+        let cursors = std::mem::take(&mut self.cursors_in_tail);
+        self.segments.get_or_insert_default().push_back(Segment { bytes, cursors });
+    }
+
     /// Lets members share a long `run` of the tail, of which each would otherwise keep a copy.
     #[inline]
     pub fn share_tail(&mut self, run: Range<u64>) {

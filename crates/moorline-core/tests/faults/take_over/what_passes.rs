@@ -224,3 +224,19 @@ fn no_group_refuses_a_worker_that_has_resumed_however_late_another_is() {
         assert!(rooms.iter().all(|room| room.publish(b"hello").is_ok()));
     }
 }
+
+#[test]
+fn a_successors_limit_need_cover_only_the_connections_that_are_left() {
+    let mut scene = Scene::bare(0, Arc::new(Relay::default()), |_| {});
+    let apps = [(); 6].map(|()| scene.guest_for(b"R", |_| {}));
+    apps[..5].iter().for_each(|app| app.connection.close(0, "").unwrap());
+    scene.world.run_for(5 * SECOND);
+    scene.configure = |setup| setup.config.connections_max = 2;
+    scene.deploy();
+    let newcomers = [(); 2].map(|()| {
+        let app = scene.guest(|_| {});
+        scene.world.run_for(SECOND);
+        app.error().is_none()
+    });
+    assert_eq!((apps[5].error(), newcomers), (None, [true, false]));
+}

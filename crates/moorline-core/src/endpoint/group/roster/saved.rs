@@ -136,7 +136,7 @@ impl Roster {
             self.log.append(backlog.log);
         }
         if !members.is_empty() {
-            backlog.pieces.into_iter().for_each(|piece| self.log.append(&piece));
+            backlog.pieces.into_iter().for_each(|piece| self.log.append_shared(piece));
         }
         let head = self.log.head();
         at_head.into_values().for_each(|index| self.set_cursor(index, head));
