@@ -26,6 +26,13 @@ impl Instant {
     pub fn duration_since(self, earlier: Self) -> Duration {
         Duration::from_micros(self - earlier)
     }
+
+    /// The moment within 24 days of this one whose milliseconds wrap to `ms`.
+    #[inline]
+    pub(crate) fn nearest_with_ms(self, ms: u32) -> Self {
+        let own = self.0 / MILLISECOND;
+        Self(own.saturating_add_signed((ms.wrapping_sub(own as u32) as i32).into()) * MILLISECOND)
+    }
 }
 
 impl Add<Duration> for Instant {

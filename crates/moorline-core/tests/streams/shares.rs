@@ -110,8 +110,13 @@ struct Got {
 
 /// What each stream gets in 5 s, after one of warming up. The senders always run in the order given.
 fn race(kbit: u64, ways: &[(Way, i8)]) -> Vec<Got> {
+    race_under(32 << 20, kbit, ways)
+}
+
+fn race_under(connection_window: u32, kbit: u64, ways: &[(Way, i8)]) -> Vec<Got> {
     let (mut world, client, server) = World::connected(|config| {
         (config.transport.stream_window, config.transport.unidirectional_streams) = (4 << 20, 1000);
+        config.transport.connection_window = connection_window;
     });
     (world.recording, world.one_way) = (false, 20 * MS);
     limit_rate(&mut world, SERVER, kbit);
@@ -213,6 +218,17 @@ fn writers_that_never_come_for_their_turns_hold_a_download_up_only_briefly() {
     for kbit in [500, 5000] {
         let got = race(kbit, &equals(&[(1, Way::Post), (8, Way::Cancelled)]))[0];
         assert!(got.bytes as u64 > kbit * 5000 / 8 * 6 / 10 && got.longest_wait_ms < 700, "{got:?}");
+    }
+}
+
+/// A sibling's bytes end the trickle, and so take back the credit with which the writer was woken.
+#[test]
+fn a_writer_has_its_turns_under_a_small_connection_window() {
+    for window in (1000..10_000).step_by(500) {
+        for ways in [[(1, Way::Handler), (1, BULK)], [(1, BULK), (1, Way::Handler)], [(2, BULK), (1, Way::Post)]] {
+            let got = race_under(window, 1_000_000, &equals(&ways));
+            assert!(got.iter().all(|it| it.longest_wait_ms < 400), "{ways:?} under {window}: {got:?}");
+        }
     }
 }
 

@@ -288,6 +288,17 @@ mod tests {
     }
 
     #[test]
+    fn a_message_passes_accepted_bulk_data_and_a_small_piece_of_a_long_write_does_not() {
+        for (len, passes) in [(500, true), (100_000, false)] {
+            let mut streams = streams(0);
+            assert_eq!(send_on_new(&mut streams, 1, TURN - 500), TURN - 500);
+            let first = streams.front_run().unwrap().stream;
+            assert_eq!(send_on_new(&mut streams, 1, len), 500);
+            assert_eq!(streams.front_run().unwrap().stream != first, passes);
+        }
+    }
+
+    #[test]
     fn a_higher_priority_has_most_of_a_shared_turn_even_if_it_comes_last() {
         let mut streams = streams(0);
         let ids = [0, 1].map(|priority| {

@@ -1,7 +1,6 @@
 //! Rule 3: how many more bytes a connection may accept, shared with writers on other threads.
 
 use super::send::{SendHalf, Size};
-use super::turns::Grant;
 use crate::sync::AtomicU64;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -74,18 +73,16 @@ pub(super) struct Offer {
 }
 
 impl Offer {
-    /// Reserves up to `wanted` bytes, as far as [`Ceiling::for_write`] or the stream's `turn` allows.
-    pub fn take(&self, wanted: u64, size: Size, priority: i32, turn: Grant) -> u64 {
+    /// Reserves up to `wanted` bytes, as far as [`Ceiling::for_write`] allows. What is left of a `turn` may come from the
+    /// messages' room: the ceiling for bulk data may have fallen since the writer was woken, and might each time.
+    pub fn take(&self, wanted: u64, size: Size, priority: i32, turn: u64) -> u64 {
         let claimed = |claim: u64| if priority < (claim >> 32) as i32 { claim & u64::from(u32::MAX) } else { 0 };
-        let kept_back = |size| match size {
+        let kept_back = match size {
             Size::Message => 0,
             Size::Bulk => self.kept_from_bulk.load(Relaxed) + claimed(self.claim.load(Relaxed)),
         };
         let held = if size == Size::Message { &self.held_from_messages } else { &self.held }.load(Relaxed);
-        let (usually, in_turn) = (kept_back(size) + held, if turn.len > 0 { kept_back(turn.size) } else { 0 });
-        let share = |available: u64| {
-            wanted.min(available.saturating_sub(usually).max(available.saturating_sub(in_turn).min(turn.len)))
-        };
+        let share = |available: u64| wanted.min(available.saturating_sub(kept_back + held).max(available.min(turn)));
         let reserve = |available| Some(share(available)).filter(|&share| share > 0).map(|share| available - share);
         self.available.fetch_update(Relaxed, Relaxed, reserve).map_or(0, share)
     }

@@ -5,9 +5,9 @@ use super::feed::{Feed, Supplier};
 use super::priority::neglect;
 use super::send::{SendHalf, Size};
 use super::table::Interest;
-use super::turns::{Grant, Turn, time_until};
+use super::turns::{Grant, Turn};
 use super::{Room, SMALL_WRITE_MAX, Stream, Streams};
-use crate::{Instant, MILLISECOND, StreamId};
+use crate::{Instant, StreamId};
 
 /// With less, a turn that falls on a scrap of room would be worth far less than the next.
 const TURN_MIN: u64 = 2 * SMALL_WRITE_MAX;
@@ -98,16 +98,16 @@ impl Streams {
             |(turn, part): &(&Turn, Grant)| !turn.is_in_line() && !turn.is_used && part.len > turn.published;
         let grown = turns.with_room(ceiling, self.allowance.taken()).filter(has_grown);
         for (id, part) in grown.map(|(turn, part)| (turn.stream, part)).collect::<Vec<_>>() {
-            self.publish_turn(id, Some(part));
+            self.publish_turn(id, part.len);
         }
     }
 
-    fn publish_turn(&mut self, id: StreamId, part: Option<Grant>) {
+    fn publish_turn(&mut self, id: StreamId, len: u64) {
         if let Some(writer) = self.get(id).and_then(|stream| stream.send.writer()) {
-            writer.publish_turn(part);
+            writer.publish_turn(len);
         }
-        if let Some(part) = part.filter(|_| self.priorities.has_turn(id)) {
-            self.priorities.turns_mut().on_published(id, part.len);
+        if self.priorities.has_turn(id) {
+            self.priorities.turns_mut().on_published(id, len);
         }
     }
 
@@ -143,7 +143,7 @@ impl Streams {
         if closing && !send.feed.is_group() {
             self.priorities.release_claim_of(*id);
         } else {
-            self.publish_turn(*id, part);
+            self.publish_turn(*id, part.map_or(0, |part| part.len));
         }
         self.publish(Some(room).filter(|_| !closing));
         Some(self.update_at(position, |stream| {
@@ -243,17 +243,14 @@ impl Streams {
         if !self.priorities.is_contended() {
             return Instant::NEVER;
         }
-        let near_ms = near.0 / MILLISECOND;
-        let first = self.priorities.deadlines().map(|at_ms| time_until(at_ms, near_ms as u32)).min();
-        first.map_or(Instant::NEVER, |ms| Instant(near_ms.saturating_add_signed(ms.into()) * MILLISECOND))
+        self.priorities.deadlines().map(|ms| near.nearest_with_ms(ms)).min().unwrap_or(Instant::NEVER)
     }
 
     pub fn on_line_deadline(&mut self) {
         let (lapsed, is_roll_call) = self.priorities.take_due(self.growth.now_ms);
         for turn in lapsed {
             // A writer that comes late finds the line's room gone, and so may take a little of the messages'.
-            let late = Grant { len: turn.grant.len.min(TURN_MIN), size: Size::Message };
-            self.publish_turn(turn.stream, (!turn.is_used).then_some(late));
+            self.publish_turn(turn.stream, if turn.is_used { 0 } else { turn.grant.len.min(TURN_MIN) });
         }
         if is_roll_call {
             self.call_roll();

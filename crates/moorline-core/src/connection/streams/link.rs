@@ -2,7 +2,6 @@
 
 use super::allowance::Offer;
 use super::send::{SendHalf, Size};
-use super::turns::Grant;
 use crate::sync::{AtomicBool, AtomicU64, Mutex, lock};
 use crate::{Code, ConnectionError, Direction, SendError};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -21,7 +20,7 @@ pub(crate) struct Link {
     posted: AtomicU64,
     /// These four only order streams, and so are left out of the model checks. This is the offset's low half.
     sent: atomic::AtomicU32,
-    /// What is left of the stream's turn, above a bit that says whether it reaches the messages' ceiling.
+    /// What is left of the stream's turn.
     turn: atomic::AtomicU32,
     priority: atomic::AtomicI32,
     /// A claim for room is in the connection's queue.
@@ -93,11 +92,10 @@ impl Link {
         let unsent = u64::from((written as u32).wrapping_sub(self.sent.load(Relaxed)));
         let (size, share) = (Size::of(len + unsent), self.offer.share(self.priority()).saturating_sub(unsent));
         let turn = self.turn.load(Relaxed);
-        let grant = Grant { len: (turn >> 1).into(), size: if turn & 1 == 1 { Size::Message } else { Size::Bulk } };
-        let taken = self.offer.take(credit.min(len).min(share), size, self.priority(), grant);
-        if grant.len > 0 {
+        let taken = self.offer.take(credit.min(len).min(share), size, self.priority(), turn.into());
+        if turn > 0 {
             // A turn that the owner has published meanwhile stands.
-            _ = self.turn.compare_exchange(turn, turn - 2 * taken.min(grant.len) as u32, Relaxed, Relaxed);
+            _ = self.turn.compare_exchange(turn, turn - taken.min(turn.into()) as u32, Relaxed, Relaxed);
         }
         self.written.fetch_add(taken, Relaxed);
         taken
@@ -193,10 +191,8 @@ impl WriterHold {
         self.0.sent.store(sent as u32, Relaxed);
     }
 
-    pub(super) fn publish_turn(&self, grant: Option<Grant>) {
-        let word =
-            |Grant { len, size }| (len.min(u64::from(u32::MAX >> 1)) as u32) << 1 | u32::from(size == Size::Message);
-        self.0.turn.store(grant.map_or(0, word), Relaxed);
+    pub fn publish_turn(&self, len: u64) {
+        self.0.turn.store(len.try_into().unwrap_or(u32::MAX), Relaxed);
     }
 
     /// Whether the writer has been refused since it was last woken.

@@ -400,3 +400,40 @@ impl Controller for Keel {
         self.loss.on_persistent_congestion();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::connection::recovery::Rtt;
+
+    #[test]
+    fn a_dip_lowers_the_window_only_once_the_bytes_that_were_accepted_under_it_have_left() {
+        let mut rtt = Rtt::default();
+        rtt.sample(80 * MILLISECOND, 0);
+        let mut keel = Keel::new(&History { now: Instant(0), rtt: &rtt, packets: 0, losses: 0 });
+        keel.resume(44_000.0, false);
+        // A flow that has used little of its window resumes with little.
+        keel.on_sent(3000, 1200);
+        keel.dip(Instant(0), false, 0.1);
+        let mut acknowledge = |sent_ms: u64, unsent| {
+            keel.on_acked(&Acked {
+                now: Instant((sent_ms + 80) * MILLISECOND),
+                unix_offset: 0,
+                sent: Instant(sent_ms * MILLISECOND),
+                bytes: 1200,
+                packets: 1,
+                rtt: Some(80 * MILLISECOND),
+                smoothed_rtt: 80 * MILLISECOND,
+                in_flight: 0,
+                unsent,
+                datagram_size: 1200,
+            });
+            keel.limits()
+        };
+        acknowledge(1, 0);
+        let waiting = acknowledge(120, 6000);
+        assert!(waiting.window == 44_000 && waiting.bulk_in_flight < 6000, "{waiting:?}");
+        let drained = acknowledge(130, 0);
+        assert_eq!((drained.window, drained.bulk_in_flight), (waiting.bulk_in_flight, u64::MAX));
+    }
+}
