@@ -4,7 +4,7 @@
 
 **Cause.** Signals were caught before the start, and first looked at after it.
 
-**Fix.** With `--take-over` either signal ends the process at once, with status 1, until `on_taken_over`. The old gateway sees the line end,
+**Fix.** With `--take-over` either signal ends the process at once, with status 1, until it answers the commit. The old gateway sees the line end,
 and serves on.
 
 **Rejected.** Catching them only from the commit on, as the review proposed: the first process of a container ignores an uncaught signal,
@@ -12,4 +12,5 @@ and so does a shell's background job for SIGINT.
 
 **Test.** `a_successor_that_is_told_to_stop_while_it_waits_ends_alone`.
 
-**Cost.** None. A predecessor of version 1 does not wait for an answer, so a signal in the millisecond after its commit is still a crash.
+**Cost.** None. A predecessor of version 1 waits for no answer, so from the last *ready* on a signal drains instead
+([a later fix](bug-around-the-commit.md)).

@@ -149,3 +149,15 @@ fn a_take_over_straight_after_a_restart_waits_for_the_replay() {
     assert!(phones.iter().all(|phone| phone.ending() == ConnectionError::Reset));
     eventually(|| fs::read_dir(state.path()).unwrap().count() == 1);
 }
+
+/// A killed process keeps its locks while one of its threads waits for a frozen disk.
+#[test]
+#[should_panic(expected = "no phone was reset")]
+fn hints_that_a_dead_server_still_has_locked_are_replayed() {
+    let Orphans { phones: _phones, address, state, _client } = orphans();
+    let file = fs::File::open(fs::read_dir(state.path()).unwrap().next().unwrap().unwrap().path()).unwrap();
+    file.lock().unwrap();
+    let server = keyed_server(state.path()).serve(address, echo).unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert!(server.endpoint().total(Metric::ResetsSent) >= PHONES as u64, "no phone was reset");
+}

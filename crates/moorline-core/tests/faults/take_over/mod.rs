@@ -202,3 +202,21 @@ fn a_publisher_on_another_thread_waits_once_its_group_is_saved_and_goes_on_if_th
     world.quieten();
     assert_eq!(phones[1].app.read(gateway::ROOM).data, b"late");
 }
+
+#[test]
+#[should_panic(expected = "every phone waited")]
+fn a_take_over_that_succeeds_keeps_no_phone_waiting_for_150_ms() {
+    for step in 0.. {
+        let mut scene = Scene::new(0);
+        scene.world.wire.clear();
+        // As a successor on a host that is short of CPU is.
+        let (outcome, was_reached) =
+            TakeOver::new(&mut scene, Some((step, Fault::Pause(Process::New, 200 * MS)))).run();
+        let sent = Vec::from_iter(scene.world.sent_by(scene.gateway).map(|datagram| datagram.sent));
+        let gap = sent.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(0);
+        assert!(outcome.is_err() || gap <= 150 * MS, "every phone waited {gap} µs");
+        if !was_reached {
+            break;
+        }
+    }
+}

@@ -240,3 +240,16 @@ fn a_successors_limit_need_cover_only_the_connections_that_are_left() {
     });
     assert_eq!((apps[5].error(), newcomers), (None, [true, false]));
 }
+
+#[test]
+#[should_panic(expected = "a restart took the secret on again")]
+fn a_secret_whose_grace_is_over_stays_forgotten_after_a_restart() {
+    let mut scene = Scene::bare(0, Arc::new(Relay::default()), |setup| {
+        let secret = |config_id, stage| Secret { config_id, stage, bytes: [config_id; 32] };
+        setup.keyring = Keyring::new(vec![secret(0, Stage::Retired), secret(1, Stage::Minting)]).unwrap();
+    });
+    scene.world.run_for(130 * SECOND);
+    assert_eq!(scene.world[scene.gateway].endpoint.keyring().secrets().len(), 1);
+    let restarted = scene.start_process(|_| {});
+    assert!(scene.world[restarted].endpoint.keyring().secrets().len() == 1, "a restart took the secret on again");
+}
