@@ -1,5 +1,6 @@
 //! What each received frame does (RFC 9000 19).
 
+use super::lifecycle::Manner;
 use super::path::{Origin, PathManager};
 use super::streams::Arrival;
 use super::{Connection, Context, Event, TOKEN_LEN_MAX};
@@ -57,7 +58,7 @@ impl Connection {
             }
         }
         let is_closing = !self.is_open();
-        self.space.received.release(|stream| !self.streams.withholds_ack(stream, is_closing));
+        self.space.received.release(|stream| self.streams.warning(stream, is_closing).is_none());
         // A response can have all that is in flight sent again, so an ACK beside it must count first.
         while let Some(token) = responses.pop().filter(|_| !self.has_ended()) {
             self.on_path_response(cx, token);
@@ -89,10 +90,8 @@ impl Connection {
                         self.streams.after_direct_read(stream, data, taken, fin);
                     }
                     Arrival::Kept => {}
-                    Arrival::Withheld { is_higher, needs_notice } => {
-                        self.space.received.release(|earlier| is_higher && earlier == stream);
-                        self.space.received.withhold(stream, needs_notice);
-                    }
+                    Arrival::Discarded => self.space.received.warn(stream),
+                    Arrival::Refused { may_complete } => self.refuse(stream, may_complete),
                 }
             }
             // After its own close the application is given nothing new.
@@ -146,6 +145,18 @@ impl Connection {
             }
         }
         Ok(())
+    }
+
+    /// A close that waits for the peer to read on must let it write, and refused packets would fill its window.
+    #[cold]
+    fn refuse(&mut self, stream: StreamId, may_complete: bool) {
+        let is_starved =
+            matches!(self.lifecycle.flushing(), Some((_, Manner::Graceful))) && self.streams.awaits_reader();
+        if is_starved && (!may_complete || self.streams.stop_if_harmless(stream, self.config.dropped_code)) {
+            self.space.received.warn(stream);
+        } else {
+            self.space.received.withhold(stream);
+        }
     }
 
     fn open_implied(&mut self, cx: &mut Context, stream: StreamId, sender: Side) -> Result<(), TransportError> {

@@ -59,6 +59,7 @@ pub(crate) fn save_list<'a, T: Saved + 'a>(items: impl Iterator<Item = &'a T>, o
 ///
 /// A struct's fields after `afresh` are not saved, and start from the given value. An `if` refuses a record whose
 /// fields contradict each other. An enum's variants have numbers, which are never reused.
+/// One that is `appended` is left out while it has its usual value, which it takes in an earlier release's record.
 macro_rules! saved {
     (enum $type:ty { $($number:literal => $variant:ident $(($($item:ident),*))? $({ $($field:ident),* })?),* $(,)? }) => {
         impl $crate::snapshot::Saved for $type {
@@ -84,18 +85,25 @@ macro_rules! saved {
             }
         }
     };
-    ($type:ty { $($field:ident),* $(,)? } $(afresh { $($fresh:ident: $value:expr),* $(,)? })? $(if $is_sound:expr)?) => {
+    ($type:ty { $($field:ident),* $(,)? } $(appended { $late:ident: $usual:expr })? $(afresh { $($fresh:ident: $value:expr),* $(,)? })? $(if $is_sound:expr)?) => {
         impl $crate::snapshot::Saved for $type {
             fn save(&self, out: &mut Vec<u8>) {
-                let Self { $($field,)* $($($fresh: _,)*)? } = self;
+                let Self { $($field,)* $($late,)? $($($fresh: _,)*)? } = self;
                 $crate::snapshot::save_record(out, |out| {
                     $($crate::snapshot::Saved::save($field, out);)*
+                    $(if *$late != $usual {
+                        $crate::snapshot::Saved::save($late, out);
+                    })?
                 });
             }
 
             fn load(from: &mut $crate::wire::Reader<'_>) -> Option<Self> {
                 let from = &mut $crate::snapshot::load_record(from)?;
-                Some(Self { $($field: $crate::snapshot::load(from)?,)* $($($fresh: $value,)*)? })$(.filter($is_sound))?
+                Some(Self {
+                    $($field: $crate::snapshot::load(from)?,)*
+                    $($late: if from.is_empty() { $usual } else { $crate::snapshot::load(from)? },)?
+                    $($($fresh: $value,)*)?
+                })$(.filter($is_sound))?
             }
         }
     };

@@ -13,15 +13,15 @@ fn drain(world: &mut World, per_second: u32, seconds: u64) {
     world[SERVER].endpoint.drain(per_second, Duration::from_secs(seconds), CODE);
 }
 
-/// Posts a [`pattern`] at 100 KB/s for 5 s, which the path takes at once, and finishes the stream.
+/// Posts a [`pattern`] at 400 KB/s for 5 s, which the path takes at once, and finishes the stream.
 fn trickle(world: &mut World, sender: &App, stream: StreamId, mut meanwhile: impl FnMut(&mut World, usize)) -> usize {
-    for (index, piece) in pattern(500_000).chunks(1000).enumerate() {
+    for (index, piece) in pattern(2_000_000).chunks(4000).enumerate() {
         _ = sender.connection.post(stream, piece.to_vec().into());
         world.run_for(10 * MS);
         meanwhile(world, index);
     }
     _ = sender.connection.finish(stream);
-    500_000
+    2_000_000
 }
 
 #[test]
@@ -62,11 +62,22 @@ fn bytes_that_were_acknowledged_and_are_still_unread_hold_the_close() {
 }
 
 #[test]
+fn half_a_message_from_a_silent_phone_does_not_hold_the_close() {
+    let (mut world, client, server) = World::connected(|_| {});
+    server.log().message_len = 4;
+    let stream = world.open(&client);
+    world.write(&client, stream, pattern(3), false);
+    world.run_for(2 * SECOND);
+    drain(&mut world, 1000, 60);
+    world.expect(100 * MS, |_| is_told(&client));
+}
+
+#[test]
 fn ticks_hold_the_close_for_only_a_second() {
     let (mut world, client, server) = World::connected(|_| {});
     let stream = world.open(&server);
     for tick in 0..70 {
-        _ = server.connection.post(stream, pattern(200).into());
+        _ = server.connection.post(stream, pattern(1000).into());
         world.run_for(20 * MS);
         _ = (tick == 10).then(|| drain(&mut world, 1000, 60));
     }

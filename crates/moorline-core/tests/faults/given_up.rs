@@ -51,6 +51,7 @@ impl Handler for Echo {
         let mut reading = self.0.lock().unwrap();
         reading.data.extend_from_slice(&data[..taken]);
         reading.end = (fin && taken == data.len()).then_some(Ok(()));
+        _ = (fin && taken == data.len()).then(|| turn.finish(stream));
         taken
     }
 }
@@ -163,17 +164,15 @@ fn two_ends_that_finish_a_stream_and_drop_its_reader_are_both_told_at_once() {
 }
 
 #[test]
-fn bytes_that_cross_a_stop_are_not_confirmed_while_it_is_on_its_way() {
+fn bytes_that_cross_a_lost_stop_are_not_confirmed() {
     for (len, fin) in [(100, false), (100, true), (10_000, false), (10_000, true)] {
         let (mut world, client, server) = World::connected(|_| {});
         let stream = shared_stream(&mut world, &client);
-        world.lose(|datagram| datagram.frames().any(is_stop));
+        world.treat(1, Fate::Lose, |datagram| datagram.frames().any(is_stop));
         server.connection.stop(stream, 5).unwrap();
         world.write(&client, stream, pattern(len), fin);
         client.connection.close(0, "").unwrap();
-        world.run_for(200 * MS);
-        world.heal();
-        world.expect(2 * SECOND, |_| client.error().is_some());
+        world.expect(SECOND, |_| client.error().is_some());
         assert_eq!((client.send_end(stream), client.error()), (Some(Err(SendError::Stopped(5))), closed(false)));
     }
 }
@@ -192,25 +191,147 @@ fn a_stop_is_sent_although_the_fin_has_overtaken_lost_bytes() {
 }
 
 #[test]
-fn a_download_that_is_stopped_in_full_flow_loses_no_packet() {
+fn a_download_that_is_stopped_in_full_flow_beside_another_loses_no_packet() {
     let (mut world, client, server) = World::connected(|_| {});
-    let stream = world.upload(&server, 10_000_000);
-    world.run_for(5 * RTT + RTT / 4);
+    let stream = shared_stream(&mut world, &server);
+    world.upload(&server, 1_000_000);
+    world.run_for(3 * RTT);
+    server.connection.post(stream, pattern(5000).into()).unwrap();
     client.connection.stop(stream, 5).unwrap();
     world.quieten();
     assert_eq!((server.send_end(stream), world.stats(&server).packets_lost), (Some(Err(SendError::Stopped(5))), 0));
 }
 
 #[test]
+fn a_stream_whose_fin_crosses_its_stop_is_freed_without_a_reset() {
+    let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
+    let data = |offset, fin| Frame::Stream { stream: client_stream(0), offset, data: b"ab", fin };
+    world[raw].send(&[data(0, false)]);
+    world.quieten();
+    server.connection.stop(client_stream(0), 5).unwrap();
+    world[raw].send(&[data(2, true)]);
+    world.quieten();
+    assert_eq!(world.stats(&server).open_streams, 0);
+}
+
+#[test]
+fn a_peer_that_answers_and_waits_before_it_reads_is_stopped_and_not_told_of_a_delivery() {
+    for (len, fin) in [(5000, true), (usize::MAX, false)] {
+        let (mut world, client, server) = World::connected(|_| {});
+        let stream = shared_stream(&mut world, &client);
+        server.log().paused = true;
+        post_rest(&client, stream, 200_000);
+        world.turn(&client, move |turn| turn.drop_reader(stream));
+        world.recording = false;
+        world.write(&server, stream, pattern(len.min(20_000_000)), fin);
+        world.expect(4 * SECOND, |_| server.send_end(stream).is_some());
+        assert_eq!(server.send_end(stream), Some(Err(SendError::Stopped(0))));
+    }
+}
+
+#[test]
+fn a_close_confirms_nothing_that_a_dropped_reader_discarded_while_its_stop_waited() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = shared_stream(&mut world, &client);
+    server.log().paused = true;
+    post_rest(&client, stream, 200_000);
+    world.turn(&client, move |turn| turn.drop_reader(stream));
+    world.write(&server, stream, pattern(5000), false);
+    world.quieten();
+    server.connection.close(0, "").unwrap();
+    world.expect(SECOND, |_| server.error().is_some());
+    assert_eq!(server.error(), closed(false));
+}
+
+#[test]
+fn a_close_delivers_to_many_echoes_at_once() {
+    let mut world = World::pair(|_| {});
+    let dial = Dial::new(world.client_tls(), world[SERVER].address, NAME);
+    world[CLIENT].endpoint.dial(dial, Box::new(Echo(Arc::default()))).unwrap();
+    world.quieten();
+    let sender = world[SERVER].accepted().pop().unwrap();
+    for index in 0..50 {
+        let stream = world.turn(&sender, |turn| turn.open_stream(Bidirectional)).unwrap();
+        post_rest(&sender, stream, 5000 + 4000 * index);
+    }
+    sender.connection.close(0, "").unwrap();
+    world.expect(11 * SECOND, |_| sender.error().is_some());
+    assert_eq!(sender.error(), closed(true));
+}
+
+/// Takes a message of 1,000 bytes only once it can answer that on a new stream.
+struct Answerer(Option<StreamId>);
+
+impl Handler for Answerer {
+    fn on_data(&mut self, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], _: bool) -> usize {
+        self.0 = Some(stream);
+        let answer = |_: &&[u8]| {
+            turn.open_stream(Unidirectional).is_some_and(|it| turn.post(it, b"answer").and(turn.finish(it)).is_ok())
+        };
+        1000 * data.chunks_exact(1000).take_while(answer).count()
+    }
+
+    fn on_streams_available(&mut self, turn: &mut Turn<'_>, _: moorline_core::Direction) {
+        self.0.into_iter().for_each(|stream| turn.resume_reading(stream));
+    }
+}
+
+#[test]
+fn a_close_delivers_to_a_peer_that_answers_on_new_streams() {
+    let mut world = World::pair(|_| {});
+    let dial = Dial::new(world.client_tls(), world[SERVER].address, NAME);
+    world[CLIENT].endpoint.dial(dial, Box::new(Answerer(None))).unwrap();
+    world.quieten();
+    let sender = world[SERVER].accepted().pop().unwrap();
+    let stream = world.open(&sender);
+    sender.connection.post(stream, pattern(500_000).into()).and(sender.connection.close(0, "")).unwrap();
+    world.expect(11 * SECOND, |_| sender.error().is_some());
+    assert_eq!(sender.error(), closed(true));
+}
+
+#[test]
 fn a_datagram_beside_withheld_bytes_is_given_once_however_often_its_packet_comes() {
+    let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
+    let stream = StreamId::new(Side::Client, Bidirectional, 0);
+    let data = |offset| Frame::Stream { stream, offset, data: b"ab", fin: offset > 0 };
+    world[raw].send(&[data(0)]);
+    world.quieten();
+    world[raw].acks = false;
+    world.write(&server, stream, pattern(10), true);
+    world.turn(&server, move |turn| turn.drop_reader(stream));
+    world.set_link(|_| Fate::Duplicate);
+    world[raw].send(&[Frame::Datagram(b"once"), data(2)]);
+    world.quieten();
+    assert_eq!(server.log().datagrams, [b"once"]);
+}
+
+#[test]
+fn a_lost_stop_is_repeated_for_a_peer_that_repeats_its_data_and_acknowledges_nothing() {
     let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
     let data = |offset| Frame::Stream { stream: client_stream(0), offset, data: b"ab", fin: false };
     world[raw].send(&[data(0)]);
     world.quieten();
     world[raw].acks = false;
     server.connection.stop(client_stream(0), 5).unwrap();
-    world.set_link(|_| Fate::Duplicate);
-    world[raw].send(&[Frame::Datagram(b"once"), data(2)]);
-    world.quieten();
-    assert_eq!(server.log().datagrams, [b"once"]);
+    world[raw].send(&[data(2)]);
+    world.run_for(RTT / 2 + MS);
+    world.wire.clear();
+    world[raw].send(&[data(2), Frame::ImmediateAck]);
+    world.run_for(RTT / 2 + MS);
+    assert!(world.frames().any(is_stop));
+}
+
+#[test]
+fn a_stop_behind_an_early_fin_passes_through_a_snapshot() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = shared_stream(&mut world, &client);
+    world.treat(1, Fate::Lose, |datagram| datagram.frames().any(is_data));
+    world.write(&client, stream, pattern(2000), true);
+    world.run_for(RTT / 2 + MS);
+    world.treat(1, Fate::Lose, |datagram| datagram.frames().any(is_stop));
+    world.turn(&server, move |turn| turn.stop(stream, 5));
+    let (now, partition) = (world.now, server.connection.partition().unwrap());
+    assert_eq!(world[SERVER].partition(partition).reload_all(now).len(), 1);
+    world.run_for(SECOND);
+    assert_eq!(client.send_end(stream), Some(Err(SendError::Stopped(5))));
 }

@@ -59,11 +59,17 @@ impl Checker {
 
     pub(super) fn judge_outcome(&mut self, sender: End, stream: StreamId, outcome: &Result<(), SendError>) -> Verdict {
         let (overflow_code, may_evict) = (self.terms.of(sender.peer()).overflow_code, self.may_evict(sender.peer()));
+        let is_by_close =
+            matches!(outcome, Err(SendError::Stopped(code)) if self.may_stop_in_close(sender.peer(), *code));
         let (may_overflow, now) = (self.may_overflow(sender, stream), self.now);
         let flow = self.flow(sender, stream);
         let has_cause = match outcome {
             Ok(()) => flow.is_finished && flow.has_fin_left,
-            Err(SendError::Stopped(code)) => flow.stop_codes.contains(code) || *code == overflow_code && may_evict,
+            Err(SendError::Stopped(code)) => {
+                flow.stop_codes.contains(code)
+                    || is_by_close && flow.has_stop_left
+                    || *code == overflow_code && may_evict
+            }
             Err(SendError::Reset(code)) => flow.reset_codes.contains(code),
             Err(SendError::Overflow) => may_overflow,
             Err(SendError::Connection(_)) => return Ok(()),

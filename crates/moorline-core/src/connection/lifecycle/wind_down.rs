@@ -47,7 +47,7 @@ impl WindDown {
         self.transfer_seen_at.is_some_and(|at| now - at < ANSWER_TIME)
     }
 
-    /// `moved` is all the stream bytes that have been sent and read.
+    /// `moved` is the weighted count of the stream bytes that have been sent and read.
     pub fn check(&mut self, now: Instant, requests: Requests, moved: u64) -> Verdict {
         let is_transferring = self.is_transferring(now, requests, moved);
         let serves_until = match requests {

@@ -16,6 +16,8 @@ const ACK_DELAY_EXPONENT: u32 = 3;
 pub(crate) const MIN_ACK_DELAY: Micros = 3 * MILLISECOND;
 /// Timers fire up to a tick and a batching pause late, and an ACK must not be.
 const TIMER_MARGIN: Micros = 2 * MILLISECOND;
+/// For one more warning, the ACK and a close.
+const ROOM_AFTER_WARNINGS: usize = 64;
 const RANGES_MAX: usize = 32;
 /// How far behind a packet may arrive and still be taken, once the peer has seen it missing.
 const REORDERING_KEPT: u64 = 64;
@@ -118,12 +120,36 @@ impl ReceivedPackets {
     }
 
     /// The packet at hand is not acknowledged until it is released for `stream`.
-    pub fn withhold(&mut self, stream: StreamId, needs_notice: bool) {
+    pub fn withhold(&mut self, stream: StreamId) {
         let withheld = &mut self.rare.get_or_insert_default().withheld;
         withheld.at_hand.push(stream);
-        if needs_notice {
-            withheld.owe_notice(stream);
+        withheld.owe_notice(stream);
+    }
+
+    /// No ACK leaves without the stream's warning ahead of it, for as long as it has one.
+    pub fn warn(&mut self, stream: StreamId) {
+        let warned = &mut self.rare.get_or_insert_default().withheld.warned;
+        if let Err(at) = warned.binary_search(&stream) {
+            warned.insert(at, stream);
         }
+    }
+
+    pub fn has_warnings(&self) -> bool {
+        self.rare.as_ref().is_some_and(|rare| !rare.withheld.warned.is_empty())
+    }
+
+    /// They are repeated with the next ACK, and so need no record. Nor may the congestion window hold an ACK up.
+    #[inline]
+    pub fn write_warnings(&mut self, writer: &mut Writer<'_>, warning: impl Fn(StreamId) -> Option<Frame<'static>>) {
+        let Some(rare) = &mut self.rare else { return };
+        let mut has_notice = false;
+        rare.withheld.warned.retain(|&stream| {
+            let Some(frame) = warning(stream) else { return false };
+            // One notice tells the peer's close as much as all.
+            let is_repeat = matches!(frame, Frame::MaxStreamData { .. }) && std::mem::replace(&mut has_notice, true);
+            _ = !is_repeat && writer.remaining() >= ROOM_AFTER_WARNINGS && frame.write(writer);
+            true
+        });
     }
 
     /// Acknowledges the earlier packets that waited only for streams that are now `free`.

@@ -1,5 +1,5 @@
-//! Packets that have been applied and are not acknowledged yet, since they hold the highest byte of a stream that
-//! nobody will read.
+//! What stands between discarded stream data and its ACK: packets that have been applied and are not acknowledged yet,
+//! and warnings that go ahead of every ACK.
 
 use super::AckPolicy;
 use crate::snapshot::saved;
@@ -27,6 +27,8 @@ pub(super) struct Withheld {
     /// The streams for which the packet at hand must wait.
     pub at_hand: Vec<StreamId>,
     pub notices: Vec<StreamId>,
+    /// The streams whose discarded data has been acknowledged, while the peer may not know of that.
+    pub warned: Vec<StreamId>,
 }
 
 impl Withheld {
@@ -54,9 +56,11 @@ impl Withheld {
     }
 
     pub fn is_unused(&self) -> bool {
-        self.packets.is_empty() && self.forgotten_below == 0 && self.at_hand.is_empty() && self.notices.is_empty()
+        self.packets.is_empty()
+            && self.forgotten_below == 0
+            && [&self.at_hand, &self.notices, &self.warned].iter().all(|it| it.is_empty())
     }
 }
 
 saved!(Packet { number, arrived, ecn, policy, streams });
-saved!(Withheld { packets, forgotten_below, notices } afresh { at_hand: Vec::new() });
+saved!(Withheld { packets, forgotten_below, notices, warned } afresh { at_hand: Vec::new() });

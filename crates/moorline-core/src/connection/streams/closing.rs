@@ -2,6 +2,7 @@
 
 use super::receive::{Situation, Stop};
 use super::{Growth, SendHalf, Stream, Streams};
+use crate::wire::Frame;
 use crate::{ConnectionError, Direction, SendError, StreamId};
 
 /// How far the peer's requests have got. The transport cannot see messages, so it goes by the streams' states.
@@ -44,21 +45,47 @@ impl Streams {
     /// The peer has opened a stream during the close, so the application never hears of it.
     pub fn hide(&mut self, id: StreamId) {
         self.update(id, |stream| stream.send = SendHalf::new(None));
+        self.drop_reader(id, 0, true);
     }
 
     #[inline]
     pub(super) fn situation(&self, stream: &Stream, is_closing: bool) -> Situation {
-        let Growth { now_ms, within_ms: two_round_trips_ms, .. } = self.growth;
-        Situation { is_closing, is_finishing: stream.send.is_finishing(), now_ms, two_round_trips_ms }
+        let (Growth { now_ms, within_ms: two_round_trips_ms, .. }, send) = (self.growth, &stream.send);
+        let is_finishing = send.is_finishing();
+        let is_unread = is_finishing && send.wants_admission() && send.held() == send.backlog();
+        let unread_for_ms = if is_unread { now_ms.wrapping_sub(stream.waiting_since) } else { 0 };
+        Situation { is_closing, is_finishing, unread_for_ms, now_ms, two_round_trips_ms }
     }
 
-    /// A stream that has been refused only its FIN may have been compacted since.
-    pub fn withholds_ack(&self, id: StreamId, is_closing: bool) -> bool {
-        self.get(id).map_or(is_closing, |stream| stream.receive.withholds_ack(self.situation(stream, is_closing)))
+    /// The frame that tells the peer that the stream's data is discarded, unless it knows.
+    pub fn warning(&self, id: StreamId, is_closing: bool) -> Option<Frame<'static>> {
+        match self.get(id) {
+            Some(stream) => stream.receive.warning(id, self.situation(stream, is_closing)),
+            // One that has been refused only its FIN may have been compacted since.
+            None => is_closing
+                .then_some(Frame::MaxStreamData { stream: id, limit: 0 })
+                .filter(|_| self.compacted.contains(id)),
+        }
+    }
+
+    /// Whether a close depends on the peer's reading on. A peer often does that only if it can write.
+    pub fn awaits_reader(&self) -> bool {
+        let halves = || self.table.streams().iter().map(|stream| &stream.send);
+        halves().any(|send| send.backlog() > send.credit() || (send.feed.is_group() && send.wants_admission()))
+            || self.allowance.taken() + halves().map(SendHalf::backlog).sum::<u64>() > self.send_limit
+    }
+
+    /// Stops a stream that the peer has finished, if nothing is left on it that the peer could give up.
+    pub fn stop_if_harmless(&mut self, id: StreamId, code: u64) -> bool {
+        let stop = |Stream { send, receive, .. }: &mut Stream| {
+            (!send.is_undelivered()).then(|| receive.owe_stop(code, Stop::Urgent)).is_some()
+        };
+        self.update(id, stop).unwrap_or(false)
     }
 
     /// The peer discards this stream's data, and holds its stop back. If this end waits too, both would wait in vain.
     pub fn on_discard_notice(&mut self, id: StreamId, code: u64, is_closing: bool) {
+        self.has_discarded = true;
         let Some(Stream { send, receive, .. }) = self.get(id).filter(|stream| stream.send.is_undelivered()) else {
             return;
         };
@@ -69,21 +96,21 @@ impl Streams {
         }
     }
 
-    /// An upload counts as under way until it has paused for `pause_ms`. Also gives the bytes moved so far.
+    /// An upload counts as under way until it has paused for `pause_ms`. Also gives the bytes moved so far, of which
+    /// those sent count an eighth, since a match brings a phone far more than it takes from it.
     pub fn requests(&self, pause_ms: u32) -> (Requests, u64) {
         let of = |stream @ Stream { id, send, receive, .. }: &Stream| {
             let owes_answer = id.direction() == Direction::Bidirectional && send.check_open().is_ok();
             let is_recent = self.growth.now_ms.wrapping_sub(stream.waiting_since) < pause_ms;
             let is_upload = receive.highest() > 0 && !receive.size_is_final() && send.written() == 0 && is_recent;
+            // Half a message waits for the peer, and not for its reader.
+            let is_unread = receive.held() > receive.held_behind_gap() + receive.unfinished();
             let is_sending = send.check_open().is_ok() && send.written() > 0;
             let is_receiving =
                 receive.highest() > 0 && (owes_answer || receive.is_arriving(self.growth.now_ms, pause_ms));
             if send.wants_admission() {
                 Requests::HeldBack
-            } else if is_upload
-                || receive.held() > receive.held_behind_gap()
-                || (owes_answer && receive.size_is_final())
-            {
+            } else if is_upload || is_unread || (owes_answer && receive.size_is_final()) {
                 Requests::UnderWay
             } else if (is_sending || is_receiving) && is_recent {
                 Requests::Possible
@@ -92,6 +119,9 @@ impl Streams {
             }
         };
         let compacted = self.compacted.owes_answer().then_some(Requests::UnderWay);
-        (self.table.streams().iter().map(of).chain(compacted).max().unwrap_or(Requests::None), self.moved())
+        (
+            self.table.streams().iter().map(of).chain(compacted).max().unwrap_or(Requests::None),
+            self.moved() - self.sent + self.sent / 8,
+        )
     }
 }

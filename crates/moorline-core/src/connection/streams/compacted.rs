@@ -61,6 +61,11 @@ impl Compacted {
         self.streams.iter().flat_map(|compacted| &compacted.halves).map(|(send, _)| send.priority.into())
     }
 
+    pub fn contains(&self, id: StreamId) -> bool {
+        let at = self.streams.binary_search_by_key(&id.0, |compacted| compacted.id.into());
+        at.is_ok_and(|at| self.streams[at].halves.is_some())
+    }
+
     /// Whether the peer has finished a stream on which this end has yet to.
     pub fn owes_answer(&self) -> bool {
         self.streams.iter().any(|CompactStream { id, halves }| {

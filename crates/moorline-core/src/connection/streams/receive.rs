@@ -38,8 +38,10 @@ pub(crate) enum Arrival<'a> {
     Direct(&'a [u8], bool),
     /// There is nothing more to do, and its packet is acknowledged.
     Kept,
-    /// It was discarded, and its packet must not be acknowledged. If it `is_higher`, the stream's earlier ones may be.
-    Withheld { is_higher: bool, needs_notice: bool },
+    /// It was thrown away. Its packet may be acknowledged only behind the stream's warning.
+    Discarded,
+    /// It was thrown away, and its packet must not be acknowledged. An ACK `may_complete` the stream at its sender.
+    Refused { may_complete: bool },
 }
 
 /// What few streams need.
@@ -68,15 +70,14 @@ pub(super) struct ReceiveHalf {
     raised_at: u32,
     /// When the limit last rose, or the present buffer began. A trickle into a gap does neither.
     progressed_at: u32,
-    /// Half windows that the reader must still keep up with before the window may grow.
+    /// Half windows that the reader must still keep up with before the window may grow. Once the reader has gone,
+    /// the frames that have come while the peer does not read.
     probation: u8,
     reader: Reader,
     size_is_final: bool,
     owes_limit: bool,
     owes_stop: bool,
     stop: Stop,
-    /// The byte below `highest` was discarded on arrival.
-    has_discarded: bool,
     pub defers_credit: bool,
 }
 
@@ -123,7 +124,6 @@ impl ReceiveHalf {
             owes_limit: false,
             owes_stop: false,
             stop: Stop::Unasked,
-            has_discarded: false,
             defers_credit: false,
         }
     }
@@ -257,15 +257,11 @@ impl ReceiveHalf {
         if new_fin && self.rare.as_ref().is_some_and(|rare| rare.unannounced_overflow) {
             return Err(over_budget());
         }
-        if self.withholds_ack(situation) {
+        if self.discards(situation.is_closing) {
             return self.discard((data.len(), end, fin), situation);
         }
         self.extend_to(end, fin)?;
-        if !self.is_reading() {
-            self.credit_discarded();
-            return Ok(Arrival::Kept);
-        }
-        if end <= self.consumed && !new_fin {
+        if !self.is_reading() || (end <= self.consumed && !new_fin) {
             return Ok(Arrival::Kept);
         }
         if self.assembler().is_none() {
@@ -472,4 +468,4 @@ saved!(CompactReceive { consumed, limit, window, probation, is_open, defers_cred
 saved!(ReceiveHalf {
     consumed, highest, limit, rare, window, withheld, raised_at, progressed_at, probation, reader, size_is_final,
     owes_limit, owes_stop, defers_credit,
-} afresh { stop: Stop::Unasked, has_discarded: false } if |it| [it.withheld(), it.consumed, it.highest, it.limit, crate::wire::VARINT_MAX].is_sorted());
+} appended { stop: Stop::Unasked } if |it| [it.withheld(), it.consumed, it.highest, it.limit, crate::wire::VARINT_MAX].is_sorted());

@@ -46,8 +46,7 @@ impl Connection {
             }
             _ => ack_is_due,
         };
-        let space = self.space_mut(level).filter(|_| with_ack);
-        let acknowledged_below = space.map_or(0, |space| space.received.write(cx.now, &mut sink.writer));
+        let acknowledged_below = if with_ack { self.write_ack(cx.now, level, sink) } else { 0 };
         if eliciting {
             self.write_eliciting(cx, level, is_probe, sink);
             if is_probe && !sink.ack_eliciting {
@@ -63,13 +62,23 @@ impl Connection {
         acknowledged_below
     }
 
+    #[inline(always)]
+    fn write_ack(&mut self, now: Instant, level: Level, sink: &mut FrameSink<'_>) -> u64 {
+        if level == Level::OneRtt {
+            let warning = |stream| self.streams.warning(stream, !self.lifecycle.is_open());
+            self.space.received.write_warnings(&mut sink.writer, warning);
+        }
+        self.space_mut(level).map_or(0, |space| space.received.write(now, &mut sink.writer))
+    }
+
     #[cold]
     fn write_close(&mut self, now: Instant, level: Level, sink: &mut FrameSink<'_>) -> u64 {
         self.space.received.withhold_nothing();
         // The peer learns what arrived, so that its streams end as delivered.
         let with_ack = level == Level::OneRtt && self.path.budget() >= CLOSE_PACKET_SIZE;
-        let space = self.space_mut(level).filter(|_| with_ack);
-        let acknowledged_below = space.map_or(0, |space| space.received.write(now, &mut sink.writer));
+        // The streams go once the application has been told, and their warnings with them.
+        let with_ack = with_ack && !(self.lifecycle.expiry().is_some() && self.space.received.has_warnings());
+        let acknowledged_below = if with_ack { self.write_ack(now, level, sink) } else { 0 };
         self.lifecycle.write_close(level, sink);
         acknowledged_below
     }

@@ -5,6 +5,7 @@ use crate::endpoint::Key;
 use crate::wire::ResetToken;
 use crate::{Ecn, Instant, MILLISECOND, Metric, Micros, Outbox, Route};
 use rand::RngCore;
+use std::collections::HashSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::net::SocketAddr;
 
@@ -21,11 +22,13 @@ pub(super) struct ResetLimiter {
     salt: u64,
     /// When each bucket will be full again. Allocated by the first reset.
     refilled: Vec<Instant>,
+    /// The connections that the partition's stop has ended.
+    stopped: HashSet<Key>,
 }
 
 impl ResetLimiter {
     pub fn new(salt: u64) -> Self {
-        Self { salt, refilled: Vec::new() }
+        Self { salt, refilled: Vec::new(), stopped: HashSet::new() }
     }
 
     fn allows(&mut self, now: Instant, remote: SocketAddr) -> bool {
@@ -44,13 +47,18 @@ impl ResetLimiter {
 impl Partition {
     /// Answers a datagram of `trigger_size` bytes. The reset is smaller, so that no loop can last.
     pub(super) fn answer_with_reset(&mut self, route: Route, id: &[u8], trigger_size: usize, out: &mut Outbox) {
-        if trigger_size <= ResetToken::RESET_SIZE_MIN || self.has_just_stopped() {
+        if trigger_size <= ResetToken::RESET_SIZE_MIN {
             self.cx.metrics.count(Metric::DroppedUnroutable);
         } else if self.intake.reset_limiter.allows(self.cx.now, route.remote) {
             self.send_reset(route, id, SIZE_MAX.min(trigger_size - 1), out);
         } else {
             self.cx.metrics.count(Metric::ResetsLimited);
         }
+    }
+
+    pub(in crate::partition) fn note_stopped_connections(&mut self) {
+        let keys = self.connections.slots().into_iter().filter_map(|slot| Some(self.connections.get(slot)?.key));
+        self.intake.reset_limiter.stopped.extend(keys);
     }
 
     /// Tells a client of an earlier process that its connection is gone, without waiting to hear from
@@ -65,8 +73,9 @@ impl Partition {
 
     /// The only place that gives a token away. The directory alone says that a connection is dead.
     fn send_reset(&mut self, route: Route, id: &[u8], size: usize, out: &mut Outbox) -> bool {
+        let key = self.cx.keys.decode(id).map(|contents| Key { slot: contents.slot, tag: contents.tag });
+        let key = key.filter(|key| !(self.has_just_stopped() && self.intake.reset_limiter.stopped.contains(key)));
         let cx = &mut self.cx;
-        let key = cx.keys.decode(id).map(|contents| Key { slot: contents.slot, tag: contents.tag });
         let is_dead = key.is_some_and(|key| cx.endpoint().directory().owner(key).is_none());
         let Some(token) = cx.keys.reset_token(id).filter(|_| is_dead) else { return false };
         let (noise, tail) = out.space(size).split_at_mut(size - token.0.len());

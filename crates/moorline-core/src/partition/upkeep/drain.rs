@@ -83,6 +83,7 @@ impl Partition {
     pub(in crate::partition) fn stop(&mut self) {
         self.stopped = true;
         self.upkeep.answers_closes_until = self.cx.now + CLOSES_ANSWERED_WITHIN;
+        self.note_stopped_connections();
         self.for_all(Connection::stop);
     }
 

@@ -1,20 +1,24 @@
 //! Data that no application will read: it came after a stop, or after this end's close.
 //!
-//! Its sender must not count it as delivered (P1). So until that sender has acknowledged a STOP_SENDING, the packet with
-//! the highest byte or the FIN goes unacknowledged. All below it is acknowledged and earns credit, or a peer that has to
-//! write before it reads on would never take what this end is still delivering.
+//! Its sender must not count it as delivered (P1). So either its packet is not acknowledged, or every ACK follows a frame
+//! that says so. The second is the rule, since the first is a loss to the peer's congestion control.
 
-use super::{Arrival, Rare, Reader, ReceiveHalf};
-use crate::TransportError;
+use super::{Arrival, Reader, ReceiveHalf};
+use crate::snapshot::saved;
+use crate::wire::Frame;
+use crate::{StreamId, TransportError};
 
-/// For this long and four round trips, a stop that waits keeps a packet unacknowledged. The peer takes that for
-/// congestion, which holds up its other streams, so from then on the dropped reader counts as one that reads and ignores.
-const WITHHOLDS_FOR_MS: u32 = 200;
+/// For this long and four round trips, a stop that waits leaves the peer's FIN unacknowledged. Then the stop goes, since
+/// the peer may be waiting for that ACK before it reads.
+const WITHHOLDS_FIN_MS: u32 = 1000;
+/// A stop waits no longer for a peer that sends this many frames after it has given no credit for this long.
+const UNREAD_FRAMES_MAX: u8 = 64;
+const UNREAD_MS: u32 = 2000;
 
 /// How far STOP_SENDING has got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(in crate::connection::streams) enum Stop {
-    /// Or a predecessor asked, which is then taken for `Dropped`.
+    /// Or a predecessor of an earlier release asked, which is then taken for `Dropped`.
     Unasked,
     /// It waits while the stream's finished sending half is on its way, since a peer may answer it by giving that up.
     Dropped,
@@ -29,6 +33,8 @@ pub(in crate::connection::streams) struct Situation {
     pub is_closing: bool,
     /// The stream's sending half is finished, and has yet to be acknowledged.
     pub is_finishing: bool,
+    /// How long that half has sent nothing, while the peer has acknowledged all that it did send.
+    pub unread_for_ms: u32,
     pub now_ms: u32,
     pub two_round_trips_ms: u32,
 }
@@ -38,11 +44,18 @@ impl ReceiveHalf {
     pub fn stop(&mut self, code: u64, kind: Stop, now_ms: u32) {
         if self.is_reading() {
             let is_needless = self.stop == Stop::Needless || self.unread().1;
-            (self.stop, self.owes_stop) = (if is_needless { Stop::Needless } else { kind }, true);
-            self.rare = (!is_needless).then(|| Box::new(Rare { stop_code: code, ..Rare::default() }));
-            self.progressed_at = now_ms;
+            (self.rare, self.progressed_at, self.probation) = (None, now_ms, 0);
+            match is_needless {
+                true => self.stop = Stop::Needless,
+                false => self.owe_stop(code, if self.stop == Stop::Urgent { Stop::Urgent } else { kind }),
+            }
         }
         (self.reader, self.withheld) = (Reader::Gone, 0);
+    }
+
+    /// Unlike [`Self::stop`], it keeps what is unread.
+    pub fn owe_stop(&mut self, code: u64, kind: Stop) {
+        (self.stop, self.owes_stop, self.rare.get_or_insert_default().stop_code) = (kind, true, code);
     }
 
     /// The close will tell the peer, and nothing is kept from now on.
@@ -69,48 +82,67 @@ impl ReceiveHalf {
         self.stop = Stop::Urgent;
     }
 
-    /// Whether a packet with the stream's highest byte must go unacknowledged.
+    /// Whether new data is thrown away.
     #[inline]
-    pub fn withholds_ack(&self, situation: Situation) -> bool {
-        let Situation { is_closing, is_finishing, now_ms, two_round_trips_ms } = situation;
-        if self.is_reading() {
-            return is_closing;
-        }
-        let is_old = now_ms.wrapping_sub(self.progressed_at) >= WITHHOLDS_FOR_MS + 2 * two_round_trips_ms;
-        self.is_unannounced() && (is_closing || !(is_old && self.holds_stop(is_finishing)))
+    pub(super) fn discards(&self, is_closing: bool) -> bool {
+        if self.is_reading() { is_closing } else { self.is_unannounced() }
     }
 
-    /// Takes a STREAM frame of `len` bytes while [`Self::withholds_ack`].
+    /// The frame that tells the peer that its data is discarded, unless it knows. While no stop may go, that is a notice.
+    pub fn warning(&self, stream: StreamId, situation: Situation) -> Option<Frame<'static>> {
+        let Situation { is_closing, is_finishing, .. } = situation;
+        (self.stop != Stop::Needless && self.discards(is_closing)).then(|| {
+            match self.stop != Stop::Urgent && (is_closing || is_finishing) {
+                true => Frame::MaxStreamData { stream, limit: 0 },
+                false => Frame::StopSending { stream, code: self.rare.as_ref().map_or(0, |rare| rare.stop_code) },
+            }
+        })
+    }
+
+    /// Takes a STREAM frame of `len` bytes while it [`Self::discards`].
     #[cold]
     pub(super) fn discard(
         &mut self,
         (len, end, fin): (usize, u64, bool),
         situation: Situation,
     ) -> Result<Arrival<'static>, TransportError> {
-        let (is_higher, is_new_fin) = (end > self.highest, fin && !self.size_is_final);
-        let is_repeat = len == 0 || end <= self.consumed + self.unread().0.len() as u64;
+        let Situation { is_closing, is_finishing, unread_for_ms, now_ms, two_round_trips_ms } = situation;
+        if self.stop == Stop::Unasked && !self.is_reading() {
+            // An earlier release's snapshot does not say whether its stop was acknowledged.
+            (self.stop, self.owes_stop) = (Stop::Dropped, !is_closing);
+        }
+        let is_readable = end <= self.consumed + self.unread().0.len() as u64;
+        let is_new_fin = fin && !self.size_is_final;
+        // A closing reader must not be given the end of a stream that came after its close.
+        self.extend_to(end, fin && !self.is_reading())?;
         // A reader that has had all of the bytes often leaves just ahead of their FIN.
-        let has_no_use_for_fin = !situation.is_closing && end == self.consumed;
-        if is_repeat && (!is_new_fin || has_no_use_for_fin) {
-            return self.extend_to(end, fin).map(|()| Arrival::Kept);
-        }
-        self.extend_to(end, false)?;
-        if self.stop == Stop::Unasked && !situation.is_closing {
-            // The snapshot does not say whether the predecessor's stop was acknowledged.
-            (self.stop, self.owes_stop) = (Stop::Dropped, true);
-        }
-        let is_first = is_higher && !std::mem::replace(&mut self.has_discarded, true);
-        if is_first && !self.is_reading() {
-            self.progressed_at = situation.now_ms;
-        }
-        let is_silent = self.holds_stop(situation.is_finishing || situation.is_closing) || self.is_reading();
-        if is_silent {
-            self.credit_discarded();
-        }
-        if self.has_discarded && end < self.highest {
+        let is_harmless = if fin {
+            is_readable && !(is_closing && (is_new_fin || !self.is_reading()))
+        } else {
+            is_readable || len == 0
+        };
+        if is_harmless || self.stop == Stop::Needless {
             return Ok(Arrival::Kept);
         }
-        Ok(Arrival::Withheld { is_higher, needs_notice: is_silent && (is_first || !is_higher) })
+        if is_new_fin && !self.is_reading() {
+            self.progressed_at = now_ms;
+        }
+        if !is_closing && self.holds_stop(is_finishing) {
+            let waited_ms = now_ms.wrapping_sub(self.progressed_at);
+            self.probation =
+                if unread_for_ms.min(waited_ms) >= UNREAD_MS { self.probation.saturating_add(1) } else { 0 };
+            let has_fin_waited = self.size_is_final && waited_ms >= WITHHOLDS_FIN_MS + 2 * two_round_trips_ms;
+            if self.probation >= UNREAD_FRAMES_MAX || has_fin_waited {
+                self.release_stop();
+            }
+        }
+        if self.stop == Stop::Urgent || !(is_closing || is_finishing) {
+            return Ok(Arrival::Discarded);
+        }
+        self.credit_discarded();
+        // No notice keeps a sender from counting its stream as delivered once all of it is acknowledged.
+        let may_complete = fin || self.size_is_final;
+        Ok(if is_closing || may_complete { Arrival::Refused { may_complete } } else { Arrival::Discarded })
     }
 
     pub fn credit_discarded(&mut self) {
@@ -124,3 +156,5 @@ impl ReceiveHalf {
         !self.size_is_final && (self.is_reading() || matches!(self.stop, Stop::Unasked | Stop::Dropped))
     }
 }
+
+saved!(enum Stop { 0 => Unasked, 1 => Dropped, 2 => Urgent, 3 => Needless });
