@@ -130,7 +130,14 @@ impl Connection {
         } else {
             ConnectionError::EndpointStopped
         };
+        let is_drained = self.lifecycle.is_winding_down() || self.lifecycle.is_flushing_for_drain();
         self.end(cx, error, Some(frame));
+        if is_drained {
+            self.lifecycle.repeat_close_unasked();
+        }
+        if manner == Manner::Graceful {
+            self.lifecycle.tell_once_sent();
+        }
         if manner == Manner::Stop {
             self.lifecycle.skip_closing_period(cx.now);
         }

@@ -95,7 +95,8 @@ impl Connection {
                 }
             }
             // After its own close the application is given nothing new.
-            Frame::ResetStream { .. } | Frame::Datagram(_) if !self.is_open() => {}
+            Frame::ResetStream { .. } if !self.is_open() => {}
+            Frame::Datagram(_) if !self.is_open() => cx.metrics.count(Metric::UnreliableUnread),
             Frame::ResetStream { stream, code, final_size } => {
                 self.open_implied(cx, stream, peer)?;
                 self.streams.on_reset(stream, code, final_size)?;

@@ -76,9 +76,9 @@ impl Connection {
         let Plan::Nothing { until } = self.choose_plan(now) else { return Next::Run };
         if self.has_ended() {
             return match self.lifecycle.expiry() {
-                None => Next::Run,
+                None => self.lifecycle.telling_time().filter(|&time| time > now).map_or(Next::Run, Next::WakeAt),
                 Some(expiry) if expiry <= now => Next::Remove,
-                Some(expiry) => Next::WakeAt(expiry),
+                Some(expiry) => Next::WakeAt(expiry.min(until)),
             };
         }
         let wake = until.min(self.earliest_timer().0).min(self.datagrams.expiry());
@@ -154,8 +154,8 @@ impl Connection {
         if self.has_ended() {
             let is_coalesced = self.handshake.is_some() && !self.closes_ahead();
             let size = if is_coalesced { CLOSE_PACKET_SIZE } else { BARE_CLOSE_PACKET_SIZE };
-            let sends = self.lifecycle.owes_close() && self.path.budget() >= size;
-            return if sends { Plan::Close } else { Plan::Nothing { until: Instant::NEVER } };
+            let until = if self.path.budget() >= size { self.lifecycle.close_due() } else { Instant::NEVER };
+            return if until <= now { Plan::Close } else { Plan::Nothing { until } };
         }
         let mut until = Instant::NEVER;
         if self.path.is_changing()

@@ -40,7 +40,7 @@ impl Connection {
                 datagrams_left -= self.transmit_burst(cx, datagrams_left, out);
             }
         }
-        if self.has_ended() {
+        if self.lifecycle.telling_time().is_some_and(|time| time <= cx.now) {
             self.tell_end(cx);
         }
     }

@@ -1,5 +1,7 @@
 //! What an application's own close confirms, what it is given meanwhile, and what its peer hears.
 
+mod last_packet;
+
 use crate::harness::*;
 use moorline_core::{Dial, Handler, SendError, Turn};
 

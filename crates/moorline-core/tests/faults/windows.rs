@@ -112,3 +112,26 @@ fn a_receive_limit_bounds_what_is_unread_and_all_arrives_once_it_is_read() {
     streams[..3].iter().for_each(|&stream| world.resume(&client, stream));
     streams[..3].iter().for_each(|&stream| world.expect_whole(10 * SECOND, &client, stream, 1024 * KIB));
 }
+
+#[test]
+fn a_wide_window_has_room_for_the_loss_of_every_second_packet() {
+    const WINDOW: u32 = 16 << 20;
+    let widen = |config: &mut moorline_core::EndpointConfig| {
+        let transport = &mut config.transport;
+        (transport.stream_window, transport.stream_window_max, transport.connection_window) = (WINDOW, WINDOW, WINDOW);
+    };
+    let (mut world, raw, server) = World::with_raw_client(widen, |_| {});
+    world.recording = false;
+    for index in 0..5000 {
+        world[raw].send(&[Frame::Stream {
+            stream: StreamId(0),
+            offset: (2 * index + 1) * 1100,
+            data: &[0; 1100],
+            fin: false,
+        }]);
+        world.run_for(100);
+    }
+    world.quieten();
+    assert_eq!(server.error(), None);
+    assert!(world.stats(&server).held_bytes > 10_000_000);
+}

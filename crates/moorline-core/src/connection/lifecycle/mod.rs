@@ -13,6 +13,8 @@ use crate::wire::Level;
 use crate::{ConnectionError, Instant, Micros, SendError, StreamId};
 use wind_down::WindDown;
 
+const UNASKED_REPEATS: u8 = 2;
+
 /// All of it is protocol state. The phases come in this order, and any but the first and last may be skipped.
 #[derive(Default)]
 pub(super) struct Lifecycle(Phase);
@@ -63,6 +65,10 @@ struct Ended {
     is_until_final: bool,
     datagrams_received: u32,
     is_application_told: bool,
+    tells_from: Instant,
+    /// A drain's close is repeated unasked, since a quiet peer would otherwise learn of its loss only by a reset.
+    repeats_left: u8,
+    repeat_at: Instant,
 }
 
 impl Lifecycle {
@@ -150,6 +156,9 @@ impl Lifecycle {
             is_until_final: false,
             datagrams_received: 0,
             is_application_told: false,
+            tells_from: now,
+            repeats_left: 0,
+            repeat_at: Instant::NEVER,
         }));
         // Nobody is likely to answer after a timeout.
         if timed_out {
@@ -195,8 +204,28 @@ impl Lifecycle {
         }
     }
 
-    pub fn owes_close(&self) -> bool {
-        self.ended().is_some_and(|ended| ended.owes_close)
+    /// The application is told only after the turn that sends the close, since it may then end its process.
+    pub fn tell_once_sent(&mut self) {
+        if let Some(ended) = self.ended_mut().filter(|ended| ended.owes_close) {
+            ended.tells_from = Instant::NEVER;
+        }
+    }
+
+    pub fn repeat_close_unasked(&mut self) {
+        if let Some(ended) = self.ended_mut() {
+            ended.repeats_left = UNASKED_REPEATS;
+        }
+    }
+
+    /// When a close is next to leave.
+    pub fn close_due(&self) -> Instant {
+        match self.ended() {
+            Some(Ended { owes_close: true, .. }) => Instant::default(),
+            Some(Ended { frame: Some(_), repeat_at, until, .. }) if *repeat_at != Instant::NEVER => {
+                *repeat_at.min(until)
+            }
+            _ => Instant::NEVER,
+        }
     }
 
     /// Whether it has ended, and the close that is next has not yet gone ahead in 1-RTT.
@@ -213,17 +242,25 @@ impl Lifecycle {
     /// The closing period counts from the first close that was sent. A 1-RTT close that `was_ahead` of the
     /// handshake is followed by a close at the handshake's levels.
     pub fn on_close_sent(&mut self, now: Instant, was_ahead: bool, closing_period: Micros) {
-        debug_assert!(self.owes_close());
+        debug_assert!(self.close_due() <= now);
         if let Some(ended) = self.ended_mut() {
+            ended.repeats_left -= u8::from(!ended.owes_close);
+            ended.repeat_at = if ended.repeats_left > 0 { now + closing_period / 3 } else { Instant::NEVER };
             (ended.owes_close, ended.has_sent_ahead) = (was_ahead, was_ahead);
             if !std::mem::replace(&mut ended.is_until_final, true) {
                 ended.until = now + closing_period;
+                ended.tells_from = ended.tells_from.min(now + 1);
             }
         }
     }
 
     pub fn error(&self) -> Option<&ConnectionError> {
         self.ended().map(|ended| &ended.error)
+    }
+
+    /// `None` if it has not ended, or the application has been told.
+    pub fn telling_time(&self) -> Option<Instant> {
+        self.ended().filter(|ended| !ended.is_application_told).map(|ended| ended.tells_from.min(ended.until))
     }
 
     /// Gives the error once, for the application.
@@ -268,4 +305,4 @@ saved!(Ended {
     is_until_final,
     datagrams_received,
     is_application_told
-});
+} afresh { tells_from: Instant::default(), repeats_left: 0, repeat_at: Instant::NEVER });

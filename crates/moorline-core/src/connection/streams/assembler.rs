@@ -5,8 +5,9 @@ use crate::range_set::RangeSet;
 use crate::snapshot::{Saved, load, load_bytes, load_record, save_bytes, save_record};
 use crate::{Code, TransportError};
 
-/// More holes than an honest peer can leave in the largest window.
+/// A long buffer may have more holes: one for every two packets that it has room for, which no loss can exceed.
 const GAPS_MAX: usize = 4096;
+const BYTES_PER_GAP_MIN: usize = 2048;
 /// A piece may leave a hole in the buffer of this many times its own size: a few lost packets.
 const HOLE_PER_BYTE: u64 = 4;
 
@@ -83,7 +84,7 @@ impl Assembler {
             return Ok(true);
         }
         self.beyond.insert(start..end);
-        if self.beyond.len() > GAPS_MAX {
+        if self.beyond.len() > GAPS_MAX.max(self.buffer.len() / BYTES_PER_GAP_MIN) {
             return Err(Code::PROTOCOL_VIOLATION.because("too many gaps in one stream"));
         }
         Ok(false)
