@@ -1,0 +1,23 @@
+# A drain cut transfers in full flow (handles-3, leads-2, closes-7)
+
+**Found by** a model that tested the async handles (downloads), and one that followed up leads (uploads). A model that reviewed the design
+inferred that acknowledged, unread bytes were ignored too.
+
+**How it showed.** A drain of 60 s cut a 30 MB download after 2 to 3 s. It cut an upload after 1 s, if the server had written a byte on that stream
+or its own reader had paused.
+
+**Cause.** Every 100 ms it asked whether a stream waited for admission at that instant. A writer that is reading its source does not.
+
+**Fix.** A stream that was lately used gets the second that a match gets. The drain remembers for a second that a stream waited, or that
+the connection read 32 KiB or sent 256 KiB within a second, and serves on while that holds. Unread bytes hold the close too, unless they may be half a message.
+
+**Rejected.** "It has lately sent": ticks would hold every drain to its deadline.
+
+**Wrong guess.** 32 KiB either way, and any unread byte. A model that tested the fix showed ticks of 50 KB/s, and half a message, holding phones until the
+deadline, when all then left at once (closes-7).
+
+**What stays.** The transport cannot tell a slower transfer that never waits from a match, so that gets one second, and then the close's error.
+
+**Tests.** `moorline-core/tests/faults/drained_transfers.rs`.
+
+**Cost.** A connection with ticks on a one-way stream is closed a second later. One whose application never reads what it was sent holds the drain to its deadline.
