@@ -41,6 +41,14 @@ impl Cpus {
     }
 }
 
+/// How long the calling thread has run. Off Linux and Android it is always zero.
+pub fn thread_cpu_time() -> std::time::Duration {
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    return rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default();
+    #[cfg(not(any(target_os = "linux", target_os = "android")))]
+    std::time::Duration::ZERO
+}
+
 /// Where this user's servers keep their restart hints. On Linux it is in memory, since hints are
 /// useless after a reboot.
 pub fn default_state_dir() -> PathBuf {

@@ -7,6 +7,7 @@ use crate::succession::Succession;
 use crate::sys;
 use crate::take_over::{self, Bequest, Estate};
 use crate::tcp_listeners::TcpListeners;
+use crate::tls_pool::ThreadPool;
 use crate::worker_pool::WorkerPool;
 use moorline_core::driver::{EndpointSetup, Replay, SendStealing, Worker};
 use moorline_core::keys::{Identity, Keyring};
@@ -250,6 +251,7 @@ impl ServerBuilder {
 
         let mut setup = self.settings.endpoint_setup(&signals, options)?;
         setup.server = Some((self.tls.clone(), service));
+        setup.tls_pool = Some(Arc::new(ThreadPool::for_server(signals.len())));
         setup.hints = hints.as_ref().map(Hints::recorder);
         setup.identity = self.gateway_id.map_or_else(|| unnumbered(address), Identity::Numbered);
         setup.keyring = self.keyring.clone().unwrap_or(setup.keyring);

@@ -1,6 +1,6 @@
 //! A certificate above the issuer that has expired.
 
-use crate::site::Site;
+use crate::site::{Site, block_on};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, date_time_ymd};
 use rustix::process::Signal;
 
@@ -39,5 +39,12 @@ fn it_does_not_keep_a_gateway_down_but_shows_in_the_metric() {
     let site = Site::new();
     write_chain(&site, 2001);
     let (gateway, expiry) = (site.gateway(""), date_time_ymd(2001, 1, 1).unix_timestamp() as u64);
-    assert_eq!(gateway.metric("certificate_expiry_timestamp_seconds"), expiry);
+    let shown = || gateway.metric("certificate_expiry_timestamp_seconds");
+    // A worker sets it in its first step.
+    block_on(async {
+        while shown() == 0 {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+    });
+    assert_eq!(shown(), expiry);
 }

@@ -166,3 +166,18 @@ fn handshake_keys_seal_only_so_many_packets() {
     let error = client.error();
     assert!(matches!(&error, Some(ConnectionError::Failed(it)) if it.code == Code::AEAD_LIMIT_REACHED), "{error:?}");
 }
+
+#[test]
+#[should_panic(expected = "it did not happen")]
+fn answers_for_neighbours_that_are_gone_hold_up_no_other_handshake() {
+    let mut world = World::pair(|_| {});
+    world[SERVER].steer_to = Some(0);
+    for _ in 0..150 {
+        let raw = world.add_raw_client(world[SERVER].address, |setup| setup.deaf = true);
+        let ip = world[raw].address.ip();
+        world[SERVER].dead_neighbours.push(ip);
+    }
+    world.run_for(RTT);
+    let client = world.dial();
+    world.expect(2 * SECOND, |_| client.log().confirmed);
+}

@@ -1,7 +1,7 @@
 //! A peer's chain cannot keep a verifier busy, nor its hello take memory twice.
 
 use crate::authority::Subject;
-use crate::pair::{Identity, NAME, connect};
+use crate::pair::{End, Identity, NAME, connect};
 use moorline_core::tls::{ClientTls, Session, crypto_provider};
 use moorline_core::wire::Level;
 use rustls::pki_types::CertificateDer;
@@ -63,4 +63,39 @@ fn an_unfinished_client_hello_is_held_once() {
         hello.chunks(1100).for_each(|piece| session.advance(Level::Initial, piece, &mut Vec::new()).unwrap());
     });
     assert!(held.bytes_current < 66_000, "{held:?}");
+}
+
+#[test]
+fn a_client_cannot_make_a_server_hold_several_messages_of_the_longest_kind() {
+    let (identity, phone) = (Identity::new(NAME), Identity::new("phone"));
+    let server = identity.server().require_client_certificates(phone.chain()).build().unwrap();
+    let unrelated = Subject::authority("other").self_signed();
+    for (parameters_len, chain_len) in [(60_000, 60_000), (60_000, 0), (0, 60_000), (30_000, 30_000), (0, 0)] {
+        let chain = [phone.chain(), vec![unrelated.clone(); chain_len / unrelated.len()]].concat();
+        let tls = identity.client().client_certificate(chain, phone.key()).build().unwrap();
+        let mut client = End::new(Session::client(&tls, NAME, vec![0; parameters_len + 1]).unwrap());
+        let mut server = End::new(Session::server(&server, vec![0]).unwrap());
+        client.feed(Level::Initial, &[]).unwrap();
+        let mut held = 0;
+        let mut give = |server: &mut End, level, bytes: &[u8]| {
+            bytes.chunks(1100).all(|piece| {
+                let mut is_taken = false;
+                let change = allocation_counter::measure(|| {
+                    is_taken = server.feed(level, piece).is_ok();
+                    server.parameters = None;
+                });
+                held += change.bytes_current;
+                assert!(held < 1600_000 || !is_taken, "{held} bytes with {parameters_len} and {chain_len}");
+                is_taken
+            })
+        };
+        if give(&mut server, Level::Initial, &client.unsent.remove(0).1) {
+            server.send_to(&mut client, 1200).unwrap();
+            let flight = client.unsent.remove(0).1;
+            let certificate_len = 4 + usize::from(u16::from_be_bytes([flight[2], flight[3]]));
+            // Its CertificateVerify never ends.
+            give(&mut server, Level::Handshake, &[&flight[..certificate_len], &[15, 0, 0xff, 0xff], &[0; 65_000]].concat());
+        }
+        eprintln!("HELD {held} {parameters_len} {chain_len}");
+    }
 }

@@ -1,8 +1,11 @@
 //! Threads for TLS sessions whose hooks may be slow (Rule 5).
 
+mod pace;
+
 use crate::sync::lock;
 use crate::sys::Cpus;
 use moorline_core::TlsPool;
+use pace::Pace;
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
@@ -36,6 +39,8 @@ struct Shared {
     changed: Condvar,
     /// Those of the pool's creator: a new thread would otherwise inherit its worker's one CPU.
     cpus: Cpus,
+    /// A server's.
+    pace: Option<Pace>,
 }
 
 /// A bounded pool that has threads only while it has work. The endpoint orders and bounds the jobs.
@@ -43,7 +48,17 @@ pub(crate) struct ThreadPool(Arc<Shared>);
 
 impl ThreadPool {
     pub fn new() -> Self {
-        Self(Arc::new(Shared { state: Mutex::default(), changed: Condvar::new(), cpus: Cpus::allowed() }))
+        Self::with(None)
+    }
+
+    /// It leaves each worker half of a CPU.
+    pub fn for_server(workers: usize) -> Self {
+        let cpus = thread::available_parallelism().map_or(1, usize::from);
+        Self::with(Some(Pace::new(cpus as f64 - workers.min(cpus) as f64 / 2.0)))
+    }
+
+    fn with(pace: Option<Pace>) -> Self {
+        Self(Arc::new(Shared { state: Mutex::default(), changed: Condvar::new(), cpus: Cpus::allowed(), pace }))
     }
 }
 
@@ -82,7 +97,11 @@ impl Shared {
     fn work(&self) {
         self.cpus.confine_this_thread();
         while let Some(job) = self.next_job() {
-            catch_unwind(AssertUnwindSafe(job)).ok();
+            let job = || _ = catch_unwind(AssertUnwindSafe(job));
+            match &self.pace {
+                Some(pace) => pace.run(job),
+                None => job(),
+            }
         }
     }
 
@@ -103,6 +122,34 @@ impl Shared {
 mod tests {
     use super::*;
     use std::sync::{RwLock, mpsc};
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_paced_pool_computes_for_no_more_than_its_share_of_the_time() {
+        const WORK: Duration = Duration::from_millis(2);
+        let (pool, (done, results)) = (ThreadPool::with(Some(Pace::new(0.1))), mpsc::channel());
+        let began = std::time::Instant::now();
+        for done in vec![done; 50] {
+            pool.run(Box::new(move || {
+                let until = crate::sys::thread_cpu_time() + WORK;
+                while crate::sys::thread_cpu_time() < until {}
+                done.send(()).unwrap();
+            }));
+        }
+        assert_eq!(results.iter().count(), 50);
+        // The last job's time is owed after it.
+        assert!(began.elapsed() > 10 * 45 * WORK, "{:?}", began.elapsed());
+    }
+
+    #[test]
+    fn a_paced_pool_lets_all_its_threads_wait_in_hooks() {
+        let (pool, (done, results)) = (ThreadPool::for_server(usize::MAX), mpsc::channel());
+        let meeting = Arc::new(std::sync::Barrier::new(THREADS_MAX));
+        for (done, meeting) in vec![(done, meeting); THREADS_MAX] {
+            pool.run(Box::new(move || done.send(meeting.wait()).unwrap()));
+        }
+        assert!((0..THREADS_MAX).all(|_| results.recv_timeout(Duration::from_secs(60)).is_ok()));
+    }
 
     #[test]
     fn a_pool_has_a_bounded_number_of_threads_and_runs_all_that_it_took() {
