@@ -11,11 +11,11 @@ certificate from one that its clients need.
 |---|---|
 | Warn | The phones are still shut out. |
 | Refuse always | A spare that expires while a gateway runs would keep it from starting after a crash. |
-| **Refuse where there is a chain to keep** | Chosen: a reload and a take-over. A plain start warns. |
+| **Refuse where there is a chain to keep** | Chosen: a reload and a take-over. A start on a free address warns. |
 
 **Fix.** `build` dates every certificate, and `expiry` is the earliest end. A certificate beside its renewal (same name, key and issuer)
-needs only one of the two in date, which also stops the refusal of a renewal that is not valid yet. A plain start uses
-`allow_invalid_upper_dates`.
+needs only one of the two in date, which also stops the refusal of a renewal that is not valid yet. Such a start uses
+`allow_invalid_upper_dates` (see `bug-turns-1-flag-keeps-gateway-down.md`).
 
 **Tests.** The core's `tls/own_chain.rs`, whose first three failed before, and the program's `operations/chains.rs`.
 

@@ -56,7 +56,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     serve(arguments)
 }
 
-fn serve(arguments: Arguments) -> Result<ExitCode> {
+fn serve(mut arguments: Arguments) -> Result<ExitCode> {
     // A successor that is told to stop must not first take the phones of a gateway that nobody has told so.
     let stops_at_once = Arc::new(AtomicBool::new(arguments.take_over));
     for signal in [SIGTERM, SIGINT] {
@@ -70,9 +70,11 @@ fn serve(arguments: Arguments) -> Result<ExitCode> {
     let (handed_over, successor) = watch::channel(None);
     let mut signals = Signals::catch(successor.clone()).context("cannot catch signals")?;
 
-    let settings = Settings::read_at_start(&arguments)?;
+    let mut settings = Settings::read_at_start(&arguments)?;
+    // With such a chain it starts only where there is no gateway to replace.
+    let refusal = settings.chain_fault.take().filter(|_| std::mem::take(&mut arguments.take_over));
     let report = Arc::new(metrics::Report::new(arguments.id, &settings));
-    let mut server = start(&arguments, settings, handed_over.clone(), stops_at_once.clone())?;
+    let mut server = start(&arguments, settings, refusal, handed_over.clone(), stops_at_once.clone())?;
     stops_at_once.store(false, SeqCst);
     // Nothing may fail from here on, since the phones may be a predecessor's.
     let endpoint = server.endpoint().clone();
@@ -139,6 +141,7 @@ fn leave(server: Server) -> ExitCode {
 fn start(
     arguments: &Arguments,
     settings: Settings,
+    refusal: Option<anyhow::Error>,
     handed_over: watch::Sender<Option<HandedOver>>,
     stops_at_once: Arc<AtomicBool>,
 ) -> Result<Server> {
@@ -180,10 +183,15 @@ fn start(
             }
             handed_over.send_replace(Some(successor));
         });
-    builder.serve(arguments.listen, service::Harbor { ticker }).map_err(|error| match error {
-        BindError::InUse(_) if !arguments.take_over => anyhow!("{error}. To replace a gateway there, add --take-over"),
-        BindError::TcpListener { address, error } => anyhow!("cannot serve metrics on {address}: {error}"),
-        error => error.into(),
+    builder.serve(arguments.listen, service::Harbor { ticker }).map_err(|error| match (error, refusal) {
+        (error @ (BindError::InUse(_) | BindError::TcpListener { .. }), Some(refusal)) => {
+            anyhow!("{error}, and nothing is taken over: {refusal:#}")
+        }
+        (error @ BindError::InUse(_), _) if !arguments.take_over => {
+            anyhow!("{error}. To replace a gateway there, add --take-over")
+        }
+        (BindError::TcpListener { address, error }, _) => anyhow!("cannot serve metrics on {address}: {error}"),
+        (error, _) => error.into(),
     })
 }
 

@@ -5,33 +5,30 @@ use crate::harbor;
 use anyhow::{Context, Result, bail};
 use moorline::{Endpoint, Keyring, ServerTls, ServerTlsBuilder, files};
 use std::collections::HashMap;
-use std::convert::identity;
 use std::fs;
 use std::net::{Ipv6Addr, SocketAddr, UdpSocket};
 use std::path::Path;
 
 pub struct Settings {
     pub tls: ServerTls,
+    /// Why the chain may not replace one that is being served: a certificate above its issuer is outside its dates.
+    pub chain_fault: Option<anyhow::Error>,
     pub keyring: Option<Keyring>,
     pub siblings: Option<HashMap<u16, SocketAddr>>,
 }
 
 impl Settings {
-    /// A spare cross-signature that has expired must not keep a gateway down. A successor has a chain to lose.
-    pub fn read_at_start(arguments: &Arguments) -> Result<Self> {
-        Self::read_with(
-            arguments,
-            if arguments.take_over { identity } else { ServerTlsBuilder::allow_invalid_upper_dates },
-        )
-    }
-
     pub fn read(arguments: &Arguments) -> Result<Self> {
-        Self::read_with(arguments, identity)
+        let mut settings = Self::read_at_start(arguments)?;
+        settings.chain_fault.take().map_or(Ok(settings), Err)
     }
 
-    fn read_with(arguments: &Arguments, adjust: fn(ServerTlsBuilder) -> ServerTlsBuilder) -> Result<Self> {
+    /// A spare cross-signature that has expired must not keep a gateway down.
+    pub fn read_at_start(arguments: &Arguments) -> Result<Self> {
+        let (tls, chain_fault) = read_tls(arguments)?;
         Ok(Self {
-            tls: read_tls(arguments, adjust)?,
+            tls,
+            chain_fault,
             keyring: arguments.secret_file.as_ref().map(files::read_keyring).transpose()?,
             siblings: arguments.gateways.as_ref().map(|path| read_siblings(path, arguments)).transpose()?,
         })
@@ -84,15 +81,18 @@ fn read_siblings(path: &Path, Arguments { id, listen, .. }: &Arguments) -> Resul
     Ok(list)
 }
 
-fn read_tls(
-    Arguments { cert, key, .. }: &Arguments,
-    adjust: fn(ServerTlsBuilder) -> ServerTlsBuilder,
-) -> Result<ServerTls> {
+fn read_tls(Arguments { cert, key, .. }: &Arguments) -> Result<(ServerTls, Option<anyhow::Error>)> {
     let cert_pem = fs::read(cert).with_context(|| format!("cannot read the certificate {}", cert.display()))?;
     let key_pem = fs::read(key).with_context(|| format!("cannot read the private key {}", key.display()))?;
     let key_log = crate::logging::key_log()?;
-    ServerTls::from_pem(&cert_pem, &key_pem)
-        .map(adjust)
-        .and_then(|builder| key_log.into_iter().fold(builder.alpn([harbor::ALPN]), ServerTlsBuilder::key_log).build())
-        .with_context(|| format!("cannot use {} with {}", cert.display(), key.display()))
+    let build = |adjust: fn(ServerTlsBuilder) -> ServerTlsBuilder| {
+        ServerTls::from_pem(&cert_pem, &key_pem)
+            .map(|builder| adjust(builder).alpn([harbor::ALPN]))
+            .and_then(|builder| key_log.iter().cloned().fold(builder, ServerTlsBuilder::key_log).build())
+            .with_context(|| format!("cannot use {} with {}", cert.display(), key.display()))
+    };
+    match build(|builder| builder) {
+        Ok(tls) => Ok((tls, None)),
+        Err(fault) => Ok((build(ServerTlsBuilder::allow_invalid_upper_dates)?, Some(fault))),
+    }
 }

@@ -38,7 +38,7 @@ fn it_does_not_replace_a_good_chain() {
 fn it_does_not_keep_a_gateway_down_but_shows_in_the_metric() {
     let site = Site::new();
     write_chain(&site, 2001);
-    let (gateway, expiry) = (site.gateway(""), date_time_ymd(2001, 1, 1).unix_timestamp() as u64);
+    let (gateway, expiry) = (site.gateway("--take-over"), date_time_ymd(2001, 1, 1).unix_timestamp() as u64);
     let shown = || gateway.metric("certificate_expiry_timestamp_seconds");
     // A worker sets it in its first step.
     block_on(async {
