@@ -13,7 +13,9 @@ sends ahead was then overtaken by the close that hides its code. The test also s
 newcomers waiting. It now sleeps.
 
 **Left.** Good handshakes share the handshake socket's blockage. It cannot be replaced when full, as the siblings' is, since it must keep
-its port and its place in the steering. A path challenge to a dead address still leaves by the established socket.
+its port and its place in the steering. Sending for proved addresses by the established socket would help those with a token, but a token
+lasts a day, so it would open the first hole again. `answers_for_neighbours_that_are_gone_hold_up_no_other_handshake` is expected to fail.
+A path challenge to a dead address still leaves by the established socket.
 
 **Test.** `answers_for_neighbours_that_are_gone_hold_up_no_connection` in the core's `secrets/ration.rs`. It failed before. The script's
 worst echo is now 19 ms (one run).

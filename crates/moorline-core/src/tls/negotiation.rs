@@ -18,6 +18,10 @@ use std::sync::Arc;
 /// A post-quantum exchange and one certificate.
 const TRANSCRIPT_LEN_USUAL: usize = 4096;
 
+/// All of a client's messages, once rustls must keep them for its certificate or its second ClientHello. It holds each
+/// up to four times.
+const KEPT_LEN_MAX: usize = 32 << 10;
+
 pub(super) struct Negotiation {
     tls: Connection,
     protocols: Protocols,
@@ -33,6 +37,7 @@ pub(super) struct Negotiation {
     /// A server's own transport parameters.
     parameters: Vec<u8>,
     messages: Messages,
+    bytes_read: usize,
     reading: Level,
     writing: Level,
 }
@@ -81,12 +86,15 @@ impl Negotiation {
             transcript: None,
             parameters: Vec::new(),
             messages: Messages::default(),
+            bytes_read: 0,
             reading: Level::Initial,
             writing: Level::Initial,
         }
     }
 
     pub fn advance(&mut self, level: Level, mut bytes: &[u8], out: &mut Vec<Output>) -> Result<(), TransportError> {
+        self.bytes_read += bytes.len();
+        self.check_memory()?;
         self.write(out)?;
         // One message at a time, so that none is read at a level that an earlier one ended (RFC 9001 4.1.3).
         while !bytes.is_empty() {
@@ -96,6 +104,13 @@ impl Negotiation {
             let Some(message) = self.messages.take(&mut bytes) else { break };
             self.take_message(&message)?;
             self.write(out)?;
+        }
+        self.check_memory()
+    }
+
+    fn check_memory(&self) -> Result<(), TransportError> {
+        if self.side() == Side::Server && self.transcript.is_none() && self.bytes_read > KEPT_LEN_MAX {
+            return Err(Code::CRYPTO_BUFFER_EXCEEDED.because("the client's TLS messages take more than 32 KiB"));
         }
         Ok(())
     }
@@ -126,6 +141,8 @@ impl Negotiation {
         let Some(transcript) = self.transcript.take_if(|_| self.writing == Level::OneRtt) else { return Ok(None) };
         let secret = self.secrets.client_handshake_secret().ok_or_else(|| internal("no handshake secrets"))?;
         let (expected, mut outputs) = (finished(self.suite()?, &secret, &transcript), Vec::with_capacity(3));
+        // rustls is about to be dropped, with all that it keeps.
+        self.bytes_read = 0;
         self.advance(Level::Handshake, &expected, &mut outputs)?;
         AwaitingFinished::new(expected, outputs).map(Some).ok_or_else(|| internal("TLS did not finish"))
     }

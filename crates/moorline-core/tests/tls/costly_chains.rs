@@ -70,7 +70,9 @@ fn a_client_cannot_make_a_server_hold_several_messages_of_the_longest_kind() {
     let (identity, phone) = (Identity::new(NAME), Identity::new("phone"));
     let server = identity.server().require_client_certificates(phone.chain()).build().unwrap();
     let unrelated = Subject::authority("other").self_signed();
-    for (parameters_len, chain_len) in [(60_000, 60_000), (60_000, 0), (0, 60_000), (30_000, 30_000), (0, 0)] {
+    for (parameters_len, chain_len) in
+        [(60_000, 60_000), (60_000, 0), (0, 60_000), (30_000, 0), (0, 30_000), (15_000, 15_000), (0, 0)]
+    {
         let chain = [phone.chain(), vec![unrelated.clone(); chain_len / unrelated.len()]].concat();
         let tls = identity.client().client_certificate(chain, phone.key()).build().unwrap();
         let mut client = End::new(Session::client(&tls, NAME, vec![0; parameters_len + 1]).unwrap());
@@ -85,7 +87,7 @@ fn a_client_cannot_make_a_server_hold_several_messages_of_the_longest_kind() {
                     server.parameters = None;
                 });
                 held += change.bytes_current;
-                assert!(held < 1600_000 || !is_taken, "{held} bytes with {parameters_len} and {chain_len}");
+                assert!(held < 160_000 || !is_taken, "{held} bytes with {parameters_len} and {chain_len}");
                 is_taken
             })
         };
@@ -94,8 +96,11 @@ fn a_client_cannot_make_a_server_hold_several_messages_of_the_longest_kind() {
             let flight = client.unsent.remove(0).1;
             let certificate_len = 4 + usize::from(u16::from_be_bytes([flight[2], flight[3]]));
             // Its CertificateVerify never ends.
-            give(&mut server, Level::Handshake, &[&flight[..certificate_len], &[15, 0, 0xff, 0xff], &[0; 65_000]].concat());
+            give(
+                &mut server,
+                Level::Handshake,
+                &[&flight[..certificate_len], &[15, 0, 0xff, 0xff], &[0; 65_000]].concat(),
+            );
         }
-        eprintln!("HELD {held} {parameters_len} {chain_len}");
     }
 }
