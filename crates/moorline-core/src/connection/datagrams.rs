@@ -56,6 +56,11 @@ impl DatagramOptions {
         Self { key: Some(key), ..self }
     }
 
+    /// What [`Self::replaces`] was given.
+    pub fn key(&self) -> Option<u32> {
+        self.key
+    }
+
     /// Has its [`DatagramOutcome`] reported once under `id`, unless the connection ends first.
     pub fn report_as(self, id: u64) -> Self {
         Self { id: Some(id), ..self }
@@ -159,6 +164,10 @@ impl Datagrams {
     pub fn room(&self, is_short_of_memory: bool) -> usize {
         let limit = if is_short_of_memory { QUEUE_STEP } else { QUEUE_SIZE_MAX };
         limit.saturating_sub(self.0.as_ref().map_or(0, |state| state.size))
+    }
+
+    pub fn keyed(&self) -> impl Iterator<Item = (u32, usize)> {
+        self.0.iter().flat_map(|state| &state.queue).filter_map(|waiting| Some((waiting.key?, waiting.size())))
     }
 
     /// The room that is left for stream bytes. Waiting datagrams claim up to half the window here, before bytes are

@@ -123,6 +123,10 @@ impl Connection {
         }
     }
 
+    pub fn keyed_datagrams(&self) -> impl Iterator<Item = (u32, usize)> {
+        self.datagrams.keyed()
+    }
+
     pub fn datagram_room(&self, cx: &Context) -> usize {
         self.datagrams.room(!cx.windows_may_grow)
     }

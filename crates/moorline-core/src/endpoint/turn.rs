@@ -239,6 +239,11 @@ impl<'a> Turn<'a> {
         self.connection.datagram_room(self.cx)
     }
 
+    /// The key of each waiting datagram that has one, and the room that replacing it would free.
+    pub fn keyed_datagrams(&self) -> impl Iterator<Item = (u32, usize)> {
+        self.connection.keyed_datagrams()
+    }
+
     /// For handlers that pass datagrams on to a slower reader: counts one that was dropped unread.
     pub fn count_unread_datagram(&self) {
         self.cx.metrics.count(crate::Metric::UnreliableUnread);

@@ -5,7 +5,7 @@ use super::shared::{State, pop, push_evicting};
 use super::watched::{Guard, Topic};
 use crate::{Charge, ConnectionError, DatagramError, DatagramOptions, DatagramOutcome, Turn};
 use bytes::Bytes;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::task::{Context, Poll};
 
 /// The memory of a connection's unread datagrams. They go stale, so past this the oldest make way.
@@ -15,6 +15,8 @@ const UNREAD_SIZE_MAX: usize = 1 << 20;
 const UNREAD_STEP: usize = 16 << 10;
 /// More than can wait to be sent, so that only an application that never reads them loses any.
 const OUTCOMES_MAX: usize = 1 << 16;
+/// A datagram is replaced only by the worker, so this bounds what waits for that beyond the connection's room.
+const OVERDRAFT_MAX: usize = 256 << 10;
 
 #[derive(Default)]
 pub(super) struct Datagrams {
@@ -29,6 +31,10 @@ pub(super) struct Datagrams {
 #[derive(Default)]
 struct Queues {
     outgoing: Vec<(Bytes, DatagramOptions)>,
+    /// The size of each keyed datagram that waits, here or in the connection.
+    keyed: BTreeMap<u32, usize>,
+    /// By how much `outgoing` has passed the room.
+    overdraft: usize,
     unread: VecDeque<Bytes>,
     unread_size: usize,
     charge: Option<(usize, Charge)>,
@@ -45,6 +51,10 @@ impl Datagrams {
         let outgoing = self.queues.iter().flat_map(|queues| &queues.outgoing).map(|(data, _)| size(data)).sum();
         let (size_max, room) = (turn.datagram_size_max().map(|max| max as u16), turn.datagram_room());
         let room = room.saturating_sub(outgoing) as u32;
+        if let Some(queues) = self.queues.as_mut().filter(|queues| !queues.keyed.is_empty()) {
+            let outgoing = queues.outgoing.iter().filter_map(|(data, options)| Some((options.key()?, size(data))));
+            queues.keyed = turn.keyed_datagrams().chain(outgoing).collect();
+        }
         let has_changed = room > self.room || size_max != self.size_max;
         (self.size_max, self.room) = (size_max, room);
         has_changed
@@ -68,7 +78,15 @@ impl Datagrams {
     }
 
     pub fn take_outgoing(&mut self) -> Vec<(Bytes, DatagramOptions)> {
-        self.queues.as_mut().map(|queues| std::mem::take(&mut queues.outgoing)).unwrap_or_default()
+        let Some(queues) = &mut self.queues else { return Vec::new() };
+        queues.overdraft = 0;
+        std::mem::take(&mut queues.outgoing)
+    }
+
+    /// It includes that of the datagram that it would replace.
+    fn room_for(&self, options: DatagramOptions) -> usize {
+        let queues = self.queues.as_ref().filter(|queues| queues.overdraft < OVERDRAFT_MAX);
+        self.room as usize + queues.and_then(|queues| queues.keyed.get(&options.key()?)).unwrap_or(&0)
     }
 
     pub fn on_received(&mut self, turn: &Turn<'_>, data: Bytes) {
@@ -116,12 +134,12 @@ fn next_outcome(state: &mut State) -> Option<Result<(u64, DatagramOutcome), Conn
     state.item_or_error(outcome)
 }
 
-fn check(state: &State, data: &Bytes) -> Result<(), DatagramError> {
+fn check(state: &State, data: &Bytes, options: DatagramOptions) -> Result<(), DatagramError> {
     match state.datagrams.size_max.map(usize::from) {
         _ if state.is_closing || state.error.is_some() => Err(DatagramError::Closed),
         None => Err(DatagramError::Unsupported),
         Some(limit) if data.len() > limit => Err(DatagramError::TooLarge { limit }),
-        _ if size(data) > state.datagrams.room as usize => Err(DatagramError::Full),
+        _ if size(data) > state.datagrams.room_for(options) => Err(DatagramError::Full),
         _ => Ok(()),
     }
 }
@@ -136,7 +154,7 @@ impl Connection {
     /// [`Self::send_datagram`] for one that expires sooner or later, replaces another, or has its outcome reported.
     pub fn send_datagram_with(&self, data: Bytes, options: DatagramOptions) -> Result<(), DatagramError> {
         let mut state = self.state();
-        check(&state, &data)?;
+        check(&state, &data, options)?;
         self.queue_datagram(&mut state, data, options)
     }
 
@@ -147,7 +165,7 @@ impl Connection {
                 Err(DatagramError::Full) => {}
                 outcome => return outcome,
             }
-            let has_room = |state: &mut State| (check(state, &data) != Err(DatagramError::Full)).then_some(());
+            let has_room = |state: &mut State| (check(state, &data, options) != Err(DatagramError::Full)).then_some(());
             self.watched().wait(Topic::DatagramRoom, has_room).await;
         }
     }
@@ -160,11 +178,13 @@ impl Connection {
         options: DatagramOptions,
     ) -> Result<(), DatagramError> {
         let datagrams = &mut state.datagrams;
-        let outgoing = &mut datagrams.queues.get_or_insert_default().outgoing;
+        let Queues { outgoing, keyed, overdraft, .. } = &mut **datagrams.queues.get_or_insert_default();
         if outgoing.is_empty() {
             self.hold.connection.message(Box::new(SendDatagrams)).map_err(|_| DatagramError::Closed)?;
         }
-        datagrams.room -= size(&data) as u32;
+        *overdraft += size(&data).saturating_sub(datagrams.room as usize);
+        datagrams.room = datagrams.room.saturating_sub(size(&data) as u32);
+        keyed.extend(options.key().map(|key| (key, size(&data))));
         outgoing.push((data, options.counted_from(crate::sys::now())));
         Ok(())
     }

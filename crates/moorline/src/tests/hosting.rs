@@ -114,3 +114,30 @@ fn a_datagrams_lifetime_counts_from_the_call() {
     });
     assert_eq!(outcome, Some((1, DatagramOutcome::Expired)));
 }
+
+#[test]
+fn a_full_queue_takes_a_datagram_that_replaces_one_in_it() {
+    let listener = server().listen(ANY_PORT).unwrap();
+    let (client, mut drivers) = client().bind_hosted(ANY_PORT).unwrap();
+    let connecting = client.try_connect(listener.local_addr(), "localhost").unwrap();
+    eventually(|| (drivers[0].step(), connecting.try_established().unwrap().is_some()).1);
+    let (connection, data) = (connecting.try_established().unwrap().unwrap(), Bytes::from_static(&[0; 1000]));
+    let lasting = DatagramOptions::default().expires_after(Duration::from_secs(600));
+    let send = |key, id| connection.send_datagram_with(data.clone(), lasting.replaces(key).report_as(id));
+    let fill = |count| (0..count).take_while(|_| connection.send_datagram_with(data.clone(), lasting).is_ok()).count();
+    assert_eq!((fill(900), send(1, 1)), (900, Ok(())));
+    fill(usize::MAX);
+    assert_eq!([send(1, 2), send(2, 9)], [Ok(()), Err(DatagramError::Full)]);
+    let mut next_outcome = || loop {
+        _ = drivers[0].step();
+        if let Some(outcome) = connection.try_datagram_outcome().unwrap() {
+            return outcome;
+        }
+    };
+    assert_eq!(next_outcome(), (1, DatagramOutcome::Replaced));
+    // Now the one to replace waits in the connection.
+    fill(usize::MAX);
+    assert_eq!(send(1, 3), Ok(()));
+    assert_eq!(next_outcome(), (2, DatagramOutcome::Replaced));
+    assert!((0..1000).any(|_| send(1, 4).is_err()), "what waits for the worker is bounded");
+}
