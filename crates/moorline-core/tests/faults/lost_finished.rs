@@ -75,3 +75,20 @@ fn a_wait_for_the_servers_first_flight_is_not_the_clients_round_trip() {
     world.run_for(5 * SECOND);
     assert!(world.stats(&phone).rtt.as_micros() < u128::from(2 * RTT), "the wait is taken for the round trip");
 }
+
+#[test]
+fn a_client_of_which_only_the_finished_has_come_gets_a_handshake_ack_ahead_of_handshake_done() {
+    let mut world = World::pair(|_| {});
+    let server = world[SERVER].address;
+    world.add_raw_client(server, |_| {});
+    world.run_for(RTT * 5 / 4);
+    world.lose(|_| true);
+    world.run_for(4 * SECOND);
+    assert_eq!(world[SERVER].accepted().len(), 1);
+    world.wire.clear();
+    world.run_for(4 * SECOND);
+    let sent = Vec::from_iter(world.sent_by(SERVER));
+    let repeats = Vec::from_iter((0..sent.len()).filter(|&at| sent[at].has(|frame| frame == Frame::HandshakeDone)));
+    let is_handshake = |datagram: &Datagram| datagram.bytes[0] & 0xf0 == 0xe0;
+    assert!(repeats.len() >= 2 && repeats.iter().all(|&at| at > 0 && is_handshake(sent[at - 1])));
+}

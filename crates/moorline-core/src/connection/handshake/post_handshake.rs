@@ -6,6 +6,7 @@ use crate::snapshot::{Saved, load, saved};
 use crate::tls::{Session, TlsJob, unexpected_message};
 use crate::wire::{Frame, Level, Reader};
 use crate::{Code, TransportError};
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 const NEW_SESSION_TICKET: u8 = 4;
@@ -24,7 +25,13 @@ pub(in crate::connection) enum PostHandshake {
 impl PostHandshake {
     pub fn server() -> Box<Self> {
         let (done, token_state) = (Delivery::Acked, Delivery::Acked);
-        Box::new(Self::Server(ServerFrames { tickets: CryptoStream::default(), done, token: Vec::new(), token_state }))
+        Box::new(Self::Server(ServerFrames {
+            tickets: CryptoStream::default(),
+            done,
+            token: Vec::new(),
+            token_state,
+            finished_acks: VecDeque::new(),
+        }))
     }
 
     #[inline]
@@ -52,6 +59,8 @@ pub(in crate::connection) struct ServerFrames {
     done: Delivery,
     token: Vec<u8>,
     token_state: Delivery,
+    /// Sealed Handshake packets.
+    pub finished_acks: VecDeque<Box<[u8]>>,
 }
 
 impl ServerFrames {
@@ -64,6 +73,11 @@ impl ServerFrames {
 
     pub fn is_acknowledged(&self) -> bool {
         self.done == Delivery::Acked && self.token_state == Delivery::Acked && self.tickets.is_acknowledged()
+    }
+
+    /// One for each time that HANDSHAKE_DONE is about to leave.
+    pub fn take_finished_ack(&mut self) -> Option<Box<[u8]>> {
+        self.finished_acks.pop_front_if(|_| self.done == Delivery::Unsent)
     }
 
     pub fn client_may_lack_done(&self) -> bool {
@@ -166,7 +180,7 @@ fn early_data_max(ticket: &[u8]) -> Option<&[u8]> {
     }
 }
 
-saved!(ServerFrames { tickets, done, token, token_state });
+saved!(ServerFrames { tickets, done, token, token_state } afresh { finished_acks: VecDeque::new() });
 
 /// Only a server's is ever saved.
 impl Saved for PostHandshake {

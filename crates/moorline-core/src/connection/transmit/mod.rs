@@ -5,6 +5,7 @@
 
 mod burst;
 mod coalesce;
+mod finished_acks;
 mod packet;
 mod payload;
 
@@ -26,6 +27,9 @@ impl Connection {
             return self.transmit_from(cx, plan, socket);
         }
         if self.maintain_keys(cx) {
+            if self.space.sent.probes > 0 {
+                self.acknowledge_finished(cx, out);
+            }
             let is_usual = matches!(plan, Plan::Frames { window: true }) && self.space.sent.probes == 0;
             specialised!(is_usual && self.is_steady(), self.build(cx, plan, out));
         }

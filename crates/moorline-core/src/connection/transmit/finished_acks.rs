@@ -1,0 +1,48 @@
+//! Acknowledgements of a client's Finished, for one that is cut off just after sending it.
+//!
+//! Such a client backs off on Handshake probes. Some end that back-off only for an ACK, and not for HANDSHAKE_DONE, and send
+//! nothing meanwhile if their window is full. If none of their 1-RTT packets has come, only a Handshake ACK can reach them.
+//! The keys must go at confirmation (RFC 9001 4.9.2), so the packets are sealed before that.
+
+use crate::connection::{Connection, Context};
+use crate::wire::Level;
+use crate::{Ecn, Outbox};
+
+/// One goes ahead of each repeat of HANDSHAKE_DONE. These last for ten seconds or more.
+const COUNT: usize = 12;
+const SIZE_MAX: usize = 256;
+
+impl Connection {
+    pub(in crate::connection) fn seal_finished_acks(&mut self, cx: &Context) {
+        if self.space(Level::Handshake).is_none() || self.has_ended() {
+            return;
+        }
+        // Most are never sent.
+        let (tap, id, route) = (self.tap.take(), *self.ids.peer.current(), self.path.route);
+        let seal = |_| {
+            let datagram = &mut [0; SIZE_MAX];
+            let draft = self.draft(Level::Handshake, &id, datagram, 0, |this, sink| {
+                this.space_mut(Level::Handshake).map_or(0, |space| space.received.write(cx.now, &mut sink.writer))
+            })?;
+            let size = self.seal(cx, draft, datagram, (route, Ecn::NotEct), 0);
+            Some(datagram[..size].into())
+        };
+        let acks = (0..COUNT).filter_map(seal).collect();
+        self.tap = tap;
+        if let Some(frames) = self.server_frames_mut() {
+            frames.finished_acks = acks;
+        }
+    }
+
+    /// Comes before a probe, since the client drops its own keys at HANDSHAKE_DONE.
+    #[cold]
+    pub(super) fn acknowledge_finished(&mut self, cx: &Context, out: &mut Outbox) {
+        let is_needed = self.space.received.expected() == 0 && self.path.budget() == u64::MAX;
+        if let Some(packet) =
+            self.server_frames_mut().filter(|_| is_needed).and_then(|frames| frames.take_finished_ack())
+        {
+            out.push(self.path.route, Ecn::NotEct, &packet);
+            self.count_sent(cx, 1, packet.len());
+        }
+    }
+}
