@@ -8,8 +8,8 @@ use crate::{Instant, Micros};
 const BURST_NS_MIN: f32 = 2e6;
 /// A fall in the rate may add this much to the wait of accepted bytes, so that its usual swings earn no bursts.
 const ADDED_WAIT_NS_MAX: f32 = 5e6;
-/// How much of its own lateness a sender makes up for: a game's frame, at 20 a second.
-const CATCH_UP_NS_MAX: u64 = 50_000_000;
+/// How much of its own lateness a sender makes up for. At the pace's gain, more would overflow a buffer of 20 ms.
+const CATCH_UP_NS_MAX: u64 = 15_000_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct Pacer {
@@ -21,7 +21,7 @@ pub(crate) struct Pacer {
     /// Bytes that were accepted when bursts were large or the rate was high, and so must not wait for a slower pace (P1).
     owed: u16,
     /// Accepted bytes wait for nothing but their time. If the worker comes later than that, as one does that is stepped
-    /// once a frame, all that fell due meanwhile may leave (P1).
+    /// once a frame, what fell due meanwhile may leave (P1).
     is_holding: bool,
 }
 
@@ -98,10 +98,10 @@ mod tests {
     }
 
     #[test]
-    fn what_fell_due_between_two_frames_leaves_in_the_second_but_a_rest_earns_nothing() {
+    fn a_late_sender_catches_up_within_a_shallow_buffer_but_a_rest_earns_nothing() {
         // 1,200 bytes in a millisecond.
         let limits = Limits { window: 120_000, pace: Pace { gain: 1.0, burst_time: 1000 }, ..Limits::INITIAL };
-        for (is_drained, expected) in [(false, 30..40), (true, 1..5)] {
+        for (is_drained, expected) in [(false, 15..20), (true, 1..5)] {
             let (mut pacer, mut in_flight) = (Pacer::default(), 0);
             let mut frame = |pacer: &mut Pacer, now: Instant| {
                 pacer.update(now, 0, in_flight, &limits, SECOND / 10, 1200);
@@ -120,6 +120,20 @@ mod tests {
             let packets = frame(&mut pacer, Instant(10 * SECOND + 33_000));
             assert!(expected.contains(&packets), "{packets}");
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "accepted bytes fall behind")]
+    fn a_sender_with_30_frames_a_second_keeps_its_whole_pace() {
+        let limits = Limits { window: 120_000, pace: Pace { gain: 1.0, burst_time: 1000 }, ..Limits::INITIAL };
+        let (mut pacer, mut in_flight) = (Pacer::default(), 0);
+        for now in [Instant(10 * SECOND), Instant(10 * SECOND + 33_000)] {
+            while pacer.release <= now {
+                in_flight += 1200;
+                pacer.update(now, 1200, in_flight, &limits, SECOND / 10, 1200);
+            }
+        }
+        assert!(in_flight >= 33 * 1200, "accepted bytes fall behind");
     }
 
     #[test]
