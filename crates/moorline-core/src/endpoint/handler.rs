@@ -27,6 +27,12 @@ pub trait Service: Send + Sync + 'static {
         Admission::Accept
     }
 
+    /// While this holds, incoming connections are refused as [`Overloaded`](crate::Refused::Overloaded), which asks them
+    /// to come back. It is asked before [`admit`](Self::admit).
+    fn is_overloaded(&self) -> bool {
+        false
+    }
+
     /// Hears of a handshake that failed. It affects no other connection.
     fn on_handshake_failed(&self, _remote: SocketAddr, _error: &ConnectionError) {}
 

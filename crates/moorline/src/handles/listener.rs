@@ -53,7 +53,7 @@ impl Default for ListenerOptions {
 }
 
 impl ListenerOptions {
-    /// Incoming connections are refused while this many connections wait for `accept`. Handshakes already
+    /// Incoming connections are refused as overloaded while this many connections wait for `accept`. Handshakes already
     /// under way still finish. 1,024 by default, and at least 1.
     pub fn backlog(self, connections: usize) -> Self {
         Self { backlog: connections.max(1), ..self }
@@ -252,7 +252,7 @@ impl Service for Door {
         let mut arrivals = self.arrivals.lock();
         if arrivals.is_stopped {
             // Nobody can accept it any more, so none of its data may be acknowledged as delivered (P1).
-            turn.abort(0, "the listener was stopped");
+            turn.abort(turn.drain_code().unwrap_or(0), "the listener was stopped");
         } else {
             arrivals.connections.push_back(Connection::new(turn.handle(), shared));
             arrivals.wake(Topic::Connection);
@@ -260,10 +260,11 @@ impl Service for Door {
         Box::new(bridge)
     }
 
+    fn is_overloaded(&self) -> bool {
+        self.arrivals.lock().connections.len() >= self.options.backlog
+    }
+
     fn admit(&self, remote: SocketAddr, address_validated: bool) -> Admission {
-        if self.arrivals.lock().connections.len() >= self.options.backlog {
-            return Admission::Refuse;
-        }
         self.options.admit.as_ref().map_or(Admission::Accept, |admit| admit(remote, address_validated))
     }
 

@@ -50,6 +50,9 @@ async fn a_full_backlog_refuses_incoming_connections_until_it_is_served() {
     for _ in 0..100 {
         assert!(is_refusal(connect(&client, &listener).await));
     }
+    let Err(moorline::ConnectError::Handshake(refusal)) = connect(&client, &listener).await else { panic!("let in") };
+    assert_eq!(refusal.refused(), Some(moorline::Refused::Overloaded));
+    assert!(listener.endpoint().total(Metric::RefusedForTime) > 100);
     assert_eq!(listener.endpoint().total(Metric::Connections), 3);
     listener.accept().await.unwrap();
     connect(&client, &listener).await.unwrap();

@@ -160,13 +160,14 @@ impl Partition {
         self.intake.waiting.expected_wait(self.cx.now)
     }
 
-    /// Whether it refuses everybody, whatever the service would say.
+    /// Whether it refuses everybody, whatever the service's `admit` would say.
     fn refuses_all(&self) -> bool {
         let patience = self.patience();
         let swamped = self.expected_wait() > patience.refuse_after || self.intake.waiting.len() >= patience.waiting_max;
         let strained =
             self.connections.scheduler.is_full() || self.memory_is_short() || self.endpoint.directory().is_full();
-        swamped || strained || !self.has_room()
+        let ask = |service: &dyn crate::Service| catch_unwind(AssertUnwindSafe(|| service.is_overloaded()));
+        swamped || strained || !self.has_room() || self.cx.service().is_some_and(|it| ask(it).unwrap_or(true))
     }
 
     /// What to tell a client that the partition itself refuses. The cause is counted.
