@@ -6,8 +6,8 @@
 
 **Cause.** The failover gave the silent connection up with the application's own `abort`, so nothing told the two apart.
 
-**Fix.** It ends here as `TimedOut`, and the server still gets `replaced_code`. `moorline phones --failover` knows a replacement by a
-timeout that comes before the idle timeout.
+**Fix.** It ends here as `TimedOut`, and the server still gets `replaced_code`. `moorline phones --failover` asks
+`FailoverRef::is_replacing`. It first took any early timeout for a replacement, which was a looser check.
 
 **Rejected.** A new error, `Replaced`: the list of errors is part of a take-over's records.
 

@@ -288,6 +288,13 @@ pub unsafe extern "C" fn moorline_connection_close(
     call(|registry| {
         // SAFETY: the header's rule for pointers.
         let reason = unsafe { edge::text(reason) }?.unwrap_or_default();
+        // The connection may have ended since the last poll, and its failover would then never hear of this close.
+        if let ConnectionEntry { stage: Stage::Live, failover: Some((failover, _)), .. } =
+            *registry.connection(connection)?
+            && let Ok(failover) = registry.failover(failover)
+        {
+            failover.leave();
+        }
         let connection = registry.connection(connection)?;
         // The handshake may be done although the host has yet to hear of that.
         let dialled = connection.dialling.take().and_then(FutureExt::now_or_never);

@@ -19,10 +19,25 @@ pub struct FailoverEntry {
     /// The connection that it gave last, or 0.
     latest: Connection,
     /// `None` after its last event.
-    connections: Option<BoxStream<'static, std::result::Result<moorline::Connection, FailoverEnded>>>,
+    connections: Option<BoxStream<'static, Result<moorline::Connection>>>,
+}
+
+impl From<FailoverEnded> for Failure {
+    fn from(ended: FailoverEnded) -> Self {
+        Self { text: ended.to_string().into(), ..ended.cause.into() }
+    }
 }
 
 impl FailoverEntry {
+    /// Dials no more, and gives its last event after its connection's.
+    pub fn leave(&mut self) {
+        if let Some(connections) = &mut self.connections {
+            *connections =
+                stream::once(ready(Err(Status::Closed.because("no more servers are dialled; closed by this end"))))
+                    .boxed();
+        }
+    }
+
     pub fn next_event(registry: &mut Registry, handle: Failover) -> Option<Event> {
         // That connection wakes it, with its last event or when it is freed.
         let latest = registry.failover(handle).ok()?.latest;
@@ -40,9 +55,8 @@ impl FailoverEntry {
                 registry.failover(handle).ok()?.latest = connection;
                 ConnectionEntry::next_event(registry, connection)
             }
-            Poll::Ready(Some(Err(ended))) => {
+            Poll::Ready(Some(Err(failure))) => {
                 failover.connections = None;
-                let failure = Failure { text: ended.to_string().into(), ..ended.cause.into() };
                 Some(Event { value: handle, ..EventKind::FailoverEnded.on(0, 0).failing(failure) })
             }
             _ => None,
@@ -69,7 +83,9 @@ pub unsafe extern "C" fn moorline_connect_any(
         let addresses = addresses.split(',').map(edge::address).collect::<Result<Vec<_>>>()?;
         let entry = registry.client(client)?;
         let dialler = entry.client.connect_any(&addresses, name).map_err(moorline::ConnectError::from)?;
-        let connections = stream::unfold(dialler, |dialler| async { Some((dialler.connection().await, dialler)) });
+        let connections = stream::unfold(dialler, |dialler| async {
+            Some((dialler.connection().await.map_err(Failure::from), dialler))
+        });
         let (woken, connections) = (entry.woken.clone(), Some(connections.boxed()));
         failover.write(registry.insert(client, |handle| {
             Object::Failover(FailoverEntry { client, waker: woken.waker(handle), woken, latest: 0, connections })

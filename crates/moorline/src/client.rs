@@ -1,7 +1,6 @@
 //! The side that makes connections.
 
 use crate::bind::{BindError, Settings, shared_builder_methods};
-use crate::deferral::Deferral;
 use crate::driver::{Driver, Signals};
 use crate::link::{Link, Linked};
 use crate::sys;
@@ -181,18 +180,7 @@ impl Client {
         service: impl Service,
     ) -> Result<FailoverRef, DialError> {
         self.pool.leave_runtime();
-        self.start_failover(self.dials(addresses, server_name), FailoverConfig::default(), Arc::new(service))
-    }
-
-    pub(crate) fn start_failover(
-        &self,
-        dials: Vec<Dial>,
-        config: FailoverConfig,
-        service: Arc<dyn Service>,
-    ) -> Result<FailoverRef, DialError> {
-        // The first dial is made under the failover's lock.
-        let _deferral = Deferral::begin();
-        self.endpoint().dial_any(dials, config, service)
+        self.endpoint().dial_any(self.dials(addresses, server_name), FailoverConfig::default(), Arc::new(service))
     }
 
     /// A dial to each address, with this client's settings.

@@ -86,6 +86,21 @@ fn a_supplied_socket_that_has_a_lasting_condition_still_works_and_lets_its_worke
     }
 }
 
+#[test]
+fn a_supplied_socket_neither_stamps_nor_corks_its_sends() {
+    let stamping = (libc::SOF_TIMESTAMPING_TX_SOFTWARE | libc::SOF_TIMESTAMPING_SOFTWARE) as libc::c_int;
+    for (level, name, value) in
+        [(libc::SOL_SOCKET, libc::SO_TIMESTAMPING, stamping), (libc::SOL_UDP, libc::UDP_CORK, 1)]
+    {
+        let (server, socket) = (server().serve(ANY_PORT, echo).unwrap(), UdpSocket::bind(ANY_PORT).unwrap());
+        set_option(&socket, level, name, value);
+        let client = client().adopt(socket.try_clone().unwrap()).unwrap();
+        Phone::connect(&client, server.local_addr()).expect_echo(1000);
+        let queued = socket2::SockRef::from(&socket).recv_with_flags(&mut [], libc::MSG_ERRQUEUE);
+        assert_eq!(queued.unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+    }
+}
+
 fn set_option(socket: &UdpSocket, level: libc::c_int, name: libc::c_int, value: libc::c_int) {
     // SAFETY: the kernel only reads the four bytes of `value`.
     assert_eq!(unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, (&raw const value).cast(), 4) }, 0);

@@ -83,6 +83,11 @@ pub fn on_rebound(world: &World, role: usize, source: Option<Lease>) {
     }
 }
 
+/// Whether the role's connection is ending because another gateway has answered instead.
+pub fn is_replacing(world: &World, role: usize) -> bool {
+    world.roles[role].state.lock().roaming.as_ref().is_some_and(|roaming| roaming.failover.is_replacing())
+}
+
 /// Makes a [`Phone`] for each connection that the failover takes up.
 struct Player {
     world: &'static World,

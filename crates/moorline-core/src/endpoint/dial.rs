@@ -44,17 +44,19 @@ impl Endpoint {
     /// Starts a connection. The handler hears `on_established`, or else `on_closed` with the cause.
     pub fn dial(&self, dial: Dial, handler: Box<dyn Handler>) -> Result<ConnectionRef, DialError> {
         let server = dial.route.remote;
-        self.dial_application(dial, handler).inspect(|connection| self.note_server(connection.key, server))
+        self.dial_application(dial, handler, |connection| self.note_server(connection.key, server))
     }
 
     pub(super) fn note_server(&self, key: Key, server: SocketAddr) {
         lock(&self.0.dialling).servers.insert(key.slot, (key, as_it_will_answer(server)));
     }
 
+    /// `note` is given the connection before its worker is woken.
     pub(super) fn dial_application(
         &self,
         mut dial: Dial,
         handler: Box<dyn Application>,
+        note: impl FnOnce(ConnectionRef),
     ) -> Result<ConnectionRef, DialError> {
         dial.check()?;
         if self.0.stopped.load(Acquire) {
@@ -68,6 +70,7 @@ impl Endpoint {
         let tag = dialling.rng.next_u64();
         drop(dialling);
         let key = self.directory().register(tag, partition).ok_or(DialError::TooManyConnections)?;
+        note(self.connection(key));
         if self.directory().send(partition, Mail::Dial(Box::new((key, dial, handler)))).is_err() {
             self.directory().release(key);
             return Err(DialError::EndpointStopped);

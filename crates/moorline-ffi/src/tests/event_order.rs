@@ -274,3 +274,15 @@ fn freeing_a_finished_stream_or_its_connection_does_not_make_the_peer_give_it_up
         assert_eq!(length + block_on(recv.recv_to_end(200_000)).unwrap().len(), 200_000);
     }
 }
+
+#[test]
+fn a_close_ends_the_failover_even_if_the_connection_has_ended_since_the_last_poll() {
+    let scene = Scene::new();
+    let client = new_client(&scene.config());
+    connect_any(client, &scene);
+    let connection = wait_for(client, EventKind::Connected).connection;
+    block_on(scene.listener.accept()).unwrap().abort(0, "");
+    await_end(connection);
+    assert_eq!(unsafe { moorline_connection_close(connection, true, 0, null()) }, Status::Ok);
+    assert_eq!(play_until(client, EventKind::FailoverEnded, |_| {}), [EventKind::Closed, EventKind::FailoverEnded]);
+}

@@ -17,9 +17,6 @@ pub(crate) fn configure(socket: &Socket, address: SocketAddr, options: SocketOpt
     let switch = |level, name, on: bool| set(socket, level, name, &c_int::from(on));
     // A kernel without it delivers them one by one.
     switch(libc::SOL_UDP, libc::UDP_GRO, options.coalesces).ok();
-    // Nothing reads the queue of errors, which takes its room from the receive buffer.
-    switch(IPPROTO_IP, libc::IP_RECVERR, false).ok();
-    switch(IPPROTO_IPV6, libc::IPV6_RECVERR, false).ok();
     switch(IPPROTO_IP, libc::IP_RECVTOS, options.ecn)?;
     if address.is_ipv4() {
         return switch(IPPROTO_IP, libc::IP_PKTINFO, options.local_addresses);
@@ -27,6 +24,21 @@ pub(crate) fn configure(socket: &Socket, address: SocketAddr, options: SocketOpt
     switch(IPPROTO_IPV6, libc::IPV6_DONTFRAG, true)?;
     switch(IPPROTO_IPV6, libc::IPV6_RECVTCLASS, options.ecn)?;
     switch(IPPROTO_IPV6, libc::IPV6_RECVPKTINFO, options.local_addresses)
+}
+
+/// Clears what a host may have set that holds datagrams back, or that fills the queue of errors. Nothing reads that, and it
+/// takes its room from the receive buffer.
+pub(crate) fn clear_hindrances(socket: &Socket) {
+    for (level, name) in
+        [(IPPROTO_IP, libc::IP_RECVERR), (IPPROTO_IPV6, libc::IPV6_RECVERR), (libc::SOL_UDP, libc::UDP_CORK)]
+    {
+        set(socket, level, name, &c_int::from(false)).ok();
+    }
+    let of_sends =
+        libc::SOF_TIMESTAMPING_TX_HARDWARE | libc::SOF_TIMESTAMPING_TX_SOFTWARE | libc::SOF_TIMESTAMPING_TX_SCHED;
+    if let Some([stamps]) = get(socket, SOL_SOCKET, libc::SO_TIMESTAMPING).filter(|[stamps]| stamps & of_sends != 0) {
+        set(socket, SOL_SOCKET, libc::SO_TIMESTAMPING, &(stamps & !of_sends)).ok();
+    }
 }
 
 pub(crate) fn can_segment(socket: &Socket) -> bool {

@@ -77,6 +77,8 @@ pub(crate) fn prepare(socket: &Socket, address: SocketAddr, options: SocketOptio
         return Err(io::Error::new(io::ErrorKind::InvalidInput, "it is not a UDP socket"));
     }
     socket.set_nonblocking(true)?;
+    #[cfg(target_os = "linux")]
+    linux::clear_hindrances(socket);
     fragments::forbid(socket, address)?;
     // Linux cuts the request to its limit. Other systems refuse it, and keep their default.
     socket.set_recv_buffer_size(SOCKET_BUFFER).ok();

@@ -159,7 +159,7 @@ impl Handler for Bridge {
     }
 
     fn on_timer(&mut self, _: &mut Turn<'_>) {
-        opening::end_reservations(&mut self.shared.state.lock());
+        opening::call_roll(&mut self.shared.state.lock());
     }
 
     fn on_message(&mut self, turn: &mut Turn<'_>, message: Box<dyn Any + Send>) {

@@ -160,6 +160,7 @@ impl Connection {
 
     /// Like [`Self::send_datagram_with`], but it waits while the queue is full.
     pub async fn send_datagram_wait(&self, data: Bytes, options: DatagramOptions) -> Result<(), DatagramError> {
+        let options = options.counted_from(crate::sys::now());
         loop {
             match self.send_datagram_with(data.clone(), options) {
                 Err(DatagramError::Full) => {}

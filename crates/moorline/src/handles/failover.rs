@@ -35,7 +35,7 @@ impl Client {
     /// Like [`Self::connect_any`], with settings of one's own for each server and for the whole.
     pub fn connect_any_with(&self, dials: Vec<Dial>, config: FailoverConfig) -> Result<Failover, DialError> {
         let outcomes = Arc::new(Outcomes::default());
-        Ok(Failover { failover: self.start_failover(dials, config, outcomes.clone())?, outcomes })
+        Ok(Failover { failover: self.endpoint().dial_any(dials, config, outcomes.clone())?, outcomes })
     }
 }
 

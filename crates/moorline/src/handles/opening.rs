@@ -4,21 +4,29 @@ use super::inbox::Inbox;
 use super::shared::{Halves, State};
 use super::watched::{Guard, Ticket, Topic};
 use super::{Connection, RecvStream, SendStream};
-use crate::{ConnectionError, Direction, Micros, Turn};
+use crate::{ConnectionError, ConnectionRef, Direction, Micros, Turn};
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
 const DIRECTIONS: [Direction; 2] = [Direction::Bidirectional, Direction::Unidirectional];
 
-/// How long streams are kept for callers that have been woken. A future that nobody polls would keep its own for ever.
-const RESERVATION: Micros = 10_000;
+const ROLL_CALL_AFTER: Micros = 10_000;
+
+/// A future that nobody polls would keep a stream for ever. So when streams lie unused while callers stand in line, all
+/// of those are woken in order. One that then comes passes any ahead who have not. However late an executor is, it
+/// polls the earlier first.
+#[derive(Default)]
+pub(super) struct RollCalls {
+    count: u16,
+    is_planned: bool,
+}
 
 impl Connection {
     /// Opens a stream on which both ends send. The peer learns of it when it is first used.
     ///
     /// It is ready at once, unless the peer's limit is reached. Then it waits in line, and a call that is cancelled
-    /// gives up its place. A stream is kept for it for 10 ms, and then goes to whoever is polled first.
+    /// gives up its place. One that is woken and not polled is passed by those behind it.
     pub async fn open_bi(&self) -> Result<(SendStream, RecvStream), ConnectionError> {
         Ok(self.both_halves(self.open(Direction::Bidirectional).await?))
     }
@@ -53,8 +61,15 @@ impl Connection {
 
     async fn open(&self, direction: Direction) -> Result<Halves, ConnectionError> {
         let (topic, mut place) = (Topic::open(direction), Place { connection: self, ticket: Ticket::default() });
+        let mut roll_calls = 0;
         poll_fn(|context| {
             let mut state = self.state();
+            if std::mem::replace(&mut roll_calls, state.roll_calls.count) != roll_calls
+                && place.ticket.is_issued()
+                && is_reserving(&state, direction)
+            {
+                state.pass_woken(topic, place.ticket);
+            }
             let ahead = state.ahead_of(topic, place.ticket);
             let opened = self.open_behind(ahead, &mut state, direction);
             match opened {
@@ -62,6 +77,9 @@ impl Connection {
                 None => state.join(topic, &mut place.ticket, context.waker()),
             }
             serve_line(&mut state, direction);
+            if opened.is_none() {
+                plan_roll_call(&mut state, &self.hold.connection);
+            }
             opened.map_or(Poll::Pending, Poll::Ready)
         })
         .await
@@ -127,23 +145,27 @@ pub(super) fn serve_lines(state: &mut Guard<'_, State>) {
     DIRECTIONS.into_iter().for_each(|direction| serve_line(state, direction));
 }
 
-/// The peer allows more streams. Only that leaves any unused while callers stand in line.
 pub(super) fn on_more_streams(state: &mut Guard<'_, State>, turn: &Turn<'_>) {
     serve_lines(state);
-    if DIRECTIONS.into_iter().any(|direction| is_reserving(state, direction)) {
-        _ = turn.handle().run(|turn| turn.set_timer(Some(turn.now() + RESERVATION)));
-    }
+    plan_roll_call(state, &turn.handle());
 }
 
 fn is_reserving(state: &Guard<'_, State>, direction: Direction) -> bool {
     state.count(Topic::open(direction)) > 0 && state.opener.as_ref().is_some_and(|it| it.available(direction) > 0)
 }
 
-pub(super) fn end_reservations(state: &mut Guard<'_, State>) {
+fn plan_roll_call(state: &mut Guard<'_, State>, connection: &ConnectionRef) {
+    if !state.roll_calls.is_planned && DIRECTIONS.into_iter().any(|direction| is_reserving(state, direction)) {
+        state.roll_calls.is_planned = true;
+        _ = connection.run(|turn| turn.set_timer(Some(turn.now() + ROLL_CALL_AFTER)));
+    }
+}
+
+pub(super) fn call_roll(state: &mut Guard<'_, State>) {
+    state.roll_calls = RollCalls { count: state.roll_calls.count.wrapping_add(1), is_planned: false };
     for direction in DIRECTIONS {
         if is_reserving(state, direction) {
-            state.dissolve(Topic::open(direction));
-            serve_line(state, direction);
+            state.wake(Topic::open(direction));
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use super::datagrams::Datagrams;
 use super::inbox::Inbox;
+use super::opening::RollCalls;
 use super::take_over::Carried;
 use super::watched::{Topic, Watched};
 use crate::{
@@ -35,6 +36,7 @@ pub(super) struct State {
     /// The peer's streams, by direction. Its stream limit bounds them, since each keeps its slot.
     pub accepted: [VecDeque<Halves>; 2],
     pub opener: Option<StreamOpener>,
+    pub roll_calls: RollCalls,
     /// The inboxes of streams that were opened here, until the bridge hears of those.
     pub opened: VecDeque<Arc<Inbox>>,
     pub datagrams: Datagrams,

@@ -194,11 +194,9 @@ impl<T> Guard<'_, T> {
         self.wake_at(waiting.start..waiting.start + count.min(waiting.len()));
     }
 
-    /// Wakes all who wait for `topic`, and takes them out of it. Each that joins again has its old place.
-    pub fn dissolve(&mut self, topic: Topic) {
-        self.wake(topic);
-        let waiting = self.waiting_for(topic);
-        self.inner.waiters.drain(waiting);
+    /// Takes out those ahead of `ticket` who have been woken and have not come. Each that joins again has its old place.
+    pub fn pass_woken(&mut self, topic: Topic, ticket: Ticket) {
+        self.inner.waiters.retain(|it| it.topic != topic || it.ticket >= ticket || it.waker.is_some());
         self.shrink();
     }
 

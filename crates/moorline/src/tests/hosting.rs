@@ -90,6 +90,9 @@ fn a_hosts_waker_may_step_the_worker_at_once() {
         connection.send_datagram("ahoy".into()).unwrap();
         let failover = client.connect_any(&[listener.local_addr()], "localhost").unwrap();
         failover.set_dials(client.dials(&[ANY_PORT], "localhost")).unwrap();
+        // This dial fails in the step that it causes.
+        let unreachable = client.dials(&["[::1]:9".parse().unwrap()], "localhost");
+        client.endpoint().dial_any(unreachable, FailoverConfig::default(), std::sync::Arc::new(echo)).unwrap().stop();
     });
     eventually(|| game.is_finished());
     game.join().unwrap();
@@ -140,4 +143,26 @@ fn a_full_queue_takes_a_datagram_that_replaces_one_in_it() {
     assert_eq!(send(1, 3), Ok(()));
     assert_eq!(next_outcome(), (2, DatagramOutcome::Replaced));
     assert!((0..1000).any(|_| send(1, 4).is_err()), "what waits for the worker is bounded");
+}
+
+#[test]
+fn a_datagrams_lifetime_includes_its_wait_for_room() {
+    let listener = server().listen(ANY_PORT).unwrap();
+    let (client, mut drivers) = client().bind_hosted(ANY_PORT).unwrap();
+    let connecting = client.try_connect(listener.local_addr(), "localhost").unwrap();
+    eventually(|| (drivers[0].step(), connecting.try_established().unwrap().is_some()).1);
+    let (connection, data) = (connecting.try_established().unwrap().unwrap(), Bytes::from_static(&[0; 1000]));
+    let options = DatagramOptions::default().expires_after(Duration::from_millis(500));
+    while connection.send_datagram_with(data.clone(), options).is_ok() {}
+    let mut waiting = Box::pin(connection.send_datagram_wait(data, options.report_as(1)));
+    assert!(super::loopback::poll_once(&mut waiting).is_pending());
+    thread::sleep(Duration::from_millis(600));
+    eventually(|| (drivers[0].step(), super::loopback::poll_once(&mut waiting).is_ready()).1);
+    let mut outcome = None;
+    eventually(|| {
+        _ = drivers[0].step();
+        outcome = connection.try_datagram_outcome().unwrap();
+        outcome.is_some()
+    });
+    assert_eq!(outcome, Some((1, DatagramOutcome::Expired)));
 }

@@ -153,3 +153,29 @@ async fn waiters_that_nobody_polls_do_not_keep_free_streams_from_one_behind_them
     assert_eq!(patiently(last).await.unwrap().id().index(), 2);
     assert_eq!(patiently(forgotten.remove(0)).await.unwrap().id().index(), 3);
 }
+
+#[tokio::test]
+async fn a_task_that_holds_its_runtime_up_does_not_pass_those_who_wait_in_line() {
+    let ends = Ends::with(|config| config.unidirectional_streams = 1);
+    let (client, server) = ends.connect().await;
+    let mut first = client.open_uni().await.unwrap();
+    let waiter = tokio::spawn({
+        let client = client.clone();
+        async move {
+            let mut stream = client.open_uni().await.unwrap();
+            stream.finish().unwrap();
+            stream.id().index()
+        }
+    });
+    tokio::task::yield_now().await;
+    first.finish().unwrap();
+    let _reader = std::thread::spawn(move || {
+        while let Ok(mut stream) = pollster::block_on(server.accept_uni()) {
+            _ = pollster::block_on(stream.recv_to_end(0));
+        }
+    });
+    pollster::block_on(first.delivered()).unwrap();
+    std::thread::sleep(Duration::from_millis(500));
+    patiently(client.open_uni()).await.unwrap().finish().unwrap();
+    assert_eq!(patiently(waiter).await.unwrap(), 1);
+}

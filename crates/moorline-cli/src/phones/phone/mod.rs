@@ -283,12 +283,6 @@ impl Phone {
         }
     }
 
-    /// Only a failover times a connection out before its idle timeout.
-    fn was_replaced(&self, connection: &Turn<'_>, error: &ConnectionError) -> bool {
-        let is_early = connection.since_heard() < connection.config().idle_timeout;
-        self.world.setting.failover && *error == ConnectionError::TimedOut && is_early
-    }
-
     fn had_cause_to_fail_over(&self) -> bool {
         let was_paused = self.target().history.lock().was_out_since(self.answered);
         self.world.setting.failover && (self.orphaned().is_some() || was_paused || self.world.setting.expect_outages)
@@ -306,7 +300,7 @@ impl Phone {
         };
         let was_cut_long = is_long(&self.dark()) || self.target().history.lock().pauses.iter().any(is_long);
         let excuse = match self.orphaned() {
-            _ if self.was_replaced(connection, error) => {
+            _ if failover::is_replacing(self.world, self.role) => {
                 let outcome = if self.had_cause_to_fail_over() { "replaced" } else { "replaced_needlessly" };
                 return self.count(connection, Group::Failover, outcome);
             }
@@ -431,7 +425,7 @@ impl Handler for Phone {
             _ if *error == ConnectionError::EndpointStopped => return self.retire(),
             Stage::Confirmed | Stage::Serving => self.judge_end(connection, error),
             // A failover has replaced it before its dead gateway could confirm it.
-            Stage::Connected if self.was_replaced(connection, error) && self.had_cause_to_fail_over() => {
+            Stage::Connected if failover::is_replacing(self.world, self.role) && self.had_cause_to_fail_over() => {
                 self.judge_end(connection, error)
             }
             Stage::Handshaking | Stage::Connected => {

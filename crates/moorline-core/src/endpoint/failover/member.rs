@@ -35,7 +35,6 @@ enum Role {
     InUse {
         application: Option<Box<dyn Application>>,
         since: Instant,
-        has_yielded: bool,
         is_confirmed: bool,
         /// The application has begun a close, which a reset, a timeout or the peer's own may yet overtake.
         is_left: bool,
@@ -141,7 +140,7 @@ impl Member {
         } else if let Some(current) = &state.current {
             signal(&current.connection, Signal::Yield(turn.handle()));
         } else {
-            state.current = state.candidate.take().map(|connection| Current { connection, rtt: 0 });
+            state.current = state.candidate.take().map(|connection| Current { connection, rtt: 0, has_yielded: false });
             state.order.on_taken_up(self.address);
             return true;
         }
@@ -172,8 +171,7 @@ impl Member {
     }
 
     fn take_up(&mut self, connection: &mut Connection, cx: &mut Context) {
-        let in_use =
-            Role::InUse { application: None, since: cx.now, has_yielded: false, is_confirmed: false, is_left: false };
+        let in_use = Role::InUse { application: None, since: cx.now, is_confirmed: false, is_left: false };
         let Role::Standby(held) = std::mem::replace(&mut self.role, in_use) else { unreachable!("it was established") };
         let Role::InUse { application, .. } = &mut self.role else { unreachable!("it has just been set") };
         *application = Some(self.failover.0.service.application_for(connection, cx));
@@ -187,15 +185,13 @@ impl Member {
         }
     }
 
-    fn on_signal(&mut self, connection: &mut Connection, cx: &mut Context, signal: &Signal) {
-        match (signal, &mut self.role) {
+    fn on_signal(&self, connection: &mut Connection, cx: &mut Context, signal: &Signal) {
+        match signal {
             // The application has had enough, although its close cannot get through.
-            (Signal::Probe | Signal::Yield(_), _) if !connection.is_open() => self.failover.stop(),
-            (Signal::Probe, _) => Turn::new(connection, cx).probe_silent_peer(),
-            (Signal::Yield(to), Role::InUse { has_yielded, .. })
-                if self.failover.state().candidate.as_ref() == Some(to) =>
-            {
-                *has_yielded = true;
+            Signal::Probe | Signal::Yield(_) if !connection.is_open() => self.failover.stop(),
+            Signal::Probe => Turn::new(connection, cx).probe_silent_peer(),
+            Signal::Yield(to) if self.failover.state().candidate.as_ref() == Some(to) => {
+                self.failover.state().current.iter_mut().for_each(|current| current.has_yielded = true);
                 connection.give_up(cx, self.failover.0.config.replaced_code, "another server has answered instead");
             }
             _ => {}
@@ -224,13 +220,13 @@ impl Member {
     }
 
     fn on_ended(&mut self, now: Instant, error: &ConnectionError) {
-        let Role::InUse { since, has_yielded, is_confirmed, is_left, .. } = self.role else {
+        let Role::InUse { since, is_confirmed, is_left, .. } = self.role else {
             return;
         };
         let is_overtaken =
             is_left && !matches!(error, ConnectionError::Closed { .. } | ConnectionError::EndpointStopped);
         let error = if is_overtaken { &ConnectionError::Closed { delivered: false } } else { error };
-        let redials = has_yielded || (self.failover.0.config.redials_after)(error);
+        let redials = self.failover.is_replacing() || (self.failover.0.config.redials_after)(error);
         // In TLS 1.3 a client is established before the server has judged its certificate.
         let was_rejected = !is_confirmed && is_hopeless(error);
         if was_rejected {

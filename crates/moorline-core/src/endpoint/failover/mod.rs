@@ -87,6 +87,7 @@ struct Current {
     connection: ConnectionRef,
     /// As it was when the connection fell silent.
     rtt: Micros,
+    has_yielded: bool,
 }
 
 impl Endpoint {
@@ -109,7 +110,9 @@ impl Endpoint {
         let order = Order::new(dials, &config, self.fork_rng());
         let state = Mutex::new(State { order, current: None, candidate: None, end_cause: None });
         let failover = FailoverRef(Arc::new(Shared { endpoint: self.clone(), config, service, state }));
-        failover.try_dial(&mut failover.state(), 0)?;
+        let first = failover.plan_dial(&mut failover.state(), 0);
+        // A host may step the worker as soon as that is woken, so no lock is held then.
+        failover.try_dial(first, |candidate| failover.state().candidate = Some(candidate))?;
         Ok(failover)
     }
 }
@@ -123,6 +126,11 @@ impl FailoverRef {
     /// The connection that the application has, if it has one now.
     pub fn connection(&self) -> Option<ConnectionRef> {
         Some(self.state().current.as_ref()?.connection.clone())
+    }
+
+    /// Whether that connection has been given up for another. In its `on_closed`, this tells that from an idle timeout.
+    pub fn is_replacing(&self) -> bool {
+        self.state().current.as_ref().is_some_and(|current| current.has_yielded)
     }
 
     /// Replaces the list, for dials that have yet to begin. The connection in use stays.
@@ -151,20 +159,22 @@ impl FailoverRef {
         lock(&self.0.state)
     }
 
-    fn try_dial(&self, state: &mut State, wait: Micros) -> Result<(), DialError> {
+    /// The next dial, and how long its handshake may take.
+    fn plan_dial(&self, state: &mut State, wait: Micros) -> (Dial, Micros) {
         debug_assert!(state.candidate.is_none() && state.end_cause.is_none());
         let dial = Dial { delay: wait, initial_rtt: Some(INITIAL_RTT), ..state.order.begin_dial().clone() };
-        let address = dial.route.remote;
-        let limit = micros(self.0.config.dial_timeout) * state.order.round();
-        let connection = self.0.endpoint.dial_application(dial, Box::new(Member::new(self.clone(), address)))?;
-        Member::limit_handshake(&connection, wait, limit);
-        state.candidate = Some(connection);
+        (dial, micros(self.0.config.dial_timeout) * state.order.round())
+    }
+
+    fn try_dial(&self, (dial, limit): (Dial, Micros), note: impl FnOnce(ConnectionRef)) -> Result<(), DialError> {
+        let (wait, member) = (dial.delay, Box::new(Member::new(self.clone(), dial.route.remote)));
+        Member::limit_handshake(&self.0.endpoint.dial_application(dial, member, note)?, wait, limit);
         Ok(())
     }
 
     fn dial(&self, mut state: MutexGuard<'_, State>, wait: Micros) {
         if state.end_cause.is_none()
-            && let Err(error) = self.try_dial(&mut state, wait)
+            && let Err(error) = self.try_dial(self.plan_dial(&mut state, wait), |it| state.candidate = Some(it))
         {
             let cause = match error {
                 DialError::EndpointStopped => ConnectionError::EndpointStopped,
