@@ -41,6 +41,7 @@ pub struct TransportConfig {
     pub idle_timeout: Duration,
     /// A client sends a PING after this much silence, and a server after half as much again. It is
     /// cut to a third of the negotiated idle timeout, and within that no more than one leaves in a round trip. 10 s.
+    /// With or without it, a client sends one PING 1.25 s after a flow from the server has stopped.
     pub keep_alive: Option<Duration>,
     /// A client's application is told once a packet has had no answer for this long, or for two PTOs if that is
     /// longer. Nothing ends because of it. 1 s.

@@ -9,6 +9,9 @@ const LATENESS: Micros = 50 * MILLISECOND;
 /// of the way in.
 const PATIENCE_DIVISOR: u64 = 4;
 const ANSWER_WAIT_MIN: Micros = SECOND;
+/// A client that has sent this many lone ACKs, none of them after such a gap, asks why the flow has stopped.
+const FLOW_ACKS: u8 = 3;
+const FLOW_GAP: Micros = 1250 * MILLISECOND;
 
 /// What the idle timers depend on.
 #[derive(Clone, Copy)]
@@ -32,6 +35,7 @@ pub(super) struct Idle {
     is_unanswered: bool,
     /// The application has been told of this silence.
     is_silence_told: bool,
+    flow_acks: u8,
 }
 
 impl Idle {
@@ -43,6 +47,7 @@ impl Idle {
             timeout_ms: (micros(config.idle_timeout) / MILLISECOND) as u32,
             is_unanswered: false,
             is_silence_told: false,
+            flow_acks: 0,
         }
     }
 
@@ -54,15 +59,40 @@ impl Idle {
     }
 
     pub fn on_received(&mut self, now: Instant) {
+        self.end_flow_after_gap(now);
         (self.last_received, self.restarted, self.is_unanswered) = (now, now, false);
     }
 
     /// Only the first ack-eliciting packet restarts the timer, or a dead peer would be kept for ever.
     #[inline]
     pub fn on_sent(&mut self, now: Instant) {
+        self.end_flow_after_gap(now);
         if !std::mem::replace(&mut self.is_unanswered, true) {
             self.restarted = now;
         }
+    }
+
+    #[inline(always)]
+    fn end_flow_after_gap(&mut self, now: Instant) {
+        if now - self.last_received >= FLOW_GAP {
+            self.flow_acks = 0;
+        }
+    }
+
+    pub fn on_lone_ack_sent(&mut self) {
+        self.flow_acks = self.flow_acks.saturating_add(1);
+    }
+
+    /// The server is validating this client's address.
+    pub fn on_path_response_sent(&mut self) {
+        self.flow_acks = FLOW_ACKS;
+    }
+
+    /// When a client asks why nothing more has come. Its NAT may have given it another port, and a server that has
+    /// spent the little that it may send to an unproved address stays mute until it hears more (RFC 9000 8).
+    #[inline]
+    pub fn flow_deadline(&self, side: Side) -> Instant {
+        if side == Side::Client && self.flow_acks >= FLOW_ACKS { self.last_received + FLOW_GAP } else { Instant::NEVER }
     }
 
     /// Whether an ack-eliciting packet has left since the last receipt.
@@ -74,7 +104,7 @@ impl Idle {
         self.last_received
     }
 
-    fn timeout(&self, context: IdleContext<'_>) -> Micros {
+    pub fn timeout(&self, context: IdleContext<'_>) -> Micros {
         (Micros::from(self.timeout_ms) * MILLISECOND).max(3 * context.pto)
     }
 
@@ -111,15 +141,21 @@ impl Idle {
         (self.last_received + interval).max(last_eliciting + interval.max(spacing))
     }
 
-    /// When a client's application is to be told that the server is silent.
+    /// When a client's application is to be told that the server is silent. One that talks and acknowledges nothing is.
     #[inline]
-    pub fn telling_deadline(&self, context: IdleContext<'_>) -> Instant {
-        let is_untold =
-            context.side == Side::Client && context.is_established && self.is_unanswered && !self.is_silence_told;
-        if is_untold {
-            self.restarted + micros(context.config.silence_threshold).max(2 * context.pto)
+    pub fn telling_deadline(
+        &self,
+        context: IdleContext<'_>,
+        unacknowledged_since: impl FnOnce() -> Instant,
+    ) -> Instant {
+        if context.side == Side::Server || !context.is_established || self.is_silence_told {
+            return Instant::NEVER;
+        }
+        let since = unacknowledged_since().min(if self.is_unanswered { self.restarted } else { Instant::NEVER });
+        if since == Instant::NEVER {
+            since
         } else {
-            Instant::NEVER
+            since + micros(context.config.silence_threshold).max(2 * context.pto)
         }
     }
 
@@ -146,4 +182,4 @@ impl Idle {
     }
 }
 
-saved!(Idle { last_received, restarted, timeout_ms, is_unanswered } afresh { suspicion_time: Instant::default(), is_silence_told: false });
+saved!(Idle { last_received, restarted, timeout_ms, is_unanswered } afresh { suspicion_time: Instant::default(), is_silence_told: false, flow_acks: 0 });

@@ -151,6 +151,9 @@ impl Connection {
         if self.side == Side::Client && self.path.opens_route(packet) {
             self.retransmission().abandon_in_flight(cx.now, Level::OneRtt);
         }
+        if self.path.owes_response() {
+            self.idle.on_path_response_sent();
+        }
         self.with_path(cx, |path, cx| path.write_frames(cx, packet, sink))
     }
 }

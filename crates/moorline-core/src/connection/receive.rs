@@ -3,7 +3,7 @@
 use super::ids::IdInUse;
 use super::path::{Origin, PathManager};
 use super::recovery::AckPolicy;
-use super::{Connection, Context, Event};
+use super::{Connection, Context};
 use crate::keys::{IdContents, Opened};
 use crate::wire::{DATAGRAM_SIZE_MIN, Frame, Header, LOCAL_ID_LEN, Level, LongType, Reader, ResetToken};
 use crate::{
@@ -241,6 +241,7 @@ impl Connection {
 
         let content = self.receive_frames(cx, frames, origin)?;
 
+        self.tell_heard(cx);
         if was_silent && !self.has_ended() {
             self.retransmission().probe_returned_path(cx.now);
         }
@@ -283,9 +284,6 @@ impl Connection {
     fn on_peer_heard(&mut self, cx: &mut Context, level: Level) {
         self.idle.on_received(cx.now);
         self.path.on_peer_heard();
-        if self.idle.set_silence_told(false) {
-            self.notify(cx, Event::Heard);
-        }
         if level == Level::Handshake && self.side == Side::Server {
             // RFC 9000 8.1 and RFC 9001 4.9.1.
             self.path.set_validated();
@@ -305,6 +303,8 @@ impl Connection {
             if has_migrated || !origin.kept_id {
                 cx.hint(self.key, origin.route, &packet[1..SHORT_NUMBER_OFFSET]);
             }
+        } else if self.path.is_changing() {
+            self.with_path(cx, PathManager::on_server_heard);
         }
         self.ids.in_use = id;
     }

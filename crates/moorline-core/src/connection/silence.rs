@@ -1,10 +1,17 @@
 //! What a connection does when [`Idle`](super::Idle)'s timers fire.
 
 use super::idle::IdleContext;
+use super::next::Plan;
 use super::{Connection, Context, Event};
-use crate::{ConfigError, ConnectionError, Instant, TransportConfig};
+use crate::wire::DATAGRAM_SIZE_MIN;
+use crate::{Code, ConfigError, ConnectionError, Instant, MILLISECOND, Micros, SECOND, TransportConfig};
 use std::sync::Arc;
 use std::time::Duration;
+
+/// A black hole takes two of these to find, and both must fit into the promise of progress.
+const NARROWED_PROBE_PERIOD_MAX: Micros = 750 * MILLISECOND;
+/// A short idle timeout is for a silent peer. It must not end a connection over a spell of heavy loss.
+const UNFIT_MIN: Micros = 30 * SECOND;
 
 impl Connection {
     #[inline]
@@ -37,10 +44,46 @@ impl Connection {
         let (sent, idle, context) = (&self.space.sent, &self.idle, self.idle_context());
         let may_send = self.handshake.is_none() && sent.probes == 0 && self.recovery.may_probe_within_window();
         let is_wanted = || self.config.keep_alive.is_some() || self.streams.is_blocked_by_peer();
-        if may_send && is_wanted() {
-            idle.keep_alive_deadline(context, sent.last_eliciting, self.recovery.rtt.smoothed())
-        } else {
+        if !may_send {
             Instant::NEVER
+        } else if is_wanted() {
+            let deadline = idle.keep_alive_deadline(context, sent.last_eliciting, self.recovery.rtt.smoothed());
+            deadline.min(idle.flow_deadline(self.side))
+        } else {
+            idle.flow_deadline(self.side)
+        }
+    }
+
+    /// When the first ack-eliciting packet left, of those since the last acknowledgement.
+    #[inline]
+    pub(super) fn unacknowledged_since(&self) -> Instant {
+        self.recovery.unacknowledged_since(self.idle.last_received())
+    }
+
+    /// Every send puts the probe timeout off. If the path has narrowed, a sender of large packets would so hear nothing
+    /// until its window is full. So now and then a probe, which is small, goes ahead of them.
+    #[inline]
+    pub(super) fn probe_narrowed_path(&mut self, now: Instant) {
+        if usize::from(self.recovery.mtu.size) > DATAGRAM_SIZE_MIN && self.space.sent.last_eliciting < now {
+            let (since, period) =
+                (self.unacknowledged_since(), (2 * self.recovery.pto()).min(NARROWED_PROBE_PERIOD_MAX));
+            let periods_until = |time: Instant| (time - since.min(time)) / period;
+            let is_due =
+                now - since.min(now) >= period && periods_until(now) > periods_until(self.space.sent.last_eliciting);
+            if is_due && matches!(self.plan(now), Plan::Frames { window: true }) {
+                self.space.sent.probes = self.space.sent.probes.max(1);
+            }
+        }
+    }
+
+    /// Small packets can keep a connection alive on a path that cannot carry its streams, or be validated (RFC 9000 14.2). An outage
+    /// that the idle timeout allows must not pass for that, so this waits twice as long.
+    #[inline]
+    pub(super) fn end_if_path_is_unfit(&mut self, cx: &mut Context) {
+        let heard = self.idle.last_received();
+        let since = [self.streams.stuck_since(heard), self.path.unproved_since()].into_iter().flatten().min();
+        if since.is_some_and(|since| heard - since >= UNFIT_MIN.max(2 * self.idle.timeout(self.idle_context()))) {
+            self.fail(cx, Code::NO_VIABLE_PATH.because("only small packets arrive: the path's MTU may be too small"));
         }
     }
 
@@ -56,6 +99,14 @@ impl Connection {
 
     pub fn last_heard(&self) -> Instant {
         self.idle.last_received()
+    }
+
+    /// Follows each packet's frames.
+    #[inline]
+    pub(super) fn tell_heard(&mut self, cx: &mut Context) {
+        if !self.recovery.is_unacknowledged() && self.idle.set_silence_told(false) {
+            self.notify(cx, Event::Heard);
+        }
     }
 
     pub(super) fn tell_silence(&mut self, cx: &mut Context) {

@@ -28,6 +28,8 @@ impl Connection {
             let has_reissued = self.ids.local.replenish(cx.minter(self.key));
             cx.metrics.add(Metric::IdReissues, has_reissued.into());
         }
+        self.end_if_path_is_unfit(cx);
+        self.probe_narrowed_path(cx.now);
         let mut datagrams_left = DATAGRAMS_PER_TURN;
         while datagrams_left > 0 {
             let plan = self.plan(cx.now);

@@ -16,7 +16,11 @@ fn a_tiny_idle_timeout_draws_no_storm_of_keep_alives() {
 
 #[test]
 fn a_peer_that_talks_and_never_acknowledges_cannot_pile_up_probes() {
-    let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
+    // After two idle timeouts of this, the connection would end.
+    let (mut world, raw, server) = World::with_raw_client(
+        |config| config.transport.idle_timeout = std::time::Duration::from_secs(60),
+        |raw| raw.parameters.max_idle_timeout_ms = 0,
+    );
     world[raw].acks = false;
     let stream = world.upload(&server, 100_000);
     for _ in 0..1000 {

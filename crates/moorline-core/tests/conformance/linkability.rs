@@ -142,7 +142,11 @@ fn a_server_needs_no_spare_to_return_from_a_copy_to_the_address_that_has_its_id(
 #[test]
 fn a_peer_that_keeps_retiring_the_id_lent_to_a_route_leaves_no_record_of_them_behind() {
     let freed_after = |rounds: u64| {
-        let (mut world, raw, _) = World::with_raw_client(|_| {}, |_| {});
+        // A client that answers no challenge for two idle timeouts loses its connection.
+        let (mut world, raw, _) = World::with_raw_client(
+            |config| config.transport.idle_timeout = std::time::Duration::from_secs(60),
+            |raw| raw.parameters.max_idle_timeout_ms = 0,
+        );
         let (home, away) = (world[raw].address, world.new_address());
         let [home_id, away_id] = [0, 1].map(|sequence| world[raw].peer_ids[&sequence].0);
         world[raw].move_to(away);

@@ -42,5 +42,6 @@ mod sudden_queue;
 mod tables;
 mod take_over;
 mod thin_streams;
+mod unanswered;
 mod wakeups;
 mod windows;

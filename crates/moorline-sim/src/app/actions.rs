@@ -212,7 +212,11 @@ impl State {
                 self.note(Call::CreditDeferred(stream));
                 turn.defer_credit(stream);
             }
-            (Action::Prioritise, Some(stream), _) => turn.set_priority(stream, self.rng.random_range(-1..=1)),
+            (Action::Prioritise, Some(stream), _) => {
+                let priority = self.rng.random_range(-1..=1);
+                turn.set_priority(stream, priority);
+                self.recorder.note_call(self.end, Call::Prioritised(stream, priority));
+            }
             (Action::SwitchToWriter, Some(stream), _) => self.switch_to_writer(turn, stream),
             (Action::SwitchToGroup, Some(stream), _) => self.switch_to_group(turn, stream),
             (Action::SwitchToPosts, Some(stream), _) => self.switch_to_posts(stream),

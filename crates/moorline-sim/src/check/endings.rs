@@ -143,6 +143,7 @@ impl Checker {
         match error {
             // A close that must be small carries no reason, so the peer's own account stands in for it.
             ConnectionError::PeerFailed(error) if peer.failure == Some(error.code) => true,
+            ConnectionError::Failed(error) if error.reason.contains("MTU") => self.pair(end).was_unfit,
             // A gateway ends a connection whose largest unread stream is too far on to be stopped.
             ConnectionError::Failed(error) | ConnectionError::PeerFailed(error)
                 if error.reason.contains("memory budget") =>

@@ -1,6 +1,7 @@
 //! The checker's record of each connection, stream and host.
 
 use super::progress::Arrivals;
+use super::turns::Wait;
 use super::{End, Intent};
 use crate::world::HostId;
 use moorline_core::keys::Secret;
@@ -25,6 +26,8 @@ pub(super) struct Pair {
     pub rebound_at: Instant,
     /// The end of its last outage, which may come long after the last datagram that it lost.
     pub cut_until: Instant,
+    /// It has been too narrow for QUIC.
+    pub was_unfit: bool,
     /// By the sender's side.
     pub transits: [Transits; 2],
 }
@@ -156,6 +159,8 @@ pub(super) struct Flow {
 
     pub credit: u64,
     pub left: u64,
+    pub priority: i8,
+    pub wait: Option<Wait>,
     pub has_fin_left: bool,
     /// RESET_STREAM has left, or STOP_SENDING has come.
     pub is_cancelled_on_wire: bool,

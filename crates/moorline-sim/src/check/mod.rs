@@ -15,6 +15,7 @@ mod resends;
 mod resets;
 mod stops;
 mod trace;
+mod turns;
 
 pub(crate) use content::{datagram_bytes, is_stream_content, stream_bytes};
 pub(crate) use observation::{Call, End, Fate, HostEvent, Intent, Observation, Payload, Taken};
@@ -145,6 +146,7 @@ impl Checker {
                     overflowed_at: Instant::default(),
                     rebound_at: Instant::default(),
                     cut_until: Instant::default(),
+                    was_unfit: false,
                     transits: Default::default(),
                 });
             }
@@ -166,6 +168,10 @@ impl Checker {
                         self.excuse_packets(sender, self.wire(sender).map_or(now, |wire| wire.last_sealed_at));
                     }
                 }
+            }
+            Observation::Unfit { dial } => {
+                self.pair_mut(End::client(dial)).was_unfit = true;
+                self.reach("a path became too narrow for QUIC");
             }
             Observation::Arrived { receiver, datagram } => self.on_arrived(receiver, datagram),
             Observation::Read { receiver, datagram } => self.on_datagram_read(receiver, datagram),
@@ -210,6 +216,7 @@ impl Checker {
                 self.on_posted(end, stream, length as u64);
                 self.flow(end, stream).has_failed = true;
             }
+            Call::Prioritised(stream, priority) => self.on_prioritised(end, stream, priority),
             Call::Blocked(stream) => self.flow(end, stream).is_writer_waiting = true,
             Call::Resumed(stream) => {
                 let offers = self.flow(end.peer(), stream).offers;

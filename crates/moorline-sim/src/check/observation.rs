@@ -91,6 +91,7 @@ pub(crate) enum Call<'a> {
     },
     /// A send took less than it was given, and the application waits to be woken.
     Blocked(StreamId),
+    Prioritised(StreamId, i8),
     /// What it is given from now on is published to a group.
     Joined(StreamId),
     Finished(StreamId),
@@ -235,6 +236,10 @@ pub(crate) enum Observation<'a> {
     },
     /// The phone's address has changed under it.
     Rebound {
+        dial: u16,
+    },
+    /// A path has become too narrow for QUIC, and may stay so.
+    Unfit {
         dial: u16,
     },
     /// A path carries nothing, in one direction or both, until then. A time that has come ends every cut.

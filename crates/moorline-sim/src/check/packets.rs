@@ -3,6 +3,7 @@
 use super::deadlines::Deadline;
 use super::ledger::Life;
 use super::resends::{Cargo, Resends};
+use super::turns::PeakWindow;
 use super::{Checker, End, Fate, SLACK, Terms, Verdict, demand};
 use crate::addresses::dial_of;
 use crate::world::{HostId, MS, SECOND};
@@ -81,6 +82,7 @@ pub(super) struct Wire {
     /// The most that its peer has been allowed to hold an ACK.
     pub longest_ack_delay: Micros,
     pub resends: Resends,
+    pub window: PeakWindow,
 }
 
 impl Wire {
@@ -124,6 +126,7 @@ impl Wire {
             longest_rtt: 0,
             longest_ack_delay: ack_delay_of(side.peer()),
             resends: Resends::default(),
+            window: PeakWindow::default(),
         }
     }
 
@@ -208,7 +211,7 @@ impl Checker {
                 self.wires[tap].has_handshake_expired = **error == ConnectionError::HandshakeTimedOut;
                 self.note_failed_handshake(tap);
             }
-            TapEvent::Recovery(_) => {}
+            TapEvent::Recovery(stats) => self.wires[tap].window.note(self.now, stats.congestion_window),
         }
         Ok(())
     }
@@ -281,6 +284,7 @@ impl Checker {
                 (cargo.fresh, cargo.resent) =
                     (cargo.fresh + fresh, cargo.resent + (data.len() as u64).saturating_sub(fresh));
                 flow.has_fin_left |= fin;
+                self.judge_turns(end, stream, fresh)?;
                 if fin && data.is_empty() {
                     self.reach("FIN alone");
                 }

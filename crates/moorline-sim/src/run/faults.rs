@@ -153,7 +153,13 @@ impl Run {
             Fault::SingleLoss => link.doomed[end.side as usize] += self.rng.random_range(1..=2),
             Fault::Outage if self.rng.random() => weather.cut(end.dial, &[Side::Client, Side::Server], until),
             Fault::Outage => weather.cut(end.dial, &[end.side], until),
-            Fault::MtuChange => link.datagram_size_max = pick(&mut self.rng, &[1200, 1250, 1400, 1472]),
+            Fault::MtuChange => {
+                link.datagram_size_max = pick(&mut self.rng, &[1200, 1250, 1400, 1472]);
+                if self.extra.random_bool(0.2) {
+                    link.datagram_size_max = pick(&mut self.extra, &[600, 1150]);
+                    self.recorder.note(Observation::Unfit { dial: end.dial });
+                }
+            }
             Fault::NatRebinding => {
                 link.nat_port_changes += 1;
                 link.nat_address_changes += u8::from(self.rng.random::<bool>());

@@ -5,7 +5,7 @@ use crate::addresses::{dial_of, is_public};
 use crate::check::{End, Fate, Observation, Recorder};
 use crate::choice::pick;
 use crate::world::{Bottleneck, Datagram, HostId, MS, Network, SECOND};
-use moorline_core::wire::LOCAL_ID_LEN;
+use moorline_core::wire::{DATAGRAM_SIZE_MIN, LOCAL_ID_LEN};
 use moorline_core::{Ecn, Instant, Micros, Side};
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -111,7 +111,7 @@ impl Weather {
         if link.loses(now, side, datagram) {
             Err(Fate::Harmed)
         } else if size > link.datagram_size_max {
-            Err(Fate::TooBig)
+            Err(if link.datagram_size_max < DATAGRAM_SIZE_MIN { Fate::Harmed } else { Fate::TooBig })
         } else {
             link.transit(now, side, size, self.cell.as_mut()).ok_or(Fate::Harmed)
         }

@@ -74,6 +74,8 @@ pub struct Host {
     pub send_interval: Micros,
     /// Machines on its own subnet that are off.
     pub dead_neighbours: Vec<IpAddr>,
+    /// Its link refuses a larger datagram.
+    pub datagram_size_max: usize,
     /// The least time between one partition's handshakes, whatever time it has to spare.
     pub handshake_interval: Micros,
     /// The wall clock when the monotonic one was 0.
@@ -120,6 +122,7 @@ impl Host {
             socket_capacity: 8 << 20,
             send_interval: 0,
             dead_neighbours: Vec::new(),
+            datagram_size_max: usize::MAX,
             handshake_interval: 0,
             unix_origin_s: Self::UNIX_ORIGIN_S,
             clock_lag: 0,
@@ -232,6 +235,7 @@ impl Host {
             sees_local_address: self.sees_local_address,
             send_interval: self.send_interval,
             dead_neighbours: &self.dead_neighbours,
+            datagram_size_max: self.datagram_size_max,
             batch_max: scheduling.batch_max,
         };
         let mut clock = StepClock {

@@ -124,6 +124,7 @@ pub(super) struct StepIo<'a> {
     pub sees_local_address: bool,
     pub send_interval: Micros,
     pub dead_neighbours: &'a [IpAddr],
+    pub datagram_size_max: usize,
     pub batch_max: usize,
 }
 
@@ -139,6 +140,8 @@ impl StepIo<'_> {
         unsent.retain(|&(_, until)| until > now);
         if remote.is_ipv6() {
             return Err(io::ErrorKind::NetworkUnreachable.into());
+        } else if transmit.segment_size > self.datagram_size_max {
+            return Err(io::Error::other("message too long"));
         } else if self.sockets.writable_at(by) > now {
             return Err(io::ErrorKind::WouldBlock.into());
         } else if self.dead_neighbours.contains(&remote.ip()) {

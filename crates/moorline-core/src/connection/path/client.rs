@@ -136,6 +136,7 @@ impl PathManager {
         }
         // The route may be the same and the socket new, so nothing of the old route is kept.
         self.change().frames.clear();
+        self.change().awaits_network = None;
         self.set_validated();
         self.end_validation(cx);
         self.adopt_id(cx, route, false, None);
@@ -155,7 +156,10 @@ impl PathManager {
 
     /// Follows the call to migrate for a change of network, if `has_asked` says that there was one.
     pub fn on_network_changed(&mut self, cx: &mut PathContext<'_>, has_asked: bool) {
-        self.has_migrated_unheard |= has_asked;
+        if has_asked {
+            (self.has_migrated_unheard, self.has_new_socket) = (true, true);
+            cx.recovery.mtu.restart();
+        }
         // The system may have changed this very socket's address, so the client is mute until it has a new ID.
         if self.former_socket.is_none() && self.route.local.is_none() && self.probing_migration(cx.view()).is_some() {
             self.change().frames.clear();

@@ -49,6 +49,8 @@ pub(super) struct PathManager {
     pub former_socket: Option<FormerSocket>,
     /// A client's socket was replaced, and nothing has arrived since.
     has_migrated_unheard: bool,
+    /// The same, and no path has been validated since. The socket does not say whether it is on another network.
+    has_new_socket: bool,
 }
 
 /// What the rest of the connection says about a change of path.
@@ -130,12 +132,15 @@ struct PathChange {
     /// When those are released, unless a validation needs them.
     ids_expire: Instant,
     migration: Option<PendingMigration>,
+    /// The route that a client has left, if nothing at all has answered the validation of the new one.
+    awaits_network: Option<Route>,
+    unproved_since: Option<Instant>,
 }
 
 impl PathManager {
     pub fn new(route: Route, validated: bool) -> Self {
         let budget = if validated { AmplificationBudget::UNLIMITED } else { AmplificationBudget::EMPTY };
-        Self { route, budget, change: None, former_socket: None, has_migrated_unheard: false }
+        Self { route, budget, change: None, former_socket: None, has_migrated_unheard: false, has_new_socket: false }
     }
 
     /// The bytes that the amplification limit leaves, or `u64::MAX`.
@@ -261,7 +266,8 @@ impl PathManager {
 
     fn free_finished_change(&mut self) {
         self.change.take_if(|it| {
-            it.validation.is_none() && it.frames.is_empty() && it.ids.is_empty() && it.migration.is_none()
+            let is_settled = it.validation.is_none() && it.migration.is_none() && it.awaits_network.is_none();
+            is_settled && it.frames.is_empty() && it.ids.is_empty()
         });
     }
 
@@ -302,5 +308,5 @@ impl Saved for AmplificationBudget {
 }
 
 // Only a server's is ever saved, and what starts afresh is a client's.
-saved!(PathChange { validation, frames, ids, ids_expire } afresh { migration: None });
-saved!(PathManager { route, budget, change } afresh { former_socket: None, has_migrated_unheard: false });
+saved!(PathChange { validation, frames, ids, ids_expire } afresh { migration: None, awaits_network: None, unproved_since: None });
+saved!(PathManager { route, budget, change } afresh { former_socket: None, has_migrated_unheard: false, has_new_socket: false });

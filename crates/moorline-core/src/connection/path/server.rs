@@ -31,6 +31,7 @@ impl PathManager {
             self.end_validation(cx);
             return true;
         }
+        self.change().unproved_since.get_or_insert(cx.now);
         let earlier = self.change().validation.take();
         let resumed = earlier.as_ref().filter(|earlier| earlier.route == route);
         self.budget = resumed.map_or(AmplificationBudget::after(datagram_size, route, validated), |it| it.budget);

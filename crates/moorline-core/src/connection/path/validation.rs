@@ -78,7 +78,7 @@ pub(in crate::connection) struct Validated {
     pub previous: Route,
     /// The first packet number that went by the route, or `None` if the route is yet to be switched to.
     pub in_use_from: Option<u64>,
-    /// The challenge's round trip, if the route is between other hosts than the previous one (RFC 9000 9.4).
+    /// The challenge's round trip, if the route may be between other hosts than the previous one (RFC 9000 9.4).
     pub new_rtt: Option<Micros>,
 }
 
@@ -121,7 +121,8 @@ impl PathManager {
     }
 
     pub(super) fn end_validation(&mut self, cx: &mut PathContext<'_>) {
-        self.change().validation = None;
+        let change = self.change();
+        (change.validation, change.unproved_since) = (None, None);
         self.release_ids(&mut cx.ids.peer);
     }
 
@@ -191,7 +192,9 @@ impl PathManager {
         }
         let previous = previous?;
         self.set_validated();
-        Some(Validated { route, previous, in_use_from, new_rtt: (!same_hosts(previous, route)).then_some(rtt) })
+        self.change.iter_mut().for_each(|change| change.unproved_since = None);
+        let is_new_path = std::mem::take(&mut self.has_new_socket) || !same_hosts(previous, route);
+        Some(Validated { route, previous, in_use_from, new_rtt: is_new_path.then_some(rtt) })
     }
 
     #[inline]
@@ -235,8 +238,29 @@ impl PathManager {
         if is_unanswered {
             cx.ids.local.replace_all();
         }
+        if let Some(validation) = self.validation().filter(|it| it.route == self.route && cx.terms.side == Side::Client)
+        {
+            self.change().awaits_network = validation.previous.filter(|_| cx.terms.is_unanswered);
+        }
         self.end_validation(cx);
         false
+    }
+
+    /// A client whose new network came too late for the validation begins another.
+    pub fn on_server_heard(&mut self, cx: &mut PathContext<'_>) {
+        if let Some(previous) = self.change().awaits_network.take() {
+            self.validate(cx, self.route, previous);
+        }
+    }
+
+    /// Since when a server's client has been at no address that has answered.
+    #[inline]
+    pub fn unproved_since(&self) -> Option<Instant> {
+        self.change.as_ref()?.unproved_since
+    }
+
+    pub fn owes_response(&self) -> bool {
+        self.change.iter().flat_map(|change| &change.frames).any(|it| matches!(it.frame, Frame::PathResponse(_)))
     }
 
     /// Path frames on the route in use count as in flight, and wait for the congestion window (RFC 9002 7).

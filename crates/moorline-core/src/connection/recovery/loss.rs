@@ -59,6 +59,7 @@ impl Recovery {
         if !has_advanced && acked.is_empty() {
             return Ok(None);
         }
+        self.unacknowledged_ms = None;
         let backed_off = self.is_backed_off().then(|| self.pto_period(false));
         let (had_sample, newest) = (self.rtt.has_sample(), acked.first());
         let largest = newest.filter(|packet| packet.number == ack.largest);
@@ -210,7 +211,7 @@ impl Recovery {
     /// The space's keys are gone, so its packets leave flight and the timers start afresh (RFC 9002 6.4).
     pub fn on_space_discarded(&mut self, space: &Space) {
         space.sent.iter().for_each(|packet| self.leave_flight(packet));
-        self.pto_count = 0;
+        (self.pto_count, self.unacknowledged_ms) = (0, None);
     }
 
     fn leave_flight(&mut self, packet: &SentPacket) {

@@ -30,6 +30,7 @@ pub(crate) use mtu::Mtu;
 use pacer::Pacer;
 pub(crate) use room::Room;
 pub(crate) use rtt::Rtt;
+use std::num::NonZeroU32;
 
 /// Bytes that are accepted beyond the window wait a round trip, an ACK delay and then this long for the pacer (P1).
 const PACED_WAIT_MAX: Micros = 15 * MILLISECOND;
@@ -66,6 +67,8 @@ pub(crate) struct Recovery {
     pub peer_ack_delay_exponent: u8,
     /// By how many microseconds more than a round trip reordered packets have lately been acknowledged.
     lateness: u32,
+    /// In milliseconds: when the first ack-eliciting packet left, of those since the last acknowledgement.
+    unacknowledged_ms: Option<NonZeroU32>,
 }
 
 impl Recovery {
@@ -82,6 +85,7 @@ impl Recovery {
             pto_count: 0,
             peer_ack_delay_exponent: 3,
             lateness: 0,
+            unacknowledged_ms: None,
         }
     }
 
@@ -140,6 +144,7 @@ impl Recovery {
     /// `unsent` is what is accepted and still waits.
     pub fn on_sent(&mut self, now: Instant, packet: &SentPacket, unsent: u64) {
         self.in_flight += u64::from(packet.size);
+        self.unacknowledged_ms = self.unacknowledged_ms.or_else(|| NonZeroU32::new(now.0.div_ceil(MILLISECOND) as u32));
         self.congestion.on_sent(now, self.in_flight + unsent, &self.rtt, self.mtu.size);
         self.pace(now, packet.size);
         if unsent == 0 {
@@ -147,6 +152,16 @@ impl Recovery {
         }
         self.mtu.on_sent(packet);
         self.ack_frequency.on_sent(packet.size, self.in_flight);
+    }
+
+    pub fn is_unacknowledged(&self) -> bool {
+        self.unacknowledged_ms.is_some()
+    }
+
+    /// `NEVER` if nothing has left since the last acknowledgement. `near` is any time within days of now.
+    #[inline]
+    pub fn unacknowledged_since(&self, near: Instant) -> Instant {
+        self.unacknowledged_ms.map_or(Instant::NEVER, |ms| near.nearest_with_ms(ms.get()))
     }
 
     fn pace(&mut self, now: Instant, size: u16) {
@@ -184,6 +199,7 @@ impl Recovery {
             pto_count,
             peer_ack_delay_exponent,
             lateness,
+            unacknowledged_ms: _,
         } = self;
         save_record(out, |out| {
             rtt.save(out);
@@ -214,6 +230,7 @@ impl Recovery {
             pto_count,
             peer_ack_delay_exponent,
             lateness,
+            unacknowledged_ms: None,
         })
     }
 }

@@ -59,6 +59,8 @@ pub(crate) struct ReceivedPackets {
     pub deadline: Instant,
     /// No ACK leaves before the deadline, since all that has lately come is stale.
     is_held: bool,
+    /// An ACK has been held, and nothing fresh has come since.
+    has_held: bool,
     ecn: Option<Box<EcnCounts>>,
     rare: Option<Box<Rare>>,
     eliciting_unacked: u16,
@@ -73,6 +75,7 @@ impl Default for ReceivedPackets {
             largest_time: Instant::default(),
             deadline: Instant::NEVER,
             is_held: false,
+            has_held: false,
             ecn: None,
             rare: None,
             eliciting_unacked: 0,
@@ -211,14 +214,20 @@ impl ReceivedPackets {
             Ecn::Ce => self.ecn.get_or_insert_default().ce += 1,
         }
         if let Some(gap) = self.withheld_gap(now).filter(|gap| gap.numbers.start < number) {
-            self.deadline = self.deadline.min(gap.report_time);
-            return;
+            return self.hasten(gap.report_time);
         }
         self.has_news = true;
         if eliciting {
             self.eliciting_unacked = self.eliciting_unacked.saturating_add(1);
             let urgent = self.eliciting_unacked > policy.threshold || (number != expected && policy.reports_reordering);
-            self.deadline = self.deadline.min(now + if urgent { 0 } else { delay_max });
+            self.hasten(now + if urgent { 0 } else { delay_max });
+        }
+    }
+
+    #[inline(always)]
+    fn hasten(&mut self, deadline: Instant) {
+        if !self.is_held {
+            self.deadline = self.deadline.min(deadline);
         }
     }
 
@@ -231,11 +240,13 @@ impl ReceivedPackets {
     #[inline]
     pub fn hold_if_stale(&mut self, now: Instant, pause: Micros) -> bool {
         let (is_stale, is_owed) = (pause >= STALE, self.deadline != Instant::NEVER);
-        if is_owed && (is_stale || self.is_held) {
-            self.deadline = if is_stale { now + pause } else { now };
+        // One hold, which is never lengthened, or an end that is paused again and again would acknowledge nothing.
+        let holds = is_stale && is_owed && !self.has_held;
+        if holds || (self.is_held && is_owed && !is_stale) {
+            self.deadline = if holds { now + pause } else { now };
         }
-        self.is_held = is_stale;
-        is_stale && is_owed
+        (self.is_held, self.has_held) = (is_stale && (holds || self.is_held), is_stale && (holds || self.has_held));
+        holds
     }
 
     /// The gap short of which an ACK stops now, if any.
@@ -300,7 +311,18 @@ saved!(AckPolicy { threshold, delay, reports_reordering });
 
 impl Saved for ReceivedPackets {
     fn save(&self, out: &mut Vec<u8>) {
-        let Self { ranges, floor, largest_time, deadline, is_held, ecn, rare, eliciting_unacked, has_news } = self;
+        let Self {
+            ranges,
+            floor,
+            largest_time,
+            deadline,
+            is_held,
+            has_held: _,
+            ecn,
+            rare,
+            eliciting_unacked,
+            has_news,
+        } = self;
         save_record(out, |out| {
             ranges.save(out);
             floor.save(out);
@@ -315,16 +337,18 @@ impl Saved for ReceivedPackets {
 
     fn load(from: &mut Reader<'_>) -> Option<Self> {
         let from = &mut load_record(from)?;
-        Some(Self {
+        let received = Self {
             ranges: load(from)?,
             floor: load(from)?,
             largest_time: load(from)?,
             deadline: load(from)?,
             is_held: load(from)?,
+            has_held: false,
             ecn: load(from)?,
             eliciting_unacked: load(from)?,
             has_news: load(from)?,
             rare: if from.is_empty() { None } else { Some(Box::new(Rare { gaps: None, withheld: load(from)? })) },
-        })
+        };
+        Some(Self { is_held: received.is_held && received.deadline != Instant::NEVER, ..received })
     }
 }

@@ -255,6 +255,9 @@ impl Streams {
     pub fn on_data_acked_or_lost(&mut self, id: StreamId, range: Range<u64>, fin: bool, acked: bool) {
         let keeps_buffers = self.keeps_buffers;
         let Some(position) = self.fetch(id) else { return };
+        if !acked {
+            self.note_loss(position);
+        }
         self.update_send(position, |send| {
             if acked {
                 send.on_data_acked(range, fin)

@@ -24,6 +24,7 @@ mod send;
 mod send_buffer;
 mod send_queue;
 mod stream;
+mod stuck;
 mod table;
 mod turns;
 mod update;

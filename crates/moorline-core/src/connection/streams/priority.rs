@@ -1,6 +1,7 @@
 //! Whose bytes are admitted first: the turns of the streams that wait, and the claim of one that polls.
 
 use super::send::{SendHalf, Size};
+use super::stuck::Stuck;
 use super::table::{Cursor, Interest, Table};
 use super::turns::{Turn, Turns, time_until};
 use super::{SMALL_WRITE_MAX, Stream};
@@ -34,7 +35,7 @@ struct Claim {
     lifetime_ms: u32,
 }
 
-/// What only streams that contend for the room need.
+/// What only streams that contend for the room, or wait for the peer or the path, need.
 #[derive(Default)]
 struct Contention {
     claim: Option<Claim>,
@@ -42,6 +43,7 @@ struct Contention {
     turns: Turns,
     /// When the writers that wait for credit are next asked whether they still do.
     roll_call_ms: Option<u32>,
+    stuck: Option<Stuck>,
 }
 
 /// How the room of a turn is divided, while turns are far apart.
@@ -128,6 +130,19 @@ impl Priorities {
         &mut self.contention.get_or_insert_default().turns
     }
 
+    #[inline]
+    pub fn stuck(&self) -> Option<&Stuck> {
+        self.contention.as_ref()?.stuck.as_ref()
+    }
+
+    pub fn stuck_mut(&mut self) -> &mut Option<Stuck> {
+        &mut self.contention.get_or_insert_default().stuck
+    }
+
+    pub fn end_stuck(&mut self) {
+        self.lessen_contention(|contention| contention.stuck = None);
+    }
+
     pub fn end_turns(&mut self) {
         self.lessen_contention(|contention| contention.turns = Turns::default());
     }
@@ -189,8 +204,8 @@ impl Priorities {
     fn lessen_contention(&mut self, change: impl FnOnce(&mut Contention)) {
         self.contention.take_if(|contention| {
             change(contention);
-            let Contention { claim, sharing, turns, roll_call_ms } = &**contention;
-            claim.is_none() && sharing.is_none() && turns.is_empty() && roll_call_ms.is_none()
+            let Contention { claim, sharing, turns, roll_call_ms, stuck } = &**contention;
+            claim.is_none() && sharing.is_none() && turns.is_empty() && roll_call_ms.is_none() && stuck.is_none()
         });
     }
 

@@ -128,6 +128,9 @@ impl Streams {
     #[inline(never)]
     fn account_turn(&mut self, position: usize, before: &SendAccount) -> bool {
         let Stream { id, send, .. } = &self.table.streams()[position];
+        if self.priorities.stuck().is_some_and(|stuck| stuck.stream == *id && stuck.has_moved(send)) {
+            self.priorities.end_stuck();
+        }
         let accepted = send.accepted().saturating_sub(before.accepted);
         let has_passed = accepted > 0 && self.table.filed_under(Interest::Admission, 0).any(|other| other != position);
         self.priorities.on_change(*id, accepted, send.waiting_size().is_some(), has_passed, self.growth.now_ms)

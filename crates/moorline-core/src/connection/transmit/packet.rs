@@ -143,6 +143,8 @@ impl Connection {
             self.recovery.on_sent(time, &packet, unsent);
             self.sending_space(level).sent.push(packet);
             self.idle.on_sent(time);
+        } else if level == Level::OneRtt {
+            self.idle.on_lone_ack_sent();
         }
         end
     }

@@ -1,7 +1,7 @@
 //! Getting transmits out through a socket that may block, fail or refuse an option.
 
 use crate::driver::{BATCH, Datapath, SocketId};
-use crate::wire::{ConnectionId, Header, LongType};
+use crate::wire::{ConnectionId, DATAGRAM_SIZE_MIN, Header, LongType};
 use crate::{Ecn, Metric, Metrics, Outbox, Transmit};
 use smallvec::SmallVec;
 use std::io::{self, ErrorKind};
@@ -99,13 +99,17 @@ impl SendQueue {
         self.send(io, &held, metrics)
     }
 
-    /// Returns the error unless it is about a dial's destination, which says nothing against the socket.
+    /// Returns the error unless it is about a dial's destination or a datagram's size, which say nothing against the socket.
     fn blame(&mut self, transmit: Transmit<'_>, error: io::Error) -> Option<io::Error> {
-        use ErrorKind::{AddrNotAvailable, HostUnreachable, InvalidInput, NetworkUnreachable, PermissionDenied};
+        use ErrorKind::{
+            AddrNotAvailable, HostUnreachable, InvalidInput, NetworkDown, NetworkUnreachable, PermissionDenied,
+        };
         let is_about_destination = matches!(
             error.kind(),
             AddrNotAvailable | HostUnreachable | InvalidInput | NetworkUnreachable | PermissionDenied
         );
+        // EMSGSIZE has no kind of its own, and a segment that is too large gives EINVAL.
+        let may_be_about_size = error.kind() == InvalidInput || !(is_about_destination || error.kind() == NetworkDown);
         match Header::parse(transmit.bytes) {
             Some(Header::Long { kind: LongType::Initial, source, .. }) if is_about_destination => {
                 // Any more are refused again at their probe timeout.
@@ -114,6 +118,7 @@ impl SendQueue {
                 }
                 None
             }
+            _ if transmit.segment_size > DATAGRAM_SIZE_MIN && may_be_about_size => None,
             _ => Some(error),
         }
     }

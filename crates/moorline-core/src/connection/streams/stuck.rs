@@ -1,0 +1,47 @@
+//! A stream whose oldest bytes are sent again and again, and never arrive.
+
+use super::Streams;
+use super::send::SendHalf;
+use crate::{Instant, StreamId};
+
+/// Fewer losses may be bad luck.
+const LOSSES_MIN: u8 = 16;
+
+/// One stream that has had a loss is watched at a time, until the peer has more of it.
+pub(super) struct Stuck {
+    pub stream: StreamId,
+    offset: u64,
+    since_ms: u32,
+    losses: u8,
+}
+
+impl Stuck {
+    pub fn has_moved(&self, send: &SendHalf) -> bool {
+        send.held() == 0 || acknowledged(send) != self.offset
+    }
+}
+
+fn acknowledged(send: &SendHalf) -> u64 {
+    send.written() - send.held()
+}
+
+impl Streams {
+    /// Bytes of the stream at `position` are to be sent again.
+    #[cold]
+    pub(super) fn note_loss(&mut self, position: usize) {
+        let stream = &self.table.streams()[position];
+        let (offset, since_ms) = (acknowledged(&stream.send), self.growth.now_ms);
+        if offset < stream.send.sent() && stream.send.held() > 0 {
+            let stuck =
+                self.priorities.stuck_mut().get_or_insert(Stuck { stream: stream.id, offset, since_ms, losses: 0 });
+            stuck.losses = stuck.losses.saturating_add(1);
+        }
+    }
+
+    /// Since when the peer has had no more of some stream, through loss after loss. `near` is within days of now.
+    #[inline]
+    pub fn stuck_since(&self, near: Instant) -> Option<Instant> {
+        let stuck = self.priorities.stuck().filter(|stuck| stuck.losses >= LOSSES_MIN)?;
+        Some(near.nearest_with_ms(stuck.since_ms))
+    }
+}

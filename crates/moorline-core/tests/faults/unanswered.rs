@@ -1,0 +1,241 @@
+//! Packets arrive, or once did, and yet what this end sends gets nowhere. Every such wait has an end.
+
+use crate::harness::*;
+use moorline_core::{Dial, Handler, Turn};
+use std::sync::{Arc, Mutex};
+
+/// The server sends a tick of `len` bytes every 50 ms for `span`.
+fn tick(world: &mut World, server: &App, stream: StreamId, len: usize, span: Micros) {
+    for _ in 0..span / (50 * MS) {
+        server.connection.post(stream, vec![0; len].into()).unwrap();
+        world.run_for(50 * MS);
+    }
+}
+
+/// Moves the client's port as a NAT does. The first datagram from the new port arrives, and then none for `outage`.
+fn rebind_then_cut(world: &mut World, outage: Micros) {
+    let (inner, outer, mut mended) = (world[CLIENT].address, world.new_address(), None);
+    world.set_link(move |datagram| {
+        let is_cut = mended.is_some_and(|at| datagram.sent < at);
+        if datagram.from == inner {
+            datagram.from = outer;
+            mended.get_or_insert(datagram.sent + outage);
+        } else if datagram.to == outer {
+            datagram.to = inner;
+        } else if mended.is_some() {
+            return Fate::Lose;
+        }
+        if is_cut { Fate::Lose } else { Fate::Pass }
+    });
+}
+
+#[test]
+fn a_listening_phone_gets_its_ticks_again_after_a_rebinding_and_an_outage() {
+    for outage in [100 * MS, 250 * MS, SECOND, 4 * SECOND] {
+        let (mut world, client, server) = World::connected(|_| {});
+        let ticks = world.open(&server);
+        tick(&mut world, &server, ticks, 20, 2 * SECOND);
+        rebind_then_cut(&mut world, outage);
+        tick(&mut world, &server, ticks, 20, outage + 100 * MS);
+        let before = client.read_len(ticks);
+        tick(&mut world, &server, ticks, 20, 2 * SECOND);
+        assert!(client.read_len(ticks) > before, "after {outage} µs");
+    }
+}
+
+/// The server can afford two challenges, and nothing makes the phone expect more.
+#[test]
+#[should_panic(expected = "it did not happen")]
+fn a_quiet_phone_gets_its_next_message_after_a_rebinding_and_an_outage() {
+    let (mut world, client, server) = World::connected(|_| {});
+    world.run_for(2 * SECOND);
+    rebind_then_cut(&mut world, 500 * MS);
+    world.upload(&server, 20);
+    world.run_for(600 * MS);
+    let stream = world.upload(&server, 20);
+    world.expect(2 * SECOND + 3 * RTT, |_| client.read_len(stream) > 0);
+}
+
+#[test]
+fn a_phone_whose_path_response_is_lost_is_heard_from_again() {
+    for cut_after in (0..60).step_by(5).map(|ms| ms * MS) {
+        let (mut world, client, server) = World::connected(|_| {});
+        let (theirs, ours) = (world.open(&server), world.open(&client));
+        world.run_for(2 * SECOND);
+        let mut cut = None::<Instant>;
+        let address = world.rebind_client();
+        world.set_link(move |datagram| {
+            let is_response = datagram.from == address && datagram.has(|it| matches!(it, Frame::PathResponse(_)));
+            if is_response && cut.is_none() {
+                cut = Some(datagram.sent + cut_after);
+                return Fate::Lose;
+            }
+            if cut.is_some_and(|cut| (cut..cut + SECOND).contains(&datagram.sent)) { Fate::Lose } else { Fate::Pass }
+        });
+        world.expect(SECOND, |_| !client.log().paths.is_empty());
+        world.write(&client, ours, vec![0; 4], false);
+        tick(&mut world, &server, theirs, 1200, 1100 * MS);
+        let before = client.read_len(theirs);
+        tick(&mut world, &server, theirs, 1200, 2 * SECOND);
+        assert!(client.read_len(theirs) > before, "with a cut after {cut_after} µs");
+    }
+}
+
+#[test]
+fn an_end_that_is_paused_again_and_again_still_acknowledges() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = world.upload(&server, 1 << 20);
+    for _ in 0..5 {
+        let before = client.read_len(stream);
+        for _ in 0..4 {
+            let due = world.now + 100 * MS;
+            world.turn(&client, move |turn| turn.set_timer(Some(due)));
+            world[CLIENT].paused = true;
+            world.run_for(2 * SECOND);
+            world[CLIENT].paused = false;
+            world.run_for(MS);
+        }
+        assert!(client.read_len(stream) > before + 4000, "{before} bytes, and then {}", client.read_len(stream));
+    }
+}
+
+#[test]
+fn a_path_that_cannot_carry_a_stream_ends_the_connection_at_both_ends() {
+    for (size_max, len) in [(1150, 20_000), (600, 800)] {
+        let (mut world, client, server) = World::connected(|_| {});
+        world.lose(move |datagram| datagram.bytes.len() > size_max);
+        let (_, chatter) = (world.upload(&client, len), world.open(&server));
+        let began = world.now;
+        while client.error().is_none() && world.now - began < 70 * SECOND {
+            _ = server.connection.post(chatter, vec![0].into());
+            world.run_for(SECOND);
+        }
+        assert!(world.now - began >= 60 * SECOND, "the path may yet widen");
+        assert_eq!([client.failure(), server.peer_failure()], [Some(Code::NO_VIABLE_PATH); 2]);
+    }
+}
+
+#[test]
+fn a_new_path_that_is_too_narrow_to_be_validated_ends_the_connection_at_both_ends() {
+    let (mut world, client, server) = World::connected(|_| {});
+    world.lose(|datagram| datagram.bytes.len() > 1150);
+    world.rebind_client();
+    world.upload(&server, 100);
+    world.expect(70 * SECOND, |_| client.error().is_some());
+    assert_eq!([server.failure(), client.peer_failure()], [Some(Code::NO_VIABLE_PATH); 2]);
+}
+
+#[test]
+fn a_stream_survives_a_path_that_is_too_narrow_for_a_while_again_and_again() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let (stream, ticks) = (world.open(&client), world.open(&server));
+    for round in 1..=3 {
+        world.lose(|datagram| datagram.bytes.len() > 1150);
+        world.write(&client, stream, vec![0; 5000], false);
+        tick(&mut world, &server, ticks, 1, 25 * SECOND);
+        world.heal();
+        world.expect(3 * SECOND, |_| server.read_len(stream) == round * 5000);
+    }
+}
+
+/// A client whose window and datagrams have grown.
+fn after_upload() -> (World, App, App) {
+    let (mut world, client, server) = World::connected(|config| config.transport.datagram_size_max = 1452);
+    let upload = world.upload(&client, 2 << 20);
+    world.expect_whole(5 * SECOND, &server, upload, 2 << 20);
+    world.quieten();
+    assert_eq!(world.stats(&client).datagram_size, 1452);
+    (world, client, server)
+}
+
+/// Each frame has as large a datagram as may be sent, up to 1,300 bytes, and a few bytes on `stream`.
+fn play(world: &mut World, client: &App, stream: Option<StreamId>, span: Micros) {
+    for _ in 0..span / (16 * MS) {
+        world.turn(client, move |turn| {
+            stream.into_iter().for_each(|stream| turn.post(stream, &[0; 20]).unwrap());
+            turn.send_datagram(&vec![0; turn.datagram_size_max().unwrap().min(1300)]).unwrap();
+        });
+        world.run_for(16 * MS);
+    }
+}
+
+#[test]
+fn a_game_that_sends_in_every_frame_finds_that_its_path_has_narrowed() {
+    for has_stream in [true, false] {
+        let (mut world, client, server) = after_upload();
+        let stream = has_stream.then(|| world.open(&client));
+        world.lose(|datagram| datagram.bytes.len() > 1252);
+        play(&mut world, &client, stream, 2 * SECOND);
+        assert!(stream.is_none_or(|stream| server.read_len(stream) > 0) && !server.log().datagrams.is_empty());
+    }
+}
+
+#[test]
+fn a_link_that_refuses_large_datagrams_is_not_taken_for_a_broken_socket() {
+    let (mut world, client, server) = after_upload();
+    world.let_client_rebind();
+    world[CLIENT].datagram_size_max = 1252;
+    play(&mut world, &client, None, 2 * SECOND);
+    assert_eq!((world[CLIENT].rebinds, server.log().datagrams.is_empty()), (0, false));
+}
+
+#[test]
+fn a_new_socket_starts_with_the_window_and_round_trip_of_a_new_path() {
+    let (mut world, client, _) = after_upload();
+    world.one_way = 3 * RTT;
+    world.rebind_client();
+    world.expect(SECOND, |_| !client.log().paths.is_empty());
+    world.quieten();
+    let stats = world.stats(&client);
+    assert!(stats.congestion_window < 20_000 && stats.rtt_min.as_micros() as Micros >= 6 * RTT, "{stats:?}");
+    assert_eq!(stats.datagram_size, 1200);
+}
+
+#[test]
+fn a_change_of_path_is_told_however_long_the_new_network_takes_to_come() {
+    for outage in [SECOND, 5 * SECOND, 12 * SECOND] {
+        let (mut world, client, server) = World::connected(|_| {});
+        world.lose(|_| true);
+        world.rebind_client();
+        world.run_for(outage);
+        world.heal();
+        world.run_for(3 * SECOND);
+        assert_eq!(client.log().paths.len(), 1, "after {outage} µs");
+        world.expect_working(&client, &server);
+    }
+}
+
+struct Silences(Arc<Mutex<Vec<bool>>>);
+
+impl Handler for Silences {
+    fn on_data(&mut self, turn: &mut Turn<'_>, _: StreamId, data: &[u8], _: bool) -> usize {
+        turn.ping();
+        data.len()
+    }
+
+    fn on_silent(&mut self, _: &mut Turn<'_>) {
+        self.0.lock().unwrap().push(true);
+    }
+
+    fn on_heard(&mut self, _: &mut Turn<'_>) {
+        self.0.lock().unwrap().push(false);
+    }
+}
+
+#[test]
+fn a_server_that_talks_and_acknowledges_nothing_is_silent_until_it_does() {
+    let (mut world, silences) = (World::pair(|_| {}), Arc::new(Mutex::new(Vec::new())));
+    let (dial, address) = (Dial::new(world.client_tls(), world[SERVER].address, NAME), world[SERVER].address);
+    world[CLIENT].endpoint.dial(dial, Box::new(Silences(silences.clone()))).unwrap();
+    world.quieten();
+    let server = world[SERVER].accepted().pop().unwrap();
+    let ticks = world.open(&server);
+    world.lose(move |datagram| datagram.to == address);
+    tick(&mut world, &server, ticks, 20, 1200 * MS);
+    assert_eq!(*silences.lock().unwrap(), [true]);
+    tick(&mut world, &server, ticks, 20, 8 * SECOND);
+    assert_eq!(*silences.lock().unwrap(), [true]);
+    world.heal();
+    tick(&mut world, &server, ticks, 20, 2 * SECOND);
+    assert_eq!(*silences.lock().unwrap(), [true, false]);
+}
