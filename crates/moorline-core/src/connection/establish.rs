@@ -192,13 +192,6 @@ impl Connection {
         self.handshake.as_ref().is_some_and(|handshake| handshake.ids.is_unanswered())
     }
 
-    /// An unanswered client starts afresh from another socket. To the server it is a new connection.
-    pub(super) fn dial_again(&mut self, cx: &mut Context) {
-        if let Some(id) = self.handshake.as_mut().and_then(|handshake| handshake.redial(&mut cx.rng)) {
-            self.resend_initials_to(cx.now, id);
-        }
-    }
-
     pub(super) fn on_retry(&mut self, now: Instant, packet: &[u8], source: ConnectionId, token: &[u8]) {
         if let Some(id) = self.handshake.as_mut().and_then(|handshake| handshake.on_retry(packet, source, token)) {
             self.resend_initials_to(now, id);

@@ -9,8 +9,8 @@ use super::recovery::{Recovery, Rtt, Space};
 use super::streams::Streams;
 use super::{Accounting, Application, Connection, Context, Dial, Key};
 use crate::keys::LevelKeys;
-use crate::tls::{ServerTls, Session};
-use crate::wire::{ConnectionId, PreferredAddress, TransportParameters};
+use crate::tls::{ClientTls, ServerTls, Session};
+use crate::wire::{ConnectionId, Level, PreferredAddress, TransportParameters};
 use crate::{Instant, Route, Side, TransportConfig, TransportError};
 use rand::{Rng, RngCore};
 use std::sync::Arc;
@@ -96,23 +96,57 @@ impl Connection {
         let original_id = ConnectionId::new(&cx.rng.random::<[u8; 16]>()).unwrap_or_default();
         let config = dial.transport.unwrap_or_else(|| cx.transport.clone());
         let mut connection = Self::new(cx, key, Side::Client, config, PathManager::new(dial.route, true), original_id);
-        let local_id = connection.ids.local.mint(cx.minter(key)).id;
-        let parameters = TransportParameters {
-            initial_source_connection_id: Some(local_id),
-            ..parameters::ours(Side::Client, &connection.config, false)
-        };
-        let keys = LevelKeys::initial(Side::Client, &original_id);
-        let token = cx.host.take_address_token(&dial.server_name).unwrap_or_default();
-        let ids = HandshakeIds { local: local_id, peer: None, original: original_id, retry: None, token };
-        let handshake = Handshake::new(start, &connection.config, ids, keys);
+        let (handshake, parameters) = connection.client_handshake(cx, start, original_id, &dial.tls, &dial.server_name);
         (connection.handler, connection.post_handshake) =
             (Some(handler), Some(PostHandshake::client(&dial.server_name, dial.tls.resumes())));
         if let Some(rtt) = dial.initial_rtt {
             connection.recovery.rtt = Rtt::guess(rtt);
         }
         (connection.idle, connection.recovery.pacer.release) = (Idle::new(start, &connection.config), start);
-        connection.begin(cx, handshake, || Session::client(&dial.tls, &dial.server_name, parameters.encode()));
+        connection.begin(cx, handshake, || Session::client(&dial.tls, &dial.server_name, parameters));
         connection
+    }
+
+    /// Returns the transport parameters too.
+    fn client_handshake(
+        &mut self,
+        cx: &mut Context,
+        start: Instant,
+        original: ConnectionId,
+        tls: &ClientTls,
+        server_name: &str,
+    ) -> (Box<Handshake>, Vec<u8>) {
+        let local = self.ids.local.mint(cx.minter(self.key)).id;
+        let parameters = TransportParameters {
+            initial_source_connection_id: Some(local),
+            ..parameters::ours(Side::Client, &self.config, false)
+        };
+        let token = cx.host.take_address_token(server_name).unwrap_or_default();
+        let ids = HandshakeIds { local, peer: None, original, retry: None, token };
+        let mut handshake = Handshake::new(start, &self.config, ids, LevelKeys::initial(Side::Client, &original));
+        handshake.client_tls = Some(tls.clone());
+        (handshake, parameters.encode())
+    }
+
+    /// An unanswered client starts afresh from another socket, by its first deadline. Anybody can read an Initial, so
+    /// the two dials share no ID, ClientHello or token (RFC 9000 9.5).
+    pub(super) fn dial_again(&mut self, cx: &mut Context) {
+        let has_sent = self.early_level(Level::Initial).is_some_and(|early| early.space.sent.next_number() > 0);
+        let (Some(old), Some(client)) = (self.handshake.as_ref().filter(|_| has_sent), self.client_state()) else {
+            return;
+        };
+        let (Some(tls), server_name, deadline) = (old.client_tls.clone(), client.server_name.clone(), old.deadline)
+        else {
+            return;
+        };
+        self.drop_level(Level::Initial);
+        let original = ConnectionId::new(&cx.rng.random::<[u8; 16]>()).unwrap_or_default();
+        self.ids = ConnectionIds::new(cx.stamp(), cx.rng.next_u32(), original);
+        let (mut handshake, parameters) = self.client_handshake(cx, cx.now, original, &tls, &server_name);
+        handshake.deadline = deadline;
+        handshake.deferred = self.handshake.take().map(|old| old.deferred).unwrap_or_default();
+        self.handshake = Some(handshake);
+        self.guarded(cx, |connection, cx| connection.begin_tls(cx, Session::client(&tls, &server_name, parameters)));
     }
 
     /// The tap's factory and the TLS session's hooks are the application's code.
@@ -125,9 +159,13 @@ impl Connection {
         let original_id = self.handshake.insert(handshake).ids.original;
         self.guarded(cx, |connection, cx| {
             connection.tap = cx.host.taps().and_then(|taps| taps.open(connection.side, &original_id)).map(Box::new);
-            if let Err(error) = session().and_then(|session| connection.start_tls(cx, session)) {
-                connection.fail(cx, error);
-            }
+            connection.begin_tls(cx, session());
         });
+    }
+
+    fn begin_tls(&mut self, cx: &mut Context, session: Result<Session, TransportError>) {
+        if let Err(error) = session.and_then(|session| self.start_tls(cx, session)) {
+            self.fail(cx, error);
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! No ID is used on two paths (RFC 9000 9.5), and a server leaves its first address only for a validated path (9.6.2).
 
 use crate::harness::*;
+use moorline_core::wire::Header;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4};
 
 const ELSEWHERE: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 9, 9, 9));
@@ -102,6 +103,14 @@ fn an_unanswered_client_dials_again_from_a_new_socket_under_another_id() {
     assert_eq!(world[CLIENT].sockets(), 1);
     world.expect(3 * RTT, |_| client.log().confirmed);
     assert_ne!(first.bytes[6..14], world.wire[0].bytes[6..14]);
+    let in_clear = |datagram: &Datagram| {
+        let Some(Header::Long { source, .. }) = Header::parse(&datagram.bytes) else { panic!("it is an Initial") };
+        let hello =
+            datagram.frames().find_map(|it| if let Frame::Crypto { offset: 0, data } = it { Some(data) } else { None });
+        (source, hello.unwrap()[6..38].to_vec())
+    };
+    let ((source, random), (next_source, next_random)) = (in_clear(&first), in_clear(&world.wire[0]));
+    assert!(source != next_source && random != next_random);
 }
 
 #[test]

@@ -77,12 +77,17 @@ fn expect_both_move(per_second: f64, cut: Micros) {
     let (server, mended) = (world[SERVER].address, world.now + cut);
     world.set_link(move |it| if it.from == server && it.sent < mended { Fate::Lose } else { Fate::Pass });
     run(&mut world, 1, cut);
-    for period in 0..4 {
-        let before = *read.lock().unwrap();
-        run(&mut world, 2, 3 * SECOND);
-        let after = *read.lock().unwrap();
-        assert!(after[0] > before[0] && after[1] > before[1], "{before:?}, then {after:?} in period {period}");
+    let (mut last, mut longest) = (read.lock().unwrap().map(|len| (len, world.now)), 0);
+    for _ in 0..12 * SECOND / (5 * MS) {
+        run(&mut world, 2, 5 * MS);
+        for (len, (last_len, moved_at)) in read.lock().unwrap().into_iter().zip(&mut last) {
+            longest = longest.max(world.now - *moved_at);
+            if len > *last_len {
+                (*last_len, *moved_at) = (len, world.now);
+            }
+        }
     }
+    assert!(longest <= 3 * SECOND, "a stream waited {longest} µs");
 }
 
 #[test]

@@ -4,7 +4,6 @@ use crate::connection::TOKEN_LEN_MAX;
 use crate::snapshot::saved;
 use crate::wire::{ConnectionId, TAG_LEN, TransportParameters};
 use crate::{Code, Side, TransportError, keys};
-use rand::RngCore;
 
 pub(in crate::connection) struct HandshakeIds {
     pub local: ConnectionId,
@@ -27,14 +26,6 @@ impl HandshakeIds {
     /// Whether nothing has come from the peer yet, which only a client can find.
     pub fn is_unanswered(&self) -> bool {
         self.peer.or(self.retry).is_none()
-    }
-
-    /// An unanswered client makes up another first ID.
-    pub fn redraw(&mut self, rng: &mut impl RngCore) {
-        debug_assert!(self.is_unanswered());
-        let mut bytes = self.original.to_vec();
-        rng.fill_bytes(&mut bytes);
-        self.original = ConnectionId::new(&bytes).expect("it is as long as the old one");
     }
 
     /// Returns whether an unanswered client takes this Retry (RFC 9000 17.2.5.2).

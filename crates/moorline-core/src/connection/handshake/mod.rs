@@ -18,11 +18,11 @@ pub(super) use post_handshake::{ClientState, PostHandshake, ServerFrames};
 use super::recovery::Space;
 use crate::keys::{LevelKeys, OneRttKeys};
 use crate::snapshot::{Saved, load, saved};
+use crate::tls::ClientTls;
 use crate::tls::TlsJob;
 use crate::wire::{ConnectionId, Level, TransportParameters, VERSION_1};
 use crate::{Code, Instant, Side, TransportConfig, TransportError, micros};
 use early_packets::EarlyPackets;
-use rand::RngCore;
 use std::net::{IpAddr, SocketAddr};
 use tls::Tls;
 
@@ -60,6 +60,8 @@ pub(super) struct Handshake {
     pub ids: HandshakeIds,
     pub early_packets: EarlyPackets,
     pub deferred: Deferred,
+    /// For a client to dial again.
+    pub client_tls: Option<ClientTls>,
     pub deadline: Instant,
     pub last_sent: Instant,
     /// Times that a server has repeated its flight or reported a missing Finished, ahead of the probe timeout.
@@ -78,6 +80,7 @@ impl Handshake {
             ids,
             early_packets: EarlyPackets::default(),
             deferred: Deferred::default(),
+            client_tls: None,
             deadline: now + micros(config.handshake_timeout),
             last_sent: now,
             early_repeats: 0,
@@ -116,14 +119,6 @@ impl Handshake {
     pub fn count_forgeries(&mut self, more: u64, keys: Option<&mut OneRttKeys>) -> Result<(), TransportError> {
         self.forgeries += more;
         keys.map_or(Ok(()), |keys| keys.count_forgeries(std::mem::take(&mut self.forgeries)))
-    }
-
-    /// An unanswered client makes up another destination ID for its Initials. Returns that ID.
-    pub fn redial(&mut self, rng: &mut impl RngCore) -> Option<ConnectionId> {
-        self.ids.is_unanswered().then(|| {
-            self.ids.redraw(rng);
-            self.rekey_initials()
-        })
     }
 
     /// Returns the new destination ID of a client's Initials, if it takes this Retry.
@@ -208,4 +203,4 @@ saved!(Handshake {
     peer_has_validated_us,
     peer_id_limit,
     forgeries,
-});
+} afresh { client_tls: None });
