@@ -19,7 +19,8 @@ order, or an echo in the packet that brought the ACK. The order repeated from AC
 - The room that an ACK frees is divided evenly among the waiting streams of the highest priority, in parts of at least 2,400 bytes, or half of a smaller window.
 - A stream keeps its turn until it has had that much, over several ACKs if need be. Older turns come first.
 - A turn lapses 100 ms after its stream was woken, or 2 ms after its last use. That takes a timer, which [feeds](feeds.md) had avoided.
-  A writer that comes later may take up to 2,400 bytes of the room for messages, so a wake-up gives something on any executor.
+  An unused turn is then parked until 1.1 s, as a poller's is from the start. Parked turns keep at most a third of the window together.
+  A writer that comes later still may take up to 2,400 bytes of the room for messages, so a wake-up gives something on any executor.
 - A bulk send joins the line if a stream waits that it does not outrank. So does a `try_send` that is cut short.
 - Once 8,400 bytes have gone ahead of the line, the stream that has waited longest has 1,200 of the messages' room, but not during one of Keel's dips.
 - A stream that comes straight back from its turn with more than a message's worth waits as bulk, however small its pieces.
@@ -46,7 +47,10 @@ Two equal downloads now differ by at most 1.5 times in that test, whichever way 
 A download beside 20 loops that each try 1,000-byte messages every millisecond got 14 KB where they got about 100 KB each. It moved at least
 every 0.6 s. Those loops have their turns and the messages' room as well.
 
+A tester then found [four more faults, and one that is open](bug-turns-2-3-4-6-7-more-starvation.md).
+
 ## Cost
 
 Not measured in CPU. With no stream waiting, a change to a stream tests two more words. A writer that is woken and does not come keeps one part of the room
-from its siblings for 100 ms: eight of them at once held a download up for 282 ms at 500 kbit/s, and not visibly at 5 Mbit/s.
+from its siblings for 100 ms: before turns were parked, eight of them at once held a download up for 282 ms at 500 kbit/s.
+Senders that come seldom or never can keep a third of the window idle.

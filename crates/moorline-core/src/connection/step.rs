@@ -82,7 +82,7 @@ impl Connection {
                 }
                 Timer::Silence => self.on_silence(cx),
                 Timer::TellSilence => self.tell_silence(cx),
-                Timer::Line => self.streams.on_line_deadline(),
+                Timer::Line => self.streams.on_line_deadline(self.room()),
                 Timer::Application => {
                     self.application_timer = Instant::NEVER;
                     self.notify(cx, Event::Timer);

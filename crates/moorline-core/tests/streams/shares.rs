@@ -18,6 +18,14 @@ enum Way {
     Task(usize, u64),
     /// A loop that tries pieces of this size until one is cut short, once in this many milliseconds.
     Poller(usize, u64),
+    /// A loop that tries one piece of this size, once in this many milliseconds.
+    Ticks(usize, u64),
+    /// The same from a handler's timer, which does nothing when it is told of room.
+    Timer(usize, u64),
+    /// A post of this size, once in this many milliseconds.
+    Posts(usize, u64),
+    /// A task that sends a message of this size, once in this many milliseconds, and waits if it must.
+    Messages(usize, u64),
     /// A task that gives up its first wait.
     Cancelled,
     /// A post of this size on a new stream, as often as the last has been taken.
@@ -47,7 +55,7 @@ impl Sender {
         match way {
             Way::Post => server.connection.post(stream, Bytes::from_static(&ZEROS)).unwrap(),
             Way::Handler => world.write(server, stream, Bytes::from_static(&ZEROS), false),
-            Way::Requests(_) => {}
+            Way::Requests(_) | Way::Timer(..) | Way::Posts(..) => {}
             _ => writer = world.turn(server, move |turn| turn.writer(stream)).ok(),
         }
         Self { way, stream, writer, woken: Arc::new(Woken(true.into())), runs_at: None }
@@ -71,6 +79,18 @@ impl Sender {
             }
             (Way::Poller(len, period), Some(writer)) if ms.is_multiple_of(period) => {
                 while writer.try_send(&ZEROS[..len]).unwrap() == len {}
+            }
+            (Way::Ticks(len, period), Some(writer)) if ms.is_multiple_of(period) => _ = writer.try_send(&ZEROS[..len]),
+            (Way::Timer(len, period), _) if ms.is_multiple_of(period) => {
+                let stream = self.stream;
+                world.turn(server, move |turn| turn.send(stream, &ZEROS[..len])).unwrap();
+            }
+            (Way::Posts(len, period), _) if ms.is_multiple_of(period) => {
+                server.connection.post(self.stream, Bytes::from_static(&ZEROS[..len])).unwrap();
+            }
+            (Way::Messages(len, period), Some(writer)) if self.runs_at.is_none_or(|at| at <= ms) => {
+                let is_sent = writer.poll_send(&mut Context::from_waker(&waker), &ZEROS[..len]).is_ready();
+                self.runs_at = is_sent.then_some(ms + period);
             }
             (Way::Cancelled, Some(writer)) if ms == 1500 => send_all(writer, 65_536),
             (Way::Requests(len), _) => {
@@ -110,15 +130,15 @@ struct Got {
 
 /// What each stream gets in 5 s, after one of warming up. The senders always run in the order given.
 fn race(kbit: u64, ways: &[(Way, i8)]) -> Vec<Got> {
-    race_under(32 << 20, kbit, ways)
+    race_under(32 << 20, 20 * MS, kbit, ways)
 }
 
-fn race_under(connection_window: u32, kbit: u64, ways: &[(Way, i8)]) -> Vec<Got> {
+fn race_under(connection_window: u32, one_way: Micros, kbit: u64, ways: &[(Way, i8)]) -> Vec<Got> {
     let (mut world, client, server) = World::connected(|config| {
         (config.transport.stream_window, config.transport.unidirectional_streams) = (4 << 20, 1000);
         config.transport.connection_window = connection_window;
     });
-    (world.recording, world.one_way) = (false, 20 * MS);
+    (world.recording, world.one_way) = (false, one_way);
     limit_rate(&mut world, SERVER, kbit);
     let mut senders: Vec<_> = ways.iter().map(|&way| Sender::start(&mut world, &server, way)).collect();
     let mut got = vec![(Got::default(), 0, 1000); ways.len()];
@@ -226,10 +246,51 @@ fn writers_that_never_come_for_their_turns_hold_a_download_up_only_briefly() {
 fn a_writer_has_its_turns_under_a_small_connection_window() {
     for window in (1000..10_000).step_by(500) {
         for ways in [[(1, Way::Handler), (1, BULK)], [(1, BULK), (1, Way::Handler)], [(2, BULK), (1, Way::Post)]] {
-            let got = race_under(window, 1_000_000, &equals(&ways));
+            let got = race_under(window, 20 * MS, 1_000_000, &equals(&ways));
             assert!(got.iter().all(|it| it.longest_wait_ms < 400), "{ways:?} under {window}: {got:?}");
         }
     }
+}
+
+#[test]
+fn messages_that_wait_leave_the_order_of_the_downloads_alone() {
+    for (window, kbit, messages) in [(32 << 20, 2000, Way::Messages(1000, 5)), (8000, 10_000, Way::Messages(1000, 16))]
+    {
+        let got = race_under(window, 20 * MS, kbit, &equals(&[(5, BULK), (1, messages)]));
+        let bytes = || got[..5].iter().map(|it| it.bytes);
+        assert!(bytes().max().unwrap() <= 2 * bytes().min().unwrap(), "under {window}: {got:?}");
+    }
+}
+
+#[test]
+fn a_lower_priority_moves_although_room_comes_only_once_in_a_long_round_trip() {
+    for (window, kbit, way) in [(16 << 10, 2000, BULK), (16 << 10, 2000, Way::Handler), (32 << 20, 300, Way::Handler)] {
+        let got = race_under(window, 60 * MS, kbit, &[(way, 0), (way, -1)]);
+        assert!(got[1].bytes * 20 > got[0].bytes && got[0].bytes > 3 * got[1].bytes, "{way:?} under {window}: {got:?}");
+    }
+}
+
+#[test]
+fn loops_that_seldom_poll_leave_a_download_most_of_the_path() {
+    let got = race_under(32 << 20, MS, 20_000, &equals(&[(1, BULK), (60, Way::Ticks(2000, 250))]))[0];
+    assert!(got.bytes > 8_000_000 && got.longest_wait_ms < 100, "{got:?}");
+}
+
+#[test]
+fn senders_that_seldom_try_all_get_turns() {
+    for (count, seldom) in [(20, Way::Ticks(1000, 250)), (1, Way::Timer(65_536, 200))] {
+        let got = race_under(32 << 20, 2 * MS, 2000, &equals(&[(2, BULK), (count, seldom)]));
+        assert!(got.iter().all(|it| it.longest_wait_ms < 3000), "{seldom:?}: {got:?}");
+    }
+}
+
+/// Those that have fallen behind are bulk data, and have an eighth of the path between them.
+#[test]
+#[should_panic(expected = "unevenly")]
+fn many_streams_of_small_posts_share_a_path_that_they_overfill() {
+    let got = race(1000, &equals(&[(100, Way::Posts(30, 10))]));
+    let bytes = || got.iter().map(|it| it.bytes);
+    assert!(bytes().max().unwrap() <= 2 * bytes().min().unwrap(), "they are served unevenly");
 }
 
 /// It answers each byte with a hundred, from `on_data`, and leaves unread what it cannot answer.

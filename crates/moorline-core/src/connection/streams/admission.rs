@@ -51,11 +51,15 @@ impl Streams {
         let (claimed, claim_priority) = self.priorities.claimed();
         let unclaimable = bulk.min(self.sent + ACKED_AT_ONCE.saturating_sub(room.in_flight).max(room.to_prompt));
         let message = self.send_limit.min(self.sent + for_messages);
-        let (held, held_from_messages) = self.priorities.turns().map_or((0, 0), Turns::held);
+        let (turns, parked_max) = (self.priorities.turns(), self.parked_max(room));
+        let (held, held_from_messages) = turns.map_or((0, 0), |turns| turns.held(parked_max));
+        let parking = parked_max.saturating_sub(turns.map_or(0, Turns::parked));
         let ceiling = Ceiling {
             message,
             held,
             held_from_messages,
+            parked_max,
+            parking: if parking >= SMALL_WRITE_MAX.min(parked_max) { parking } else { 0 },
             is_line_overdue: self.priorities.is_line_overdue() && !room.is_draining(),
             // A claimant shares the messages' room, which is all there is just after the window has shrunk.
             bulk: bulk + claimed.min((message - bulk).min(room.beyond) / 2),
@@ -66,6 +70,16 @@ impl Streams {
             claimant_share: u64::MAX,
         };
         self.priorities.sharing().map_or(ceiling, |sharing| self.shared_out(ceiling, sharing, in_budget))
+    }
+
+    /// A third of what bulk data may have in flight.
+    #[inline]
+    pub(super) fn parked_max(&self, room: Room) -> u64 {
+        let kept_back = u64::from(self.credit_kept_back);
+        let credit =
+            if kept_back < CREDIT_KEPT_BACK_MAX { 4 * kept_back } else { self.send_limit - self.sent + room.in_flight };
+        let budget = self.send_max_kib.map_or(u64::MAX, |kib| u64::from(kib.get()) << 10);
+        ((room.free.min(room.bulk) + room.in_flight).min(credit).min(budget) / 3).max(1)
     }
 
     /// Gives each stream its share of the room, whatever earlier turns have left unsent. If that is small, or

@@ -17,6 +17,9 @@ pub(super) struct Ceiling {
     /// What bulk data leaves free for streams that have a turn, and the part of that which messages do too.
     pub held: u64,
     pub held_from_messages: u64,
+    /// The most that parked turns keep, and what is left of that if it is enough for another.
+    pub parked_max: u64,
+    pub parking: u64,
     /// Bulk data that waits is owed some of the messages' room.
     pub is_line_overdue: bool,
     /// A stream of this priority outranks no other.
@@ -50,9 +53,13 @@ impl Ceiling {
         send.credit().min(self.share_of(send).saturating_sub(send.unsent()))
     }
 
+    pub fn has_parking_for(self, send: &SendHalf) -> bool {
+        self.parking > 0 || !send.polls()
+    }
+
     /// Whether a waiting stream could accept anything, once the connection has `taken` so much.
     pub fn admits(self, send: &SendHalf, taken: u64) -> bool {
-        taken < self.for_waiting(send) && send.unsent() < self.share_of(send)
+        taken < self.for_waiting(send) && send.unsent() < self.share_of(send) && self.has_parking_for(send)
     }
 }
 

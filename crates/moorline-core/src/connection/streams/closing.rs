@@ -38,6 +38,7 @@ impl Streams {
     /// From now on all that arrives is discarded.
     pub fn on_closing(&mut self) {
         self.publish(None);
+        self.priorities.end_turns();
         self.credit.return_on_receipt();
         self.update_all(|stream| stream.receive.on_closing());
     }

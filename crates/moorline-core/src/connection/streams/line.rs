@@ -51,6 +51,10 @@ impl Streams {
         if self.priorities.sharing().is_some() {
             return waiting.any(|send| ceiling.admits(send, taken));
         }
+        if ceiling.parking == 0 {
+            let has_turn = waiting.any(|send| ceiling.admits(send, taken));
+            return has_turn || ceiling.is_line_overdue || self.next_to_go_on(ceiling, taken).is_some();
+        }
         let has_claimant = || waiting.any(|send| send.priority() >= ceiling.claim_priority);
         taken + ceiling.held < ceiling.outranked
             || (taken + ceiling.held_from_messages < ceiling.message && self.totals.messages_waiting > 0)
@@ -119,7 +123,7 @@ impl Streams {
             return None;
         }
         if ceiling.is_line_overdue {
-            self.give_overdue_turn(room);
+            self.give_overdue_turn(room, ceiling);
             return Some(Admitted::Served);
         }
         let (position, part) = match self.next_to_go_on(ceiling, taken) {
@@ -129,7 +133,7 @@ impl Streams {
                     .priorities
                     .next_to_admit(&self.table, self.growth.now_ms, |send| ceiling.admits(send, taken))?;
                 let free = ceiling.for_waiting(&self.table.streams()[position].send) - taken;
-                let grant = self.give_turn(position, free, room, parts);
+                let grant = self.give_turn(position, free, ceiling.parking, room, parts);
                 (position, grant.map(|grant| Grant { len: grant.len.min(free), ..grant }))
             }
         };
@@ -161,7 +165,7 @@ impl Streams {
     }
 
     /// Sets the stream's part of the `free` room aside. There is no need if it has no rival, or has a share.
-    fn give_turn(&mut self, position: usize, free: u64, room: Room, parts: &mut u64) -> Option<Grant> {
+    fn give_turn(&mut self, position: usize, free: u64, parking: u64, room: Room, parts: &mut u64) -> Option<Grant> {
         let Stream { id, send, .. } = &self.table.streams()[position];
         let (count, size) = (self.table.count(Interest::Admission), send.waiting_size()?);
         if self.priorities.sharing().is_some() || (count == 1 && self.priorities.turns().is_none()) {
@@ -181,8 +185,8 @@ impl Streams {
                 line.divide(free, least, parts).max(least)
             }
         };
-        let grant = Grant { len: len.min(send.credit()), size };
-        self.priorities.turns_mut().give(*id, send.priority(), grant);
+        let grant = Grant { len: len.min(send.credit()).min(if send.polls() { parking } else { u64::MAX }), size };
+        self.priorities.turns_mut().give(*id, send.priority(), grant, send.polls());
         Some(grant)
     }
 
@@ -220,13 +224,14 @@ impl Streams {
 
     /// Messages and higher priorities have taken the room before the line could. Now they leave some for it.
     #[cold]
-    fn give_overdue_turn(&mut self, room: Room) {
+    fn give_overdue_turn(&mut self, room: Room, ceiling: Ceiling) {
         self.priorities.on_line_served();
         let waiting = self.table.filed_under(Interest::Admission, 0).map(|position| &self.table.streams()[position]);
-        let bulk = waiting.filter(|stream| stream.send.waiting_size() == Some(Size::Bulk));
+        let bulk = waiting
+            .filter(|stream| stream.send.waiting_size() == Some(Size::Bulk) && ceiling.has_parking_for(&stream.send));
         if let Some(Stream { id, send, .. }) = bulk.max_by_key(|stream| neglect(stream, self.growth.now_ms)) {
             let grant = Grant { len: self.least_turn(room).min(SMALL_WRITE_MAX), size: Size::Message };
-            self.priorities.turns_mut().give(*id, send.priority(), grant);
+            self.priorities.turns_mut().give(*id, send.priority(), grant, send.polls());
         }
     }
 
@@ -246,8 +251,8 @@ impl Streams {
         self.priorities.deadlines().map(|ms| near.nearest_with_ms(ms)).min().unwrap_or(Instant::NEVER)
     }
 
-    pub fn on_line_deadline(&mut self) {
-        let (lapsed, is_roll_call) = self.priorities.take_due(self.growth.now_ms);
+    pub fn on_line_deadline(&mut self, room: Room) {
+        let (lapsed, is_roll_call) = self.priorities.take_due(self.growth.now_ms, self.parked_max(room));
         for turn in lapsed {
             // A writer that comes late finds the line's room gone, and so may take a little of the messages'.
             self.publish_turn(turn.stream, if turn.is_used { 0 } else { turn.grant.len.min(TURN_MIN) });

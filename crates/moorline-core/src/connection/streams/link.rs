@@ -25,6 +25,8 @@ pub(crate) struct Link {
     priority: atomic::AtomicI32,
     /// A claim for room is in the connection's queue.
     is_claiming: atomic::AtomicBool,
+    /// The writer last asked for room with no waker.
+    polls: atomic::AtomicBool,
     /// Whether there is an outcome. This and the next change only under the lock, which they are outside to save a word.
     ended: AtomicBool,
     /// The owner has been asked to call [`WriterHold::wake`], and has not yet.
@@ -74,6 +76,7 @@ impl Link {
             turn: 0.into(),
             priority: send.priority().into(),
             is_claiming: false.into(),
+            polls: false.into(),
             ended: AtomicBool::new(false),
             asked: false.into(),
             offer,
@@ -166,11 +169,13 @@ impl Link {
     pub fn await_room(&self, waker: &Waker) -> bool {
         let mut waiting = lock(&self.waiting);
         waiting.waker = Some(waker.clone());
-        self.ask()
+        self.polls.store(false, Relaxed);
+        !self.asked.swap(true, Relaxed)
     }
 
     /// The same for a caller that polls.
     pub fn ask(&self) -> bool {
+        self.polls.store(true, Relaxed);
         !self.asked.swap(true, Relaxed)
     }
 }
@@ -193,6 +198,10 @@ impl WriterHold {
 
     pub fn publish_turn(&self, len: u64) {
         self.0.turn.store(len.try_into().unwrap_or(u32::MAX), Relaxed);
+    }
+
+    pub fn polls(&self) -> bool {
+        self.0.polls.load(Relaxed)
     }
 
     /// Whether the writer has been refused since it was last woken.

@@ -12,7 +12,7 @@ const FAIR_SHARE: u8 = 8;
 /// A claim outlives its stream's last send by this much. A task that was woken comes back at once.
 const WAITER_CLAIM_MS: u32 = 100;
 /// A game loop may poll as seldom as once a second.
-const POLL_INTERVAL_MAX_MS: u32 = 1_100;
+pub(super) const POLL_INTERVAL_MAX_MS: u32 = 1_100;
 /// Once this much has gone ahead of the line, that is owed a message's worth.
 const PASSED_MAX: u16 = (FAIR_SHARE as u16 - 1) * SMALL_WRITE_MAX as u16;
 
@@ -76,6 +76,7 @@ impl Sharing {
 pub(super) struct Priorities {
     contention: Option<Box<Contention>>,
     next_by_priority: Cursor,
+    next_message: Cursor,
     next_to_repair: Cursor,
     /// Events ignore priority.
     pub next_to_tell: Cursor,
@@ -147,23 +148,14 @@ impl Priorities {
         self.lessen_contention(|contention| contention.turns = Turns::default());
     }
 
-    /// Follows a change to a sending half that has `accepted` so many bytes, while some stream waits or has a turn.
-    /// Returns whether this one has a turn for bulk data.
-    #[inline(never)]
-    pub fn on_change(
-        &mut self,
-        stream: StreamId,
-        accepted: u64,
-        is_in_line: bool,
-        has_passed: bool,
-        now_ms: u32,
-    ) -> bool {
+    /// Follows a change to a sending half that has `accepted` so many bytes. Returns whether it has a turn for bulk data.
+    pub fn on_change(&mut self, stream: StreamId, accepted: u64, is_in_line: bool, now_ms: u32) -> bool {
         let turn = self.contention.as_mut().and_then(|it| it.turns.on_change(stream, accepted, is_in_line, now_ms));
-        let is_in_bulk_turn = turn.is_some_and(|turn| turn.size == Size::Bulk && turn.len > 0);
-        if has_passed && !is_in_bulk_turn {
-            self.passed = (u64::from(self.passed) + accepted).min(PASSED_MAX.into()) as u16;
-        }
-        is_in_bulk_turn
+        turn.is_some_and(|turn| turn.size == Size::Bulk && turn.len > 0)
+    }
+
+    pub fn on_line_passed(&mut self, len: u64) {
+        self.passed = (u64::from(self.passed) + len).min(PASSED_MAX.into()) as u16;
     }
 
     pub fn is_line_overdue(&self) -> bool {
@@ -183,10 +175,13 @@ impl Priorities {
     }
 
     /// The turns that have lapsed, and whether it is time for the roll call.
-    pub fn take_due(&mut self, now_ms: u32) -> (Vec<Turn>, bool) {
+    pub fn take_due(&mut self, now_ms: u32, parked_max: u64) -> (Vec<Turn>, bool) {
         let mut due = Default::default();
         self.lessen_contention(|Contention { turns, roll_call_ms, .. }| {
-            due = (turns.take_lapsed(now_ms), roll_call_ms.take_if(|at| time_until(*at, now_ms) <= 0).is_some());
+            due = (
+                turns.take_lapsed(now_ms, parked_max),
+                roll_call_ms.take_if(|at| time_until(*at, now_ms) <= 0).is_some(),
+            );
         });
         due
     }
@@ -271,16 +266,31 @@ impl Priorities {
 
     /// The position of the waiting stream whose turn it is, of those that are `eligible`.
     pub fn next_to_admit(&mut self, table: &Table, now_ms: u32, eligible: impl Fn(&SendHalf) -> bool) -> Option<usize> {
-        let waiting = table.filed_under(Interest::Admission, self.next_by_priority.get());
-        let waiting = waiting.filter(|&position| eligible(&table.streams()[position].send));
+        let streams = table.streams();
+        let waiting =
+            |from: Cursor| table.filed_under(Interest::Admission, from.get()).filter(|&at| eligible(&streams[at].send));
+        let rank = |stream: &Stream| neglect(stream, now_ms);
         if !self.take_turn_by_priority() {
             self.turns_given = 0;
-            return waiting.max_by_key(|&position| neglect(&table.streams()[position], now_ms));
+            return waiting(self.next_by_priority).max_by_key(|&at| rank(&streams[at]));
         }
         // Higher priorities move the cursor too, so it cannot take the lower ones round.
-        let position = self.first_by_priority(table, waiting, |it| neglect(it, now_ms))?;
-        self.next_by_priority.pass(position);
-        Some(position)
+        let position = self.first_by_priority(table, waiting(self.next_by_priority), rank)?;
+        let is_message = |at: &usize| streams[*at].send.waiting_size() == Some(Size::Message);
+        if !is_message(&position) {
+            self.next_by_priority.pass(position);
+        }
+        // Those that poll, and messages, can have a turn at other times than the rest, and so go round by themselves.
+        if streams[position].send.polls() {
+            let pollers = waiting(self.next_by_priority).filter(|&at| streams[at].send.polls());
+            pollers.max_by_key(|&at| (streams[at].send.priority(), rank(&streams[at])))
+        } else if is_message(&position) {
+            let position = self.first_by_priority(table, waiting(self.next_message).filter(is_message), rank)?;
+            self.next_message.pass(position);
+            Some(position)
+        } else {
+            Some(position)
+        }
     }
 
     /// The position of the stream whose lost bytes leave next. Those of one priority take turns, a packet each.

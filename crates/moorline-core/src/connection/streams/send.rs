@@ -52,6 +52,8 @@ struct Rare {
     priority: i32,
     /// How long the writer's message is, if it waits with one.
     message_awaited: u16,
+    /// The writer waits by trying again, and cannot be woken.
+    polls: bool,
     supplier: Option<Box<dyn Supplier>>,
     /// Where the largest message in the backlog is.
     largest_post: Range<u64>,
@@ -322,7 +324,15 @@ impl SendHalf {
 
     pub fn await_room(&mut self, size: Size, len: u64) {
         self.feed_waits = Some(size);
-        self.rare.iter_mut().for_each(|rare| rare.message_awaited = len.min(SMALL_WRITE_MAX) as u16);
+        if let Some(rare) = &mut self.rare {
+            rare.message_awaited = len.min(SMALL_WRITE_MAX) as u16;
+            rare.polls = rare.writer.as_ref().is_some_and(WriterHold::polls);
+        }
+    }
+
+    /// Whether what waits is a writer that polls.
+    pub fn polls(&self) -> bool {
+        self.feed == Feed::Writer && self.backlog() == 0 && self.rare.as_ref().is_some_and(|rare| rare.polls)
     }
 
     /// 0 unless it has a writer.
@@ -532,7 +542,7 @@ impl SendHalf {
 
 saved!(enum State { 0 => Open, 1 => Finished(delivery), 2 => Reset(delivery), 3 => Done });
 saved!(enum Size { 0 => Message, 1 => Bulk });
-saved!(Rare { reset, priority, largest_post, excused } afresh { writer: None, supplier: None, message_awaited: 0 });
+saved!(Rare { reset, priority, largest_post, excused } afresh { writer: None, supplier: None, message_awaited: 0, polls: false });
 saved!(CompactSend { sent, limit, priority, early_repeat, is_open } afresh { feed: Feed::Handler });
 saved!(SendHalf {
     buffer, sent, accepted, limit, rare, state, blocked_frame, outcome_told, feed_waits, priority, early_repeat,

@@ -1,9 +1,13 @@
 //! The turns that waiting streams have been given, and have yet to use.
 //!
 //! A turn is room that all other streams leave free. It is no allowance: its bytes are taken like any others, under the
-//! ceilings of that moment. So it neither puts P1's deadline at risk, nor holds up a close.
+//! ceilings of that moment. So it neither puts P1's deadline at risk, nor counts as bytes that a close must deliver.
+//!
+//! The turn of a stream that polls, or has not come in time, is *parked*. It waits for the next poll, and all such turns
+//! together keep no more than a part of the window.
 
 use super::allowance::Ceiling;
+use super::priority::POLL_INTERVAL_MAX_MS;
 use super::send::Size;
 use crate::StreamId;
 
@@ -32,6 +36,7 @@ pub(super) struct Turn {
     lapses_ms: Option<u32>,
     pub is_used: bool,
     is_topped_up: bool,
+    is_parked: bool,
 }
 
 impl Turn {
@@ -57,26 +62,39 @@ impl Turns {
         self.0.iter().any(|turn| turn.stream == stream)
     }
 
+    pub fn parked(&self) -> u64 {
+        self.0.iter().filter(|turn| turn.is_parked).map(|turn| turn.grant.len).sum()
+    }
+
+    /// Each turn, and the room that it keeps. The window may have shrunk since turns were parked.
+    fn keeping(&self, parked_max: u64) -> impl Iterator<Item = (&Turn, Grant)> {
+        self.0.iter().scan(parked_max, |left, turn| {
+            let len = if turn.is_parked { turn.grant.len.min(*left) } else { turn.grant.len };
+            *left -= if turn.is_parked { len } else { 0 };
+            Some((turn, Grant { len, ..turn.grant }))
+        })
+    }
+
     /// The room that bulk data leaves free, and the part of that which messages do too.
-    pub fn held(&self) -> (u64, u64) {
-        self.0.iter().fold((0, 0), |(all, from_messages), Turn { grant, .. }| {
-            (all + grant.len, from_messages + if grant.size == Size::Message { grant.len } else { 0 })
+    pub fn held(&self, parked_max: u64) -> (u64, u64) {
+        self.keeping(parked_max).fold((0, 0), |(all, from_messages), (_, Grant { len, size })| {
+            (all + len, from_messages + if size == Size::Message { len } else { 0 })
         })
     }
 
     /// Each turn, and the part of it that there is room for once the connection has `taken` so much. The oldest
     /// come first. Otherwise a stream that is quick could rob one that is slow, turn after turn.
     pub fn with_room(&self, ceiling: Ceiling, taken: u64) -> impl Iterator<Item = (&Turn, Grant)> {
-        self.0.iter().scan(Ceiling { held: 0, held_from_messages: 0, ..ceiling }, move |ceiling, turn| {
-            let Grant { len, size } = turn.grant;
+        let before_turns = Ceiling { held: 0, held_from_messages: 0, ..ceiling };
+        self.keeping(ceiling.parked_max).scan(before_turns, move |ceiling, (turn, Grant { len, size })| {
             let free = ceiling.for_write(size, turn.priority).saturating_sub(taken);
             ceiling.held += len;
             ceiling.held_from_messages += if size == Size::Message { len } else { 0 };
-            Some((turn, Grant { len: len.min(free), size }))
+            Some((turn, Grant { len: turn.grant.len.min(free), size }))
         })
     }
 
-    pub fn give(&mut self, stream: StreamId, priority: i32, grant: Grant) {
+    pub fn give(&mut self, stream: StreamId, priority: i32, grant: Grant, is_parked: bool) {
         self.end(stream);
         self.0.push(Turn {
             stream,
@@ -86,12 +104,13 @@ impl Turns {
             lapses_ms: None,
             is_used: false,
             is_topped_up: false,
+            is_parked,
         });
     }
 
     /// Only once, or a turn could go on for ever.
     pub fn may_top_up(&self, stream: StreamId) -> bool {
-        self.0.iter().any(|turn| turn.stream == stream && !turn.is_topped_up)
+        self.0.iter().any(|turn| turn.stream == stream && !turn.is_topped_up && !turn.is_parked)
     }
 
     pub fn top_up(&mut self, stream: StreamId, grant: Grant) {
@@ -118,7 +137,7 @@ impl Turns {
             }
             None => {
                 turn.is_used = false;
-                Some(now_ms.wrapping_add(UNUSED_MS))
+                Some(now_ms.wrapping_add(if turn.is_parked { POLL_INTERVAL_MAX_MS } else { UNUSED_MS }))
             }
             unchanged => unchanged,
         };
@@ -136,7 +155,17 @@ impl Turns {
         self.0.iter().filter_map(|turn| turn.lapses_ms)
     }
 
-    pub fn take_lapsed(&mut self, now_ms: u32) -> Vec<Turn> {
-        self.0.extract_if(.., |turn| turn.lapses_ms.is_some_and(|at| time_until(at, now_ms) <= 0)).collect()
+    /// Those that were not used are parked instead, while there is room for that.
+    pub fn take_lapsed(&mut self, now_ms: u32, parked_max: u64) -> Vec<Turn> {
+        let has_lapsed = |turn: &mut Turn| turn.lapses_ms.is_some_and(|at| time_until(at, now_ms) <= 0);
+        let mut left = parked_max.saturating_sub(self.parked());
+        for turn in &mut self.0 {
+            if has_lapsed(turn) && !turn.is_used && !turn.is_parked && left.min(turn.grant.len) > 0 {
+                turn.grant.len = turn.grant.len.min(left);
+                (turn.is_parked, turn.lapses_ms) = (true, Some(now_ms.wrapping_add(POLL_INTERVAL_MAX_MS - UNUSED_MS)));
+                left -= turn.grant.len;
+            }
+        }
+        self.0.extract_if(.., has_lapsed).collect()
     }
 }

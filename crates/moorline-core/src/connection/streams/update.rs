@@ -132,8 +132,19 @@ impl Streams {
             self.priorities.end_stuck();
         }
         let accepted = send.accepted().saturating_sub(before.accepted);
-        let has_passed = accepted > 0 && self.table.filed_under(Interest::Admission, 0).any(|other| other != position);
-        self.priorities.on_change(*id, accepted, send.waiting_size().is_some(), has_passed, self.growth.now_ms)
+        let is_in_bulk_turn =
+            self.priorities.on_change(*id, accepted, send.waiting_size().is_some(), self.growth.now_ms);
+        let mut others = self.table.filed_under(Interest::Admission, 0).filter(|&other| other != position);
+        if accepted > 0 && !is_in_bulk_turn && others.next().is_some() {
+            self.priorities.on_line_passed(accepted);
+        } else if accepted > 0
+            && send.priority() > self.priorities.lowest()
+            && others.any(|other| self.table.streams()[other].send.priority() < send.priority())
+        {
+            // A claim can keep the lower streams from their one turn in eight. If they have that, this seldom adds up.
+            self.priorities.on_line_passed(accepted / 2);
+        }
+        is_in_bulk_turn
     }
 
     #[inline(always)]
