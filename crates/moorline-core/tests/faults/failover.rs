@@ -479,3 +479,15 @@ fn the_phones_of_a_dead_server_meet_again_within_three_seconds_on_a_lossy_path()
     fleet.world.run_for(3 * SECOND);
     assert_eq!(fleet.given().len(), 400, "still apart");
 }
+
+#[test]
+#[should_panic(expected = "waits for a repeat")]
+fn what_a_candidate_has_kept_is_confirmed_as_soon_as_it_is_taken_up() {
+    let mut fleet = Fleet::new();
+    fleet.connect();
+    let gateway = fleet.standby();
+    let stream = fleet.world.upload(&gateway, 5000);
+    fleet.world.expect(SECOND, |world| world[CLIENT].accepted().len() == 2);
+    fleet.world.run_for(RTT / 2 + 30 * MS);
+    assert_eq!(gateway.send_end(stream), Some(Ok(())), "it waits for a repeat");
+}
