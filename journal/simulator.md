@@ -130,13 +130,19 @@ The excuse for a loss that is declared late, from seed 83000036, covers `P5 stal
 
 ### Still open
 
-Of twelve sweeps of 100,000 fresh seeds, three passed whole: one at `056c6f0`, an earlier one, and 130,000,000 onwards just before the two
-changes below. The last, from 132,000,000 and with both, failed two. Both fail without them too.
+About sixteen sweeps of 8,000 fresh seeds were made while [the testers' bugs](README.md#bugs) were fixed, one for each change to the transport.
+These failures have no fix yet. A seed replays only at its commit.
 
-| Seed | Rule | First look |
+| Seed, commit | Rule | What is known |
 |---|---|---|
-| 132068704 | P1 deadline | A client with a window of 6,863 bytes and a growing round trip held 250 accepted bytes for 307 ms. Not traced. |
-| 132034387 | P5 progress | A server's stream with posted bytes did not move. Not traced. |
+| 1280686330 and 1282741753, `6713582` | P2 ignored reset | Another worker read the reset, and mailed it to the owner. The owner was under an imposed overload, and did not take its mail within 50 ms. In the first, it had by then ended the connection from its queue, and only the application was still untold. We first guessed that the mail had missed a moving connection. It had not. |
+| Seen once, since redrawn | P1 deadline | The path's queue jumped to about 500 ms, a probe took the small window, and accepted bytes waited one more ACK: 644 ms in all. |
+| 700031078 and 700100766, `ddf82da` | P5 progress, P1 deadline | Not traced. |
+
+### Earlier sweeps
+
+Of twelve sweeps of 100,000 fresh seeds before `ddf82da`, three passed whole. The last failed two, 132068704 (`P1 deadline`) and 132034387
+(`P5 progress`), which became K71 and leads-7 among the bugs.
 
 The four of the sweep before are mended.
 

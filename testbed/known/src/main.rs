@@ -34,6 +34,12 @@ enum Case {
     Quota,
     /// All 125,000 phones of one worker change network at once
     AllMove,
+    /// One worker has large, loud halls
+    Halls,
+    /// A third of the phones read nothing
+    Memory,
+    /// A gateway is taken over beside four busy loops for each CPU
+    StarvedDeploy,
     /// Ordinary players share a worker with a live quiz
     Bystanders,
     /// A gateway with 50,000 phones is taken over
@@ -57,7 +63,10 @@ impl Case {
             Self::HeavyLoss => path(Scene::heavy_loss).await,
             Self::Hopping => overload::hopping(phones(12_000)).await,
             Self::Quota => overload::quota(Duration::from_millis(if is_control { 1 } else { 84 })).await,
-            Self::AllMove => overload::all_move(phones(125_000)).await,
+            Self::AllMove => overload::on_one_worker("all-move", phones(125_000)).await,
+            Self::Halls => overload::on_one_worker("beside-raids", phones(12_000)).await,
+            Self::Memory => overload::memory(phones(5_000)).await,
+            Self::StarvedDeploy => overload::starved_deploy(if is_control { 0 } else { 4 }).await,
             Self::Bystanders => overload::bystanders(phones(12_000)).await,
             Self::Deploy => overload::deploy(phones(50_000)).await,
             Self::PartedMatches => overload::parted_matches(phones(5_000)).await,

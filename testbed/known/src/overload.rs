@@ -93,9 +93,30 @@ pub async fn quota(stopped: Duration) -> Result<Finding> {
     judge_waits(&tokio::try_join!(phones, throttle)?.0)
 }
 
-pub async fn all_move(phones: usize) -> Result<Finding> {
+pub async fn on_one_worker(workload: &str, phones: usize) -> Result<Finding> {
     let gateway = Gateway::start(1).await?;
-    judge_waits(&result_of(gateway.phones(&format!("workloads/all-move.toml --phones {phones}"))).await?)
+    judge_waits(&result_of(gateway.phones(&format!("workloads/{workload}.toml --phones {phones}"))).await?)
+}
+
+pub async fn memory(phones: usize) -> Result<Finding> {
+    const BUDGET_MIB: f64 = 256.0;
+    let words = format!(
+        "phones workloads/non-readers.toml --phones {phones} -- moorline gateway --memory-budget {BUDGET_MIB}MiB"
+    );
+    let result = result_of(moorline(&words)).await?;
+    let growth = (number(&result, "/gateway/rss_peak")? - number(&result, "/gateway/rss_before")?) / f64::from(1 << 20);
+    Ok(Finding {
+        shows: growth > BUDGET_MIB,
+        figures: format!("it grew by {growth:.0} MiB on a budget of {BUDGET_MIB}"),
+    })
+}
+
+/// With this many busy loops for each CPU.
+pub async fn starved_deploy(loops: usize) -> Result<Finding> {
+    let spin = |_| Command::new("sh").args(["-c", "while :; do :; done"]).kill_on_drop(true).spawn();
+    let _neighbours =
+        (0..loops * std::thread::available_parallelism()?.get()).map(spin).collect::<Result<Vec<_>, _>>()?;
+    deploy(5_000).await
 }
 
 pub async fn bystanders(neighbours: usize) -> Result<Finding> {
