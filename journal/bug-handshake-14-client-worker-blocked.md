@@ -13,5 +13,4 @@ Wrapping the store was not possible, since rustls does not give it out.
 
 **Test.** `a_clients_own_session_store_is_called_only_on_the_pool` in the core's `secrets/ration.rs`. It failed before.
 
-**Cost.** Three more trips to the pool for each `from_rustls` connection; not measured. A ticket that still waits there when its connection
-ends is lost.
+**Cost.** Three more trips to the pool for each `from_rustls` connection; not measured.

@@ -116,7 +116,7 @@ impl Endpoint {
             queue.running += 1;
             drop(queue);
             let connection = self.connection(key);
-            if connection.is_open() {
+            if connection.is_open() || job.stores_tickets() {
                 _ = connection.push(Operation::Tls(Box::new(job.run())));
             }
             queue = lock(&tls.queue);

@@ -1,8 +1,9 @@
 //! A client's TLS settings.
 
 use super::identity::{Credentials, certificates_from_pem, root_store};
-use super::peer::{PeerChecks, Verifier};
+use super::peer::PeerChecks;
 use super::provider::{CIPHER_SUITES, provider};
+use super::vetted_tickets::VettedTickets;
 use super::{Protocols, unusable};
 use crate::ConfigError;
 use rustls::client::Resumption;
@@ -28,6 +29,7 @@ pub struct ClientTls {
     has_slow_hooks: bool,
     /// Whether its session store is the application's.
     pub(super) has_slow_store: bool,
+    pub(super) vetted_tickets: Option<Arc<VettedTickets>>,
 }
 
 impl ClientTls {
@@ -51,15 +53,23 @@ impl ClientTls {
 
     /// Lets `verifier` judge servers. It may block, since it runs on the TLS pool.
     ///
-    /// It judges a resumed session's chain again, with no OCSP response. If that no longer passes, the handshake
-    /// fails, and the next is a full one.
+    /// Before a session is resumed, it judges that session's chain again, with no OCSP response. If that no longer
+    /// passes, the handshake is a full one.
     pub fn with_verifier(verifier: Arc<dyn ServerCertVerifier>) -> ClientTlsBuilder {
         ClientTlsBuilder::new(Trust::Custom(verifier))
     }
 
     pub(super) fn adopted(config: ClientConfig, protocols: Protocols) -> Self {
-        let checks = checks(&config, Verifier::None, None);
-        Self { config: Arc::new(config), protocols, checks, resumes: true, has_slow_hooks: true, has_slow_store: true }
+        let checks = checks(&config, None);
+        Self {
+            config: Arc::new(config),
+            protocols,
+            checks,
+            resumes: true,
+            has_slow_hooks: true,
+            has_slow_store: true,
+            vetted_tickets: None,
+        }
     }
 
     /// Whether it takes session tickets, for which a session must be kept a little past its handshake.
@@ -79,10 +89,10 @@ impl fmt::Debug for ClientTls {
     }
 }
 
-fn checks(config: &ClientConfig, verifier: Verifier, roots: Option<Arc<RootCertStore>>) -> Arc<PeerChecks> {
+fn checks(config: &ClientConfig, roots: Option<Arc<RootCertStore>>) -> Arc<PeerChecks> {
     let (decompressors, clock) = (config.cert_decompressors.clone(), config.time_provider.clone());
     let roots = roots.map(|roots| (roots, KeyUsage::server_auth()));
-    Arc::new(PeerChecks { verifier, roots, decompressors, clock })
+    Arc::new(PeerChecks { verifier: None, roots, decompressors, clock })
 }
 
 enum Trust {
@@ -161,7 +171,7 @@ impl ClientTlsBuilder {
         let builder = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .map_err(|cause| unusable("cannot set up TLS", cause))?;
-        let (mut verifier, mut store) = (Verifier::None, None);
+        let (mut vetted_tickets, mut store) = (None, None);
         let builder = match self.trust {
             Trust::Roots(roots) => builder.with_root_certificates(store.insert(root_store(roots)?).clone()),
             Trust::Pinned(certificate) => {
@@ -169,7 +179,7 @@ impl ClientTlsBuilder {
                 builder.dangerous().with_custom_certificate_verifier(Arc::new(pin))
             }
             Trust::Custom(custom) => {
-                verifier = Verifier::OfServers(custom.clone());
+                vetted_tickets = self.resumption.then(|| VettedTickets::new(custom.clone()));
                 builder.dangerous().with_custom_certificate_verifier(custom)
             }
         };
@@ -182,8 +192,16 @@ impl ClientTlsBuilder {
         if !self.resumption {
             config.resumption = Resumption::disabled();
         }
-        let (checks, protocols, resumes) = (checks(&config, verifier, store), self.protocols, self.resumption);
-        Ok(ClientTls { config: Arc::new(config), protocols, checks, resumes, has_slow_hooks, has_slow_store: false })
+        let (checks, protocols, resumes) = (checks(&config, store), self.protocols, self.resumption);
+        Ok(ClientTls {
+            config: Arc::new(config),
+            protocols,
+            checks,
+            resumes,
+            has_slow_hooks,
+            has_slow_store: false,
+            vetted_tickets,
+        })
     }
 }
 

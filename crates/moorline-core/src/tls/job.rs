@@ -23,6 +23,11 @@ impl TlsJob {
         Self { session, level, bytes }
     }
 
+    /// Its tickets are of use even if its connection has ended.
+    pub fn stores_tickets(&self) -> bool {
+        self.level == Level::OneRtt
+    }
+
     pub fn may_block(&self) -> bool {
         self.session.may_block(self.level, &self.bytes)
     }

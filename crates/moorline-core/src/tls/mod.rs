@@ -16,6 +16,7 @@ mod secrets;
 mod server;
 mod session;
 mod tickets;
+mod vetted_tickets;
 
 pub use client::{ClientTls, ClientTlsBuilder};
 pub use identity::{certificates_from_pem, private_key_from_pem};

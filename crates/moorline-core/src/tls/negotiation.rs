@@ -2,14 +2,16 @@
 
 use super::finished::{AwaitingFinished, finished};
 use super::messages::Messages;
-use super::peer::{PeerChecks, Verifier};
+use super::peer::PeerChecks;
 use super::provider::packet_suite;
 use super::secrets::Collector;
 use super::session::wrong_level;
+use super::vetted_tickets::SessionStore;
 use super::{ClientTls, Output, PeerInfo, Protocols, ServerTls};
 use crate::keys::{OneRttKeys, Suite};
 use crate::wire::Level;
 use crate::{Code, Side, TransportError};
+use rustls::client::Resumption;
 use rustls::pki_types::{ServerName, UnixTime};
 use rustls::quic::{ClientConnection, Connection, KeyChange, Space, Version};
 use rustls::{AlertDescription, ClientConfig, Error, HandshakeKind, HandshakeType, PeerMisbehaved, ServerConfig};
@@ -30,6 +32,7 @@ pub(super) struct Negotiation {
     checks: Arc<PeerChecks>,
     /// A client's.
     began: UnixTime,
+    store: Option<Arc<SessionStore>>,
     /// For each level, whether its messages may call a slow hook.
     slow_hooks: [bool; 3],
     /// Every message so far, while the client's Finished can be foreseen from them.
@@ -51,6 +54,10 @@ impl Negotiation {
     ) -> Result<Box<Self>, TransportError> {
         let mut config = ClientConfig::clone(&tls.config);
         let secrets = Collector::install(&mut config.key_log);
+        let store = tls.vetted_tickets.as_ref().map(|tickets| tickets.for_session());
+        if let Some(store) = &store {
+            config.resumption = Resumption::store(store.clone());
+        }
         // Before rustls judges a ticket by its clock.
         let began = tls.checks.now();
         let connection = ClientConnection::new(config.into(), Version::V1, name.clone(), parameters);
@@ -58,6 +65,7 @@ impl Negotiation {
         Ok(Box::new(Self {
             dialled_name: Some(dialled_name.clone()),
             began,
+            store,
             slow_hooks: [tls.has_slow_store, tls.has_slow_hooks(), tls.has_slow_store],
             ..session
         }))
@@ -69,7 +77,7 @@ impl Negotiation {
         let connection = (tls.accept)(config, parameters.clone()).map_err(internal)?;
         let session = Self::new(connection, &tls.protocols, secrets, &tls.checks);
         let slow_hooks = [tls.has_slow_hooks(), tls.has_slow_verifier, false];
-        let asks_nothing = matches!(tls.checks.verifier, Verifier::None) && !tls.has_slow_verifier;
+        let asks_nothing = tls.checks.verifier.is_none() && !tls.has_slow_verifier;
         let transcript = asks_nothing.then(|| Vec::with_capacity(TRANSCRIPT_LEN_USUAL));
         Ok(Box::new(Self { slow_hooks, transcript, parameters, ..session }))
     }
@@ -82,6 +90,7 @@ impl Negotiation {
             secrets,
             checks: checks.clone(),
             began: UnixTime::since_unix_epoch(Default::default()),
+            store: None,
             slow_hooks: [false; 3],
             transcript: None,
             parameters: Vec::new(),
@@ -229,8 +238,12 @@ impl Negotiation {
             }
         };
         let resumed = self.tls.handshake_kind() == Some(HandshakeKind::Resumed);
+        let chain = self.tls.peer_certificates().unwrap_or_default();
         if resumed {
-            self.checks.verify_resumed(self.tls.peer_certificates().unwrap_or_default(), server_name.as_deref())?;
+            self.checks.verify_resumed(chain)?;
+        }
+        if let Some(store) = &self.store {
+            store.chain.get_or_init(|| chain.into());
         }
         let keys = self.secrets.one_rtt_keys(self.side(), self.suite()?);
         out.push(Output::OneRttKeys(keys.ok_or_else(|| internal("no 1-RTT secrets"))?));

@@ -4,25 +4,18 @@ use super::messages::{BODY_LEN_MAX, HEADER_LEN};
 use super::{der, path_search};
 use crate::wire::Reader;
 use crate::{Code, TransportError};
-use rustls::client::danger::ServerCertVerifier;
 use rustls::compress::CertDecompressor;
-use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::time_provider::TimeProvider;
 use rustls::{AlertDescription, Error, HandshakeType, RootCertStore};
 use std::sync::Arc;
 use webpki::{EndEntityCert, KeyUsage};
 
-/// Who judges the peer of a resumed session, which rustls does not.
-pub(super) enum Verifier {
-    None,
-    OfClients(Arc<dyn ClientCertVerifier>),
-    OfServers(Arc<dyn ServerCertVerifier>),
-}
-
 /// One side's settings for these checks.
 pub(super) struct PeerChecks {
-    pub verifier: Verifier,
+    /// A server's, which judges resumed sessions too.
+    pub verifier: Option<Arc<dyn ClientCertVerifier>>,
     /// The built-in verifier's. Another does not say which path it took.
     pub roots: Option<(Arc<RootCertStore>, KeyUsage)>,
     pub decompressors: Vec<&'static dyn CertDecompressor>,
@@ -55,17 +48,16 @@ impl PeerChecks {
     }
 
     /// The ticket may be from a server with another verifier, or from before the certificate expired or was revoked.
-    pub fn verify_resumed(&self, chain: &[CertificateDer<'_>], name: Option<&str>) -> Result<(), TransportError> {
-        let verdict = match (&self.verifier, chain.split_first()) {
-            (Verifier::None, _) => Ok(()),
-            (Verifier::OfClients(it), None) if !(it.offer_client_auth() && it.client_auth_mandatory()) => Ok(()),
-            (_, None) => Err(Error::NoCertificatesPresented),
+    pub fn verify_resumed(&self, chain: &[CertificateDer<'_>]) -> Result<(), TransportError> {
+        let Some(verifier) = &self.verifier else { return Ok(()) };
+        let verdict = match chain.split_first() {
+            None if verifier.offer_client_auth() && verifier.client_auth_mandatory() => {
+                Err(Error::NoCertificatesPresented)
+            }
+            None => Ok(()),
             // Older releases gave tickets for such chains.
             _ if path_search::is_too_long(chain) => Err(Error::General(path_search::TOO_LONG.into())),
-            (Verifier::OfClients(it), Some((leaf, rest))) => it.verify_client_cert(leaf, rest, self.now()).map(drop),
-            (Verifier::OfServers(it), Some((leaf, rest))) => ServerName::try_from(name.unwrap_or_default())
-                .map_err(|_| Error::UnsupportedNameType)
-                .and_then(|name| it.verify_server_cert(leaf, rest, &name, &[], self.now()).map(drop)),
+            Some((leaf, rest)) => verifier.verify_client_cert(leaf, rest, self.now()).map(drop),
         };
         verdict.map_err(|cause| {
             let description = match &cause {

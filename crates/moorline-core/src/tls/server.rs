@@ -2,9 +2,9 @@
 
 use super::chain::{self, Dated};
 use super::identity::{Credentials, certificates_from_pem, private_key_from_pem, root_store};
-use super::peer::{PeerChecks, Verifier};
+use super::peer::PeerChecks;
 use super::provider::{CIPHER_SUITES, provider};
-use super::tickets::Tickets;
+use super::tickets::{Asking, Tickets};
 use super::{Protocols, unusable};
 use crate::ConfigError;
 use crate::keys::Keyring;
@@ -31,8 +31,7 @@ pub struct ServerTls {
     pub(super) accept: fn(ServerConfig, Vec<u8>) -> Result<quic::Connection, rustls::Error>,
     /// What tickets are bound to. None if there is no resumption.
     ticket_policy: Option<Arc<[u8]>>,
-    /// Whether clients that are asked for certificates may resume too.
-    always_resumes: bool,
+    asking: Option<Asking>,
     pub(super) checks: Arc<PeerChecks>,
     pub(super) has_slow_verifier: bool,
     has_resolver: bool,
@@ -66,12 +65,12 @@ impl ServerTls {
     /// The user's client verifier is opaque, so it is assumed to be slow and to ask for certificates.
     pub(super) fn adopted(config: ServerConfig, protocols: Protocols) -> Self {
         Self {
-            checks: checks(&config, Verifier::None, None),
+            checks: checks(&config, None, None),
             config: Arc::new(config),
             protocols,
             accept,
             ticket_policy: None,
-            always_resumes: false,
+            asking: None,
             has_slow_verifier: true,
             has_resolver: true,
             expiry: None,
@@ -95,9 +94,7 @@ impl ServerTls {
         let mut config = ServerConfig::clone(&self.config);
         let random = config.crypto_provider().secure_random;
         let mut tickets = Tickets::new(keyring, policy, config.time_provider.clone(), random);
-        if let (Verifier::OfClients(verifier), false) = (&self.checks.verifier, self.always_resumes) {
-            tickets.suspended_by = Some(verifier.clone());
-        }
+        tickets.asking = self.asking.clone();
         config.ticketer = Arc::new(tickets);
         config.send_tls13_tickets = 1;
         Self { config: Arc::new(config), ..self.clone() }
@@ -114,7 +111,11 @@ fn accept(config: ServerConfig, parameters: Vec<u8>) -> Result<quic::Connection,
     quic::ServerConnection::new(config.into(), quic::Version::V1, parameters).map(Into::into)
 }
 
-fn checks(config: &ServerConfig, verifier: Verifier, roots: Option<Arc<RootCertStore>>) -> Arc<PeerChecks> {
+fn checks(
+    config: &ServerConfig,
+    verifier: Option<Arc<dyn ClientCertVerifier>>,
+    roots: Option<Arc<RootCertStore>>,
+) -> Arc<PeerChecks> {
     let (decompressors, clock) = (config.cert_decompressors.clone(), config.time_provider.clone());
     let roots = roots.map(|roots| (roots, KeyUsage::client_auth()));
     Arc::new(PeerChecks { verifier, roots, decompressors, clock })
@@ -277,12 +278,16 @@ impl ServerTlsBuilder {
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
         let tls = ServerTls {
-            checks: checks(&config, verifier.map_or(Verifier::None, Verifier::OfClients), roots),
+            checks: checks(&config, verifier.clone(), roots),
             config: Arc::new(config),
             protocols: self.protocols,
             accept,
             ticket_policy,
-            always_resumes: self.resumption == Some(true),
+            asking: verifier.map(|verifier| Asking {
+                verifier,
+                asked_at_first: asks,
+                allows_tickets: self.resumption == Some(true),
+            }),
             has_slow_verifier,
             has_resolver,
             expiry,

@@ -129,7 +129,7 @@ impl Session {
     /// Whether [`Self::advance`] may call the application's resolver, verifier or session store for these bytes.
     pub(crate) fn may_block(&self, level: Level, bytes: &[u8]) -> bool {
         match &self.0 {
-            Phase::Unstarted(dial) => dial.0.has_slow_store,
+            Phase::Unstarted(dial) => dial.0.has_slow_store || dial.0.vetted_tickets.is_some(),
             Phase::Negotiating(negotiation) => negotiation.may_block(level, bytes),
             _ => false,
         }

@@ -28,8 +28,17 @@ pub(super) struct Tickets {
     secrets: Vec<(u8, Kdf)>,
     clock: Arc<dyn TimeProvider>,
     random: &'static dyn SecureRandom,
-    /// No ticket is issued or opened while it asks for certificates.
-    pub suspended_by: Option<Arc<dyn ClientCertVerifier>>,
+    pub asking: Option<Asking>,
+}
+
+/// A verifier, which may begin or cease to ask for certificates at any time.
+#[derive(Clone)]
+pub(super) struct Asking {
+    pub verifier: Arc<dyn ClientCertVerifier>,
+    /// As the client policy has it.
+    pub asked_at_first: bool,
+    /// Whether clients resume while it asks.
+    pub allows_tickets: bool,
 }
 
 impl Tickets {
@@ -46,11 +55,14 @@ impl Tickets {
             let fleet = Kdf::new(Hash::Sha256, &secret.bytes);
             (secret.config_id, child(&fleet, [b"moorline session tickets", client_policy]))
         });
-        Self { secrets: secrets.collect(), clock, random, suspended_by: None }
+        Self { secrets: secrets.collect(), clock, random, asking: None }
     }
 
-    fn is_suspended(&self) -> bool {
-        self.suspended_by.as_ref().is_some_and(|verifier| verifier.offer_client_auth())
+    /// What else a ticket's key is bound to just now, or None if there are no tickets.
+    fn variant(&self) -> Option<&'static [u8]> {
+        let Some(Asking { verifier, asked_at_first, allows_tickets }) = &self.asking else { return Some(b"") };
+        let asks = verifier.offer_client_auth();
+        (*allows_tickets || !asks).then_some(if asks == *asked_at_first { b"" } else { b"switched" })
     }
 
     fn period(&self) -> Option<u32> {
@@ -64,8 +76,8 @@ fn child<const N: usize>(parent: &Kdf, name: [&[u8]; N]) -> Kdf {
     Kdf::new(Hash::Sha256, &*secret)
 }
 
-fn ticket_key(secret: &Kdf, header: &[u8]) -> PacketKey {
-    PacketKey::derive(SUITE, &child(secret, [header]))
+fn ticket_key(secret: &Kdf, header: &[u8], variant: &[u8]) -> PacketKey {
+    PacketKey::derive(SUITE, &child(secret, [header, variant]))
 }
 
 impl ProducesTickets for Tickets {
@@ -78,24 +90,24 @@ impl ProducesTickets for Tickets {
     }
 
     fn encrypt(&self, session: &[u8]) -> Option<Vec<u8>> {
-        let (config_id, secret) = self.secrets.first().filter(|_| !self.is_suspended())?;
+        let (config_id, secret) = self.secrets.first()?;
         let mut salt = [0; SALT_LEN];
         self.random.fill(&mut salt).ok()?;
         let mut ticket = [&[*config_id][..], &self.period()?.to_be_bytes(), &salt, session, &[0; TAG_LEN]].concat();
         let (header, body) = ticket.split_at_mut(HEADER_LEN);
-        ticket_key(secret, header).expand(SUITE).seal(0, header, body);
+        ticket_key(secret, header, self.variant()?).expand(SUITE).seal(0, header, body);
         Some(ticket)
     }
 
     fn decrypt(&self, ticket: &[u8]) -> Option<Vec<u8>> {
-        let (header, body) = ticket.split_first_chunk::<HEADER_LEN>().filter(|_| !self.is_suspended())?;
+        let (header, body) = ticket.split_first_chunk::<HEADER_LEN>()?;
         let (_, secret) = self.secrets.iter().find(|(config_id, _)| *config_id == header[0])?;
         let (issued, now) = (u32::from_be_bytes(*header[1..].first_chunk()?), self.period()?);
         if issued.saturating_sub(now) > SKEW_PERIODS || now.saturating_sub(issued) > LIFETIME_PERIODS {
             return None;
         }
         let mut session = body.to_vec();
-        ticket_key(secret, header).expand(SUITE).open(0, header, &mut session).then(|| {
+        ticket_key(secret, header, self.variant()?).expand(SUITE).open(0, header, &mut session).then(|| {
             session.truncate(body.len() - TAG_LEN);
             session
         })

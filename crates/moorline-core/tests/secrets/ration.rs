@@ -124,7 +124,7 @@ impl ClientSessionStore for Store {
 #[test]
 fn a_clients_own_session_store_is_called_only_on_the_pool() {
     // The longer wait passes the first probe timeout, before there is a ClientHello.
-    for delay in [MS, 1500 * MS] {
+    for delay in [10 * MS, 1500 * MS] {
         let mut world = World::new();
         let pool = Arc::new(Marking(world.threads().tls_pool(delay)));
         world.add_server(|setup| setup.keyring = Keyring::single([1; 32]));
@@ -140,8 +140,10 @@ fn a_clients_own_session_store_is_called_only_on_the_pool() {
         for resumed in 0..2 {
             let client = world.dial_with(CLIENT, world[SERVER].address, tls.clone());
             world.expect(10 * SECOND, |_| client.log().confirmed);
-            world.run_for(2 * delay);
             assert_eq!((world[SERVER].count(Metric::HandshakesResumed), client.error()), (resumed, None));
+            // Its ticket has yet to be stored.
+            client.connection.abort(0, "").unwrap();
+            world.run_for(2 * delay);
         }
         assert!(store.1.lock().unwrap().iter().all(|&on_pool| on_pool));
     }

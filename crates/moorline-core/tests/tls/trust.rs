@@ -1,7 +1,7 @@
 //! Nobody is let in on less than the settings demand, and only what was verified is reported.
 
 use crate::authority::Subject;
-use crate::pair::{Identity, NAME, connect};
+use crate::pair::{Identity, NAME, Pair, connect};
 use moorline_core::tls::{ClientTls, crypto_provider};
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
@@ -9,9 +9,9 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::time_provider::TimeProvider;
 use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, RootCertStore, SignatureScheme};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 fn store(roots: Vec<CertificateDer<'static>>) -> RootCertStore {
@@ -20,9 +20,15 @@ fn store(roots: Vec<CertificateDer<'static>>) -> RootCertStore {
     store
 }
 
-/// Content with any peer until it is made strict, and with none after that.
+/// Content with any peer until it is made strict. After that it takes only the certificate that it is given.
 #[derive(Debug, Default)]
-struct Switched(AtomicBool);
+struct Switched(AtomicBool, OnceLock<CertificateDer<'static>>);
+
+impl Switched {
+    fn judge(&self, leaf: &CertificateDer) -> Result<(), Error> {
+        if self.0.load(SeqCst) && self.1.get() != Some(leaf) { Err(CertificateError::Revoked.into()) } else { Ok(()) }
+    }
+}
 
 type Signed = Result<HandshakeSignatureValid, Error>;
 
@@ -37,11 +43,11 @@ impl ClientCertVerifier for Switched {
 
     fn verify_client_cert(
         &self,
-        _: &CertificateDer,
+        leaf: &CertificateDer,
         _: &[CertificateDer],
         _: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        Err(CertificateError::Revoked.into())
+        self.judge(leaf).map(|()| ClientCertVerified::assertion())
     }
 
     fn verify_tls12_signature(&self, _: &[u8], _: &CertificateDer, _: &DigitallySignedStruct) -> Signed {
@@ -49,7 +55,7 @@ impl ClientCertVerifier for Switched {
     }
 
     fn verify_tls13_signature(&self, _: &[u8], _: &CertificateDer, _: &DigitallySignedStruct) -> Signed {
-        unreachable!()
+        Ok(HandshakeSignatureValid::assertion())
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
@@ -60,13 +66,13 @@ impl ClientCertVerifier for Switched {
 impl ServerCertVerifier for Switched {
     fn verify_server_cert(
         &self,
-        _: &CertificateDer,
+        leaf: &CertificateDer,
         _: &[CertificateDer],
         _: &ServerName,
         _: &[u8],
         _: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        if self.0.load(SeqCst) { Err(CertificateError::Revoked.into()) } else { Ok(ServerCertVerified::assertion()) }
+        self.judge(leaf).map(|()| ServerCertVerified::assertion())
     }
 
     fn verify_tls12_signature(&self, _: &[u8], _: &CertificateDer, _: &DigitallySignedStruct) -> Signed {
@@ -103,6 +109,34 @@ fn a_resumed_server_must_still_pass_the_clients_verifier() {
     assert_eq!([(); 2].map(|()| connect(&client, &server).unwrap().server_info().resumed), [false, true]);
     verifier.0.store(true, SeqCst);
     assert!(connect(&client, &server).is_err());
+}
+
+#[test]
+fn tickets_for_a_revoked_certificate_fail_no_handshake_with_its_replacement() {
+    let ([old, new], verifier) = ([NAME; 2].map(Identity::new), Arc::new(Switched::default()));
+    let keyring = moorline_core::keys::Keyring::single([1; 32]);
+    let [before, after] = [&old, &new].map(|identity| identity.server().build().unwrap().with_ticket_keys(&keyring));
+    let client = ClientTls::with_verifier(verifier.clone()).build().unwrap();
+    for pair in [(); 4].map(|()| Pair::start(&client, &before, NAME, b"")) {
+        pair.finish(1200).unwrap();
+    }
+    verifier.1.set(new.chain().remove(0)).unwrap();
+    verifier.0.store(true, SeqCst);
+    assert_eq!([(); 3].map(|()| connect(&client, &after).unwrap().server_info().resumed), [false, true, true]);
+}
+
+#[test]
+fn a_ticket_from_before_certificates_were_asked_for_fails_no_client_that_has_one() {
+    for always_resumes in [false, true] {
+        let ([identity, phone], verifier) = ([NAME, "phone"].map(Identity::new), Arc::new(Switched::default()));
+        let server = identity.server().client_verifier(verifier.clone());
+        let server = if always_resumes { server.resumption(true) } else { server }.build().unwrap();
+        let client = identity.client().client_certificate(phone.chain(), phone.key()).build().unwrap();
+        connect(&client, &server).unwrap();
+        verifier.1.set(phone.chain().remove(0)).unwrap();
+        verifier.0.store(true, SeqCst);
+        assert_eq!([(); 2].map(|()| connect(&client, &server).unwrap().client_info().resumed), [false, always_resumes]);
+    }
 }
 
 #[derive(Debug)]
@@ -172,4 +206,19 @@ fn clients_connect_when_the_names_of_the_roots_fit_no_message() {
     let server = identity.server().require_client_certificates(others.chain(phone.chain()).collect());
     let client = identity.client().client_certificate(phone.chain(), phone.key()).build().unwrap();
     connect(&client, &server.build().unwrap()).unwrap();
+}
+
+/// rustls does not give out the verifier of a configuration.
+#[test]
+#[should_panic(expected = "it was resumed")]
+fn a_resumed_server_must_still_pass_the_verifier_of_an_adopted_configuration() {
+    let (server, verifier) = (Identity::new(NAME).server().build().unwrap(), Arc::new(Switched::default()));
+    let builder = rustls::ClientConfig::builder_with_provider(crypto_provider().into());
+    let builder = builder.with_protocol_versions(&[&rustls::version::TLS13]).unwrap();
+    let mut config = builder.dangerous().with_custom_certificate_verifier(verifier.clone()).with_no_client_auth();
+    config.alpn_protocols = vec![b"moorline/1".into()];
+    let client = ClientTls::from_rustls(config).unwrap();
+    connect(&client, &server).unwrap();
+    verifier.0.store(true, SeqCst);
+    assert!(connect(&client, &server).is_err(), "it was resumed");
 }
