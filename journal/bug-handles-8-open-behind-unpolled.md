@@ -9,7 +9,7 @@ quinn does all: 5 of 5.
 
 **Fix.** When streams lie unused while callers stand in line, all of those are woken in order 10 ms later. One that then comes passes any
 ahead who have not. However late an executor is, it polls the earlier first. The `try_` and `poll_` forms hold no place, and still give way
-to all who do.
+to all who do. That is still open, and `try_open_gets_a_stream_that_a_forgotten_waiter_does_not_take` is expected to fail.
 
 | Option | Why not |
 |---|---|

@@ -179,3 +179,17 @@ async fn a_task_that_holds_its_runtime_up_does_not_pass_those_who_wait_in_line()
     patiently(client.open_uni()).await.unwrap().finish().unwrap();
     assert_eq!(patiently(waiter).await.unwrap(), 1);
 }
+
+#[tokio::test]
+#[should_panic(expected = "kept for a waiter that nobody polls")]
+async fn try_open_gets_a_stream_that_a_forgotten_waiter_does_not_take() {
+    let ends = Ends::with(|config| config.unidirectional_streams = 1);
+    let (client, server) = ends.connect().await;
+    let mut first = client.open_uni().await.unwrap();
+    let mut forgotten = Box::pin(client.open_uni());
+    assert!(poll_once(&mut forgotten).is_pending());
+    first.finish().unwrap();
+    retire(&server, 1).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert!(client.try_open_uni().unwrap().is_some(), "it is kept for a waiter that nobody polls");
+}
