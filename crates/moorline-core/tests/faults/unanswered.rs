@@ -81,20 +81,35 @@ fn a_phone_whose_path_response_is_lost_is_heard_from_again() {
     }
 }
 
+/// The client runs for a moment once in every 2 s.
+fn run_seldom(world: &mut World, client: &App, times: usize) {
+    for _ in 0..times {
+        let due = world.now + 100 * MS;
+        world.turn(client, move |turn| turn.set_timer(Some(due)));
+        world[CLIENT].paused = true;
+        world.run_for(2 * SECOND);
+        world[CLIENT].paused = false;
+        world.run_for(MS);
+    }
+}
+
+/// It gets about two packets each time.
+#[test]
+#[should_panic(expected = "it crawls")]
+fn a_download_to_an_end_that_seldom_runs_gathers_speed() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = world.upload(&server, 100_000);
+    run_seldom(&mut world, &client, 20);
+    assert_eq!(client.read_len(stream), 100_000, "it crawls");
+}
+
 #[test]
 fn an_end_that_is_paused_again_and_again_still_acknowledges() {
     let (mut world, client, server) = World::connected(|_| {});
     let stream = world.upload(&server, 1 << 20);
     for _ in 0..5 {
         let before = client.read_len(stream);
-        for _ in 0..4 {
-            let due = world.now + 100 * MS;
-            world.turn(&client, move |turn| turn.set_timer(Some(due)));
-            world[CLIENT].paused = true;
-            world.run_for(2 * SECOND);
-            world[CLIENT].paused = false;
-            world.run_for(MS);
-        }
+        run_seldom(&mut world, &client, 4);
         assert!(client.read_len(stream) > before + 4000, "{before} bytes, and then {}", client.read_len(stream));
     }
 }
