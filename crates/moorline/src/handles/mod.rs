@@ -16,6 +16,7 @@ mod opening;
 mod recv_stream;
 mod send_stream;
 mod shared;
+#[cfg_attr(not(target_os = "linux"), allow(dead_code, reason = "only Linux hands connections over"))]
 mod take_over;
 #[cfg(feature = "tokio")]
 mod tokio_io;
