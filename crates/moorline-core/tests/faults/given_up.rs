@@ -335,3 +335,20 @@ fn a_stop_behind_an_early_fin_passes_through_a_snapshot() {
     world.run_for(SECOND);
     assert_eq!(client.send_end(stream), Some(Err(SendError::Stopped(5))));
 }
+
+#[test]
+fn a_stop_that_has_gone_ahead_of_a_fins_ack_is_not_held_back_by_a_later_finish() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let (stream, address) = (shared_stream(&mut world, &client), world[SERVER].address);
+    world.lose(move |datagram| datagram.from == address);
+    world.fill_window(&server, stream);
+    server.connection.post(stream, pattern(100_000).into()).unwrap();
+    world.run_for(2 * MS);
+    world.turn(&server, move |turn| turn.drop_reader(stream));
+    world.write(&client, stream, pattern(100), true);
+    world.run_for(RTT / 2 + MS);
+    world.turn(&server, move |turn| turn.finish(stream)).unwrap();
+    world.heal();
+    world.expect(5 * SECOND, |_| client.send_end(stream).is_some());
+    assert_eq!(client.send_end(stream), Some(Err(SendError::Stopped(0))));
+}

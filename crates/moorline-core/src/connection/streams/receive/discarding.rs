@@ -136,12 +136,16 @@ impl ReceiveHalf {
                 self.release_stop();
             }
         }
+        // No notice keeps a sender from counting its stream as delivered once all of it is acknowledged.
+        let may_complete = fin || self.size_is_final;
         if self.stop == Stop::Urgent || !(is_closing || is_finishing) {
+            if may_complete {
+                // So a later finish or close must not put a notice in the stop's place.
+                self.release_stop();
+            }
             return Ok(Arrival::Discarded);
         }
         self.credit_discarded();
-        // No notice keeps a sender from counting its stream as delivered once all of it is acknowledged.
-        let may_complete = fin || self.size_is_final;
         Ok(if is_closing || may_complete { Arrival::Refused { may_complete } } else { Arrival::Discarded })
     }
 
