@@ -8,6 +8,6 @@
 
 **Fix.** A close no longer stops such a stream, and a FIN that a stop came ahead of counts as not delivered, even if it was still queued.
 
-**Tests.** The two `a_close_confirms_no_fin_` tests in `moorline-core/tests/faults/given_up.rs`, and the planted bug `stopped-fin-confirmed`.
+**Tests.** The two `a_close_confirms_no_fin_` tests in `moorline-core/tests/faults/given_up.rs`. The seeds do not reach it.
 
 **Cost.** `close` now gives an error if the peer had stopped a stream before its FIN was acknowledged, although every byte had arrived.

@@ -29,9 +29,13 @@ A dropped reader's stop goes early in two cases, since the peer may be waiting f
 four round trips, or it has sent 64 frames after giving no credit for 2 s. A peer that abandons both halves then loses the rest of ours, with an
 error at both ends. There is no telling it from one that is only slow.
 
-**What it costs.** A peer that finishes its answer early has that packet refused for up to that second, which slows its other streams. A peer of an
+**What it costs.** A peer that finishes its answer early has that packet refused for up to that second, which slows its other streams. If the
+repeats fill its window they stall for that second, as seed 204517 showed, and under CUBIC a download of 0.18 s took 2.2 s (an expected failure in `given_up.rs`). Sending the stop at once would cure that, and lose data in its place. A peer of an
 earlier release ignores the notice, so its `close` can confirm an unfinished stream's bytes in the second and fourth rows. Its own close still
 stops streams. Against such a peer's drain, two closing ends wait for `close_timeout`.
+
+A stop that has gone ahead of a FIN's ACK stays a stop. At first a later `finish` turned it back into a notice, and seed 7844 had a false confirmation.
+The planted bugs `close-stops-streams`, `dropped-reader-stops-at-once` and `stopped-data-acknowledged` are caught within 1, 1 and 67 seeds.
 
 The stop's state and the warnings are appended to a connection's record, where an earlier release skips them. Without that, one seed in 20,000 had a
 successor acknowledge what its predecessor had refused.

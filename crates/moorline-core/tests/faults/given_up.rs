@@ -352,3 +352,21 @@ fn a_stop_that_has_gone_ahead_of_a_fins_ack_is_not_held_back_by_a_later_finish()
     world.expect(5 * SECOND, |_| client.send_end(stream).is_some());
     assert_eq!(client.send_end(stream), Some(Err(SendError::Stopped(0))));
 }
+
+#[test]
+#[should_panic(expected = "the sibling was held up")]
+fn an_early_answer_to_a_dropped_reader_does_not_hold_up_a_sibling() {
+    let [dropped, kept] = [true, false].map(|drops| {
+        let (mut world, client, server) =
+            World::connected(|config| config.transport.congestion_control = moorline_core::CongestionControl::Cubic);
+        let stream = shared_stream(&mut world, &client);
+        server.log().paused = true;
+        post_rest(&client, stream, 200_000);
+        world.turn(&client, move |turn| _ = drops.then(|| turn.drop_reader(stream)));
+        world.write(&server, stream, pattern(1000), true);
+        let (began, sibling) = (world.now, world.upload(&server, 2_000_000));
+        world.expect_whole(20 * SECOND, &client, sibling, 2_000_000);
+        world.now - began
+    });
+    assert!(dropped < 2 * kept, "the sibling was held up: {dropped} µs against {kept}");
+}
