@@ -4,6 +4,7 @@ mod adapters;
 mod backends;
 mod connections;
 mod datagrams;
+mod drain_codes;
 mod dropped_readers;
 mod endings;
 mod failover;
