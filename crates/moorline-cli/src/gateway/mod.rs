@@ -33,6 +33,8 @@ use tokio::sync::watch;
 
 /// How long a gateway stays after it has handed over.
 const LINGER: Duration = Duration::from_secs(1);
+/// Memory that has been free for the allocator's own delay is then given back.
+const PURGE_EVERY: Duration = Duration::from_secs(2);
 const LOWEST_PRIORITY: i32 = 19;
 
 /// A stream of some phone, as other threads reach it.
@@ -98,6 +100,7 @@ fn serve(mut arguments: Arguments) -> Result<ExitCode> {
             Err(error) => tracing::error!("metrics are not served: {error}"),
         }
     }
+    runtime.spawn(return_free_memory());
     tracing::info!(workers = endpoint.partitions(), "listening on {}", server.local_addr());
     if arguments.detached {
         detach::report_serving();
@@ -123,6 +126,14 @@ fn serve(mut arguments: Arguments) -> Result<ExitCode> {
     server.shut_down();
     tracing::info!("stopped");
     Ok(ExitCode::SUCCESS)
+}
+
+/// The allocator gives memory back only while more is being freed, so it would keep the last of an overload for good.
+async fn return_free_memory() {
+    loop {
+        tokio::time::sleep(PURGE_EVERY).await;
+        mimalloc::collect(false);
+    }
 }
 
 /// Ends a gateway that has handed over. Freeing its memory takes CPU that its successor needs for catching up, so it

@@ -8,6 +8,7 @@ mod last_words;
 mod lifecycle;
 mod players;
 mod protocol;
+mod resident_memory;
 mod resources;
 mod site;
 mod supervision;
