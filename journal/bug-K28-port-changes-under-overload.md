@@ -19,3 +19,7 @@ second long. Keeping the older datagrams gave 2.1 and 3.0 s, but up to 4.2 s at 
 
 **Cost.** Light flows can wait for 400 more turns a second. Whoever can copy a phone's datagram from another address can have its
 waiting ones dropped twice a second, on a worker that is that far behind. 16 bytes a connection. Not measured on the hot path.
+
+**Still open.** The finder's script, with 12,000 phones on a host that builds kept busy, still fails. Its longest waits were 36.6,
+6.9 and 10.2 s in three runs, against 10.1 s in one run of ddf82da. In the third, 4 of 30,652 waits passed 3 s, and no phone that
+had been hurried went 2.5 s without a turn. Those waits are not traced. The script's 3.2 s at 4.8 times capacity does not repeat at 5.6, so only the finder's script shows it reliably.

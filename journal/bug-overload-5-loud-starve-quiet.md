@@ -13,6 +13,6 @@ was promised is counted until the next review, so that a late worker does not wa
 **Rejected, and wrong guesses.** Refusing everybody while the line is not empty would let a cancelled task hold up the room.
 
 **Test.** `a_publisher_that_was_woken_gets_in_once_although_another_has_filled_the_log_again` in
-`moorline-core/tests/streams/group_lag.rs`, and the rooms' rule `P5 starved`.
+`moorline-core/tests/streams/group_lag.rs`. Rooms have a rule for it, `P5 starved`, but 600 of them did not catch the fault when it was planted.
 
 **Cost.** A log can pass its limit by one message for each publisher that was woken.

@@ -72,3 +72,9 @@ subscriptions. It now [looks them up](bug-overload-11-K4-close-passes-group.md).
 Four loom models race publishers with a turn, a leave, a move and a full log. Seeds feed streams through one-member
 groups under all their faults. They found that a reset after a close cut a leaving member's last bytes while the close
 claimed delivery. Scripted tests cover groups of 2 to 100 under moves and loss.
+
+Those missed every fault in judging members, since no seed had two. *Rooms* (`moorline-sim --room`) have up to 90, who publish, stall,
+leave, close and move, on a gateway that may pause, be busy or be short of memory. They found three more faults while the fixes were
+new: the budget's eviction of a paused member's own messages, the small groups' reset of a reader whose credit was on its way, and the
+same when that credit was lost once. Of the bugs in `planted/room`, each was caught within 50 seeds. Two more were not caught in 600,
+and have scripted tests only: a woken publisher that loses its room, and waiting messages taken for half messages.

@@ -20,6 +20,7 @@ impl Handler for Relay {
     fn on_data(&mut self, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> usize {
         let Some((seat, member)) = self.seat.zip(self.member.as_ref()) else {
             let Some(&seat) = data.first() else { return 0 };
+            self.record.lock().announce(&turn.group(GROUP));
             (self.seat, self.member) = (Some(seat.into()), turn.join(stream, &turn.group(GROUP)).ok());
             self.record.lock().on_joined(seat.into(), turn.handle());
             return 1 + self.on_data(turn, stream, &data[1..], fin);
@@ -41,9 +42,11 @@ impl Handler for Relay {
 
     /// It is dismissed.
     fn on_message(&mut self, turn: &mut Turn<'_>, _: Box<dyn Any + Send>) {
-        self.seat.into_iter().for_each(|seat| self.record.lock().on_left(seat));
+        let (Some(seat), record) = (self.seat, &mut *self.record.lock()) else { return };
+        record.announce(&turn.group(GROUP));
+        record.on_left(seat);
         turn.close(0, "");
-        self.member = None;
+        self.member.take_if(|_| seat % 2 == 0);
         turn.stop(STREAM, 0);
     }
 
@@ -60,7 +63,7 @@ impl Handler for Relay {
 
     fn on_closed(&mut self, _: &mut Turn<'_>, error: &ConnectionError) {
         let (Some(seat), record) = (self.seat, &mut *self.record.lock()) else { return };
-        record.seats[seat].refused_for = None;
+        (record.seats[seat].refused_for, record.seats[seat].is_out) = (None, true);
         if *error == (ConnectionError::Closed { delivered: true }) {
             record.seats[seat].is_dismissed_with_all = true;
             record.reach("judged: a close of a member's connection");
@@ -142,6 +145,8 @@ impl Handler for Phone {
         let seat = &mut self.record.lock().seats[self.seat];
         seat.is_confirmed = outcome.is_ok() && seat.role != Role::Dismissed;
         if seat.role == Role::Parting {
+            // If its close is lost, it is one more member that has stopped.
+            seat.is_reading = false;
             turn.close(0, "");
         }
     }

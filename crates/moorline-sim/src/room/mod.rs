@@ -138,7 +138,7 @@ impl Room {
             (Role::Dismissed, Some(0)) => {
                 record.seats[number].at_gateway.iter().for_each(|it| _ = it.message(Box::new(())))
             }
-            _ if self.rng.random_ratio(1, 25 * self.phones.len() as u32) => {
+            _ if is_loud && self.rng.random_ratio(1, 25 * self.phones.len() as u32) => {
                 tell(Act::Say(pick(&mut self.rng, &[HEADER_LEN, 100, 3_000])))
             }
             _ => {}

@@ -3,18 +3,18 @@
 use super::scene::{Role, Scene, WINDOW_MAX};
 use crate::check::{HEAVY_WAIT_MAX, Verdict, demand};
 use crate::world::{MS, SECOND};
-use moorline_core::{ConnectionRef, Instant, Micros};
+use moorline_core::{ConnectionRef, Group, Instant, Micros};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 /// A message begins with its length, its sender and its number, in two bytes each.
 pub(super) const HEADER_LEN: usize = 6;
+/// The sender of announcements.
+const GATEWAY: usize = 0xffff;
 /// The 3 s that a member without credit has, a second for which a wait excuses it, and the reviews' own delay.
 const RESET_WITHIN: Micros = 5 * SECOND;
 /// On a gateway that is not busy. It covers a few probe timeouts.
 const WOKEN_WITHIN: Micros = 1_000 * MS;
-/// A member that has stopped can keep a log full until it is reset, and another may stop just before that.
-const PUBLISHED_WITHIN: Micros = 2 * RESET_WITHIN;
 
 pub(super) fn message(sender: usize, number: u16, len: usize) -> Vec<u8> {
     let mut message = [len as u16, sender as u16, number].map(u16::to_be_bytes).concat();
@@ -51,6 +51,8 @@ pub(super) struct Seat {
     stopped_at: Option<Instant>,
     /// Its connection has ended, or its stream has been reset.
     pub is_cut: bool,
+    /// The gateway knows that.
+    pub is_out: bool,
     pub is_dismissed_with_all: bool,
     pub has_fin: bool,
     /// For how long each of these has lasted, apart from the gateway's pauses.
@@ -81,6 +83,7 @@ impl Record {
             is_reading: true,
             stopped_at: None,
             is_cut: false,
+            is_out: false,
             is_dismissed_with_all: false,
             has_fin: false,
             waited: 0,
@@ -113,12 +116,24 @@ impl Record {
         let (number, len) = (self.seats[sender].relayed, bytes.len());
         demand!(bytes == message(sender, number, len), "P1 order", "member {sender}'s message {number} is wrong");
         self.seats[sender].relayed += 1;
+        self.append(sender, number, len);
+        Ok(())
+    }
+
+    /// The gateway tells all that somebody comes or goes, unless the group is full.
+    pub fn announce(&mut self, group: &Group) {
+        let number = self.log.len() as u16;
+        if group.publish(&message(GATEWAY, number, HEADER_LEN)).is_ok() {
+            self.append(GATEWAY, number, HEADER_LEN);
+        }
+    }
+
+    fn append(&mut self, sender: usize, number: u16, len: usize) {
         self.log.push(Published { sender, number, len, offset: self.head });
         self.head += len as u64;
         let others =
             self.seats.iter_mut().enumerate().filter(|(it, seat)| *it != sender && seat.unread.end == usize::MAX);
         others.for_each(|(_, seat)| seat.owed += len as u64);
-        Ok(())
     }
 
     pub fn on_read(&mut self, reader: usize, bytes: &[u8]) -> Verdict {
@@ -139,7 +154,7 @@ impl Record {
             owed > bound || (stopped_bound < bound && kept > stopped_bound) || kept + (16 << 10) > self.scene.log_max();
         let has_stopped = stopped_at.is_some_and(|at| now - at < 2 * RESET_WITHIN);
         demand!(has_stopped && is_in_the_way, "P5 needless end", "member {number} as {role:?}, owed {owed}, was reset");
-        self.seats[number].is_cut = true;
+        (self.seats[number].is_cut, self.seats[number].is_out) = (true, true);
         self.reach("judged: a member's reset");
         Ok(())
     }
@@ -148,6 +163,8 @@ impl Record {
     pub fn on_beat(&mut self, now: Instant, served: Micros) -> Verdict {
         let lag_max = self.scene.bound_if_stopped() + u64::from(WINDOW_MAX);
         let is_busy = self.scene.slowdown > 0;
+        // A member that has stopped can keep the log full until it is reset.
+        let is_held_up = self.seats.iter().any(|seat| !seat.is_reading && !seat.is_out && !seat.has_fin);
         let (wait_max, reset_within) =
             if is_busy { (HEAVY_WAIT_MAX, 2 * RESET_WITHIN) } else { (WOKEN_WITHIN, RESET_WITHIN) };
         for (number, seat) in self.seats.iter_mut().enumerate() {
@@ -155,11 +172,11 @@ impl Record {
             let lasts = |so_far: Micros, holds: bool| if holds && !is_cut { so_far + served } else { 0 };
             (seat.waited, seat.overdue) =
                 (lasts(seat.waited, is_reading && owed > 0), lasts(seat.overdue, !is_reading && owed > lag_max));
-            seat.refused_for = seat.refused_for.map(|so_far| so_far + served);
+            seat.refused_for = seat.refused_for.map(|so_far| if is_held_up { 0 } else { so_far + served });
             seat.stopped_at = if is_reading { seat.stopped_at } else { Some(now) };
             demand!(seat.waited <= wait_max, "P1 wake-up", "member {number} as {role:?} gets none of {owed} bytes");
             demand!(seat.overdue <= reset_within, "P5 held up", "member {number} is {owed} behind, and is not reset");
-            let has_room = seat.refused_for.is_none_or(|waited| waited <= PUBLISHED_WITHIN);
+            let has_room = seat.refused_for.is_none_or(|waited| waited <= HEAVY_WAIT_MAX);
             demand!(has_room, "P5 starved", "member {number} as {role:?} is never let in to publish");
         }
         Ok(())

@@ -67,6 +67,7 @@ impl Scene {
         use Role::*;
         match number {
             0 => Loud,
+            1 | 2 if self.slowdown > 0 && self.members > 4 => Loud,
             _ if rng.random_ratio(5, self.members.max(5) as u32) => {
                 pick(rng, &[Loud, Loud, Deaf, Uploader, Leaver, Parting, Dismissed, Quiet])
             }
