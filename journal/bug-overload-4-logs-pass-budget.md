@@ -21,5 +21,5 @@ member's 3 s. Counting a log to its slowest member's connection would need the g
 `a_connection_that_holds_little_for_a_moment_does_not_pay_for_what_cannot_be_evicted` in
 `moorline-core/tests/streams/pressure.rs`.
 
-**Cost.** Past three quarters of the budget a room goes at its slowest reader's pace, and waits up to 3 s for one that has
-stopped. A phone in a tunnel can then lose a room for 1 KiB. Each group can still add 32 KiB and one publish until then.
+**Cost.** Past three quarters of the budget a room waits up to 9 s for [a slow member](bug-redeploys-3-slow-member-short-log.md), and 3 s
+for one that has stopped. A phone in a tunnel can then lose a room for 1 KiB. Each group can still add 32 KiB and one publish until then.

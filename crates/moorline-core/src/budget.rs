@@ -12,8 +12,6 @@ pub(crate) enum Mark {
     Senders = 9,
     EvictStopped = 10,
     Refuse = 12,
-    /// Streams with unread bytes take no more.
-    RefuseData = 14,
     EvictAnyone = 16,
 }
 

@@ -44,8 +44,6 @@ pub(crate) struct Context {
     /// This partition's unconfirmed server connections, by client address and the DCID of the client's Initials.
     pub handshakes: HashMap<(SocketAddr, ConnectionId), Key>,
     pub windows_may_grow: bool,
-    /// The memory budget is nearly spent, so streams with unread bytes take no more.
-    pub refuses_data: bool,
     /// Each sender's share of the memory budget, while that is under pressure.
     pub send_max_kib: Option<std::num::NonZeroU16>,
     pub has_time_to_spare: bool,

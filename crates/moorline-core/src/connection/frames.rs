@@ -4,7 +4,6 @@ use super::lifecycle::Manner;
 use super::path::{Origin, PathManager};
 use super::streams::Arrival;
 use super::{Connection, Context, Event, TOKEN_LEN_MAX};
-use crate::budget::FLOOR;
 use crate::tls::unexpected_message;
 use crate::wire::{Frame, Level, Reader};
 use crate::{Code, Metric, Side, StreamId, TransportError};
@@ -17,11 +16,6 @@ pub(super) struct Content {
     pub wants_immediate_ack: bool,
     /// Not all of them were applied, so the packet must not be acknowledged.
     pub unfinished: bool,
-}
-
-fn frames(payload: &[u8]) -> impl Iterator<Item = Frame<'_>> {
-    let mut reader = Reader::new(payload);
-    std::iter::from_fn(move || Frame::parse(&mut reader).ok())
 }
 
 impl Connection {
@@ -37,10 +31,6 @@ impl Connection {
         }
         let (mut reader, mut content) = (Reader::new(payload), Content::default());
         let mut responses = Vec::new();
-        if cx.refuses_data && self.held() > FLOOR && frames(payload).any(|frame| self.adds_to_unread(&frame)) {
-            cx.metrics.count(Metric::DroppedOverload);
-            content.unfinished = true;
-        }
         while !reader.is_empty() {
             if self.has_ended() {
                 return Ok(Content { unfinished: true, ..content });
@@ -52,10 +42,7 @@ impl Connection {
             content.ack_eliciting |= frame.is_ack_eliciting();
             content.non_probing |= !frame.is_probing();
             content.wants_immediate_ack |= matches!(frame, Frame::ImmediateAck);
-            // A packet that is not acknowledged is not known again either, so its datagrams could come twice.
-            if !(content.unfinished && (matches!(frame, Frame::Datagram(_)) || self.adds_to_unread(&frame))) {
-                self.receive_frame(cx, frame, origin, &mut responses)?;
-            }
+            self.receive_frame(cx, frame, origin, &mut responses)?;
         }
         let is_closing = !self.is_open();
         self.space.received.release(|stream| self.streams.warning(stream, is_closing).is_none());
@@ -64,11 +51,6 @@ impl Connection {
             self.on_path_response(cx, token);
         }
         Ok(content)
-    }
-
-    fn adds_to_unread(&self, frame: &Frame<'_>) -> bool {
-        let &Frame::Stream { stream, offset, data, .. } = frame else { return false };
-        self.is_open() && self.streams.adds_to_unread(stream, offset + data.len() as u64)
     }
 
     fn receive_frame(
@@ -140,7 +122,13 @@ impl Connection {
             Frame::Datagram(_) if !self.accepts_datagrams => {
                 return Err(Code::PROTOCOL_VIOLATION.because("datagrams were not offered"));
             }
-            Frame::Datagram(data) => _ = self.notify(cx, Event::Datagram(data)),
+            Frame::Datagram(data) => {
+                if self.datagram_size_max().is_some_and(|most| data.len() > most) {
+                    // A probe leaves only ahead of other frames.
+                    self.owes_ping |= self.recovery.mtu.on_larger_datagram(cx.now);
+                }
+                self.notify(cx, Event::Datagram(data));
+            }
             Frame::AckFrequency { sequence, threshold, max_ack_delay_us, reordering } => {
                 self.recovery.ack_frequency.on_frame(sequence, threshold, max_ack_delay_us, reordering)?;
             }

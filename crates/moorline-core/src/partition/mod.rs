@@ -107,7 +107,6 @@ impl Partition {
                 handshakes: HashMap::new(),
                 last_peers: Default::default(),
                 windows_may_grow: true,
-                refuses_data: false,
                 send_max_kib: None,
                 has_time_to_spare: true,
                 suspects_network: false,

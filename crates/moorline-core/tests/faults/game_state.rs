@@ -83,3 +83,18 @@ fn each_datagram_that_was_taken_is_sent_or_counted() {
     let dropped = dropped.iter().sum::<u64>() + world[CLIENT].endpoint.total(UnreliableTooLarge);
     assert_eq!(server.log().datagrams.len() + dropped as usize, taken);
 }
+
+#[test]
+fn an_end_that_is_sent_full_size_datagrams_can_soon_send_them_back() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let upload = world.upload(&client, 20_000);
+    world.expect_whole(SECOND, &server, upload, 20_000);
+    world.quieten();
+    let size_max = |world: &mut World, app| world.turn(app, |turn| turn.datagram_size_max()).unwrap();
+    let full = size_max(&mut world, &client);
+    assert!(size_max(&mut world, &server) < full);
+
+    world.turn(&client, move |turn| turn.send_datagram(&vec![0; full])).unwrap();
+    world.quieten();
+    assert_eq!(size_max(&mut world, &server), full);
+}

@@ -134,3 +134,29 @@ fn a_full_group_takes_what_a_relay_had_left_unread_when_its_connection_ends() {
     world.expect(10 * SECOND, |_| listener.read_len() == len + 7);
     assert!(listener.client.read(listener.stream).data.ends_with(b"goodbye"));
 }
+
+#[test]
+fn messages_that_wait_long_for_room_are_not_evicted_as_half_messages() {
+    let mut world = World::pair(|config| {
+        (config.memory_budget, config.transport.backlog_max) = (100 << 20, 4 << 20);
+        config.transport.stream_window_max = config.transport.stream_window;
+    });
+    let (group, (client, server)) = (world[CLIENT].endpoint.group(7), world.connect());
+    let listener = Phone::join(&mut world, (server, client), &group);
+    let dial = Dial::new(world.client_tls(), world[SERVER].address, NAME);
+    world[CLIENT].endpoint.dial(dial, Box::new(Relay(None))).unwrap();
+    world.quieten();
+    let speaker = world[SERVER].accepted().pop().unwrap();
+    let stream = world.turn(&speaker, |turn| turn.open_stream(Bidirectional)).unwrap();
+
+    // The listener's path carries nothing for most of the 9 s that it has.
+    let relay_host = world[CLIENT].address;
+    world.lose(move |datagram| datagram.from == relay_host && datagram.has(is_data));
+    group.publish(&[0; 100_000]).unwrap();
+    let _charge = world.turn(&listener.server, |turn| turn.charge(80 << 20));
+    world.write(&speaker, stream, pattern(25_000), false);
+    world.run_for(7 * SECOND);
+    world.heal();
+    world.expect(5 * SECOND, |_| listener.read_len() == 125_000);
+    assert_eq!(speaker.send_end(stream), None);
+}

@@ -210,3 +210,22 @@ fn a_short_broadcast_takes_memory_once_and_keeps_nobody_out() {
     assert!(held(&world) < 500_000, "{}", held(&world));
     world.expect(SECOND, |_| phones.iter().all(|phone| phone.read_len() == 10_000));
 }
+
+#[test]
+fn a_slow_member_that_keeps_a_short_log_full_is_reset_although_the_pressure_comes_and_goes() {
+    let (mut world, group, phones) = room(2, |config| {
+        (config.memory_budget, config.transport.stream_window, config.transport.stream_window_max) =
+            (100 << 20, 4000, 4000)
+    });
+    let _base = world.turn(&phones[1].server, |turn| turn.charge(70 << 20));
+    for beat in 0..120 {
+        let _more = (beat % 10 > 0).then(|| world.turn(&phones[1].server, |turn| turn.charge(10 << 20)));
+        if beat % 5 == 0 {
+            world.resume(&phones[0].client, phones[0].stream);
+        }
+        phones[0].client.log().paused = true;
+        _ = group.publish(&[0; 4000]);
+        world.run_for(100 * MS);
+    }
+    assert_eq!((phones[0].server.send_end(phones[0].stream), group.members()), (OVERFLOWED, 1));
+}

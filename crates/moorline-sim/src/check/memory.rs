@@ -2,7 +2,6 @@
 
 use super::{Checker, End, Verdict, demand};
 use crate::world::HostId;
-use moorline_core::wire::Frame;
 use moorline_core::{Side, StreamId};
 
 /// A quarter of what a connection may hold and be spared, since buffers take more than their bytes.
@@ -36,13 +35,6 @@ impl Checker {
         let flows = self.pair(end).ends.iter().flat_map(|party| party.flows.values());
         let ever_held: u64 = flows.map(|flow| flow.accepted.max(flow.posted_until) + STREAM_OVERHEAD).sum();
         self.terms.is_memory_tight && end.side == Side::Server && ever_held > LITTLE
-    }
-
-    /// A host that is short of memory takes no more on a stream that has bytes unread.
-    pub(super) fn may_refuse(&mut self, reader: End, frame: Frame<'_>) -> bool {
-        let Frame::Stream { stream, offset, .. } = frame else { return false };
-        let (may_evict, flow) = (self.may_evict(reader), self.flow(reader.peer(), stream));
-        may_evict && (flow.read < offset || flow.is_credit_deferred)
     }
 
     /// What other threads have posted to a paused host waits in its queues, and must count against its budget.

@@ -359,17 +359,10 @@ impl Checker {
         let streams =
             frames(packet).filter_map(|it| if let Frame::Stream { stream, .. } = it { Some(stream) } else { None });
         self.wires[tap].at_hand = (self.now, packet.number, streams.collect());
-        let may_be_refused = frames(packet).any(|frame| self.may_refuse(end, frame));
-        if may_be_refused {
-            self.note_withheld(tap, end, packet.number);
-        }
-        let is_withheld = self.note_if_withheld(end) || may_be_refused;
+        let is_withheld = self.note_if_withheld(end);
         let (wire, number) = (&mut self.wires[tap], packet.number);
         // A connection that has ended looks only for a close, and keeps no record.
         demand!(wire.received.insert(number) || wire.has_ended, "P3 once", "{end} processed packet {number} twice");
-        if may_be_refused {
-            wire.received.remove(&number);
-        }
         let is_awaited = wire.awaited_acknowledgement > wire.acknowledged_until || number < wire.acknowledged_until;
         let is_owed = !is_awaited && !is_withheld && frames(packet).any(|frame| frame.is_ack_eliciting());
         if wire.is_confirmed && !wire.is_validating() && is_owed {

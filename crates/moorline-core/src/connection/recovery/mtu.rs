@@ -69,6 +69,13 @@ impl Mtu {
         due.then(|| self.failed.map_or(self.ceiling, |failed| self.size.midpoint(failed)))
     }
 
+    /// The peer has sent an unreliable datagram that could not be sent back. An end that only answers such datagrams
+    /// would never fill a packet, and so never search. Returns whether a probe is due.
+    pub fn on_larger_datagram(&mut self, now: Instant) -> bool {
+        self.full_packets = self.full_packets.max(FULL_PACKETS_BEFORE_PROBING);
+        self.probe_due(now).is_some()
+    }
+
     pub fn suspects_black_hole(&self) -> bool {
         self.suspicious_rounds > 0
     }

@@ -88,13 +88,6 @@ impl Streams {
         self.table.streams().iter().flat_map(|stream| stream.send.chunk_addresses())
     }
 
-    /// Whether a STREAM frame that ends at `end` would add to bytes that the application has yet to read.
-    pub fn adds_to_unread(&self, id: StreamId, end: u64) -> bool {
-        let adds =
-            |Stream { receive, .. }: &Stream| receive.is_reading() && receive.held() > 0 && end > receive.highest();
-        self.get(id).is_some_and(adds)
-    }
-
     /// Ends the half that holds the most for that reason, with an error at both ends. Returns false if the connection
     /// must end instead, since the sender may count the bytes as delivered, and only that leaves them readable.
     pub fn evict_largest(&mut self, why: Held, code: u64) -> bool {

@@ -78,13 +78,26 @@ struct Record {
     reviews_excused: u8,
     awaited_turn: Option<u16>,
     was_blocked: bool,
+    /// It has kept a short log full, and has trailed ever since. The limit comes and goes with the memory that is held.
+    holds_up: bool,
 }
 
 impl Record {
     fn new(name: (Key, StreamId), cursor: u64) -> Self {
         let (behind, excused, strikes, reviews_excused) = Default::default();
-        let (eager_cursor, awaited_turn, was_blocked) = (cursor, None, false);
-        Self { name, cursor, behind, excused, eager_cursor, strikes, reviews_excused, awaited_turn, was_blocked }
+        let (eager_cursor, awaited_turn, was_blocked, holds_up) = (cursor, None, false, false);
+        Self {
+            name,
+            cursor,
+            behind,
+            excused,
+            eager_cursor,
+            strikes,
+            reviews_excused,
+            awaited_turn,
+            was_blocked,
+            holds_up,
+        }
     }
 
     fn judge(&mut self, seen: &Sighting, bound: u64) {
@@ -122,7 +135,8 @@ impl Record {
         }
         self.note_lag(seen, is_delayed_by_us && (has_moved || !has_had_turn));
         let (strikes, weight) = (self.strikes, self.weight(seen, bound));
-        let is_behind = if seen.keeps_log_full { seen.trails_by } else { self.own_lag(seen) } > bound;
+        self.holds_up = (self.holds_up || seen.keeps_log_full) && is_within_bound && seen.trails_by > LOG_LEN_MIN / 2;
+        let is_behind = self.holds_up || if seen.keeps_log_full { seen.trails_by } else { self.own_lag(seen) } > bound;
         self.strikes = match () {
             _ if has_moved && is_within_bound && !is_behind => 0,
             _ if is_delayed_by_us && has_moved => strikes.saturating_sub(STRIKES_WITHOUT_CREDIT),

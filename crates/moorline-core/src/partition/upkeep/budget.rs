@@ -1,8 +1,8 @@
 //! Keeping to the endpoint's memory budget (Rule 3).
 //!
 //! First windows stop growing and senders are held to even shares. Then peers that have stopped lose their largest
-//! streams, then incoming connections are refused, then data for streams that are not being read, and last the largest
-//! holders go. Peers that have stopped go before the refusals, or they could keep everybody out for good.
+//! streams, then incoming connections are refused, and last the largest holders go. Peers that have stopped go before
+//! the refusals, or they could keep everybody out for good.
 
 use super::sharing;
 use super::slow_peers::{SlowPeers, patience};
@@ -87,7 +87,7 @@ impl Partition {
             self.upkeep.budget.watch_until = self.cx.now + WATCH_AFTER_PRESSURE;
         } else if self.cx.now >= self.upkeep.budget.watch_until {
             self.cx.usage().set_overlap(0);
-            (self.cx.windows_may_grow, self.cx.refuses_data, self.cx.send_max_kib) = (true, false, None);
+            (self.cx.windows_may_grow, self.cx.send_max_kib) = (true, None);
             return;
         }
         let mut watch = last.unwrap_or_default();
@@ -102,8 +102,6 @@ impl Partition {
         }
         self.cx.windows_may_grow = self.excess_over(Mark::Pressure) == 0;
         self.cx.send_max_kib = (!self.cx.windows_may_grow).then(|| self.senders_share(watch.holders.len()));
-        self.cx.refuses_data =
-            self.excess_over(Mark::RefuseData) > 0 && self.held_here() > self.share(Mark::RefuseData);
         if is_review {
             watch.next_review = self.cx.now + REVIEW_EVERY;
             self.review(&mut watch);
