@@ -146,3 +146,15 @@ fn messages_whose_starts_nearly_fill_the_budget_are_let_through_to_their_ends() 
     }
     assert!(streams.iter().all(|&stream| server.read_len(stream) == 30_000));
 }
+
+#[test]
+#[should_panic(expected = "acknowledged bytes were discarded")]
+fn a_handler_that_pauses_keeps_what_a_silent_peer_has_sent() {
+    let (mut world, client, server) = World::connected(|config| config.memory_budget = 100 << 20);
+    let (stream, _charge) = (world.open(&client), world.turn(&server, |turn| turn.charge(80 << 20)));
+    server.log().paused = true;
+    world.write(&client, stream, pattern(25_000), false);
+    world.run_for(10 * SECOND);
+    world.resume(&server, stream);
+    assert_eq!(server.read_len(stream), 25_000, "acknowledged bytes were discarded");
+}
