@@ -139,20 +139,38 @@ fn an_empty_send_does_not_cancel_the_writable_event() {
 
 #[test]
 fn a_finished_stream_that_overflows_says_so_even_if_it_was_freed() {
-    for is_freed in [false, true] {
+    // The first passes the backlog's bound, and the second the queue's too, which holds however late this thread is.
+    for (posts, is_freed) in [100, 5000].into_iter().flat_map(|posts| [(posts, false), (posts, true)]) {
         let scene = Scene::new();
         let client = new_client(&Config { host_thread: 1, ..scene.config() });
         let connection = scene.dial(client, c"localhost");
         wait_for(client, EventKind::Connected);
+        let (mut last_began, mut longest_gap) = (Instant::now(), Duration::ZERO);
+        let mut poll = || {
+            let (began, mut event) = (Instant::now(), MaybeUninit::uninit());
+            let status = unsafe { moorline_client_poll(client, event.as_mut_ptr()) };
+            longest_gap = longest_gap.max(std::mem::replace(&mut last_began, began).elapsed());
+            sleep(Duration::from_millis(1));
+            ((status == Status::Ok).then(|| unsafe { event.assume_init() }), longest_gap >= Duration::from_millis(10))
+        };
+        // Lateness excuses the posts of the next 50 ms.
+        (0..60).for_each(|_| _ = poll());
         let stream = open(connection);
-        // More than may pile up even if this thread is late.
-        (0..5000)
+        (0..posts)
             .for_each(|_| assert_eq!(unsafe { moorline_stream_post(stream, [0; 4000].as_ptr(), 4000) }, Status::Ok));
         assert_eq!(moorline_stream_finish(stream), Status::Ok);
         if is_freed {
             moorline_stream_free(stream);
         }
-        let failed = wait_for(client, EventKind::SendFailed);
+        let failed = if posts == 100 {
+            let polls = Vec::from_iter((0..50).map(|_| poll()));
+            match polls.iter().filter_map(|&(event, _)| event).find(|event| event.kind == EventKind::SendFailed) {
+                None if polls.iter().any(|&(_, was_late)| was_late) => continue,
+                failed => failed.expect("a prompt thread's backlog overflows"),
+            }
+        } else {
+            wait_for(client, EventKind::SendFailed)
+        };
         assert_eq!((failed.connection, failed.stream, failed.status), (connection, stream, Status::StreamOverflow));
         assert_eq!(moorline_stream_finish(stream), if is_freed { Status::BadHandle } else { Status::StreamOverflow });
     }

@@ -157,9 +157,12 @@ async fn posts_to_a_reader_that_never_reads_end_in_an_error_at_both_ends() {
     let (client, server) = ends.connect().await;
     let mut send = server.open_uni().await.unwrap();
     let (poster, message) = (send.poster(), Bytes::from(pattern(10_000)));
-    // What piles up while the worker is late does not count, so a fixed number of posts might not do.
-    let mut outcome = send.delivery();
-    until(async || poster.post(message.clone()).is_err() || poll_once(&mut outcome).is_ready()).await;
+    // What piles up while the worker is late does not count, unless the reader had stopped well before. So each post
+    // gets a turn, and there is a pause once the window is full.
+    for posted in 1..=40 {
+        _ = poster.post(message.clone());
+        tokio::time::sleep(std::time::Duration::from_millis(if posted == 4 { 1000 } else { 10 })).await;
+    }
     assert_eq!(patiently(send.delivered()).await, Err(SendError::Overflow));
     assert_eq!(send.post(message), Err(SendError::Overflow));
     let outcome = patiently(async { client.accept_uni().await.unwrap().recv_to_end(1 << 20).await }).await;
