@@ -8,8 +8,7 @@ late, the sender's `delivered` or `close` gave `Ok`. If the FIN had overtaken a 
 **Fix.** Until the stop has been acknowledged, every ACK that may cover such bytes has the stop ahead of it, in the same packet.
 [Data that nobody will read](discarded-data.md) has the options, and the first attempt, which failed.
 
-**What stays.** Bytes that were acknowledged *before* the reader gave them up are confirmed, since it could have read them. If more stops
-are on their way than fit in one packet, about 250, the rest are not repeated ahead of the ACK.
+**What stays.** Bytes that were acknowledged *before* the reader gave them up are confirmed, since it could have read them.
 
 **Tests.** `bytes_that_cross_a_lost_stop_are_not_confirmed` and `a_stop_is_sent_although_the_fin_has_overtaken_lost_bytes` in
 `moorline-core/tests/faults/given_up.rs`. `P1 false confirmation` now judges stopped streams, with the planted bug `stopped-data-acknowledged`.

@@ -121,3 +121,16 @@ fn an_endpoint_that_has_just_shut_down_resets_no_answer_to_its_own_close() {
     world.quieten();
     assert_eq!(world[CLIENT].count(Metric::ResetsSent), 0);
 }
+
+#[test]
+#[should_panic(expected = "the slow download was cut")]
+fn a_slow_download_that_never_waits_for_the_path_finishes() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = world.open(&server);
+    for index in 0..100 {
+        _ = server.connection.post(stream, pattern(4000).into());
+        world.run_for(50 * MS);
+        _ = (index == 10).then(|| drain(&mut world, 1000, 60));
+    }
+    assert_eq!(client.read_len(stream), 400_000, "the slow download was cut");
+}

@@ -370,3 +370,53 @@ fn an_early_answer_to_a_dropped_reader_does_not_hold_up_a_sibling() {
     });
     assert!(dropped < 2 * kept, "the sibling was held up: {dropped} µs against {kept}");
 }
+
+#[test]
+fn no_ack_leaves_without_its_stops_although_they_do_not_fit_in_one_packet() {
+    const CODE: u64 = 5_000_000_000;
+    let (mut world, client, server) = World::connected(|config| config.transport.bidirectional_streams = 300);
+    let streams = [(); 200].map(|()| world.turn(&client, |turn| turn.open_stream(Bidirectional)).unwrap());
+    streams.iter().for_each(|&stream| client.connection.post(stream, pattern(1).into()).unwrap());
+    world.quieten();
+    let address = world[SERVER].address;
+    world.lose(move |datagram| datagram.from == address);
+    for stream in streams {
+        server.connection.stop(stream, CODE).unwrap();
+        post_rest(&client, stream, 5);
+    }
+    world.run_for(RTT / 2 - MS);
+    world.heal();
+    world.expect(2 * SECOND, |_| client.log().send_ended.len() == streams.len());
+    assert!(client.log().send_ended.values().all(|outcome| *outcome == Err(SendError::Stopped(CODE))));
+}
+
+/// quinn forgets a stop once all of the stream is acknowledged, even in the same packet.
+#[test]
+#[should_panic(expected = "the FIN was acknowledged before the stop was")]
+fn a_discarded_fin_is_acknowledged_only_once_the_stop_has_been() {
+    let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
+    let data = |offset, fin| Frame::Stream { stream: client_stream(0), offset, data: b"ab", fin };
+    world[raw].send(&[data(0, false)]);
+    world.quieten();
+    world[raw].acks = false;
+    world.turn(&server, |turn| turn.stop(client_stream(0), 5));
+    world.wire.clear();
+    world[raw].send(&[data(2, true)]);
+    world.quieten();
+    let fin = world.wire.iter().flat_map(|it| &it.packets).find(|it| it.frames().any(is_fin)).unwrap().number;
+    let covers = |frame| matches!(frame, Frame::Ack(ack) if ack.ranges().any(|range| range.contains(&fin)));
+    assert!(!world.frames().any(covers), "the FIN was acknowledged before the stop was");
+}
+
+#[test]
+#[should_panic(expected = "the stop came ahead of the upload")]
+fn a_dropped_readers_stop_waits_for_a_slow_reader_that_has_answered_early() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = shared_stream(&mut world, &client);
+    server.log().paused = true;
+    post_rest(&client, stream, 200_000);
+    world.turn(&client, move |turn| turn.drop_reader(stream));
+    world.write(&server, stream, pattern(100), true);
+    world.run_for(4 * SECOND);
+    assert!(!world.frames().any(is_stop), "the stop came ahead of the upload");
+}

@@ -52,7 +52,10 @@ impl Checker {
     /// Whether the reader may leave this stream's packets unacknowledged, since they could complete it while its stop waits.
     pub(super) fn may_withhold_ack(&mut self, reader: End, stream: StreamId) -> bool {
         let flow = self.flow(reader.peer(), stream);
-        flow.gone.is_some_and(|gone| gone.is_dropped) && !flow.arrivals.has_reset && flow.has_fin_left
+        flow.gone.is_some_and(|gone| gone.is_dropped)
+            && flow.has_fin_left
+            && !flow.has_stop_left
+            && !flow.arrivals.has_reset
     }
 }
 

@@ -142,17 +142,27 @@ impl ReceivedPackets {
     }
 
     /// They are repeated with the next ACK, and so need no record. Nor may the congestion window hold an ACK up.
+    /// Returns whether all fitted. If not, the ACK must wait for more room or fewer stops, and is put off.
     #[inline]
-    pub fn write_warnings(&mut self, writer: &mut Writer<'_>, warning: impl Fn(StreamId) -> Option<Frame<'static>>) {
-        let Some(rare) = &mut self.rare else { return };
-        let mut has_notice = false;
+    pub fn write_warnings(
+        &mut self,
+        now: Instant,
+        writer: &mut Writer<'_>,
+        warning: impl Fn(StreamId) -> Option<Frame<'static>>,
+    ) -> bool {
+        let Some(rare) = &mut self.rare else { return true };
+        let (mut has_notice, mut have_fitted) = (false, true);
         rare.withheld.warned.retain(|&stream| {
             let Some(frame) = warning(stream) else { return false };
             // One notice tells the peer's close as much as all.
             let is_repeat = matches!(frame, Frame::MaxStreamData { .. }) && std::mem::replace(&mut has_notice, true);
-            _ = !is_repeat && writer.remaining() >= ROOM_AFTER_WARNINGS && frame.write(writer);
+            have_fitted &= is_repeat || (writer.remaining() >= ROOM_AFTER_WARNINGS && frame.write(writer));
             true
         });
+        if !have_fitted && self.deadline <= now {
+            self.deadline = now + MAX_ACK_DELAY;
+        }
+        have_fitted
     }
 
     /// Acknowledges the earlier packets that waited only for streams that are now `free`.

@@ -46,7 +46,7 @@ impl Connection {
             }
             _ => ack_is_due,
         };
-        let acknowledged_below = if with_ack { self.write_ack(cx.now, level, sink) } else { 0 };
+        let acknowledged_below = if with_ack { self.write_ack(cx.now, level, plan, sink) } else { 0 };
         if eliciting {
             self.write_eliciting(cx, level, is_probe, sink);
             if is_probe && !sink.ack_eliciting {
@@ -63,10 +63,16 @@ impl Connection {
     }
 
     #[inline(always)]
-    fn write_ack(&mut self, now: Instant, level: Level, sink: &mut FrameSink<'_>) -> u64 {
+    fn write_ack(&mut self, now: Instant, level: Level, plan: Plan, sink: &mut FrameSink<'_>) -> u64 {
         if level == Level::OneRtt {
             let warning = |stream| self.streams.warning(stream, !self.lifecycle.is_open());
-            self.space.received.write_warnings(&mut sink.writer, warning);
+            if !self.space.received.write_warnings(now, &mut sink.writer, warning) {
+                // The stops themselves need the room more.
+                if let Plan::Frames { .. } | Plan::Close = plan {
+                    sink.writer.rewind();
+                }
+                return 0;
+            }
         }
         self.space_mut(level).map_or(0, |space| space.received.write(now, &mut sink.writer))
     }
@@ -78,7 +84,7 @@ impl Connection {
         let with_ack = level == Level::OneRtt && self.path.budget() >= CLOSE_PACKET_SIZE;
         // The streams go once the application has been told, and their warnings with them.
         let with_ack = with_ack && !(self.lifecycle.expiry().is_some() && self.space.received.has_warnings());
-        let acknowledged_below = if with_ack { self.write_ack(now, level, sink) } else { 0 };
+        let acknowledged_below = if with_ack { self.write_ack(now, level, Plan::Close, sink) } else { 0 };
         self.lifecycle.write_close(level, sink);
         acknowledged_below
     }

@@ -139,10 +139,8 @@ impl ReceiveHalf {
         // No notice keeps a sender from counting its stream as delivered once all of it is acknowledged.
         let may_complete = fin || self.size_is_final;
         if self.stop == Stop::Urgent || !(is_closing || is_finishing) {
-            if may_complete {
-                // So a later finish or close must not put a notice in the stop's place.
-                self.release_stop();
-            }
+            // It leaves with the next ACK, and a later finish or close must not put a notice in its place.
+            self.release_stop();
             return Ok(Arrival::Discarded);
         }
         self.credit_discarded();
