@@ -12,3 +12,4 @@ several `await`s later. A task that has done so drops the handle, or saves a not
 record](take-over-on-handles.md#tests)).
 
 **Test.** `an_end_that_was_met_is_the_same_afterwards_and_a_note_of_it_passes` shows the same end, and the note on an ended connection.
+`an_end_that_was_told_is_not_told_to_a_successor` is expected to fail.

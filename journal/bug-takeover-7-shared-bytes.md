@@ -16,3 +16,8 @@ those of `send_bytes` do.
 
 **Cost.** Both processes keep every shared chunk that was copied until the attempt ends. An upgrade from version 1 waits until such a
 fan-out is over.
+
+**A regression.** The first refusal compared all that is held with the budget. A model that tested deploys found that it turned away
+every upgrade of a gateway whose rooms' logs were past that already, 4 times in 4. Logs now count for at most half of the budget
+(`logs_that_are_past_the_budget_already_keep_no_take_over_of_version_1_from_passing`). Beside such logs, copies of under half the budget
+pass, and may then be evicted.

@@ -34,7 +34,9 @@ impl Endpoint {
     pub fn check_room_for_copies(&self, version: u32) -> Result<(), Unfit> {
         let budget = self.config().memory_budget;
         let cause = "one of the two releases copies the bytes that connections share, and they pass the memory budget";
-        let fits = version > 1 || self.held_by_each() <= budget;
+        // Groups' logs are not multiplied, and a server of version 1 can be past its budget with them alone.
+        let excused = self.charged().saturating_sub(budget / 2);
+        let fits = version > 1 || self.held_by_each().saturating_sub(excused) <= budget;
         fits.then_some(()).ok_or_else(|| Unfit::Setting(format!("{cause} of {budget} bytes")))
     }
 }

@@ -279,3 +279,13 @@ async fn a_listener_that_has_handed_over_is_idle_and_its_drain_returns() {
     until(async || old.endpoint().connections() == 0).await;
     assert_eq!(new.accept().await.unwrap().close_reason(), None);
 }
+
+#[tokio::test]
+#[should_panic(expected = "the end was told again")]
+async fn an_end_that_was_told_is_not_told_to_a_successor() {
+    let (scene, connection) = Scene::new().await;
+    scene.phone.abort(42, "");
+    patiently(connection.closed()).await;
+    let new = listen(scene.listeners[0].local_addr());
+    assert!(new.try_accept().unwrap().is_none(), "the end was told again");
+}

@@ -119,3 +119,14 @@ fn a_successor_does_not_count_what_its_sockets_dropped_before() {
     });
     assert_eq!(new.metric(DROPS), 0);
 }
+
+#[test]
+#[should_panic(expected = "config ID 0 is in use")]
+fn a_deploy_can_give_a_gateway_its_first_keyring() {
+    let site = Site::new();
+    let old = Gateway::start(site.command("gateway --listen 127.0.0.1:0 --metrics 127.0.0.1:0 --workers 1 --no-pin"));
+    let new = Gateway::spawn(successor(&site, old.address, ""));
+    let mut lines = std::iter::repeat_with(|| new.await_log(""));
+    let verdict = lines.find(|line| line.contains("listening on") || line.starts_with("error: ")).unwrap();
+    assert!(verdict.contains("listening on"), "{verdict}");
+}

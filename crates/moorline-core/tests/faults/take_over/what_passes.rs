@@ -253,3 +253,10 @@ fn a_secret_whose_grace_is_over_stays_forgotten_after_a_restart() {
     let restarted = scene.start_process(|_| {});
     assert!(scene.world[restarted].endpoint.keyring().secrets().len() == 1, "a restart took the secret on again");
 }
+
+#[test]
+fn logs_that_are_past_the_budget_already_keep_no_take_over_of_version_1_from_passing() {
+    let (mut scene, _listener) = full_room(1, 30_000 * MESSAGE_LEN);
+    scene.configure = |setup| setup.config.memory_budget = 8 << 20;
+    scene.deploy();
+}
