@@ -49,7 +49,7 @@ impl Scene {
             gateway: SERVER,
             phones: Vec::new(),
             rounds: [1, 2, 5][seed as usize % 3],
-            version: [2, 1][seed as usize % 2],
+            version: 2,
             piece_len: 3_000,
             service,
             configure,
@@ -123,9 +123,10 @@ impl Scene {
 }
 
 /// Returns false if the take-over had fewer steps.
-fn play(seed: u64, step: usize, fault: Fault) -> bool {
-    println!("seed {seed}: {fault:?} at step {step}");
+fn play(seed: u64, version: u32, step: usize, fault: Fault) -> bool {
+    println!("seed {seed}, version {version}: {fault:?} at step {step}");
     let mut scene = Scene::new(seed);
+    scene.version = version;
     scene.world.treat_at_random(0.02, Fate::Lose);
     scene.play(100 * MS);
     let (outcome, was_reached) = TakeOver::new(&mut scene, Some((step, fault))).run();
@@ -154,8 +155,8 @@ fn play(seed: u64, step: usize, fault: Fault) -> bool {
 
 fn at_every_step(fault: Fault) {
     let seeds = std::env::var("TAKE_OVER_SEEDS").map_or(3, |count| count.parse().unwrap());
-    for seed in 0..seeds {
-        let steps = (0..).take_while(|&step| play(seed, step, fault)).count();
+    for (seed, version) in (0..seeds).flat_map(|seed| [(seed, 1), (seed, 2)]) {
+        let steps = (0..).take_while(|&step| play(seed, version, step, fault)).count();
         assert!(steps > 12, "only {steps} steps");
     }
 }
