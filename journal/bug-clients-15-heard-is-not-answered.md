@@ -6,8 +6,11 @@
 
 **Cause.** Any packet counted as an answer.
 
-**Fix.** Silence counts from the first packet since the last acknowledgement, and only an acknowledgement ends it. The idle timer is as it was.
+**Fix.** A server is silent too once it has acknowledged nothing for the threshold and 3 s, and then only an acknowledgement ends that. The idle timer is as it was.
+
+**A regression (recloses-3).** The first fix gave no such 3 s. A model that tested the path fixes found that a sudden queue of 2 s then made a failover leave 10 of 10
+connections that were still delivering. `a_server_that_is_heard_while_a_queue_holds_its_acknowledgements_up_is_not_silent` failed before the 3 s. A sudden queue of over 4 s can still do it.
 
 **Test.** `a_server_that_talks_and_acknowledges_nothing_is_silent_until_it_does`, in `moorline-core/tests/faults/unanswered.rs`, failed before.
 
-**Cost.** A server that holds its ACKs back for over a second, as after a pause, now shows as silent. After an outage `on_heard` can come a round trip after the first data.
+**Cost.** A server that holds its ACKs back for over 4 s shows as silent. After an outage of that length `on_heard` can come a round trip after the first data.

@@ -12,6 +12,8 @@ const ANSWER_WAIT_MIN: Micros = SECOND;
 /// A client that has sent this many lone ACKs, none of them after such a gap, asks why the flow has stopped.
 const FLOW_ACKS: u8 = 3;
 const FLOW_GAP: Micros = 1250 * MILLISECOND;
+/// How much longer the ACK of a server that is heard may take. A link that slows down can hold it up for seconds.
+const SUDDEN_QUEUE_MAX: Micros = 3 * SECOND;
 
 /// What the idle timers depend on.
 #[derive(Clone, Copy)]
@@ -21,6 +23,18 @@ pub(super) struct IdleContext<'a> {
     pub is_established: bool,
     /// Without backoff.
     pub pto: Micros,
+}
+
+impl IdleContext<'_> {
+    fn silence_threshold(self) -> Micros {
+        micros(self.config.silence_threshold).max(2 * self.pto)
+    }
+
+    /// When a server counts as silent although it is heard.
+    #[inline]
+    pub fn deafness_deadline(self, unacknowledged_since: Instant) -> Instant {
+        unacknowledged_since + self.silence_threshold() + SUDDEN_QUEUE_MAX
+    }
 }
 
 #[derive(Debug)]
@@ -151,12 +165,8 @@ impl Idle {
         if context.side == Side::Server || !context.is_established || self.is_silence_told {
             return Instant::NEVER;
         }
-        let since = unacknowledged_since().min(if self.is_unanswered { self.restarted } else { Instant::NEVER });
-        if since == Instant::NEVER {
-            since
-        } else {
-            since + micros(context.config.silence_threshold).max(2 * context.pto)
-        }
+        let unheard = if self.is_unanswered { self.restarted + context.silence_threshold() } else { Instant::NEVER };
+        unheard.min(context.deafness_deadline(unacknowledged_since()))
     }
 
     /// Returns what it was before.

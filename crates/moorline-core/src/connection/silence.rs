@@ -4,7 +4,7 @@ use super::idle::IdleContext;
 use super::next::Plan;
 use super::{Connection, Context, Event};
 use crate::wire::DATAGRAM_SIZE_MIN;
-use crate::{Code, ConfigError, ConnectionError, Instant, MILLISECOND, Micros, SECOND, TransportConfig};
+use crate::{Code, ConfigError, ConnectionError, Instant, MILLISECOND, Micros, SECOND, Side, TransportConfig};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -104,7 +104,9 @@ impl Connection {
     /// Follows each packet's frames.
     #[inline]
     pub(super) fn tell_heard(&mut self, cx: &mut Context) {
-        if !self.recovery.is_unacknowledged() && self.idle.set_silence_told(false) {
+        let is_deaf =
+            self.side == Side::Client && cx.now >= self.idle_context().deafness_deadline(self.unacknowledged_since());
+        if !is_deaf && self.idle.set_silence_told(false) {
             self.notify(cx, Event::Heard);
         }
     }

@@ -237,16 +237,32 @@ impl Handler for Silences {
     }
 }
 
-#[test]
-fn a_server_that_talks_and_acknowledges_nothing_is_silent_until_it_does() {
+/// A client that answers each of the server's ticks, and what it has been told of silences.
+fn with_ticks() -> (World, App, StreamId, Arc<Mutex<Vec<bool>>>) {
     let (mut world, silences) = (World::pair(|_| {}), Arc::new(Mutex::new(Vec::new())));
-    let (dial, address) = (Dial::new(world.client_tls(), world[SERVER].address, NAME), world[SERVER].address);
+    let dial = Dial::new(world.client_tls(), world[SERVER].address, NAME);
     world[CLIENT].endpoint.dial(dial, Box::new(Silences(silences.clone()))).unwrap();
     world.quieten();
     let server = world[SERVER].accepted().pop().unwrap();
     let ticks = world.open(&server);
+    (world, server, ticks, silences)
+}
+
+#[test]
+fn a_server_that_is_heard_while_a_queue_holds_its_acknowledgements_up_is_not_silent() {
+    let (mut world, server, ticks, silences) = with_ticks();
+    let address = world[SERVER].address;
+    world.treat(usize::MAX, Fate::Delay(2 * SECOND), move |datagram| datagram.to == address);
+    tick(&mut world, &server, ticks, 20, 8 * SECOND);
+    assert!(silences.lock().unwrap().is_empty());
+}
+
+#[test]
+fn a_server_that_talks_and_acknowledges_nothing_is_silent_until_it_does() {
+    let (mut world, server, ticks, silences) = with_ticks();
+    let address = world[SERVER].address;
     world.lose(move |datagram| datagram.to == address);
-    tick(&mut world, &server, ticks, 20, 1200 * MS);
+    tick(&mut world, &server, ticks, 20, 4200 * MS);
     assert_eq!(*silences.lock().unwrap(), [true]);
     tick(&mut world, &server, ticks, 20, 8 * SECOND);
     assert_eq!(*silences.lock().unwrap(), [true]);

@@ -284,6 +284,22 @@ fn senders_that_seldom_try_all_get_turns() {
     }
 }
 
+#[test]
+#[should_panic(expected = "idle")]
+fn loops_that_seldom_poll_leave_a_download_most_of_a_small_connection_window() {
+    let [alone, beside] = [0, 4]
+        .map(|count| race_under(8000, 20 * MS, 10_000, &equals(&[(1, BULK), (count, Way::Ticks(3000, 200))]))[0].bytes);
+    assert!(beside * 4 > alone * 3, "the path is idle: {beside} bytes of {alone}");
+}
+
+/// They share a third of a small window for each poll.
+#[test]
+#[should_panic(expected = "waited")]
+fn dozens_of_loops_that_seldom_poll_each_move_within_the_bound() {
+    let got = race_under(32 << 20, 2 * MS, 2000, &equals(&[(2, BULK), (60, Way::Ticks(1000, 250))]));
+    assert!(got.iter().all(|it| it.longest_wait_ms < 3000), "one waited too long");
+}
+
 /// Those that have fallen behind are bulk data, and have an eighth of the path between them.
 #[test]
 #[should_panic(expected = "unevenly")]

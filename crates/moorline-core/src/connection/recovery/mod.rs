@@ -154,10 +154,6 @@ impl Recovery {
         self.ack_frequency.on_sent(packet.size, self.in_flight);
     }
 
-    pub fn is_unacknowledged(&self) -> bool {
-        self.unacknowledged_ms.is_some()
-    }
-
     /// `NEVER` if nothing has left since the last acknowledgement. `near` is any time within days of now.
     #[inline]
     pub fn unacknowledged_since(&self, near: Instant) -> Instant {
