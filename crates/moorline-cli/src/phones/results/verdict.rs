@@ -57,7 +57,7 @@ impl Verdict {
             broken.push("no datagram came back".into());
         }
 
-        let unloaded = accept_gap(world, stats, &[Action::Flood, Action::Surge], true);
+        let unloaded = accept_gap(world, stats, &[Action::Flood, Action::Surge], !is_prompt);
         let is_long = unloaded.length > ACCEPT_STOPPED.length + 2 * world.workload.round_trip();
         let accepting_stopped =
             is_long && unloaded.attempts >= ACCEPT_STOPPED.attempts && !world.setting.expect_outages;
