@@ -1,7 +1,7 @@
 //! A faulty network between one phone and its gateway.
 
 use anyhow::Result;
-use std::collections::HashMap;
+use std::collections::hash_map::{Entry, HashMap};
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -91,9 +91,9 @@ pub async fn proxy(server: SocketAddr, faults: Faults) -> Result<(SocketAddr, Ar
         let (up, down, mut outers, mut buffer) = (delay_line(), delay_line(), HashMap::new(), [0; 2048]);
         while let Ok((len, phone)) = inner.recv_from(&mut buffer).await {
             let mapping = faults.lock().unwrap().mapping;
-            if !outers.contains_key(&(phone, mapping)) {
+            if let Entry::Vacant(vacant) = outers.entry((phone, mapping)) {
                 let outer = Arc::new(UdpSocket::bind("127.0.0.1:0").await.unwrap());
-                outers.insert((phone, mapping), outer.clone());
+                vacant.insert(outer.clone());
                 let (inner, faults, down) = (inner.clone(), faults.clone(), down.clone());
                 tokio::spawn(async move {
                     let mut buffer = [0; 2048];

@@ -13,7 +13,7 @@ use std::task::{Wake, Waker};
 const SERVER: &str = "192.0.2.1:443";
 const CLIENT: &str = "192.0.2.2:5000";
 /// The clock stands still, so that no timer can make up for a lost wake-up.
-const NOW: Instant = Instant(1_000_000);
+pub const NOW: Instant = Instant(1_000_000);
 /// loom's default is too small for TLS.
 const STACK_SIZE: usize = 128 << 10;
 
@@ -80,7 +80,11 @@ pub struct Worker {
 
 impl Worker {
     pub fn run(&mut self) {
-        while self.partition.run(NOW, &mut self.out) {
+        self.run_at(NOW);
+    }
+
+    pub fn run_at(&mut self, now: Instant) {
+        while self.partition.run(now, &mut self.out) {
             assert!(!self.out.is_full());
         }
     }

@@ -1,6 +1,6 @@
 //! Rule 3: the allowance that writers on other threads share, and their wake-ups.
 
-use crate::scene::{Alarm, Scene, check, spawn};
+use crate::scene::{Alarm, NOW, Scene, check, spawn};
 use moorline_core::{ConnectionError, Direction, SendError, StreamWriter};
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
@@ -99,7 +99,9 @@ fn a_close_that_races_a_send_delivers_whatever_was_taken() {
         scene.owner.run();
         let (taken, _writer) = caller.join().unwrap();
         scene.quiesce();
-        assert_eq!(scene.at_server.lock().unwrap().end, Some(ConnectionError::Closed { delivered: true }));
         assert_eq!(scene.at_client.lock().unwrap().bytes.len(), taken);
+        // The application is told in the tick after its close has left.
+        scene.owner.run_at(NOW + 1_000);
+        assert_eq!(scene.at_server.lock().unwrap().end, Some(ConnectionError::Closed { delivered: true }));
     });
 }

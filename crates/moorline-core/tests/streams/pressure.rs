@@ -66,7 +66,7 @@ fn senders_wait_before_any_unread_byte_goes_for_memory() {
 
         streams.iter().for_each(|&stream| world.resume(&server, stream));
         world.expect(5 * SECOND, |_| streams.iter().all(|&stream| server.read_len(stream) == 30_000));
-        assert_eq!(client.error(), None);
+        assert_eq!((client.error(), world[SERVER].count(Metric::StreamOverflows)), (None, 0));
     }
 }
 

@@ -39,6 +39,8 @@ fn orphans() -> Orphans {
     phones.iter().for_each(|phone| phone.expect_echo(1));
     client.rebind(ANY_PORT).unwrap();
     phones.iter().for_each(|phone| phone.expect_echo(1));
+    // A client sends one PING 1.25 s after it has moved.
+    std::thread::sleep(std::time::Duration::from_millis(1500));
     eventually(|| faults.calls_during(std::time::Duration::from_millis(200)) < 50);
     faults.change(|plan| plan.black_hole = true);
     let (address, state) = (server.local_addr(), snapshot(live_state.path()));
@@ -159,5 +161,7 @@ fn hints_that_a_dead_server_still_has_locked_are_replayed() {
     file.lock().unwrap();
     let server = keyed_server(state.path()).serve(address, echo).unwrap();
     std::thread::sleep(std::time::Duration::from_secs(2));
-    assert!(server.endpoint().total(Metric::ResetsSent) >= PHONES as u64, "no phone was reset");
+    // Each packet of a phone draws one anyway.
+    let [resets, packets] = [Metric::ResetsSent, Metric::DatagramsReceived].map(|it| server.endpoint().total(it));
+    assert!(resets >= packets + PHONES as u64, "no phone was reset unasked");
 }
