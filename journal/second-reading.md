@@ -279,3 +279,48 @@ since one flag for the endpoint would be cleared by the first worker to resume w
 The fleet lab's `frozen_disk` once gave up waiting for a phone to return to the drained and restarted gateway, while all 600 were in service.
 Only 35 had been drained. Probably they dialled again during the drain, were refused, and reached siblings from new addresses. It now waits for
 every phone, and then has that gateway accept a connection and echo. An independent reader accepted that.
+
+## Changes from ddf82da to 3d389d8
+
+A model that had written none of them read them, and ran nothing. It refused eight. What became of them is below the table.
+
+| Changed test or rule | Verdict | Remedy |
+|---|---|---|
+| `may_refuse`, crates/moorline-sim/src/check/memory.rs and packets.rs | **Refused. Still there.** Under a tight budget it waives `P5 late ACK`, the deadlines that need a working path, and `P3 once`. | Land its removal, with the product's refusal. |
+| `may_withhold_ack`, crates/moorline-sim/src/check/stops.rs | **Refused.** It waives `P5 late ACK` and `P1 deadline` for any dropped reader once the FIN has left, with no end in time, although its reason is a stop that waits. docs/promises.md names no such exception. Older workloads lose nothing, since drops are new. | End the excuse once the stop has been acknowledged. State what remains in docs/promises.md and as a known issue. |
+| P5 in docs/promises.md: a quiet phone whose NAT changes its port "may wait for its keep-alive" | **Refused.** An open defect, whose test is expected to fail, has become an exception to the 2 s bound. | Take the sentence out, or word it as a known breach of the bound. |
+| `a_member_that_does_not_read_is_reset_and_holds_nobody_up`, crates/moorline-cli/tests/operations/protocol.rs | **Refused.** It hung, and was reordered. Waiting for credit is right, but the reset was due by the last message and now has no bound of its own. docs/limits.md still says "not at all while it gives no credit". | Keep the order, and bound `delivered()` by 2 s from the last message. Put the wait in docs/limits.md. |
+| `posts_to_a_reader_that_never_reads_…`, crates/moorline/tests/handles/streams.rs | **Refused.** 400 KB became any amount, so the 16 MiB cap alone would pass it. The core's tests still pin the bound. | At most 40 posts, and wait for a turn of the worker after each, so that nothing piles up. |
+| `a_finished_stream_that_overflows_…`, crates/moorline-ffi/src/tests/event_order.rs (added since the release) | **Refused.** 400 KB became 20 MB, which is past the queue's 16 MiB cap, so it no longer needs `backlog_max`. | Add the 400 KB case back, judged whenever the test measures that its thread was under 10 ms late. |
+| Version by the seed's parity, crates/moorline-core/tests/faults/take_over/mod.rs | **Refused.** With the 3 default seeds, version 2 never meets seed 1 (2 rounds), and version 1 loses seeds 0 and 2 (1 and 5 rounds). | Run each seed with both versions. |
+| Excuse for refusing everybody, crates/moorline-cli/src/phones/results/verdict.rs and accepting.rs | **Refused in one case**, and otherwise stricter. A run that is within the delay budget overall was never excused. Now it is, if 0.1% of the gap's messages are 50 ms late. | Pass `!is_prompt` as `may_shed`. |
+| Idle timeout of 60 s in crates/moorline-core/tests/conformance/limits.rs and linkability.rs | Accepted. They relied on a stuck connection never ending, which was the defect. Durations and assertions are the same, and tests/faults/unanswered.rs pins the new end. | |
+| `a_stream_evicted_at_its_reader_…`, crates/moorline-core/tests/faults/deaf_peers.rs (1 s to 7 s, fewer bytes) | Accepted. The old set-up required acknowledged bytes to be discarded. The final assertion is the same, and tests/streams/pressure.rs holds the spent budget to 1 s. | |
+| `removing_a_member_frees_…`, crates/moorline-core/tests/streams/groups.rs, and its model in tests/models/groups.rs | Accepted. One turn, in no virtual time, with the same values. | |
+| `a_member_that_leaves_after_the_close_…`, the same file | Accepted. The close now fixes a member's end, which tests/streams/group_endings.rs tests. The assertions are the same. | |
+| `strike` and `stand_before`, crates/moorline-cli/tests/operations/take_over_faults.rs | Accepted. The same rule at the protocol's new commit. Stricter only for a killed successor: an old process killed between the sockets and *go* now costs a reset, where phones survived. | |
+| The successor's date and new signatures, crates/moorline-core/tests/faults/take_over/steps.rs | Accepted. Stricter. | |
+| crates/moorline-core/tests/load/siblings.rs | Accepted. It bounds every wait by 3 s, where nearly 6 s could pass. | |
+| `TimedOut` in crates/moorline-core/tests/faults/failover.rs, and `is_replacing` in crates/moorline-cli/src/phones/phone/mod.rs | Accepted. Each is as exact as before, or more so. | |
+| crates/moorline-core/tests/fleet_keys/keyring.rs | Accepted. The old test required a secret in its grace to be overwritten. Reuse after the grace is tested in tests/secrets/retirement.rs. | |
+| crates/moorline-core/tests/tls/pem.rs and tests/secrets/retirement.rs | Accepted. Both certificates are now compared by their bytes. The sealed Initial meets the same assertions. | |
+| crates/moorline-sim/src/check/delivery.rs, endings.rs, and `P1 given up` in stops.rs | Accepted. Stricter, and the 1 s and 2 s allowances are within a new rule. A stop made through a handle records no `ReaderGone`, so it is still wholly excused from `P1 false confirmation`, as at the release. | Optional: record it, and list `P1 given up` in docs/promises.md. |
+| Narrow paths and new actions, crates/moorline-sim/src/run and src/app | Accepted. The new excuses apply only to a path that has been under 1,200 bytes. `DropReader` changes the draws, so old numbers in tests/failed_seeds.txt may no longer replay their faults. | |
+| Two patches in crates/moorline-sim/planted | Accepted. The same bugs, in moved code. | |
+| docs/limits.md: gaps, TLS queues, posts, groups' logs, sessions, a quarter of the budget for live connections | Accepted as sizes of the product. Several are larger, and I saw no existing assertion raised for them. | |
+| testbed/h3/tests/serving.rs, crates/moorline/tests/no_io_driver.rs, crates/moorline-cli/tests/operations/site.rs and take_over_sample.rs, unit tests in source files | Accepted. Moves, signatures and additions, with the same assertions. | |
+
+Another such model read the remedies. It accepted six whole. The excuse of `may_withhold_ack` now ends once the stop has left, but does not itself enforce
+the bound that the manual states. The sentence in P5 was still there, and has since been taken out. Of later changes:
+
+| Changed test or rule | Verdict | Now |
+|---|---|---|
+| The loom model of a close that races a send runs once more, 1 ms later. Its clock is frozen, and a close is now told in the next tick. | Accepted | |
+| A server that talks and acknowledges nothing is told silent within 4.2 s, not 1.2 s. | Accepted, though looser. Both bounds are newer than `ddf82da`. | |
+| `senders_wait_before_any_unread_byte_goes_for_memory` is expected to fail, and had lost an assertion. | Accepted only as an open bug | The assertion is back. |
+| The rooms' `P5 starved` went from 10 s to 3 s, but its clock stops while any member reads nothing. | Refused in part: keep the 10 s as well. | **Not yet done.** |
+| Three planted bugs that no seed caught were dropped. | Accepted, without seeing their scripted tests fail | |
+
+Nobody has read one more. `hints_that_a_dead_server_still_has_locked_are_replayed`, which is expected to fail, passed: a client now sends a PING 1.25 s
+after a move, and that drew the resets. It now counts only resets that no packet drew. The same PING would have let the other tests of hints pass without
+any, so their phones are now left until it has gone.

@@ -130,12 +130,14 @@ The excuse for a loss that is declared late, from seed 83000036, covers `P5 stal
 
 ### Still open
 
-About sixteen sweeps of 8,000 fresh seeds were made while [the testers' bugs](README.md#bugs) were fixed, one for each change to the transport.
+About thirty sweeps of 8,000 fresh seeds were made while [the testers' bugs](README.md#bugs) were fixed, one for each change to the transport.
 These failures have no fix yet. A seed replays only at its commit.
 
 | Seed, commit | Rule | What is known |
 |---|---|---|
 | 1280686330 and 1282741753, `6713582` | P2 ignored reset | Another worker read the reset, and mailed it to the owner. The owner was under an imposed overload, and did not take its mail within 50 ms. In the first, it had by then ended the connection from its queue, and only the application was still untold. We first guessed that the mail had missed a moving connection. It had not. |
+| 1274956577, `203a13d`, and three more since | P2 owed reset | In the first, [leads-4](README.md#bugs)'s fix withheld resets just after a drain's deadline, also from a predecessor's connection. The others (618962, 1282741013, 1304917614) were not traced. |
+| 204517, 3844, 611342, each in a change that was under way | P5 stall, P5 late ACK, P1 deadline | The first is an early answer to a dropped reader, which has a scripted test. The others were not traced. |
 | Seen once, since redrawn | P1 deadline | The path's queue jumped to about 500 ms, a probe took the small window, and accepted bytes waited one more ACK: 644 ms in all. |
 | 700031078 and 700100766, `ddf82da` | P5 progress, P1 deadline | Not traced. |
 

@@ -1,0 +1,19 @@
+# What the fixes cost together
+
+`ddf82da` and the fixed code ran in turn, three times each, on a 32-vCPU AMD EPYC virtual machine that did nothing else. Both were
+default release builds, with 4 workers on 4 CPUs, under `moorline phones WORKLOAD --gateway-cpus 0-3 -- moorline gateway`. Every run was valid and
+kept every promise. Each cell has all three, in order.
+
+| | `ddf82da` | `0836f29` | medians |
+|---|---|---|---|
+| `harbor.toml`, 15 s: µs of CPU a message | 10.24, 11.06, 10.51 | 11.62, 10.89, 11.87 | +11% |
+| Its p99 delay, ms | 1.98, 1.99, 1.99 | 2.03, 1.98, 2.04 | +2% |
+| Its bytes a phone | 3,860, 3,818, 3,818 | 3,945, 3,944, 3,901 | +3% |
+| `handshakes.toml`, 6 s: µs a visit | 309, 299, 304 | 314, 317, 328 | +4% |
+| `bulk.toml`, 6 s: cores for 400 MB/s | 0.92, 0.93, 0.90 | 0.84, 0.92, 1.01 | 0% |
+
+An earlier comparison of `harbor.toml`, at `058e639`, gave 10.79, 11.52 and 10.52 against 11.53, 10.74 and 10.48: no difference. It also
+shows that one build's runs differ by a tenth, so the 11% is not firm. If it is real, it came with the later changes to admission, paths, stops
+and handshakes. The handshake's 4% is outside the old runs' range. Each now seals twelve more small packets for quinn's sake, which we did not time alone.
+
+No fix was timed by itself. Not measured: the async handles, whose lent worker is now watched every 15 ms, AF_XDP, guided builds, and the client's size.
