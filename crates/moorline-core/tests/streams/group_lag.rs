@@ -229,3 +229,16 @@ fn a_slow_member_that_keeps_a_short_log_full_is_reset_although_the_pressure_come
     }
     assert_eq!((phones[0].server.send_end(phones[0].stream), group.members()), (OVERFLOWED, 1));
 }
+
+#[test]
+fn a_small_group_waits_for_a_members_credit_for_under_two_seconds() {
+    let (mut world, group, phones) = room(3, |_| {});
+    let deaf = &phones[0];
+    deaf.client.log().paused = true;
+    for _ in 0..100 {
+        group.publish(&[0; 10_000]).unwrap();
+        world.run_for(MS);
+    }
+    world.expect(2 * SECOND, |_| deaf.server.send_end(deaf.stream) == OVERFLOWED);
+    assert_eq!(group.members(), 2);
+}
