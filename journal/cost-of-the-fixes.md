@@ -17,3 +17,8 @@ shows that one build's runs differ by a tenth, so the 11% is not firm. If it is 
 and handshakes. The handshake's 4% is outside the old runs' range. Each now seals twelve more small packets for quinn's sake, which we did not time alone.
 
 No fix was timed by itself. Not measured: the async handles, whose lent worker is now watched every 15 ms, AF_XDP, guided builds, and the client's size.
+
+## Deploys across the fixes
+
+Six take-overs between `ddf82da` and `3e48fb6`, in both directions and from new to new, under 8,000 phones of `harbor.toml` on 2 workers: no connection
+ended, nobody was refused, and nothing was wrong or stalled. The freezes took 4 to 28 ms, and the slowest of 841,127 messages 35 ms.

@@ -321,6 +321,7 @@ the bound that the manual states. The sentence in P5 was still there, and has si
 | The rooms' `P5 starved` went from 10 s to 3 s, but its clock stops while any member reads nothing. | Refused in part: keep the 10 s as well. | **Not yet done.** |
 | Three planted bugs that no seed caught were dropped. | Accepted, without seeing their scripted tests fail | |
 
-Nobody has read one more. `hints_that_a_dead_server_still_has_locked_are_replayed`, which is expected to fail, passed: a client now sends a PING 1.25 s
+A third such model read two more. `hints_that_a_dead_server_still_has_locked_are_replayed`, which is expected to fail, passed: a client now sends a PING 1.25 s
 after a move, and that drew the resets. It now counts only resets that no packet drew. The same PING would have let the other tests of hints pass without
-any, so their phones are now left until it has gone.
+any, so their phones are now left until it has gone. And the remedy of a 2 s bound on real clocks failed once in nine runs on a busy host, whose lateness the
+gateway rightly excuses. The bound is now in `a_small_group_waits_for_a_members_credit_for_under_two_seconds`, which fails without the small groups' rule. Both were accepted.

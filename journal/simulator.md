@@ -130,14 +130,24 @@ The excuse for a loss that is declared late, from seed 83000036, covers `P5 stal
 
 ### Still open
 
-About thirty sweeps of 8,000 fresh seeds were made while [the testers' bugs](README.md#bugs) were fixed, one for each change to the transport.
-These failures have no fix yet. A seed replays only at its commit.
+Over thirty sweeps of 8,000 fresh seeds were made while [the testers' bugs](README.md#bugs) were fixed, one for each change to the transport.
+Then, at `3e48fb6`, **15 of the 250,000 seeds from 1,400,000,000 failed**, where `ddf82da` failed 2 of as many under fewer rules and calls. None is
+about a wrong, lost or falsely confirmed byte, and none is traced.
+
+| Rule | Seeds, less 1,400,000,000 |
+|---|---|
+| P5 waste | 9105, 39016, 48970, 53016, 101848, 111013 |
+| P5 stall | 12842, 51885, 138200, 236450 |
+| P5 needless end | 76205 (CONNECTION_ID_LIMIT_ERROR), 157158 |
+| P2 ignored reset, P1 given up, P1 deadline | 8682, 17593, 142364 |
+
+The failures of the smaller sweeps below have no fix yet either. A seed replays only at its commit.
 
 | Seed, commit | Rule | What is known |
 |---|---|---|
 | 1280686330 and 1282741753, `6713582` | P2 ignored reset | Another worker read the reset, and mailed it to the owner. The owner was under an imposed overload, and did not take its mail within 50 ms. In the first, it had by then ended the connection from its queue, and only the application was still untold. We first guessed that the mail had missed a moving connection. It had not. |
 | 1274956577, `203a13d`, and three more since | P2 owed reset | In the first, [leads-4](README.md#bugs)'s fix withheld resets just after a drain's deadline, also from a predecessor's connection. The others (618962, 1282741013, 1304917614) were not traced. |
-| 204517, 3844, 611342, each in a change that was under way | P5 stall, P5 late ACK, P1 deadline | The first is an early answer to a dropped reader, which has a scripted test. The others were not traced. |
+| 204517, 3844, 611342, 208552, each in a change that was under way | P5 stall, P5 late ACK, P1 deadline, P1 false confirmation (a dropped reader) | The first is an early answer to a dropped reader, which has a scripted test. The others were not traced. |
 | Seen once, since redrawn | P1 deadline | The path's queue jumped to about 500 ms, a probe took the small window, and accepted bytes waited one more ACK: 644 ms in all. |
 | 700031078 and 700100766, `ddf82da` | P5 progress, P1 deadline | Not traced. |
 
