@@ -14,5 +14,5 @@ the task repeats the same bytes. Resetting in the pause would cost the stream ev
 **Test.** `what_recv_to_end_has_read_so_far_passes_as_unread`, and
 `a_stream_in_the_middle_of_send_all_is_reset_and_one_that_is_past_it_goes_on`.
 
-**Cost.** With `carry_over`, an allocation for each `recv_to_end`. Version 1 has no mark. Loops outside the library, such as tokio's
-`write_all` and `read_exact`, cannot be seen.
+**Cost.** With `carry_over`, an allocation for each `recv_to_end`. Version 1, and loops outside the library such as tokio's
+`write_all`, [came later](bug-k7-tokio-adapters.md).

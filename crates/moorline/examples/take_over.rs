@@ -8,7 +8,6 @@ use anyhow::{Result, ensure};
 use moorline::{Client, Handler, Server, ServerTls, Service, StreamId, Turn};
 use std::net::SocketAddr;
 use std::sync::mpsc;
-use tokio::io::AsyncReadExt;
 
 /// Answers each byte with the sum of all that the connection has sent.
 struct Tally(u8);

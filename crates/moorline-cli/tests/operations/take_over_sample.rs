@@ -14,7 +14,6 @@ use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::sync::Mutex;
 use std::time::Instant;
-use tokio::io::AsyncReadExt;
 
 const HELLO: u8 = 1;
 const OFFER: u8 = 2;

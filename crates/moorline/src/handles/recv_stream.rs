@@ -62,7 +62,7 @@ impl RecvStream {
 
     /// [`Self::recv`] without waiting: `Pending` means that nothing is there yet.
     pub fn try_recv(&mut self) -> Poll<Result<Option<Bytes>, ReadError>> {
-        self.read(None, take_chunk)
+        self.read_chunk(None, take_chunk)
     }
 
     /// The rest of the stream, if that is at most `limit` bytes.
@@ -110,12 +110,12 @@ impl RecvStream {
         read: impl FnOnce(&mut BytesMut) -> T,
     ) -> Poll<Result<Option<T>, ReadError>> {
         let mut streak = std::mem::take(&mut self.streak);
-        let outcome = streak.poll(context, || self.read(Some(context.waker()), read));
+        let outcome = streak.poll(context, || self.read_chunk(Some(context.waker()), read));
         self.streak = streak;
         outcome
     }
 
-    fn read<T>(
+    fn read_chunk<T>(
         &mut self,
         waker: Option<&Waker>,
         read: impl FnOnce(&mut BytesMut) -> T,

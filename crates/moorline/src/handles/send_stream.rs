@@ -113,7 +113,11 @@ impl SendStream {
 
     /// [`Self::send_last`] for hand-written futures.
     pub fn poll_send_last(&mut self, context: &mut Context<'_>, data: &mut impl Buf) -> Poll<Result<(), SendError>> {
-        self.writer()?.poll_send_last(context, data)
+        self.writer()?.poll_send_last(context, data).map_ok(|()| self.on_finished())
+    }
+
+    fn on_finished(&self) {
+        self.hold.carried().inspect(|carried| carried.on_finished(&self.hold.connection, self.id()));
     }
 
     /// Queues a whole message without waiting, for a sender that a slow reader must not hold up.
@@ -131,7 +135,7 @@ impl SendStream {
     /// Ends the stream after what it has taken. Success does not promise delivery: [`Self::delivered`] does.
     pub fn finish(&mut self) -> Result<(), SendError> {
         let writer = self.writer()?;
-        if writer.is_finished() { Ok(()) } else { writer.finish() }
+        if writer.is_finished() { Ok(()) } else { writer.finish().map(|()| self.on_finished()) }
     }
 
     /// Waits for the stream's outcome. `Ok` means that it was finished, and that the peer's transport

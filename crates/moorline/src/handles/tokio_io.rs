@@ -1,27 +1,104 @@
 //! The streams as tokio's readers and writers.
 
+use super::shared::Hold;
+use super::take_over::Half;
 use super::{RecvStream, SendStream};
-use crate::{ReadError, SendError};
-use bytes::{Buf, BytesMut};
+use crate::{ReadError, SendError, StreamId};
+use bytes::{Buf, BufMut, BytesMut};
+use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 impl AsyncRead for RecvStream {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        let copy = |chunk: &mut BytesMut| {
-            let size = chunk.len().min(buffer.remaining());
-            buffer.put_slice(&chunk[..size]);
-            chunk.advance(size);
-        };
-        self.get_mut().read_fairly(context, copy).map_ok(drop).map_err(read_error)
+        let this = self.get_mut();
+        let outcome = this.poll_copy(context, buffer.remaining(), |bytes| buffer.put_slice(bytes));
+        note(&this.hold, this.id(), Half::Receiving, outcome).map_ok(drop)
     }
+}
+
+/// `AsyncReadExt`'s cancel-safe calls. They tell their caller all that they have read, so unlike a call through the
+/// trait they need no [`save`](Self::save) for the stream to outlast a take-over.
+impl RecvStream {
+    /// As `AsyncReadExt::read`.
+    pub async fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        poll_fn(|context| self.poll_copy(context, buffer.len(), |bytes| buffer[..bytes.len()].copy_from_slice(bytes)))
+            .await
+    }
+
+    /// As `AsyncReadExt::read_buf`.
+    pub async fn read_buf<B: BufMut + ?Sized>(&mut self, buffer: &mut B) -> io::Result<usize> {
+        if !buffer.has_remaining_mut() {
+            return Ok(0);
+        }
+        poll_fn(|context| self.poll_copy(context, buffer.chunk_mut().len(), |bytes| buffer.put_slice(bytes))).await
+    }
+
+    /// As `AsyncReadExt::read_u8`.
+    pub async fn read_u8(&mut self) -> io::Result<u8> {
+        let mut byte = [0];
+        (self.read(&mut byte).await? == 1).then_some(byte[0]).ok_or(io::ErrorKind::UnexpectedEof.into())
+    }
+
+    /// As `AsyncReadExt::read_i8`.
+    pub async fn read_i8(&mut self) -> io::Result<i8> {
+        self.read_u8().await.map(|byte| byte as i8)
+    }
+
+    fn poll_copy(
+        &mut self,
+        context: &mut Context<'_>,
+        room: usize,
+        put: impl FnOnce(&[u8]),
+    ) -> Poll<io::Result<usize>> {
+        let copy = |chunk: &mut BytesMut| {
+            let size = chunk.len().min(room);
+            put(&chunk[..size]);
+            chunk.advance(size);
+            size
+        };
+        self.read_fairly(context, copy).map_ok(Option::unwrap_or_default).map_err(read_error)
+    }
+}
+
+/// `AsyncWriteExt`'s cancel-safe calls. They tell their caller all that they have taken, so unlike a call through the
+/// trait they need no [`save`](Self::save) for the stream to outlast a take-over.
+impl SendStream {
+    /// As `AsyncWriteExt::write`.
+    pub async fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        self.send(data).await.map_err(send_error)
+    }
+
+    /// As `AsyncWriteExt::write_vectored`.
+    pub async fn write_vectored(&mut self, pieces: &[io::IoSlice<'_>]) -> io::Result<usize> {
+        self.send_vectored(pieces).await.map_err(send_error)
+    }
+
+    /// As `AsyncWriteExt::write_buf`.
+    pub async fn write_buf<B: Buf>(&mut self, data: &mut B) -> io::Result<usize> {
+        if !data.has_remaining() {
+            return Ok(0);
+        }
+        poll_fn(|context| self.poll_send_buf(context, data)).await.map_err(send_error)
+    }
+}
+
+/// The caller may be a loop that the application cannot see into, which a take-over must know.
+fn note(hold: &Arc<Hold>, stream: StreamId, half: Half, outcome: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+    if let (Some(carried), Poll::Ready(Ok(1..)) | Poll::Pending) = (hold.carried(), &outcome) {
+        carried.on_polled(hold, stream, half, outcome.is_ready());
+    }
+    outcome
 }
 
 impl AsyncWrite for SendStream {
     fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, data: &[u8]) -> Poll<io::Result<usize>> {
-        self.get_mut().poll_send(context, data).map_err(send_error)
+        let this = self.get_mut();
+        let outcome = this.poll_send(context, data).map_err(send_error);
+        note(&this.hold, this.id(), Half::Sending, outcome)
     }
 
     fn poll_write_vectored(
@@ -29,7 +106,9 @@ impl AsyncWrite for SendStream {
         context: &mut Context<'_>,
         pieces: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.get_mut().poll_send_vectored(context, pieces).map_err(send_error)
+        let this = self.get_mut();
+        let outcome = this.poll_send_vectored(context, pieces).map_err(send_error);
+        note(&this.hold, this.id(), Half::Sending, outcome)
     }
 
     fn is_write_vectored(&self) -> bool {

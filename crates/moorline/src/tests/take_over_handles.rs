@@ -16,15 +16,15 @@ fn listen_saving(address: SocketAddr, save: impl Fn() -> Vec<u8> + Send + Sync +
 }
 
 /// One connection, and the listeners that have had it.
-struct Scene {
-    listeners: Vec<Listener>,
+pub(super) struct Scene {
+    pub listeners: Vec<Listener>,
     _client: Client,
-    phone: Connection,
+    pub phone: Connection,
     changed_in_pause: Arc<Mutex<Option<Connection>>>,
 }
 
 impl Scene {
-    async fn new() -> (Self, Connection) {
+    pub async fn new() -> (Self, Connection) {
         let changed_in_pause = Arc::new(Mutex::new(None::<Connection>));
         let in_pause = changed_in_pause.clone();
         let save = move || {
@@ -37,7 +37,7 @@ impl Scene {
         (Self { listeners: vec![listener], _client: client, phone, changed_in_pause }, connection)
     }
 
-    fn deploy(&mut self) -> Connection {
+    pub fn deploy(&mut self) -> Connection {
         self.listeners.push(listen(self.listeners[0].local_addr()));
         self.listeners.last().unwrap().try_accept().unwrap().unwrap()
     }
@@ -108,7 +108,6 @@ async fn a_stream_in_the_middle_of_send_last_or_send_bytes_is_reset() {
 
 #[cfg(feature = "tokio")]
 #[tokio::test]
-#[should_panic(expected = "bytes were repeated")]
 async fn a_stream_in_the_middle_of_tokios_write_all_repeats_nothing() {
     use tokio::io::AsyncWriteExt;
     let read =

@@ -89,7 +89,7 @@ async fn pieces_are_joined_in_order_whatever_part_of_them_is_taken() {
     let mut pieces = &mut pieces[..];
     assert_eq!(send.send_vectored(&[]).await, Ok(0));
     while !pieces.is_empty() {
-        let taken = patiently(send.write_vectored(pieces)).await.unwrap();
+        let taken = patiently(AsyncWriteExt::write_vectored(&mut send, pieces)).await.unwrap();
         IoSlice::advance_slices(&mut pieces, taken);
     }
     patiently(send.send_last(data[200_000..200_007].chain(&data[200_007..]))).await.unwrap();

@@ -54,7 +54,7 @@ async fn data_after_an_empty_send_leaves_on_a_silent_connection() {
     send.send_all(&[0]).await.unwrap();
     let mut recv = patiently(client.accept_uni()).await.unwrap();
     for round in 0..20 {
-        assert_eq!(patiently(recv.read_u8()).await.unwrap(), round);
+        assert_eq!(patiently(AsyncReadExt::read_u8(&mut recv)).await.unwrap(), round);
         assert_eq!(patiently(send.send(&[])).await, Ok(0));
         tokio::time::sleep(Duration::from_millis(3 * u64::from(round))).await;
         send.send_all(&[round + 1]).await.unwrap();
@@ -98,7 +98,7 @@ async fn a_reader_that_always_has_data_lets_other_tasks_run() {
     let mut recv = server.accept_uni().await.unwrap();
     let other = tokio::spawn(async {});
     while !other.is_finished() {
-        recv.read_u8().await.expect("the other task has not had a turn in 1,000 reads");
+        AsyncReadExt::read_u8(&mut recv).await.expect("the other task has not had a turn in 1,000 reads");
     }
 }
 
@@ -112,7 +112,7 @@ async fn reset_and_stop_carry_their_codes() {
     server_send.reset(7);
     server_recv.stop(8);
     assert_eq!(patiently(client_recv.recv()).await, Err(ReadError::Reset(7)));
-    let again = client_recv.read_u8().await.unwrap_err();
+    let again = AsyncReadExt::read_u8(&mut client_recv).await.unwrap_err();
     assert_eq!(again.downcast::<ReadError>().unwrap(), ReadError::Reset(7));
     assert_eq!(patiently(client_send.delivered()).await, Err(SendError::Stopped(8)));
     assert_eq!(patiently(server_send.delivered()).await, Err(SendError::Reset(7)));

@@ -3,8 +3,9 @@
 use super::Gate;
 use super::gathered::Gathered;
 use super::record::{self, News, StreamRecord};
+use super::unsaved::{Half, Unsaved};
 use crate::handles::inbox::{Contents, Inbox};
-use crate::handles::shared::{Halves, Shared};
+use crate::handles::shared::{Halves, Hold, Shared};
 use crate::sync::lock;
 use crate::{
     ConnectionError, ConnectionRef, Direction, Endpoint, Member, ReadError, SendError, Side, StreamId, StreamWriter,
@@ -38,6 +39,16 @@ struct Notes {
     restored: Vec<Halves>,
     /// For the streams that a predecessor had finished, until they have an outcome. A `Delivered` may outlive their notes.
     endings: BTreeMap<StreamId, Ending>,
+    unsaved: Unsaved,
+    /// The gate lists it.
+    is_doubtful: bool,
+}
+
+impl Notes {
+    /// Whether a new task could not know how much the stream has taken.
+    fn is_cut(&self, stream: StreamId, note: &Note) -> bool {
+        note.is_amid_send_all || self.unsaved.has(stream, Half::Sending)
+    }
 }
 
 #[derive(Default)]
@@ -111,13 +122,21 @@ impl Carried {
 
     /// A restored member that nobody has claimed goes too.
     pub fn on_sender_dropped(&self, stream: StreamId) {
+        lock(&self.notes).unsaved.clear(stream, Half::Sending);
         drop(self.update(stream, |note| {
             note.holds_sender = false;
             note.member.take()
         }));
     }
 
+    /// Nothing can be repeated or left out after the FIN.
+    pub fn on_finished(&self, connection: &ConnectionRef, stream: StreamId) {
+        lock(&self.notes).unsaved.clear(stream, Half::Sending);
+        self.on_changed(connection);
+    }
+
     pub fn on_receiver_dropped(&self, stream: StreamId) {
+        lock(&self.notes).unsaved.clear(stream, Half::Receiving);
         self.update(stream, |note| note.holds_receiver = false);
     }
 
@@ -156,8 +175,35 @@ impl Carried {
         self.on_changed(connection);
     }
 
-    pub(super) fn set_amid_send_all(&self, stream: StreamId, is_amid: bool) {
+    pub(super) fn set_amid_send_all(&self, hold: &Arc<Hold>, stream: StreamId, is_amid: bool) {
         self.update(stream, |note| note.is_amid_send_all = is_amid);
+        self.on_doubt(hold);
+    }
+
+    /// A call through `AsyncRead` or `AsyncWrite` has moved bytes, or else must wait.
+    #[cfg(feature = "tokio")]
+    pub fn on_polled(&self, hold: &Arc<Hold>, stream: StreamId, half: Half, has_moved: bool) {
+        lock(&self.notes).unsaved.on_polled(stream, half, has_moved);
+        if has_moved {
+            self.on_doubt(hold);
+        }
+    }
+
+    fn on_doubt(&self, hold: &Arc<Hold>) {
+        if !std::mem::replace(&mut lock(&self.notes).is_doubtful, true) {
+            self.gate.add_doubtful(hold);
+        }
+        self.on_changed(&hold.connection);
+    }
+
+    pub(super) fn reset_cut_streams(&self, hold: &Hold) {
+        let notes = lock(&self.notes);
+        let cut = Vec::from_iter(notes.streams.iter().filter(|&(&id, note)| notes.is_cut(id, note)).map(|it| *it.0));
+        drop(notes);
+        for stream in cut {
+            warn_of_cut(stream);
+            _ = hold.connection.reset(stream, hold.established().dropped_code);
+        }
     }
 
     pub fn on_joined(&self, stream: StreamId, group: u64) {
@@ -181,9 +227,10 @@ impl Carried {
         }
     }
 
-    pub(super) fn set_saved(&self, stream: Option<StreamId>, bytes: Bytes) {
-        match stream {
-            Some(stream) => _ = self.update(stream, |note| note.saved = bytes),
+    pub(super) fn set_saved(&self, through: Option<(StreamId, Half)>, bytes: Bytes) {
+        lock(&self.notes).unsaved.on_saved(through);
+        match through {
+            Some((stream, _)) => _ = self.update(stream, |note| note.saved = bytes),
             None => lock(&self.notes).saved = bytes,
         }
     }
@@ -212,10 +259,18 @@ impl Carried {
         let version = self.gate.succession.version();
         record::put_head(out, version, &notes.saved, &News { silent_since, path_changes, datagrams, outcomes });
         for (&id, note @ &Note { is_sending, is_reading, group, .. }) in &notes.streams {
-            let (saved, is_cut) = (note.saved.clone(), note.is_amid_send_all);
-            let (inbox, attached) = note.contents(inboxes.get(&id), version);
+            let (saved, is_cut) = (note.saved.clone(), notes.is_cut(id, note));
+            let is_read_cut = notes.unsaved.has(id, Half::Receiving);
+            // Every version takes this for a reader that has failed.
+            let (inbox, attached) = if is_read_cut {
+                let code = shared.established.get().map_or(0, |it| it.dropped_code);
+                (Contents { end: Some(Err(ReadError::Reset(code))), ..Contents::default() }, Vec::new())
+            } else {
+                note.contents(inboxes.get(&id), version)
+            };
+            let is_reading = is_reading && !is_read_cut;
             let send_end = note.send_end.as_deref().cloned();
-            StreamRecord { id, is_reading, is_sending, group, saved, inbox, is_cut, send_end, attached }
+            StreamRecord { id, is_reading, is_sending, group, saved, inbox, is_cut, send_end, attached, is_read_cut }
                 .put(out, version);
         }
     }
@@ -224,8 +279,10 @@ impl Carried {
     pub fn restore(&self, shared: &Shared, turn: &mut Turn<'_>, record: &[u8]) -> Option<Inboxes> {
         self.restore_with(shared, &turn.handle(), turn.config().stream_window, None, record, |stream| {
             if stream.is_cut {
-                tracing::warn!(stream = %stream.id, "a take-over came in the middle of a call that sends in parts, so the stream is reset");
                 turn.reset(stream.id, turn.config().dropped_code);
+            }
+            if stream.is_read_cut {
+                turn.stop(stream.id, turn.config().dropped_code);
             }
             let mut writer = if stream.is_sending { turn.writer(stream.id) } else { Err(SendError::NotOpen) };
             let member = stream.group.map(|name| match &mut writer {
@@ -269,6 +326,9 @@ impl Carried {
         state.datagrams.restore(news.datagrams, news.outcomes);
         drop(state);
         for stream in streams {
+            if stream.is_cut || stream.is_read_cut {
+                warn_of_cut(stream.id);
+            }
             let (writer, member) = sending_half(&stream);
             let StreamRecord { id, is_reading, is_sending, group, saved, mut inbox, send_end, attached, .. } = stream;
             let writer = match (writer, &send_end) {
@@ -309,4 +369,8 @@ impl Carried {
         *lock(&self.notes) = notes;
         Some(inboxes)
     }
+}
+
+fn warn_of_cut(stream: StreamId) {
+    tracing::warn!(%stream, "a take-over came during a call that moves bytes in parts, or before the `save` after it, so the stream fails");
 }

@@ -3,6 +3,7 @@
 //! Their peers were told that their bytes had arrived, so somebody must be able to read those (P1). No worker has such
 //! a connection any more, so it passes with the listener's bytes.
 
+use super::gate::push_pruning;
 use super::{Carried, Gate, record};
 use crate::handles::Connection;
 use crate::handles::shared::{Established, Shared};
@@ -25,13 +26,8 @@ struct Entry {
 
 impl EndedConnections {
     pub fn add(&self, shared: &Arc<Shared>) {
-        let mut all = lock(&self.0);
-        if all.len() == all.capacity() {
-            all.retain(|it| it.shared.strong_count() > 0);
-            let held = all.len();
-            all.reserve(held);
-        }
-        all.push(Entry { shared: Arc::downgrade(shared), attachment: None });
+        let entry = Entry { shared: Arc::downgrade(shared), attachment: None };
+        push_pruning(&mut lock(&self.0), entry, |it| it.shared.strong_count() > 0);
     }
 }
 

@@ -2,6 +2,8 @@
 
 use super::ended::EndedConnections;
 use super::gathered::Gatherings;
+use super::unsaved::TaskPoll;
+use crate::handles::shared::Hold;
 use crate::succession::Succession;
 use crate::sync::lock;
 use moorline_core::take_over::STEP_MAX;
@@ -9,7 +11,7 @@ use pin_project_lite::pin_project;
 use std::fmt;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
@@ -22,6 +24,8 @@ pub(in crate::handles) struct Gate {
     waiting: Mutex<Vec<Waker>>,
     pub ended: EndedConnections,
     pub(super) gatherings: Gatherings,
+    /// The connections that have had a sending half at a place that its task could not tell.
+    doubtful: Mutex<Vec<Weak<Hold>>>,
     pub succession: Arc<Succession>,
 }
 
@@ -42,6 +46,15 @@ impl Gate {
         while self.state.load(SeqCst) != PAUSED && began.elapsed() < STEP_MAX {
             std::thread::sleep(Duration::from_micros(50));
         }
+        // A successor of version 1 cannot be asked to, so it is done here, although the take-over may still fail.
+        if self.succession.version() == 1 && began.elapsed() < STEP_MAX {
+            let doubtful = Vec::from_iter(lock(&self.doubtful).iter().filter_map(Weak::upgrade));
+            doubtful.iter().for_each(|hold| hold.carried().into_iter().for_each(|it| it.reset_cut_streams(hold)));
+        }
+    }
+
+    pub(super) fn add_doubtful(&self, hold: &Arc<Hold>) {
+        push_pruning(&mut lock(&self.doubtful), Arc::downgrade(hold), |it| it.strong_count() > 0);
     }
 
     pub fn resume(&self) {
@@ -58,12 +71,23 @@ impl Gate {
                 return None;
             }
         }
+        TaskPoll::on_edge();
         Some(Inside(self))
     }
 }
 
+/// Adds an item. Those that are gone are taken out only when the list is full, so each costs a constant.
+pub(super) fn push_pruning<T>(all: &mut Vec<T>, item: T, is_held: impl FnMut(&T) -> bool) {
+    if all.len() == all.capacity() {
+        all.retain(is_held);
+        all.reserve(all.len());
+    }
+    all.push(item);
+}
+
 impl Drop for Inside<'_> {
     fn drop(&mut self) {
+        TaskPoll::on_edge();
         self.0.state.fetch_sub(1, SeqCst);
     }
 }

@@ -9,11 +9,13 @@ mod ended;
 mod gate;
 mod gathered;
 mod record;
+mod unsaved;
 
 pub(super) use carried::Carried;
 pub(super) use ended::restore as restore_ended;
 pub(super) use gate::Gate;
 pub use gate::Pausable;
+pub(super) use unsaved::Half;
 
 use super::shared::Hold;
 use super::{Connection, Listener, RecvStream, SendStream};
@@ -28,6 +30,9 @@ impl Listener {
     /// Wrap everything that reads, sends, publishes or saves. At each `await`, the saved bytes must say how to go on from
     /// what has been read and sent so far, so await only calls that are cancel-safe. A take-over holds up every peer
     /// until running polls return, so never block in one.
+    ///
+    /// tokio's `write_all`, `read_exact`, `copy` and the like keep their progress to themselves. A half of a stream that has
+    /// moved bytes for one of them fails in the successor, unless [`SendStream::save`] or [`RecvStream::save`] came after.
     pub fn pausable<F: Future>(&self, future: F) -> Pausable<F> {
         Pausable::new(self.gate.as_ref(), future)
     }
@@ -64,9 +69,10 @@ impl Connection {
 }
 
 impl SendStream {
-    /// [`Connection::save`] for one stream. Its two halves share the bytes.
+    /// [`Connection::save`] for one stream. Its two halves share the bytes. What a `BufWriter` or a codec still holds
+    /// has not been sent, so flush it first.
     pub fn save(&self, bytes: impl Into<Bytes>) {
-        self.hold.save(Some(self.id()), bytes);
+        self.hold.save(Some((self.id(), Half::Sending)), bytes);
     }
 
     /// [`Connection::saved`] for one stream.
@@ -76,9 +82,10 @@ impl SendStream {
 }
 
 impl RecvStream {
-    /// [`Connection::save`] for one stream. Its two halves share the bytes.
+    /// [`Connection::save`] for one stream. Its two halves share the bytes. What a `BufReader` or a codec has read
+    /// ahead counts as read, so save that too.
     pub fn save(&self, bytes: impl Into<Bytes>) {
-        self.hold.save(Some(self.id()), bytes);
+        self.hold.save(Some((self.id(), Half::Receiving)), bytes);
     }
 
     /// [`Connection::saved`] for one stream.
@@ -97,8 +104,7 @@ impl AmidSendAll {
 
     fn set(&self, is_amid: bool) {
         if let Some(carried) = self.0.carried() {
-            carried.set_amid_send_all(self.1, is_amid);
-            carried.on_changed(&self.0.connection);
+            carried.set_amid_send_all(&self.0, self.1, is_amid);
         }
     }
 }
@@ -120,9 +126,9 @@ impl Hold {
         read
     }
 
-    fn save(&self, stream: Option<StreamId>, bytes: impl Into<Bytes>) {
+    fn save(&self, through: Option<(StreamId, Half)>, bytes: impl Into<Bytes>) {
         if let Some(carried) = self.carried() {
-            carried.set_saved(stream, bytes.into());
+            carried.set_saved(through, bytes.into());
             carried.on_changed(&self.connection);
         }
     }

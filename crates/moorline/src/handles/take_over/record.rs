@@ -6,8 +6,9 @@
 //!
 //! From version 2 of a take-over it begins with `hnd2`. The application's bytes are followed by *bytes* of notes, in the
 //! core's forms: since when the peer is silent, the unread changes of path, the unread datagrams, and their unread outcomes.
-//! Each stream ends with *bytes* of notes too: whether a `send_all` was under way (1), the sending half's outcome,
-//! and as *bytes* the numbers (4 each) of the attachments that come before the unread bytes, and whose credit is paid.
+//! Each stream ends with *bytes* of notes too: whether the sending half must be reset (1), its outcome,
+//! as *bytes* the numbers (4 each) of the attachments that come before the unread bytes, and whose credit is paid, and
+//! whether the receiving half must be stopped (1, or nothing for no).
 //! A reader ignores what follows the notes that it knows.
 //!
 //! A listener's is `hnd1`, the application's *bytes*, and for each connection that has ended: the core's *bytes*, and
@@ -38,10 +39,12 @@ pub(super) struct StreamRecord {
     pub group: Option<u64>,
     pub saved: Bytes,
     pub inbox: Contents,
-    /// It has taken a part of a `send_all`, and its task cannot know which.
+    /// Its task cannot know how much it has sent.
     pub is_cut: bool,
     pub send_end: Option<Result<(), SendError>>,
     pub attached: Vec<u32>,
+    /// The same for how much it has read.
+    pub is_read_cut: bool,
 }
 
 /// What waits for the application, besides its streams.
@@ -110,6 +113,7 @@ impl StreamRecord {
                 out.put_u8(self.is_cut.into());
                 self.send_end.clone().map(Result::err).put(out);
                 moorline_core::take_over::put_bytes(out, |out| self.attached.iter().for_each(|&it| out.put_u32(it)));
+                out.put_u8(self.is_read_cut.into());
             });
         }
     }
@@ -128,14 +132,15 @@ impl StreamRecord {
         let (saved, unread) = (Bytes::copy_from_slice(take_bytes(from)?), take_bytes(from)?.to_vec());
         let (is_reading, is_sending) = (flags & IS_READING != 0, flags & IS_SENDING != 0);
         let inbox = (prepaid as usize <= unread.len()).then_some(Contents { unread, owed, prepaid, end })?;
-        let (mut is_cut, mut send_end, mut attached) = (false, None, Vec::new());
+        let (mut is_cut, mut send_end, mut attached, mut is_read_cut) = (false, None, Vec::new(), false);
         if version > 1 {
             let notes = &mut take_bytes(from)?;
             is_cut = notes.try_get_u8().ok()? != 0;
             send_end = <Option<Option<SendError>> as Portable>::take(notes)?.map(|error| error.map_or(Ok(()), Err));
             attached.extend(take_bytes(notes)?.as_chunks().0.iter().map(|&number| u32::from_be_bytes(number)));
+            is_read_cut = notes.try_get_u8().is_ok_and(|it| it != 0);
         }
-        Some(Self { id, is_reading, is_sending, group, saved, inbox, is_cut, send_end, attached })
+        Some(Self { id, is_reading, is_sending, group, saved, inbox, is_cut, send_end, attached, is_read_cut })
     }
 }
 
@@ -216,6 +221,7 @@ mod tests {
             is_cut: false,
             send_end: None,
             attached: Vec::new(),
+            is_read_cut: false,
         };
         assert_eq!((&saved[..], &streams[0]), (&b"hi"[..], &first));
         assert_eq!((streams[1].is_reading, &streams[1].inbox.end), (false, &Some(Err(ReadError::Reset(5)))));

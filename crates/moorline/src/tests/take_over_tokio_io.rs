@@ -1,0 +1,177 @@
+//! A take-over while tokio's adapters have a stream.
+
+use super::loopback::{patiently, pattern, poll_once};
+use super::take_over_handles::Scene;
+use crate::*;
+use std::pin::pin;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, BufWriter};
+use tokio_stream::StreamExt;
+use tokio_util::codec::{FramedRead, LinesCodec};
+
+fn code() -> u64 {
+    TransportConfig::default().dropped_code
+}
+
+/// A stream at both ends, whose first bytes wait in the server's inbox.
+async fn stream(scene: &Scene, connection: &Connection, first: &[u8]) -> [(SendStream, RecvStream); 2] {
+    let mut phone = scene.phone.open_bi().await.unwrap();
+    phone.0.send_all(first).await.unwrap();
+    [phone, patiently(connection.accept_bi()).await.unwrap()]
+}
+
+/// Has `read` take the start of a message and wait for more. Both ends must then hear of the take-over.
+async fn fails_at_both_ends(read: impl AsyncFnOnce(&mut RecvStream)) {
+    let (mut scene, connection) = Scene::new().await;
+    let [(mut upload, _answer), (_send, mut recv)] = stream(&scene, &connection, b"half").await;
+    let mut reading = pin!(connection.pausable(read(&mut recv)));
+    assert!(poll_once(&mut reading).is_pending());
+
+    let _between = scene.deploy();
+    let (_send, mut recv) = scene.deploy().accept_bi().await.unwrap();
+    _ = upload.send(b" a message\n").await;
+    assert_eq!(patiently(upload.delivered()).await, Err(SendError::Stopped(code())));
+    assert_eq!(patiently(recv.recv()).await, Err(ReadError::Reset(code())));
+}
+
+#[tokio::test]
+async fn a_reader_that_keeps_bytes_to_itself_leaves_no_hole() {
+    fails_at_both_ends(async |recv| _ = recv.read_exact(&mut [0; 15]).await).await;
+    fails_at_both_ends(async |recv| _ = recv.read_u64().await).await;
+    fails_at_both_ends(async |recv| _ = recv.read_to_end(&mut Vec::new()).await).await;
+    fails_at_both_ends(async |recv| _ = BufReader::new(recv).read_line(&mut String::new()).await).await;
+    fails_at_both_ends(async |recv| _ = FramedRead::new(recv, LinesCodec::new()).next().await).await;
+    // It waits for its writer, and so not in any call of ours.
+    let (mut narrow, _other_end) = tokio::io::duplex(1);
+    fails_at_both_ends(async |recv| _ = tokio::io::copy(recv, &mut narrow).await).await;
+}
+
+/// Has `write` start a long answer, and `meanwhile` run beside it. Both ends must then hear of the take-over.
+async fn is_reset(write: impl AsyncFnOnce(&mut SendStream, &[u8]), meanwhile: impl FnOnce(&Connection, &RecvStream)) {
+    let ((mut scene, connection), bytes) = (Scene::new().await, pattern(4_000_000));
+    let [(_upload, mut answer), (mut send, recv)] = stream(&scene, &connection, b"?").await;
+    let mut writing = pin!(connection.pausable(write(&mut send, &bytes)));
+    tokio::select! {
+        () = &mut writing => panic!("the phone has no credit for all of it"),
+        first = patiently(answer.recv()) => assert!(first.unwrap().is_some()),
+    }
+    meanwhile(&connection, &recv);
+
+    let (mut send, _recv) = scene.deploy().accept_bi().await.unwrap();
+    assert_eq!(poll_once(&mut pin!(send.send(b"again"))), std::task::Poll::Ready(Err(SendError::Reset(code()))));
+    assert_eq!(patiently(answer.received_reset()).await, Ok(Some(code())));
+}
+
+#[tokio::test]
+async fn a_writer_that_keeps_its_place_to_itself_repeats_nothing() {
+    is_reset(async |send, mut bytes| _ = tokio::io::copy(&mut bytes, send).await, |_, _| {}).await;
+    is_reset(async |send, mut bytes| _ = send.write_all_buf(&mut bytes).await, |_, _| {}).await;
+    let buffered = async |send: &mut SendStream, bytes: &[u8]| {
+        let mut send = BufWriter::new(send);
+        for piece in bytes.chunks(100) {
+            send.write_all(piece).await.unwrap();
+        }
+    };
+    is_reset(buffered, |_, _| {}).await;
+}
+
+#[tokio::test]
+async fn another_tasks_save_does_not_answer_for_a_call_that_is_under_way() {
+    let save = |connection: &Connection, recv: &RecvStream| {
+        connection.save("other");
+        recv.save("other");
+    };
+    is_reset(async |send, bytes| _ = send.write_all(bytes).await, save).await;
+}
+
+#[tokio::test]
+async fn nor_does_a_save_in_the_same_poll_once_the_call_has_had_to_wait() {
+    let (mut scene, connection) = Scene::new().await;
+    let [_phone, (send, mut recv)] = stream(&scene, &connection, b"half").await;
+    let mut message = [0; 15];
+    let mut both = pin!(
+        connection
+            .pausable(async { tokio::join!(biased; recv.read_exact(&mut message), async { send.save("other") }) })
+    );
+    assert!(poll_once(&mut both).is_pending());
+    let (_send, mut recv) = scene.deploy().accept_bi().await.unwrap();
+    assert_eq!(recv.try_recv(), std::task::Poll::Ready(Err(ReadError::Reset(code()))));
+}
+
+/// Has `step` read two bytes and send two, after which the stream must go on in both directions.
+async fn goes_on(step: impl AsyncFnOnce(&Connection, &mut SendStream, &mut RecvStream)) {
+    let (mut scene, connection) = Scene::new().await;
+    let [(mut upload, mut answer), (mut send, mut recv)] = stream(&scene, &connection, b"abcd").await;
+    patiently(connection.pausable(step(&connection, &mut send, &mut recv))).await;
+
+    let (mut send, mut recv) = scene.deploy().accept_bi().await.unwrap();
+    upload.finish().unwrap();
+    assert_eq!(patiently(recv.recv_to_end(9)).await.unwrap(), b"cd");
+    _ = send.finish();
+    assert_eq!(patiently(answer.recv_to_end(9)).await.unwrap(), b"xy");
+}
+
+async fn exchange(send: &mut SendStream, recv: &mut RecvStream) {
+    recv.read_exact(&mut [0; 2]).await.unwrap();
+    send.write_all(b"xy").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_stream_that_was_saved_after_an_adapters_call_goes_on() {
+    goes_on(async |_, send, recv| {
+        exchange(send, recv).await;
+        tokio::task::yield_now().await;
+        send.save("");
+        recv.save("");
+    })
+    .await;
+    goes_on(async |connection, send, recv| {
+        recv.read_exact(&mut [0; 2]).await.unwrap();
+        send.save("");
+        send.write_all(b"xy").await.unwrap();
+        connection.save("");
+    })
+    .await;
+    goes_on(async |_, send, recv| {
+        exchange(send, recv).await;
+        send.shutdown().await.unwrap();
+        recv.save("");
+    })
+    .await;
+}
+
+/// Its task may have no state, or keep it in the listener's bytes.
+#[tokio::test]
+async fn cancel_safe_calls_need_no_save() {
+    goes_on(async |_, send, recv| {
+        assert_eq!((recv.read(&mut [0]).await.unwrap(), recv.read_u8().await.unwrap()), (1, b'b'));
+        assert_eq!((send.write(b"x").await.unwrap(), send.write_buf(&mut &b"y"[..]).await.unwrap()), (1, 1));
+    })
+    .await;
+    goes_on(async |_, send, recv| {
+        assert_eq!((recv.read_buf(&mut &mut [0][..]).await.unwrap(), recv.read_i8().await.unwrap()), (1, b'b' as i8));
+        assert_eq!(send.write_vectored(&[b"x", b"y"].map(|it| std::io::IoSlice::new(it))).await.unwrap(), 2);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn the_predecessor_resets_such_a_stream_for_a_successor_of_version_1() {
+    let (scene, connection) = Scene::new().await;
+    let [(_upload, mut answer), (mut send, _recv)] = stream(&scene, &connection, b"?").await;
+    send.write_all(b"unsaved").await.unwrap();
+
+    let line = moorline_io::Line::dial(scene.listeners[0].local_addr()).unwrap().unwrap();
+    let later = std::time::Instant::now() + std::time::Duration::from_secs(60);
+    // A hello for one worker in version 1. The offer and each round get *ready*, except the freeze's.
+    line.send(1, &[&[0, 0, 0, 1, 0, 0, 0, 1, 0, 1]], &[], later).unwrap();
+    loop {
+        let message = line.receive(later).unwrap();
+        match (message.kind, &message.body[..]) {
+            (5, [1]) => break,
+            (2 | 5, _) => line.send(3, &[], &[], later).unwrap(),
+            _ => {}
+        }
+    }
+    drop(line);
+    assert_eq!(patiently(answer.received_reset()).await, Ok(Some(code())));
+}
