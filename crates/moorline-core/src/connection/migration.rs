@@ -131,6 +131,8 @@ impl Connection {
         // address had the window sent again, a run of copies would outrun congestion control.
         if previous.remote != route.remote {
             self.retransmission().abandon_before(cx.now, Level::OneRtt, in_use_from.unwrap_or(u64::MAX));
+            // An address that soon changes again carries only the first few packets.
+            self.streams.let_neglected_pass_repairs();
         }
         if in_use_from.is_none() {
             self.with_path(cx, |path, cx| path.switch_to(cx, route));

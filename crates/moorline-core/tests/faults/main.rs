@@ -6,6 +6,7 @@ mod harness;
 mod adapting;
 mod black_hole;
 mod bulk;
+mod changing_ports;
 mod clocks;
 mod closing;
 mod cores;

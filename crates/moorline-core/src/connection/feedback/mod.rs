@@ -101,6 +101,7 @@ impl Connection {
 
     /// `acked` is newest first. A stream's adjacent ranges are reported as one.
     fn on_packets_acked(&mut self, level: Level, acked: &[SentPacket]) {
+        self.streams.on_packets_acked(acked.iter().map(|packet| packet.size));
         let mut frames = acked.iter().rev().flat_map(|packet| &packet.frames).peekable();
         while let Some(&frame) = frames.next() {
             let SentFrame::Stream { stream, offset, len, mut fin } = frame else {

@@ -172,6 +172,8 @@ impl PathManager {
     }
 
     pub fn on_response(&mut self, cx: &mut PathContext<'_>, token: u64) -> Option<Validated> {
+        // It may be from an address that the client has left since. Either way, padded responses get through.
+        self.change.iter_mut().flat_map(|change| &mut change.unproved_since).for_each(|since| *since = cx.now);
         let validation = self.validation()?;
         let answered = validation.challenges.iter().find(|challenge| challenge.token == token)?;
         let (rtt, padded) = (cx.now - answered.sent, answered.padded);
@@ -253,7 +255,7 @@ impl PathManager {
         }
     }
 
-    /// Since when a server's client has been at no address that has answered.
+    /// Since when a server's client has been at no address that has answered, and no response has come from any.
     #[inline]
     pub fn unproved_since(&self) -> Option<Instant> {
         self.change.as_ref()?.unproved_since

@@ -38,8 +38,10 @@ impl Streams {
         let (unsent, lost) = (self.totals.unsent, self.lost());
         // Headers take a part of the window too. Uncounted, they would use up what is kept for messages.
         let free = room.free - room.free / HEADER_SHARE;
-        // Messages may pass retransmissions, and so need no room behind them.
-        let passing = if lost > 0 { (free + room.beyond).min(unsent + self.send_queue.passing_left()) } else { 0 };
+        // Messages may pass retransmissions, and so need no room behind them, or behind what a larger window accepted.
+        let queue = &self.send_queue;
+        let passable = || (free + room.beyond).saturating_sub(queue.passing()).min(queue.passing_left());
+        let passing = if lost > 0 { unsent + passable() } else { 0 };
         let for_messages = (free + room.beyond).saturating_sub(lost).max(passing);
         let in_budget =
             self.send_max_kib.map_or(u64::MAX, |kib| (u64::from(kib.get()) << 10).saturating_sub(room.in_flight));

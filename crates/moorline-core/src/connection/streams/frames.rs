@@ -189,8 +189,8 @@ impl Streams {
             !send.has_lost_data()
         });
         self.send_queue.earn_passing((lost - self.totals.lost) as usize);
-        if self.totals.lost < lost {
-            self.priorities.on_repaired(position);
+        if self.totals.lost < lost && self.priorities.on_repaired(position) {
+            self.let_neglected_pass_repairs();
         }
         fitted
     }

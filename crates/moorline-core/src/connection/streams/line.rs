@@ -235,6 +235,25 @@ impl Streams {
         }
     }
 
+    /// Retransmissions can take the path for minutes, as when the window has collapsed or they are lost in their turn.
+    /// So now and then the stream that has waited longest passes them, with bytes that it has accepted or may now accept.
+    #[cold]
+    pub fn let_neglected_pass_repairs(&mut self) {
+        if self.lost() <= SMALL_WRITE_MAX {
+            return;
+        }
+        let is_owed = |send: &SendHalf| send.unsent() > 0 || send.waiting_size().is_some();
+        let owed = self.table.streams().iter().filter(|it| !it.send.has_lost_data() && is_owed(&it.send));
+        match owed.max_by_key(|stream| self.growth.now_ms.wrapping_sub(stream.waiting_since)) {
+            Some(Stream { id, send, .. }) if send.unsent() > 0 => self.send_queue.let_pass(*id),
+            Some(Stream { id, send, .. }) => {
+                let grant = Grant { len: SMALL_WRITE_MAX.min(send.credit()), size: Size::Message };
+                self.priorities.turns_mut().give(*id, send.priority(), grant, send.polls());
+            }
+            None => {}
+        }
+    }
+
     /// What a send of `len` bytes that was cut short waits as. A stream that follows its turn with more than a message
     /// writes bulk data, however small the pieces.
     pub(super) fn size_awaited(&self, position: usize, len: u64) -> Size {

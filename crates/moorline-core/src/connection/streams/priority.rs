@@ -81,6 +81,7 @@ pub(super) struct Priorities {
     /// Events ignore priority.
     pub next_to_tell: Cursor,
     turns_given: u8,
+    repairs: u8,
     /// The bytes that have gone ahead of the line since its lowest priority last had a turn.
     passed: u16,
     /// No stream's priority is outside these.
@@ -148,10 +149,10 @@ impl Priorities {
         self.lessen_contention(|contention| contention.turns = Turns::default());
     }
 
-    /// Follows a change to a sending half that has `accepted` so many bytes. Returns whether it has a turn for bulk data.
-    pub fn on_change(&mut self, stream: StreamId, accepted: u64, is_in_line: bool, now_ms: u32) -> bool {
+    /// Follows a change to a sending half that has `accepted` so many bytes. Returns what it has a turn for, if anything.
+    pub fn on_change(&mut self, stream: StreamId, accepted: u64, is_in_line: bool, now_ms: u32) -> Option<Size> {
         let turn = self.contention.as_mut().and_then(|it| it.turns.on_change(stream, accepted, is_in_line, now_ms));
-        turn.is_some_and(|turn| turn.size == Size::Bulk && turn.len > 0)
+        turn.filter(|turn| turn.len > 0).map(|turn| turn.size)
     }
 
     pub fn on_line_passed(&mut self, len: u64) {
@@ -295,11 +296,15 @@ impl Priorities {
 
     /// The position of the stream whose lost bytes leave next. Those of one priority take turns, a packet each.
     pub fn next_to_repair(&self, table: &Table) -> Option<usize> {
-        self.first_by_priority(table, table.filed_under(Interest::Retransmission, self.next_to_repair.get()), |_| 0)
+        let mut repairing = table.filed_under(Interest::Retransmission, self.next_to_repair.get());
+        if self.repairs == FAIR_SHARE - 1 { repairing.next() } else { self.first_by_priority(table, repairing, |_| 0) }
     }
 
-    pub fn on_repaired(&mut self, position: usize) {
+    /// Returns whether the streams that have nothing to repair are owed their share.
+    pub fn on_repaired(&mut self, position: usize) -> bool {
         self.next_to_repair.pass(position);
+        self.repairs = (self.repairs + 1) % FAIR_SHARE;
+        self.repairs == 0
     }
 
     /// The first of the `positions` that has their highest priority. Below the connection's highest, `rank` breaks ties.

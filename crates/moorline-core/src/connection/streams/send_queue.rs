@@ -94,6 +94,24 @@ impl SendQueue {
         self.has_passers()
     }
 
+    /// Up to a message's worth of the stream's bytes go ahead of retransmissions.
+    pub fn let_pass(&mut self, stream: StreamId) {
+        let waiting = usize::from(self.passers)..self.runs.len();
+        let len_max = self.passing_left().min(super::SMALL_WRITE_MAX) as usize;
+        let Some(at) = waiting.into_iter().find(|&at| self.runs[at].id() == stream && len_max > 0) else { return };
+        let len = self.runs[at].value().min(len_max);
+        match self.runs[at].value() - len {
+            0 => _ = self.runs.remove(at),
+            rest => self.runs[at] = Tagged::new(stream, rest),
+        }
+        self.push(stream, len, true, true);
+    }
+
+    /// The bytes that have passed others, and have yet to leave.
+    pub fn passing(&self) -> u64 {
+        self.runs[..self.passers.into()].iter().map(|run| run.value() as u64).sum()
+    }
+
     /// `len` bytes have left in their turn.
     pub fn earn_passing(&mut self, len: usize) {
         self.passing_left = usize::from(PASSING_MAX).min(usize::from(self.passing_left) + len / 8) as u16;

@@ -2,6 +2,7 @@
 
 use super::Streams;
 use super::send::SendHalf;
+use crate::wire::DATAGRAM_SIZE_MIN;
 use crate::{Instant, StreamId};
 
 /// Fewer losses may be bad luck.
@@ -35,6 +36,14 @@ impl Streams {
             let stuck =
                 self.priorities.stuck_mut().get_or_insert(Stuck { stream: stream.id, offset, since_ms, losses: 0 });
             stuck.losses = stuck.losses.saturating_add(1);
+        }
+    }
+
+    /// A path that carries a full datagram is not too narrow, whatever else keeps a stream's bytes from arriving.
+    #[inline]
+    pub fn on_packets_acked(&mut self, mut sizes: impl Iterator<Item = u16>) {
+        if self.priorities.stuck().is_some() && sizes.any(|size| usize::from(size) >= DATAGRAM_SIZE_MIN) {
+            self.priorities.end_stuck();
         }
     }
 

@@ -96,8 +96,8 @@ impl Streams {
     #[inline(always)]
     fn account_send(&mut self, position: usize, before: SendAccount) {
         let streams = self.table.streams().len();
-        let is_in_bulk_turn = (self.priorities.is_contended() || self.table.any(Interest::Admission))
-            && self.account_turn(position, &before);
+        let is_contended = self.priorities.is_contended() || self.table.any(Interest::Admission);
+        let turn = if is_contended { self.account_turn(position, &before) } else { None };
         let Stream { id, send, receive, waiting_since, .. } = self.table.stream_mut(position);
         if !before.is_waiting || send.sent() > before.sent {
             *waiting_since = self.growth.now_ms;
@@ -109,9 +109,11 @@ impl Streams {
                 let share = self.growth.window_max / streams as u32;
                 receive.start_from(self.learned_window.min(share), self.growth.now_ms);
             }
-            let outranks_repairs = self.totals.lost > 0 && send.priority() > self.priorities.lowest();
+            // A turn in the messages' room was given none behind the retransmissions.
+            let outranks_repairs =
+                self.totals.lost > 0 && (send.priority() > self.priorities.lowest() || turn == Some(Size::Message));
             // A small piece of bulk data is no message. Many streams' pieces would pass by more than a small window.
-            let is_piece = is_in_bulk_turn || send.feed_waits == Some(Size::Bulk);
+            let is_piece = turn == Some(Size::Bulk) || send.feed_waits == Some(Size::Bulk);
             let is_message = !is_piece && send.unsent() + send.backlog() <= SMALL_WRITE_MAX;
             let may_pass = outranks_repairs || is_message;
             self.send_queue.push(*id, len as usize, may_pass, self.totals.lost > 0);
@@ -124,18 +126,17 @@ impl Streams {
         self.totals.replace(before.totals, send.totals());
     }
 
-    /// Returns whether the stream has a turn for bulk data.
+    /// Returns what the stream has a turn for, if anything.
     #[inline(never)]
-    fn account_turn(&mut self, position: usize, before: &SendAccount) -> bool {
+    fn account_turn(&mut self, position: usize, before: &SendAccount) -> Option<Size> {
         let Stream { id, send, .. } = &self.table.streams()[position];
         if self.priorities.stuck().is_some_and(|stuck| stuck.stream == *id && stuck.has_moved(send)) {
             self.priorities.end_stuck();
         }
         let accepted = send.accepted().saturating_sub(before.accepted);
-        let is_in_bulk_turn =
-            self.priorities.on_change(*id, accepted, send.waiting_size().is_some(), self.growth.now_ms);
+        let turn = self.priorities.on_change(*id, accepted, send.waiting_size().is_some(), self.growth.now_ms);
         let mut others = self.table.filed_under(Interest::Admission, 0).filter(|&other| other != position);
-        if accepted > 0 && !is_in_bulk_turn && others.next().is_some() {
+        if accepted > 0 && turn != Some(Size::Bulk) && others.next().is_some() {
             self.priorities.on_line_passed(accepted);
         } else if accepted > 0
             && send.priority() > self.priorities.lowest()
@@ -144,7 +145,7 @@ impl Streams {
             // A claim can keep the lower streams from their one turn in eight. If they have that, this seldom adds up.
             self.priorities.on_line_passed(accepted / 2);
         }
-        is_in_bulk_turn
+        turn
     }
 
     #[inline(always)]
