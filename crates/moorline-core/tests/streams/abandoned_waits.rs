@@ -5,7 +5,7 @@ use crate::shares::Woken;
 use moorline_core::{BlockReason, StreamWriter};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Context, Waker};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 const WINDOW: usize = 1000;
@@ -64,4 +64,45 @@ fn a_loop_that_polls_is_reported_as_blocked_until_it_gives_up() {
     }
     world.run_for(1500 * MS);
     assert_eq!(blocked(&mut world, &server, writer.id()), None);
+}
+
+/// A hundred writers are refused once by `offer`, and never come back. Returns how long another then waits at most, in
+/// sending 100 KB. It begins by polling.
+fn longest_wait_behind_absent_writers(offer: fn(&mut StreamWriter, &[u8])) -> Micros {
+    let (mut world, _, server) = World::connected(|config| config.transport.unidirectional_streams = 200);
+    let mut writers = Vec::from_iter((0..101).map(|_| {
+        let stream = world.open(&server);
+        world.turn(&server, move |turn| turn.writer(stream)).unwrap()
+    }));
+    let mut writer = writers.pop().unwrap();
+    writers.iter_mut().for_each(|writer| offer(writer, &[0; 4000]));
+    world.run_for(10 * MS);
+    let data = [0; 100_000];
+    let (mut sent, mut sent_at, mut longest) = (writer.try_send(&data).unwrap(), world.now, 0);
+    world.run_for(MS);
+    let woken = Arc::new(Woken(true.into()));
+    while sent < data.len() {
+        world.expect(30 * SECOND, |_| woken.0.swap(false, Relaxed));
+        let waker = Waker::from(woken.clone());
+        while sent < data.len()
+            && let Poll::Ready(taken) = writer.poll_send(&mut Context::from_waker(&waker), &data[sent..])
+        {
+            (sent, sent_at, longest) = (sent + taken.unwrap(), world.now, longest.max(world.now - sent_at));
+        }
+    }
+    longest
+}
+
+#[test]
+fn a_send_that_follows_a_short_try_does_not_wait_among_the_pollers() {
+    let wait = longest_wait_behind_absent_writers(|writer, data| _ = writer.try_send(data));
+    assert!(wait < 3 * RTT, "{wait} µs");
+}
+
+#[test]
+fn a_line_of_cancelled_sends_idles_the_path_only_once() {
+    let cancel =
+        |writer: &mut StreamWriter, data: &[u8]| _ = writer.poll_send(&mut Context::from_waker(Waker::noop()), data);
+    let wait = longest_wait_behind_absent_writers(cancel);
+    assert!(wait < 250 * MS, "{wait} µs");
 }

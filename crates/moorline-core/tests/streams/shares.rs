@@ -28,6 +28,8 @@ enum Way {
     Messages(usize, u64),
     /// A task that gives up its first wait.
     Cancelled,
+    /// A task that tries one piece of this size once in this many milliseconds, and gives up if it must wait.
+    Impatient(usize, u64),
     /// A post of this size on a new stream, as often as the last has been taken.
     Requests(usize),
 }
@@ -93,6 +95,9 @@ impl Sender {
                 self.runs_at = is_sent.then_some(ms + period);
             }
             (Way::Cancelled, Some(writer)) if ms == 1500 => send_all(writer, 65_536),
+            (Way::Impatient(len, period), Some(writer)) if ms.is_multiple_of(period) => {
+                _ = writer.poll_send(&mut Context::from_waker(&waker), &ZEROS[..len]);
+            }
             (Way::Requests(len), _) => {
                 let last = self.stream;
                 self.stream = world.turn(server, move |turn| {
@@ -154,11 +159,6 @@ fn race_under(connection_window: u32, one_way: Micros, kbit: u64, ways: &[(Way, 
             }
         }
     }
-    eprintln!(
-        "DBG {kbit} {:?} {:?}",
-        &ways[..ways.len().min(3)],
-        got.iter().map(|it| it.0).take(12).collect::<Vec<_>>()
-    );
     got.into_iter().map(|it| it.0).collect()
 }
 
@@ -285,7 +285,6 @@ fn senders_that_seldom_try_all_get_turns() {
 }
 
 #[test]
-#[should_panic(expected = "idle")]
 fn loops_that_seldom_poll_leave_a_download_most_of_a_small_connection_window() {
     let [alone, beside] = [0, 4]
         .map(|count| race_under(8000, 20 * MS, 10_000, &equals(&[(1, BULK), (count, Way::Ticks(3000, 200))]))[0].bytes);
@@ -294,19 +293,33 @@ fn loops_that_seldom_poll_leave_a_download_most_of_a_small_connection_window() {
 
 /// They share a third of a small window for each poll.
 #[test]
-#[should_panic(expected = "waited")]
 fn dozens_of_loops_that_seldom_poll_each_move_within_the_bound() {
     let got = race_under(32 << 20, 2 * MS, 2000, &equals(&[(2, BULK), (60, Way::Ticks(1000, 250))]));
     assert!(got.iter().all(|it| it.longest_wait_ms < 3000), "one waited too long");
 }
 
-/// Those that have fallen behind are bulk data, and have an eighth of the path between them.
+/// Those that have fallen behind are bulk data, and have half of the path between them.
 #[test]
 #[should_panic(expected = "unevenly")]
 fn many_streams_of_small_posts_share_a_path_that_they_overfill() {
     let got = race(1000, &equals(&[(100, Way::Posts(30, 10))]));
     let bytes = || got.iter().map(|it| it.bytes);
     assert!(bytes().max().unwrap() <= 2 * bytes().min().unwrap(), "they are served unevenly");
+}
+
+#[test]
+fn many_streams_of_small_posts_all_move_on_a_path_that_they_overfill() {
+    let got = race(1000, &equals(&[(100, Way::Posts(30, 10))]));
+    assert!(got.iter().all(|it| it.longest_wait_ms < 2000), "{got:?}");
+}
+
+#[test]
+fn sends_that_are_given_up_again_and_again_leave_a_download_most_of_the_path() {
+    for (kbit, download) in [(2000, BULK), (2000, Way::Post), (20_000, BULK)] {
+        let got = race(kbit, &equals(&[(1, download), (120, Way::Impatient(4000, 700))]));
+        let bytes: usize = got.iter().map(|it| it.bytes).sum();
+        assert!(bytes as u64 > kbit * 5000 / 8 / 2 && got[0].longest_wait_ms < 700, "{bytes} in all, {:?}", got[0]);
+    }
 }
 
 /// It answers each byte with a hundred, from `on_data`, and leaves unread what it cannot answer.

@@ -18,7 +18,7 @@ const ACKED_AT_ONCE: u64 = 4800;
 /// Headers and tags are less than one byte in this many of a full packet.
 const HEADER_SHARE: u64 = 16;
 /// A smaller share of a turn would be mostly frame headers.
-const SHARE_MIN: u64 = 32;
+pub(super) const SHARE_MIN: u64 = 32;
 
 /// A whole message for a stream's backlog.
 pub(crate) struct Post<'a> {
@@ -48,20 +48,22 @@ impl Streams {
         let for_bulk = room.bulk.min(free + room.beyond / 2).min(in_budget.max(room.to_prompt)).saturating_sub(lost);
         // The peer may be waiting for these very bytes before it gives more, and a trickle would not use them up.
         let is_trickle = self.totals.unacknowledged < self.credit_kept_back.into();
-        let kept_back = if is_trickle { 0 } else { self.credit_kept_back.into() };
+        let (turns, parked_max) = (self.priorities.turns(), self.parked_max(room).max(1));
+        let parked = turns.map_or(0, Turns::parked).min(parked_max);
+        // Parked turns wait within that credit. Beside it, too little might be used for the peer ever to give more.
+        let kept_back = if is_trickle { 0 } else { u64::from(self.credit_kept_back).saturating_sub(parked) };
         let bulk = self.send_limit.saturating_sub(kept_back).min(self.sent + for_bulk);
         let (claimed, claim_priority) = self.priorities.claimed();
         let unclaimable = bulk.min(self.sent + ACKED_AT_ONCE.saturating_sub(room.in_flight).max(room.to_prompt));
         let message = self.send_limit.min(self.sent + for_messages);
-        let (turns, parked_max) = (self.priorities.turns(), self.parked_max(room));
         let (held, held_from_messages) = turns.map_or((0, 0), |turns| turns.held(parked_max));
-        let parking = parked_max.saturating_sub(turns.map_or(0, Turns::parked));
+        let parking = parked_max - parked;
         let ceiling = Ceiling {
             message,
             held,
             held_from_messages,
             parked_max,
-            parking: if parking >= SMALL_WRITE_MAX.min(parked_max) { parking } else { 0 },
+            parking: if parking >= SMALL_WRITE_MAX.min(parked_max.div_ceil(3)) { parking } else { 0 },
             is_line_overdue: self.priorities.is_line_overdue() && !room.is_draining(),
             // A claimant shares the messages' room, which is all there is just after the window has shrunk.
             bulk: bulk + claimed.min((message - bulk).min(room.beyond) / 2),
@@ -74,14 +76,20 @@ impl Streams {
         self.priorities.sharing().map_or(ceiling, |sharing| self.shared_out(ceiling, sharing, in_budget))
     }
 
-    /// A third of what bulk data may have in flight.
+    /// A third of what bulk data may have in flight. Of the credit it is a quarter, like what is kept back.
     #[inline]
     pub(super) fn parked_max(&self, room: Room) -> u64 {
         let kept_back = u64::from(self.credit_kept_back);
         let credit =
             if kept_back < CREDIT_KEPT_BACK_MAX { 4 * kept_back } else { self.send_limit - self.sent + room.in_flight };
         let budget = self.send_max_kib.map_or(u64::MAX, |kib| u64::from(kib.get()) << 10);
-        ((room.free.min(room.bulk) + room.in_flight).min(credit).min(budget) / 3).max(1)
+        ((room.free.min(room.bulk) + room.in_flight).min(budget) / 3).min(credit / 4)
+    }
+
+    /// The room that is kept for streams which are not there, if any streams have turns.
+    #[inline]
+    pub fn parked(&self) -> Option<u64> {
+        self.priorities.turns().map(Turns::parked)
     }
 
     /// Gives each stream its share of the room, whatever earlier turns have left unsent. If that is small, or
@@ -247,16 +255,18 @@ impl Streams {
 
     /// Offers other threads what they may send now: nothing, if there is no `room`.
     pub fn publish(&mut self, room: Option<Room>) {
+        let mut lacks_parking = false;
         match room {
             Some(room) => {
                 let ceiling = self.ceiling(room);
+                lacks_parking = ceiling.parking == 0;
                 self.allowance.publish(ceiling);
                 self.publish_turns(ceiling);
             }
             None => self.allowance.reclaim(),
         }
         // Any other wait ends by itself.
-        if self.totals.out_of_credit > 0 || (self.sent == self.send_limit && self.has_waiting()) {
+        if self.totals.out_of_credit > 0 || ((self.sent == self.send_limit || lacks_parking) && self.has_waiting()) {
             self.priorities.plan_roll_call(self.growth.now_ms);
         }
     }

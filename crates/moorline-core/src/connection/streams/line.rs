@@ -1,5 +1,6 @@
 //! The line of streams that wait for room: whose turn it is, how much a turn gives, and who has left for good.
 
+use super::admission::SHARE_MIN;
 use super::allowance::Ceiling;
 use super::feed::{Feed, Supplier};
 use super::priority::neglect;
@@ -11,6 +12,9 @@ use crate::{Instant, StreamId};
 
 /// With less, a turn that falls on a scrap of room would be worth far less than the next.
 const TURN_MIN: u64 = 2 * SMALL_WRITE_MAX;
+
+/// Every stream that polls has a turn within about this many of its polls.
+const POLLS_PER_ROUND: u64 = 4;
 
 /// What became of a waiting stream's turn.
 pub(crate) enum Admitted {
@@ -185,9 +189,16 @@ impl Streams {
                 line.divide(free, least, parts).max(least)
             }
         };
-        let grant = Grant { len: len.min(send.credit()).min(if send.polls() { parking } else { u64::MAX }), size };
+        let len = if send.polls() { len.min(parking).min(self.pollers_share(room)) } else { len };
+        let grant = Grant { len: len.min(send.credit()), size };
         self.priorities.turns_mut().give(*id, send.priority(), grant, send.polls());
         Some(grant)
+    }
+
+    /// Parked room is used once for each poll, so among many pollers whole turns would come round too seldom.
+    fn pollers_share(&self, room: Room) -> u64 {
+        let pollers = self.waiting().filter(|send| send.polls()).count() as u64;
+        (self.parked_max(room) * POLLS_PER_ROUND / pollers.max(1)).max(SHARE_MIN)
     }
 
     /// If far more room has come than the rest of a turn, that stream has an even part of it like its rivals.

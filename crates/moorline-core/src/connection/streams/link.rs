@@ -169,8 +169,8 @@ impl Link {
     pub fn await_room(&self, waker: &Waker) -> bool {
         let mut waiting = lock(&self.waiting);
         waiting.waker = Some(waker.clone());
-        self.polls.store(false, Relaxed);
-        !self.asked.swap(true, Relaxed)
+        // The owner wakes nobody whom it still takes for a poller.
+        self.polls.swap(false, Relaxed) | !self.asked.swap(true, Relaxed)
     }
 
     /// The same for a caller that polls.

@@ -201,7 +201,7 @@ impl Priorities {
         self.contention.take_if(|contention| {
             change(contention);
             let Contention { claim, sharing, turns, roll_call_ms, stuck } = &**contention;
-            claim.is_none() && sharing.is_none() && turns.is_empty() && roll_call_ms.is_none() && stuck.is_none()
+            claim.is_none() && sharing.is_none() && turns.is_unused() && roll_call_ms.is_none() && stuck.is_none()
         });
     }
 

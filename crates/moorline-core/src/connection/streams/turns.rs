@@ -13,7 +13,7 @@ use crate::StreamId;
 
 /// How long room is left free for a stream that does not come for it.
 const UNUSED_MS: u32 = 100;
-/// The same after each use, since a sender may write in pieces.
+/// The same after each use, since a sender may write in pieces, and while more streams stay away than can be parked.
 const IN_USE_MS: u32 = 2;
 /// No stream waits for a smaller rest of its turn. One that writes messages would take a whole one for it.
 const REST_MIN: u64 = super::SMALL_WRITE_MAX / 2;
@@ -46,7 +46,11 @@ impl Turn {
 }
 
 #[derive(Default)]
-pub(super) struct Turns(Vec<Turn>);
+pub(super) struct Turns {
+    all: Vec<Turn>,
+    /// Until then no turn waits long for its stream, or each absent one in the line would idle the path in its turn.
+    hurried_until_ms: Option<u32>,
+}
 
 /// How long it is until `at_ms`, or less than 0 after it.
 pub(super) fn time_until(at_ms: u32, now_ms: u32) -> i32 {
@@ -55,20 +59,24 @@ pub(super) fn time_until(at_ms: u32, now_ms: u32) -> i32 {
 
 impl Turns {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.all.is_empty()
+    }
+
+    pub fn is_unused(&self) -> bool {
+        self.is_empty() && self.hurried_until_ms.is_none()
     }
 
     pub fn has(&self, stream: StreamId) -> bool {
-        self.0.iter().any(|turn| turn.stream == stream)
+        self.all.iter().any(|turn| turn.stream == stream)
     }
 
     pub fn parked(&self) -> u64 {
-        self.0.iter().filter(|turn| turn.is_parked).map(|turn| turn.grant.len).sum()
+        self.all.iter().filter(|turn| turn.is_parked).map(|turn| turn.grant.len).sum()
     }
 
     /// Each turn, and the room that it keeps. The window may have shrunk since turns were parked.
     fn keeping(&self, parked_max: u64) -> impl Iterator<Item = (&Turn, Grant)> {
-        self.0.iter().scan(parked_max, |left, turn| {
+        self.all.iter().scan(parked_max, |left, turn| {
             let len = if turn.is_parked { turn.grant.len.min(*left) } else { turn.grant.len };
             *left -= if turn.is_parked { len } else { 0 };
             Some((turn, Grant { len, ..turn.grant }))
@@ -96,7 +104,7 @@ impl Turns {
 
     pub fn give(&mut self, stream: StreamId, priority: i32, grant: Grant, is_parked: bool) {
         self.end(stream);
-        self.0.push(Turn {
+        self.all.push(Turn {
             stream,
             grant,
             priority,
@@ -110,23 +118,23 @@ impl Turns {
 
     /// Only once, or a turn could go on for ever.
     pub fn may_top_up(&self, stream: StreamId) -> bool {
-        self.0.iter().any(|turn| turn.stream == stream && !turn.is_topped_up && !turn.is_parked)
+        self.all.iter().any(|turn| turn.stream == stream && !turn.is_topped_up && !turn.is_parked)
     }
 
     pub fn top_up(&mut self, stream: StreamId, grant: Grant) {
-        let turns = self.0.iter_mut().filter(|turn| turn.stream == stream);
+        let turns = self.all.iter_mut().filter(|turn| turn.stream == stream);
         turns.for_each(|turn| (turn.grant, turn.is_topped_up) = (grant, true));
     }
 
     pub fn on_published(&mut self, stream: StreamId, len: u64) {
-        self.0.iter_mut().filter(|turn| turn.stream == stream).for_each(|turn| turn.published = len);
+        self.all.iter_mut().filter(|turn| turn.stream == stream).for_each(|turn| turn.published = len);
     }
 
     /// Follows every change to a sending half. Returns the turn that the stream had, if any. One that is used up stays
     /// for a moment, to show whether its stream comes straight back for more.
     pub fn on_change(&mut self, stream: StreamId, accepted: u64, is_in_line: bool, now_ms: u32) -> Option<Grant> {
-        let at = self.0.iter().position(|turn| turn.stream == stream)?;
-        let turn = &mut self.0[at];
+        let at = self.all.iter().position(|turn| turn.stream == stream)?;
+        let turn = &mut self.all[at];
         let before = turn.grant;
         turn.grant.len = before.len.saturating_sub(accepted);
         turn.is_used |= accepted > 0;
@@ -137,35 +145,44 @@ impl Turns {
             }
             None => {
                 turn.is_used = false;
-                Some(now_ms.wrapping_add(if turn.is_parked { POLL_INTERVAL_MAX_MS } else { UNUSED_MS }))
+                let unused_ms = if self.hurried_until_ms.is_some() { IN_USE_MS } else { UNUSED_MS };
+                Some(now_ms.wrapping_add(if turn.is_parked { POLL_INTERVAL_MAX_MS } else { unused_ms }))
             }
             unchanged => unchanged,
         };
         if is_in_line && turn.grant.len <= if turn.is_used { REST_MIN } else { 0 } {
-            self.0.remove(at);
+            self.all.remove(at);
         }
         Some(before)
     }
 
     pub fn end(&mut self, stream: StreamId) {
-        self.0.retain(|turn| turn.stream != stream);
+        self.all.retain(|turn| turn.stream != stream);
     }
 
     pub fn lapses(&self) -> impl Iterator<Item = u32> {
-        self.0.iter().filter_map(|turn| turn.lapses_ms)
+        self.all.iter().filter_map(|turn| turn.lapses_ms).chain(self.hurried_until_ms)
     }
 
     /// Those that were not used are parked instead, while there is room for that.
     pub fn take_lapsed(&mut self, now_ms: u32, parked_max: u64) -> Vec<Turn> {
         let has_lapsed = |turn: &mut Turn| turn.lapses_ms.is_some_and(|at| time_until(at, now_ms) <= 0);
         let mut left = parked_max.saturating_sub(self.parked());
-        for turn in &mut self.0 {
-            if has_lapsed(turn) && !turn.is_used && !turn.is_parked && left.min(turn.grant.len) > 0 {
+        let is_hurried = self.hurried_until_ms.is_some();
+        self.hurried_until_ms.take_if(|until| time_until(*until, now_ms) <= 0);
+        for turn in &mut self.all {
+            if !has_lapsed(turn) || turn.is_used || turn.is_parked {
+                continue;
+            }
+            if turn.grant.len > left && !is_hurried {
+                self.hurried_until_ms = Some(now_ms.wrapping_add(POLL_INTERVAL_MAX_MS));
+            }
+            if left.min(turn.grant.len) > 0 {
                 turn.grant.len = turn.grant.len.min(left);
                 (turn.is_parked, turn.lapses_ms) = (true, Some(now_ms.wrapping_add(POLL_INTERVAL_MAX_MS - UNUSED_MS)));
                 left -= turn.grant.len;
             }
         }
-        self.0.extract_if(.., has_lapsed).collect()
+        self.all.extract_if(.., has_lapsed).collect()
     }
 }

@@ -137,7 +137,9 @@ impl Streams {
         let turn = self.priorities.on_change(*id, accepted, send.waiting_size().is_some(), self.growth.now_ms);
         let mut others = self.table.filed_under(Interest::Admission, 0).filter(|&other| other != position);
         if accepted > 0 && turn != Some(Size::Bulk) && others.next().is_some() {
-            self.priorities.on_line_passed(accepted);
+            // An eighth is too little for a long line of streams that were passed until their messages became bulk.
+            let weight = if self.priorities.are_all_equal() { self.table.count(Interest::Admission) / 4 } else { 1 };
+            self.priorities.on_line_passed(accepted * weight.clamp(1, 7));
         } else if accepted > 0
             && send.priority() > self.priorities.lowest()
             && others.any(|other| self.table.streams()[other].send.priority() < send.priority())

@@ -141,6 +141,9 @@ impl Connection {
             let (time, size, ecn_marked) = (cx.now, size as u16, ecn != Ecn::NotEct);
             let packet = SentPacket { number, time, acknowledged_below, size, repeat_after_ms, ecn_marked, frames };
             self.recovery.on_sent(time, &packet, unsent);
+            if let Some(parked) = self.streams.parked() {
+                self.recovery.on_room_kept(time, unsent + parked);
+            }
             self.sending_space(level).sent.push(packet);
             self.idle.on_sent(time);
         } else if level == Level::OneRtt {
