@@ -12,6 +12,7 @@ pub(crate) enum Mark {
     Senders = 9,
     EvictStopped = 10,
     Refuse = 12,
+    EvictHalfMessages = 15,
     EvictAnyone = 16,
 }
 

@@ -350,6 +350,13 @@ impl Endpoint {
         self.0.usage.iter().map(Usage::distinct).fold(self.charged(), u64::saturating_add)
     }
 
+    /// Whether incoming connections are refused for memory. Half messages whose senders have stopped do not count,
+    /// since they stay until their room is needed, and would keep everybody out for good.
+    pub(crate) fn is_short_of_memory(&self) -> bool {
+        let idle: u64 = self.0.usage.iter().map(|usage| usage.in_half_messages.get().min(usage.distinct())).sum();
+        self.held().saturating_sub(idle) > crate::budget::Mark::Refuse.of(self.config().memory_budget)
+    }
+
     pub(crate) fn is_under_pressure(&self) -> bool {
         self.held() > self.config().memory_budget / 2
     }

@@ -35,24 +35,31 @@ fn a_peer_that_stops_reading_cannot_keep_incoming_connections_out() {
 #[test]
 fn a_stream_evicted_at_its_reader_is_not_delivered_at_its_sender_when_the_stop_is_lost() {
     let (mut world, client, server) = World::connected(|config| config.memory_budget = 30_000);
-    server.log().paused = true;
-    let streams = [world.open(&client), world.open(&client)];
-    world.set_link(|datagram| match datagram.has(|frame| matches!(frame, Frame::StopSending { .. })) {
-        true => Fate::Lose,
-        false => Fate::Pass,
-    });
-    for (stream, len) in streams.into_iter().zip([20_000, 3_000]) {
-        world.write(&client, stream, pattern(len), false);
-        world.run_for(5 * RTT);
-    }
-    // They are half messages, which keep incoming connections out.
-    world.expect(7 * SECOND, |_| server.read_end(streams[0]) == Some(Err(ReadError::Overflow)));
+    let stream = world.open(&client);
+    let is_lost = |frame: Frame<'_>| matches!(frame, Frame::StopSending { .. } | Frame::Stream { offset: 0, .. });
+    world.lose(move |datagram| datagram.has(is_lost));
+    world.write(&client, stream, pattern(20_000), false);
+    world.expect(7 * SECOND, |_| server.read_end(stream) == Some(Err(ReadError::Overflow)));
 
-    world.write(&client, streams[0], vec![], true);
-    world.run_for(2 * RTT);
+    world.lose(|datagram| datagram.has(|frame| matches!(frame, Frame::StopSending { .. })));
+    world.write(&client, stream, vec![], true);
+    world.run_for(SECOND);
     world.heal();
-    world.expect(2 * SECOND, |_| client.send_end(streams[0]).is_some() || client.error().is_some());
-    assert_eq!((client.send_end(streams[0]), client.peer_failure()), (None, Some(Code::INTERNAL_ERROR)));
+    world.expect(2 * SECOND, |_| client.send_end(stream).is_some() || client.error().is_some());
+    assert_eq!((client.send_end(stream), client.peer_failure()), (None, Some(Code::INTERNAL_ERROR)));
+}
+
+#[test]
+fn bytes_ahead_of_a_gap_that_costs_too_much_are_offered_once_more() {
+    let (mut world, raw, server) = World::with_raw_client(|config| config.memory_budget = 40_000, |_| {});
+    let stream = StreamId::new(Side::Client, Bidirectional, 0);
+    server.log().paused = true;
+    world[raw].send(&[Frame::Stream { stream, offset: 0, data: &[1; 500], fin: false }]);
+    send_behind_gap(&mut world, raw, 0);
+    world.run_for(RTT);
+    server.log().paused = false;
+    world.expect(3 * SECOND, |world| world[SERVER].count(Metric::StreamOverflows) > 0);
+    assert_eq!((server.read_len(stream), server.failure()), (500, Some(Code::INTERNAL_ERROR)));
 }
 
 #[test]
@@ -226,7 +233,21 @@ fn a_peer_that_leaves_a_message_unfinished_on_every_stream_cannot_keep_incoming_
     world.run_for(2 * SECOND);
     let new_client = world.dial();
     world.expect(5 * RTT, |_| new_client.log().confirmed);
-    assert_eq!((world[SERVER].count(Metric::StreamOverflows), client.error()), (2, None));
+    assert_eq!((world[SERVER].count(Metric::StreamOverflows), client.error()), (0, None));
+}
+
+#[test]
+fn half_messages_whose_room_is_needed_end_their_connection_before_any_other_and_are_offered_once_more() {
+    let (mut world, client, server) = with_unread_streams(450_000, 32 << 10, false);
+    let _charge = world.turn(&server, |turn| turn.charge(40_000));
+    world.run_for(7 * SECOND);
+    server.log().paused = false;
+    let (reader, sender) = world.connect();
+    let stream = world.open(&sender);
+    world.turn(&sender, move |turn| turn.post(stream, &pattern(250_000)).and_then(|()| turn.finish(stream))).unwrap();
+    world.expect_whole(SECOND, &reader, stream, 250_000);
+    assert_eq!(client.peer_failure(), Some(Code::INTERNAL_ERROR));
+    assert!((0..6).all(|index| server.read(client_stream(index)).data == pattern(30_000)));
 }
 
 #[test]

@@ -148,7 +148,6 @@ fn messages_whose_starts_nearly_fill_the_budget_are_let_through_to_their_ends() 
 }
 
 #[test]
-#[should_panic(expected = "acknowledged bytes were discarded")]
 fn a_handler_that_pauses_keeps_what_a_silent_peer_has_sent() {
     let (mut world, client, server) = World::connected(|config| config.memory_budget = 100 << 20);
     let (stream, _charge) = (world.open(&client), world.turn(&server, |turn| turn.charge(80 << 20)));

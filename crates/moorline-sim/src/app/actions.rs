@@ -117,7 +117,12 @@ impl State {
                         turn.stop(stream, STOP_CODE);
                         self.note(Call::ReaderGone { stream, is_dropped: false });
                     }
-                    None => _ = handle.stop(stream, STOP_CODE),
+                    None => {
+                        _ = handle.stop(stream, STOP_CODE);
+                        let (recorder, end) = (self.recorder.clone(), self.end);
+                        _ = handle
+                            .run(move |_| recorder.note_call(end, Call::ReaderGone { stream, is_dropped: false }));
+                    }
                 }
             }
             (Action::DropReader, _, Some(stream)) => {

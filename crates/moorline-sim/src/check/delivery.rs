@@ -148,10 +148,8 @@ impl Checker {
         for sender in self.ends().filter(|sender| self.party(sender.peer()).life != Life::Lost) {
             for (stream, flow) in &self.party(sender).flows {
                 let (bytes, fin) = flow.confirmed;
-                // A close vouches only for acknowledged bytes, which an unfinished stream can still lose to the budget.
-                let has_bytes = flow.read >= bytes || flow.has_reader_overflowed;
                 let was_read = match flow.stop_codes.is_empty() {
-                    true => has_bytes && (!fin || flow.read_end == Some(ReadEnd::Fin)),
+                    true => flow.read >= bytes && (!fin || flow.read_end == Some(ReadEnd::Fin)),
                     false => flow.had_arrived_when_reader_went(),
                 };
                 demand!(was_read, "P1 false confirmation", "{sender} was told that stream {stream} arrived: {flow:?}");

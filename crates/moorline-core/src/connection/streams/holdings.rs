@@ -89,7 +89,7 @@ impl Streams {
     }
 
     /// Ends the half that holds the most for that reason, with an error at both ends. Returns false if the connection
-    /// must end instead, since the sender may count the bytes as delivered, and only that leaves them readable.
+    /// must end instead, since the application could read some of the bytes, and only that leaves them readable.
     pub fn evict_largest(&mut self, why: Held, code: u64) -> bool {
         let halves = self.table.streams().iter().flat_map(|stream| match (why, stream.held(why, self.growth.now_ms)) {
             // The application decides what becomes of the requests that it can no longer answer.
@@ -103,8 +103,8 @@ impl Streams {
             return self.reset(id, code, SendError::Overflow);
         }
         let evict = |Stream { receive, .. }: &mut Stream| {
-            let is_confirmed = receive.held_behind_gap() == 0 && why != Held::InHalfMessages;
-            let can_stop = !receive.size_is_final() && !is_confirmed;
+            let is_all_behind_gap = receive.held() == receive.held_behind_gap() && receive.held() > 0;
+            let can_stop = is_all_behind_gap && !receive.size_is_final();
             if can_stop {
                 receive.overflow(code);
             }

@@ -29,7 +29,7 @@ impl Limits {
         let is_past = |mark: Mark| endpoint.held() > mark.of(endpoint.config().memory_budget);
         let (bound_if_stopped, log_max) = match () {
             _ if !endpoint.is_under_pressure() => (bound, least.max(LOG_LEN_MAX)),
-            _ if is_past(Mark::Refuse) => (bound.min(BOUND_WHILE_REFUSING), LOG_LEN_MIN),
+            _ if endpoint.is_short_of_memory() => (bound.min(BOUND_WHILE_REFUSING), LOG_LEN_MIN),
             _ if is_past(Mark::EvictStopped) => (bound.min(FLOOR), least),
             _ => (bound, least),
         };

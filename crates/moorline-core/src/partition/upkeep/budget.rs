@@ -2,7 +2,8 @@
 //!
 //! First windows stop growing and senders are held to even shares. Then peers that have stopped lose their largest
 //! streams, then incoming connections are refused, and last the largest holders go. Peers that have stopped go before
-//! the refusals, or they could keep everybody out for good.
+//! the refusals, or they could keep everybody out for good. Bytes that an application could read are never discarded: if
+//! they must go, their connection ends, and that offers them once more.
 
 use super::sharing;
 use super::slow_peers::{SlowPeers, patience};
@@ -74,7 +75,7 @@ impl Partition {
 
     /// It is read afresh, since memory may have been freed elsewhere while this partition slept.
     pub(in crate::partition) fn memory_is_short(&self) -> bool {
-        self.excess_over(Mark::Refuse) > 0
+        self.endpoint.is_short_of_memory()
     }
 
     pub(in crate::partition) fn keep_to_budget(&mut self) {
@@ -87,6 +88,7 @@ impl Partition {
             self.upkeep.budget.watch_until = self.cx.now + WATCH_AFTER_PRESSURE;
         } else if self.cx.now >= self.upkeep.budget.watch_until {
             self.cx.usage().set_overlap(0);
+            self.cx.usage().in_half_messages.set(0);
             (self.cx.windows_may_grow, self.cx.send_max_kib) = (true, None);
             return;
         }
@@ -109,6 +111,9 @@ impl Partition {
         watch.evicts_stopped = self.excess_over(Mark::EvictStopped) > 0;
         if watch.evicts_stopped {
             self.watch_some_groups();
+        }
+        if is_review || self.excess_over(Mark::EvictAnyone) > 0 {
+            self.review_half_messages(&watch);
         }
         self.evict_above(Mark::EvictAnyone, &watch.holders, |_| [Some(Held::BeyondAdmission)]);
         self.upkeep.budget.watch = Some(watch);
@@ -180,11 +185,15 @@ impl Partition {
                 stopped(connection, Held::BehindGaps),
             ]
         });
+    }
+
+    fn review_half_messages(&mut self, watch: &Watch) {
+        let (endpoint, why) = (self.endpoint.clone(), Held::InHalfMessages);
         // What a relay has left unread for want of room is whole.
-        let endpoint = self.endpoint.clone();
-        self.evict_above(Mark::Refuse, &watch.holders, |connection| {
-            [stopped(connection, Held::InHalfMessages).filter(|_| !endpoint.is_held_by_group(connection.key))]
-        });
+        let has_stopped = |it: &Connection| watch.slow_peers.has_stopped(it, why) && !endpoint.is_held_by_group(it.key);
+        self.evict_above(Mark::EvictHalfMessages, &watch.holders, |it| [has_stopped(it).then_some(why)]);
+        let left = watch.holders.iter().filter_map(|&slot| self.connections.get(slot)).filter(|it| has_stopped(it));
+        self.cx.usage().in_half_messages.set(left.map(|it| it.streams.held_for(why, 0)).sum());
     }
 
     /// If the endpoint is past `mark`, ends the largest streams of those `holders` that are above the floor for one of
