@@ -97,6 +97,9 @@ pub struct TransportConfig {
     /// For tests: a client also plays the NAT in front of it. `rebind_silently`, and a move to another worker's
     /// port, then keep the connection ID, which an endpoint itself must not do (RFC 9000 9.5). Off.
     pub imitate_nat: bool,
+    /// For tests: the peer treats this end as it does any other QUIC stack. Off.
+    #[doc(hidden)]
+    pub imitate_other_stack: bool,
 }
 
 impl Default for TransportConfig {
@@ -126,6 +129,7 @@ impl Default for TransportConfig {
             ack_frequency: true,
             use_preferred_address: true,
             imitate_nat: false,
+            imitate_other_stack: false,
         }
     }
 }

@@ -2,11 +2,11 @@
 
 use super::lifecycle::Manner;
 use super::path::{Origin, PathManager};
-use super::streams::Arrival;
+use super::streams::{Arrival, Caveat};
 use super::{Connection, Context, Event, TOKEN_LEN_MAX};
 use crate::tls::unexpected_message;
 use crate::wire::{Frame, Level, Reader};
-use crate::{Code, Metric, Side, StreamId, TransportError};
+use crate::{Code, Instant, Metric, Side, StreamId, TransportError};
 
 /// What kinds of frame a packet held.
 #[derive(Default)]
@@ -30,7 +30,7 @@ impl Connection {
             return Err(Code::PROTOCOL_VIOLATION.because("a packet with no frames"));
         }
         let (mut reader, mut content) = (Reader::new(payload), Content::default());
-        let mut responses = Vec::new();
+        let (mut responses, mut caveat) = (Vec::new(), None);
         while !reader.is_empty() {
             if self.has_ended() {
                 return Ok(Content { unfinished: true, ..content });
@@ -42,7 +42,10 @@ impl Connection {
             content.ack_eliciting |= frame.is_ack_eliciting();
             content.non_probing |= !frame.is_probing();
             content.wants_immediate_ack |= matches!(frame, Frame::ImmediateAck);
-            self.receive_frame(cx, frame, origin, &mut responses)?;
+            match (std::mem::replace(&mut caveat, Caveat::of(&frame)), frame) {
+                (Some(caveat), Frame::StopSending { stream, code }) => self.on_stop_with(cx, caveat, stream, code)?,
+                _ => self.receive_frame(cx, frame, origin, &mut responses)?,
+            }
         }
         let is_closing = !self.is_open();
         self.space.received.release(|stream| self.streams.warning(stream, is_closing).is_none());
@@ -73,7 +76,8 @@ impl Connection {
                     }
                     Arrival::Kept => {}
                     Arrival::Discarded => self.space.received.warn(stream),
-                    Arrival::Refused { may_complete } => self.refuse(stream, may_complete),
+                    Arrival::Stopped => self.space.received.withhold_briefly(stream, cx.now + self.recovery.pto()),
+                    Arrival::Refused { may_complete } => self.refuse(cx.now, stream, may_complete),
                 }
             }
             // After its own close the application is given nothing new.
@@ -136,12 +140,39 @@ impl Connection {
         Ok(())
     }
 
-    /// A close that waits for the peer to read on must let it write, and refused packets would fill its window.
     #[cold]
-    fn refuse(&mut self, stream: StreamId, may_complete: bool) {
+    fn on_stop_with(
+        &mut self,
+        cx: &mut Context,
+        caveat: Caveat,
+        id: StreamId,
+        code: u64,
+    ) -> Result<(), TransportError> {
+        self.open_implied(cx, id, self.side)?;
+        match caveat {
+            Caveat::Early => self.streams.on_early_stop(id, code),
+            Caveat::Closing => {
+                self.streams.on_discard_notice(id, self.config.dropped_code, !self.is_open());
+                self.streams.on_closing_stop(id);
+            }
+        }
+        Ok(())
+    }
+
+    /// Refused packets fill the peer's window. So they are acknowledged after all if it heeds warnings, or if a close
+    /// waits for it to read on, and so must let it write.
+    #[cold]
+    fn refuse(&mut self, now: Instant, stream: StreamId, may_complete: bool) {
         let is_starved =
             matches!(self.lifecycle.flushing(), Some((_, Manner::Graceful))) && self.streams.awaits_reader();
-        if is_starved && (!may_complete || self.streams.stop_if_harmless(stream, self.config.dropped_code)) {
+        let is_heeded = self.streams.peer_heeds_warnings;
+        let is_stopped = is_starved && may_complete && self.streams.stop_if_harmless(stream, self.config.dropped_code);
+        if is_stopped && !is_heeded {
+            self.space.received.withhold_briefly(stream, now + self.recovery.pto());
+        } else if is_stopped || (!may_complete && (is_starved || is_heeded)) {
+            self.space.received.warn(stream);
+        } else if is_heeded && self.space.received.may_warn(stream) {
+            self.streams.stop_for_close(stream);
             self.space.received.warn(stream);
         } else {
             self.space.received.withhold(stream);

@@ -53,6 +53,7 @@ pub(super) enum Timer {
     Silence,
     TellSilence,
     Line,
+    EarlyStops,
     Application,
 }
 
@@ -138,6 +139,7 @@ impl Connection {
             (self.idle.silence_deadline(self.idle_context()), Timer::Silence),
             (self.idle.telling_deadline(self.idle_context(), || self.unacknowledged_since()), Timer::TellSilence),
             (self.streams.line_deadline(self.idle.last_received()), Timer::Line),
+            (self.streams.early_stop_deadline(self.idle.last_received()), Timer::EarlyStops),
             (self.application_timer, Timer::Application),
         ];
         let earlier = |best: (Instant, Timer), timer: (Instant, Timer)| if timer.0 < best.0 { timer } else { best };

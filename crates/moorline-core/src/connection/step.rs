@@ -83,6 +83,7 @@ impl Connection {
                 Timer::Silence => self.on_silence(cx),
                 Timer::TellSilence => self.tell_silence(cx),
                 Timer::Line => self.streams.on_line_deadline(self.room()),
+                Timer::EarlyStops => self.streams.check_early_stops(),
                 Timer::Application => {
                     self.application_timer = Instant::NEVER;
                     self.notify(cx, Event::Timer);

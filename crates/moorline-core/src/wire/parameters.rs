@@ -134,6 +134,8 @@ parameters! {
     active_connection_id_limit: 0x0e, 2, 2..;
     /// The largest DATAGRAM frame that the sender takes. 0 means none (RFC 9221 3).
     max_datagram_frame_size: 0x20, 0, 0..;
+    /// Our own. Not 0 if the sender confirms nothing that a stop or a notice has come ahead of, and knows stops' caveats.
+    heeds_warnings: 0x4d4f_4f53, 0, 0..;
 }
 
 impl TransportParameters {

@@ -34,8 +34,8 @@ fn a_peer_that_stops_reading_cannot_keep_incoming_connections_out() {
 
 #[test]
 fn a_stream_evicted_at_its_reader_is_not_delivered_at_its_sender_when_the_stop_is_lost() {
-    let (mut world, client, server) = World::connected(|config| config.memory_budget = 30_000);
-    let stream = world.open(&client);
+    let (mut world, client, server) = World::connected(|config| config.memory_budget = 200_000);
+    let (stream, _charge) = (world.open(&client), world.turn(&server, |turn| turn.charge(120_000)));
     let is_lost = |frame: Frame<'_>| matches!(frame, Frame::StopSending { .. } | Frame::Stream { offset: 0, .. });
     world.lose(move |datagram| datagram.has(is_lost));
     world.write(&client, stream, pattern(20_000), false);

@@ -1,6 +1,8 @@
 //! Data for a reader that has gone, by a close, a drop or a stop. Its sender is never told that it was delivered, and
 //! is never made to give up what is still on its way in the other direction.
 
+mod peers;
+
 use crate::harness::*;
 use moorline_core::{Dial, Handler, SendError, Turn};
 use std::sync::{Arc, Mutex};
@@ -354,7 +356,6 @@ fn a_stop_that_has_gone_ahead_of_a_fins_ack_is_not_held_back_by_a_later_finish()
 }
 
 #[test]
-#[should_panic(expected = "the sibling was held up")]
 fn an_early_answer_to_a_dropped_reader_does_not_hold_up_a_sibling() {
     let [dropped, kept] = [true, false].map(|drops| {
         let (mut world, client, server) =
@@ -392,7 +393,6 @@ fn no_ack_leaves_without_its_stops_although_they_do_not_fit_in_one_packet() {
 
 /// quinn forgets a stop once all of the stream is acknowledged, even in the same packet.
 #[test]
-#[should_panic(expected = "the FIN was acknowledged before the stop was")]
 fn a_discarded_fin_is_acknowledged_only_once_the_stop_has_been() {
     let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
     let data = |offset, fin| Frame::Stream { stream: client_stream(0), offset, data: b"ab", fin };
@@ -408,6 +408,7 @@ fn a_discarded_fin_is_acknowledged_only_once_the_stop_has_been() {
     assert!(!world.frames().any(covers), "the FIN was acknowledged before the stop was");
 }
 
+/// Until it reads, such a peer does just what one does that waits for its answer's outcome first, and must be told.
 #[test]
 #[should_panic(expected = "the stop came ahead of the upload")]
 fn a_dropped_readers_stop_waits_for_a_slow_reader_that_has_answered_early() {
@@ -418,5 +419,5 @@ fn a_dropped_readers_stop_waits_for_a_slow_reader_that_has_answered_early() {
     world.turn(&client, move |turn| turn.drop_reader(stream));
     world.write(&server, stream, pattern(100), true);
     world.run_for(4 * SECOND);
-    assert!(!world.frames().any(is_stop), "the stop came ahead of the upload");
+    assert_eq!(server.send_end(stream), None, "the stop came ahead of the upload");
 }

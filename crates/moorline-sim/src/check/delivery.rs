@@ -80,6 +80,9 @@ impl Checker {
             Ok(()) => (flow.confirmed, flow.confirmed_at) = ((flow.accepted, true), now),
             Err(_) => flow.has_failed = true,
         }
+        if let Err(SendError::Stopped(_)) = outcome {
+            self.judge_stop_told(sender, stream)?;
+        }
         Ok(())
     }
 

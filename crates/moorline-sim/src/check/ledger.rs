@@ -180,6 +180,11 @@ pub(super) struct Flow {
     /// Its reader was dropped when the stream's other half had been finished.
     pub was_dropped_behind_fin: bool,
     pub has_stop_left: bool,
+    /// When a stop first left that its sender is not to hear of yet.
+    pub early_stop_at: Option<Instant>,
+    /// When its FIN was first left unacknowledged for a dropped reader, and when a repeat first came after the limit.
+    pub withheld_at: Option<Instant>,
+    pub overdue_at: Option<Instant>,
     /// Its sender has had notice that the reader discards it.
     pub is_discarded: bool,
 }
@@ -213,7 +218,7 @@ impl Flow {
         self.is_concluded() || if self.is_finished || self.is_cancelled() { self.has_outcome } else { has_all_arrived }
     }
 
-    fn is_abandoned_by_reader(&self) -> bool {
+    pub fn is_abandoned_by_reader(&self) -> bool {
         !self.stop_codes.is_empty() || self.has_reader_overflowed
     }
 }

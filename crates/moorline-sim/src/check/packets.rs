@@ -3,6 +3,7 @@
 use super::deadlines::Deadline;
 use super::ledger::Life;
 use super::resends::{Cargo, Resends};
+use super::stops::Caveat;
 use super::turns::PeakWindow;
 use super::{Checker, End, Fate, SLACK, Terms, Verdict, demand};
 use crate::addresses::dial_of;
@@ -58,6 +59,7 @@ pub(super) struct Wire {
     at_hand: (Instant, u64, Vec<StreamId>),
     /// The packets that it may have left unacknowledged for the sake of a stop.
     withheld: BTreeSet<u64>,
+    last_withheld: Option<(Instant, u64)>,
     /// When the first ack-eliciting packet left, of those since the last receipt.
     pub unanswered_since: Option<Instant>,
     /// One of those packets retired an ID.
@@ -109,6 +111,7 @@ impl Wire {
             last_refusal_at: Instant::default(),
             at_hand: Default::default(),
             withheld: BTreeSet::new(),
+            last_withheld: None,
             unanswered_since: None,
             has_retired_unanswered: false,
             undecrypted: BTreeMap::new(),
@@ -187,6 +190,10 @@ pub(super) fn frames<'a>(packet: &TapPacket<'a>) -> impl Iterator<Item = Frame<'
     std::iter::from_fn(move || if reader.is_empty() { None } else { Frame::parse(&mut reader).ok() })
 }
 
+fn with_caveats<'a>(packet: &TapPacket<'a>) -> impl Iterator<Item = (Option<Caveat>, Frame<'a>)> + use<'a> {
+    frames(packet).scan(None, |last, frame| Some((std::mem::replace(last, Caveat::of(frame)), frame)))
+}
+
 impl Checker {
     pub(super) fn on_tapped(&mut self, tap: usize, reading: Instant, event: &TapEvent<'_>) -> Verdict {
         match event {
@@ -263,7 +270,10 @@ impl Checker {
             self.disturb(end, Fate::Jostled);
         }
         let mut cargo = Cargo::default();
-        frames(packet).try_for_each(|frame| self.on_frame_sent(tap, end, packet.route, frame, &mut cargo))?;
+        with_caveats(packet).try_for_each(|it| match it {
+            (Some(caveat), Frame::StopSending { stream, .. }) => self.on_stop_sent_with(caveat, end, stream),
+            (_, frame) => self.on_frame_sent(tap, end, packet.route, frame, &mut cargo),
+        })?;
         // A probe of another path is not in flight on this one, and does not put off its timeout (RFC 9000 9.4).
         // No stream bytes are skipped, since a packet that holds any has just set the route.
         let probes_another_path = self.wires[tap].route.is_some_and(|route| route != packet.route)
@@ -339,14 +349,22 @@ impl Checker {
             }
         }
         let Some(end) = wire.end else { return Ok(()) };
-        frames(packet).try_for_each(|frame| self.on_frame_received(tap, end, packet.level, frame))?;
+        for it in with_caveats(packet) {
+            match it {
+                (Some(Caveat::Closing), Frame::StopSending { stream, .. }) => {
+                    self.flow(end, stream).is_discarded = true
+                }
+                (_, frame) => self.on_frame_received(tap, end, packet.level, frame)?,
+            }
+        }
         if packet.level == Level::OneRtt { self.on_decrypted(tap, end, packet) } else { Ok(()) }
     }
 
     fn on_decrypted(&mut self, tap: usize, end: End, packet: &TapPacket<'_>) -> Verdict {
-        // A closing end does not acknowledge new data, so to its peer the packet is lost, and a copy of it is no repeat.
-        if !self.party(end).close_codes.is_empty() && frames(packet).any(|frame| matches!(frame, Frame::Stream { .. }))
-        {
+        // A closing end does not acknowledge another stack's new data, so to that the packet is lost, and a copy of it is
+        // no repeat.
+        let is_refusing = !self.party(end).close_codes.is_empty() && self.may_be_refused(end.peer());
+        if is_refusing && frames(packet).any(|frame| matches!(frame, Frame::Stream { .. })) {
             self.wires[tap].received.remove(&packet.number);
             if let Some(sender) = self.wires.iter_mut().rfind(|wire| wire.end == Some(end.peer())) {
                 sender.refused.insert(packet.number);
@@ -360,6 +378,14 @@ impl Checker {
             frames(packet).filter_map(|it| if let Frame::Stream { stream, .. } = it { Some(stream) } else { None });
         self.wires[tap].at_hand = (self.now, packet.number, streams.collect());
         let is_withheld = self.note_if_withheld(end);
+        // ACKs stop short of a packet that waits for a stop's ACK, for a probe timeout at most.
+        let wire = &self.wires[tap];
+        let is_hidden = wire.last_withheld.is_some_and(|(at, number)| {
+            number >= wire.acknowledged_until && self.now <= at + 5 * wire.longest_rtt + wire.longest_ack_delay + SLACK
+        });
+        if is_hidden && !is_withheld {
+            self.note_withheld_behind(tap, end, packet.number);
+        }
         let (wire, number) = (&mut self.wires[tap], packet.number);
         // A connection that has ended looks only for a close, and keeps no record.
         demand!(wire.received.insert(number) || wire.has_ended, "P3 once", "{end} processed packet {number} twice");
@@ -401,6 +427,11 @@ impl Checker {
     }
 
     fn note_withheld(&mut self, tap: usize, reader: End, number: u64) {
+        self.wires[tap].last_withheld = Some((self.now, number));
+        self.note_withheld_behind(tap, reader, number);
+    }
+
+    fn note_withheld_behind(&mut self, tap: usize, reader: End, number: u64) {
         self.wires[tap].withheld.insert(number);
         if let Some(sender) = self.wires.iter_mut().rfind(|wire| wire.end == Some(reader.peer())) {
             sender.refused.insert(number);
@@ -438,7 +469,8 @@ impl Checker {
                 self.watch_progress(end);
             }
             Frame::Stream { stream, offset, data, fin } => {
-                self.on_data_arrived(end.peer(), stream, offset, data.len() as u64, fin)
+                self.on_data_arrived(end.peer(), stream, offset, data.len() as u64, fin);
+                self.judge_withholding(end, stream, offset + data.len() as u64)?;
             }
             Frame::MaxData(limit) => {
                 let party = self.party_mut(end);

@@ -1,10 +1,29 @@
 //! P1 for a reader that has gone: only an application or the budget stops a stream, a dropped reader never does while
 //! the other half is on its way, and nothing that comes after a stop is confirmed.
 
+use super::SLACK;
 use super::ledger::{Flow, Gone};
 use super::{Checker, End, Verdict, demand};
 use crate::world::{MS, SECOND};
-use moorline_core::StreamId;
+use moorline_core::wire::Frame;
+use moorline_core::{Direction, StreamId};
+
+/// What the frame directly ahead of a stop says about it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Caveat {
+    Early,
+    Closing,
+}
+
+impl Caveat {
+    pub fn of(frame: Frame<'_>) -> Option<Self> {
+        match frame {
+            Frame::MaxData(0) => Some(Self::Early),
+            Frame::MaxStreams { direction: Direction::Bidirectional, limit: 0 } => Some(Self::Closing),
+            _ => None,
+        }
+    }
+}
 
 impl Checker {
     /// The reader's transport has just applied the stop or the drop.
@@ -15,6 +34,42 @@ impl Checker {
         self.note_if_withheld(reader);
     }
 
+    /// Whether this end's peer may leave its stream data unacknowledged.
+    pub(super) fn may_be_refused(&self, sender: End) -> bool {
+        self.terms.of(sender).imitate_other_stack
+    }
+
+    pub(super) fn on_stop_sent_with(&mut self, caveat: Caveat, reader: End, stream: StreamId) -> Verdict {
+        let (is_heeded, is_closing) = (!self.may_be_refused(reader.peer()), !self.party(reader).close_codes.is_empty());
+        let (now, flow) = (self.now, self.flow(reader.peer(), stream));
+        let has_cause = if caveat == Caveat::Closing { is_closing } else { flow.gone.is_some_and(|it| it.is_dropped) };
+        demand!(
+            is_heeded && has_cause && flow.arrivals.has_fin,
+            "P1 given up",
+            "{reader} stopped stream {stream} unasked"
+        );
+        if caveat == Caveat::Early {
+            flow.has_stop_left = true;
+            flow.early_stop_at.get_or_insert(now);
+        }
+        Ok(())
+    }
+
+    /// A sender hears of an early stop only once the other half has come, or has been left unread for 2 s.
+    pub(super) fn judge_stop_told(&mut self, sender: End, stream: StreamId) -> Verdict {
+        let Some(at) = self.flow(sender, stream).early_stop_at else { return Ok(()) };
+        let has_waited = self.party(sender.peer()).has_reader_lagged && self.now >= at + (2 * SECOND - MS);
+        let other = self.flow(sender.peer(), stream);
+        let is_over = other.has_arrived() || other.is_cancelled() || other.is_abandoned_by_reader();
+        demand!(
+            is_over || has_waited,
+            "P1 given up",
+            "{sender} heard of the stop of stream {stream} too soon: {other:?}"
+        );
+        self.reach("judged: a stop that its sender held back");
+        Ok(())
+    }
+
     pub(super) fn on_stop_sent(&mut self, reader: End, stream: StreamId, code: u64) -> Verdict {
         let is_evicted = code == self.terms.of(reader).overflow_code && self.may_evict(reader);
         let (now, may_have_overflowed) = (self.now, self.may_overflow(reader, stream));
@@ -23,6 +78,7 @@ impl Checker {
             .map_or((true, false), |own| (own.has_arrived_for_close() || own.is_cancelled(), own.left < own.accepted));
         // A close that waits for credit stops a stream that the peer has finished, once its own half is over.
         let may_unblock = own_is_over && self.may_stop_in_close(reader, code);
+        let may_be_refused = self.may_be_refused(reader.peer());
         let flow = self.flow(reader.peer(), stream);
         if std::mem::replace(&mut flow.has_stop_left, true) || (may_unblock && flow.arrivals.has_fin) {
             return Ok(());
@@ -34,7 +90,8 @@ impl Checker {
         );
         // The peer may be waiting for its FIN's ACK, or for the end of its own sending, before it reads.
         let has_waited = |span| flow.gone.is_some_and(|gone| now >= gone.at + (span - MS));
-        let has_waited = (flow.arrivals.has_fin && has_waited(SECOND)) || (own_waits && has_waited(2 * SECOND));
+        let has_waited =
+            (may_be_refused && flow.arrivals.has_fin && has_waited(SECOND)) || (own_waits && has_waited(2 * SECOND));
         if flow.was_dropped_behind_fin && !is_evicted && !has_waited {
             let own = self.flow(reader, stream);
             let is_over = own.has_arrived() || own.is_cancelled() || own.is_discarded || may_have_overflowed;
@@ -49,13 +106,30 @@ impl Checker {
             && code == self.terms.of(reader).dropped_code
     }
 
-    /// Whether the reader may leave this stream's packets unacknowledged, since they could complete it while its stop waits.
+    /// Whether the reader may leave this stream's packets unacknowledged, since they could complete it before another
+    /// stack has its stop.
     pub(super) fn may_withhold_ack(&mut self, reader: End, stream: StreamId) -> bool {
+        let may_be_refused = self.may_be_refused(reader.peer());
         let flow = self.flow(reader.peer(), stream);
-        flow.gone.is_some_and(|gone| gone.is_dropped)
-            && flow.has_fin_left
-            && !flow.has_stop_left
-            && !flow.arrivals.has_reset
+        let is_stopped = flow.gone.is_some() || flow.has_stop_left;
+        may_be_refused && is_stopped && flow.arrivals.has_fin && !flow.arrivals.has_reset
+    }
+
+    /// A dropped reader's stop waits only until the first repeat after a second and four round trips.
+    pub(super) fn judge_withholding(&mut self, reader: End, stream: StreamId, end: u64) -> Verdict {
+        let is_judged = self.may_withhold_ack(reader, stream) && self.party(reader).is_open();
+        let round_trip = self.wire(reader).map_or(0, |wire| wire.longest_rtt);
+        let (now, troubled_until) = (self.now, self.troubled_until(reader));
+        let flow = self.flow(reader.peer(), stream);
+        if !is_judged || flow.has_stop_left || flow.gone.is_some_and(|gone| end <= gone.arrived) {
+            return Ok(());
+        }
+        if now >= *flow.withheld_at.get_or_insert(now) + SECOND + 4 * round_trip + SLACK {
+            let overdue_at = *flow.overdue_at.get_or_insert(now);
+            let is_in_time = now <= overdue_at + SLACK || troubled_until >= overdue_at;
+            demand!(is_in_time, "P5 late ACK", "{reader} still refuses stream {stream}, and holds its stop: {flow:?}");
+        }
+        Ok(())
     }
 }
 

@@ -112,7 +112,10 @@ impl Run {
     fn new(seed: u64, is_traced: bool) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let mut extra = StdRng::seed_from_u64(!seed);
-        let mix = Mix::draw(&mut rng, &mut extra);
+        let mut mix = Mix::draw(&mut rng, &mut extra);
+        // By the number, which leaves every draw as it was.
+        (mix.phone_transport.imitate_other_stack, mix.config.transport.imitate_other_stack) =
+            (seed % 7 < 2, seed % 7 == 1 || seed % 7 == 2);
         let mut world = World::new(rng.random());
         let threads = world.threads().clone();
         let recorder = Recorder::new(threads.clone(), mix.terms(), is_traced);

@@ -17,11 +17,10 @@ const UNASKED_REPEATS: u8 = 2;
 
 /// All of it is protocol state. The phases come in this order, and any but the first and last may be skipped.
 #[derive(Default)]
-pub(super) struct Lifecycle(Phase);
+pub(super) struct Lifecycle(Option<Box<Phase>>);
 
-#[derive(Default)]
 enum Phase {
-    #[default]
+    /// It is kept as `None`, so that an open connection pays one word.
     Open,
     /// Open too, but a drain waits to close it.
     WindingDown(Box<(WindDown, CloseFrame)>),
@@ -72,29 +71,38 @@ struct Ended {
 }
 
 impl Lifecycle {
+    fn of(phase: Phase) -> Self {
+        Self((!matches!(phase, Phase::Open)).then(|| Box::new(phase)))
+    }
+
+    #[inline(always)]
+    fn phase(&self) -> &Phase {
+        self.0.as_deref().unwrap_or(&Phase::Open)
+    }
+
     #[inline]
     pub fn is_open(&self) -> bool {
-        matches!(self.0, Phase::Open | Phase::WindingDown(_))
+        self.0.is_none() || self.is_winding_down()
     }
 
     /// Open, and no drain has reached it.
     #[inline]
     pub fn is_undisturbed(&self) -> bool {
-        matches!(self.0, Phase::Open)
+        self.0.is_none()
     }
 
     pub fn is_winding_down(&self) -> bool {
-        matches!(self.0, Phase::WindingDown(_))
+        matches!(self.phase(), Phase::WindingDown(_))
     }
 
     #[inline]
     pub fn has_ended(&self) -> bool {
-        matches!(self.0, Phase::Ended(_))
+        matches!(self.phase(), Phase::Ended(_))
     }
 
     #[inline]
     pub fn check_open(&self) -> Result<(), SendError> {
-        match &self.0 {
+        match self.phase() {
             Phase::Open | Phase::WindingDown(_) => Ok(()),
             Phase::Flushing(_) => Err(SendError::Connection(ConnectionError::Closed { delivered: false })),
             Phase::Ended(ended) => Err(SendError::Connection(ended.error.clone())),
@@ -102,8 +110,8 @@ impl Lifecycle {
     }
 
     pub fn wind_down(&mut self, now: Instant, frame: CloseFrame, serves_until: Instant) {
-        debug_assert!(matches!(self.0, Phase::Open));
-        self.0 = Phase::WindingDown(Box::new((WindDown::new(now, serves_until), frame)));
+        debug_assert!(self.0.is_none());
+        *self = Self::of(Phase::WindingDown(Box::new((WindDown::new(now, serves_until), frame))));
     }
 
     /// `None` unless it is winding down.
@@ -112,21 +120,26 @@ impl Lifecycle {
         now: Instant,
         requests: impl FnOnce() -> (Requests, u64),
     ) -> Option<(Verdict, CloseFrame)> {
-        let Phase::WindingDown(winding) = &mut self.0 else { return None };
+        let Some(Phase::WindingDown(winding)) = self.0.as_deref_mut() else { return None };
         let (requests, moved) = requests();
         Some((winding.0.check(now, requests, moved), winding.1.clone()))
     }
 
     pub fn flush(&mut self, frame: CloseFrame, manner: Manner, deadline: Instant) {
         debug_assert!(!self.has_ended());
-        self.0 =
-            Phase::Flushing(Box::new(Flushing { frame, manner, deadline, stops_from: deadline, stops: Vec::new() }));
+        *self = Self::of(Phase::Flushing(Box::new(Flushing {
+            frame,
+            manner,
+            deadline,
+            stops_from: deadline,
+            stops: Vec::new(),
+        })));
     }
 
     /// The close that has begun, and has yet to be sent.
     #[inline]
     pub fn flushing(&self) -> Option<(&CloseFrame, Manner)> {
-        if let Phase::Flushing(flushing) = &self.0 { Some((&flushing.frame, flushing.manner)) } else { None }
+        if let Phase::Flushing(flushing) = self.phase() { Some((&flushing.frame, flushing.manner)) } else { None }
     }
 
     pub fn is_flushing_for_drain(&self) -> bool {
@@ -136,7 +149,7 @@ impl Lifecycle {
     /// When a connection that has not ended next takes a step towards that.
     #[inline]
     pub fn deadline(&self) -> Instant {
-        match &self.0 {
+        match self.phase() {
             Phase::WindingDown(winding) => winding.0.next_check,
             Phase::Flushing(flushing) => flushing.deadline,
             Phase::Open | Phase::Ended(_) => Instant::NEVER,
@@ -147,7 +160,7 @@ impl Lifecycle {
     pub fn end(&mut self, now: Instant, error: ConnectionError, frame: Option<CloseFrame>, closing_period: Micros) {
         debug_assert!(!self.has_ended(), "the first cause stands");
         let timed_out = matches!(error, ConnectionError::TimedOut | ConnectionError::HandshakeTimedOut);
-        self.0 = Phase::Ended(Box::new(Ended {
+        *self = Self::of(Phase::Ended(Box::new(Ended {
             error,
             owes_close: frame.is_some(),
             frame,
@@ -159,7 +172,7 @@ impl Lifecycle {
             tells_from: now,
             repeats_left: 0,
             repeat_at: Instant::NEVER,
-        }));
+        })));
         // Nobody is likely to answer after a timeout.
         if timed_out {
             self.skip_closing_period(now);
@@ -168,12 +181,12 @@ impl Lifecycle {
 
     #[inline]
     fn ended(&self) -> Option<&Ended> {
-        if let Phase::Ended(ended) = &self.0 { Some(ended) } else { None }
+        if let Phase::Ended(ended) = self.phase() { Some(ended) } else { None }
     }
 
     #[inline]
     fn ended_mut(&mut self) -> Option<&mut Ended> {
-        if let Phase::Ended(ended) = &mut self.0 { Some(ended) } else { None }
+        if let Some(Phase::Ended(ended)) = self.0.as_deref_mut() { Some(ended) } else { None }
     }
 
     pub fn skip_closing_period(&mut self, now: Instant) {
@@ -285,11 +298,11 @@ impl Lifecycle {
 
 impl Saved for Lifecycle {
     fn save(&self, out: &mut Vec<u8>) {
-        self.0.save(out);
+        self.phase().save(out);
     }
 
     fn load(from: &mut crate::wire::Reader<'_>) -> Option<Self> {
-        load(from).map(Self)
+        load(from).map(Self::of)
     }
 }
 

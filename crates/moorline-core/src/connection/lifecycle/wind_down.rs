@@ -67,7 +67,7 @@ impl WindDown {
 impl Connection {
     /// A second drain has brought the first one's deadline forward.
     pub fn serve_only_until(&mut self, deadline: Instant) {
-        if let Phase::WindingDown(winding) = &mut self.lifecycle.0 {
+        if let Some(Phase::WindingDown(winding)) = self.lifecycle.0.as_deref_mut() {
             let WindDown { deadline: old, next_check, .. } = &mut winding.0;
             (*old, *next_check) = (deadline.min(*old), deadline.min(*next_check));
         }

@@ -2,7 +2,7 @@
 
 use super::FrameSink;
 use super::gaps::{Gap, Gaps};
-use super::withheld::{Packet, Withheld};
+use super::withheld::{Packet, Warning, Withheld};
 use crate::range_set::RangeSet;
 use crate::snapshot::{Saved, load, load_record, save_record, saved};
 use crate::wire::{self, EcnCounts, Frame, Reader, Writer};
@@ -18,6 +18,8 @@ pub(crate) const MIN_ACK_DELAY: Micros = 3 * MILLISECOND;
 const TIMER_MARGIN: Micros = 2 * MILLISECOND;
 /// For one more warning, the ACK and a close.
 const ROOM_AFTER_WARNINGS: usize = 64;
+/// So many stops with caveats fit in the smallest packet.
+const WARNED_MAX: usize = 64;
 const RANGES_MAX: usize = 32;
 /// How far behind a packet may arrive and still be taken, once the peer has seen it missing.
 const REORDERING_KEPT: u64 = 64;
@@ -116,7 +118,12 @@ impl ReceivedPackets {
         match self.rare.as_mut().map(|rare| &mut rare.withheld).filter(|withheld| !withheld.at_hand.is_empty()) {
             Some(withheld) => {
                 let streams = std::mem::take(&mut withheld.at_hand);
-                withheld.push(Packet { number, arrived: now, ecn, policy, streams });
+                let hidden_until = std::mem::take(&mut withheld.at_hand_hidden_until);
+                withheld.push(Packet { number, arrived: now, ecn, policy, streams, hidden_until });
+                // The last stop may have been lost.
+                if hidden_until > now && !self.ranges.is_empty() {
+                    self.hasten(now);
+                }
             }
             None => self.record_for_ack(now, number, size, ecn, eliciting, policy),
         }
@@ -127,6 +134,14 @@ impl ReceivedPackets {
         let withheld = &mut self.rare.get_or_insert_default().withheld;
         withheld.at_hand.push(stream);
         withheld.owe_notice(stream);
+    }
+
+    /// The same for a stream whose stop is on its way, and should be acknowledged by `expected`.
+    pub fn withhold_briefly(&mut self, stream: StreamId, expected: Instant) {
+        let withheld = &mut self.rare.get_or_insert_default().withheld;
+        withheld.at_hand.push(stream);
+        withheld.at_hand_hidden_until = expected;
+        self.warn(stream);
     }
 
     /// No ACK leaves without the stream's warning ahead of it, for as long as it has one.
@@ -141,6 +156,13 @@ impl ReceivedPackets {
         self.rare.as_ref().is_some_and(|rare| !rare.withheld.warned.is_empty())
     }
 
+    /// Whether the stream can have a stop ahead of each ACK, and leave room for that.
+    pub fn may_warn(&self, stream: StreamId) -> bool {
+        self.rare
+            .as_ref()
+            .is_none_or(|rare| rare.withheld.warned.iter().filter(|&&it| it != stream).count() < WARNED_MAX)
+    }
+
     /// They are repeated with the next ACK, and so need no record. Nor may the congestion window hold an ACK up.
     /// Returns whether all fitted. If not, the ACK must wait for more room or fewer stops, and is put off.
     #[inline]
@@ -148,15 +170,20 @@ impl ReceivedPackets {
         &mut self,
         now: Instant,
         writer: &mut Writer<'_>,
-        warning: impl Fn(StreamId) -> Option<Frame<'static>>,
+        warning: impl Fn(StreamId) -> Option<Warning>,
     ) -> bool {
         let Some(rare) = &mut self.rare else { return true };
         let (mut has_notice, mut have_fitted) = (false, true);
         rare.withheld.warned.retain(|&stream| {
-            let Some(frame) = warning(stream) else { return false };
-            // One notice tells the peer's close as much as all.
-            let is_repeat = matches!(frame, Frame::MaxStreamData { .. }) && std::mem::replace(&mut has_notice, true);
-            have_fitted &= is_repeat || (writer.remaining() >= ROOM_AFTER_WARNINGS && frame.write(writer));
+            let (caveat, frame) = match warning(stream) {
+                None => return false,
+                // One notice tells the peer's close as much as all.
+                Some(Warning::Notice) if std::mem::replace(&mut has_notice, true) => return true,
+                Some(Warning::Notice) => (None, Frame::MaxStreamData { stream, limit: 0 }),
+                Some(Warning::Stop { caveat, code }) => (caveat, Frame::StopSending { stream, code }),
+            };
+            have_fitted &= writer.remaining() >= ROOM_AFTER_WARNINGS
+                && caveat.into_iter().chain([frame]).all(|frame| frame.write(writer));
             true
         });
         if !have_fitted && self.deadline <= now {
@@ -181,8 +208,7 @@ impl ReceivedPackets {
         self.rare.as_ref().is_some_and(|rare| !rare.withheld.notices.is_empty())
     }
 
-    /// A notice says that a stream's data is being discarded. It is a MAX_STREAM_DATA of 0, which other stacks ignore
-    /// (RFC 9000 4.1). If it is lost, the peer repeats its data, and so draws another.
+    /// If a [`Warning::Notice`] is lost, the peer repeats its data, and so draws another.
     #[inline]
     pub fn write_notices(&mut self, sink: &mut FrameSink<'_>) {
         if let Some(rare) = &mut self.rare {
@@ -265,10 +291,19 @@ impl ReceivedPackets {
         self.rare.as_ref()?.gaps.as_ref()?.withheld(now).filter(|gap| gap.numbers.start > self.floor)
     }
 
+    /// The same for a packet that waits for a stop's ACK. ECN counts would run ahead, as for a gap.
+    #[inline]
+    fn hidden_packet(&self, now: Instant) -> Option<&Packet> {
+        let is_inside =
+            |number| self.ranges.first().is_some_and(|first| first.start < number) && number < self.expected();
+        self.rare.as_ref()?.withheld.hidden(now).filter(|packet| self.ecn.is_none() && is_inside(packet.number))
+    }
+
     /// Has the next ACK cover all that has come, even after a fresh gap or through a pause.
     pub fn report_all(&mut self, now: Instant) {
         self.is_held = false;
-        self.has_news |= self.withheld_gap(now).is_some();
+        self.has_news |= self.withheld_gap(now).is_some() || self.hidden_packet(now).is_some();
+        self.rare.iter_mut().for_each(|rare| rare.withheld.hide_nothing());
         self.rare.iter_mut().flat_map(|rare| &mut rare.gaps).for_each(Gaps::report_all);
     }
 
@@ -276,6 +311,7 @@ impl ReceivedPackets {
     pub fn withhold_nothing(&mut self) {
         self.is_held = false;
         self.rare.iter_mut().for_each(|rare| rare.gaps = None);
+        self.rare.iter_mut().for_each(|rare| rare.withheld.hide_nothing());
     }
 
     fn forget_lowest(&mut self) {
@@ -294,6 +330,10 @@ impl ReceivedPackets {
         let (below, age, deadline) = match self.withheld_gap(now) {
             Some(gap) => (gap.numbers.start, now - gap.edge_time, gap.report_time),
             None => (self.expected(), self.age(now), Instant::NEVER),
+        };
+        let (below, age, deadline) = match self.hidden_packet(now).filter(|packet| packet.number < below) {
+            Some(packet) => (packet.number, now - packet.arrived, deadline.min(packet.hidden_until)),
+            None => (below, age, deadline),
         };
         let withheld = self.ranges.iter().rev().take_while(|range| range.end > below).count();
         let (ranges, ecn) = (self.ranges.iter().rev().skip(withheld), self.ecn.as_deref().copied());

@@ -3,12 +3,23 @@
 
 use super::AckPolicy;
 use crate::snapshot::saved;
+use crate::wire::Frame;
 use crate::{Ecn, Instant, StreamId};
 
 /// An older one is never acknowledged, which to the peer is a loss.
 const PACKETS_MAX: usize = 32;
 /// The peer repeats the data of any stream that finds no room.
 const NOTICES_MAX: usize = 16;
+
+/// What tells the peer that a stream's data is discarded.
+pub(crate) enum Warning {
+    /// A MAX_STREAM_DATA of 0, which other stacks ignore (RFC 9000 4.1).
+    Notice,
+    Stop {
+        caveat: Option<Frame<'static>>,
+        code: u64,
+    },
+}
 
 #[derive(Debug)]
 pub(super) struct Packet {
@@ -18,6 +29,8 @@ pub(super) struct Packet {
     pub policy: AckPolicy,
     /// Those for whose sake it waits.
     pub streams: Vec<StreamId>,
+    /// Until then ACKs stop short of it, so that the peer does not take it for lost.
+    pub hidden_until: Instant,
 }
 
 #[derive(Debug, Default)]
@@ -26,6 +39,7 @@ pub(super) struct Withheld {
     forgotten_below: u64,
     /// The streams for which the packet at hand must wait.
     pub at_hand: Vec<StreamId>,
+    pub at_hand_hidden_until: Instant,
     pub notices: Vec<StreamId>,
     /// The streams whose discarded data has been acknowledged, while the peer may not know of that.
     pub warned: Vec<StreamId>,
@@ -41,6 +55,15 @@ impl Withheld {
             self.forgotten_below = self.forgotten_below.max(self.packets.remove(0).number + 1);
         }
         self.packets.push(packet);
+    }
+
+    /// The first packet that ACKs stop short of.
+    pub fn hidden(&self, now: Instant) -> Option<&Packet> {
+        self.packets.iter().filter(|packet| packet.hidden_until > now).min_by_key(|packet| packet.number)
+    }
+
+    pub fn hide_nothing(&mut self) {
+        self.packets.iter_mut().for_each(|packet| packet.hidden_until = Instant::default());
     }
 
     pub fn owe_notice(&mut self, stream: StreamId) {
@@ -62,5 +85,5 @@ impl Withheld {
     }
 }
 
-saved!(Packet { number, arrived, ecn, policy, streams });
-saved!(Withheld { packets, forgotten_below, notices, warned } afresh { at_hand: Vec::new() });
+saved!(Packet { number, arrived, ecn, policy, streams } afresh { hidden_until: Instant::default() });
+saved!(Withheld { packets, forgotten_below, notices, warned } afresh { at_hand: Vec::new(), at_hand_hidden_until: Instant::default() });

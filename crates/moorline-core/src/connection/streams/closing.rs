@@ -2,7 +2,7 @@
 
 use super::receive::{Situation, Stop};
 use super::{Growth, SendHalf, Stream, Streams};
-use crate::wire::Frame;
+use crate::connection::recovery::Warning;
 use crate::{ConnectionError, Direction, SendError, StreamId};
 
 /// How far the peer's requests have got. The transport cannot see messages, so it goes by the streams' states.
@@ -55,17 +55,22 @@ impl Streams {
         let is_finishing = send.is_finishing();
         let is_unread = is_finishing && send.wants_admission() && send.held() == send.backlog();
         let unread_for_ms = if is_unread { now_ms.wrapping_sub(stream.waiting_since) } else { 0 };
-        Situation { is_closing, is_finishing, unread_for_ms, now_ms, two_round_trips_ms }
+        Situation {
+            is_closing,
+            peer_heeds_warnings: self.peer_heeds_warnings,
+            is_finishing,
+            unread_for_ms,
+            now_ms,
+            two_round_trips_ms,
+        }
     }
 
-    /// The frame that tells the peer that the stream's data is discarded, unless it knows.
-    pub fn warning(&self, id: StreamId, is_closing: bool) -> Option<Frame<'static>> {
+    /// What tells the peer that the stream's data is discarded, unless it knows.
+    pub fn warning(&self, id: StreamId, is_closing: bool) -> Option<Warning> {
         match self.get(id) {
-            Some(stream) => stream.receive.warning(id, self.situation(stream, is_closing)),
+            Some(stream) => stream.receive.warning(self.situation(stream, is_closing)),
             // One that has been refused only its FIN may have been compacted since.
-            None => is_closing
-                .then_some(Frame::MaxStreamData { stream: id, limit: 0 })
-                .filter(|_| self.compacted.contains(id)),
+            None => is_closing.then_some(Warning::Notice).filter(|_| self.compacted.contains(id)),
         }
     }
 
@@ -82,6 +87,10 @@ impl Streams {
             (!send.is_undelivered()).then(|| receive.owe_stop(code, Stop::Urgent)).is_some()
         };
         self.update(id, stop).unwrap_or(false)
+    }
+
+    pub fn stop_for_close(&mut self, id: StreamId) {
+        self.update(id, |stream| stream.receive.stop_for_close());
     }
 
     /// The peer discards this stream's data, and holds its stop back. If this end waits too, both would wait in vain.

@@ -23,7 +23,7 @@ struct CompactStream {
 impl CompactStream {
     fn of(stream: &Stream) -> Option<Self> {
         let halves = Some((stream.send.compact()?, stream.receive.compact()?));
-        (!stream.is_over()).then_some(Self { id: stream.id.0.try_into().ok()?, halves })
+        (!stream.is_over() && stream.caveat.is_none()).then_some(Self { id: stream.id.0.try_into().ok()?, halves })
     }
 }
 
@@ -121,7 +121,14 @@ impl Streams {
         let (send, receive) = self.compacted.take(id)?;
         let receive = ReceiveHalf::from_compact(receive, self.growth.now_ms);
         self.read_elsewhere -= receive.consumed();
-        Some(self.table.insert(Stream { id, send, receive, waiting_since: self.growth.now_ms, was_compacted: true }))
+        Some(self.table.insert(Stream {
+            id,
+            send,
+            receive,
+            waiting_since: self.growth.now_ms,
+            was_compacted: true,
+            caveat: None,
+        }))
     }
 }
 

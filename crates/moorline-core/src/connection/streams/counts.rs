@@ -85,7 +85,7 @@ impl Ours {
 }
 
 /// Streams that the peer opens.
-#[repr(Rust, packed(4))]
+#[repr(Rust, packed(2))]
 pub(super) struct Theirs {
     pub opened: u64,
     /// How many more the limit allows.

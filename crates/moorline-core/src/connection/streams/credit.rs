@@ -48,6 +48,11 @@ impl Credit {
         self.update(0, 0, 0);
     }
 
+    /// Whether unread bytes take up half or more of it.
+    pub fn is_held_by_readers(&self) -> bool {
+        self.unread > 0 && self.unread >= self.window / 2
+    }
+
     pub fn check(&self) -> Result<(), TransportError> {
         if self.left < 0 { Err(Code::FLOW_CONTROL_ERROR.because("data beyond the connection's limit")) } else { Ok(()) }
     }

@@ -2,7 +2,7 @@
 
 use super::counts::Ours;
 use super::table::Interest;
-use super::{Assembler, DIRECTIONS, Stream, Streams};
+use super::{Assembler, DIRECTIONS, Streams};
 use crate::{Direction, ReadError, SendError, StreamId};
 
 /// Something that the handler must hear of.
@@ -32,11 +32,12 @@ impl Streams {
                 return Some(StreamEvent::Available(direction));
             }
             let position = position?;
-            let event = self.update_at(position, |Stream { id, send, receive, .. }| {
-                let readable = receive.begin_read().map(|(bytes, fin)| StreamEvent::Readable(*id, bytes, fin));
+            let event = self.update_at(position, |stream| {
+                let id = stream.id;
+                let readable = stream.receive.begin_read().map(|(bytes, fin)| StreamEvent::Readable(id, bytes, fin));
                 readable
-                    .or_else(|| Some(StreamEvent::ReadFailed(*id, receive.take_failure()?)))
-                    .or_else(|| Some(StreamEvent::SendEnded(*id, send.take_outcome()?)))
+                    .or_else(|| Some(StreamEvent::ReadFailed(id, stream.receive.take_failure()?)))
+                    .or_else(|| Some(StreamEvent::SendEnded(id, stream.take_outcome()?)))
             });
             if event.is_some() {
                 self.priorities.next_to_tell.pass(position);
@@ -71,9 +72,9 @@ impl Streams {
         taken: usize,
         ended: bool,
     ) -> Option<StreamEvent> {
-        self.update(id, |Stream { send, receive, .. }| {
-            receive.end_read(assembler, taken, ended);
-            Some(StreamEvent::SendEnded(id, send.take_outcome()?))
+        self.update(id, |stream| {
+            stream.receive.end_read(assembler, taken, ended);
+            Some(StreamEvent::SendEnded(id, stream.take_outcome()?))
         })?
     }
 }

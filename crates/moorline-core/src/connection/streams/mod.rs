@@ -6,6 +6,7 @@
 mod admission;
 mod allowance;
 mod assembler;
+mod caveats;
 mod closing;
 mod compacted;
 mod counts;
@@ -32,6 +33,7 @@ mod update;
 pub(crate) use super::recovery::Room;
 pub(crate) use admission::Post;
 pub(crate) use assembler::Assembler;
+pub(crate) use caveats::Caveat;
 pub(crate) use closing::Requests;
 pub(crate) use events::StreamEvent;
 pub(crate) use feed::Supplier;
@@ -47,6 +49,7 @@ use crate::prefetch::Reach;
 use crate::wire::TransportParameters;
 use crate::{ConnectionError, Direction, EarlyRepeat, SendError, Side, StreamId, TransportConfig};
 use allowance::Allowance;
+use caveats::EarlyStops;
 use compacted::Compacted;
 use counts::{Ours, Theirs};
 use credit::Credit;
@@ -82,6 +85,9 @@ pub(crate) struct Streams {
     pub keeps_buffers: bool,
     /// Whether bytes that were accepted have been thrown away, other than by their sender's own reset.
     pub has_discarded: bool,
+    /// The peer keeps a stop that comes ahead of an ACK, and understands notices and [`Caveat`]s.
+    pub peer_heeds_warnings: bool,
+    early_stops: Option<Box<EarlyStops>>,
     blocked_frame: Delivery,
     side: Side,
     /// The positions of the last two streams that changed, which are the likeliest to change next.
@@ -142,6 +148,8 @@ impl Streams {
             growth: Growth::default(),
             keeps_buffers: false,
             has_discarded: false,
+            peer_heeds_warnings: false,
+            early_stops: None,
             blocked_frame: Delivery::Unsent,
             side,
             recent: [0; 2],
@@ -163,6 +171,7 @@ impl Streams {
     }
 
     pub fn set_peer_limits(&mut self, peer: &TransportParameters) {
+        self.peer_heeds_warnings = peer.heeds_warnings > 0;
         self.on_max_data(peer.initial_max_data);
         self.ours[0].raise_limit(peer.initial_max_streams_bidi);
         self.ours[1].raise_limit(peer.initial_max_streams_uni);
@@ -230,6 +239,7 @@ impl Streams {
             receive: ReceiveHalf::new((!ours || both_ways).then_some(self.window), self.growth.now_ms),
             waiting_since: self.growth.now_ms,
             was_compacted: false,
+            caveat: None,
         });
     }
 

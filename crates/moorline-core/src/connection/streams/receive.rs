@@ -2,7 +2,7 @@
 
 mod discarding;
 
-pub(super) use discarding::{Situation, Stop};
+pub(super) use discarding::{Situation, Stop, UNREAD_MS};
 
 use super::assembler::Assembler;
 use crate::connection::recovery::{FrameSink, SentFrame};
@@ -40,6 +40,9 @@ pub(crate) enum Arrival<'a> {
     Kept,
     /// It was thrown away. Its packet may be acknowledged only behind the stream's warning.
     Discarded,
+    /// It was thrown away, and may complete the stream at a sender that would then forget the stop. Its packet is
+    /// acknowledged once the stop has been.
+    Stopped,
     /// It was thrown away, and its packet must not be acknowledged. An ACK `may_complete` the stream at its sender.
     Refused { may_complete: bool },
 }
@@ -131,6 +134,7 @@ impl ReceiveHalf {
     pub fn compact(&self) -> Option<CompactReceive> {
         let Self { window, probation, defers_credit, .. } = *self;
         let is_open = self.reader == Reader::Current && !self.size_is_final && !self.owes_limit;
+        let is_open = is_open && self.stop != Stop::Closing;
         let holds_nothing = self.consumed == self.highest && self.withheld == 0 && self.rare.is_none();
         let (consumed, limit) = (self.consumed.try_into().ok()?, self.limit.try_into().ok()?);
         let compact = CompactReceive { consumed, limit, window, probation, is_open, defers_credit };
@@ -438,9 +442,10 @@ impl ReceiveHalf {
     pub fn write_control(&mut self, stream: StreamId, is_finishing: bool, sink: &mut FrameSink<'_>) {
         if self.sends_stop(is_finishing) {
             let code = self.rare.as_ref().map_or(0, |rare| rare.stop_code);
-            self.owes_stop = !sink.put(Frame::StopSending { stream, code }, SentFrame::Stop(stream));
+            self.owes_stop = !(self.stop.caveat().is_none_or(|caveat| sink.put_once(caveat.frame()))
+                && sink.put(Frame::StopSending { stream, code }, SentFrame::Stop(stream)));
             // There is no taking it back, so nothing is gained by holding a repeat.
-            self.stop = Stop::Urgent;
+            self.release_stop();
         } else if self.owes_limit && self.gives_credit() {
             let frame = Frame::MaxStreamData { stream, limit: self.limit };
             self.owes_limit = !sink.put(frame, SentFrame::MaxStreamData(stream));

@@ -1,7 +1,7 @@
 //! The streams' part of a snapshot. Their sets and totals are recomputed.
 
 use super::feed::Feed;
-use super::{Allowance, Growth, PeerWindows, Priorities, Streams, Totals};
+use super::{Allowance, Growth, PeerWindows, Priorities, Stream, Streams, Totals};
 use crate::Side;
 use crate::snapshot::{Saved, load, load_record, save_record};
 use crate::wire::Reader;
@@ -22,6 +22,8 @@ impl Saved for Streams {
             growth: _,
             keeps_buffers: _,
             has_discarded,
+            peer_heeds_warnings,
+            early_stops: _,
             blocked_frame,
             side: _,
             recent: _,
@@ -49,6 +51,10 @@ impl Saved for Streams {
             window.save(out);
             (0..3).for_each(|index| peer_windows.get(index).save(out));
             read_elsewhere.save(out);
+            // Appended, so the first release of this version skips it.
+            if *peer_heeds_warnings {
+                peer_heeds_warnings.save(out);
+            }
         });
     }
 
@@ -70,6 +76,8 @@ impl Saved for Streams {
             window: load(from)?,
             peer_windows: PeerWindows::new([load(from)?, load(from)?, load(from)?]),
             read_elsewhere: load(from)?,
+            peer_heeds_warnings: !from.is_empty() && load(from)?,
+            early_stops: None,
             totals: Totals::default(),
             allowance: Allowance::default(),
             send_max_kib: None,
@@ -80,6 +88,7 @@ impl Saved for Streams {
             priorities: Priorities::default(),
         };
         streams.audit();
+        streams.early_stops = streams.table.streams().iter().any(Stream::has_early_stop).then(Box::default);
         let priorities = streams.table.streams().iter().map(|stream| stream.send.priority());
         priorities.chain(streams.compacted.priorities()).for_each(|priority| streams.priorities.include(priority));
         let accepted = streams.sent.checked_add(streams.totals.unsent)?;

@@ -1,5 +1,6 @@
 //! One stream: its two halves, and what they add to the connection's sets and totals.
 
+use super::Caveat;
 use super::receive::ReceiveHalf;
 use super::send::SendHalf;
 use super::table::Interests;
@@ -14,6 +15,8 @@ pub(super) struct Stream {
     /// last changed.
     pub waiting_since: u32,
     pub was_compacted: bool,
+    /// That of the peer's stop, which may hold the sending half's outcome back.
+    pub caveat: Option<Caveat>,
 }
 
 impl Stream {
@@ -24,7 +27,7 @@ impl Stream {
             self.has_control(),
             send.has_lost_data(),
             send.wants_admission() && send.credit() > 0,
-            send.has_outcome() || receive.has_event() || self.is_over(),
+            self.has_outcome() || receive.has_event() || self.is_over(),
         ]
     }
 
@@ -78,4 +81,4 @@ impl Totals {
     }
 }
 
-saved!(Stream { id, send, receive, waiting_since, was_compacted });
+saved!(Stream { id, send, receive, waiting_since, was_compacted } appended { caveat: None });

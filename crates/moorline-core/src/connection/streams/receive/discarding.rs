@@ -4,16 +4,17 @@
 //! that says so. The second is the rule, since the first is a loss to the peer's congestion control.
 
 use super::{Arrival, Reader, ReceiveHalf};
+use crate::TransportError;
+use crate::connection::recovery::Warning;
+use crate::connection::streams::Caveat;
 use crate::snapshot::saved;
-use crate::wire::Frame;
-use crate::{StreamId, TransportError};
 
-/// For this long and four round trips, a stop that waits leaves the peer's FIN unacknowledged. Then the stop goes, since
-/// the peer may be waiting for that ACK before it reads.
+/// For this long and four round trips, a stop that waits leaves the FIN of a peer that knows no caveats unacknowledged.
+/// Then the stop goes, since the peer may be waiting for that ACK before it reads.
 const WITHHOLDS_FIN_MS: u32 = 1000;
 /// A stop waits no longer for a peer that sends this many frames after it has given no credit for this long.
 const UNREAD_FRAMES_MAX: u8 = 64;
-const UNREAD_MS: u32 = 2000;
+pub(in crate::connection::streams) const UNREAD_MS: u32 = 2000;
 
 /// How far STOP_SENDING has got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,12 +26,31 @@ pub(in crate::connection::streams) enum Stop {
     Urgent,
     /// The peer has acknowledged it, reset the stream, or sent all of it.
     Needless,
+    /// It waits no longer, and has [`Caveat::Early`].
+    Early,
+    /// It goes only ahead of ACKs, with [`Caveat::Closing`].
+    Closing,
+}
+
+impl Stop {
+    fn is_released(self) -> bool {
+        matches!(self, Self::Urgent | Self::Early)
+    }
+
+    pub(super) fn caveat(self) -> Option<Caveat> {
+        match self {
+            Self::Early => Some(Caveat::Early),
+            Self::Closing => Some(Caveat::Closing),
+            _ => None,
+        }
+    }
 }
 
 /// What decides the fate of new data, beside the receiving half itself.
 #[derive(Clone, Copy)]
 pub(in crate::connection::streams) struct Situation {
     pub is_closing: bool,
+    pub peer_heeds_warnings: bool,
     /// The stream's sending half is finished, and has yet to be acknowledged.
     pub is_finishing: bool,
     /// How long that half has sent nothing, while the peer has acknowledged all that it did send.
@@ -47,7 +67,8 @@ impl ReceiveHalf {
             (self.rare, self.progressed_at, self.probation) = (None, now_ms, 0);
             match is_needless {
                 true => self.stop = Stop::Needless,
-                false => self.owe_stop(code, if self.stop == Stop::Urgent { Stop::Urgent } else { kind }),
+                false => self
+                    .owe_stop(code, if kind == Stop::Urgent || self.stop == Stop::Unasked { kind } else { self.stop }),
             }
         }
         (self.reader, self.withheld) = (Reader::Gone, 0);
@@ -60,7 +81,7 @@ impl ReceiveHalf {
 
     /// The close will tell the peer, and nothing is kept from now on.
     pub fn on_closing(&mut self) {
-        self.owes_stop &= self.stop == Stop::Urgent;
+        self.owes_stop &= self.stop.is_released();
         self.credit_discarded();
     }
 
@@ -69,17 +90,24 @@ impl ReceiveHalf {
     pub(super) fn is_unannounced(&self) -> bool {
         match self.stop {
             Stop::Unasked => !self.is_reading() && !self.size_is_final,
-            Stop::Dropped | Stop::Urgent => true,
+            Stop::Dropped | Stop::Urgent | Stop::Early | Stop::Closing => true,
             Stop::Needless => false,
         }
     }
 
     pub fn holds_stop(&self, is_finishing: bool) -> bool {
-        is_finishing && self.stop != Stop::Urgent && self.is_unannounced()
+        is_finishing && !self.stop.is_released() && self.is_unannounced()
     }
 
     pub fn release_stop(&mut self) {
-        self.stop = Stop::Urgent;
+        if self.stop != Stop::Early {
+            self.stop = Stop::Urgent;
+        }
+    }
+
+    /// In a close, lets the ACK that completes the stream go to a peer that heeds warnings.
+    pub fn stop_for_close(&mut self) {
+        (self.stop, self.owes_stop) = (Stop::Closing, false);
     }
 
     /// Whether new data is thrown away.
@@ -88,13 +116,16 @@ impl ReceiveHalf {
         if self.is_reading() { is_closing } else { self.is_unannounced() }
     }
 
-    /// The frame that tells the peer that its data is discarded, unless it knows. While no stop may go, that is a notice.
-    pub fn warning(&self, stream: StreamId, situation: Situation) -> Option<Frame<'static>> {
+    /// What tells the peer that its data is discarded, unless it knows. While no stop may go, that is a notice.
+    pub fn warning(&self, situation: Situation) -> Option<Warning> {
         let Situation { is_closing, is_finishing, .. } = situation;
         (self.stop != Stop::Needless && self.discards(is_closing)).then(|| {
-            match self.stop != Stop::Urgent && (is_closing || is_finishing) {
-                true => Frame::MaxStreamData { stream, limit: 0 },
-                false => Frame::StopSending { stream, code: self.rare.as_ref().map_or(0, |rare| rare.stop_code) },
+            match matches!(self.stop, Stop::Unasked | Stop::Dropped) && (is_closing || is_finishing) {
+                true => Warning::Notice,
+                false => Warning::Stop {
+                    caveat: self.stop.caveat().map(Caveat::frame),
+                    code: self.rare.as_ref().map_or(0, |rare| rare.stop_code),
+                },
             }
         })
     }
@@ -106,7 +137,8 @@ impl ReceiveHalf {
         (len, end, fin): (usize, u64, bool),
         situation: Situation,
     ) -> Result<Arrival<'static>, TransportError> {
-        let Situation { is_closing, is_finishing, unread_for_ms, now_ms, two_round_trips_ms } = situation;
+        let Situation { is_closing, peer_heeds_warnings, is_finishing, unread_for_ms, now_ms, two_round_trips_ms } =
+            situation;
         if self.stop == Stop::Unasked && !self.is_reading() {
             // An earlier release's snapshot does not say whether its stop was acknowledged.
             (self.stop, self.owes_stop) = (Stop::Dropped, !is_closing);
@@ -127,21 +159,23 @@ impl ReceiveHalf {
         if is_new_fin && !self.is_reading() {
             self.progressed_at = now_ms;
         }
+        // No notice keeps a sender from counting its stream as delivered once all of it is acknowledged.
+        let may_complete = fin || self.size_is_final;
         if !is_closing && self.holds_stop(is_finishing) {
             let waited_ms = now_ms.wrapping_sub(self.progressed_at);
             self.probation =
                 if unread_for_ms.min(waited_ms) >= UNREAD_MS { self.probation.saturating_add(1) } else { 0 };
             let has_fin_waited = self.size_is_final && waited_ms >= WITHHOLDS_FIN_MS + 2 * two_round_trips_ms;
-            if self.probation >= UNREAD_FRAMES_MAX || has_fin_waited {
+            if may_complete && peer_heeds_warnings {
+                self.stop = Stop::Early;
+            } else if self.probation >= UNREAD_FRAMES_MAX || has_fin_waited {
                 self.release_stop();
             }
         }
-        // No notice keeps a sender from counting its stream as delivered once all of it is acknowledged.
-        let may_complete = fin || self.size_is_final;
-        if self.stop == Stop::Urgent || !(is_closing || is_finishing) {
+        if self.stop.is_released() || !(is_closing || is_finishing) {
             // It leaves with the next ACK, and a later finish or close must not put a notice in its place.
             self.release_stop();
-            return Ok(Arrival::Discarded);
+            return Ok(if may_complete && !peer_heeds_warnings { Arrival::Stopped } else { Arrival::Discarded });
         }
         self.credit_discarded();
         Ok(if is_closing || may_complete { Arrival::Refused { may_complete } } else { Arrival::Discarded })
@@ -159,4 +193,4 @@ impl ReceiveHalf {
     }
 }
 
-saved!(enum Stop { 0 => Unasked, 1 => Dropped, 2 => Urgent, 3 => Needless });
+saved!(enum Stop { 0 => Unasked, 1 => Dropped, 2 => Urgent, 3 => Needless, 4 => Early, 5 => Closing });

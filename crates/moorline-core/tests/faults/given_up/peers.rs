@@ -1,0 +1,100 @@
+//! What differs between a peer that heeds warnings and any other stack.
+
+use super::*;
+
+/// The server is taken for another stack, or not.
+fn connected(is_other_stack: bool) -> (World, App, App) {
+    World::connected(|config| config.transport.imitate_other_stack = is_other_stack)
+}
+
+/// The client drops its reader behind an upload that the server does not read yet, and the server answers.
+fn answer_early(world: &mut World, client: &App, server: &App, len: usize) -> StreamId {
+    let stream = shared_stream(world, client);
+    server.log().paused = true;
+    post_rest(client, stream, len);
+    world.turn(client, move |turn| turn.drop_reader(stream));
+    world.write(server, stream, pattern(100), true);
+    stream
+}
+
+#[test]
+fn a_slow_reader_that_has_answered_early_hears_of_the_stop_only_once_the_upload_has_come() {
+    const LEN: usize = 400_000;
+    for reloads in [false, true] {
+        let (mut world, client, server) = connected(false);
+        let stream = answer_early(&mut world, &client, &server, LEN);
+        let began = world.now;
+        while server.send_end(stream).is_none() {
+            world.run_for(SECOND);
+            let (now, partition) = (world.now, server.connection.partition().unwrap());
+            _ = reloads.then(|| world[SERVER].partition(partition).reload_all(now));
+            world.resume(&server, stream);
+            server.log().paused = true;
+            assert!(world.now - began < 30 * SECOND, "the stop was never told");
+        }
+        assert!(world.now - began > 4 * SECOND, "the stop came ahead of the upload");
+        assert!(world.turn(&server, move |turn| turn.unread(stream).1) || server.read_end(stream) == Some(Ok(())));
+        assert_eq!(server.send_end(stream), Some(Err(SendError::Stopped(0))));
+    }
+}
+
+#[test]
+fn another_stacks_early_answer_is_refused_for_about_a_second_and_then_stopped() {
+    let (mut world, client, server) = connected(true);
+    let stream = answer_early(&mut world, &client, &server, 200_000);
+    world.run_for(SECOND);
+    assert!(!world.frames().any(is_stop));
+    world.expect(2 * SECOND, |_| server.send_end(stream).is_some());
+    assert_eq!(server.send_end(stream), Some(Err(SendError::Stopped(0))));
+}
+
+#[test]
+fn another_stacks_fin_that_waits_for_a_stops_ack_is_not_taken_for_lost() {
+    let (mut world, client, server) = connected(true);
+    let stream = shared_stream(&mut world, &server);
+    world.upload(&server, 1_000_000);
+    world.run_for(3 * RTT);
+    world.wire.clear();
+    post_rest(&server, stream, 100);
+    world.expect(RTT, |world| world.frames().any(is_fin));
+    client.connection.stop(stream, 5).unwrap();
+    world.quieten();
+    assert_eq!((server.send_end(stream), world.stats(&server).packets_lost), (Some(Err(SendError::Stopped(5))), 0));
+}
+
+/// The client's close waits for bytes that are lost until the link heals.
+fn close_slowly(world: &mut World, client: &App) {
+    let stream = world.open(client);
+    world.lose(move |datagram| datagram.has(|frame| matches!(frame, Frame::Stream { stream: id, .. } if id == stream)));
+    client.connection.post(stream, pattern(10).into()).and(client.connection.close(42, "")).unwrap();
+    world.run_for(RTT);
+}
+
+#[test]
+fn bytes_for_a_closing_peer_leave_in_time_and_are_never_confirmed() {
+    let (mut world, client, server) = World::connected(|config| config.transport.stream_window = 1 << 20);
+    let stream = shared_stream(&mut world, &server);
+    close_slowly(&mut world, &client);
+    post_rest(&server, stream, 300_000);
+    world.run_for(SECOND);
+    assert!(world.frames().any(is_fin), "the closing peer held the sender up");
+    assert_eq!((world.stats(&server).packets_lost, server.send_end(stream)), (0, None));
+    world.heal();
+    world.expect(3 * SECOND, |_| server.error().is_some());
+    assert!(matches!(server.error(), Some(ConnectionError::PeerClosed { code: 42, .. })));
+    assert_eq!((server.send_end(stream), client.read_len(stream), client.error()), (None, 1, closed(true)));
+}
+
+#[test]
+fn no_number_of_finished_streams_is_confirmed_by_a_closing_peer() {
+    for is_other_stack in [false, true] {
+        let (mut world, client, server) = connected(is_other_stack);
+        close_slowly(&mut world, &client);
+        (0..120).for_each(|_| _ = world.upload(&server, 10));
+        world.run_for(SECOND);
+        assert_eq!(server.log().send_ended.len(), 0);
+        server.connection.close(0, "").unwrap();
+        world.expect(11 * SECOND, |_| server.error().is_some());
+        assert!(server.error() != closed(true) && server.log().send_ended.values().all(Result::is_err));
+    }
+}
