@@ -1,7 +1,7 @@
 //! Everything that must happen by a time, P1's deadline first.
 
 use super::ledger::{Flow, Life, Party};
-use super::{Checker, End, SLACK, Taken, Verdict, demand};
+use super::{Checker, End, HEAVY_WAIT_MAX, SLACK, Taken, Verdict, demand};
 use moorline_core::wire::ConnectionId;
 use moorline_core::{Instant, Micros, StreamId};
 
@@ -57,8 +57,21 @@ impl Checker {
     }
 
     fn judge(&mut self, end: End, since: Instant, deadline: Deadline) -> Verdict {
+        let due_in_turn = match deadline {
+            Deadline::Offered { .. } | Deadline::Mail(_) => Some(since),
+            Deadline::Timer(at) => Some(at),
+            _ => None,
+        };
+        // Under overload these wait for their connection's turn, which has P5's bound.
+        if let Some(from) = due_in_turn.filter(|&from| self.dropped_until(end) >= from)
+            && self.now < from + HEAVY_WAIT_MAX
+        {
+            self.reach("an operation or timer was held to the bound under overload");
+            self.expect_since(end, since, from + HEAVY_WAIT_MAX - since, deadline);
+            return Ok(());
+        }
         let party = self.party(end);
-        let is_excused = |from: Instant| !party.is_open() || self.dropped_until(end) >= from;
+        let is_excused = |from: Instant| !party.is_open() || self.down_until(end) >= from;
         match deadline {
             Deadline::Leaves { stream, until, fin } => self.judge_sent(end, since, stream, until, fin)?,
             Deadline::Advances(witness) => self.judge_progress(end, since, witness)?,

@@ -5,7 +5,7 @@
 
 use super::deadlines::Deadline;
 use super::ledger::Flow;
-use super::{Checker, End, Verdict, demand};
+use super::{Checker, End, HEAVY_WAIT_MAX, Verdict, demand};
 use crate::world::SECOND;
 use moorline_core::wire::DATAGRAM_SIZE_MIN;
 use moorline_core::{Instant, Micros, StreamId};
@@ -93,9 +93,12 @@ impl Checker {
         };
         // A handshake has a rule of its own.
         let born_at = if peer.was_established { peer.established_at } else { self.now };
-        let since = owed_since.max(born_at).max(self.works_since(sender)).min(self.now);
+        let since =
+            owed_since.max(born_at).max(self.harmed_until(sender)).max(self.pair(sender).cut_until).min(self.now);
         let round_trip = self.pair(sender).round_trip_since(since);
-        let due = since + BOUND + BOUND_ROUND_TRIPS * round_trip;
+        // Overload adds the wait for one turn.
+        let overload = (self.works_since(sender).min(self.now).max(since) - since).min(HEAVY_WAIT_MAX);
+        let due = since + overload + BOUND + BOUND_ROUND_TRIPS * round_trip;
         if due > self.now {
             self.expect(sender, due - self.now, Deadline::Moves(stream));
             return Ok(());
