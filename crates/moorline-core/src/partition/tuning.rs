@@ -45,6 +45,9 @@ pub const HURRY_INTERVAL: Micros = LATE / 2;
 pub const DEFERRED_BYTES_MAX: usize = 32 << 20;
 /// Once half of that is taken, a connection may have only this many waiting: about a slice of work.
 pub const DEFERRED_DATAGRAMS_MAX: usize = 128;
+/// So many of a connection's may wait through a round of any length. A quiet phone's message comes behind the probes
+/// that our lateness draws, and would otherwise be dropped and wait a second round.
+pub const DEFERRED_FEW: usize = 8;
 
 // New connections.
 

@@ -91,15 +91,25 @@ fn streams_keep_moving_while_a_quota_leaves_a_quarter_of_the_cpu_that_they_need(
     expect_no_stall(&talkers);
 }
 
-/// The worker is slowed so that they are as 125,000 phones.
-#[test]
-#[should_panic(expected = "a stream stalled")]
-fn streams_keep_moving_when_all_of_a_workers_phones_change_network_at_once() {
+/// The worker is slowed so that each phone is as 125.
+#[track_caller]
+fn expect_no_stall_when_all_move(phones: usize) {
     let mut world = gateway(125);
-    let talkers = dial_crowd(&mut world, 1000, 0.3);
+    let talkers = dial_crowd(&mut world, phones, 0.3);
     world.run_for(10 * SECOND);
     talkers.record().longest_stall = 0;
     world.rebind_client();
     world.run_for(20 * SECOND);
     expect_no_stall(&talkers);
+}
+
+#[test]
+fn a_message_behind_the_probes_of_a_mass_move_waits_for_one_round_only() {
+    expect_no_stall_when_all_move(500);
+}
+
+#[test]
+#[should_panic(expected = "a stream stalled")]
+fn streams_keep_moving_when_all_of_a_workers_phones_change_network_at_once() {
+    expect_no_stall_when_all_move(1000);
 }

@@ -5,7 +5,7 @@
 
 use crate::connection::{Connection, Context, OwnedDatagram};
 use crate::keys::IdContents;
-use crate::partition::tuning::{HEAVY_ROUND, OVERDUE, SLICE};
+use crate::partition::tuning::{DEFERRED_FEW, HEAVY_ROUND, OVERDUE, SLICE};
 use crate::{Ecn, Incoming, Instant, Micros, Route};
 use smallvec::SmallVec;
 
@@ -54,7 +54,7 @@ struct Queue {
 #[derive(Clone, Copy)]
 pub(super) struct Room {
     pub datagrams: usize,
-    /// Counted from the oldest.
+    /// Counted from the oldest. The first few stay however far apart they come.
     pub span: Micros,
 }
 
@@ -94,7 +94,8 @@ impl Deferred {
         let new = || Box::new(Queue { since: cx.now, is_stale: is_stale(), ..Queue::default() });
         let Queue { records, last, count, runs, since, largest, is_last_spare, .. } =
             &mut **self.0.get_or_insert_with(new);
-        let has_room = *count == 0 || (*count < room.datagrams && cx.now - *since < room.span && runs.len() < RUNS_MAX);
+        let is_modest = *count < DEFERRED_FEW || cx.now - *since < room.span;
+        let has_room = *count == 0 || (*count < room.datagrams && is_modest && runs.len() < RUNS_MAX);
         // A peer that paces sends its repairs late in a long round. They gather many messages, which shows in their size.
         let stays = has_room || datagram.bytes.len() > 2 * *largest;
         *largest = if stays { datagram.bytes.len().max(*largest) } else { *largest };
