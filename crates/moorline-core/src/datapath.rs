@@ -1,6 +1,6 @@
 //! What a worker's loop runs against: sockets and a clock. The kernel's UDP, AF_XDP and the simulator each supply them.
 
-use crate::{Incoming, Instant, Transmit};
+use crate::{Incoming, Instant, Route, Transmit};
 use std::io;
 use std::net::SocketAddr;
 
@@ -67,6 +67,12 @@ pub trait Datapath {
     /// Sends the first few transmits, at least one, and says how many. An error is about the very first. `WouldBlock`
     /// means that the socket is full. `InvalidInput` and `Unsupported` may mean that it refuses GSO or ECN.
     fn send(&mut self, by: SocketId, transmits: &[Transmit<'_>]) -> io::Result<usize>;
+
+    /// Whether a datagram would leave without waiting for a neighbour's link address. False if the system does not say.
+    /// It may take system calls.
+    fn knows_next_hop(&mut self, _route: Route) -> bool {
+        false
+    }
 
     /// Whether a transmit may hold several datagrams (GSO).
     fn can_segment(&self) -> bool {

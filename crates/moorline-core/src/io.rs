@@ -155,7 +155,17 @@ impl Outbox {
 
     /// Moves the transmits of unfinished handshakes to the end of `other`.
     pub(crate) fn move_handshakes_to(&mut self, other: &mut Self) {
-        for GsoBatch { range, segment_size, route, ecn, .. } in self.batches.extract_if(.., |it| it.is_for_handshake) {
+        self.move_to(other, |it| it.is_for_handshake);
+    }
+
+    /// Moves the transmits whose routes pass the test to the end of `other`.
+    pub(crate) fn move_routes_to(&mut self, other: &mut Self, mut is_moved: impl FnMut(Route) -> bool) {
+        self.move_to(other, |it| is_moved(it.route));
+    }
+
+    #[inline]
+    fn move_to(&mut self, other: &mut Self, is_moved: impl FnMut(&mut GsoBatch) -> bool) {
+        for GsoBatch { range, segment_size, route, ecn, .. } in self.batches.extract_if(.., is_moved) {
             other.end_gso_batch();
             self.buffer[range].chunks(segment_size).for_each(|datagram| other.push(route, ecn, datagram));
         }

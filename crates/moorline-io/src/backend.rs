@@ -7,6 +7,7 @@ use moorline_core::driver::{Interest, SocketId, SocketStats};
 use moorline_core::keys::Steering;
 use socket2::Socket;
 use std::io;
+use std::net::{IpAddr, SocketAddr};
 use std::task::Waker;
 use std::time::Duration;
 
@@ -27,6 +28,10 @@ pub(crate) trait Backend: Send + Sized + 'static {
     /// Fills the empty batch, or else no more datagrams wait.
     fn receive(&mut self, socket: &Self::Socket, batch: &mut ReceiveBatch) -> io::Result<()>;
     fn send(&mut self, socket: &Self::Socket, is_v6: bool, transmits: &[Transmit<'_>]) -> io::Result<usize>;
+    /// Both addresses are of one family.
+    fn knows_next_hop(&mut self, _source: SocketAddr, _destination: IpAddr) -> bool {
+        false
+    }
     /// Watches each entry as its `interest` says.
     fn wait(&mut self, entries: &mut [Entry<Self>], timeout: Option<Duration>) -> io::Result<()>;
     fn waker(&self) -> Waker;

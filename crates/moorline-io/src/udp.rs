@@ -5,10 +5,10 @@ use crate::portable::Portable;
 use crate::socket::{SOCKET_BUFFER, SocketOptions, any_port, bind, local_addr, send_error};
 use crate::{Bindings, Io, ReceiveBatch};
 use moorline_core::driver::{Datapath, Interest, SocketId, SocketStats};
-use moorline_core::{Incoming, Transmit};
+use moorline_core::{Incoming, Route, Transmit};
 use socket2::Socket;
 use std::io::ErrorKind::{NotConnected, WouldBlock};
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
@@ -131,6 +131,12 @@ impl<B: Backend> Datapath for Udp<B> {
             }
             result => result,
         }
+    }
+
+    fn knows_next_hop(&mut self, Route { remote, local }: Route) -> bool {
+        let bound = Some(self.first_address.ip().to_canonical()).filter(|ip| ip.is_ipv4() == remote.is_ipv4());
+        let source = local.or(bound).unwrap_or(Ipv4Addr::UNSPECIFIED.into());
+        self.backend.knows_next_hop((source, self.first_address.port()).into(), remote.ip())
     }
 
     fn can_segment(&self) -> bool {

@@ -134,6 +134,10 @@ impl Datapath for Linked {
         Ok(transmits.len())
     }
 
+    fn knows_next_hop(&mut self, route: Route) -> bool {
+        self.inner.knows_next_hop(route)
+    }
+
     fn can_segment(&self) -> bool {
         self.inner.can_segment()
     }

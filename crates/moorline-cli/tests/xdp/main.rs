@@ -2,6 +2,7 @@
 
 #![cfg(target_os = "linux")]
 
+mod neighbours;
 mod network;
 #[allow(dead_code, reason = "these tests need only part of it")]
 #[path = "../operations/site.rs"]

@@ -7,6 +7,7 @@ mod control;
 mod group;
 mod line;
 mod members;
+pub(crate) mod neighbours;
 pub(crate) mod netlink;
 mod port;
 mod steering;
@@ -24,10 +25,12 @@ use crate::{ReceiveBatch, Timer};
 use batch::Batch;
 use moorline_core::Transmit;
 use moorline_core::driver::SocketStats;
+use netlink::Netlink;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 use smallvec::SmallVec;
 use socket2::Socket;
 use std::io;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::task::{Wake, Waker};
@@ -52,6 +55,8 @@ pub(crate) struct Linux {
     waker: Arc<EventWaker>,
     timer: Timer,
     batch: Batch,
+    /// Opened when it is first needed.
+    netlink: Option<Netlink>,
 }
 
 impl Backend for Linux {
@@ -63,6 +68,7 @@ impl Backend for Linux {
             waker: Arc::new(EventWaker(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?)),
             timer: Timer::new()?,
             batch: Batch::new(),
+            netlink: None,
         })
     }
 
@@ -76,6 +82,11 @@ impl Backend for Linux {
 
     fn send(&mut self, Watched { socket, .. }: &Watched, is_v6: bool, transmits: &[Transmit<'_>]) -> io::Result<usize> {
         self.batch.send(socket, is_v6, transmits)
+    }
+
+    fn knows_next_hop(&mut self, source: SocketAddr, destination: IpAddr) -> bool {
+        self.netlink = self.netlink.take().or_else(|| Netlink::open(None).ok());
+        self.netlink.as_mut().is_some_and(|netlink| neighbours::knows_next_hop(netlink, source, destination))
     }
 
     /// Polls afresh each time, because a standing epoll registration makes every send 4% dearer.

@@ -201,6 +201,10 @@ impl Datapath for Xdp {
         if self.is_waiting { Err(io::ErrorKind::WouldBlock.into()) } else { self.send_by_socket(transmits) }
     }
 
+    fn knows_next_hop(&mut self, route: moorline_core::Route) -> bool {
+        self.udp.knows_next_hop(route)
+    }
+
     fn can_segment(&self) -> bool {
         self.udp.can_segment()
     }

@@ -5,8 +5,9 @@
 
 use super::frame::{ETHERNET_LEN, Macs};
 use super::ring::FRAME_SIZE;
-use crate::linux::netlink::{Message, Netlink, parse_address};
-use libc::{NDA_DST, NDA_LLADDR, RTA_DST, RTA_GATEWAY, RTA_OIF, RTA_SRC};
+use crate::linux::neighbours::{NEIGHBOUR_LEN, NextHop, ROUTE_LEN, is_known, next_hop};
+use crate::linux::netlink::{Message, Netlink};
+use libc::{NDA_DST, NDA_LLADDR, NUD_STALE, RTA_DST};
 use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -19,16 +20,9 @@ const READINGS_MAX: usize = 8;
 /// Rings go to the devices that reach the most addresses, and not to each container's.
 const DEVICES_MAX: usize = 4;
 
-/// The sizes of `rtmsg` (and `fib_rule_hdr`), `ifinfomsg`, `ifaddrmsg` and `ndmsg`.
-const ROUTE_LEN: usize = 12;
+/// The sizes of `ifinfomsg` and `ifaddrmsg`.
 const LINK_LEN: usize = 16;
 const ADDRESS_LEN: usize = 8;
-const NEIGHBOUR_LEN: usize = 12;
-/// From linux/rtnetlink.h. A rule's FRA_DST has the number of RTA_DST.
-const RTA_VIA: u16 = 18;
-const RTA_ENCAP: u16 = 22;
-const RTA_IP_PROTO: u16 = 27;
-const RTA_SPORT: u16 = 28;
 
 /// The kernel treats these apart without a route to say so: "this network", multicast, and IPv6's link-local range.
 const SPECIAL: [(IpAddr, u8); 5] = [
@@ -70,9 +64,6 @@ impl Hop {
         }
     }
 }
-
-/// The kernel's answer for a range: the device's index, and the router unless the range is on the link.
-type Answer = Option<(u32, Option<IpAddr>)>;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Way {
@@ -159,7 +150,7 @@ impl Routes {
     }
 
     /// The socket has the kernel resolve a router that is not yet known.
-    fn way(&self, answer: Answer) -> Way {
+    fn way(&self, answer: Option<NextHop>) -> Way {
         match answer {
             Some((device, None)) => Way::OnLink(device),
             Some((device, Some(router))) => {
@@ -170,10 +161,8 @@ impl Routes {
     }
 
     fn add_neighbour(&mut self, neighbour: Message<'_>) -> Option<()> {
-        use libc::{NUD_DELAY, NUD_PERMANENT, NUD_PROBE, NUD_REACHABLE, NUD_STALE};
         let (index, state) = (neighbour.word(4), neighbour.half_word(8));
-        let is_known = state & (NUD_REACHABLE | NUD_STALE | NUD_DELAY | NUD_PROBE | NUD_PERMANENT) != 0;
-        let place = self.devices.iter().position(|device| device.index == index).filter(|_| is_known)?;
+        let place = self.devices.iter().position(|device| device.index == index).filter(|_| is_known(neighbour))?;
         let device = &self.devices[place];
         let macs = [neighbour.attribute(NDA_LLADDR)?, &device.mac].concat().try_into().ok()?;
         self.neighbours.insert((index, neighbour.address(NDA_DST)?), self.hops.len());
@@ -207,6 +196,7 @@ fn read_range_ends(netlink: &mut Netlink) -> io::Result<[BTreeSet<u128>; 2]> {
         }
     };
     SPECIAL.into_iter().for_each(&mut cut);
+    // A rule's FRA_DST has the number of RTA_DST.
     let prefix = |it: Message<'_>| Some((it.address(RTA_DST)?, it.fixed[1]));
     // The kernel also lists what ICMP has told it of single peers, of which phones can make any number.
     let is_configured = |route: Message<'_>| route.word(8) & libc::RTM_F_CLONED == 0;
@@ -217,25 +207,10 @@ fn read_range_ends(netlink: &mut Netlink) -> io::Result<[BTreeSet<u128>; 2]> {
     Ok(ends)
 }
 
-/// As `ip route get` does. An error, a local address and a tunnel are all the socket's business.
-fn ask(netlink: &mut Netlink, source: SocketAddr, destination: u128) -> Answer {
-    let (family, len) = if source.is_ipv4() { (libc::AF_INET, 4) } else { (libc::AF_INET6, 16) };
-    let mut fixed = [0; ROUTE_LEN];
-    fixed[..3].copy_from_slice(&[family as u8, 8 * len as u8, 8 * len as u8]);
-    let attributes = [
-        (RTA_DST, &destination.to_be_bytes()[..len]),
-        (RTA_SRC, &key(source.ip()).to_be_bytes()[..len]),
-        (RTA_IP_PROTO, &[libc::IPPROTO_UDP as u8]),
-        (RTA_SPORT, &source.port().to_be_bytes()),
-    ];
-    let mut answer = None;
-    let take = |route: Message<'_>| {
-        let router =
-            route.address(RTA_GATEWAY).or(route.attribute(RTA_VIA).and_then(|via| parse_address(via.get(2..)?)));
-        let is_plain = route.fixed[7] == libc::RTN_UNICAST && route.attribute(RTA_ENCAP).is_none();
-        answer = route.number(RTA_OIF).filter(|_| is_plain).map(|device| (device, router));
-    };
-    netlink.get(libc::RTM_GETROUTE, &fixed, &attributes, take).ok().and(answer)
+/// Where it has no next hop, the socket sends.
+fn ask(netlink: &mut Netlink, source: SocketAddr, destination: u128) -> Option<NextHop> {
+    let v4 = Ipv4Addr::from_bits((destination >> 96) as u32);
+    next_hop(netlink, source, if source.is_ipv4() { v4.into() } else { Ipv6Addr::from_bits(destination).into() })
 }
 
 fn read_devices(netlink: &mut Netlink) -> io::Result<Vec<Device>> {
