@@ -14,9 +14,47 @@ const ESTIMATE_MAX: Duration = Duration::from_millis(5);
 /// A job that takes less did no cryptography, and says nothing about the next.
 const SAMPLE_MIN: Duration = Duration::from_micros(40);
 
+/// In the time that the pool's whole share would take.
 struct Account {
     next_start: Instant,
     estimate: Duration,
+    /// How much of the share has passed with no job to start, and how far jobs that were running then have drawn on that.
+    unused: Duration,
+    drawn: Duration,
+}
+
+struct Reservation {
+    time: Duration,
+    unused_before: Duration,
+}
+
+impl Account {
+    fn new(now: Instant) -> Self {
+        Self { next_start: now, estimate: ESTIMATE_MAX, unused: Duration::ZERO, drawn: Duration::ZERO }
+    }
+
+    fn catch_up(&mut self, now: Instant) {
+        let idle = now.saturating_duration_since(self.next_start).saturating_sub(SLACK);
+        self.next_start += idle;
+        self.unused += idle;
+    }
+
+    fn reserve(&mut self, now: Instant, time: Duration) -> Reservation {
+        self.catch_up(now);
+        self.next_start += time;
+        Reservation { time, unused_before: self.unused }
+    }
+
+    /// A job pays first with what others left of the share while it ran.
+    fn settle(&mut self, now: Instant, reserved: Reservation, used: Duration) {
+        self.catch_up(now);
+        let from = self.drawn.max(reserved.unused_before);
+        let paid = used.saturating_sub(reserved.time).min(self.unused - from);
+        if !paid.is_zero() {
+            self.drawn = from + paid;
+        }
+        self.next_start = self.next_start + (used - paid) - reserved.time;
+    }
 }
 
 pub(super) struct Pace {
@@ -29,7 +67,7 @@ pub(super) struct Pace {
 
 impl Pace {
     pub fn new(cpus: f64) -> Self {
-        let account = Mutex::new(Account { next_start: Instant::now(), estimate: ESTIMATE_MAX });
+        let account = Mutex::new(Account::new(Instant::now()));
         Self { cpus, turn: Mutex::new(()), account, settled: Condvar::new() }
     }
 
@@ -38,7 +76,7 @@ impl Pace {
         job();
         let used = thread_cpu_time() - before;
         let mut account = lock(&self.account);
-        account.next_start = account.next_start + used.div_f64(self.cpus) - reserved;
+        account.settle(Instant::now(), reserved, used.div_f64(self.cpus));
         if used >= SAMPLE_MIN {
             // Too high an estimate is paid back, but too low a one lets many jobs compute at once.
             account.estimate = used.max((7 * account.estimate + used) / 8).min(ESTIMATE_MAX);
@@ -46,16 +84,37 @@ impl Pace {
         self.settled.notify_one();
     }
 
-    /// Returns by how much it has put the next start off.
-    fn await_start(&self) -> Duration {
+    fn await_start(&self) -> Reservation {
         let _turn = lock(&self.turn);
         let mut account = lock(&self.account);
         while let Some(wait) = account.next_start.checked_duration_since(Instant::now()) {
             account = self.settled.wait_timeout(account, wait).unwrap_or_else(PoisonError::into_inner).0;
         }
-        let (idle, reserved) =
-            (account.next_start.elapsed().saturating_sub(SLACK), account.estimate.div_f64(self.cpus));
-        account.next_start += idle + reserved;
-        reserved
+        let time = account.estimate.div_f64(self.cpus);
+        account.reserve(Instant::now(), time)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How long the next job waits once `jobs` that ran side by side for 2 s have each used a second of the share.
+    fn wait_after(jobs: usize) -> Duration {
+        let (began, second) = (Instant::now(), Duration::from_secs(1));
+        let mut account = Account::new(began);
+        let reserved: Vec<_> = (0..jobs).map(|_| account.reserve(began, ESTIMATE_MAX)).collect();
+        reserved.into_iter().for_each(|reserved| account.settle(began + 2 * second, reserved, second));
+        account.next_start.saturating_duration_since(began + 2 * second)
+    }
+
+    #[test]
+    fn a_long_job_that_kept_within_the_share_holds_up_nobody_afterwards() {
+        assert_eq!(wait_after(1), Duration::ZERO);
+    }
+
+    #[test]
+    fn long_jobs_side_by_side_owe_what_they_took_beyond_the_share() {
+        assert_eq!(wait_after(5), Duration::from_secs(3));
     }
 }
