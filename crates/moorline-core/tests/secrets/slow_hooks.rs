@@ -1,5 +1,6 @@
 use crate::harness::*;
 use moorline_core::TlsPool;
+use moorline_core::tls::{ClientTls, crypto_provider};
 use rustls::client::danger::HandshakeSignatureValid;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
@@ -172,4 +173,29 @@ fn the_hook_is_not_called_for_a_client_that_has_left() {
     scene.world.run_for(RTT);
     scene.serve_for(RTT);
     assert_eq!(scene.hook.calls.load(Relaxed), 0);
+}
+
+#[test]
+fn a_client_that_changes_network_while_its_hook_is_slow_says_hello_once() {
+    for rebind_after in [500 * MS, 1200 * MS, 1490 * MS] {
+        let mut world = World::new();
+        let pool = world.threads().tls_pool(1500 * MS);
+        world.add_server(|_| {});
+        world.add_client(|setup| setup.tls_pool = Some(pool));
+        let mut roots = rustls::RootCertStore::empty();
+        roots.add_parsable_certificates(world.credentials.chain.clone());
+        let builder = rustls::ClientConfig::builder_with_provider(crypto_provider().into());
+        let builder = builder.with_protocol_versions(&[&rustls::version::TLS13]).unwrap();
+        let mut config = builder.with_root_certificates(roots).with_no_client_auth();
+        config.alpn_protocols = vec![b"moorline/1".into()];
+        world.lose(|_| true);
+        let client = world.dial_with(CLIENT, world[SERVER].address, ClientTls::from_rustls(config).unwrap());
+        world.run_for(rebind_after);
+        let sent_ahead = world.wire.len();
+        world.heal();
+        world.rebind_client();
+        world.run_for(8 * SECOND);
+        assert_eq!((client.error(), sent_ahead), (None, 0));
+        assert!(client.log().confirmed);
+    }
 }

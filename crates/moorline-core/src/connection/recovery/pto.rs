@@ -75,6 +75,8 @@ impl Recovery {
         let in_flight = early.clone().filter(|(sent, _)| !sent.is_empty());
         let probe = match in_flight.map(|(sent, level)| (sent.last_eliciting + period, level)).min() {
             Some(probe) => probe,
+            // The ClientHello is still with the TLS pool, and nothing may go ahead of it.
+            None if !handshake.is_established && early.clone().all(|(sent, _)| sent.next_number() == 0) => never,
             // The server may be stuck at its amplification limit (RFC 9002 6.2.2.1).
             None if !handshake.peer_has_validated_us || handshake.is_established => {
                 early.next_back().map_or(never, |(_, level)| (active_at + period, level))
