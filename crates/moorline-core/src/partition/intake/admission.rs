@@ -116,7 +116,7 @@ impl Partition {
 
     /// Whether a handshake that has begun has a datagram waiting for [`Self::start_handshake`].
     pub(in crate::partition) fn has_sequels(&self) -> bool {
-        self.intake.sequels.len() > 0
+        self.intake.sequels.oldest().is_some()
     }
 
     /// This partition's share of the endpoint's unfinished handshakes.
@@ -213,10 +213,20 @@ impl Partition {
         self.advance_to(now);
         let Intake { waiting, sequels, .. } = &mut self.intake;
         // A take-over holds new handshakes back, and waits for those that have begun.
-        let newcomer = waiting.oldest().filter(|_| now >= waiting.held_until);
+        let is_held = now < waiting.held_until;
+        if !is_held {
+            sequels.put_back();
+        }
+        let newcomer = waiting.oldest().filter(|_| !is_held);
         if sequels.oldest().is_some_and(|since| newcomer.is_none_or(|newcomer| since <= newcomer))
-            && let Some(Sequel { key, id, datagram: OwnedDatagram { mut bytes, route, ecn }, .. }) = sequels.pop()
+            && let Some(sequel) = sequels.pop()
         {
+            // Half a ClientHello can pass to the successor, and the rest could take it into a hook.
+            if is_held && self.connections.get(sequel.key.slot).is_some_and(Connection::is_portable) {
+                sequels.set_aside(sequel);
+                return true;
+            }
+            let Sequel { key, id, datagram: OwnedDatagram { mut bytes, route, ecn }, .. } = sequel;
             self.deliver(key, &mut Incoming { bytes: &mut bytes, route, ecn }, id);
             return true;
         }

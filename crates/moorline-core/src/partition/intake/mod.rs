@@ -43,6 +43,7 @@ impl Intake {
 
     /// Takes the datagrams of the incoming connections that wait for TLS work.
     pub fn take_waiting(&mut self, into: &mut Vec<OwnedDatagram>) {
+        self.sequels.put_back();
         into.extend(std::iter::from_fn(|| self.sequels.pop()).map(|sequel| sequel.datagram));
         into.extend(std::iter::from_fn(|| self.waiting.pop()).flat_map(|(_, flight)| flight).map(|(_, owned)| owned));
     }

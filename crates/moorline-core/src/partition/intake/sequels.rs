@@ -19,11 +19,23 @@ pub(super) struct Sequel {
 pub(super) struct Sequels {
     queue: VecDeque<Sequel>,
     by_slot: HashMap<u32, usize>,
+    /// Those that wait for the end of a take-over's hold.
+    set_aside: Vec<Sequel>,
 }
 
 impl Sequels {
     pub fn len(&self) -> usize {
-        self.queue.len()
+        self.queue.len() + self.set_aside.len()
+    }
+
+    /// For one that has just been popped.
+    pub fn set_aside(&mut self, sequel: Sequel) {
+        *self.by_slot.entry(sequel.key.slot).or_default() += 1;
+        self.set_aside.push(sequel);
+    }
+
+    pub fn put_back(&mut self) {
+        self.set_aside.drain(..).rev().for_each(|sequel| self.queue.push_front(sequel));
     }
 
     pub fn held_for(&self, key: Key) -> usize {

@@ -98,6 +98,29 @@ fn a_handshake_that_has_answered_a_retry_and_waits_is_finished_by_the_successor(
     assert_eq!(app.error(), None);
 }
 
+/// With a hook, its second half could still be there at the freeze, which would refuse it.
+#[test]
+fn a_client_hello_that_was_half_here_at_the_hold_waits_for_its_end_or_for_the_successor() {
+    for deploys in [false, true] {
+        let mut scene = Scene::bare(0, Arc::new(Relay::default()), |_| {});
+        let (host, gateway) = (scene.world.add_client(|_| {}), scene.world[scene.gateway].address);
+        // Two datagrams draw the Retry, and the third is the first half.
+        let count = std::cell::Cell::new(0);
+        scene.world.treat(1, Fate::Delay(RTT / 2), move |it| it.to == gateway && count.replace(count.get() + 1) == 3);
+        let tls = scene.world.credentials.client().post_quantum(true).build().unwrap();
+        let app = scene.world.dial_with(host, gateway, tls);
+        scene.world.run_for(RTT + 3 * RTT / 4);
+        assert_eq!(scene.world[scene.gateway].partitions().map(|it| it.connections()).sum::<usize>(), 1);
+        scene.hold_handshakes(200 * MS);
+        scene.world.run_for(190 * MS);
+        assert!(!app.log().established, "TLS went on during the hold");
+        if deploys {
+            scene.deploy();
+        }
+        scene.world.expect(SECOND, |_| app.log().confirmed);
+    }
+}
+
 #[test]
 fn handshakes_that_a_take_over_holds_back_are_no_overload() {
     let mut scene = Scene::bare(0, Arc::new(Relay::default()), |setup| setup.partitions = 1);
