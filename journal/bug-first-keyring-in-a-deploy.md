@@ -1,10 +1,17 @@
-# A deploy cannot give a gateway its first keyring (open)
+# A deploy could not give a gateway its first keyring
 
-**Found.** By a model that tested deploys and the operator's tools. The successor is refused, and the old gateway serves on.
+**Found by** a model that tested deploys and the operator's tools.
 
-**Cause.** A gateway without a keyring makes up a secret under config ID 0, which `keys create` uses too. Its connections' IDs need
+**How it showed.** The successor was refused, and the old gateway served on.
+
+**Cause.** A server without a keyring made up a secret under config ID 0, which `keys create` uses too. Its connections' IDs need
 that secret until they have been replaced.
 
-**Fix.** None was tried. The error says to give the new secret another ID.
+**Fix.** The made-up secret has config ID 6, which a keyring reaches last. It is retired like any other that leaves the keyring.
 
-**Test.** `a_deploy_can_give_a_gateway_its_first_keyring` is expected to fail.
+Two secrets under one config ID were rejected: every ID would have to be tried under both. A running `ddf82da` still has its
+secret under 0, so a first keyring needs another ID there, as the error says.
+
+**Test.** `a_deploy_can_give_a_gateway_its_first_keyring`, which was expected to fail.
+
+**Cost.** None.

@@ -98,6 +98,18 @@ pub fn is_at(file: &std::fs::File, path: &Path) -> io::Result<bool> {
     Ok(path.metadata().ok().map(identity) == Some(identity(file.metadata()?)))
 }
 
+/// A name for this thread's network namespace, which no other on any host has while it lasts. Only Linux has one.
+pub fn network_stack() -> Option<String> {
+    #[cfg(target_os = "linux")]
+    {
+        let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+        let namespace = std::fs::metadata("/proc/thread-self/ns/net").ok()?;
+        Some(format!("{}-{}", boot.trim(), std::os::unix::fs::MetadataExt::ino(&namespace)))
+    }
+    #[cfg(not(target_os = "linux"))]
+    None
+}
+
 /// Gives `new` the owner, the group and their permissions of the file at `old`, and on Linux its ACL. Other users get none.
 #[cfg(unix)]
 pub fn copy_access(old: &Path, new: &std::fs::File) -> io::Result<()> {

@@ -10,7 +10,7 @@ use crate::tcp_listeners::TcpListeners;
 use crate::tls_pool::ThreadPool;
 use crate::worker_pool::WorkerPool;
 use moorline_core::driver::{EndpointSetup, Replay, SendStealing, Worker};
-use moorline_core::keys::{Identity, Keyring};
+use moorline_core::keys::{Identity, Keyring, Secret};
 use moorline_core::tls::ServerTls;
 use moorline_core::{ConfigError, Endpoint, Service};
 use moorline_io::{Io, Local, SocketOptions};
@@ -209,6 +209,8 @@ impl ServerBuilder {
     fn open(&mut self, local: Local, service: Arc<dyn Service>) -> Result<(Server, Vec<Driver>), BindError> {
         let (address, has_port_to_pass) = (local.address(), self.has_port_to_pass(&local)?);
         let (options, failed) = (self.socket_options(address)?, BindError::at(address));
+        // A supplied socket may share its port, or be another network namespace's.
+        let network = if let Local::Address(_) = local { sys::network_stack() } else { None };
         let (socket, open): (_, fn(_, _, _) -> _) = match local {
             Local::Address(address) => (sys::bind_server(address, options).map_err(failed)?, sys::open_server),
             Local::Supplied(socket) => (socket.into(), sys::open_supplied),
@@ -218,7 +220,8 @@ impl ServerBuilder {
         let tcp_listeners = TcpListeners::bind(&self.tcp_addresses)?;
         let on_handed_over = self.on_handed_over.take().filter(|_| has_port_to_pass);
         let estate = on_handed_over.is_some().then(|| Estate::of(&datapaths, address, options));
-        let hints = self.hints_dir().map(|it| Hints::open(&it, address, self.gateway_id, self.settings.workers));
+        let hints =
+            self.hints_dir().map(|it| Hints::open(&it, address, network, self.gateway_id, self.settings.workers));
         let (hints, replays) = hints.transpose().map_err(failed)?.unzip();
 
         let parts = Parts { address, datapaths, hints, replays: replays.unwrap_or_default(), service: service.clone() };
@@ -254,7 +257,11 @@ impl ServerBuilder {
         setup.tls_pool = Some(Arc::new(ThreadPool::for_server(signals.len())));
         setup.hints = hints.as_ref().map(Hints::recorder);
         setup.identity = self.gateway_id.map_or_else(|| unnumbered(address), Identity::Numbered);
-        setup.keyring = self.keyring.clone().unwrap_or(setup.keyring);
+        setup.keyring = match &self.keyring {
+            Some(keyring) => keyring.clone(),
+            // Keyrings take the config IDs from 0 up, so a first one can follow this in a reload or a take-over.
+            None => Keyring::new(vec![Secret { config_id: Keyring::CONFIG_ID_MAX, ..*setup.keyring.minting() }])?,
+        };
         adjust(&mut setup)?;
         let taps = setup.taps.clone();
         let (endpoint, partitions) = Endpoint::new(setup)?;

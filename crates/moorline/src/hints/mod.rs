@@ -2,7 +2,7 @@
 //! are gone, instead of waiting for each one's next packet.
 //!
 //! Each process writes a file of its own, and holds a lock on it for as long as it lives. The next
-//! server on that address reads the unlocked files, sends their resets, and only then deletes them.
+//! server on that address reads the dead ones' files, sends their resets, and only then deletes them.
 //! A hint holds no keys. The partition derives the token, and refuses an ID that is live or not
 //! ours, so a wrong hint costs only time.
 //!
@@ -31,23 +31,25 @@ pub(crate) struct Hints {
     committed: Option<Sender<()>>,
 }
 
-fn store(directory: &Path, address: SocketAddr, gateway: Option<u16>) -> io::Result<Store> {
+fn store(directory: &Path, address: SocketAddr, network: Option<String>, gateway: Option<u16>) -> io::Result<Store> {
     let gateway = gateway.map_or("none".into(), |number| number.to_string());
     let prefix = format!("{}_{}_{gateway}_", address.ip(), address.port()).replace(':', "-");
-    Ok(Store::new(std::path::absolute(directory)?, prefix))
+    Ok(Store::new(std::path::absolute(directory)?, prefix, network))
 }
 
 impl Hints {
     /// Also returns each worker's share of the predecessor's hints. Call it only with the address's lock held.
+    /// `network` is the stack in which no other server can then have the address.
     ///
     /// No state of the disk is an error: it is logged and counted, and tried again.
     pub fn open(
         directory: &Path,
         address: SocketAddr,
+        network: Option<String>,
         gateway: Option<u16>,
         workers: usize,
     ) -> io::Result<(Self, Vec<Replay>)> {
-        let (mut store, (found, inheritance)) = (store(directory, address, gateway)?, channel());
+        let (mut store, (found, inheritance)) = (store(directory, address, network, gateway)?, channel());
         let file_name = store.own_name().to_owned();
         let recorder = Arc::new(Recorder::start(directory.into(), move |task| match task {
             Task::AwaitTurn => Ok(()),
@@ -91,7 +93,7 @@ impl Hints {
     /// For a server that is taking over from one with that [`Self::file_name`]. It touches no file before
     /// [`Self::commit`].
     pub fn continuing(directory: &Path, address: SocketAddr, gateway: Option<u16>, name: &str) -> io::Result<Self> {
-        let (store, (committed, commit)) = (store(directory, address, gateway)?.continuing(name), channel());
+        let (store, (committed, commit)) = (store(directory, address, None, gateway)?.continuing(name), channel());
         let (file_name, mut store) = (store.own_name().to_owned(), Some(store));
         let recorder = Recorder::start(directory.into(), move |task| {
             store.take_if(|_| matches!(task, Task::AwaitTurn) && commit.recv().is_err());

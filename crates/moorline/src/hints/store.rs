@@ -25,6 +25,8 @@ pub(super) struct Store {
     directory: PathBuf,
     /// Names the files of one address and gateway number.
     prefix: String,
+    /// Begins the names of those whose servers cannot be alive, since this one has their address.
+    local_prefix: Option<String>,
     own_name: String,
     inherited: Vec<PathBuf>,
     own: Option<(PathBuf, File)>,
@@ -33,10 +35,11 @@ pub(super) struct Store {
 }
 
 impl Store {
-    pub fn new(directory: PathBuf, prefix: String) -> Self {
+    pub fn new(directory: PathBuf, prefix: String, network: Option<String>) -> Self {
         let started = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
-        let own_name = format!("{prefix}{started}{EXTENSION}");
-        Self { directory, prefix, own_name, inherited: Vec::new(), own: None, stamp: None }
+        let local_prefix = network.map(|network| format!("{prefix}{network}_"));
+        let own_name = format!("{}{started}{EXTENSION}", local_prefix.as_ref().unwrap_or(&prefix));
+        Self { directory, prefix, local_prefix, own_name, inherited: Vec::new(), own: None, stamp: None }
     }
 
     /// Goes on with a predecessor's file, once that has let go of it.
@@ -63,7 +66,10 @@ impl Store {
                 continue;
             }
             // A live server in another network namespace may have the same address, and holds its file's lock.
-            let Some(file) = File::open(entry.path()).ok().filter(|file| file.try_lock().is_ok()) else { continue };
+            // But so does a killed one, while a thread of it waits for a frozen disk.
+            let is_local = self.local_prefix.as_ref().is_some_and(|prefix| name.starts_with(prefix));
+            let is_dead = |file: &File| is_local || file.try_lock().is_ok();
+            let Some(file) = File::open(entry.path()).ok().filter(is_dead) else { continue };
             if is_ours {
                 hints.extend(read(file));
             }
@@ -136,7 +142,11 @@ mod tests {
     use std::path::Path;
 
     fn open(directory: &Path, port: u16) -> (Store, usize) {
-        let mut store = Store::new(directory.into(), format!("{port}_"));
+        open_in(directory, port, None)
+    }
+
+    fn open_in(directory: &Path, port: u16, network: Option<&str>) -> (Store, usize) {
+        let mut store = Store::new(directory.into(), format!("{port}_"), network.map(Into::into));
         let inherited = store.inherit().unwrap().len();
         (store, inherited)
     }
@@ -174,11 +184,22 @@ mod tests {
     }
 
     #[test]
+    fn a_locked_file_is_a_dead_servers_only_in_the_same_network_stack() {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut stuck, _) = open_in(directory.path(), 1, Some("a-1"));
+        serve(&mut stuck);
+        let inherited = [None, Some("a-12"), Some("a"), Some("a-1")].map(|it| open_in(directory.path(), 1, it).1);
+        assert_eq!(inherited, [0, 0, 0, 9]);
+        drop(stuck);
+        assert_eq!(open(directory.path(), 1).1, 9);
+    }
+
+    #[test]
     fn a_successor_that_crashes_leaves_its_predecessors_hints_with_its_own_changes() {
         let directory = tempfile::tempdir().unwrap();
         let (mut first, _) = open(directory.path(), 1);
         serve(&mut first);
-        let mut second = Store::new(directory.path().into(), "1_".into()).continuing(first.own_name());
+        let mut second = Store::new(directory.path().into(), "1_".into(), None).continuing(first.own_name());
         drop(first);
         second.write_at(&[0; RECORD_LEN], 0).unwrap();
         drop(second);

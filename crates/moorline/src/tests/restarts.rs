@@ -154,7 +154,7 @@ fn a_take_over_straight_after_a_restart_waits_for_the_replay() {
 
 /// A killed process keeps its locks while one of its threads waits for a frozen disk.
 #[test]
-#[should_panic(expected = "no phone was reset")]
+#[cfg(target_os = "linux")]
 fn hints_that_a_dead_server_still_has_locked_are_replayed() {
     let Orphans { phones: _phones, address, state, _client } = orphans();
     let file = fs::File::open(fs::read_dir(state.path()).unwrap().next().unwrap().unwrap().path()).unwrap();

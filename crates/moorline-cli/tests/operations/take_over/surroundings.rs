@@ -121,7 +121,6 @@ fn a_successor_does_not_count_what_its_sockets_dropped_before() {
 }
 
 #[test]
-#[should_panic(expected = "config ID 0 is in use")]
 fn a_deploy_can_give_a_gateway_its_first_keyring() {
     let site = Site::new();
     let old = Gateway::start(site.command("gateway --listen 127.0.0.1:0 --metrics 127.0.0.1:0 --workers 1 --no-pin"));
