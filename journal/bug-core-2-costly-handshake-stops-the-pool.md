@@ -11,6 +11,9 @@ queue then took the wait for the pool's pace.
 **Fix.** The account keeps how much of the share has passed unused. A job pays first with what went unused while it ran, and no
 two jobs pay with the same time.
 
+Our first account was a line with one mark for what had been paid. Each short job moved the mark past the long one's time, and the
+tester's script failed as before, although our tests passed. They now have short jobs too.
+
 A cap on one job's charge was rejected: a flood of costly handshakes would then pass the share for good. On one CPU a job that
 computes without a break does take twice the share, so others still wait as long again.
 

@@ -18,9 +18,11 @@ const SAMPLE_MIN: Duration = Duration::from_micros(40);
 struct Account {
     next_start: Instant,
     estimate: Duration,
-    /// How much of the share has passed with no job to start, and how far jobs that were running then have drawn on that.
+    /// How much of the share has ever passed with no job to start.
     unused: Duration,
-    drawn: Duration,
+    /// What the jobs that are running can still pay with, of that.
+    credit: Duration,
+    running: usize,
 }
 
 struct Reservation {
@@ -30,29 +32,29 @@ struct Reservation {
 
 impl Account {
     fn new(now: Instant) -> Self {
-        Self { next_start: now, estimate: ESTIMATE_MAX, unused: Duration::ZERO, drawn: Duration::ZERO }
+        Self { next_start: now, estimate: ESTIMATE_MAX, unused: Duration::ZERO, credit: Duration::ZERO, running: 0 }
     }
 
     fn catch_up(&mut self, now: Instant) {
         let idle = now.saturating_duration_since(self.next_start).saturating_sub(SLACK);
         self.next_start += idle;
         self.unused += idle;
+        self.credit = if self.running == 0 { Duration::ZERO } else { self.credit + idle };
     }
 
     fn reserve(&mut self, now: Instant, time: Duration) -> Reservation {
         self.catch_up(now);
         self.next_start += time;
+        self.running += 1;
         Reservation { time, unused_before: self.unused }
     }
 
     /// A job pays first with what others left of the share while it ran.
     fn settle(&mut self, now: Instant, reserved: Reservation, used: Duration) {
         self.catch_up(now);
-        let from = self.drawn.max(reserved.unused_before);
-        let paid = used.saturating_sub(reserved.time).min(self.unused - from);
-        if !paid.is_zero() {
-            self.drawn = from + paid;
-        }
+        let paid = used.saturating_sub(reserved.time).min(self.unused - reserved.unused_before).min(self.credit);
+        self.credit -= paid;
+        self.running -= 1;
         self.next_start = self.next_start + (used - paid) - reserved.time;
     }
 }
@@ -104,6 +106,11 @@ mod tests {
         let (began, second) = (Instant::now(), Duration::from_secs(1));
         let mut account = Account::new(began);
         let reserved: Vec<_> = (0..jobs).map(|_| account.reserve(began, ESTIMATE_MAX)).collect();
+        // Short ones go by meanwhile, each a little over its estimate.
+        for start in (10..20).map(|index| began + index * 10 * ESTIMATE_MAX) {
+            let short = account.reserve(start, SLACK);
+            account.settle(start + ESTIMATE_MAX, short, 2 * SLACK);
+        }
         reserved.into_iter().for_each(|reserved| account.settle(began + 2 * second, reserved, second));
         account.next_start.saturating_duration_since(began + 2 * second)
     }
@@ -115,6 +122,6 @@ mod tests {
 
     #[test]
     fn long_jobs_side_by_side_owe_what_they_took_beyond_the_share() {
-        assert_eq!(wait_after(5), Duration::from_secs(3));
+        assert_eq!(wait_after(5), Duration::from_secs(3) + 10 * 2 * SLACK);
     }
 }
