@@ -27,7 +27,7 @@ impl Handler for Relay {
         };
         let (whole, record) = (&data[..messages(data).map(<[u8]>::len).sum()], &mut *self.record.lock());
         if member.publish(whole) == Err(Full) {
-            record.seats[seat].refused_for.get_or_insert(0);
+            record.seats[seat].refused_for.get_or_insert_default();
             record.reach("a full group");
             return 0;
         }

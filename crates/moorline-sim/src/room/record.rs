@@ -13,6 +13,8 @@ pub(super) const HEADER_LEN: usize = 6;
 const GATEWAY: usize = 0xffff;
 /// The 3 s that a member without credit has, a second for which a wait excuses it, and the reviews' own delay.
 const RESET_WITHIN: Micros = 5 * SECOND;
+/// A publisher's whole wait, even while members that have stopped keep the log full.
+const REFUSED_MAX: Micros = 10 * SECOND;
 /// On a gateway that is not busy. It covers a few probe timeouts.
 const WOKEN_WITHIN: Micros = 1_000 * MS;
 
@@ -58,7 +60,8 @@ pub(super) struct Seat {
     /// For how long each of these has lasted, apart from the gateway's pauses.
     waited: Micros,
     overdue: Micros,
-    pub refused_for: Option<Micros>,
+    /// Since no stopped member has kept the log full, and in all.
+    pub refused_for: Option<(Micros, Micros)>,
 }
 
 pub(super) struct Record {
@@ -172,11 +175,12 @@ impl Record {
             let lasts = |so_far: Micros, holds: bool| if holds && !is_cut { so_far + served } else { 0 };
             (seat.waited, seat.overdue) =
                 (lasts(seat.waited, is_reading && owed > 0), lasts(seat.overdue, !is_reading && owed > lag_max));
-            seat.refused_for = seat.refused_for.map(|so_far| if is_held_up { 0 } else { so_far + served });
+            seat.refused_for =
+                seat.refused_for.map(|(free, all)| (if is_held_up { 0 } else { free + served }, all + served));
             seat.stopped_at = if is_reading { seat.stopped_at } else { Some(now) };
             demand!(seat.waited <= wait_max, "P1 wake-up", "member {number} as {role:?} gets none of {owed} bytes");
             demand!(seat.overdue <= reset_within, "P5 held up", "member {number} is {owed} behind, and is not reset");
-            let has_room = seat.refused_for.is_none_or(|waited| waited <= HEAVY_WAIT_MAX);
+            let has_room = seat.refused_for.is_none_or(|(free, all)| free <= HEAVY_WAIT_MAX && all <= REFUSED_MAX);
             demand!(has_room, "P5 starved", "member {number} as {role:?} is never let in to publish");
         }
         Ok(())
