@@ -33,6 +33,10 @@ impl Checker {
     }
 
     pub(super) fn on_close_began(&mut self, end: End) {
+        let has_ended = self.wire(end).is_some_and(|wire| wire.ended_at != Instant::default());
+        if has_ended && self.party(end).received_at_close.is_none() {
+            self.closed_too_late.push(end);
+        }
         let received =
             self.party(end.peer()).flows.iter().map(|(&stream, flow)| (stream, flow.arrivals.highest())).collect();
         self.party_mut(end).received_at_close.get_or_insert(received);
@@ -59,6 +63,7 @@ impl Checker {
 
     pub(super) fn on_closed(&mut self, end: End, error: &ConnectionError) -> Verdict {
         demand!(!self.party(end).is_over(), "P1 once", "{end} was told twice of the connection's end");
+        self.judge_delayed_reset(end)?;
         let (party, peer) = (self.party(end), self.party(end.peer()));
         match error {
             ConnectionError::Reset => {
@@ -164,7 +169,7 @@ impl Checker {
             // A peer that times out early says so (RFC 9000 10.1), and its own timeout has been judged.
             ConnectionError::PeerFailed(error) if error.code == Code::NO_ERROR => {
                 self.latest(end, |machine| machine.shut_down_at) >= self.pair(end).dialed_at
-                    && peer.received_at_close.is_none()
+                    && (peer.received_at_close.is_none() || self.closed_too_late.contains(&end.peer()))
                     || self.wire(end.peer()).is_some_and(|wire| wire.has_timed_out)
             }
             ConnectionError::Failed(error) if error.code == Code::NO_VIABLE_PATH => self.was_harmed(end),

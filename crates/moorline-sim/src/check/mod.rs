@@ -26,10 +26,11 @@ use deadlines::Deadline;
 use ledger::{Flow, Issued, Life, Machine, Pair, Party};
 use moorline_core::keys::Stage;
 use moorline_core::wire::ConnectionId;
-use moorline_core::{Instant, Micros, StreamId, TransportConfig};
+use moorline_core::{Instant, Micros, StreamId, TapEvent, TransportConfig};
 use packets::Wire;
 use std::collections::{BTreeMap, HashMap};
 use std::fmt;
+use std::ops::Range;
 
 /// P1's allowance on top of a round trip. Whatever needs no round trip must be done within it.
 const SLACK: Micros = 50 * MS;
@@ -103,6 +104,14 @@ pub(crate) struct Checker {
     retired_at: BTreeMap<u8, Instant>,
     deadlines: BTreeMap<(Instant, u64), (End, Instant, Deadline)>,
     deadlines_set: u64,
+    /// When each worker of a slowed host was inside the work of a handshake, which nothing can interrupt.
+    handshake_work: BTreeMap<(HostId, usize), Vec<Range<Instant>>>,
+    /// The worker whose step is being played.
+    running: Option<(HostId, usize)>,
+    /// The ends that such work has kept from a true reset, and when that came.
+    delayed_resets: Vec<(End, Instant)>,
+    /// The ends whose application asked to close only when the connection had ended.
+    closed_too_late: Vec<End>,
     /// When any application last read stream bytes.
     pub last_read_at: Instant,
     /// The events that went into probing silent peers at the longest interval, which P5 demands until the idle timeout.
@@ -125,6 +134,10 @@ impl Checker {
             retired_at: BTreeMap::new(),
             deadlines: BTreeMap::new(),
             deadlines_set: 0,
+            handshake_work: BTreeMap::new(),
+            running: None,
+            delayed_resets: Vec::new(),
+            closed_too_late: Vec::new(),
             last_read_at: Instant::default(),
             slow_probe_events: 0,
             last_slow_probe_at: Instant::default(),
@@ -151,7 +164,15 @@ impl Checker {
                 });
             }
             Observation::Call(end, call) => self.on_call(end, call)?,
-            Observation::Tapped { tap, reading, event } => self.on_tapped(tap, reading, event)?,
+            // What a killed process seals as it is dropped never leaves, and its calls are no longer heard.
+            Observation::Tapped { tap, event: TapEvent::Sent(_), .. } if self.was_killed(tap) => {}
+            Observation::Tapped { tap, reading, event } => {
+                self.preview_for_resends(tap, event);
+                self.on_tapped(tap, reading, event)?;
+            }
+            Observation::HandshakeWork { host, worker, span } => {
+                self.handshake_work.entry((host, worker)).or_default().push(self.now..self.now + span);
+            }
             Observation::Emitted { sender, datagram, fate, transit } => {
                 self.on_emitted(sender, datagram)?;
                 if let Some(sender) = sender {
@@ -316,6 +337,11 @@ impl Checker {
                 }
             }
         }
+    }
+
+    fn was_killed(&self, tap: usize) -> bool {
+        let party = self.wires[tap].end.map(|end| self.party(end));
+        party.is_some_and(|party| party.life == Life::Lost && party.last_secrets.is_some())
     }
 
     fn disturb(&mut self, end: End, fate: Fate) {

@@ -248,4 +248,10 @@ pub(crate) enum Observation<'a> {
         until: Instant,
     },
     Host(HostId, HostEvent<'a>),
+    /// A worker of a slowed host spends this long on new connections, in the step that begins now.
+    HandshakeWork {
+        host: HostId,
+        worker: usize,
+        span: Micros,
+    },
 }

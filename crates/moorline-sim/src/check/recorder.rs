@@ -35,6 +35,7 @@ impl Recorder {
             if let Some(line) = record.trace.as_ref().and_then(|_| trace::describe(&record.checker, &observation)) {
                 record.write(self.threads.now(), format_args!("{line}"));
             }
+            record.checker.running = self.threads.running();
             record.verdict = record.checker.observe(observation);
         }
     }

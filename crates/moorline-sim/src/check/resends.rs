@@ -2,10 +2,11 @@
 //!
 //! Needless copies break no other rule until they choke a path, because the peer discards them.
 
+use super::packets::frames;
 use super::{Checker, End, Verdict, demand};
 use crate::world::{MS, SECOND};
-use moorline_core::wire::Ack;
-use moorline_core::{Instant, Micros};
+use moorline_core::wire::{Ack, Frame, Level};
+use moorline_core::{Instant, Micros, Side, TapEvent};
 use std::collections::BTreeMap;
 
 /// With this few packets in flight, one with new data may be repeated once.
@@ -26,6 +27,10 @@ pub(super) struct Resends {
     /// The first packet since the path last changed.
     path_began: u64,
     route_changed_at: Instant,
+    /// When a server heard its client from another address, if it has sent nothing but probes since.
+    called_away_at: Option<Instant>,
+    /// The packet at hand elicits an ACK only by the warnings ahead of its own, which no probe timer waits for.
+    is_only_warning: bool,
     eliciting_at: Instant,
     probed_at: Instant,
     warranted: u64,
@@ -81,10 +86,38 @@ pub(super) struct Cargo {
 }
 
 impl Checker {
+    /// Sees each 1-RTT packet before its frames are judged.
+    pub(super) fn preview_for_resends(&mut self, tap: usize, event: &TapEvent<'_>) {
+        let (TapEvent::Sent(packet) | TapEvent::Received(packet)) = event else { return };
+        let (now, wire) = (self.now, &mut self.wires[tap]);
+        let is_sent = matches!(event, TapEvent::Sent(_));
+        if is_sent {
+            let is_warning =
+                |frame: &Frame<'_>| matches!(frame, Frame::StopSending { .. } | Frame::MaxStreamData { limit: 0, .. });
+            let mut rest = frames(packet).skip_while(is_warning);
+            wire.resends.is_only_warning =
+                matches!(rest.next(), Some(Frame::Ack(_))) && !rest.any(|frame| frame.is_ack_eliciting());
+        }
+        let is_server = wire.end.is_some_and(|end| end.side == Side::Server);
+        if !is_server || packet.level != Level::OneRtt || frames(packet).all(|frame| frame.is_probing()) {
+            return;
+        }
+        // The limit on amplification may leave it room for nothing but challenges, until it gives up and goes back.
+        let is_old_route = wire.route == Some(packet.route);
+        if !is_sent && !is_old_route {
+            wire.resends.called_away_at.get_or_insert(now);
+        } else if wire.resends.called_away_at.take().is_some_and(|at| is_sent && is_old_route && now - at >= SECOND) {
+            wire.resends.on_path_left();
+        }
+    }
+
     /// `now` is the sender's own reading. A pause can come between that and the send, and then it seems long ago.
     pub(super) fn judge_resends(&mut self, tap: usize, end: End, now: Instant, number: u64, cargo: Cargo) -> Verdict {
         let wire = &mut self.wires[tap];
         let account = &mut wire.resends;
+        if account.is_only_warning {
+            return Ok(());
+        }
         // After the handshake a probe timeout includes the peer's ACK delay (RFC 9002 6.2.1).
         let ack_delay = self.terms.of(end.peer()).max_ack_delay.as_micros() as Micros;
         let timeout = if wire.is_confirmed { ack_delay * 4 / 5 } else { MS };

@@ -3,10 +3,10 @@
 use super::deadlines::Deadline;
 use super::ledger::{Issued, Life};
 use super::{Checker, End, Fate, SLACK, Verdict, demand};
-use crate::world::Datagram;
+use crate::world::{Datagram, HostId};
 use moorline_core::keys::Secret;
 use moorline_core::wire::{ConnectionId, LOCAL_ID_LEN, Reader, ResetToken, TransportParameters};
-use moorline_core::{Instant, Side};
+use moorline_core::{Instant, Micros, Side};
 
 /// A reset is at least 21 bytes, and smaller than its trigger (RFC 9000 10.3).
 const TRIGGER_SIZE_MIN: usize = 22;
@@ -145,8 +145,32 @@ impl Checker {
     pub(super) fn judge_reset_heeded(&mut self, end: End, since: Instant, id: ConnectionId) -> Verdict {
         let party = self.party(end);
         let is_excused = self.down_until(end).max(party.reset_dropped_at) >= since || !party.sends_to(self.issued[&id]);
-        demand!(!party.is_open() || is_excused, "P2 ignored reset", "{end} ignored a true reset");
+        let is_waiting = party.is_open() && !is_excused;
+        self.delayed_resets.retain(|&reset| reset != (end, since));
+        if is_waiting {
+            // Which worker owns the connection shows only when it ends.
+            let workers = self.handshake_work.keys().filter(|(host, _)| Some(*host) == self.host_of(end));
+            let held_up = workers.map(|&worker| self.handshake_work_since(worker, since)).max().unwrap_or(0);
+            demand!(since + SLACK + held_up > self.now, "P2 ignored reset", "{end} ignored a true reset");
+            self.delayed_resets.push((end, since));
+            self.expect_since(end, since, SLACK + held_up, Deadline::HeedsReset(id));
+            self.reach("a reset waited for a slowed worker's handshake");
+        }
         Ok(())
+    }
+
+    /// The running worker has ended the connection. Only its own handshakes excuse its delay.
+    pub(super) fn judge_delayed_reset(&self, end: End) -> Verdict {
+        let resets = self.delayed_resets.iter().filter(|&&(it, since)| it == end && self.down_until(end) < since);
+        let Some((since, owner)) = resets.map(|&(_, since)| since).min().zip(self.running) else { return Ok(()) };
+        let waited = (self.now - since).saturating_sub(self.handshake_work_since(owner, since));
+        demand!(waited <= SLACK, "P2 ignored reset", "{end} ignored a true reset for {waited} us of its owner's time");
+        Ok(())
+    }
+
+    fn handshake_work_since(&self, worker: (HostId, usize), since: Instant) -> Micros {
+        let spans = self.handshake_work.get(&worker).into_iter().flatten().rev();
+        spans.take_while(|span| span.end > since).map(|span| span.end - span.start.max(since)).sum()
     }
 
     /// Tokens that must not close `victim`: its peer's retired ones, its peer's others with a bit flipped, and

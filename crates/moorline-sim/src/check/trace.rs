@@ -23,6 +23,9 @@ pub(super) fn describe(checker: &Checker, observation: &Observation<'_>) -> Opti
         Observation::Rebound { dial } => format!("    network: dial {dial} has another address"),
         Observation::Unfit { dial } => format!("    network: path of dial {dial} is too narrow for QUIC"),
         Observation::Cut { dial, until } => format!("    network: path of dial {dial} is cut until {until:?}"),
+        Observation::HandshakeWork { host, worker, span } => {
+            format!("{host:?}: worker {worker} spends {span} us on new connections")
+        }
         Observation::Host(host, HostEvent::Keyed(_)) => format!("{host:?}: has a new keyring"),
         Observation::Host(host, event) => format!("{host:?}: {event:?}"),
     })

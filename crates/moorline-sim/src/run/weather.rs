@@ -196,6 +196,10 @@ impl Network for Weather {
         }
     }
 
+    fn on_slow_handshakes(&mut self, host: HostId, worker: usize, span: Micros) {
+        self.recorder.note(Observation::HandshakeWork { host, worker, span });
+    }
+
     fn on_dropped(&mut self, datagram: &Datagram) {
         let dials = match (dial_of(datagram.to.ip()), is_public(datagram.from)) {
             (_, true) => dial_of(datagram.from.ip())..=dial_of(datagram.from.ip()),

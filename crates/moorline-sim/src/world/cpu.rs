@@ -32,6 +32,8 @@ pub(super) struct StepClock<'a> {
     pub handshake_ns: u64,
     /// The partition's connections at the last reading.
     pub connections: u64,
+    /// How many have been charged for in this step.
+    pub new_connections: u64,
     pub lag: u64,
     pub unix_origin_s: u64,
 }
@@ -40,6 +42,7 @@ impl Clock for StepClock<'_> {
     fn now(&mut self) -> Instant {
         let connections = self.endpoint.metrics(self.partition).get(Metric::Connections);
         let new = connections.saturating_sub(std::mem::replace(&mut self.connections, connections));
+        self.new_connections += new;
         self.threads.spend(new * self.handshake_ns);
         Instant(self.threads.worked_until().0 - self.lag)
     }

@@ -244,6 +244,7 @@ impl Host {
             partition: index,
             handshake_ns: self.costs.handshake_ns,
             connections: self.endpoint.metrics(index).get(Metric::Connections),
+            new_connections: 0,
             lag: self.clock_lag,
             unix_origin_s: self.unix_origin_s,
         };
@@ -262,6 +263,7 @@ impl Host {
             None => event_loop.step(&mut io, &mut clock),
         };
         let end = clock.now() + self.clock_lag;
+        effects.handshake_work = clock.new_connections * self.costs.handshake_ns * self.slowdown / 1_000;
         self.rounds += u64::from(next != driver::Next::Again);
         self.rebinds += u64::from(effects.has_changed_socket);
         worker.finish_step(next, end, self.clock_lag, effects.has_received || !effects.sent.is_empty())

@@ -297,7 +297,12 @@ impl<H: BorrowMut<Host>> World<H> {
     pub(crate) fn step(&mut self, id: HostId, index: usize, network: &mut dyn Network, job: Option<Job<'_>>) {
         let (mut effects, latency) = (std::mem::take(&mut self.effects), self.latency());
         let host: &mut Host = self.hosts[usize::from(id.0)].borrow_mut();
+        self.threads.set_running(Some((id, index)));
         let is_sound = host.step(index, &self.threads, &self.scheduling, &mut effects, job);
+        self.threads.set_running(None);
+        if host.slowdown > 1 && effects.handshake_work > 0 {
+            network.on_slow_handshakes(id, index, effects.handshake_work);
+        }
         assert!(is_sound, "partition {index} of {id:?} spins");
         host.workers[index].latency = latency;
         self.threads.begin_work(0);

@@ -23,6 +23,9 @@ pub trait Network {
     /// Hears of a datagram that a worker has read. Its bytes are as the worker left them.
     fn on_read(&mut self, _datagram: &Datagram) {}
 
+    /// Hears that a worker of a slowed host spends `span` on new connections, in the step that begins now.
+    fn on_slow_handshakes(&mut self, _host: HostId, _worker: usize, _span: Micros) {}
+
     /// Hears that a client's worker has gone over to a new socket.
     fn on_rebound(&mut self, _host: HostId) {}
 }
@@ -51,6 +54,10 @@ impl<N: Network> Network for Rc<RefCell<N>> {
 
     fn on_read(&mut self, datagram: &Datagram) {
         self.borrow_mut().on_read(datagram);
+    }
+
+    fn on_slow_handshakes(&mut self, host: HostId, worker: usize, span: Micros) {
+        self.borrow_mut().on_slow_handshakes(host, worker, span);
     }
 
     fn on_rebound(&mut self, host: HostId) {

@@ -111,6 +111,8 @@ pub(super) struct Effects {
     pub dropped: Vec<Datagram>,
     pub read: Vec<Datagram>,
     pub has_received: bool,
+    /// The part of the step that went into new connections.
+    pub handshake_work: Micros,
     pub has_changed_socket: bool,
 }
 

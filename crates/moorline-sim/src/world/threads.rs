@@ -26,6 +26,7 @@ struct Shared {
     /// What the running worker's step has cost so far.
     worked_ns: AtomicU64,
     slowdown: AtomicU64,
+    running: Mutex<Option<(HostId, usize)>>,
     requests: Mutex<Vec<Request>>,
 }
 
@@ -62,6 +63,15 @@ impl Threads {
     /// The same with one thread, so that its jobs wait for each other.
     pub fn serial_tls_pool(&self, delay: Micros) -> Arc<dyn TlsPool> {
         Arc::new(Pool { threads: self.clone(), delay, busy_until: Some(Mutex::default()) })
+    }
+
+    /// The worker whose step is being played.
+    pub(crate) fn running(&self) -> Option<(HostId, usize)> {
+        *self.0.running.lock().unwrap()
+    }
+
+    pub(super) fn set_running(&self, worker: Option<(HostId, usize)>) {
+        *self.0.running.lock().unwrap() = worker;
     }
 
     pub(super) fn set_now(&self, now: Instant) {
