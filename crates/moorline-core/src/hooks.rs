@@ -25,6 +25,10 @@ pub trait RestartHints: Send + Sync {
 pub trait TapFactory: Send + Sync {
     /// `original_id` is the client's first destination ID, which names the connection at both ends.
     fn open(&self, side: Side, original_id: &[u8]) -> Option<Box<dyn Tap>>;
+    /// For a connection that this process has taken over. `id` is the one that its client sends to now.
+    fn resume(&self, id: &[u8]) -> Option<Box<dyn Tap>> {
+        self.open(Side::Server, id)
+    }
     /// Called once the endpoint's threads have ended, so that what the taps saw can be stored.
     fn flush(&self) {}
 }

@@ -21,6 +21,12 @@ impl Connection {
         self.handler = self.guarded(cx, |connection, cx| host.restore(connection, cx, saved)).flatten();
     }
 
+    /// Follows the commit, since a copy must have no outside effect.
+    pub fn resume_tap(&mut self, cx: &mut Context) {
+        let id = self.id_in_use(cx).unwrap_or_default();
+        self.tap = self.guarded(cx, |_, cx| cx.host.taps()?.resume(&id)).flatten().map(Box::new);
+    }
+
     pub fn lacks_application(&self) -> bool {
         self.established && self.handler.is_none() && !self.has_ended()
     }

@@ -220,6 +220,9 @@ impl Partition {
         self.is_disowned = false;
         self.rewrite_hints();
         self.restart_retirements();
+        if self.endpoint.taps().is_some() {
+            self.for_all(Connection::resume_tap);
+        }
         for slot in std::mem::take(&mut self.import).to_close {
             let error = Code::NO_ERROR.because("the server was replaced");
             self.connections.with(&mut self.cx, slot, |connection, cx| connection.fail(cx, error));

@@ -37,15 +37,15 @@ struct Directory {
     appender: Arc<Appender>,
 }
 
-impl TapFactory for Directory {
-    fn open(&self, side: Side, original_id: &[u8]) -> Option<Box<dyn Tap>> {
+impl Directory {
+    fn trace(&self, side: Side, original_id: &[u8], suffix: &str) -> Option<Box<dyn Tap>> {
         let (ty, side) = match side {
             Side::Client => (VantagePointType::Client, "client"),
             Side::Server => (VantagePointType::Server, "server"),
         };
         let id = hex(original_id);
         // The peer chose the name. Files are only appended to, so it cannot replace an earlier trace.
-        let path = self.path.join(format!("{id}_{side}.sqlog")).into();
+        let path = self.path.join(format!("{id}_{side}{suffix}.sqlog")).into();
         let file = Box::new(TraceFile { path, appender: self.appender.clone(), record: Vec::new() });
         let common = CommonFields { group_id: Some(id), time_format: Some("relative".into()), ..Default::default() };
         let trace = TraceSeq::new(VantagePoint { name: None, ty, flow: None }, None, None, None, Some(common));
@@ -53,6 +53,18 @@ impl TapFactory for Directory {
         let mut streamer = QlogStreamer::new(QLOG_VERSION.into(), title, None, None, origin, trace, all, file);
         streamer.start_log().ok()?;
         Some(Box::new(Trace { streamer: Some(streamer), start: None }))
+    }
+}
+
+impl TapFactory for Directory {
+    fn open(&self, side: Side, original_id: &[u8]) -> Option<Box<dyn Tap>> {
+        self.trace(side, original_id, "")
+    }
+
+    /// An ID can outlast several processes, and each needs a file of its own.
+    fn resume(&self, id: &[u8]) -> Option<Box<dyn Tap>> {
+        let unix_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
+        self.trace(Side::Server, id, &format!("_{unix_ms}"))
     }
 
     fn flush(&self) {
@@ -216,5 +228,21 @@ fn describe_frame(frame: Frame<'_>, size: u32) -> QuicFrame {
         // qlog 0.3 has no names for the ACK-frequency extension.
         Frame::AckFrequency { .. } => unknown(0xaf),
         Frame::ImmediateAck => unknown(0x1f),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_connection_that_was_taken_over_has_a_trace_beside_its_predecessors() {
+        let directory = tempfile::tempdir().unwrap();
+        let taps = taps(directory.path()).unwrap();
+        drop((taps.open(Side::Server, &[1; 8]), taps.resume(&[1; 8])));
+        taps.flush();
+        let files =
+            directory.path().read_dir().unwrap().map(|entry| fs::read_to_string(entry.unwrap().path()).unwrap());
+        assert_eq!(Vec::from_iter(files.map(|text| text.matches("qlog_version").count())), [1, 1]);
     }
 }

@@ -115,6 +115,8 @@ impl Scene {
     fn check_packet_numbers(&self) {
         let (address, mut used) = (self.world[self.gateway].address, HashSet::new());
         for datagram in self.world.wire.iter().filter(|datagram| datagram.from == address) {
+            let is_stateless = datagram.is_long() || datagram.bytes.len() <= 43;
+            assert!(is_stateless || !datagram.packets.is_empty(), "no tap saw a packet at {:?}", datagram.sent);
             for packet in &datagram.packets {
                 assert!(used.insert((datagram.to, packet.level as u8, packet.number)), "{packet:?} was used before");
             }
