@@ -133,7 +133,7 @@ impl Connection {
         let is_drained = self.lifecycle.is_winding_down() || self.lifecycle.is_flushing_for_drain();
         self.end(cx, error, Some(frame));
         if is_drained {
-            self.lifecycle.repeat_close_unasked();
+            self.lifecycle.repeat_close_unasked(micros(self.config.close_timeout));
         }
         if manner == Manner::Graceful {
             self.lifecycle.tell_once_sent();
@@ -174,7 +174,7 @@ impl Connection {
     }
 
     pub(super) fn end_silently(&mut self, cx: &mut Context, error: ConnectionError) {
-        self.lifecycle.enter_draining();
+        self.lifecycle.enter_draining(self.closing_period());
         self.end(cx, error, None);
     }
 
@@ -184,7 +184,32 @@ impl Connection {
             true => ConnectionError::PeerClosed { code, reason },
             false => ConnectionError::PeerFailed(Code(code).because(reason)),
         };
+        if is_applications {
+            self.lifecycle.reveal(&error);
+        } else if self.awaits_hidden_code(code) {
+            return;
+        }
+        // A drain repeats its close until it has an answer.
+        if is_applications && self.side == Side::Client && !self.has_ended() {
+            return self.end(cx, error, Some(CloseFrame::transport(Code::NO_ERROR, "")));
+        }
         self.end_silently(cx, error);
+    }
+
+    /// Whether this is a server that may be about to read the code that this close hides. It has kept the
+    /// 1-RTT packets, and if none is a close, its next packet draws another.
+    fn awaits_hidden_code(&self, code: u64) -> bool {
+        let is_verifying =
+            self.is_being_accepted() && self.handshake.as_ref().is_some_and(|it| it.tls.is_verifying_at_pool());
+        is_verifying && !self.has_ended() && code == Code::APPLICATION_ERROR.0
+    }
+
+    /// The datagram may have held only part of a long Finished.
+    pub(super) fn on_close_datagram_sent(&mut self, now: Instant) {
+        if !self.has_frames(Level::Handshake) {
+            self.lifecycle.on_close_sent(now, self.closes_ahead(), self.closing_period());
+            self.crypto_mut(Level::Handshake).into_iter().for_each(|crypto| crypto.repeat_unacknowledged());
+        }
     }
 
     /// The first cause stands. The application hears of it in the connection's next turn.
@@ -203,8 +228,9 @@ impl Connection {
         self.streams.publish(None);
         self.streams.resume_all();
         if let Some(handshake) = &mut self.handshake {
-            handshake.shed();
+            handshake.shed(self.established && frame.as_ref().is_some_and(|frame| frame.is_applications));
         }
+        self.crypto_mut(Level::Handshake).into_iter().for_each(|crypto| crypto.repeat_unacknowledged());
         self.lifecycle.end(cx.now, error, frame, self.closing_period());
     }
 

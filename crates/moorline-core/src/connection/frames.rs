@@ -8,6 +8,9 @@ use crate::tls::unexpected_message;
 use crate::wire::{Frame, Level, Reader};
 use crate::{Code, Instant, Metric, Side, StreamId, TransportError};
 
+/// So much of one stream fills the smallest packet, and is taken for a piece of a longer write.
+const FULL_FRAME_MIN: usize = 1100;
+
 /// What kinds of frame a packet held.
 #[derive(Default)]
 pub(super) struct Content {
@@ -69,6 +72,9 @@ impl Connection {
             Frame::Ack(ack) => self.on_ack(cx, origin.level, &ack, self.path.is_timed_by(origin.route))?,
             Frame::Stream { stream, offset, data, fin } => {
                 self.open_implied(cx, stream, peer)?;
+                if data.len() >= FULL_FRAME_MIN {
+                    self.lifecycle.on_bulk(cx.now);
+                }
                 match self.streams.on_data(stream, offset, data, fin, !self.is_open())? {
                     Arrival::Direct(data, fin) => {
                         let taken = self.offer(cx, stream, data, fin);
@@ -203,7 +209,7 @@ impl Connection {
         let mut reader = Reader::new(payload);
         while let Ok(frame) = Frame::parse(&mut reader) {
             if let Frame::TransportClose { code, reason, .. } | Frame::ApplicationClose { code, reason } = frame {
-                return self.on_close_frame(cx, false, code, reason);
+                return self.on_close_frame(cx, matches!(frame, Frame::ApplicationClose { .. }), code, reason);
             }
         }
     }

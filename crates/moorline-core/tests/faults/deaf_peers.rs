@@ -148,6 +148,31 @@ fn a_peer_that_keeps_renewing_its_gaps_cannot_keep_incoming_connections_out() {
     assert_eq!(server.error(), None);
 }
 
+/// Each of its connections does just what an honest phone's does whose requests have a gap, and that then leaves.
+#[test]
+#[should_panic(expected = "every newcomer was refused")]
+fn a_peer_that_reconnects_before_it_is_judged_cannot_keep_incoming_connections_out() {
+    let mut world = World::pair(|config| config.memory_budget = 200_000);
+    let mut admitted = 0;
+    for _ in 0..10 {
+        let dodger = world.connect().0;
+        let from = world[CLIENT].address;
+        world.lose(move |it| it.from == from && it.has(|frame| matches!(frame, Frame::Stream { offset: 0, .. })));
+        for _ in 0..5 {
+            let stream = world.open(&dodger);
+            world.write(&dodger, stream, pattern(32_000), false);
+        }
+        world.expect(SECOND, |world| world[SERVER].count(Metric::HeldBytes) > 150_000);
+        let newcomer = world.dial();
+        world.run_for(5 * RTT);
+        admitted += usize::from(newcomer.log().confirmed);
+        assert!(world[SERVER].count(Metric::HeldBytes) <= 200_000);
+        world.turn(&dodger, |turn| turn.abort(0, ""));
+        world.run_for(RTT);
+    }
+    assert!(admitted > 0, "every newcomer was refused");
+}
+
 #[test]
 fn a_peer_that_reads_a_byte_now_and_then_cannot_keep_incoming_connections_out() {
     let closed = |setup: &mut RawSetup| setup.parameters.initial_max_stream_data_uni = 0;

@@ -123,7 +123,6 @@ fn an_endpoint_that_has_just_shut_down_resets_no_answer_to_its_own_close() {
 }
 
 #[test]
-#[should_panic(expected = "the slow download was cut")]
 fn a_slow_download_that_never_waits_for_the_path_finishes() {
     let (mut world, client, server) = World::connected(|_| {});
     let stream = world.open(&server);
@@ -133,4 +132,18 @@ fn a_slow_download_that_never_waits_for_the_path_finishes() {
         _ = (index == 10).then(|| drain(&mut world, 1000, 60));
     }
     assert_eq!(client.read_len(stream), 400_000, "the slow download was cut");
+}
+
+#[test]
+fn a_slow_upload_that_has_had_an_answer_finishes() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = world.turn(&client, |turn| turn.open_stream(Bidirectional)).unwrap();
+    for index in 0..25 {
+        _ = client.connection.post(stream, pattern(2000).into());
+        world.run_for(200 * MS);
+        _ = (index == 1).then(|| world.write(&server, stream, pattern(7), false));
+        _ = (index == 2).then(|| drain(&mut world, 1000, 60));
+    }
+    assert_eq!(server.read_len(stream), 50_000);
+    world.expect(1200 * MS, |_| is_told(&client));
 }

@@ -142,6 +142,35 @@ fn pair_with_moody_hook() -> (World, Arc<Pool>) {
     (world, pool)
 }
 
+/// The client's first Handshake datagram is lost, and it aborts at once.
+fn abort_early(world: &mut World, tls: ClientTls) {
+    let from = world[CLIENT].address;
+    world.treat(1, Fate::Lose, move |it| it.from == from && it.has_level(Level::Handshake) && it.has(is_crypto));
+    let client = world.dial_with(CLIENT, world[SERVER].address, tls);
+    world.expect(SECOND, |_| client.log().established);
+    world.turn(&client, |turn| turn.abort(42, &"why ".repeat(64)));
+    world.run_for(2 * SECOND);
+    assert_eq!(world[SERVER].failures(), [], "the code is hidden");
+    assert!(matches!(world[SERVER].accepted()[0].error(), Some(ConnectionError::PeerClosed { code: 42, .. })));
+}
+
+#[test]
+fn an_early_abort_is_heard_with_its_code_however_long_the_clients_certificate_and_slow_its_verifier() {
+    for (extra_names, pool_delay) in (0..80).step_by(3).flat_map(|names| [(names, None), (names, Some(50 * MS))]) {
+        let (mut world, phone) = (World::new(), Credentials::new(extra_names));
+        let mut roots = rustls::RootCertStore::empty();
+        roots.add(phone.chain[0].clone()).unwrap();
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let verifier = rustls::server::WebPkiClientVerifier::builder_with_provider(roots.into(), provider);
+        let tls = world.credentials.server().client_verifier(verifier.build().unwrap()).build().unwrap();
+        let pool = pool_delay.map(|delay| world.threads().tls_pool(delay));
+        world.add_server(|setup| (setup.server.as_mut().unwrap().0, setup.tls_pool) = (tls, pool));
+        world.add_client(|_| {});
+        let tls = world.credentials.client().client_certificate(phone.chain, phone.key).build().unwrap();
+        abort_early(&mut world, tls);
+    }
+}
+
 #[test]
 fn a_drain_tells_its_code_to_a_client_whose_finished_waits_at_the_pool() {
     let (mut world, pool) = pair_with_moody_hook();

@@ -71,6 +71,26 @@ fn senders_wait_before_any_unread_byte_goes_for_memory() {
 }
 
 #[test]
+fn a_receive_limit_within_the_budget_makes_senders_wait_and_stops_their_siblings_too() {
+    let (mut world, client, server) =
+        World::connected(|config| (config.memory_budget, config.transport.receive_limit) = (200_000, Some(160_000)));
+    server.log().paused = true;
+    let upload = |len| {
+        world.run_for(5 * RTT);
+        (world.upload(&client, len), len)
+    };
+    let streams = [30_000, 30_000, 30_000, 30_000, 30_000, 30_000, 30_000].map(upload);
+    let sibling = world.upload(&client, 10);
+    world.run_for(20 * SECOND);
+    assert_eq!((server.error(), client.send_end(sibling)), (None, None));
+
+    streams.iter().for_each(|&(stream, _)| world.resume(&server, stream));
+    world.resume(&server, sibling);
+    streams.iter().for_each(|&(stream, len)| world.expect_whole(SECOND, &server, stream, len));
+    world.expect_whole(SECOND, &server, sibling, 10);
+}
+
+#[test]
 fn unread_bytes_that_must_go_end_their_connection_and_are_offered_once_more() {
     let (mut world, client, server, streams) = upload_unread(4, false);
     let _charge = world.turn(&server, |turn| turn.charge(140_000));

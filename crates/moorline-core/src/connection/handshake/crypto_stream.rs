@@ -79,6 +79,15 @@ impl CryptoStream {
         }
     }
 
+    pub fn repeat_unacknowledged(&mut self) {
+        self.outgoing.on_lost(0..self.sent);
+    }
+
+    /// So that one more packet is owed.
+    pub fn repeat_last_byte(&mut self) {
+        self.outgoing.on_lost(self.sent - 1..self.sent);
+    }
+
     pub fn on_acked_or_lost(&mut self, offset: u64, len: u16, acked: bool) {
         let range = offset..offset + u64::from(len);
         if acked { self.outgoing.on_acked(range) } else { self.outgoing.on_lost(range) }

@@ -172,10 +172,11 @@ impl Handshake {
     }
 
     /// A failed handshake keeps only what its CONNECTION_CLOSE needs.
-    pub fn shed(&mut self) {
+    pub fn shed(&mut self, keeps_finished: bool) {
         self.tls.take_session();
         self.early_packets.clear();
-        self.levels.iter_mut().flatten().for_each(|level| level.crypto = CryptoStream::default());
+        let levels = if keeps_finished { &mut self.levels[..Level::Handshake as usize] } else { &mut self.levels[..] };
+        levels.iter_mut().flatten().for_each(|level| level.crypto = CryptoStream::default());
     }
 }
 

@@ -58,6 +58,10 @@ impl Tls {
         matches!(&self.place, Place::Here(session) if session.is_negotiating())
     }
 
+    pub fn is_verifying_at_pool(&self) -> bool {
+        matches!(self.place, Place::AtPool(Some(_)))
+    }
+
     pub fn is_portable(&self) -> bool {
         match &self.place {
             Place::Here(session) => session.is_portable(),

@@ -10,10 +10,11 @@ use super::recovery::FrameSink;
 use super::streams::Requests;
 use crate::snapshot::{Saved, load, saved};
 use crate::wire::Level;
-use crate::{ConnectionError, Instant, Micros, SendError, StreamId};
+use crate::{Code, ConnectionError, Instant, Micros, SendError, StreamId};
 use wind_down::WindDown;
 
-const UNASKED_REPEATS: u8 = 2;
+/// Of a drain's close, even if its deadline leaves no time between them.
+const COPIES_MIN: u8 = 3;
 
 /// All of it is protocol state. The phases come in this order, and any but the first and last may be skipped.
 #[derive(Default)]
@@ -65,9 +66,22 @@ struct Ended {
     datagrams_received: u32,
     is_application_told: bool,
     tells_from: Instant,
-    /// A drain's close is repeated unasked, since a quiet peer would otherwise learn of its loss only by a reset.
-    repeats_left: u8,
-    repeat_at: Instant,
+    repeats: Option<Repeats>,
+}
+
+/// A drain's close is repeated until it is answered, since a quiet peer would otherwise learn of its loss only by a reset.
+struct Repeats {
+    patience: Micros,
+    copies: u8,
+    first_at: Instant,
+    next_at: Instant,
+}
+
+impl Ended {
+    /// Whether it owes the one close with which it answers the peer's (RFC 9000 10.2.2).
+    fn is_answering(&self) -> bool {
+        self.frame.is_some() && matches!(self.error, ConnectionError::PeerClosed { .. })
+    }
 }
 
 impl Lifecycle {
@@ -125,6 +139,14 @@ impl Lifecycle {
         Some((winding.0.check(now, requests, moved), winding.1.clone()))
     }
 
+    /// A piece of a stream that is too large for a message has been accepted, or has come.
+    #[inline]
+    pub fn on_bulk(&mut self, now: Instant) {
+        if let Some(Phase::WindingDown(winding)) = self.0.as_deref_mut() {
+            winding.0.on_bulk(now);
+        }
+    }
+
     pub fn flush(&mut self, frame: CloseFrame, manner: Manner, deadline: Instant) {
         debug_assert!(!self.has_ended());
         *self = Self::of(Phase::Flushing(Box::new(Flushing {
@@ -170,8 +192,7 @@ impl Lifecycle {
             datagrams_received: 0,
             is_application_told: false,
             tells_from: now,
-            repeats_left: 0,
-            repeat_at: Instant::NEVER,
+            repeats: None,
         })));
         // Nobody is likely to answer after a timeout.
         if timed_out {
@@ -196,9 +217,21 @@ impl Lifecycle {
     }
 
     /// The peer has closed too, or lost its state (RFC 9000 10.2.2).
-    pub fn enter_draining(&mut self) {
-        if let Some(ended) = self.ended_mut() {
+    pub fn enter_draining(&mut self, closing_period: Micros) {
+        if let Some(ended) = self.ended_mut().filter(|ended| !ended.is_answering()) {
             (ended.frame, ended.owes_close) = (None, false);
+            if let Some(repeats) = ended.repeats.take().filter(|repeats| repeats.copies > 0) {
+                ended.until = ended.until.min(repeats.first_at + closing_period);
+            }
+        }
+    }
+
+    /// A close at the handshake's levels hides the application's code, and is read ahead of the one that has it.
+    pub fn reveal(&mut self, cause: &ConnectionError) {
+        if let Some(Ended { error, is_application_told: false, .. }) = self.ended_mut()
+            && matches!(error, ConnectionError::PeerFailed(hidden) if hidden.code == Code::APPLICATION_ERROR)
+        {
+            *error = cause.clone();
         }
     }
 
@@ -224,9 +257,9 @@ impl Lifecycle {
         }
     }
 
-    pub fn repeat_close_unasked(&mut self) {
+    pub fn repeat_close_unasked(&mut self, patience: Micros) {
         if let Some(ended) = self.ended_mut() {
-            ended.repeats_left = UNASKED_REPEATS;
+            ended.repeats = Some(Repeats { patience, copies: 0, first_at: Instant::NEVER, next_at: Instant::NEVER });
         }
     }
 
@@ -234,8 +267,8 @@ impl Lifecycle {
     pub fn close_due(&self) -> Instant {
         match self.ended() {
             Some(Ended { owes_close: true, .. }) => Instant::default(),
-            Some(Ended { frame: Some(_), repeat_at, until, .. }) if *repeat_at != Instant::NEVER => {
-                *repeat_at.min(until)
+            Some(Ended { repeats: Some(Repeats { next_at, .. }), until, .. }) if *next_at != Instant::NEVER => {
+                *next_at.min(until)
             }
             _ => Instant::NEVER,
         }
@@ -257,12 +290,18 @@ impl Lifecycle {
     pub fn on_close_sent(&mut self, now: Instant, was_ahead: bool, closing_period: Micros) {
         debug_assert!(self.close_due() <= now);
         if let Some(ended) = self.ended_mut() {
-            ended.repeats_left -= u8::from(!ended.owes_close);
-            ended.repeat_at = if ended.repeats_left > 0 { now + closing_period / 3 } else { Instant::NEVER };
             (ended.owes_close, ended.has_sent_ahead) = (was_ahead, was_ahead);
             if !std::mem::replace(&mut ended.is_until_final, true) {
-                ended.until = now + closing_period;
+                ended.until = now + closing_period.max(ended.repeats.as_ref().map_or(0, |it| it.patience));
                 ended.tells_from = ended.tells_from.min(now + 1);
+            }
+            if let Some(Repeats { copies, first_at, next_at, .. }) = &mut ended.repeats {
+                (*copies, *first_at) = (copies.saturating_add(1), now.min(*first_at));
+                let is_last = now >= ended.until && *copies >= COPIES_MIN;
+                *next_at = if is_last { Instant::NEVER } else { now + (closing_period / 3).max((now - *first_at) / 2) };
+            }
+            if ended.is_answering() {
+                ended.frame = None;
             }
         }
     }
@@ -318,4 +357,4 @@ saved!(Ended {
     is_until_final,
     datagrams_received,
     is_application_told
-} afresh { tells_from: Instant::default(), repeats_left: 0, repeat_at: Instant::NEVER });
+} afresh { tells_from: Instant::default(), repeats: None });

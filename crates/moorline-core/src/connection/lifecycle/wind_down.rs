@@ -10,7 +10,7 @@ use crate::{Instant, MILLISECOND, Micros, SECOND};
 pub(in crate::connection) const ANSWER_TIME: Micros = SECOND;
 /// Looking at every stream after every packet would cost more than waiting for this.
 const CHECK_INTERVAL: Micros = 100 * MILLISECOND;
-/// More than this in one [`ANSWER_TIME`] is a transfer. A match's messages are far less.
+/// More than this in one [`ANSWER_TIME`] is a transfer, however small its pieces. A match's messages are far less.
 const TRANSFER_MIN: u64 = 32 << 10;
 
 pub(super) struct WindDown {
@@ -33,6 +33,10 @@ pub(in crate::connection) enum Verdict {
 impl WindDown {
     pub fn new(now: Instant, deadline: Instant) -> Self {
         Self { began: now, deadline, next_check: now, counting_from: None, transfer_seen_at: None }
+    }
+
+    pub fn on_bulk(&mut self, now: Instant) {
+        self.transfer_seen_at = Some(now);
     }
 
     fn is_transferring(&mut self, now: Instant, requests: Requests, moved: u64) -> bool {

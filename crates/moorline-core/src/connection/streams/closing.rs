@@ -1,7 +1,7 @@
 //! What a stop, a close and a drain do to the streams, and need to know about them.
 
 use super::receive::{Situation, Stop};
-use super::{Growth, SendHalf, Stream, Streams};
+use super::{Growth, SMALL_WRITE_MAX, SendHalf, Stream, Streams};
 use crate::connection::recovery::Warning;
 use crate::{ConnectionError, Direction, SendError, StreamId};
 
@@ -96,6 +96,8 @@ impl Streams {
     /// The peer discards this stream's data, and holds its stop back. If this end waits too, both would wait in vain.
     pub fn on_discard_notice(&mut self, id: StreamId, code: u64, is_closing: bool) {
         self.has_discarded = true;
+        // Its packets arrive, so the path is not too narrow for them.
+        self.priorities.end_stuck();
         let Some(Stream { send, receive, .. }) = self.get(id).filter(|stream| stream.send.is_undelivered()) else {
             return;
         };
@@ -104,6 +106,12 @@ impl Streams {
         } else if receive.holds_stop(send.is_finishing()) {
             self.update(id, |stream| stream.receive.release_stop());
         }
+    }
+
+    /// Whether more than a message is about to leave on one stream. A group's messages come in bunches.
+    pub fn is_sending_bulk(&self) -> bool {
+        let is_bulk = |Stream { send, .. }: &Stream| send.unsent() > SMALL_WRITE_MAX && !send.feed.is_group();
+        self.unsent() > SMALL_WRITE_MAX && self.table.streams().iter().any(is_bulk)
     }
 
     /// An upload counts as under way until it has paused for `pause_ms`. Also gives the bytes moved so far, of which

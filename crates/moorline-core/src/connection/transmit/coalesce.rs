@@ -24,7 +24,9 @@ impl Connection {
         let mut drafts = SmallVec::<[Draft; LEVELS.len()]>::new();
         for level in LEVELS {
             let start = drafts.last().map_or(0, Draft::end);
-            if start + COALESCED_SIZE_MIN <= datagram.len() && self.space(level).is_some() {
+            // Wherever a close hides the application's code, one that has it follows.
+            let has_code = level == Level::OneRtt && matches!(plan, Plan::Close) && self.keys.is_some();
+            if start + COALESCED_SIZE_MIN <= datagram.len() && (has_code || self.space(level).is_some()) {
                 drafts.extend(
                     self.draft(level, id, datagram, start, |this, sink| this.write_frames(cx, level, plan, sink)),
                 );

@@ -65,7 +65,7 @@ impl Connection {
             self.change_peer_id(cx, |ids| ids.mark_used(&id));
         }
         if let Plan::Close = plan {
-            self.lifecycle.on_close_sent(cx.now, self.closes_ahead(), self.closing_period());
+            self.on_close_datagram_sent(cx.now);
         }
         self.count_sent(cx, 1, size);
     }

@@ -6,6 +6,9 @@ use crate::connection::{Connection, Context};
 use crate::wire::{Frame, Level};
 use crate::{Instant, Metrics, SECOND};
 
+/// A CRYPTO frame of one byte.
+const LAST_BYTE_FRAME_MAX: usize = 8;
+
 impl Connection {
     /// The last ACK may have been lost too, and some peers say nothing while their window is full.
     #[inline(always)]
@@ -77,8 +80,25 @@ impl Connection {
         self.space_mut(level).map_or(0, |space| space.received.write(now, &mut sink.writer))
     }
 
+    /// A server cannot read the application's code without its client's Finished, so that goes ahead of each close until it
+    /// has been acknowledged. Returns whether the close follows in this datagram.
+    fn repeat_finished(&mut self, level: Level, sink: &mut FrameSink<'_>) -> bool {
+        let Some(crypto) = self.crypto_mut(Level::Handshake) else { return true };
+        if level == Level::Handshake && crypto.has_frames() {
+            crypto.write_frames(sink);
+            // The closes then go in the next datagram, unless that would have no more room for them.
+            if sink.writer.remaining() < CLOSE_PACKET_SIZE as usize && sink.writer.position() > LAST_BYTE_FRAME_MAX {
+                crypto.repeat_last_byte();
+            }
+        }
+        !crypto.has_frames()
+    }
+
     #[cold]
     fn write_close(&mut self, now: Instant, level: Level, sink: &mut FrameSink<'_>) -> u64 {
+        if level != Level::Initial && !self.repeat_finished(level, sink) {
+            return 0;
+        }
         self.space.received.withhold_nothing();
         // The peer learns what arrived, so that its streams end as delivered.
         let with_ack = level == Level::OneRtt && self.path.budget() >= CLOSE_PACKET_SIZE;
@@ -118,6 +138,9 @@ impl Connection {
             && self.datagrams.may_go_first(self.streams.unsent(), self.recovery.room(), self.recovery.mtu.size)
         {
             self.write_datagrams(&cx.metrics, sink);
+        }
+        if self.lifecycle.is_winding_down() && self.streams.is_sending_bulk() {
+            self.lifecycle.on_bulk(cx.now);
         }
         let unsent = self.streams.unsent();
         self.streams.write_frames(sink);

@@ -47,7 +47,6 @@ fn a_process_that_exits_as_it_hears_of_its_own_close_has_sent_that_close() {
 }
 
 #[test]
-#[should_panic(expected = "the code is hidden")]
 fn an_early_abort_is_heard_with_its_code_although_the_finished_is_lost() {
     let mut world = World::pair(|_| {});
     let client = world[CLIENT].address;
@@ -78,13 +77,24 @@ fn a_quiet_phone_hears_a_drains_close_although_two_copies_are_lost() {
 }
 
 #[test]
-#[should_panic(expected = "the phone was not told of the drain")]
 fn a_quiet_phone_hears_a_drains_close_although_three_copies_are_lost() {
     assert!(drain_and_lose(3, false), "the phone was not told of the drain");
 }
 
 #[test]
-#[should_panic(expected = "the code is hidden")]
+fn a_drain_repeats_its_close_through_an_outage_and_ends_once_it_is_answered() {
+    for (outage, limit) in [(0, 300 * MS), (3 * SECOND, 2 * SECOND)] {
+        let (mut world, client, _) = World::connected(|_| {});
+        world.lose(|_| true);
+        world[SERVER].endpoint.drain(1000, Duration::from_secs(25), 7);
+        world.run_for(outage);
+        world.heal();
+        world.expect(limit, |world| world[SERVER].count(Metric::Connections) == 0 && client.error().is_some());
+        assert!(has_heard(&client, 7));
+    }
+}
+
+#[test]
 fn a_client_whose_server_is_drained_in_mid_handshake_hears_the_code_although_a_datagram_is_lost() {
     let mut world = World::pair(|_| {});
     let address = world[CLIENT].address;
