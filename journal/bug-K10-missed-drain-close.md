@@ -1,17 +1,22 @@
-# A drain's close can be missed (K10, narrowed and open)
+# A drain's close could be missed (K10)
 
 **Found by** a model that audited real gateways.
 
-**How it shows.** A phone gets a reset or a timeout in place of the drain's code.
+**How it showed.** A phone got a reset or a timeout in place of the drain's code.
 
 **Cause.** QUIC repeats a close only in answer to a packet. A quiet phone sends none until the closing period is over, and at the drain's deadline there is
 no such period.
 
-**The attempt.** A drain's close is now sent three times, a probe timeout apart, or together if the deadline comes first. One lost datagram used to be enough.
+**Fix.** A client answers its server's close with one of its own, as RFC 9000 10.2.2 allows. A drain repeats its close until it has that answer, ever more
+rarely, for `close_timeout` or until its deadline. A phone that changes port meanwhile is told at its next packet.
 
-**What stays.** A close is never acknowledged, so no number of copies is sure. A phone that has changed port, and is not heard within the closing period, gets
-none of them. A longer period would make every drain that much longer, and was not built.
+**Rejected.** Three copies, our first fix, only moved the limit. Keeping every connection until the deadline would make each drain take all of its time.
 
-**Tests.** In `moorline-core/tests/faults/own_close/last_packet.rs` two lost copies are survived, and three are expected to fail.
+**What no system can do.** If every copy is lost until the deadline, the process ends, and the phone learns of it by a reset or a timeout. A close that the
+deadline itself brings about has its three copies sent together.
 
-**Cost.** Two more small packets for each connection of a drain.
+**Tests.** `a_quiet_phone_hears_a_drains_close_although_three_copies_are_lost` and `a_drain_repeats_its_close_through_an_outage_…` in
+`moorline-core/tests/faults/own_close/last_packet.rs`.
+
+**Cost.** One more packet from a client for each close. A phone that has vanished, or whose stack does not answer, as ddf82da's does not, gets some 15 copies and
+keeps a drain from ending for up to 10 s, within its deadline.

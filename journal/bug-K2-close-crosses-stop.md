@@ -12,5 +12,6 @@ late, the sender's `delivered` or `close` gave `Ok`. If the FIN had overtaken a 
 
 **Tests.** `bytes_that_cross_a_lost_stop_are_not_confirmed` and `a_stop_is_sent_although_the_fin_has_overtaken_lost_bytes` in
 `moorline-core/tests/faults/given_up.rs`. `P1 false confirmation` now judges stopped streams, with the planted bug `stopped-data-acknowledged`.
+It judges a stop that is made through a handle too, which it used to excuse. [A quinn sender](bug-recloses-1-ack-without-stop.md) needed more.
 
 **Cost.** Not measured. For a round trip after a stop, ACKs are a few bytes longer and are themselves acknowledged.

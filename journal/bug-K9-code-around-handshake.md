@@ -1,16 +1,20 @@
-# A close's code can be lost around the handshake (K9, open)
+# A close's code was lost around the handshake (K9)
 
 **Found by** a model that developed [the closes](closing.md#a-code-that-did-not-reach-the-peer).
 
-**How it shows.** A client aborts as it is established, and its Finished is lost: the server counts a failed handshake with APPLICATION_ERROR. Or a drain's
-deadline meets a handshake, its 1-RTT close is lost, and the client gets the same.
+**How it showed.** A client aborted as it was established, and its Finished was lost: the server counted a failed handshake with APPLICATION_ERROR. Or a drain's
+deadline met a handshake, its 1-RTT close was lost, and the client got the same.
 
-**Cause.** A close at the handshake's levels must hide the code (RFC 9000 10.2.3), and the first close that arrives stands.
+**Cause.** A close at the handshake's levels must hide the code (RFC 9000 10.2.3), and the first close that arrived stood.
 
-**The attempt.** An abort waited up to three probe timeouts for the Finished to be acknowledged. That brought the code through the loss. But an abort then
-no longer closed at once, and went on sending streams for a round trip, against the manual and a conformance test. It was taken out.
+**Fix.** Every datagram with a close that hides the code has the 1-RTT close behind it, and the receiver lets that one stand until its application has been told.
+A client repeats its Finished ahead of each close, until that has been acknowledged. A server whose verifier still has the Finished waits for it.
 
-**Not built.** Repeating the Finished in the closing packet: the handshake's close beside it would still be read first. A server cannot leave that close
-out, since it does not know which keys its client has.
+**Rejected, and wrong guesses.** An abort that waited for the Finished to be acknowledged no longer closed at once, and was taken out. We then thought that
+repeating the Finished was useless, since the close beside it is read first. That is the receiver's own choice.
 
-**Tests.** Two in `moorline-core/tests/faults/own_close/last_packet.rs` are expected to fail. Both ends do get an error.
+**What stays.** Another stack may let the hidden close stand. A client certificate that needs several datagrams is sent twice, and both copies of a piece can be lost.
+
+**Tests.** Two in `moorline-core/tests/faults/own_close/last_packet.rs`, and `an_early_abort_is_heard_with_its_code_however_long_…` in `tests/faults/handshakes.rs`.
+
+**Cost.** Such a close carries the client's last flight again. Not measured.

@@ -16,7 +16,11 @@ the connection read 32 KiB or sent 256 KiB within a second, and serves on while 
 **Wrong guess.** 32 KiB either way, and any unread byte. A model that tested the fix showed ticks of 50 KB/s, and half a message, holding phones until the
 deadline, when all then left at once (closes-7).
 
-**What stays.** The transport cannot tell a slower transfer that never waits from a match, so that gets one second, and then the close's error.
+**Slower transfers** got one second at first, since no rate tells 80 KB/s of a download from 50 KB/s of ticks. The size of the pieces does. A stream that has more
+than a message's 1,200 bytes to send at once, or brings a frame that fills a packet, is a transfer for the next second. A group's members are left out.
+
+**What stays.** A slow transfer in pieces no larger than a message is the same on the wire as ticks, and gets one second. Ticks of over 1,200 bytes hold their
+connection until the deadline.
 
 **Tests.** `moorline-core/tests/faults/drained_transfers.rs`.
 

@@ -7,7 +7,14 @@ address that is not validated yet has about 100 bytes, so one stop was enough: a
 Now such an ACK waits for more room or fewer stops. It costs that ACK's delay, which was not measured. The test is
 `no_ack_leaves_without_its_stops_although_they_do_not_fit_in_one_packet` in `moorline-core/tests/faults/given_up.rs`.
 
-**recloses-2, open.** If the first stop is lost, a quinn sender gets the stop and its FIN's ACK in one packet, and its `stopped()` then says that all
-arrived, for 20 of 20 phones. The release did the same. The cure is to hold that ACK until the stop has been acknowledged. That was the first design, and
-[cost quinn's other streams seven eighths of their speed](bug-closes-1-to-6-withheld-acks.md). Holding only a FIN's ACK was not tried.
-`a_discarded_fin_is_acknowledged_only_once_the_stop_has_been` is expected to fail.
+**recloses-2.** If the first stop was lost, a quinn sender got the stop and its FIN's ACK in one packet, and its `stopped()` then said that all
+arrived, for 20 of 20 phones. The release did the same. Now a packet that could complete the stream is acknowledged only once the stop has been, unless the peer
+heeds warnings. Withholding alone was the first design, and [cost quinn's other streams seven eighths of their speed](bug-closes-1-to-6-withheld-acks.md). So
+ACKs stop short of that packet for up to a probe timeout, and the peer sees a delay and no loss. With `ecn` on they cannot, since the counts would run ahead.
+
+quinn frees a stream whose FIN is acknowledged, so by our reading a program that first calls `stopped()` after that round trip is still told that all arrived.
+Nothing that a receiver sends can mend that, and never to acknowledge would have quinn repeat its FIN for good.
+
+**Tests.** `a_discarded_fin_is_acknowledged_only_once_the_stop_has_been`, and `another_stacks_fin_that_waits_…` in `given_up/peers.rs`.
+
+**Cost.** Such a peer's ACKs come a round trip late, once for each FIN that crosses a stop.

@@ -18,24 +18,40 @@ ignore (RFC 9000 4.1). A Moorline sender that has had one confirms no close. If 
 holding back its own stop, it sends that. So two ends that both wait find out in a round trip, with no timer. Warnings leave no record and
 pass the congestion window, as the ACK that they ride with does.
 
-| The reader | New bytes | The FIN |
+A notice cannot keep a FIN's ACK from confirming its stream. At first that ACK was withheld, which was a loss to the peer each time. Now two ends of this
+release say by a transport parameter that they **heed warnings**. Such a peer is stopped at once, with a **caveat** directly ahead of the stop, and does the
+waiting itself.
+
+| Caveat | Frame | The sender's application |
 |---|---|---|
-| has stopped, or was dropped with nothing finished on its way | Acknowledged behind the stop | The same |
-| was dropped, and its finished half is on its way | Acknowledged behind a notice, and credited | Unacknowledged |
-| is closing, and waits only for ACKs | Unacknowledged | Unacknowledged |
-| is closing gracefully, and waits for credit | Acknowledged behind a notice, and credited | Unacknowledged while that stream's own half is on its way, and then acknowledged behind a stop |
+| Early | MAX_DATA of 0 | Hears of the stop once the stream's other half has arrived, or has lain unread for 2 s |
+| Closing | MAX_STREAMS of 0 | Hears nothing of that stream until the connection ends |
 
-A dropped reader's stop goes early in two cases, since the peer may be waiting for us before it reads: its FIN has been refused for a second and
-four round trips, or it has sent 64 frames after giving no credit for 2 s. A peer that abandons both halves then loses the rest of ours, with an
-error at both ends. There is no telling it from one that is only slow.
+| The reader | New bytes | The FIN | From any other stack |
+|---|---|---|---|
+| has stopped, or was dropped with nothing finished on its way | Acknowledged behind the stop | The same | The FIN is acknowledged once the stop has been |
+| was dropped, and its finished half is on its way | Acknowledged behind a notice, and credited | Behind an early stop | The FIN is refused for a second and four round trips, and then stopped |
+| is closing, and waits only for ACKs | Behind a notice | Behind a closing stop | Both are refused |
+| is closing gracefully, and waits for credit | Behind a notice, and credited | Behind a closing stop while that stream's own half is on its way, and then a plain one | The FIN is refused until then |
 
-**What it costs.** A peer that finishes its answer early has that packet refused for up to that second, which slows its other streams. If the
-repeats fill its window they stall for that second, as seed 204517 showed, and under CUBIC a download of 0.18 s took 2.2 s (an expected failure in `given_up.rs`). Sending the stop at once would cure that, and lose data in its place. A peer of an
-earlier release ignores the notice, so its `close` can confirm an unfinished stream's bytes in the second and fourth rows. Its own close still
-stops streams. Against such a peer's drain, two closing ends wait for `close_timeout`.
+| Other ways to tell the sender | Why not |
+|---|---|
+| A notice alone, after which it ignores the FIN's ACK | ddf82da can take the connection back, and would confirm the stream. It ignores a caveat, but heeds the stop. |
+| No parameter: it forgives the loss of a packet that it knows was refused | The packet still fills its window for a round trip, so the deadline stays broken. |
+| A frame type of our own | It would end the connection after such a take-over. |
+
+A dropped reader's stop also goes, plainly, once the peer has sent 64 frames after giving no credit for 2 s.
+
+**A reader that pauses for 2 s cannot be spared.** It does just what a peer does that awaits its answer's outcome before it reads. That one must be told, or
+it hangs, and `Ok` would be false. So both hear of the stop, and one that then abandons both halves loses the rest of ours, with an error at both ends. A longer
+wait only moves the line. Two tests in `given_up.rs` play the same peer: one passes, and one is expected to fail.
+
+**What it costs.** Another stack that finishes its answer early has that packet refused for up to a second, which slows its other streams. Under CUBIC a download
+of 0.18 s took 2.2 s. ddf82da ignores the notice, so its `close` can confirm an unfinished stream's bytes in the second and fourth rows, and in the third if it has
+taken the connection over from this release. Its own close still stops streams. Against its drain, two closing ends wait for `close_timeout`.
 
 A stop that has gone ahead of a FIN's ACK stays a stop. At first a later `finish` turned it back into a notice, and seed 7844 had a false confirmation.
-The planted bugs `close-stops-streams`, `dropped-reader-stops-at-once` and `stopped-data-acknowledged` are caught within 1, 1 and 67 seeds.
+Three seeds in seven play one end or both as another stack, so that the simulator still reaches the last column.
 
-The stop's state and the warnings are appended to a connection's record, where an earlier release skips them. Without that, one seed in 20,000 had a
-successor acknowledge what its predecessor had refused.
+The stop's state, the warnings, the caveat and the parameter are appended to a connection's record, where an earlier release skips them. Without that, one seed in
+20,000 had a successor acknowledge what its predecessor had refused.

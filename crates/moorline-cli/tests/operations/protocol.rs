@@ -101,7 +101,7 @@ fn a_member_that_does_not_read_is_reset_and_holds_nobody_up() {
 }
 
 #[test]
-fn phones_that_leave_long_messages_unfinished_lose_them_and_nobody_else_does() {
+fn phones_that_leave_long_messages_unfinished_keep_them_and_keep_nobody_out() {
     let site = Site::new();
     let (gateway, client) = (site.gateway("--memory-budget 1MiB"), site.client());
     block_on(async {
@@ -120,9 +120,21 @@ fn phones_that_leave_long_messages_unfinished_lose_them_and_nobody_else_does() {
         assert!(received == message);
         assert!(gateway.metric("held_bytes") >= 13 * 59_000);
 
-        assert_eq!(read_error(&mut unfinished[12].1).await, ReadError::Reset(1));
-        assert!(gateway.metric("stream_overflows_total") > 0);
-        assert_echoes(&gateway.connect(&client).await).await;
+        let newcomer = loop {
+            match client.connect(gateway.address, "localhost").await {
+                Ok(connection) => break connection,
+                Err(error) => assert!(error.to_string().contains("overloaded"), "{error}"),
+            }
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        };
+        assert_echoes(&newcomer).await;
+        for (room, (send, _)) in (1..).zip(&mut unfinished) {
+            let (_send, mut listener) = join(&newcomer, room).await;
+            send.send_all(&message[59_000..]).await.unwrap();
+            listener.read_exact(&mut received).await.unwrap();
+            assert!(received == message);
+        }
+        assert_eq!(gateway.metric("stream_overflows_total"), 0);
     });
 }
 
