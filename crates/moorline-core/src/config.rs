@@ -190,9 +190,9 @@ pub struct EndpointConfig {
     pub handshakes_max: u32,
     /// Memory that all stream buffers, queues and groups may take. Past a half, windows stop growing and bulk senders
     /// are held to even shares. Past five eighths, the largest streams of peers that have stopped reading or leave gaps
-    /// are reset. Past three quarters, incoming connections are refused, and streams are stopped whose half messages
-    /// have waited 5 s. Past all of it, the largest backlogs and unread streams are reset. A connection that holds up
-    /// to 16 KiB is spared all this. 1 GiB.
+    /// are reset. Past three quarters, incoming connections are refused. Past all of it, the largest backlogs are
+    /// reset, and the largest unread streams end their connections, which leaves their bytes readable. A connection that
+    /// holds up to 16 KiB is spared all this. 1 GiB.
     pub memory_budget: u64,
     /// How long a reset-key epoch lasts. 1 hour.
     pub rotate_reset_key_every: Duration,
