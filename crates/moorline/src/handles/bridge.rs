@@ -158,8 +158,8 @@ impl Handler for Bridge {
         self.set_silent_since(None);
     }
 
-    fn on_timer(&mut self, _: &mut Turn<'_>) {
-        opening::call_roll(&mut self.shared.state.lock());
+    fn on_timer(&mut self, turn: &mut Turn<'_>) {
+        opening::call_roll(&mut self.shared.state.lock(), turn);
     }
 
     fn on_message(&mut self, turn: &mut Turn<'_>, message: Box<dyn Any + Send>) {

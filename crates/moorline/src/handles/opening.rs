@@ -11,14 +11,21 @@ use std::task::{Context, Poll};
 
 const DIRECTIONS: [Direction; 2] = [Direction::Bidirectional, Direction::Unidirectional];
 
-const ROLL_CALL_AFTER: Micros = 10_000;
+const TICK: Micros = 5_000;
+/// The first tick may come just after the line has moved.
+const TICKS_TO_CALL: u8 = 2;
+/// Those who hold no place are not woken in any order, so they give the line a whole second.
+const TICKS_TO_GIVE_UP: u8 = 200;
+/// How many are called for each who has not come.
+const CALLED_FOR_EACH: usize = 8;
 
-/// A future that nobody polls would keep a stream for ever. So when streams lie unused while callers stand in line, all
-/// of those are woken in order. One that then comes passes any ahead who have not. However late an executor is, it
-/// polls the earlier first.
+/// A future that nobody polls would keep a stream for ever. So while streams lie unused and the front of the line does not
+/// come for them, ever more of those behind are woken, and may take one. An executor that is merely late polls the
+/// front first, which ends that.
 #[derive(Default)]
 pub(super) struct RollCalls {
-    count: u16,
+    /// By direction, since the front last came.
+    ticks: [u8; 2],
     is_planned: bool,
 }
 
@@ -36,7 +43,8 @@ impl Connection {
         Ok(self.sending_half(self.open(Direction::Unidirectional).await?))
     }
 
-    /// [`Self::open_bi`] for hand-written futures. It gives way to those who wait in line.
+    /// [`Self::open_bi`] for hand-written futures. It gives way to those who wait in line, unless they leave
+    /// free streams unused for a second.
     pub fn poll_open_bi(
         &mut self,
         context: &mut Context<'_>,
@@ -44,7 +52,7 @@ impl Connection {
         self.poll_open(Direction::Bidirectional, context).map_ok(|halves| self.both_halves(halves))
     }
 
-    /// [`Self::open_uni`] for hand-written futures. It gives way to those who wait in line.
+    /// [`Self::open_uni`] for hand-written futures. It gives way as [`Self::poll_open_bi`] does.
     pub fn poll_open_uni(&mut self, context: &mut Context<'_>) -> Poll<Result<SendStream, ConnectionError>> {
         self.poll_open(Direction::Unidirectional, context).map_ok(|halves| self.sending_half(halves))
     }
@@ -61,16 +69,15 @@ impl Connection {
 
     async fn open(&self, direction: Direction) -> Result<Halves, ConnectionError> {
         let (topic, mut place) = (Topic::open(direction), Place { connection: self, ticket: Ticket::default() });
-        let mut roll_calls = 0;
         poll_fn(|context| {
             let mut state = self.state();
-            if std::mem::replace(&mut roll_calls, state.roll_calls.count) != roll_calls
-                && place.ticket.is_issued()
-                && is_reserving(&state, direction)
+            let mut ahead = state.ahead_of(topic, place.ticket);
+            if ahead < available(&state, direction).max(1) {
+                state.roll_calls.ticks[direction as usize] = 0;
+            } else if state.roll_calls.ticks[direction as usize] >= TICKS_TO_CALL && state.is_woken(topic, place.ticket)
             {
-                state.pass_woken(topic, place.ticket);
+                ahead = 0;
             }
-            let ahead = state.ahead_of(topic, place.ticket);
             let opened = self.open_behind(ahead, &mut state, direction);
             match opened {
                 Some(_) => state.leave(topic, std::mem::take(&mut place.ticket)),
@@ -87,7 +94,7 @@ impl Connection {
 
     fn poll_open(&mut self, direction: Direction, context: &Context<'_>) -> Poll<Result<Halves, ConnectionError>> {
         let (topic, mut ticket, mut state) = (Topic::poll_open(direction), self.ticket, self.state());
-        let opened = self.open_behind(state.count(Topic::open(direction)), &mut state, direction);
+        let opened = self.open_behind(kept_for_line(&state, direction), &mut state, direction);
         match opened {
             Some(_) => state.leave(topic, ticket),
             None => state.join(topic, &mut ticket, context.waker()),
@@ -100,7 +107,7 @@ impl Connection {
 
     fn try_open(&self, direction: Direction) -> Result<Option<Halves>, ConnectionError> {
         let mut state = self.state();
-        let opened = self.open_behind(state.count(Topic::open(direction)), &mut state, direction);
+        let opened = self.open_behind(kept_for_line(&state, direction), &mut state, direction);
         if opened.is_none() {
             // Some peers raise their limit only when asked. Nothing may stay behind, since the caller may not return.
             state.opener.iter_mut().for_each(|opener| opener.ask_once(direction));
@@ -136,9 +143,21 @@ fn serve_line(state: &mut Guard<'_, State>, direction: Direction) {
     opener.set_wanted(direction, in_line > 0 || is_polled);
     let available = opener.available(direction);
     state.wake_first(line, available);
-    if available > in_line {
+    if in_line == 0 {
+        state.roll_calls.ticks[direction as usize] = 0;
+    }
+    if available > kept_for_line(state, direction) {
         state.wake(pollers);
     }
+}
+
+fn available(state: &State, direction: Direction) -> usize {
+    state.opener.as_ref().map_or(0, |opener| opener.available(direction))
+}
+
+/// How many streams a caller without a place must leave.
+fn kept_for_line(state: &Guard<'_, State>, direction: Direction) -> usize {
+    if state.roll_calls.ticks[direction as usize] < TICKS_TO_GIVE_UP { state.count(Topic::open(direction)) } else { 0 }
 }
 
 pub(super) fn serve_lines(state: &mut Guard<'_, State>) {
@@ -151,22 +170,37 @@ pub(super) fn on_more_streams(state: &mut Guard<'_, State>, turn: &Turn<'_>) {
 }
 
 fn is_reserving(state: &Guard<'_, State>, direction: Direction) -> bool {
-    state.count(Topic::open(direction)) > 0 && state.opener.as_ref().is_some_and(|it| it.available(direction) > 0)
+    state.count(Topic::open(direction)) > 0 && available(state, direction) > 0
 }
 
 fn plan_roll_call(state: &mut Guard<'_, State>, connection: &ConnectionRef) {
     if !state.roll_calls.is_planned && DIRECTIONS.into_iter().any(|direction| is_reserving(state, direction)) {
         state.roll_calls.is_planned = true;
-        _ = connection.run(|turn| turn.set_timer(Some(turn.now() + ROLL_CALL_AFTER)));
+        _ = connection.run(set_timer);
     }
 }
 
-pub(super) fn call_roll(state: &mut Guard<'_, State>) {
-    state.roll_calls = RollCalls { count: state.roll_calls.count.wrapping_add(1), is_planned: false };
+fn set_timer(turn: &mut Turn<'_>) {
+    turn.set_timer(Some(turn.now() + TICK));
+}
+
+pub(super) fn call_roll(state: &mut Guard<'_, State>, turn: &mut Turn<'_>) {
+    state.roll_calls.is_planned = false;
     for direction in DIRECTIONS {
-        if is_reserving(state, direction) {
-            state.wake(Topic::open(direction));
+        if !is_reserving(state, direction) {
+            continue;
         }
+        let (line, ticks) = (Topic::open(direction), state.roll_calls.ticks[direction as usize].saturating_add(1));
+        state.roll_calls.ticks[direction as usize] = ticks;
+        let absent = state.woken_at_front(line);
+        if ticks >= TICKS_TO_CALL {
+            state.wake_first(line, absent * CALLED_FOR_EACH);
+        }
+        serve_line(state, direction);
+        state.roll_calls.is_planned |= ticks < TICKS_TO_GIVE_UP || absent < state.count(line);
+    }
+    if state.roll_calls.is_planned {
+        set_timer(turn);
     }
 }
 

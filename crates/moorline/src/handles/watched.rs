@@ -194,10 +194,14 @@ impl<T> Guard<'_, T> {
         self.wake_at(waiting.start..waiting.start + count.min(waiting.len()));
     }
 
-    /// Takes out those ahead of `ticket` who have been woken and have not come. Each that joins again has its old place.
-    pub fn pass_woken(&mut self, topic: Topic, ticket: Ticket) {
-        self.inner.waiters.retain(|it| it.topic != topic || it.ticket >= ticket || it.waker.is_some());
-        self.shrink();
+    /// Whether `ticket` has been woken, and has not come since.
+    pub fn is_woken(&self, topic: Topic, ticket: Ticket) -> bool {
+        self.position(topic, ticket).is_ok_and(|position| self.inner.waiters[position].waker.is_none())
+    }
+
+    /// How many of those there are ahead of the first who sleeps.
+    pub fn woken_at_front(&self, topic: Topic) -> usize {
+        self.inner.waiters[self.waiting_for(topic)].iter().take_while(|waiter| waiter.waker.is_none()).count()
     }
 
     pub fn count(&self, topic: Topic) -> usize {

@@ -1,7 +1,8 @@
 use crate::support::*;
 use moorline::{Connection, ConnectionError, ReadError, SendError};
-use std::task::{Context, Poll, Waker};
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll, Wake, Waker};
+use std::time::{Duration, Instant};
 
 /// Reads streams to their end, which gives the peer as many more.
 async fn retire(connection: &Connection, streams: usize) {
@@ -181,7 +182,6 @@ async fn a_task_that_holds_its_runtime_up_does_not_pass_those_who_wait_in_line()
 }
 
 #[tokio::test]
-#[should_panic(expected = "kept for a waiter that nobody polls")]
 async fn try_open_gets_a_stream_that_a_forgotten_waiter_does_not_take() {
     let ends = Ends::with(|config| config.unidirectional_streams = 1);
     let (client, server) = ends.connect().await;
@@ -190,6 +190,49 @@ async fn try_open_gets_a_stream_that_a_forgotten_waiter_does_not_take() {
     assert!(poll_once(&mut forgotten).is_pending());
     first.finish().unwrap();
     retire(&server, 1).await;
-    tokio::time::sleep(Duration::from_secs(2)).await;
-    assert!(client.try_open_uni().unwrap().is_some(), "it is kept for a waiter that nobody polls");
+    until(async || client.try_open_uni().unwrap().is_some()).await;
+}
+
+#[tokio::test]
+async fn poll_open_is_woken_for_such_a_stream() {
+    let ends = Ends::with(|config| config.unidirectional_streams = 1);
+    let (client, server) = ends.connect().await;
+    let mut first = client.open_uni().await.unwrap();
+    let mut forgotten = Box::pin(client.open_uni());
+    assert!(poll_once(&mut forgotten).is_pending());
+    let mut poller = client.clone();
+    let polled = tokio::spawn(std::future::poll_fn(move |context| poller.poll_open_uni(context)));
+    first.finish().unwrap();
+    retire(&server, 1).await;
+    assert_eq!(patiently(polled).await.unwrap().unwrap().id().index(), 1);
+}
+
+/// However slow the machine, a roll call reaches the first few before any of the rest.
+#[tokio::test]
+async fn a_late_waiter_does_not_have_the_whole_line_woken_at_once() {
+    struct Stamp(OnceLock<Instant>);
+    impl Wake for Stamp {
+        fn wake(self: Arc<Self>) {
+            self.0.get_or_init(Instant::now);
+        }
+    }
+    let ends = Ends::with(|config| config.unidirectional_streams = 1);
+    let (client, server) = ends.connect().await;
+    let mut first = client.open_uni().await.unwrap();
+    let mut line = Vec::from_iter((0..600).map(|_| (Box::pin(client.open_uni()), Arc::new(Stamp(OnceLock::new())))));
+    for (waiter, stamp) in &mut line {
+        assert!(waiter.as_mut().poll(&mut Context::from_waker(&stamp.clone().into())).is_pending());
+    }
+    first.finish().unwrap();
+    retire(&server, 1).await;
+    until(async || line[599].1.0.get().is_some()).await;
+    let [second, last] = [1, 599].map(|place| *line[place].1.0.get().unwrap());
+    assert!(last - second > Duration::from_millis(4), "all were woken at once");
+
+    // Once the front has come, those who were called have their old places again.
+    let mut second = patiently(line.remove(0).0).await.unwrap();
+    assert!(line.iter_mut().rev().all(|(waiter, _)| poll_once(waiter).is_pending()));
+    second.finish().unwrap();
+    retire(&server, 1).await;
+    assert_eq!(patiently(line.remove(0).0).await.unwrap().id().index(), 2);
 }
