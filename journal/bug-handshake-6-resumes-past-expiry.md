@@ -15,7 +15,7 @@
 **Fix.** `PeerChecks::shorten_ticket` ends a ticket before the first certificate of the chain ends. Those that had expired before the
 handshake did not matter to the verifier, and are left out. A `with_verifier`, the platform's included, also judges a ticket's chain before that is
 offered, since it may know of a revocation (`bug-turns-5-stale-ticket.md`). The verifier inside a `from_rustls` configuration cannot be reached for that,
-so `a_resumed_server_must_still_pass_the_verifier_of_an_adopted_configuration` is expected to fail.
+so [such a client does not resume](bug-handshake-6b-adopted-verifier.md).
 
 **Tests.** `a_client_does_not_resume_past_the_end_of_the_chain_that_it_verified` and `a_resumed_server_must_still_pass_the_clients_verifier`
 in the core's `tls/trust.rs`. Both failed before.

@@ -5,21 +5,37 @@
 use super::provider::packet_suite;
 use super::{ClientTls, Protocols, ServerTls, unusable};
 use crate::ConfigError;
+use rustls::client::Resumption;
 use rustls::crypto::CryptoProvider;
 use rustls::server::NoServerSessionStorage;
 use rustls::{ClientConfig, ServerConfig};
 
 impl ClientTls {
-    /// Takes a rustls configuration with its verifier, certificate, protocols, sessions, key log and provider. Early data
-    /// is turned off. Its hooks may block, so its handshakes run on the TLS pool.
+    /// Takes a rustls configuration with its verifier, certificate, protocols, key log and provider. Early data and
+    /// resumption are turned off, since that verifier could not be asked about a resumed session. Its hooks may block, so
+    /// its handshakes run on the TLS pool. [`Self::with_verifier`] resumes, and asks.
     ///
     /// # Errors
     /// If it names no application protocol, or cannot serve QUIC.
     pub fn from_rustls(mut config: ClientConfig) -> Result<Self, ConfigError> {
+        config.resumption = Resumption::disabled();
+        Self::adopt(config, false)
+    }
+
+    /// [`Self::from_rustls`] with the configuration's sessions too, for a verifier that never changes its mind. It is not
+    /// asked about a resumed session, so a chain that it has since come to refuse is resumed until it expires.
+    ///
+    /// # Errors
+    /// As [`Self::from_rustls`].
+    pub fn from_rustls_resuming(config: ClientConfig) -> Result<Self, ConfigError> {
+        Self::adopt(config, true)
+    }
+
+    fn adopt(mut config: ClientConfig, resumes: bool) -> Result<Self, ConfigError> {
         config.check_quic().map_err(|cause| unusable("these TLS settings cannot serve QUIC", cause))?;
         let protocols = check(config.crypto_provider(), &config.alpn_protocols)?;
         (config.enable_early_data, config.max_fragment_size) = (false, None);
-        Ok(Self::adopted(config, protocols))
+        Ok(Self::adopted(config, protocols, resumes))
     }
 }
 

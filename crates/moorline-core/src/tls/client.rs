@@ -59,15 +59,15 @@ impl ClientTls {
         ClientTlsBuilder::new(Trust::Custom(verifier))
     }
 
-    pub(super) fn adopted(config: ClientConfig, protocols: Protocols) -> Self {
+    pub(super) fn adopted(config: ClientConfig, protocols: Protocols, resumes: bool) -> Self {
         let checks = checks(&config, None);
         Self {
             config: Arc::new(config),
             protocols,
             checks,
-            resumes: true,
+            resumes,
             has_slow_hooks: true,
-            has_slow_store: true,
+            has_slow_store: resumes,
             vetted_tickets: None,
         }
     }

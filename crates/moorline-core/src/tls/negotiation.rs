@@ -39,6 +39,10 @@ pub(super) struct Negotiation {
     transcript: Option<Vec<u8>>,
     /// A server's own transport parameters.
     parameters: Vec<u8>,
+    /// A server that verifies clients can begin again from these, until it has answered: its settings, and the ClientHellos.
+    restart: Option<Box<(ServerTls, Vec<Vec<u8>>)>>,
+    /// The chain of the ticket has passed the verifier.
+    is_vetted: bool,
     messages: Messages,
     bytes_read: usize,
     reading: Level,
@@ -79,7 +83,8 @@ impl Negotiation {
         let slow_hooks = [tls.has_slow_hooks(), tls.has_slow_verifier, false];
         let asks_nothing = tls.checks.verifier.is_none() && !tls.has_slow_verifier;
         let transcript = asks_nothing.then(|| Vec::with_capacity(TRANSCRIPT_LEN_USUAL));
-        Ok(Box::new(Self { slow_hooks, transcript, parameters, ..session }))
+        let restart = tls.checks.verifier.is_some().then(|| Box::new((tls.clone(), Vec::new())));
+        Ok(Box::new(Self { slow_hooks, transcript, parameters, restart, ..session }))
     }
 
     fn new(tls: Connection, protocols: &Protocols, secrets: Arc<Collector>, checks: &Arc<PeerChecks>) -> Self {
@@ -94,6 +99,8 @@ impl Negotiation {
             slow_hooks: [false; 3],
             transcript: None,
             parameters: Vec::new(),
+            restart: None,
+            is_vetted: false,
             messages: Messages::default(),
             bytes_read: 0,
             reading: Level::Initial,
@@ -136,6 +143,30 @@ impl Negotiation {
         }
         self.read(message)?;
         self.record(message);
+        self.vet_ticket(message)
+    }
+
+    /// rustls shows a ticket's chain only once it has resumed. If that chain no longer passes, the client may well have a
+    /// better one, so before anything is sent the server begins again and opens no ticket.
+    fn vet_ticket(&mut self, hello: &[u8]) -> Result<(), TransportError> {
+        let Some(restart) = &mut self.restart else { return Ok(()) };
+        restart.1.push(hello.to_vec());
+        if self.tls.handshake_kind() != Some(HandshakeKind::Resumed) {
+            return Ok(());
+        }
+        let chain = self.tls.peer_certificates();
+        if self.checks.verify_resumed(chain.unwrap_or_default()).is_ok() {
+            self.is_vetted = chain.is_some();
+            return Ok(());
+        }
+        let (tls, hellos) = &**restart;
+        let mut fresh = Self::server(&tls.opening_no_tickets(), self.parameters.clone())?;
+        for hello in hellos {
+            // The client has the HelloRetryRequest already, which is the same each time.
+            fresh.write(&mut Vec::new())?;
+            fresh.read(hello)?;
+        }
+        (self.tls, self.secrets) = (fresh.tls, fresh.secrets);
         Ok(())
     }
 
@@ -224,7 +255,7 @@ impl Negotiation {
         }
         let keys = self.secrets.handshake_keys(self.side(), self.suite()?);
         out.push(Output::HandshakeKeys(keys.ok_or_else(|| internal("no handshake secrets"))?));
-        (self.reading, self.writing) = (Level::Handshake, Level::Handshake);
+        (self.reading, self.writing, self.restart) = (Level::Handshake, Level::Handshake, None);
         Ok(())
     }
 
@@ -239,7 +270,7 @@ impl Negotiation {
         };
         let resumed = self.tls.handshake_kind() == Some(HandshakeKind::Resumed);
         let chain = self.tls.peer_certificates().unwrap_or_default();
-        if resumed {
+        if resumed && !self.is_vetted {
             self.checks.verify_resumed(chain)?;
         }
         if let Some(store) = &self.store {

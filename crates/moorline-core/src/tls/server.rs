@@ -4,7 +4,7 @@ use super::chain::{self, Dated};
 use super::identity::{Credentials, certificates_from_pem, private_key_from_pem, root_store};
 use super::peer::PeerChecks;
 use super::provider::{CIPHER_SUITES, provider};
-use super::tickets::{Asking, Tickets};
+use super::tickets::{Asking, IssuingOnly, Tickets};
 use super::{Protocols, unusable};
 use crate::ConfigError;
 use crate::keys::Keyring;
@@ -85,6 +85,12 @@ impl ServerTls {
     /// When the first certificate of any of its chains expires. None if a resolver chooses them.
     pub fn expiry(&self) -> Option<UnixTime> {
         self.expiry
+    }
+
+    pub(super) fn opening_no_tickets(&self) -> Self {
+        let mut config = ServerConfig::clone(&self.config);
+        config.ticketer = Arc::new(IssuingOnly(config.ticketer));
+        Self { config: Arc::new(config), ..self.clone() }
     }
 
     /// The same settings, with session tickets that are good for a day on every server that has this
@@ -222,7 +228,7 @@ impl ServerTlsBuilder {
     /// Whether each client gets a ticket with which to resume. There is never 0-RTT data.
     ///
     /// By default it is on while clients are not asked for certificates. A resumed client's certificate is verified
-    /// again. If it no longer passes, that handshake fails, and the client's next is a full one.
+    /// again. If it no longer passes, the handshake is a full one.
     pub fn resumption(self, enabled: bool) -> Self {
         Self { resumption: Some(enabled), ..self }
     }

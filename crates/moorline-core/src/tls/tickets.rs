@@ -114,6 +114,28 @@ impl ProducesTickets for Tickets {
     }
 }
 
+/// For a handshake whose ticket has been turned down.
+#[derive(Debug)]
+pub(super) struct IssuingOnly(pub Arc<dyn ProducesTickets>);
+
+impl ProducesTickets for IssuingOnly {
+    fn enabled(&self) -> bool {
+        self.0.enabled()
+    }
+
+    fn lifetime(&self) -> u32 {
+        self.0.lifetime()
+    }
+
+    fn encrypt(&self, session: &[u8]) -> Option<Vec<u8>> {
+        self.0.encrypt(session)
+    }
+
+    fn decrypt(&self, _: &[u8]) -> Option<Vec<u8>> {
+        None
+    }
+}
+
 impl fmt::Debug for Tickets {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_struct("Tickets").finish_non_exhaustive()

@@ -136,7 +136,7 @@ fn a_clients_own_session_store_is_called_only_on_the_pool() {
         let builder = builder.with_protocol_versions(&[&rustls::version::TLS13]).unwrap();
         let mut config = builder.with_root_certificates(roots).with_no_client_auth();
         (config.alpn_protocols, config.resumption) = (vec![b"moorline/1".into()], Resumption::store(store.clone()));
-        let tls = ClientTls::from_rustls(config).unwrap();
+        let tls = ClientTls::from_rustls_resuming(config).unwrap();
         for resumed in 0..2 {
             let client = world.dial_with(CLIENT, world[SERVER].address, tls.clone());
             world.expect(10 * SECOND, |_| client.log().confirmed);

@@ -3,10 +3,13 @@
 use crate::authority::Subject;
 use crate::pair::{Identity, NAME, Pair, connect};
 use moorline_core::tls::{ClientTls, crypto_provider};
-use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{
+    ClientSessionMemoryCache, ClientSessionStore, ResolvesClientCert, Resumption, WebPkiServerVerifier,
+};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::sign::CertifiedKey;
 use rustls::time_provider::TimeProvider;
 use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, RootCertStore, SignatureScheme};
 use std::sync::atomic::Ordering::SeqCst;
@@ -139,6 +142,59 @@ fn a_ticket_from_before_certificates_were_asked_for_fails_no_client_that_has_one
     }
 }
 
+/// Presents the first certificate, and after its renewal the second.
+#[derive(Debug)]
+struct Renewing([Arc<CertifiedKey>; 2], AtomicBool);
+
+impl ResolvesClientCert for Renewing {
+    fn resolve(&self, _: &[&[u8]], _: &[SignatureScheme]) -> Option<Arc<CertifiedKey>> {
+        Some(self.0[usize::from(self.1.load(SeqCst))].clone())
+    }
+
+    fn has_certs(&self) -> bool {
+        true
+    }
+}
+
+#[test]
+fn a_ticket_for_a_clients_old_certificate_fails_no_handshake_with_its_new_one() {
+    for needs_second_hello in [false, true] {
+        let [identity, old, new] = [NAME, "old", "new"].map(Identity::new);
+        // Two verifiers that look alike from outside, of which each takes one of the certificates.
+        let server = |trusted: &Identity| {
+            let verifier = Arc::new(Switched::default());
+            verifier.1.set(trusted.chain().remove(0)).unwrap();
+            verifier.0.store(true, SeqCst);
+            let tls = identity.server().client_verifier(verifier).resumption(true).build().unwrap();
+            tls.with_ticket_keys(&moorline_core::keys::Keyring::single([1; 32]))
+        };
+        let (before, after) = (server(&old), server(&new));
+
+        let mut provider = crypto_provider();
+        let keys = [&old, &new].map(|it| CertifiedKey::from_der(it.chain(), it.key(), &provider).unwrap().into());
+        let (certificate, sessions) =
+            (Arc::new(Renewing(keys, false.into())), Arc::new(ClientSessionMemoryCache::new(64)));
+        provider.kx_groups.push(rustls::crypto::aws_lc_rs::kx_group::MLKEM768);
+        let builder = rustls::ClientConfig::builder_with_provider(provider.into());
+        let builder = builder.with_protocol_versions(&[&rustls::version::TLS13]).unwrap();
+        let mut config =
+            builder.with_root_certificates(store(identity.chain())).with_client_cert_resolver(certificate.clone());
+        (config.alpn_protocols, config.resumption) = (vec![b"moorline/1".into()], Resumption::store(sessions.clone()));
+        let client = ClientTls::from_rustls_resuming(config).unwrap();
+        let dial = |server| {
+            if needs_second_hello {
+                // The server does not have this group.
+                sessions.set_kx_hint(NAME.try_into().unwrap(), rustls::NamedGroup::MLKEM768);
+            }
+            let pair = connect(&client, server).unwrap();
+            (pair.client_info().resumed, pair.client_info().certificates.as_deref().unwrap().to_vec())
+        };
+        assert_eq!([dial(&before), dial(&before)], [(false, old.chain()), (true, old.chain())]);
+        certificate.1.store(true, SeqCst);
+        assert_eq!([dial(&after), dial(&after)], [(false, new.chain()), (true, new.chain())]);
+    }
+}
+
 #[derive(Debug)]
 struct Clock(AtomicU64);
 
@@ -163,7 +219,7 @@ fn a_client_does_not_resume_past_the_end_of_the_chain_that_it_verified() {
         let builder = builder.with_protocol_versions(&[&rustls::version::TLS13]).unwrap();
         let mut config = builder.with_root_certificates(store(vec![root.self_signed()])).with_no_client_auth();
         config.alpn_protocols = vec![b"moorline/1".into()];
-        let client = ClientTls::from_rustls(config).unwrap();
+        let client = ClientTls::from_rustls_resuming(config).unwrap();
         let resumes_at = |now, server| {
             clock.0.store(now, SeqCst);
             connect(&client, server).map(|pair| pair.server_info().resumed).ok()
@@ -210,7 +266,6 @@ fn clients_connect_when_the_names_of_the_roots_fit_no_message() {
 
 /// rustls does not give out the verifier of a configuration.
 #[test]
-#[should_panic(expected = "it was resumed")]
 fn a_resumed_server_must_still_pass_the_verifier_of_an_adopted_configuration() {
     let (server, verifier) = (Identity::new(NAME).server().build().unwrap(), Arc::new(Switched::default()));
     let builder = rustls::ClientConfig::builder_with_provider(crypto_provider().into());
