@@ -467,7 +467,6 @@ fn a_replaced_connection_has_timed_out_here_and_its_server_hears_code_zero() {
 }
 
 #[test]
-#[should_panic(expected = "still apart")]
 fn the_phones_of_a_dead_server_meet_again_within_three_seconds_on_a_lossy_path() {
     let mut fleet = Fleet::new();
     (0..200).for_each(|_| _ = fleet.connect());
@@ -490,4 +489,30 @@ fn what_a_candidate_has_kept_is_confirmed_as_soon_as_it_is_taken_up() {
     fleet.world.expect(SECOND, |world| world[CLIENT].accepted().len() == 2);
     fleet.world.run_for(RTT / 2 + 30 * MS);
     assert_eq!(gateway.send_end(stream), Some(Ok(())), "it waits for a repeat");
+}
+
+/// Whether a phone keeps a server with which it trades ticks, when a queue of 6 s forms at once on the way to `servers`.
+fn stays_behind_a_sudden_queue(servers: &[usize]) -> bool {
+    let mut fleet = Fleet::new();
+    fleet.connect();
+    let (gateway, queued) = (fleet.open_at(0).remove(0), Vec::from_iter(servers.iter().map(|&it| fleet.address(it))));
+    let ends = [gateway, fleet.given().remove(0)].map(|end| (fleet.world.open(&end), end));
+    fleet.world.treat(usize::MAX, Fate::Delay(6 * SECOND), move |datagram| queued.contains(&datagram.to));
+    for _ in 0..400 {
+        ends.iter().for_each(|(ticks, end)| _ = end.connection.post(*ticks, vec![0; 20].into()));
+        fleet.world.run_for(50 * MS);
+    }
+    fleet.given().len() == 1 && fleet.given()[0].error().is_none()
+}
+
+#[test]
+fn a_server_is_not_left_over_a_queue_on_the_phones_own_uplink() {
+    assert!(stays_behind_a_sudden_queue(&[0, 1, 2]));
+}
+
+/// Until its first packet comes out, the queue looks like a cut at both ends.
+#[test]
+#[should_panic(expected = "it was left")]
+fn a_server_is_not_left_over_a_queue_on_the_way_to_it_alone() {
+    assert!(stays_behind_a_sudden_queue(&[0]), "it was left");
 }

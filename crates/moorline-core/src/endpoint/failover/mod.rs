@@ -18,13 +18,15 @@ use std::time::Duration;
 
 /// In place of RFC 9002's 333 ms, so that an address is asked three times before its partners may be left behind.
 const INITIAL_RTT: Micros = 150 * MILLISECOND;
+/// A silent connection's round trip is the better guess (RFC 9002 6.2.2), but the next server is about to be busy.
+const INITIAL_RTT_MIN: Micros = 50 * MILLISECOND;
 
 /// How a [`FailoverRef`] dials. Start from `default()` and change fields.
 #[derive(Clone, Debug)]
 #[non_exhaustive]
 pub struct FailoverConfig {
     /// How long an address has to complete the handshake before the next is tried, and as much again for each round
-    /// that has failed. 2 s, in which the first packet is sent three times.
+    /// that has failed. 2 s, in which the first packet is sent at least three times.
     pub dial_timeout: Duration,
     /// The longest random wait before the first dial after a loss, which spreads a dead server's clients out. It doubles
     /// with each round that fails, each refusal for overload, and each connection that lasts under 10 s. 500 ms.
@@ -162,7 +164,8 @@ impl FailoverRef {
     /// The next dial, and how long its handshake may take.
     fn plan_dial(&self, state: &mut State, wait: Micros) -> (Dial, Micros) {
         debug_assert!(state.candidate.is_none() && state.end_cause.is_none());
-        let dial = Dial { delay: wait, initial_rtt: Some(INITIAL_RTT), ..state.order.begin_dial().clone() };
+        let rtt = state.current.as_ref().map_or(INITIAL_RTT, |it| it.rtt.clamp(INITIAL_RTT_MIN, INITIAL_RTT));
+        let dial = Dial { delay: wait, initial_rtt: Some(rtt), ..state.order.begin_dial().clone() };
         (dial, micros(self.0.config.dial_timeout) * state.order.round())
     }
 
