@@ -189,7 +189,7 @@ fn a_client_that_changes_network_while_its_hook_is_slow_says_hello_once() {
         let mut config = builder.with_root_certificates(roots).with_no_client_auth();
         config.alpn_protocols = vec![b"moorline/1".into()];
         world.lose(|_| true);
-        let client = world.dial_with(CLIENT, world[SERVER].address, ClientTls::from_rustls(config).unwrap());
+        let client = world.dial_with(CLIENT, world[SERVER].address, ClientTls::from_rustls_resuming(config).unwrap());
         world.run_for(rebind_after);
         let sent_ahead = world.wire.len();
         world.heal();
