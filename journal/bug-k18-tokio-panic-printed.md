@@ -6,6 +6,7 @@
 
 **Cause.** tokio has no stable call that says whether a runtime has that driver, and panics when a missing one is used.
 
-**Not fixed.** Reading a handle's debug text would rely on what tokio does not document, and the panic hook is the program's. `own_threads(true)` avoids it.
+**Not fixed.** Reading a handle's debug text would rely on what tokio does not document, and the panic hook is the program's. Catching the panic does not keep it from being
+printed. Lending only on request would cure it, at the price of two thread wake-ups a request for every program with a usual runtime. `own_threads(true)` avoids it.
 
 **Test.** `nor_does_anything_panic_beside_a_runtime_that_has_one`, expected to fail.

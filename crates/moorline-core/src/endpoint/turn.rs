@@ -167,6 +167,12 @@ impl<'a> Turn<'a> {
         Ok(StreamWriter::new(self.handle(), stream, link, self.config().dropped_code))
     }
 
+    /// Whether the stream's sending half is neither finished nor failed, whatever has become of the connection.
+    #[doc(hidden)]
+    pub fn is_unfinished(&mut self, stream: StreamId) -> bool {
+        self.connection.streams.is_open(stream)
+    }
+
     /// The endpoint's group with this name. See [`Endpoint::group`](crate::Endpoint::group).
     pub fn group(&self, name: u64) -> Group {
         self.cx.endpoint().group(name)

@@ -127,7 +127,8 @@ impl StreamWriter {
         self.push(Operation::Join(self.stream, subscription)).map(|()| member)
     }
 
-    pub(super) fn give_way_to_group(&mut self) {
+    #[doc(hidden)]
+    pub fn give_way_to_group(&mut self) {
         self.shut = Some(Shut::Joined);
     }
 

@@ -1,7 +1,9 @@
 //! Broadcast through the async handles.
 
+use super::shared::Hold;
 use super::{Connection, SendStream};
-use crate::{Group, Member, SendError};
+use crate::{Group, Member, SendError, StreamId};
+use std::sync::{Arc, Weak};
 
 impl Connection {
     /// The group with this name among those of its listener or client. It is made if there is none.
@@ -20,14 +22,27 @@ impl SendStream {
     /// After a take-over, joining the same group again gives back the stream's place, with no message lost.
     pub fn join(&mut self, group: &Group) -> Result<Member, SendError> {
         let (id, name) = (self.id(), group.name());
-        if let Some(member) = self.hold.carried().and_then(|carried| carried.take_member(id, name)) {
-            return Ok(member);
+        let member = match self.hold.carried().and_then(|carried| carried.take_member(id, name)) {
+            Some(restored) => restored,
+            None => self.writer()?.join(group)?,
+        };
+        let Some(carried) = self.hold.carried() else { return Ok(member) };
+        carried.on_joined(id, name);
+        carried.on_changed(&self.hold.connection);
+        Ok(member.accompanied_by(HeldMember(Arc::downgrade(&self.hold), id)))
+    }
+}
+
+/// Tells a take-over's notes when the application has given its member up.
+struct HeldMember(Weak<Hold>, StreamId);
+
+impl Drop for HeldMember {
+    fn drop(&mut self) {
+        if let Some(hold) = self.0.upgrade()
+            && let Some(carried) = hold.carried()
+        {
+            carried.on_member_dropped(self.1);
+            carried.on_changed(&hold.connection);
         }
-        let member = self.writer()?.join(group)?;
-        if let Some(carried) = self.hold.carried() {
-            carried.on_joined(id, name);
-            carried.on_changed(&self.hold.connection);
-        }
-        Ok(member)
     }
 }

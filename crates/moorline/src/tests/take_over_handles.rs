@@ -288,3 +288,45 @@ async fn an_end_that_was_told_is_not_told_to_a_successor() {
     let new = listen(scene.listeners[0].local_addr());
     assert!(new.try_accept().unwrap().is_none(), "the end was told again");
 }
+
+#[tokio::test]
+async fn a_stream_of_a_closing_connection_is_finished_only_if_it_was() {
+    let (mut scene, connection) = Scene::new().await;
+    let mut sends = Vec::new();
+    for _ in 0..2 {
+        sends.push(connection.open_uni().await.unwrap());
+        // More than the phone has credit for, so that the close waits.
+        sends.last_mut().unwrap().post(pattern(1 << 20).into()).unwrap();
+    }
+    sends[0].finish().unwrap();
+    let mut whole = scene.phone.accept_uni().await.unwrap();
+    drop(connection.close(7, ""));
+
+    let [mut finished, mut unfinished] = scene.deploy().restored_uni().try_into().unwrap();
+    let closed = SendError::Connection(ConnectionError::Closed { delivered: false });
+    assert_eq!((unfinished.try_send(b"x"), unfinished.finish()), (Err(closed.clone()), Err(closed)));
+    assert_eq!((finished.try_send(b"x"), finished.finish()), (Err(SendError::NotOpen), Ok(())));
+    assert_eq!(patiently(whole.recv_to_end(1 << 20)).await.unwrap().len(), 1 << 20);
+    assert_eq!(patiently(finished.delivered()).await, Ok(()));
+}
+
+#[tokio::test]
+async fn a_member_that_has_finished_is_served_to_its_end_and_not_given_again() {
+    let (mut scene, connection) = Scene::new().await;
+    let (group, message) = (connection.group(1), pattern(1000));
+    let [left, _stays] =
+        [connection.open_uni().await.unwrap(), connection.open_uni().await.unwrap()].map(|mut send| {
+            // More than the phone has credit for, so that the FIN waits.
+            send.post(pattern(1 << 20).into()).unwrap();
+            send.join(&group).unwrap()
+        });
+    group.publish(&message).unwrap();
+    left.finish();
+
+    let connection = scene.deploy();
+    let restored = connection.restored_uni();
+    assert_eq!(Vec::from_iter(restored.iter().map(|send| send.id().index())), [1]);
+    let _connection = scene.deploy();
+    let read = patiently(async { scene.phone.accept_uni().await.unwrap().recv_to_end(usize::MAX).await }).await;
+    assert!(read.unwrap() == [pattern(1 << 20), message].concat());
+}

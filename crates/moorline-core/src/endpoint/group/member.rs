@@ -2,8 +2,9 @@
 
 use super::roster::{Index, Publisher, Roster};
 use super::{Group, Subscription};
-use crate::endpoint::{Key, Operation};
+use crate::endpoint::{Key, Operation, lock};
 use crate::{Full, StreamId};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::task::{Context, Poll};
 
@@ -16,14 +17,35 @@ pub struct Member {
     group: Group,
     index: Index,
     has_left: bool,
+    has_companion: bool,
 }
+
+/// Kept by the group, so that a member without one is no larger.
+#[derive(Default)]
+pub(super) struct Companions(BTreeMap<Index, Box<dyn Send + Sync>>);
 
 impl Member {
     /// It gets every message that is published from now on, once the subscription has reached its connection.
     pub(crate) fn join(group: &Group, connection: Key, stream: StreamId) -> (Self, Subscription) {
         let index = group.change(|roster, _| roster.join(connection, stream));
         group.note_seat(connection, index);
-        (Self { group: group.clone(), index, has_left: false }, Subscription::new(group.clone(), index))
+        (
+            Self { group: group.clone(), index, has_left: false, has_companion: false },
+            Subscription::new(group.clone(), index),
+        )
+    }
+
+    /// Has `companion` dropped when the member is finished, reset or dropped.
+    #[doc(hidden)]
+    pub fn accompanied_by(mut self, companion: impl Send + Sync + 'static) -> Self {
+        lock(&self.group.0.companions).get_or_insert_default().0.insert(self.index, Box::new(companion));
+        self.has_companion = true;
+        self
+    }
+
+    /// Call it while the index is still this member's, and drop the result outside the group's locks.
+    fn take_companion(&self) -> Option<Box<dyn Send + Sync>> {
+        self.has_companion.then(|| lock(&self.group.0.companions).as_mut()?.0.remove(&self.index))?
     }
 
     /// Its group.
@@ -55,6 +77,7 @@ impl Member {
 
     pub(in crate::endpoint) fn leave(mut self) -> (Key, StreamId) {
         self.has_left = true;
+        let _companion = self.take_companion();
         self.group.change(|roster, effects| {
             roster.end_at_head(self.index, true, effects);
             self.group.vacating(roster, self.index, Roster::drop_handle)
@@ -70,6 +93,7 @@ impl Member {
     /// The cursor stays until the stream is reset, since only the connection knows whether a close came first.
     fn abandon(&mut self, operation: impl FnOnce(StreamId, bool) -> Option<Operation>) {
         self.has_left = true;
+        let _companion = self.take_companion();
         let (connection, stream, has_finished) = self.group.change(|roster, _| {
             let has_finished = roster.ends_with_fin(self.index);
             let entry = roster.entry(self.index);

@@ -61,7 +61,7 @@ impl Endpoint {
         let entry = shard.entry(name).or_default();
         Group(entry.upgrade().unwrap_or_else(|| {
             let (roster, bound) = (crate::sync::Mutex::new(Default::default()), self.config().transport.backlog_max);
-            let group = Arc::new(Shared { roster, endpoint: self.clone(), name, bound });
+            let group = Arc::new(Shared { roster, endpoint: self.clone(), name, bound, companions: Mutex::default() });
             *entry = Arc::downgrade(&group);
             group
         }))

@@ -65,6 +65,7 @@ struct Note {
     member: Option<Member>,
     holds_sender: bool,
     holds_receiver: bool,
+    holds_member: bool,
     /// The bridge's, once the connection has ended.
     inbox: Option<Arc<Inbox>>,
     /// What a `recv_to_end` has read so far.
@@ -95,7 +96,7 @@ impl Note {
 
     /// A stream that has ended still counts, since its task may not have acted on what it has read.
     fn is_in_use(&self) -> bool {
-        self.holds_sender || self.holds_receiver || (self.is_sending && self.group.is_some())
+        self.holds_sender || self.holds_receiver || (self.is_sending && self.holds_member)
     }
 }
 
@@ -207,7 +208,11 @@ impl Carried {
     }
 
     pub fn on_joined(&self, stream: StreamId, group: u64) {
-        self.update(stream, |note| note.group = Some(group));
+        self.update(stream, |note| (note.group, note.holds_member) = (Some(group), true));
+    }
+
+    pub fn on_member_dropped(&self, stream: StreamId) {
+        self.update(stream, |note| note.holds_member = false);
     }
 
     /// The stream's restored place in `group`.
@@ -285,6 +290,12 @@ impl Carried {
                 turn.stop(stream.id, turn.config().dropped_code);
             }
             let mut writer = if stream.is_sending { turn.writer(stream.id) } else { Err(SendError::NotOpen) };
+            // A closing connection gives its own error for every stream. A member's may still be finished by its group.
+            if matches!(writer, Err(SendError::Connection(_)))
+                && (stream.group.is_some() || !turn.is_unfinished(stream.id))
+            {
+                writer = Err(SendError::NotOpen);
+            }
             let member = stream.group.map(|name| match &mut writer {
                 Ok(writer) => turn.rejoin_writer(writer, name),
                 Err(_) => Ended::member(&turn.group(name), stream.id),
@@ -338,8 +349,11 @@ impl Carried {
                     Ok(writer)
                 }
                 // It takes no more, and its outcome is still to come.
-                (Err(SendError::NotOpen | SendError::Connection(_)), None) if is_sending && error.is_none() => {
-                    let (writer, end) = StreamWriter::detached(connection.clone(), id, false);
+                (Err(SendError::NotOpen), None) if is_sending => {
+                    let (mut writer, end) = StreamWriter::detached(connection.clone(), id, false);
+                    if group.is_some() {
+                        writer.give_way_to_group();
+                    }
                     notes.endings.insert(id, Box::new(end));
                     Ok(writer)
                 }
