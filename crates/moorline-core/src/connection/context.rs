@@ -47,6 +47,8 @@ pub(crate) struct Context {
     /// Each sender's share of the memory budget, while that is under pressure.
     pub send_max_kib: Option<std::num::NonZeroU16>,
     pub has_time_to_spare: bool,
+    /// So many connections wait that the turn at hand has less than a slice for its handler.
+    pub is_turn_short: bool,
     pub suspects_network: bool,
     pub silent_server: Option<SocketAddr>,
     pub former_outboxes: Vec<(FormerSocket, Outbox)>,

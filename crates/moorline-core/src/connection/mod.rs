@@ -109,6 +109,8 @@ impl Connection {
     /// The guard calls this before it lends the connection out.
     pub fn enter(&mut self, cx: &Context) {
         self.streams.keeps_buffers = self.is_busy();
+        // What is not yet offered takes memory, and a close must not pass it.
+        self.streams.offers_pieces = cx.is_turn_short && cx.windows_may_grow && self.lifecycle.is_undisturbed();
         self.streams.enter(
             Growth {
                 window_max: if cx.windows_may_grow { self.config.window_ceiling(cx.config.memory_budget) } else { 0 },

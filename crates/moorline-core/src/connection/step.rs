@@ -1,7 +1,7 @@
 //! A connection's bounded turn: timers, then the handler's events, then datagrams.
 
 use super::next::{Plan, Timer};
-use super::streams::{Admitted, Assembler, StreamEvent};
+use super::streams::{Admitted, StreamEvent};
 use super::{Connection, Context, Event};
 use crate::{ConnectionError, Instant, Metric, Outbox, StreamId};
 
@@ -9,6 +9,8 @@ use crate::{ConnectionError, Instant, Metric, Outbox, StreamId};
 const DATAGRAMS_PER_TURN: usize = 44;
 const EVENTS_PER_TURN: usize = 128;
 const TIMERS_PER_TURN: usize = 8;
+/// What a short turn first offers of each stream: about one message.
+const PIECE_MIN: u64 = 48;
 
 impl Connection {
     /// Streams' events after the first wait for another turn unless it `has_time`.
@@ -49,8 +51,8 @@ impl Connection {
 
     /// Tells the application of one stream's event, if any waits.
     pub fn offer_pending(&mut self, cx: &mut Context) {
-        if self.streams.has_events() {
-            self.tell_next(cx);
+        if self.streams.has_events() && !self.streams.offers_pieces {
+            self.tell_next(cx, u64::MAX);
         }
     }
 
@@ -95,9 +97,13 @@ impl Connection {
     /// Streams' events, datagrams' outcomes and admission alternate, since a handler can keep any of them busy.
     #[inline(never)]
     fn dispatch(&mut self, cx: &mut Context, rounds_max: usize, has_time: &mut dyn FnMut() -> bool) {
+        // In a short turn every stream gets a piece, and then larger ones for as long as there is time (P5).
+        let (sure, mut piece) =
+            if self.streams.offers_pieces { (self.streams.events().max(1), PIECE_MIN) } else { (1, u64::MAX) };
         let mut parts = 0;
         for round in 0..rounds_max {
-            let has_told = self.streams.has_events() && (round == 0 || has_time()) && self.tell_next(cx);
+            piece = piece.saturating_mul(if round < sure { 1 } else { 2 });
+            let has_told = self.streams.has_events() && (round < sure || has_time()) && self.tell_next(cx, piece);
             let outcome = self.datagrams.take_outcome();
             if let Some((id, outcome)) = outcome {
                 self.notify(cx, Event::DatagramOutcome(id, outcome));
@@ -109,9 +115,9 @@ impl Connection {
         }
     }
 
-    /// Returns whether any stream had an event.
-    fn tell_next(&mut self, cx: &mut Context) -> bool {
-        self.streams.next_event().map(|event| self.tell(cx, event)).is_some()
+    /// Offers at most `piece` new bytes, unless they are a stream's last. Returns whether any stream had an event.
+    fn tell_next(&mut self, cx: &mut Context, piece: u64) -> bool {
+        self.streams.next_event().map(|event| self.tell(cx, event, piece)).is_some()
     }
 
     /// Returns whether any waiting stream had a turn.
@@ -131,6 +137,7 @@ impl Connection {
     /// A handler may take one message from each offer, so this goes on for as long as bytes are read. Each pass has
     /// several turns for every stream.
     fn dispatch_remaining(&mut self, cx: &mut Context) {
+        self.streams.offers_pieces = false;
         loop {
             let moved = self.streams.moved();
             self.dispatch(cx, EVENTS_PER_TURN + 8 * self.streams.len() + self.datagrams.outcomes(), &mut || true);
@@ -140,14 +147,14 @@ impl Connection {
         }
     }
 
-    fn tell(&mut self, cx: &mut Context, event: StreamEvent) {
+    fn tell(&mut self, cx: &mut Context, event: StreamEvent, piece: u64) {
         match event {
-            StreamEvent::Readable(stream, assembler, fin) => {
-                let data = assembler.as_ref().map_or(&[][..], Assembler::readable);
+            StreamEvent::Readable(stream, mut assembler, fin) => {
+                let data = assembler.as_mut().map_or(&[][..], |it| if fin { it.offer_all() } else { it.offer(piece) });
                 let taken = self.offer(cx, stream, data, fin);
                 let ended = fin && taken == data.len();
                 if let Some(outcome) = self.streams.end_read(stream, assembler, taken, ended) {
-                    self.tell(cx, outcome);
+                    self.tell(cx, outcome, piece);
                 }
             }
             StreamEvent::ReadFailed(stream, error) => {

@@ -91,6 +91,9 @@ pub trait Handler: Application + Send + 'static {
     /// Bytes that are left slow the peer. They are offered again when more arrive, after
     /// [`on_writable`](Self::on_writable) or [`on_send_ended`](Self::on_send_ended) for the same
     /// stream, after [`Turn::resume_reading`], and once more when the connection ends.
+    ///
+    /// An overloaded worker may offer new bytes a piece at a time, as if they had come in smaller packets. The rest then
+    /// follows unasked, and no offer leaves out bytes that an earlier one had.
     fn on_data(&mut self, connection: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> usize;
 
     /// A hint that a packet for this connection is in the batch at hand. Reading the memory that

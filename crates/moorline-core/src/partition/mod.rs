@@ -109,6 +109,7 @@ impl Partition {
                 windows_may_grow: true,
                 send_max_kib: None,
                 has_time_to_spare: true,
+                is_turn_short: false,
                 suspects_network: false,
                 silent_server: None,
                 former_outboxes: Vec::new(),

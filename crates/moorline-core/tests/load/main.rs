@@ -8,5 +8,6 @@ mod hiding;
 mod lateness;
 mod neighbours;
 mod overload;
+mod pieces;
 mod siblings;
 mod stalls;

@@ -60,7 +60,7 @@ fn a_match_that_begins_beside_a_few_hogs_is_on_time_unaided() {
     let players = dial_crowd(&mut world, 10, 40.0);
     world.run_for(2 * SECOND);
     let (delay, hogs_delay) = (players.take_delay(0.99), hogs.take_delay(0.5));
-    assert!(delay < 15 * MS && hogs_delay > 20 * MS, "{delay} and {hogs_delay} µs");
+    assert!(delay < 10 * MS && hogs_delay > 20 * MS, "{delay} and {hogs_delay} µs");
     assert_eq!((players.record().established, world[SERVER].count(Metric::HandshakesRefused)), (10, 0));
 }
 
@@ -104,5 +104,5 @@ fn a_player_that_asks_less_than_each_hog_gets_is_on_time_even_after_a_loud_start
     players.take_delay(1.0);
     world.run_for(2 * SECOND);
     let delay = players.take_delay(0.99);
-    assert!(delay < 15 * MS, "{delay} µs");
+    assert!(delay < 10 * MS, "{delay} µs");
 }

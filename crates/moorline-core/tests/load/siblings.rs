@@ -98,4 +98,5 @@ fn a_writer_moves_beside_a_bulk_writer_that_always_runs_first() {
 #[test]
 fn a_writer_moves_beside_the_repairs_that_a_cut_left() {
     expect_both_move(25.0, 2 * SECOND);
+    expect_both_move(40.0, 2 * SECOND);
 }

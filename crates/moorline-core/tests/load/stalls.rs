@@ -69,7 +69,6 @@ fn expect_no_stall(talkers: &Crowd) {
 }
 
 #[test]
-#[should_panic(expected = "a stream stalled")]
 fn streams_keep_moving_at_six_times_the_workers_capacity() {
     let mut world = gateway(40);
     let talkers = dial_crowd(&mut world, 400, 1.0);
@@ -79,7 +78,6 @@ fn streams_keep_moving_at_six_times_the_workers_capacity() {
 }
 
 #[test]
-#[should_panic(expected = "a stream stalled")]
 fn streams_keep_moving_while_a_quota_leaves_a_quarter_of_the_cpu_that_they_need() {
     let mut world = gateway(10);
     let talkers = dial_crowd(&mut world, 1200, 5.5);

@@ -29,6 +29,8 @@ pub(crate) struct Assembler {
     /// The stream offset of `buffer[0]`.
     base: u64,
     read: u64,
+    /// The reader has been shown everything before this offset, and is never shown less.
+    offered: u64,
     /// Everything before this offset has arrived.
     contiguous: u64,
     beyond: RangeSet,
@@ -39,7 +41,7 @@ pub(crate) struct Assembler {
 impl Assembler {
     pub fn starting_at(offset: u64) -> Self {
         let (beyond, buffer, fragments) = Default::default();
-        Self { base: offset, read: offset, contiguous: offset, beyond, buffer, fragments }
+        Self { base: offset, read: offset, offered: offset, contiguous: offset, beyond, buffer, fragments }
     }
 
     /// Returns whether more became readable. The caller has checked the range against its window.
@@ -94,12 +96,27 @@ impl Assembler {
         &self.buffer[(self.read - self.base) as usize..(self.contiguous - self.base) as usize]
     }
 
+    /// The readable bytes that were offered before, and up to `more` others.
+    pub fn offer(&mut self, more: u64) -> &[u8] {
+        self.offered = self.offered.saturating_add(more).min(self.contiguous);
+        &self.readable()[..(self.offered - self.read) as usize]
+    }
+
+    pub fn offer_all(&mut self) -> &[u8] {
+        self.offer(u64::MAX)
+    }
+
+    pub fn is_all_offered(&self) -> bool {
+        self.offered == self.contiguous
+    }
+
     pub fn contiguous(&self) -> u64 {
         self.contiguous
     }
 
     pub fn consume(&mut self, len: usize) {
         self.read += len as u64;
+        self.offered = self.offered.max(self.read);
         // Moving the rest only once half is dead keeps the cost per byte constant.
         let dead = (self.read - self.base) as usize;
         if dead > self.buffer.len() / 2 {
@@ -153,6 +170,7 @@ impl Saved for Assembler {
         while !from.is_empty() {
             assembler.insert(load_offset(from)?, load_bytes(from)?).ok()?;
         }
+        assembler.offer_all();
         Some(assembler)
     }
 }

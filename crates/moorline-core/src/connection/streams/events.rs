@@ -20,6 +20,11 @@ impl Streams {
         self.table.any(Interest::Event) || self.ours.iter().any(Ours::has_event)
     }
 
+    /// How many streams have an event.
+    pub fn events(&self) -> usize {
+        self.table.filed_under(Interest::Event, 0).count()
+    }
+
     /// The next event for the handler. Streams take turns, since one that is resumed from each offer always has an event.
     /// Those that are over are freed on the way.
     pub fn next_event(&mut self) -> Option<StreamEvent> {

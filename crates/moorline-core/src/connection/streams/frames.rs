@@ -55,7 +55,14 @@ impl Streams {
         let Some(position) = self.fetch(id) else { return Ok(Arrival::Kept) };
         let situation = self.situation(&self.table.streams()[position], is_closing);
         let arrival = self.update_receive(position, |receive| receive.on_data(offset, data, fin, situation))?;
-        self.credit.check().map(|()| arrival)
+        self.credit.check()?;
+        if self.offers_pieces
+            && let Arrival::Direct(data, false) = arrival
+        {
+            self.update_receive(position, |receive| receive.offer_later(data));
+            return Ok(Arrival::Kept);
+        }
+        Ok(arrival)
     }
 
     pub fn on_reset(&mut self, id: StreamId, code: u64, final_size: u64) -> Result<(), TransportError> {

@@ -83,6 +83,8 @@ pub(crate) struct Streams {
     /// The time, and what follows from it. The connection sets it before each use.
     pub growth: Growth,
     pub keeps_buffers: bool,
+    /// The turn at hand is short, so what arrives is stored, and offered a piece at a time.
+    pub offers_pieces: bool,
     /// Whether bytes that were accepted have been thrown away, other than by their sender's own reset.
     pub has_discarded: bool,
     /// The peer keeps a stop that comes ahead of an ACK, and understands notices and [`Caveat`]s.
@@ -147,6 +149,7 @@ impl Streams {
             send_max_kib: None,
             growth: Growth::default(),
             keeps_buffers: false,
+            offers_pieces: false,
             has_discarded: false,
             peer_heeds_warnings: false,
             early_stops: None,

@@ -299,8 +299,21 @@ impl ReceiveHalf {
             self.consume(taken, fin && taken == offered.len());
             if taken < offered.len() {
                 self.store(self.consumed, &offered[taken..]).expect("in-order bytes leave no gap");
+                self.offer_all_next();
             }
             self.after_offer();
+        }
+    }
+
+    /// Takes the place of a direct read.
+    pub fn offer_later(&mut self, data: &[u8]) {
+        self.store(self.consumed, data).expect("in-order bytes leave no gap");
+        self.reader = Reader::Behind;
+    }
+
+    fn offer_all_next(&mut self) {
+        if let Some(assembler) = self.rare.as_mut().and_then(|rare| rare.assembler.as_mut()) {
+            assembler.offer_all();
         }
     }
 
@@ -317,6 +330,13 @@ impl ReceiveHalf {
         if self.is_reading() {
             if let Some(assembler) = &mut assembler {
                 assembler.consume(taken);
+                if !assembler.is_all_offered() {
+                    self.reader = Reader::Behind;
+                }
+                // It may be waiting for the rest of a message.
+                if taken == 0 {
+                    assembler.offer_all();
+                }
             }
             self.rare = assembler
                 .filter(|assembler| assembler.held() > 0)
@@ -352,6 +372,7 @@ impl ReceiveHalf {
     }
 
     pub fn resume(&mut self) {
+        self.offer_all_next();
         if self.has_left_much() {
             self.probation = HALVES_AFTER_LAG;
         }

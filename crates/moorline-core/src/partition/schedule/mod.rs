@@ -6,6 +6,7 @@
 mod ceiling;
 mod deferred;
 mod flow;
+mod pace;
 mod scheduler;
 mod speed;
 mod table;

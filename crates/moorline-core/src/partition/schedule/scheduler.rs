@@ -3,6 +3,7 @@
 use super::ceiling::Ceiling;
 use super::deferred::Room;
 use super::flow::{Class, Flow, Pressure, Terms};
+use super::pace::Pace;
 use super::speed::Speed;
 use super::table::Position;
 use crate::partition::tuning::*;
@@ -11,7 +12,7 @@ use crate::{Instant, Load, Micros, SECOND};
 use std::collections::VecDeque;
 use std::num::NonZeroU16;
 
-/// A flow's place in a queue. One that is promoted leaves its old place behind, and only its latest counts.
+/// A flow's place in a queue. Places that its entry no longer names are passed over.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Ticket {
     pub class: Class,
@@ -43,6 +44,7 @@ impl Supplied {
 pub(crate) struct Scheduler {
     /// For each class, the flows that want a turn and since when, oldest first.
     queues: [VecDeque<(Position, Ticket, Instant)>; Class::ALL.len()],
+    paces: [Pace; Class::ALL.len()],
     tickets: u16,
     terms: Terms,
     speed: Speed,
@@ -78,6 +80,10 @@ impl Scheduler {
         self.terms.even_share = even_share.min(self.terms.allowance_max).min(self.terms.reach_max);
         let [light, rising, heavy] = Class::ALL.map(|class| self.wait(class).max(self.socket_wait));
         self.terms.heavy_wait = heavy;
+        for class in Class::ALL {
+            let wait = self.wait(class);
+            self.paces[class as usize].observe(elapsed, wait);
+        }
         self.terms.pressure = match () {
             _ if light > OVERDUE => Pressure::Overloaded,
             _ if light.max(rising) > LATE / 2 => Pressure::Pressed,
@@ -169,6 +175,15 @@ impl Scheduler {
 
     pub fn is_round_long(&self, class: Class) -> bool {
         self.wait(class) > OVERDUE
+    }
+
+    /// Counts a turn. If it must be short, returns how long its handler may take. That is never less than a message's
+    /// price, or a worker that shortened its turns could not catch up with a load that it carried before.
+    #[inline]
+    pub(super) fn begin_turn(&mut self, class: Class) -> Option<Micros> {
+        let pace = &mut self.paces[class as usize];
+        pace.on_turn(self.queues[class as usize].len());
+        pace.short_turn().map(|time| time.max((MESSAGE as f32 / self.speed.get()) as Micros).min(SLICE))
     }
 
     /// The most that a flow may have accepted and unsent. A flow that waits long for its turns accepts only what

@@ -49,6 +49,8 @@ struct Entry {
     slot: u32,
     tag: u64,
     queued: Option<Ticket>,
+    /// Its place before it was promoted, which still counts if it comes first: the light queue may grow slow too.
+    former: Option<Ticket>,
     flow: Flow,
     /// Only a connection that is queued has any.
     deferred: Deferred,
@@ -70,7 +72,8 @@ impl Entry {
             scheduler.charge(&mut self.flow, 0);
         }
         if self.queued.is_none_or(|ticket| self.flow.class == Class::Light && scheduler.is_behind_light(ticket.class)) {
-            self.queued = Some(scheduler.push(position, &self.flow));
+            let former = self.queued.replace(scheduler.push(position, &self.flow));
+            self.former = former.map(|ticket| self.former.unwrap_or(ticket));
         }
     }
 }
@@ -324,7 +327,8 @@ impl ConnectionTable {
             let Some(position) = self.next_turn(class) else { break };
             let (began, before) = (now, self.scheduler.done);
             let limit = began + self.entries[position as usize].deferred.time_allowed();
-            self.give_turn(cx, position, out, || read_clock(began) < limit);
+            let short = self.scheduler.begin_turn(class);
+            self.give_turn(cx, position, out, limit, short, || read_clock(began));
             let price = self.scheduler.done - before + Micros::from(MESSAGE);
             (turns, priced) = (turns + 1, priced + price);
             if is_timed {
@@ -341,17 +345,22 @@ impl ConnectionTable {
         cx: &mut Context,
         position: Position,
         out: &mut Outbox,
-        mut has_time: impl FnMut() -> bool,
+        limit: Instant,
+        short: Option<Micros>,
+        mut read_clock: impl FnMut() -> Instant,
     ) {
         let (mut deferred, mut opened, mut rtt_ms) = (self.take_deferred(position), 0, None);
         out.end_gso_batch();
+        cx.is_turn_short = short.is_some();
         let next = self.lend(cx, position, 0, |connection, cx| {
-            opened = deferred.deliver(connection, cx, &mut has_time);
-            connection.step(cx, out, &mut has_time);
+            opened = deferred.deliver(connection, cx, || read_clock() < limit);
+            let limit = short.filter(|_| connection.streams.offers_pieces).map_or(limit, |short| read_clock() + short);
+            connection.step(cx, out, &mut || read_clock() < limit);
             if opened > 0 {
                 rtt_ms = Some((connection.rtt() / MILLISECOND).min(1000) as u16);
             }
         });
+        cx.is_turn_short = false;
         self.scheduler.done += u64::from(opened * MESSAGE);
         let entry = &mut self.entries[position as usize];
         entry.rtt_ms = rtt_ms.unwrap_or(entry.rtt_ms);
@@ -406,10 +415,15 @@ impl ConnectionTable {
         loop {
             let (position, ticket) = self.scheduler.pop(class)?;
             let entry = &mut self.entries[position as usize];
+            if entry.former == Some(ticket) {
+                (entry.queued, entry.former) = (None, None);
+                return Some(position);
+            }
             if entry.queued == Some(ticket) {
                 entry.queued =
                     (!ticket.is_hurried).then(|| self.scheduler.demote(class, position, &entry.flow)).flatten();
                 if entry.queued.is_none() {
+                    entry.former = None;
                     return Some(position);
                 }
             }
@@ -498,7 +512,7 @@ impl ConnectionTable {
     fn take_out(&mut self, cx: &mut Context, position: Position) -> Option<(Box<Connection>, Standing)> {
         let entry = &mut self.entries[position as usize];
         let (connection, flow) = (entry.connection.take()?, entry.flow);
-        entry.queued = None;
+        (entry.queued, entry.former) = (None, None);
         self.wheel.cancel(position);
         self.vacant.push(position);
         self.held -= connection.accounting.held;

@@ -1,0 +1,61 @@
+//! What a handler is offered while turns are short.
+
+use crate::crowd::*;
+use crate::harness::*;
+use moorline_core::{Handler, Turn};
+use moorline_sim::world::{Costs, Threads};
+use std::sync::{Arc, Mutex};
+
+const MESSAGE_LEN: usize = 1000;
+
+#[derive(Default)]
+struct Log {
+    read: Vec<u8>,
+    /// Where in the stream each offer ended.
+    ends: Vec<usize>,
+}
+
+/// It echoes the crowd at a cost, and takes only whole messages of a unidirectional stream.
+struct Reader(Threads, Arc<Mutex<Log>>);
+
+impl Handler for Reader {
+    fn on_data(&mut self, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], _: bool) -> usize {
+        if stream.direction() == Bidirectional {
+            self.0.spend(data.len() as u64 * 60);
+            _ = turn.post(stream, data);
+            return data.len();
+        }
+        let (Log { read, ends }, taken) = (&mut *self.1.lock().unwrap(), data.len() / MESSAGE_LEN * MESSAGE_LEN);
+        ends.push(read.len() + data.len());
+        read.extend(&data[..taken]);
+        taken
+    }
+}
+
+#[test]
+fn a_handler_that_waits_for_whole_messages_gets_each_and_is_never_shown_less_than_before() {
+    let (mut world, log) = (World::new(), Arc::<Mutex<Log>>::default());
+    let (tls, threads, shared) = (world.credentials.server().build().unwrap(), world.threads().clone(), log.clone());
+    world.add_server(|setup| {
+        setup.partitions = 1;
+        setup.server = Some((tls, Arc::new(move |_: &mut Turn<'_>| Reader(threads.clone(), shared.clone()))));
+    });
+    world.add_client(|_| {});
+    (world[SERVER].costs, world[SERVER].slowdown) = (Costs { receive_ns: 1_000, ..Costs::GATEWAY }, 40);
+    world.recording = false;
+    let (client, talkers) = (world.dial(), dial_crowd(&mut world, 400, 1.0));
+    let stream = world.turn(&client, |turn| turn.open_stream(Unidirectional)).unwrap();
+    let (talk, sent) = (world.turn(&client, |turn| turn.open_stream(Bidirectional)).unwrap(), pattern(5 * MESSAGE_LEN));
+    talkers.record().per_second = 40.0;
+    // It talks as the others do, and so waits with them. It sends a long message every 3 s.
+    for beat in 0..21 * 40 {
+        client.connection.post(talk, vec![0; 24].into()).unwrap();
+        if let Some(message) = sent.chunks(MESSAGE_LEN).nth(beat / 120).filter(|_| beat % 120 == 119) {
+            client.connection.post(stream, message.to_vec().into()).unwrap();
+        }
+        world.run_for(25 * MS);
+    }
+    let Log { read, ends } = &*log.lock().unwrap();
+    assert!(*read == sent && ends.is_sorted(), "{ends:?}");
+    assert!(ends.iter().any(|end| end % MESSAGE_LEN != 0), "no turn was short: {ends:?}");
+}
