@@ -75,3 +75,26 @@ fn suspects_its_socket_after(outage: Micros) -> bool {
 fn a_client_asks_for_a_new_socket_only_when_an_outage_outlasts_a_quarter_of_the_idle_timeout() {
     assert_eq!([2, 5, 7, 9].map(|seconds| suspects_its_socket_after(seconds * SECOND)), [false, false, false, true]);
 }
+
+/// As behind a balancer, where a healthy sibling answers the reachability probes of a paused gateway's phones.
+#[test]
+fn new_sockets_that_do_not_help_leave_an_id_and_end_nothing() {
+    for silence in [23 * SECOND, 60 * SECOND] {
+        let (mut world, client, server) = World::connected(|_| {});
+        let stream = world.open(&client);
+        world.let_client_rebind();
+        world.run_for(SECOND);
+        world.lose(|datagram| datagram.bytes[0] & 0x80 == 0);
+        client.connection.post(stream, vec![0].into()).unwrap();
+        world.run_for(silence);
+        assert!(world[CLIENT].rebinds > 0);
+        if silence > 40 * SECOND {
+            assert_eq!(client.error(), Some(ConnectionError::TimedOut));
+        } else {
+            assert_eq!(client.error(), None);
+            world.heal();
+            world.rebind_client();
+            world.expect(3 * SECOND, |_| server.read_len(stream) == 1);
+        }
+    }
+}

@@ -148,7 +148,8 @@ impl Rebinder {
         if self.automatic && (is_at_fault || breakage.is_some()) && now >= self.next_attempt {
             self.backoff = (self.backoff * 2).clamp(BACKOFF_MIN, BACKOFF_MAX);
             self.next_attempt = now + self.backoff;
-            if (is_at_fault || partition.can_try_new_socket())
+            // An answered probe is a guess too: any server at that address answers, whether it has our connections or not.
+            if partition.can_try_new_socket()
                 && let Err(error) = io.request_rebind()
             {
                 tracing::warn!(%error, "cannot bind a new socket");
