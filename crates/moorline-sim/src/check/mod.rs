@@ -208,6 +208,7 @@ impl Checker {
                 let Pair { ends, overflowed_at, .. } = self.pair_mut(End::client(dial));
                 *overflowed_at = now;
                 ends.iter_mut().filter(|it| it.reset_came_at == Some(now)).for_each(|it| it.reset_dropped_at = now);
+                self.withdraw_request_for_reset(End::server(dial));
                 self.observe(Observation::Disturbed { dial, fate: Fate::Harmed })?;
             }
             Observation::Rebound { dial } => {

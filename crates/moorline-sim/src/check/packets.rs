@@ -24,6 +24,8 @@ const SLOW_PROBE_GAPS: [Micros; 2] = [990 * MS, 1400 * MS];
 const LOSS_WAIT_EXTRA: Micros = 25 * MS;
 /// A worker wakes twice for a timer that is so far off, and takes four steps each time.
 const STEPS_PER_TIMER: u64 = 8;
+/// The end of a drain, in which it closes every connection that is left.
+const DRAIN_FLUSH: Micros = 200 * MS;
 /// For a worker to wake, and for its timers' granularity.
 const ACK_SLACK: Micros = 15 * MS;
 
@@ -369,8 +371,12 @@ impl Checker {
             if let Some(sender) = self.wires.iter_mut().rfind(|wire| wire.end == Some(end.peer())) {
                 sender.refused.insert(packet.number);
             }
-            // A drain serves its connections until it closes them, so it excuses no delay.
-            if self.party(end).close_codes.iter().any(|&code| code != super::DRAIN_CODE) {
+            // A drain serves its connections until it closes them, so it excuses no delay before its last flush.
+            let is_flushing = self
+                .machines
+                .get(&self.wires[tap].host)
+                .is_some_and(|it| self.now >= it.drain_began + (it.drain_span - DRAIN_FLUSH.min(it.drain_span / 8)));
+            if is_flushing || self.party(end).close_codes.iter().any(|&code| code != super::DRAIN_CODE) {
                 self.disturb(end, Fate::Jostled);
             }
         }

@@ -33,6 +33,8 @@ pub(super) struct Resends {
     is_only_warning: bool,
     eliciting_at: Instant,
     probed_at: Instant,
+    /// What has been warranted for the probe that was due then.
+    probe_bytes: u64,
     warranted: u64,
     resent: u64,
 }
@@ -124,9 +126,14 @@ impl Checker {
         let timeout =
             self.terms.of(end).keep_alive.map_or(timeout, |interval| timeout.min(interval.as_micros() as Micros));
         let is_unanswered = now - wire.last_received_at.max(account.probed_at) >= timeout;
-        if is_unanswered || now - account.eliciting_at >= timeout {
-            account.warranted += account.bytes_to_probe_with();
-            account.probed_at = now;
+        let is_probe_due = is_unanswered || now - account.eliciting_at >= timeout;
+        if is_probe_due {
+            (account.probed_at, account.probe_bytes) = (now, 0);
+        }
+        // The probe may leave later in the same silence, and then carries what is in flight by then.
+        if is_probe_due || (cargo.resent > 0 && wire.last_received_at < account.probed_at) {
+            let more = account.bytes_to_probe_with().saturating_sub(account.probe_bytes);
+            (account.warranted, account.probe_bytes) = (account.warranted + more, account.probe_bytes + more);
         }
         account.eliciting_at = now;
         if cargo.fresh > 0 && account.is_thin() {

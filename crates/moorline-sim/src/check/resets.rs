@@ -113,6 +113,16 @@ impl Checker {
         }
     }
 
+    /// The packet that has just come found no room in its socket, so the next one is the first.
+    pub(super) fn withdraw_request_for_reset(&mut self, lost: End) {
+        let due = self.now + SLACK;
+        let is_request =
+            |_: &_, (end, _, deadline): &mut _| *end == lost && matches!(deadline, Deadline::SendsReset(_));
+        if self.deadlines.extract_if((due, 0)..=(due, u64::MAX), is_request).count() > 0 {
+            self.party_mut(lost).was_asked_for_reset = false;
+        }
+    }
+
     /// A reset cannot pass the noise that is ahead of it in a socket, so its time then runs from the reading.
     pub(super) fn on_datagram_read(&mut self, receiver: End, datagram: &Datagram) {
         if let Some(issued) = self.reset_in(datagram).filter(|issued| issued.issuer == receiver.peer())

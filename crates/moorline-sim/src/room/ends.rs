@@ -45,6 +45,8 @@ impl Handler for Relay {
         let (Some(seat), record) = (self.seat, &mut *self.record.lock()) else { return };
         record.announce(&turn.group(GROUP));
         record.on_left(seat);
+        // What it had yet to publish goes with the stop below.
+        record.seats[seat].refused_for = None;
         turn.close(0, "");
         self.member.take_if(|_| seat % 2 == 0);
         turn.stop(STREAM, 0);
