@@ -6,8 +6,8 @@ use crate::snapshot::saved;
 use crate::wire::Frame;
 use crate::{Ecn, Instant, StreamId};
 
-/// An older one is never acknowledged, which to the peer is a loss.
-const PACKETS_MAX: usize = 32;
+/// An older one is never acknowledged, which to the peer is a loss. Nor is one taken that so many have passed (P3).
+const PACKETS_MAX: usize = 64;
 /// The peer repeats the data of any stream that finds no room.
 const NOTICES_MAX: usize = 16;
 
@@ -51,10 +51,10 @@ impl Withheld {
     }
 
     pub fn push(&mut self, packet: Packet) {
-        if self.packets.len() == PACKETS_MAX {
+        self.packets.insert(self.packets.partition_point(|it| it.number < packet.number), packet);
+        if self.packets.len() > PACKETS_MAX {
             self.forgotten_below = self.forgotten_below.max(self.packets.remove(0).number + 1);
         }
-        self.packets.push(packet);
     }
 
     /// The first packet that ACKs stop short of.
@@ -87,3 +87,20 @@ impl Withheld {
 
 saved!(Packet { number, arrived, ecn, policy, streams } afresh { hidden_until: Instant::default() });
 saved!(Withheld { packets, forgotten_below, notices, warned } afresh { at_hand: Vec::new(), at_hand_hidden_until: Instant::default() });
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Two workers read one flight, and the second hands its half over late.
+    #[test]
+    fn a_late_packet_is_no_duplicate_unless_more_than_sixty_have_passed_it() {
+        let mut withheld = Withheld::default();
+        for number in (0..60).chain((61..180).step_by(2)).chain((60..180).step_by(2)) {
+            assert!(!withheld.may_contain(number), "{number}");
+            let (arrived, policy) = (Instant::default(), AckPolicy::AT_ONCE);
+            withheld.push(Packet { number, arrived, ecn: Ecn::NotEct, policy, streams: vec![], hidden_until: arrived });
+        }
+        assert!((0..180).all(|number| withheld.may_contain(number)));
+    }
+}
