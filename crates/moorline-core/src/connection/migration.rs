@@ -139,7 +139,7 @@ impl Connection {
             self.owes_ping = true;
         }
         if let Some(rtt) = new_rtt {
-            self.recovery.on_new_path(Rtt::guess(rtt));
+            self.recovery.carry_over_to_new_path(cx.now, Rtt::guess(rtt));
             self.publish();
             self.adapt_ack_frequency(cx, 0, false);
         }

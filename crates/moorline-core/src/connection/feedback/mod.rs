@@ -76,6 +76,10 @@ impl Connection {
             self.on_packets_acked(level, &acked);
             if level == Level::OneRtt {
                 self.adapt_ack_frequency(cx, acked.len(), outcome.lost.iter().any(|packet| !packet.tests_the_path()));
+                // These say nothing of the path in use, but their bytes need no repair.
+                acked.clear();
+                self.recovery.take_left_behind(ack, &mut acked);
+                self.on_packets_acked(level, &acked);
             }
             acked.clear();
             if !self.is_busy() {

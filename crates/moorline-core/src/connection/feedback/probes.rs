@@ -21,7 +21,12 @@ impl Retransmission<'_> {
 
     /// Asks the peer for an answer between PTOs, and leaves their backoff alone.
     pub fn probe_within_window(&mut self, now: Instant, count: u8) {
-        if self.recovery.may_probe_within_window() {
+        let ack_time = self.recovery.rtt.smoothed() + self.recovery.ack_frequency.peer_delay();
+        let is_all_fresh = self.space.sent.iter().next().is_some_and(|oldest| now - oldest.time < ack_time);
+        if is_all_fresh && self.handshake.is_none() && !self.recovery.is_backed_off() {
+            // No ACK is due yet, so nothing is worth repeating.
+            self.space.sent.probes = self.space.sent.probes.max(self.recovery.window_is_open().into());
+        } else if self.recovery.may_probe_within_window() {
             self.probe_in_place_of_overdue(now, if self.recovery.is_backed_off() { count } else { 1 });
         }
     }

@@ -114,6 +114,7 @@ impl Retransmission<'_> {
     pub fn abandon_before(&mut self, now: Instant, level: Level, number: u64) {
         if let Some((recovery, space)) = self.recovery_of(level) {
             let abandoned = recovery.abandon_before(now, &mut space.sent, number);
+            recovery.note_left_behind(&abandoned);
             self.give_up_on(level, &abandoned);
         }
     }

@@ -4,6 +4,7 @@
 
 mod cubic;
 mod keel;
+mod left_behind;
 mod spurious;
 
 use super::{Rtt, SentPacket};
@@ -12,6 +13,7 @@ use crate::wire::Ack;
 use crate::{CongestionControl, Instant, MILLISECOND, Micros, SECOND};
 use cubic::Cubic;
 use keel::Keel;
+use left_behind::LeftBehind;
 use spurious::DeclaredLosses;
 
 /// Ten of the smallest datagrams (RFC 9002 7.2).
@@ -119,6 +121,7 @@ struct Bulk {
     limits: Limits,
     controller: Box<dyn Controller>,
     declared: DeclaredLosses,
+    left_behind: LeftBehind,
     used_at: Instant,
 }
 
@@ -168,6 +171,7 @@ impl Congestion {
                 limits: controller.limits(),
                 controller,
                 declared: DeclaredLosses::default(),
+                left_behind: LeftBehind::default(),
                 used_at: now,
             })
         })
