@@ -131,7 +131,7 @@ def true_error(lane: Lane, connection: Connection) -> Cases:
             for end in own.named("recv_end", "send_end"):
                 if (end["e"], end["how"]) in (("recv_end", "reset"), ("send_end", "stopped")):
                     yield require(
-                        end["code"] in _codes_given(lane, connection, stream, peer),
+                        end["code"] in _codes_given(lane, stream, peer),
                         f"stream {number}: {side} saw {end}",
                     )
                 elif end["how"] == "connection":
@@ -147,11 +147,8 @@ def true_error(lane: Lane, connection: Connection) -> Cases:
                     yield f"stream {number}: {side} saw {end}"
 
 
-def _codes_given(lane: Lane, connection: Connection, stream: Stream, peer: Events) -> set[int]:
+def _codes_given(lane: Lane, stream: Stream, peer: Events) -> set[int]:
     given = {end["code"] for end in stream.client.named("recv_end", "send_end") if end["code"] in (11, 12)}
-    if connection.dial["stack"] == "Moorline" and stream.client.how("recv_end") == "stopped":
-        # The phone may have dropped the handle, which has one code for both halves.
-        given.add(11)
     if lane.recorded:
         # A stop is answered with a reset that has its code (RFC 9000 3.5).
         return given | {
@@ -175,7 +172,9 @@ def deadline(lane: Lane, connection: Connection) -> Cases:
     for number, stream in _of_kind(connection, "T") if connection.dial["role"] == "Quiet" and not lane.lossy else ():
         for sequence, sent, _, arrived in content.ticks(stream):
             due = sent + DEADLINE_S
-            if lane.calm(sent, due) and not lane.starved(sent - 0.1, due) and not lane.take_over_during(sent, due):
+            # Waits for a CPU excuse only as much lateness as they add up to.
+            judged = not lane.starved(sent - 0.1, due) or arrived > due + lane.lag(sent - 0.1, arrived)
+            if lane.calm(sent, due) and judged and not lane.take_over_during(sent, due):
                 late = f"stream {number}: tick {sequence} took {(arrived - sent) * 1000:.0f} ms"
                 yield require(arrived <= due, late)
 

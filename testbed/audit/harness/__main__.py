@@ -35,6 +35,7 @@ def serve(lane: Lane, wire: Wire, flags: argparse.Namespace, clients: Future[Non
     plan = PLANS[lane.plan]
     places = flags.record / lane.name, flags.notes / lane.name
     server = Server(*places, lane.program == "recorder", wire, port_of(lane, flags), flags.workers)
+    server.flags += ["--shuffle-per-s", str(plan.moves_per_s)]
     server.flags += ["--carry-over"] if lane.carries_over else []
     try:
         server.start()
@@ -102,7 +103,7 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=2, help="each server's threads")
     parser.add_argument("--threads", type=int, default=2, help="each background load's threads")
     parser.add_argument("--host", default="127.0.0.1", help="the servers' IPv4 address")
-    parser.add_argument("--port", type=int, default=4433, help="the first of ten")
+    parser.add_argument("--port", type=int, default=4433, help="the first of eleven")
     parser.add_argument("--start", type=float, default=time.time() + 2, help="a Unix time that both sides are given")
     parser.add_argument("--lossy", action="store_true", help="the path loses or delays packets")
     parser.add_argument("--xdp", action="store_true", help="with `both`: send by AF_XDP, on a virtual wire")

@@ -13,6 +13,7 @@ class Plan:
     length_s: int
     steps: list[tuple[int, Callable[[Server], None]]]
     ends_connections: bool = True
+    moves_per_s: int = 2000
 
 
 PLANS = {
@@ -64,6 +65,10 @@ PLANS = {
             (44, partial(strike_for, seconds=29)),
         ],
     ),
+    # A move replaces all of a connection's IDs. With few moves, phones come to use those that were minted one by one.
+    "rotations": Plan(
+        84, [(at_s, lambda server: server.kill(state="kept")) for at_s in range(10, 80, 11)], moves_per_s=10
+    ),
     "quick": Plan(
         32,
         [
@@ -94,3 +99,4 @@ class Lane:
 
 
 LANES = [Lane(program, plan) for plan in PLANS for program in ("gateway", "recorder")]
+LANES.remove(Lane("gateway", "rotations"))

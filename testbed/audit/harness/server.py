@@ -12,7 +12,7 @@ from pathlib import Path
 from .notes import Notes, Process
 from .wire import Wire
 
-FORCED = ["--rotate-reset-key-every", "2s", "--update-keys-every-packets", "200", "--shuffle-per-s", "2000"]
+FORCED = ["--rotate-reset-key-every", "2s", "--update-keys-every-packets", "200"]
 DOWNTIME_S = 1
 
 

@@ -182,7 +182,13 @@ async fn room(phone: &Phone, leave: Instant) -> Option<()> {
 async fn ending(phone: &Phone) -> Option<()> {
     if fastrand::bool() {
         // The server closes straight after its last send.
-        request(phone, b"C", fastrand::usize(1..100_000), usize::MAX).await;
+        let mut length = fastrand::usize(1..100_000);
+        if fastrand::bool() && phone.rest(Duration::from_millis(100)).await {
+            // It all leaves at once, so only the wait for an ACK keeps the close from overtaking the repair.
+            length = fastrand::usize(1000..5000);
+            phone.link.lose_next_large();
+        }
+        request(phone, b"C", length, usize::MAX).await;
         phone.link.ended().await;
     } else {
         // The phone closes as soon as all is acknowledged, which is before the server reads it.

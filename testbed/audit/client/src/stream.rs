@@ -1,7 +1,7 @@
 //! The two halves of a stream, which note every call and its result.
 
 use crate::dial::Phone;
-use crate::stack::{Failure, RESET_CODE, Receiving, STOP_CODE, Sending};
+use crate::stack::{Failure, RESET_CODE, Receiving, Sending};
 use audit_record::{Log, json};
 
 /// Opens a stream and sends its header. `None` if the connection has ended.
@@ -114,7 +114,6 @@ impl Reader {
             }
             total += data.len();
         }
-        self.log.outcome("recv_end", "stopped", Some(STOP_CODE.into()));
-        self.recv.stop();
+        self.log.outcome("recv_end", "stopped", Some(self.recv.stop().into()));
     }
 }

@@ -79,6 +79,8 @@ pub trait Link: Send + Sync {
         anyhow::bail!("this stack cannot change port")
     }
     fn update_keys(&self) {}
+    /// On a tapped stack that has kept its port, loses the next datagram that is large enough to hold a download.
+    fn lose_next_large(&self) {}
     fn close(&self);
 }
 
@@ -95,5 +97,6 @@ pub trait Sending: Send {
 pub trait Receiving: Send {
     /// Cancel-safe. `None` is the stream's end.
     async fn receive(&mut self) -> Result<Option<bytes::Bytes>, Failure>;
-    fn stop(self: Box<Self>);
+    /// Returns the code that the peer is given.
+    fn stop(self: Box<Self>) -> u32;
 }

@@ -137,9 +137,12 @@ impl Receiving for RecvStream {
         }
     }
 
-    fn stop(self: Box<Self>) {
+    fn stop(self: Box<Self>) -> u32 {
+        // A dropped handle has one code for both halves.
         if fastrand::bool() {
-            RecvStream::stop(*self, STOP_CODE.into());
+            return RESET_CODE;
         }
+        RecvStream::stop(*self, STOP_CODE.into());
+        STOP_CODE
     }
 }

@@ -15,13 +15,14 @@ use quinn::{
     TokioRuntime, TransportConfig, TransportErrorCode, WriteError,
 };
 use std::net::UdpSocket;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 struct Quinn {
     endpoint: Endpoint,
     connection: Connection,
     log: Log,
+    first_port: Weak<Tap>,
 }
 
 pub fn dial(call: Call) -> anyhow::Result<Handshake> {
@@ -32,11 +33,12 @@ pub fn dial(call: Call) -> anyhow::Result<Handshake> {
     config.transport_config(Arc::new(transport));
     let detail = if call.role == Role::Sleeper { Detail::Everything } else { Detail::NewIds };
     let socket = Tap::new(UdpSocket::bind(ANY_PORT)?, call.log, detail)?;
+    let first_port = Arc::downgrade(&socket);
     let endpoint = Endpoint::new_with_abstract_socket(EndpointConfig::default(), None, socket, Arc::new(TokioRuntime))?;
     let connecting = endpoint.connect_with(config, call.server, &call.name)?;
     Ok(Box::pin(async move {
         let connection = connecting.await.map_err(end)?;
-        Ok(Box::new(Quinn { endpoint, connection, log: call.log }) as _)
+        Ok(Box::new(Quinn { endpoint, connection, log: call.log, first_port }) as _)
     }))
 }
 
@@ -82,6 +84,10 @@ impl Link for Quinn {
         self.connection.force_key_update();
     }
 
+    fn lose_next_large(&self) {
+        self.first_port.upgrade().inspect(|tap| tap.lose_next_large());
+    }
+
     fn close(&self) {
         self.connection.close(CLOSE_CODE.into(), b"");
     }
@@ -117,8 +123,9 @@ impl Receiving for RecvStream {
         }
     }
 
-    fn stop(mut self: Box<Self>) {
+    fn stop(mut self: Box<Self>) -> u32 {
         // quinn has forgotten the stream if the latest read was its last.
         _ = RecvStream::stop(&mut self, STOP_CODE.into());
+        STOP_CODE
     }
 }

@@ -113,7 +113,8 @@ impl Receiving for ReceiveStream {
         ReceiveStream::receive(self).await.map_err(failure)
     }
 
-    fn stop(mut self: Box<Self>) {
+    fn stop(mut self: Box<Self>) -> u32 {
         _ = self.stop_sending(STOP_CODE.into());
+        STOP_CODE
     }
 }

@@ -9,6 +9,7 @@ use std::io::{self, IoSliceMut};
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsRawFd, RawFd};
 use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -17,6 +18,8 @@ use std::time::Duration;
 const SERVER_ID_BYTES: usize = 17;
 const PHONE_ID_BYTES: usize = 8;
 const LONG_HEADER: u8 = 0x80;
+/// No ACK, close or batch of IDs is as large.
+const LARGE_BYTES: usize = 600;
 /// socket(7).
 const SIOCGSTAMPNS: libc::Ioctl = 0x8907;
 
@@ -37,16 +40,23 @@ pub struct Tap {
     log: Log,
     detail: Detail,
     seen: Mutex<HashSet<Vec<u8>>>,
+    loses_next_large: AtomicBool,
 }
 
 impl Tap {
     pub fn new(socket: UdpSocket, log: Log, detail: Detail) -> io::Result<Arc<Self>> {
         let (descriptor, port) = (socket.as_raw_fd(), socket.local_addr()?.port());
         let socket = TokioRuntime.wrap_udp_socket(socket)?;
-        let tap = Self { socket, descriptor, port, log, detail, seen: Mutex::default() };
+        let tap =
+            Self { socket, descriptor, port, log, detail, seen: Mutex::default(), loses_next_large: false.into() };
         // The first request turns the kernel's stamps on.
         tap.last_arrival();
         Ok(Arc::new(tap))
+    }
+
+    /// Loses the next large datagram that arrives, and those that the kernel has joined to it.
+    pub fn lose_next_large(&self) {
+        self.loses_next_large.store(true, Relaxed);
     }
 
     /// When the kernel got the datagram that was read last.
@@ -85,7 +95,10 @@ impl AsyncUdpSocket for Tap {
         let batch = if self.detail == Detail::Everything { 1 } else { buffers.len() };
         let count = ready!(self.socket.poll_recv(context, &mut buffers[..batch], &mut details[..batch]))?;
         let arrived = self.last_arrival().unwrap_or_else(unix_time);
-        for (buffer, received) in buffers.iter().zip(&details[..count]) {
+        for (buffer, received) in buffers.iter().zip(&mut details[..count]) {
+            if received.stride >= LARGE_BYTES && self.loses_next_large.swap(false, Relaxed) {
+                received.len = 0;
+            }
             self.note(arrived, "in", &buffer[..received.len], received.stride, PHONE_ID_BYTES);
         }
         Poll::Ready(Ok(count))
