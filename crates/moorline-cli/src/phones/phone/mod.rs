@@ -424,10 +424,6 @@ impl Handler for Phone {
             Stage::Over => return,
             _ if *error == ConnectionError::EndpointStopped => return self.retire(),
             Stage::Confirmed | Stage::Serving => self.judge_end(connection, error),
-            // A failover has replaced it before its dead gateway could confirm it.
-            Stage::Connected if failover::is_replacing(self.world, self.role) && self.had_cause_to_fail_over() => {
-                self.judge_end(connection, error)
-            }
             Stage::Handshaking | Stage::Connected => {
                 self.attempt().failed(self.world, connection, error, self.dark().end)
             }
