@@ -4,8 +4,8 @@ use anyhow::{Context, Result, ensure};
 use moorline::rustls::KeyLog;
 use parking_lot::Mutex;
 use std::io::{self, IsTerminal};
-use std::sync::{Arc, Weak};
-use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
+use std::sync::{Arc, OnceLock, Weak};
+use tracing_appender::non_blocking::{ErrorCounter, NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::{Layer, layer::SubscriberExt, util::SubscriberInitExt};
@@ -13,6 +13,8 @@ use tracing_subscriber::{Layer, layer::SubscriberExt, util::SubscriberInitExt};
 const DEFAULT_FILTER: &str = "info";
 /// Past this, queued log lines are dropped.
 const UNWRITTEN_LINES_MAX: usize = 8192;
+
+static DROPPED: OnceLock<ErrorCounter> = OnceLock::new();
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -38,6 +40,7 @@ impl Arguments {
     pub fn start(self, queued: bool) -> Option<WorkerGuard> {
         let queue = || NonBlockingBuilder::default().buffered_lines_limit(UNWRITTEN_LINES_MAX).finish(io::stderr());
         let (queue, flusher) = queued.then(queue).unzip();
+        queue.iter().for_each(|queue| _ = DROPPED.set(queue.error_counter()));
         let writer = queue.map_or_else(|| BoxMakeWriter::new(io::stderr), BoxMakeWriter::new);
         let lines = tracing_subscriber::fmt::layer().with_writer(writer);
         let lines = match self.log_format {
@@ -47,6 +50,11 @@ impl Arguments {
         tracing_subscriber::registry().with(lines).with(self.log).init();
         flusher
     }
+}
+
+/// How many lines have found the queue full.
+pub fn lines_dropped() -> u64 {
+    DROPPED.get().map_or(0, |counter| counter.dropped_lines() as u64)
 }
 
 /// The log of TLS secrets that `SSLKEYLOGFILE` asks for. A reload goes on with the one in use, and so with its limits.

@@ -1,6 +1,7 @@
 //! The operators' port: the metrics page, and the checks of liveness and readiness.
 
 use super::Settings;
+use crate::logging;
 use axum::http::{StatusCode, header::CONTENT_TYPE};
 use axum::routing::get;
 use axum::serve::Listener;
@@ -8,7 +9,11 @@ use hyper::server::conn::http1;
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use moorline::{Endpoint, HandedOver, Health, files};
 use prometheus_client::encoding::prometheus_text;
-use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge};
+use prometheus_client::metrics::{
+    counter::{ConstCounter, Counter},
+    family::Family,
+    gauge::Gauge,
+};
 use prometheus_client::registry::Registry;
 use std::collections::VecDeque;
 use std::io;
@@ -74,7 +79,9 @@ impl Report {
 
     fn page(&self, endpoint: &Endpoint) -> String {
         let mut page = moorline::prometheus(endpoint);
-        for registry in [&self.registry, &self.secrets(endpoint)] {
+        let (mut log, dropped) = (Registry::with_prefix("moorline"), ConstCounter::new(logging::lines_dropped()));
+        log.register("log_lines_dropped", "Log lines dropped because their reader was behind", dropped);
+        for registry in [&self.registry, &self.secrets(endpoint), &log] {
             prometheus_text::encode(&mut page, registry).expect("a string takes any text");
         }
         page

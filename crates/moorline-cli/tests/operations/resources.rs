@@ -57,16 +57,17 @@ fn a_gateway_exits_although_its_output_is_stuck_and_its_log_queue_full() {
     // Each refused reload logs a line.
     std::fs::remove_file(site.path("cert.pem")).unwrap();
     let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
-    let refused = || {
+    let count = |series: &str| {
         let page = agent.get(&metrics).call().unwrap().body_mut().read_to_string().unwrap();
-        page.lines().find_map(|line| line.strip_prefix("moorline_reloads_refused_total ")?.parse::<u32>().ok()).unwrap()
+        page.lines().find_map(|line| line.strip_prefix(series)?.parse::<u32>().ok()).unwrap()
     };
-    while refused() < 10_000 {
+    while count("moorline_reloads_refused_total ") < 10_000 {
         for _ in 0..500 {
             rustix::process::kill_process(pid, Signal::HUP).unwrap();
             std::thread::sleep(Duration::from_micros(50));
         }
     }
+    let dropped = count("moorline_log_lines_dropped_total ");
     rustix::process::kill_process(pid, Signal::TERM).unwrap();
     let deadline = Instant::now() + crate::site::PATIENCE;
     while gateway.try_wait().unwrap().is_none() && Instant::now() < deadline {
@@ -74,4 +75,5 @@ fn a_gateway_exits_although_its_output_is_stuck_and_its_log_queue_full() {
     }
     gateway.kill().unwrap();
     assert!(gateway.wait().unwrap().success(), "it had to be killed");
+    assert!(dropped > 0, "the lines that found the queue full were not counted");
 }
