@@ -170,7 +170,7 @@ impl Partition {
     fn drop_undecodable(&mut self, id: &[u8]) {
         let config_id = keys::config_id_of(id);
         self.cx.metrics.count(config_id.map_or(Metric::DroppedUnroutable, |_| Metric::DroppedUnknownConfig));
-        if self.intake.unknown_secrets.note(self.cx.now, config_id.is_some()) {
+        if config_id.is_some() && self.intake.unknown_secrets.note(self.cx.now, id) {
             tracing::warn!(
                 config_id,
                 "dropping packets whose IDs name a secret that the keyring lacks; compare it with the fleet's keyring"

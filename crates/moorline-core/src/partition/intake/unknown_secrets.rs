@@ -1,31 +1,42 @@
 //! When packets under a secret that the keyring lacks are worth a warning.
 //!
-//! Such an ID cannot be checked, and about one random packet in 40 names such a secret by chance. Clients that really
-//! use one outnumber that share by far.
+//! Such an ID cannot be checked, and about one random packet in 40 names such a secret by chance. But a client that
+//! gets no answer probes under the same ID, and random packets never repeat one.
 
 use crate::{Instant, Micros, SECOND};
 
-/// Random packets reach this lead less than once in 10^12.
-const LEAD_TO_WARN: u8 = 8;
+const REPEATS_TO_WARN: u8 = 8;
 /// Anybody can send what draws the warning.
 const WARNING_INTERVAL: Micros = 60 * SECOND;
+/// Among a million random packets a second, an ID is remembered for 150 ms on average.
+const REMEMBERED: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct UnknownSecrets {
-    /// By how many the IDs of our form have lately outnumbered the other IDs that we could not read.
-    lead: u8,
+    /// Four bytes of each recent ID, in the place that two others choose. Empty until there is one.
+    recent: Vec<[u8; 4]>,
+    repeats: u8,
+    counts_until: Instant,
     next_warning: Instant,
 }
 
 impl UnknownSecrets {
-    /// Notes an ID that could not be read, and returns whether to warn now.
-    pub fn note(&mut self, now: Instant, has_our_form: bool) -> bool {
-        self.lead = if has_our_form { LEAD_TO_WARN.min(self.lead + 1) } else { self.lead.saturating_sub(1) };
-        let warns = self.lead == LEAD_TO_WARN && now >= self.next_warning;
-        if warns {
-            *self = Self { lead: 0, next_warning: now + WARNING_INTERVAL };
+    /// Notes an ID of our form that names such a secret, and returns whether to warn now.
+    pub fn note(&mut self, now: Instant, id: &[u8]) -> bool {
+        let &[.., high, low, a, b, c, d] = id else { return false };
+        self.recent.resize(REMEMBERED, [0; 4]);
+        let place = &mut self.recent[usize::from(u16::from_be_bytes([high, low])) % REMEMBERED];
+        if std::mem::replace(place, [a, b, c, d]) != [a, b, c, d] || now < self.next_warning {
+            return false;
         }
-        warns
+        if now >= self.counts_until {
+            (self.repeats, self.counts_until) = (0, now + WARNING_INTERVAL);
+        }
+        self.repeats += 1;
+        if self.repeats == REPEATS_TO_WARN {
+            self.next_warning = now + WARNING_INTERVAL;
+        }
+        self.repeats == REPEATS_TO_WARN
     }
 }
 
@@ -39,15 +50,17 @@ mod tests {
     #[test]
     fn random_packets_draw_no_warning_and_clients_among_them_draw_one_a_minute() {
         let (mut secrets, mut rng) = (UnknownSecrets::default(), StdRng::seed_from_u64(1));
+        let clients: [[u8; LOCAL_ID_LEN]; 20] = rng.random();
         let mut warnings_in_100_s = |start: Micros, clients_share: f64| {
-            let warns = |ms: &Micros| {
+            let warns = |tick: &Micros| {
                 let is_client = rng.random_bool(clients_share);
-                let has_our_form = is_client || config_id_of(&rng.random::<[u8; LOCAL_ID_LEN]>()).is_some();
-                secrets.note(Instant(start + ms * 1000), has_our_form)
+                let id = if is_client { clients[rng.random_range(0..clients.len())] } else { rng.random() };
+                (is_client || config_id_of(&id).is_some()) && secrets.note(Instant(start + tick * 100), &id)
             };
-            (0..100_000).filter(warns).count()
+            (0..1_000_000).filter(warns).count()
         };
         assert_eq!(warnings_in_100_s(0, 0.0), 0);
         assert_eq!(warnings_in_100_s(100 * SECOND, 0.4), 2);
+        assert_eq!(warnings_in_100_s(300 * SECOND, 0.001), 2);
     }
 }
