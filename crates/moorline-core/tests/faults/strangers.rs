@@ -2,7 +2,7 @@
 
 use crate::harness::*;
 use moorline_core::driver::{EndpointSetup, Outbox};
-use moorline_core::keys::{Keyring, Secret, Stage};
+use moorline_core::keys::{Identity, Keyring, Secret, Stage};
 use moorline_core::wire::ResetToken;
 use moorline_core::{Dial, Endpoint, Handler, RestartHints, Route, Tap, TapFactory, Turn};
 use std::net::SocketAddr;
@@ -138,4 +138,28 @@ fn packets_under_a_secret_that_the_keyring_lacks_are_counted_apart() {
     world.turn(&client, |turn| turn.ping());
     world.run_for(RTT);
     assert_eq!([Metric::DroppedUnknownConfig, Metric::DroppedUnroutable].map(|it| world[SERVER].count(it)), [1, 0]);
+}
+
+/// An ID is one block with no room for a check, so only its owner can tell that it was made up.
+#[test]
+fn random_bytes_that_name_a_sibling_are_forwarded_by_chance_and_end_nothing() {
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+    let (mut world, mut rng) = (World::new(), StdRng::seed_from_u64(1));
+    let numbered = |number| move |setup: &mut EndpointSetup| setup.identity = Identity::Numbered(number);
+    let (owner, _, other) = (world.add_server(numbered(1)), world.add_client(|_| {}), world.add_server(numbered(2)));
+    world[other].endpoint.set_siblings([(1, world[owner].address)].into());
+    let (client, server) = world.connect();
+    // Only one random packet in 256 has this first byte of an ID, and of those one in 65,536 names the sibling.
+    let start = world.sent_by(CLIENT).next_back().unwrap().bytes[..2].to_vec();
+    let (stranger, address) = (world.new_address(), world[other].address);
+    world.recording = false;
+    for _ in 0..4 << 16 {
+        world.deliver(Datagram::new(stranger, address, [&start[..], &rng.random::<[u8; 48]>()].concat()));
+        world.run_for(10);
+    }
+    world.run_for(RTT);
+    let forwarded = world[other].count(Metric::Forwarded);
+    assert!((1..16).contains(&forwarded), "{forwarded}");
+    assert_eq!([Metric::EnvelopesOpened, Metric::ResetsSent].map(|it| world[owner].count(it)), [forwarded; 2]);
+    world.expect_working(&client, &server);
 }
