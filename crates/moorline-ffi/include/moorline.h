@@ -184,7 +184,8 @@ MoorlineStatus moorline_client_new(const MoorlineConfig *config, MoorlineClient 
 MoorlineStatus moorline_client_poll(MoorlineClient client, MoorlineEvent *event);
 
 // Moves every connection to a new socket, as after a change of network. `address` is an IP address and a port, such
-// as "192.0.2.7:0", or null for any. PATH_CHANGED follows for each connection. On failure the old socket stays in use.
+// as "192.0.2.7:0", or null for any. PATH_CHANGED follows for each connection that moves. One that may not, as for want
+// of an unused ID, stays on the old socket until it may. On failure the old socket stays in use.
 MoorlineStatus moorline_client_rebind(MoorlineClient client, const char *address);
 
 // The same, with a bound UDP socket of the host's. It is duplicated, so close yours.
@@ -221,8 +222,8 @@ MoorlineStatus moorline_connection_free(MoorlineConnection connection);
 MoorlineStatus moorline_connection_stats(MoorlineConnection connection, MoorlineStats *stats);
 
 // Queues an unreliable datagram. WOULD_BLOCK means that the queue is full. Each of the last three is 0 for the default:
-// it is dropped if it has not left after `expires_ms`; it replaces a waiting one with the same `replaces`; and an
-// event with `report_as` as its value says whether it arrived.
+// it is dropped if it has not left after `expires_ms`, by default a second and four round trips; it replaces a waiting
+// one with the same `replaces`; and an event with `report_as` as its value says whether it arrived.
 MoorlineStatus moorline_datagram_send(MoorlineConnection connection,
                                       const uint8_t *data,
                                       size_t length,
@@ -262,7 +263,8 @@ MoorlineStatus moorline_stream_open(MoorlineConnection connection, bool bidirect
 // and a WRITABLE event follows.
 MoorlineStatus moorline_stream_send(MoorlineStream stream, const uint8_t *data, size_t length, size_t *taken);
 
-// Takes all of `data`, and sends it when it can. If over 256 KiB come to wait, the stream is reset.
+// Takes all of `data`, and sends it when it can. If over 256 KiB come to wait beside the largest message, the
+// stream is reset.
 MoorlineStatus moorline_stream_post(MoorlineStream stream, const uint8_t *data, size_t length);
 
 // Copies the next bytes into `buffer`, and puts their count in `length`. Pieces do not follow the sender's calls.

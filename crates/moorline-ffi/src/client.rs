@@ -136,7 +136,8 @@ fn next_event(registry: &mut Registry, woken: &Woken) -> Option<Event> {
 }
 
 /// Moves every connection to a new socket, as after a change of network. `address` is an IP address and a port, such
-/// as "192.0.2.7:0", or null for any. PATH_CHANGED follows for each connection. On failure the old socket stays in use.
+/// as "192.0.2.7:0", or null for any. PATH_CHANGED follows for each connection that moves. One that may not, as for want
+/// of an unused ID, stays on the old socket until it may. On failure the old socket stays in use.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn moorline_client_rebind(client: Client, address: *const c_char) -> Status {
     call(|registry| {

@@ -367,8 +367,8 @@ pub unsafe extern "C" fn moorline_connection_stats(connection: Connection, stats
 }
 
 /// Queues an unreliable datagram. WOULD_BLOCK means that the queue is full. Each of the last three is 0 for the default:
-/// it is dropped if it has not left after `expires_ms`; it replaces a waiting one with the same `replaces`; and an
-/// event with `report_as` as its value says whether it arrived.
+/// it is dropped if it has not left after `expires_ms`, by default a second and four round trips; it replaces a waiting
+/// one with the same `replaces`; and an event with `report_as` as its value says whether it arrived.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn moorline_datagram_send(
     connection: Connection,

@@ -129,7 +129,8 @@ pub unsafe extern "C" fn moorline_stream_send(
     })
 }
 
-/// Takes all of `data`, and sends it when it can. If over 256 KiB come to wait, the stream is reset.
+/// Takes all of `data`, and sends it when it can. If over 256 KiB come to wait beside the largest message, the
+/// stream is reset.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn moorline_stream_post(stream: Stream, data: *const u8, length: usize) -> Status {
     call(|registry| {

@@ -197,7 +197,7 @@ impl Client {
     /// them. If they cannot be bound, or cannot reach an open connection's server because that has the other IP
     /// version, the old ones stay in use. An old socket also stays open for a connection
     /// that may not move yet: one in its handshake, one with no unused ID, or one whose server forbids migration.
-    /// One that lacks only an ID moves all the same once the old socket has been silent for 3 s.
+    /// Such a one moves once it may. If the old network is gone by then, it ends with an error.
     pub fn rebind(&self, address: SocketAddr) -> io::Result<()> {
         self.bindings.rebind(Local::Address(address), &self.endpoint().servers())
     }

@@ -159,7 +159,7 @@ namespace Moorline
             return status;
         }
 
-        /// <summary>Takes it all. If over 256 KiB come to wait, the stream is reset.</summary>
+        /// <summary>Takes it all. If over 256 KiB come to wait beside the largest message, the stream is reset.</summary>
         public Status Post(byte[] data, int offset, int count)
         {
             fixed (byte* start = data) return Check(moorline_stream_post(Handle, start + offset, Length(data, offset, count)));

@@ -183,7 +183,8 @@ impl Listener {
     }
 
     /// Stops, then closes the connections gracefully with code 0, `per_second` at a time or as much
-    /// faster as `deadline` needs. Returns when all have ended. Cancelling does not halt it.
+    /// faster as `deadline` needs. Those left at the deadline are aborted. Returns when all have ended.
+    /// Cancelling does not halt it.
     pub async fn drain(&self, per_second: u32, deadline: Duration) {
         self.drain_with_code(per_second, deadline, 0).await;
     }

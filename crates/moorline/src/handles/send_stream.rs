@@ -121,8 +121,8 @@ impl SendStream {
     }
 
     /// Queues a whole message without waiting, for a sender that a slow reader must not hold up.
-    /// If more than [`backlog_max`](crate::TransportConfig::backlog_max) bytes come to wait, the stream
-    /// is reset and later calls give [`SendError::Overflow`].
+    /// If more than [`backlog_max`](crate::TransportConfig::backlog_max) bytes come to wait beside the largest
+    /// message, the stream is reset and later calls give [`SendError::Overflow`].
     pub fn post(&mut self, message: Bytes) -> Result<(), SendError> {
         self.writer()?.post(message)
     }
