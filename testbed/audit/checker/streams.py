@@ -139,10 +139,6 @@ def true_error(lane: Lane, connection: Connection) -> Cases:
                     closing = connection.client.when("close") <= end["t"]
                     ended = getattr(connection, side).when("end") < end["t"] + 1 or closing or side == "server"
                     yield require(ended, f"stream {number}: the {side}'s connection was alive at {end}")
-                elif end["how"] == "NotOpen":
-                    # A successor is not told the outcome of what its predecessor finished.
-                    inherited = own.first("finish").get("file", end["file"]) != end["file"]
-                    yield require(inherited, f"stream {number}: {side} saw {end}")
                 elif end["how"] not in ("fin", "delivered", "reset", "stopped"):
                     yield f"stream {number}: {side} saw {end}"
 

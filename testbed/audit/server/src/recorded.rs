@@ -4,7 +4,7 @@
 //! | first byte | what it does |
 //! |---|---|
 //! | `X` | Like a download, but drops the stream unfinished. |
-//! | `C` | Like a download, and then closes the connection without waiting. |
+//! | `C` | Like a download, and then closes the connection without waiting. An odd length is left unfinished. |
 //! | `S` | Reads everything, late, and sends nothing. |
 
 use crate::progress::{Progress, Stage};
@@ -54,9 +54,11 @@ async fn serve(connection: Connection, log: Log, mut writer: Writer, mut reader:
             Ok(()) if header[0] != b'X' => {
                 let mut finished = Ok(());
                 if stage == Stage::Serving {
-                    writer.log.mark("finish");
                     writer.reach(Stage::Finished);
-                    finished = writer.send.finish();
+                    if header[0] != b'C' || header[8] % 2 == 0 {
+                        writer.log.mark("finish");
+                        finished = writer.send.finish();
+                    }
                     if header[0] == b'C' {
                         log.note("close", json!({"code": CLOSE_CODE}));
                         drop(connection.close(CLOSE_CODE, ""));
