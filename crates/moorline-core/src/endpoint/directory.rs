@@ -262,6 +262,11 @@ impl<O: Queued, M> Directory<O, M> {
         lock(&self.free).are_all()
     }
 
+    pub fn connections(&self) -> u32 {
+        let free = lock(&self.free);
+        if free.is_disowned { 0 } else { free.taken() }
+    }
+
     pub fn is_full(&self) -> bool {
         lock(&self.free).taken() >= self.capacity
     }

@@ -336,12 +336,20 @@ impl Endpoint {
         if metric == Metric::HeldBytes {
             return self.held();
         }
+        if metric == Metric::Connections {
+            return self.connections();
+        }
         // One partition may give back what another took, so only the sum is meaningful.
         self.0.metrics.iter().map(|metrics| metrics.get(metric)).fold(0, u64::wrapping_add)
     }
 
-    /// How many connections the partitions hold, handshakes and closing ones included.
+    /// How many connections it has: handshakes, closing ones and those on their way between partitions included.
     pub fn connections(&self) -> u64 {
+        self.directory().connections().into()
+    }
+
+    /// Those that the partitions hold now. It takes no lock.
+    pub(crate) fn connections_in_partitions(&self) -> u64 {
         self.0.usage.iter().map(|usage| usage.connections.get()).sum()
     }
 

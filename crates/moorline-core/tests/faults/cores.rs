@@ -59,3 +59,13 @@ fn packets_that_reach_another_core_during_setup_or_a_move_wait_in_the_queue() {
     world.expect_whole(0, server, stream, 100);
     assert_eq!((server.connection.partition(), world[SERVER].count(Metric::ResetsSent)), (Some(1), 0));
 }
+
+#[test]
+fn a_connection_on_its_way_to_another_core_is_counted() {
+    let (mut world, _, server) = World::connected(|_| {});
+    let (origin, now) = (server.connection.partition().unwrap(), world.now);
+    server.connection.move_to(1 - origin).unwrap();
+    world[SERVER].partition(origin).run(now, &mut Default::default());
+    assert_eq!(world[SERVER].count(Metric::PartitionMoves), 1);
+    assert_eq!([world[SERVER].count(Metric::Connections), world[SERVER].endpoint.connections()], [1, 1]);
+}

@@ -31,7 +31,7 @@ impl Partition {
     fn shuffle_interval(&self) -> Option<Micros> {
         let rate = u64::from(self.endpoint.config().shuffle_per_s);
         // Each connection is as likely to move as any other, or the partitions' shares would drift without bound.
-        let (ours, all) = (self.connections.len() as u64, || self.endpoint.connections());
+        let (ours, all) = (self.connections.len() as u64, || self.endpoint.connections_in_partitions());
         (rate > 0 && self.may_move()).then(|| (SECOND * all().max(ours) / (rate * ours)).max(1))
     }
 
