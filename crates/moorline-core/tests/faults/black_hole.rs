@@ -36,12 +36,15 @@ fn a_repair_that_follows_an_overdue_flight_passes_a_narrowed_path() {
     for (to, len, arrives) in [[(stream, 1000, false); 3], [(other, 10, true); 3], [(other, 10, false); 3]].concat() {
         world.lose(move |datagram| datagram.from == from && !arrives);
         world.write(&server, to, pattern(len), false);
-        world.run_for(MS);
+        world.run_for(10);
     }
+    // The first ACK is lost, so that the second shows all three losses at once.
+    let mut is_first_ack = true;
     world.set_link(move |datagram| match datagram.bytes.len() {
         1301.. => Fate::Lose,
         _ if datagram.from == from => Fate::Pass,
-        _ => Fate::Delay(RTT / 4),
+        _ if std::mem::take(&mut is_first_ack) => Fate::Lose,
+        _ => Fate::Delay(3 * MS),
     });
     world.expect(SECOND, |world| world[SERVER].count(Metric::PacketsLost) > 0);
     assert_eq!(client.read_len(stream), 0);

@@ -1,6 +1,7 @@
 //! Who is slowed and who is reset when the endpoint's memory is short.
 
 use crate::harness::*;
+use moorline_core::CongestionControl;
 
 #[test]
 fn a_connection_that_holds_little_is_never_reset_for_memory() {
@@ -30,9 +31,15 @@ fn slow_links(world: &mut World) {
 
 #[test]
 fn readers_on_slow_links_with_deep_queues_are_slowed_and_never_reset() {
+    // Keel keeps the queues short by itself, so only CUBIC comes near the budget.
+    [CongestionControl::Keel, CongestionControl::Cubic].into_iter().for_each(download_on_slow_links);
+}
+
+fn download_on_slow_links(congestion: CongestionControl) {
     const BUDGET: u64 = 1 << 20;
     const LEN: usize = 800_000;
-    let mut world = World::pair(|config| config.memory_budget = BUDGET);
+    let mut world =
+        World::pair(|config| (config.memory_budget, config.transport.congestion_control) = (BUDGET, congestion));
     world.recording = false;
     let (address, tls) = (world[SERVER].address, world.client_tls());
     let ends = [(); 8].map(|()| {
