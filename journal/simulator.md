@@ -105,13 +105,13 @@ which `993b089` mended.
 |---|---|---|---|
 | 110004691, 110048703 | P1 false confirmation | A member left its group while its stream was blocked, which the stream learns only at its next send. A reset after the close then cut its tail, **and the close confirmed it**. | `a_reset_after_the_close_does_not_cut_a_member_that_left_while_it_was_blocked` |
 | 110089933, 110094097 | P5 progress | On a path that had narrowed, the first repairs were as large as what was lost. Nothing moved until a second round of loss. | `the_first_repairs_after_a_path_has_narrowed_get_through` |
-| 112082297 | P1 deadline | An MTU probe left room for accepted bytes, but not for the repairs ahead of them. | Only the seed |
+| 112082297 | P1 deadline | An MTU probe left room for accepted bytes, but not for the repairs ahead of them. | `a_probe_for_a_larger_size_takes_no_room_that_repairs_need` |
 | 112065244 | P1 deadline | With thinned ACKs, a flight asked for none in its first 4,096 bytes. At 60 KB/s that took 57 ms, and bytes beyond the window wait for that ACK. | `bytes_beyond_a_slowly_paced_window_make_its_second_packet_ask_for_an_ack` |
 | 114088268, 114095521 | P5 needless end | A server held its ACKs behind a fresh gap, and went on replacing its IDs. Its client gave up at 64 unacknowledged retirements. New IDs now carry a full ACK. | `a_new_id_comes_with_the_ack_of_the_retirement_even_behind_a_fresh_gap` |
 | 115013928 | P1 deadline | Bytes that had waited a round trip for the window then waited for the pacer behind datagrams. Those that are blocked when an ACK comes now go first. | `bytes_accepted_beyond_the_window_leave_ahead_of_later_datagrams` |
 | 115020161 | P1 hang | A member left after a close had ended its feed. The stream then awaited a second end, and the close its timeout. | `a_member_that_leaves_after_the_close_has_ended_its_feed_does_not_hold_the_close_up` |
 | 116053445 | P4 good handshake | A client backed off seven times from a round trip of 1 ms. One late ACK raised the estimate 60 times, and the backoff put its next probe past the deadline. A sample now at most doubles the wait. | `one_late_ack_does_not_put_a_backed_off_clients_next_probe_past_its_deadline` |
-| 117060391 | P5 progress | A repair that was too large for a narrowed path left just before a probe was due, and put it off. One that follows an overdue flight is now small. | Only the seed |
+| 117060391 | P5 progress | A repair that was too large for a narrowed path left just before a probe was due, and put it off. One that follows an overdue flight is now small. | `a_repair_that_follows_an_overdue_flight_passes_a_narrowed_path` |
 
 - **Repairs are small while a black hole is suspected.** That alone failed an older test: with no large repair, nothing confirmed the suspicion. A probe of the
   present size now does. It costs one packet whenever a large one is lost and none as large has arrived since.
