@@ -33,7 +33,7 @@ metrics! {
     Connections "connections" "Connections held, handshakes and closing ones included.",
     Handshakes "handshakes_in_progress" "Handshakes begun and not finished.",
     HeldBytes "held_bytes" "Memory of stream buffers, which counts against the budget.",
-    LoadPermille "load_permille" "Thousandths of the time that the worker was busy, apart from new handshakes in its spare time.",
+    LoadPermille "load_permille" "Thousandths of the time that the worker was busy.",
     QueueDelayMicros "queue_delay_microseconds" "How long work has lately waited for the worker.",
     CertificateExpiry "certificate_expiry_timestamp_seconds" "The Unix time at which the first certificate of a server's chain expires. 0 on a client, or with a resolver.",
     SocketBufferBytes "socket_buffer_bytes" "What the kernel lets wait in the worker's socket: 16 MiB unless the system caps it.",

@@ -261,6 +261,6 @@ class Lane:
         return self.lag(since, until) > 0
 
     def overloaded(self, since: float, until: float) -> bool:
-        """The kernel says whether a thread was full, since the server's figure for load leaves new handshakes out."""
+        """The kernel says whether a thread was full, so that the server's own figure for load excuses nothing."""
         delayed = [sample for sample in self.metrics if sample["values"]["queue_delay_microseconds"] > 10_000]
         return any(since - 1 < sign["t"] < until + 1 for sign in self.servers.named("full") + delayed)

@@ -35,6 +35,8 @@ pub struct Load {
     pub busy_permille: u32,
     /// The part of that which went to heavy flows.
     pub heavy_permille: u32,
+    /// Thousandths of the time that went to new handshakes in its spare time.
+    pub spare_handshakes_permille: u32,
     /// How long light work has lately waited for it.
     pub queue_delay: Micros,
 }
@@ -255,7 +257,7 @@ impl Partition {
     pub fn set_load(&mut self, load: Load) {
         self.load = load;
         self.cx.has_time_to_spare = self.connections.scheduler.set_load(load);
-        self.cx.metrics.set(Metric::LoadPermille, load.busy_permille.into());
+        self.cx.metrics.set(Metric::LoadPermille, (load.busy_permille + load.spare_handshakes_permille).into());
         let delay = load.queue_delay.max(self.connections.scheduler.wait(Class::Heavy));
         self.cx.metrics.set(Metric::QueueDelayMicros, load.queue_delay);
         self.cx.metrics.histogram(crate::Timing::QueueDelay).observe(load.queue_delay);

@@ -88,3 +88,13 @@ fn messages_that_waited_in_the_socket_through_a_stall_share_a_reply_and_turn_nob
     assert_eq!(dial_crowd(&mut world, 5, 1.0).record().established, 5);
     expect_normal(&mut world, &phones, 0);
 }
+
+#[test]
+fn a_worker_that_is_full_of_new_handshakes_reports_that_as_load() {
+    let mut world = gateway(40);
+    (0..300).for_each(|_| _ = world.dial());
+    world.run_for(500 * MS);
+    assert!(world[SERVER].partition(0).handshakes_waiting() > 0);
+    let load = world[SERVER].count(Metric::LoadPermille);
+    assert!(load > 900, "{load}");
+}

@@ -6,9 +6,10 @@ use crate::{Instant, Load, Micros};
 #[derive(Debug, Default)]
 pub(super) struct LoadMeter {
     period_start: Instant,
-    /// Rest, or new handshakes done instead. If those counted as load, a rush of them would make all
+    pub rest: Micros,
+    /// New handshakes done instead of resting. If the scheduler counted those, a rush of them would make all
     /// workers look alike, and none would steal sends from the one that is behind.
-    pub spare: Micros,
+    pub spare_handshakes: Micros,
     /// Time in the turns of heavy flows.
     pub heavy: Micros,
     longest_wait: Micros,
@@ -37,10 +38,12 @@ impl LoadMeter {
     /// Ends the period.
     pub fn report(&mut self, now: Instant) -> Load {
         let elapsed = (now - self.period_start).max(1);
-        let busy = elapsed.saturating_sub(self.spare);
-        let [busy_permille, heavy_permille] = [busy, self.heavy.min(busy)].map(|time| (time * 1000 / elapsed) as u32);
-        let load = Load { busy_permille, heavy_permille, queue_delay: self.longest_wait };
-        *self = Self { reported_busy: busy_permille >= 10, ..Self::new(now) };
+        let awake = elapsed.saturating_sub(self.rest);
+        let busy = awake.saturating_sub(self.spare_handshakes);
+        let [busy_permille, heavy_permille, spare_handshakes_permille] =
+            [busy, self.heavy.min(busy), awake - busy].map(|time| (time * 1000 / elapsed) as u32);
+        let load = Load { busy_permille, heavy_permille, spare_handshakes_permille, queue_delay: self.longest_wait };
+        *self = Self { reported_busy: busy_permille + spare_handshakes_permille >= 10, ..Self::new(now) };
         load
     }
 }

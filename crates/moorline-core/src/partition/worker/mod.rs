@@ -379,7 +379,7 @@ impl Worker {
                 }
             }
             match tier {
-                Tier::Handshakes if is_spare => self.meter.spare += self.now - start,
+                Tier::Handshakes if is_spare => self.meter.spare_handshakes += self.now - start,
                 Tier::Flows(Class::Heavy) => self.meter.heavy += self.now - start,
                 _ => {}
             }
@@ -464,7 +464,7 @@ impl Worker {
     }
 
     fn end_rest(&mut self, rest: Next, began: Instant) {
-        self.meter.spare += self.now - began;
+        self.meter.rest += self.now - began;
         self.awake_since.0 = self.now;
         // A datagram would have ended the sleep.
         if let Next::Sleep(until) = rest {
