@@ -46,7 +46,9 @@ impl Connection {
             content.non_probing |= !frame.is_probing();
             content.wants_immediate_ack |= matches!(frame, Frame::ImmediateAck);
             match (std::mem::replace(&mut caveat, Caveat::of(&frame)), frame) {
-                (Some(caveat), Frame::StopSending { stream, code }) => self.on_stop_with(cx, caveat, stream, code)?,
+                (Some(caveat), Frame::StopSending { stream, code }) if self.streams.peer_heeds_warnings => {
+                    self.on_stop_with(cx, caveat, stream, code)?;
+                }
                 _ => self.receive_frame(cx, frame, origin, &mut responses)?,
             }
         }

@@ -36,7 +36,7 @@ impl Checker {
 
     /// Whether this end's peer may leave its stream data unacknowledged.
     pub(super) fn may_be_refused(&self, sender: End) -> bool {
-        self.terms.of(sender).imitate_other_stack
+        self.terms.of(sender).imitate_other_stack || self.terms.of(sender.peer()).imitate_other_stack
     }
 
     pub(super) fn on_stop_sent_with(&mut self, caveat: Caveat, reader: End, stream: StreamId) -> Verdict {

@@ -98,3 +98,13 @@ fn no_number_of_finished_streams_is_confirmed_by_a_closing_peer() {
         assert!(server.error() != closed(true) && server.log().send_ended.values().all(Result::is_err));
     }
 }
+
+#[test]
+fn another_stacks_stop_has_no_caveat_whatever_comes_ahead_of_it() {
+    for ahead in [Frame::MaxData(0), Frame::MaxStreams { direction: Bidirectional, limit: 0 }] {
+        let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
+        let stream = StreamId::new(Side::Client, Bidirectional, 0);
+        world[raw].send(&[ahead, Frame::StopSending { stream, code: 5 }]);
+        world.expect(RTT, |_| server.send_end(stream) == Some(Err(SendError::Stopped(5))));
+    }
+}
