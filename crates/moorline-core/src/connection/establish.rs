@@ -102,6 +102,7 @@ impl Connection {
         self.idle.set_peer_timeout(peer.max_idle_timeout_ms);
         self.peer_datagram_frame_max = parameters::datagram_frame_max(&peer);
         self.streams.set_peer_limits(&peer);
+        self.streams.peer_heeds_warnings &= !self.config.imitate_other_stack;
         self.recovery.mtu = parameters::mtu(&self.config, &peer, remote.is_ipv6());
         self.recovery.ack_frequency.set_peer(&peer);
         self.recovery.peer_ack_delay_exponent = peer.ack_delay_exponent as u8;

@@ -151,7 +151,7 @@ impl Streams {
             keeps_buffers: false,
             offers_pieces: false,
             has_discarded: false,
-            peer_heeds_warnings: !config.imitate_other_stack,
+            peer_heeds_warnings: false,
             early_stops: None,
             blocked_frame: Delivery::Unsent,
             side,
@@ -174,7 +174,7 @@ impl Streams {
     }
 
     pub fn set_peer_limits(&mut self, peer: &TransportParameters) {
-        self.peer_heeds_warnings &= peer.heeds_warnings > 0;
+        self.peer_heeds_warnings = peer.heeds_warnings > 0;
         self.on_max_data(peer.initial_max_data);
         self.ours[0].raise_limit(peer.initial_max_streams_bidi);
         self.ours[1].raise_limit(peer.initial_max_streams_uni);
