@@ -22,17 +22,15 @@ A notice cannot keep a FIN's ACK from confirming its stream. At first that ACK w
 release say by a transport parameter that they **heed warnings**. Such a peer is stopped at once, with a **caveat** directly ahead of the stop, and does the
 waiting itself.
 
-| Caveat | Frame | The sender's application |
-|---|---|---|
-| Early | MAX_DATA of 0 | Hears of the stop once the stream's other half has arrived, or has lain unread for 2 s |
-| Closing | MAX_STREAMS of 0 | Hears nothing of that stream until the connection ends |
+The caveat is a MAX_DATA of 0. The sender's application hears of the stop once the stream's other half has arrived, or has lain unread for 2 s. A second
+caveat, for a closing end, [was undone](bug-K90-closing-peer-refuses.md).
 
 | The reader | New bytes | The FIN | From any other stack |
 |---|---|---|---|
 | has stopped, or was dropped with nothing finished on its way | Acknowledged behind the stop | The same | The FIN is acknowledged once the stop has been |
 | was dropped, and its finished half is on its way | Acknowledged behind a notice, and credited | Behind an early stop | The FIN is refused for a second and four round trips, and then stopped |
-| is closing, and waits only for ACKs | Behind a notice | Behind a closing stop | Both are refused |
-| is closing gracefully, and waits for credit | Behind a notice, and credited | Behind a closing stop while that stream's own half is on its way, and then a plain one | The FIN is refused until then |
+| is closing, and waits only for ACKs | Unacknowledged | Unacknowledged | The same |
+| is closing gracefully, and waits for credit | Behind a notice, and credited | Unacknowledged while that stream's own half is on its way, and then behind a stop | The FIN then waits for the stop's ACK |
 
 | Other ways to tell the sender | Why not |
 |---|---|
@@ -47,8 +45,14 @@ it hangs, and `Ok` would be false. So both hear of the stop, and one that then a
 wait only moves the line. Two tests in `given_up.rs` play the same peer: one passes, and one is expected to fail.
 
 **What it costs.** Another stack that finishes its answer early has that packet refused for up to a second, which slows its other streams. Under CUBIC a download
-of 0.18 s took 2.2 s. ddf82da ignores the notice, so its `close` can confirm an unfinished stream's bytes in the second and fourth rows, and in the third if it has
-taken the connection over from this release. Its own close still stops streams. Against its drain, two closing ends wait for `close_timeout`.
+of 0.18 s took 2.2 s. ddf82da ignores the notice, so its `close` can confirm an unfinished stream's bytes in the second and fourth rows. Its own close still stops streams. Against its drain, two closing ends wait for `close_timeout`.
+
+Where our half has all been sent, ACKs stop short of another stack's refused FIN, since the stop is only two round trips off. Without that, a server that answered
+small requests and dropped their readers cut a quinn phone's upload to a fiftieth (cuts-7, found by a model that tested this design).
+
+**Still open**, from the same model. The async handles return credit in batches, so a reader of 2 KB a second counts as paused (cuts-9). And ddf82da skips the warnings in a
+record. If it takes a connection back while a warning is lost, its first ACK confirms what was discarded (cuts-8). The cure would be to leave those packets out of a
+version 1 record, which was not tried.
 
 A stop that has gone ahead of a FIN's ACK stays a stop. At first a later `finish` turned it back into a notice, and seed 7844 had a false confirmation.
 Three seeds in seven play one end or both as another stack, so that the simulator still reaches the last column.

@@ -2,6 +2,7 @@
 
 use super::lifecycle::Manner;
 use super::path::{Origin, PathManager};
+use super::recovery::MAX_ACK_DELAY;
 use super::streams::{Arrival, Caveat};
 use super::{Connection, Context, Event, TOKEN_LEN_MAX};
 use crate::tls::unexpected_message;
@@ -46,8 +47,9 @@ impl Connection {
             content.non_probing |= !frame.is_probing();
             content.wants_immediate_ack |= matches!(frame, Frame::ImmediateAck);
             match (std::mem::replace(&mut caveat, Caveat::of(&frame)), frame) {
-                (Some(caveat), Frame::StopSending { stream, code }) if self.streams.peer_heeds_warnings => {
-                    self.on_stop_with(cx, caveat, stream, code)?;
+                (Some(Caveat::Early), Frame::StopSending { stream, code }) if self.streams.peer_heeds_warnings => {
+                    self.open_implied(cx, stream, self.side)?;
+                    self.streams.on_early_stop(stream, code);
                 }
                 _ => self.receive_frame(cx, frame, origin, &mut responses)?,
             }
@@ -148,43 +150,24 @@ impl Connection {
         Ok(())
     }
 
-    #[cold]
-    fn on_stop_with(
-        &mut self,
-        cx: &mut Context,
-        caveat: Caveat,
-        id: StreamId,
-        code: u64,
-    ) -> Result<(), TransportError> {
-        self.open_implied(cx, id, self.side)?;
-        match caveat {
-            Caveat::Early => self.streams.on_early_stop(id, code),
-            Caveat::Closing => {
-                self.streams.on_discard_notice(id, self.config.dropped_code, !self.is_open());
-                self.streams.on_closing_stop(id);
-            }
-        }
-        Ok(())
-    }
-
-    /// Refused packets fill the peer's window. So they are acknowledged after all if it heeds warnings, or if a close
-    /// waits for it to read on, and so must let it write.
+    /// A close that waits for the peer to read on must let it write, and refused packets would fill its window.
     #[cold]
     fn refuse(&mut self, now: Instant, stream: StreamId, may_complete: bool) {
         let is_starved =
             matches!(self.lifecycle.flushing(), Some((_, Manner::Graceful))) && self.streams.awaits_reader();
-        let is_heeded = self.streams.peer_heeds_warnings;
         let is_stopped = is_starved && may_complete && self.streams.stop_if_harmless(stream, self.config.dropped_code);
-        if is_stopped && !is_heeded {
-            self.space.received.withhold_briefly(stream, now + self.recovery.pto());
-        } else if is_stopped || (!may_complete && (is_starved || is_heeded)) {
-            self.space.received.warn(stream);
-        } else if is_heeded && self.space.received.may_warn(stream) {
-            self.streams.stop_for_close(stream);
-            self.space.received.warn(stream);
-        } else {
-            self.space.received.withhold(stream);
+        let has_room = self.space.received.may_warn(stream);
+        if (is_stopped && has_room && self.streams.peer_heeds_warnings) || (is_starved && !may_complete) {
+            return self.space.received.warn(stream);
         }
+        if is_stopped && has_room {
+            return self.space.received.withhold_briefly(stream, now + self.recovery.pto());
+        }
+        // A dropped reader's stop is only an ACK away, and its own ACK another.
+        if self.is_open() && has_room && self.streams.has_sent_all(stream) {
+            self.space.received.withhold_briefly(stream, now + self.recovery.pto() + self.rtt() + MAX_ACK_DELAY);
+        }
+        self.space.received.withhold(stream);
     }
 
     fn open_implied(&mut self, cx: &mut Context, stream: StreamId, sender: Side) -> Result<(), TransportError> {

@@ -36,22 +36,24 @@ impl Checker {
 
     /// Whether this end's peer may leave its stream data unacknowledged.
     pub(super) fn may_be_refused(&self, sender: End) -> bool {
+        self.has_other_stack(sender) || !self.party(sender.peer()).close_codes.is_empty()
+    }
+
+    fn has_other_stack(&self, sender: End) -> bool {
         self.terms.of(sender).imitate_other_stack || self.terms.of(sender.peer()).imitate_other_stack
     }
 
     pub(super) fn on_stop_sent_with(&mut self, caveat: Caveat, reader: End, stream: StreamId) -> Verdict {
-        let (is_heeded, is_closing) = (!self.may_be_refused(reader.peer()), !self.party(reader).close_codes.is_empty());
+        let is_heeded = !self.has_other_stack(reader);
         let (now, flow) = (self.now, self.flow(reader.peer(), stream));
-        let has_cause = if caveat == Caveat::Closing { is_closing } else { flow.gone.is_some_and(|it| it.is_dropped) };
+        let has_cause = caveat == Caveat::Early && flow.gone.is_some_and(|it| it.is_dropped);
         demand!(
             is_heeded && has_cause && flow.arrivals.has_fin,
             "P1 given up",
             "{reader} stopped stream {stream} unasked"
         );
-        if caveat == Caveat::Early {
-            flow.has_stop_left = true;
-            flow.early_stop_at.get_or_insert(now);
-        }
+        flow.has_stop_left = true;
+        flow.early_stop_at.get_or_insert(now);
         Ok(())
     }
 
@@ -78,7 +80,7 @@ impl Checker {
             .map_or((true, false), |own| (own.has_arrived_for_close() || own.is_cancelled(), own.left < own.accepted));
         // A close that waits for credit stops a stream that the peer has finished, once its own half is over.
         let may_unblock = own_is_over && self.may_stop_in_close(reader, code);
-        let may_be_refused = self.may_be_refused(reader.peer());
+        let has_other_stack = self.has_other_stack(reader);
         let flow = self.flow(reader.peer(), stream);
         if std::mem::replace(&mut flow.has_stop_left, true) || (may_unblock && flow.arrivals.has_fin) {
             return Ok(());
@@ -91,7 +93,7 @@ impl Checker {
         // The peer may be waiting for its FIN's ACK, or for the end of its own sending, before it reads.
         let has_waited = |span| flow.gone.is_some_and(|gone| now >= gone.at + (span - MS));
         let has_waited =
-            (may_be_refused && flow.arrivals.has_fin && has_waited(SECOND)) || (own_waits && has_waited(2 * SECOND));
+            (has_other_stack && flow.arrivals.has_fin && has_waited(SECOND)) || (own_waits && has_waited(2 * SECOND));
         if flow.was_dropped_behind_fin && !is_evicted && !has_waited {
             let own = self.flow(reader, stream);
             let is_over = own.has_arrived() || own.is_cancelled() || own.is_discarded || may_have_overflowed;
@@ -109,10 +111,10 @@ impl Checker {
     /// Whether the reader may leave this stream's packets unacknowledged, since they could complete it before another
     /// stack has its stop.
     pub(super) fn may_withhold_ack(&mut self, reader: End, stream: StreamId) -> bool {
-        let may_be_refused = self.may_be_refused(reader.peer());
+        let has_other_stack = self.has_other_stack(reader);
         let flow = self.flow(reader.peer(), stream);
         let is_stopped = flow.gone.is_some() || flow.has_stop_left;
-        may_be_refused && is_stopped && flow.arrivals.has_fin && !flow.arrivals.has_reset
+        has_other_stack && is_stopped && flow.arrivals.has_fin && !flow.arrivals.has_reset
     }
 
     /// A dropped reader's stop waits only until the first repeat after a second and four round trips.

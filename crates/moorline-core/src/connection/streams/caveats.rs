@@ -3,13 +3,13 @@
 //! An application often answers a stop by giving up what the peer is still delivering. The peer could hold its stop back
 //! only by leaving our FIN unacknowledged, which is a loss to every stream. So it stops us at once, and we do the waiting.
 //! A caveat is a frame that raises no limit, directly ahead of the STOP_SENDING. An earlier release that takes the
-//! connection over ignores it (RFC 9000 4.1 and 4.6), and so heeds the stop and confirms nothing.
+//! connection over ignores it (RFC 9000 4.1), and so heeds the stop and confirms nothing.
 
 use super::receive::UNREAD_MS;
 use super::{Stream, Streams};
 use crate::snapshot::saved;
 use crate::wire::Frame;
-use crate::{Direction, Instant, SendError, StreamId};
+use crate::{Instant, SendError, StreamId};
 
 const CHECK_EVERY_MS: u32 = 250;
 
@@ -17,15 +17,12 @@ const CHECK_EVERY_MS: u32 = 250;
 pub(crate) enum Caveat {
     /// The reader was dropped, and the stream's other half is on its way. The stop is told once that has arrived.
     Early,
-    /// The reader is closing. The stream is never confirmed, and ends with the connection.
-    Closing,
 }
 
 impl Caveat {
     pub fn frame(self) -> Frame<'static> {
         match self {
             Self::Early => Frame::MaxData(0),
-            Self::Closing => Frame::MaxStreams { direction: Direction::Bidirectional, limit: 0 },
         }
     }
 
@@ -33,7 +30,6 @@ impl Caveat {
     pub fn of(frame: &Frame<'_>) -> Option<Self> {
         match frame {
             Frame::MaxData(0) => Some(Self::Early),
-            Frame::MaxStreams { direction: Direction::Bidirectional, limit: 0 } => Some(Self::Closing),
             _ => None,
         }
     }
@@ -62,7 +58,6 @@ impl Stream {
     fn holds_outcome(&self, caveat: Caveat) -> bool {
         match caveat {
             Caveat::Early => self.receive.is_reading() && !self.receive.unread().1,
-            Caveat::Closing => self.send.check_open() == Err(SendError::NotOpen),
         }
     }
 
@@ -77,10 +72,6 @@ impl Streams {
             self.update(id, |stream| stream.caveat = Some(Caveat::Early));
             self.early_stops.get_or_insert_default();
         }
-    }
-
-    pub fn on_closing_stop(&mut self, id: StreamId) {
-        self.update(id, |stream| _ = stream.caveat.get_or_insert(Caveat::Closing));
     }
 
     /// `near` is a time of the last few days.
@@ -110,4 +101,4 @@ impl Streams {
     }
 }
 
-saved!(enum Caveat { 0 => Early, 1 => Closing });
+saved!(enum Caveat { 0 => Early });

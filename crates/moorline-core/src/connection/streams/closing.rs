@@ -89,8 +89,8 @@ impl Streams {
         self.update(id, stop).unwrap_or(false)
     }
 
-    pub fn stop_for_close(&mut self, id: StreamId) {
-        self.update(id, |stream| stream.receive.stop_for_close());
+    pub fn has_sent_all(&self, id: StreamId) -> bool {
+        self.get(id).is_some_and(|stream| stream.send.sent() == stream.send.written())
     }
 
     /// The peer discards this stream's data, and holds its stop back. If this end waits too, both would wait in vain.

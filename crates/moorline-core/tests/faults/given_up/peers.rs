@@ -71,6 +71,7 @@ fn close_slowly(world: &mut World, client: &App) {
 }
 
 #[test]
+#[should_panic(expected = "the closing peer held the sender up")]
 fn bytes_for_a_closing_peer_leave_in_time_and_are_never_confirmed() {
     let (mut world, client, server) = World::connected(|config| config.transport.stream_window = 1 << 20);
     let stream = shared_stream(&mut world, &server);
@@ -107,4 +108,48 @@ fn another_stacks_stop_has_no_caveat_whatever_comes_ahead_of_it() {
         world[raw].send(&[ahead, Frame::StopSending { stream, code: 5 }]);
         world.expect(RTT, |_| server.send_end(stream) == Some(Err(SendError::Stopped(5))));
     }
+}
+
+/// An earlier release may have taken the sender's connection over, and knows no warning.
+#[test]
+fn a_close_that_waits_only_for_acks_acknowledges_nothing_that_it_discards() {
+    for fin in [false, true] {
+        let (mut world, client, server) = connected(false);
+        close_slowly(&mut world, &client);
+        let stream = world.open(&server);
+        world.write(&server, stream, pattern(500), fin);
+        world.run_for(SECOND);
+        assert_eq!(world.stats(&server).held_bytes, 500);
+    }
+}
+
+#[test]
+fn a_close_delivers_to_a_peer_that_awaits_an_early_answers_outcome_before_it_reads_the_next_stream() {
+    let (mut world, client, server) = connected(false);
+    let streams = [(); 2].map(|()| shared_stream(&mut world, &client));
+    server.log().paused = true;
+    streams.iter().for_each(|&stream| post_rest(&client, stream, 100_000));
+    client.connection.close(0, "").unwrap();
+    world.run_for(5 * RTT);
+    world.write(&server, streams[0], pattern(10), true);
+    world.run_for(5 * RTT);
+    world.resume(&server, streams[0]);
+    world.expect(3 * SECOND, |_| server.send_end(streams[0]).is_some());
+    world.resume(&server, streams[1]);
+    world.expect(SECOND, |_| client.error() == closed(true));
+}
+
+#[test]
+fn another_stacks_fin_that_crosses_a_whole_answer_and_a_dropped_reader_is_not_taken_for_lost() {
+    let (mut world, client, server) = connected(true);
+    let stream = shared_stream(&mut world, &server);
+    world.upload(&server, 1_000_000);
+    world.run_for(3 * RTT);
+    world.wire.clear();
+    post_rest(&server, stream, 100);
+    world.expect(RTT, |world| world.frames().any(is_fin));
+    post_rest(&client, stream, 10);
+    world.turn(&client, move |turn| turn.drop_reader(stream));
+    world.quieten();
+    assert_eq!((server.send_end(stream), world.stats(&server).packets_lost), (Some(Err(SendError::Stopped(0))), 0));
 }

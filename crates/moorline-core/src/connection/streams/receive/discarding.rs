@@ -28,7 +28,7 @@ pub(in crate::connection::streams) enum Stop {
     Needless,
     /// It waits no longer, and has [`Caveat::Early`].
     Early,
-    /// It goes only ahead of ACKs, with [`Caveat::Closing`].
+    /// It goes only ahead of ACKs. No release sets this.
     Closing,
 }
 
@@ -40,7 +40,6 @@ impl Stop {
     pub(super) fn caveat(self) -> Option<Caveat> {
         match self {
             Self::Early => Some(Caveat::Early),
-            Self::Closing => Some(Caveat::Closing),
             _ => None,
         }
     }
@@ -103,11 +102,6 @@ impl ReceiveHalf {
         if self.stop != Stop::Early {
             self.stop = Stop::Urgent;
         }
-    }
-
-    /// In a close, lets the ACK that completes the stream go to a peer that heeds warnings.
-    pub fn stop_for_close(&mut self) {
-        (self.stop, self.owes_stop) = (Stop::Closing, false);
     }
 
     /// Whether new data is thrown away.
