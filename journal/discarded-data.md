@@ -50,12 +50,24 @@ of 0.18 s took 2.2 s. ddf82da ignores the notice, so its `close` can confirm an 
 Where our half has all been sent, ACKs stop short of another stack's refused FIN, since the stop is only two round trips off. Without that, a server that answered
 small requests and dropped their readers cut a quinn phone's upload to a fiftieth (cuts-7, found by a model that tested this design).
 
-**Still open**, from the same model. The async handles return credit in batches, so a reader of 2 KB a second counts as paused (cuts-9). And ddf82da skips the warnings in a
-record. If it takes a connection back while a warning is lost, its first ACK confirms what was discarded (cuts-8). The cure would be to leave those packets out of a
-version 1 record, which was not tried.
+**Still open**, from the same model. The async handles return credit in batches, so a reader of 2 KB a second counts as paused (cuts-9).
 
 A stop that has gone ahead of a FIN's ACK stays a stop. At first a later `finish` turned it back into a notice, and seed 7844 had a false confirmation.
 Three seeds in seven play one end or both as another stack, so that the simulator still reaches the last column.
 
 The stop's state, the warnings, the caveat and the parameter are appended to a connection's record, where an earlier release skips them. Without that, one seed in
 20,000 had a successor acknowledge what its predecessor had refused.
+
+## A take-over back to ddf82da
+
+It skips the warnings in a record. If it takes a connection back while a dropped reader's stop is lost, it confirms what was discarded (cuts-8, open). We tried three
+cures on real processes, one run each.
+
+| What the record says | The phone's `delivered` |
+|---|---|
+| The discarded packets never came | `Ok`. The phone repeats its FIN, and ddf82da sends no stop once it knows a stream's size. |
+| Nor is the stream's size known | `Ok`. The repeat brings the size before the stop gets through. |
+| Also that the stream was evicted, so that a FIN ends the connection | An error, and the connection is lost |
+
+That is ddf82da's own fault with any lost stop ([K2](bug-K2-close-crosses-stop.md)), and it returns with that release. The third cure was not kept: a take-over back must
+keep every connection, and each FIN that was crossing a stop would cost one.
