@@ -2,6 +2,7 @@
 //! is never made to give up what is still on its way in the other direction.
 
 mod peers;
+mod withheld_fins;
 
 use crate::harness::*;
 use moorline_core::{Dial, Handler, SendError, Turn};
