@@ -32,3 +32,25 @@ async fn a_finished_stream_arrives_before_its_dropped_reader_stops_the_peer() {
         assert_eq!(read, 200_000);
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "the stop was told to a reader that was reading")]
+async fn a_reader_of_two_kilobytes_a_second_hears_of_no_stop_while_the_upload_comes() {
+    let ends = Ends::new();
+    let (client, server) = ends.connect().await;
+    let (mut send, recv) = client.open_bi().await.unwrap();
+    send.post(Bytes::from(pattern(200_000))).and(send.finish()).unwrap();
+    drop(recv);
+    let (mut answer, mut request) = patiently(server.accept_bi()).await.unwrap();
+    answer.send_last(&b"accepted"[..]).await.unwrap();
+    let reads = async {
+        for _ in 0..120 {
+            patiently(request.read(&mut [0; 500])).await.unwrap();
+            tokio::time::sleep(std::time::Duration::from_millis(250)).await;
+        }
+    };
+    tokio::select! {
+        () = reads => {}
+        outcome = answer.delivered() => assert_ne!(outcome, Err(SendError::Stopped(0)), "the stop was told to a reader that was reading"),
+    }
+}
