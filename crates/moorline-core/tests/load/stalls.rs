@@ -55,8 +55,8 @@ fn longest_wait(per_second: f64, period: Micros) -> Micros {
 
 #[test]
 fn a_heavy_phone_whose_port_changes_every_second_keeps_moving() {
-    // The others make 3.2 and 4 times the worker's capacity.
-    for (per_second, period) in [(20.0, 700 * MS), (25.0, SECOND)] {
+    // The others make 3.2, 4 and 4.8 times the worker's capacity.
+    for (per_second, period) in [(20.0, 700 * MS), (25.0, SECOND), (30.0, SECOND)] {
         let wait = longest_wait(per_second, period);
         assert!(wait <= WAIT_MAX, "{wait} µs at {per_second} a second");
     }

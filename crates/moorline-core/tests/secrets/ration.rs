@@ -170,7 +170,6 @@ fn handshake_keys_seal_only_so_many_packets() {
 }
 
 #[test]
-#[should_panic(expected = "it did not happen")]
 fn answers_for_neighbours_that_are_gone_hold_up_no_other_handshake() {
     let mut world = World::pair(|_| {});
     world[SERVER].steer_to = Some(0);

@@ -194,6 +194,10 @@ impl Datapath for StepIo<'_> {
         Ok(transmits.len())
     }
 
+    fn knows_next_hop(&mut self, route: Route) -> bool {
+        !self.dead_neighbours.contains(&route.remote.ip())
+    }
+
     fn stats(&self, id: SocketId) -> SocketStats {
         self.sockets.open.iter().find(|socket| socket.id == id).map(|socket| socket.stats).unwrap_or_default()
     }
