@@ -7,11 +7,10 @@ correct loop over `read` or `write` too, which may keep its place in the listene
 
 **Fix.** The two are told apart before they reach the trait. tokio's seven cancel-safe calls are now also the streams' own methods, which Rust
 prefers, so a program that calls them is unchanged and marks nothing. Whatever still comes through the traits marks its half once bytes
-move. A `save` on that half clears the mark, since its borrow shows that no call has the half. A `save` on the other half or the connection
-may be another task's, so it counts only in the same poll, and not once the call has had to wait. A FIN clears it too.
+move. A `save` on that half clears the mark, since its borrow shows that no call has the half. A FIN clears it too.
 
-A marked sending half is reset and a marked receiving half is stopped, by the successor, with a warning. The connection stays. Version 1 has no mark, so there the
-record says that the reader has failed, and the predecessor resets the sending half in its pause. That covers `send_all` too.
+The successor resets a marked sending half, and a marked reader gets an error and stops its peer, with a warning. The connection stays. Version 1 has no mark, so there the
+predecessor does both in its pause. That covers `send_all` too. The first form of this [lost bytes itself](bug-cuts-1-3-5-unsaved-readers.md).
 
 | Option | Why not |
 |---|---|
@@ -29,4 +28,4 @@ as with the rest of a chunk from `recv`. A predecessor of ddf82da keeps no marks
 
 **Cost.** With `carry_over`, two locks for each call through the traits; not measured. A stream that used an adapter and has not saved since fails even if
 nothing was under way. So does one whose cancel-safe calls go through a generic reader or writer with no `save`. With version 1, a take-over that fails
-after the pause has still cost those sending halves.
+after the pause has still cost those halves.

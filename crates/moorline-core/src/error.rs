@@ -207,6 +207,10 @@ pub enum ReadError {
     /// The connection ended first.
     #[error("the connection has ended: {0}")]
     Connection(ConnectionError),
+    /// A take-over came while something had read bytes that the application had not saved, and those are gone. It is
+    /// given once, and the bytes that had not been read follow it.
+    #[error("a take-over lost the reader's place, since bytes had been read and not saved")]
+    PlaceLost,
 }
 
 /// Why an unreliable datagram was not taken.

@@ -8,6 +8,9 @@ use std::sync::{Arc, Mutex, OnceLock, Weak};
 /// What the library passes on beside the application's own bytes, because no worker has it.
 #[cfg_attr(not(target_os = "linux"), allow(dead_code, reason = "take-over needs Linux"))]
 pub(crate) trait Annex: Send + Sync {
+    /// Whether a reader would lose its place in a stream whose sender can no longer be told of that.
+    fn would_lose_confirmed_bytes(&self) -> bool;
+
     /// Sends what it can before the freeze, as attachments.
     fn copy_ahead(&self, send: &mut dyn FnMut(&[u8]) -> io::Result<()>) -> io::Result<()>;
 

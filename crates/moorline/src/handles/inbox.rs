@@ -41,6 +41,8 @@ struct Rare {
     restored: VecDeque<Bytes>,
     later: VecDeque<BytesMut>,
     error: Option<ReadError>,
+    /// The reader has yet to be told that bytes before these are missing.
+    is_place_lost: bool,
     /// Keeps unread bytes within the memory budget after the connection, which counted them, has ended.
     charge: Option<Charge>,
 }
@@ -88,6 +90,20 @@ impl Inbox {
         let state = lock(&self.0);
         let unread = Vec::from_iter(state.chunks()).concat();
         Contents { unread, owed: state.owed, prepaid: state.prepaid, end: state.end() }
+    }
+
+    /// The next read gives [`ReadError::PlaceLost`].
+    pub fn lose_place(&self) {
+        lock(&self.0).rare.get_or_insert_default().is_place_lost = true;
+    }
+
+    pub fn is_place_lost(&self) -> bool {
+        lock(&self.0).rare.as_ref().is_some_and(|rare| rare.is_place_lost)
+    }
+
+    /// Whether no more is to come.
+    pub fn has_ended(&self) -> bool {
+        lock(&self.0).has_ended
     }
 
     /// How the stream ended, if its reader has come to that.
@@ -143,6 +159,9 @@ impl Inbox {
         read: impl FnOnce(&mut BytesMut) -> T,
     ) -> Poll<Result<Option<Taken<T>>, ReadError>> {
         let state = &mut *lock(&self.0);
+        if state.rare.as_mut().is_some_and(|rare| take(&mut rare.is_place_lost)) {
+            return Poll::Ready(Err(ReadError::PlaceLost));
+        }
         if state.first.is_empty() {
             return state.poll_end(waker).map_ok(|()| None);
         }

@@ -33,7 +33,7 @@ pub enum RecvToEndError {
 /// readable, while a reset discards them. Through tokio's `AsyncRead`, the `io::Error` holds a [`ReadError`].
 pub struct RecvStream {
     id: StreamId,
-    inbox: Arc<Inbox>,
+    pub(super) inbox: Arc<Inbox>,
     released: bool,
     streak: Streak,
     pub(super) hold: Arc<Hold>,
@@ -128,6 +128,7 @@ impl RecvStream {
                 self.hold.carried().inspect(|carried| carried.on_changed(&self.hold.connection));
                 Ok(Some(value))
             }
+            Err(ReadError::PlaceLost) => Err(ReadError::PlaceLost),
             end => {
                 self.release(None);
                 end.map(|_| None)

@@ -1,14 +1,11 @@
 //! The streams as tokio's readers and writers.
 
-use super::shared::Hold;
-use super::take_over::Half;
 use super::{RecvStream, SendStream};
-use crate::{ReadError, SendError, StreamId};
+use crate::{ReadError, SendError};
 use bytes::{Buf, BufMut, BytesMut};
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::task::{Context, Poll};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
@@ -16,7 +13,10 @@ impl AsyncRead for RecvStream {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
         let this = self.get_mut();
         let outcome = this.poll_copy(context, buffer.remaining(), |bytes| buffer.put_slice(bytes));
-        note(&this.hold, this.id(), Half::Receiving, outcome).map_ok(drop)
+        if let (Some(carried), Poll::Ready(Ok(1..))) = (this.hold.carried(), &outcome) {
+            carried.on_read_unseen(&this.hold, this.id(), &this.inbox);
+        }
+        outcome.map_ok(drop)
     }
 }
 
@@ -84,21 +84,20 @@ impl SendStream {
         }
         poll_fn(|context| self.poll_send_buf(context, data)).await.map_err(send_error)
     }
-}
 
-/// The caller may be a loop that the application cannot see into, which a take-over must know.
-fn note(hold: &Arc<Hold>, stream: StreamId, half: Half, outcome: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
-    if let (Some(carried), Poll::Ready(Ok(1..)) | Poll::Pending) = (hold.carried(), &outcome) {
-        carried.on_polled(hold, stream, half, outcome.is_ready());
+    fn after_trait_call(&self, outcome: Poll<Result<usize, SendError>>) -> Poll<io::Result<usize>> {
+        if let (Some(carried), Poll::Ready(Ok(1..))) = (self.hold.carried(), &outcome) {
+            carried.on_sent_unseen(&self.hold, self.id());
+        }
+        outcome.map_err(send_error)
     }
-    outcome
 }
 
 impl AsyncWrite for SendStream {
     fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, data: &[u8]) -> Poll<io::Result<usize>> {
         let this = self.get_mut();
-        let outcome = this.poll_send(context, data).map_err(send_error);
-        note(&this.hold, this.id(), Half::Sending, outcome)
+        let outcome = this.poll_send(context, data);
+        this.after_trait_call(outcome)
     }
 
     fn poll_write_vectored(
@@ -107,8 +106,8 @@ impl AsyncWrite for SendStream {
         pieces: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let this = self.get_mut();
-        let outcome = this.poll_send_vectored(context, pieces).map_err(send_error);
-        note(&this.hold, this.id(), Half::Sending, outcome)
+        let outcome = this.poll_send_vectored(context, pieces);
+        this.after_trait_call(outcome)
     }
 
     fn is_write_vectored(&self) -> bool {

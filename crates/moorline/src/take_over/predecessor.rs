@@ -31,6 +31,8 @@ const ROUNDS_MIN: usize = 5;
 const ROUNDS_MAX: usize = 20;
 /// How long new handshakes wait for those that cannot pass to finish. It covers a mobile path's round trip.
 const HOLD_MAX: Micros = 250_000;
+/// How long a take-over waits for such readers to save or finish. A peer must not be able to hold a deploy up for good.
+const READERS_WAIT_MAX: Duration = Duration::from_secs(5);
 /// So few changes are not worth another round.
 const FEW_CHANGES: usize = 64;
 /// Operations that queue others for ever are cut short. Their connections are closed.
@@ -142,12 +144,16 @@ impl Predecessor {
     fn copy_ahead(&self, attempt: &Attempt<'_>) -> io::Result<()> {
         let (line, terms) = (attempt.line, attempt.terms.clone());
         self.workers.tell_all(move |worker, _| worker.begin_copying(terms));
-        while self.workers.ask_all(patiently(), |worker, _| worker.is_replaying())?.contains(&true) {
+        let (began, annex) = (Instant::now(), self.succession.annex());
+        let awaits_readers =
+            || began.elapsed() < READERS_WAIT_MAX && annex.as_ref().is_some_and(|it| it.would_lose_confirmed_bytes());
+        while self.workers.ask_all(patiently(), |worker, _| worker.is_replaying())?.contains(&true) || awaits_readers()
+        {
             thread::sleep(Duration::from_millis(20));
             // It keeps the successor waiting.
             self.send_round(line, UNHURRIED)?;
         }
-        if let Some(annex) = self.succession.annex().filter(|_| attempt.terms.version > 1) {
+        if let Some(annex) = annex.filter(|_| attempt.terms.version > 1) {
             annex.copy_ahead(&mut |attachment| line.send(messages::ATTACHMENT, &[attachment], &[], patiently()))?;
         }
         let mut before = usize::MAX;

@@ -4,6 +4,7 @@ use super::loopback::{patiently, pattern, poll_once};
 use super::take_over_handles::Scene;
 use crate::*;
 use std::pin::pin;
+use std::task::Poll;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, BufWriter};
 use tokio_stream::StreamExt;
 use tokio_util::codec::{FramedRead, LinesCodec};
@@ -30,7 +31,8 @@ async fn fails_at_both_ends(read: impl AsyncFnOnce(&mut RecvStream)) {
     let (_send, mut recv) = scene.deploy().accept_bi().await.unwrap();
     _ = upload.send(b" a message\n").await;
     assert_eq!(patiently(upload.delivered()).await, Err(SendError::Stopped(code())));
-    assert_eq!(patiently(recv.recv()).await, Err(ReadError::Reset(code())));
+    assert_eq!(patiently(recv.recv()).await, Err(ReadError::PlaceLost));
+    assert_eq!(patiently(recv.recv_to_end(99)).await, Err(ReadError::Reset(code()).into()));
 }
 
 #[tokio::test]
@@ -57,7 +59,7 @@ async fn is_reset(write: impl AsyncFnOnce(&mut SendStream, &[u8]), meanwhile: im
     meanwhile(&connection, &recv);
 
     let (mut send, _recv) = scene.deploy().accept_bi().await.unwrap();
-    assert_eq!(poll_once(&mut pin!(send.send(b"again"))), std::task::Poll::Ready(Err(SendError::Reset(code()))));
+    assert_eq!(poll_once(&mut pin!(send.send(b"again"))), Poll::Ready(Err(SendError::Reset(code()))));
     assert_eq!(patiently(answer.received_reset()).await, Ok(Some(code())));
 }
 
@@ -84,24 +86,59 @@ async fn another_tasks_save_does_not_answer_for_a_call_that_is_under_way() {
 }
 
 #[tokio::test]
-async fn nor_does_a_save_in_the_same_poll_once_the_call_has_had_to_wait() {
+async fn nor_does_a_save_in_the_same_poll() {
     let (mut scene, connection) = Scene::new().await;
     let [_phone, (send, mut recv)] = stream(&scene, &connection, b"half").await;
-    let mut message = [0; 15];
-    let mut both = pin!(
-        connection
-            .pausable(async { tokio::join!(biased; recv.read_exact(&mut message), async { send.save("other") }) })
-    );
+    let (mut narrow, _other_end) = tokio::io::duplex(1);
+    let both = async { tokio::join!(biased; tokio::io::copy(&mut recv, &mut narrow), async { send.save("other") }) };
+    let mut both = pin!(connection.pausable(both));
     assert!(poll_once(&mut both).is_pending());
     let (_send, mut recv) = scene.deploy().accept_bi().await.unwrap();
-    assert_eq!(recv.try_recv(), std::task::Poll::Ready(Err(ReadError::Reset(code()))));
+    assert_eq!(recv.try_recv(), Poll::Ready(Err(ReadError::PlaceLost)));
+}
+
+/// A confirmed upload of which `read_exact` has taken the start, and the server's halves.
+async fn confirmed(scene: &Scene, connection: &Connection) -> (RecvStream, SendStream, RecvStream) {
+    let [(mut upload, answer), (send, mut recv)] = stream(scene, connection, b"abcd").await;
+    upload.finish().unwrap();
+    patiently(upload.delivered()).await.unwrap();
+    recv.read_exact(&mut [0; 2]).await.unwrap();
+    (answer, send, recv)
+}
+
+#[tokio::test]
+async fn a_take_over_waits_for_the_reader_of_a_confirmed_stream_to_save() {
+    let (mut scene, connection) = Scene::new().await;
+    let (_answer, _send, recv) = confirmed(&scene, &connection).await;
+    let saver = std::thread::spawn(move || {
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        recv.save("two");
+        recv
+    });
+    let (_send, mut recv) = scene.deploy().accept_bi().await.unwrap();
+    assert_eq!((patiently(recv.recv_to_end(9)).await, recv.saved()), (Ok(b"cd".into()), "two".into()));
+    saver.join().unwrap();
+}
+
+#[tokio::test]
+async fn confirmed_bytes_stay_readable_behind_a_lost_place() {
+    let (mut scene, connection) = Scene::new().await;
+    let _kept = confirmed(&scene, &connection).await;
+    let (_answer, _send, dropped) = confirmed(&scene, &connection).await;
+    drop(dropped);
+    patiently(scene.phone.close(0, "")).await.unwrap();
+
+    let connection = scene.deploy();
+    let [mut kept, mut dropped] = [(); 2].map(|()| connection.try_accept_bi().unwrap().unwrap().1);
+    assert_eq!([kept.try_recv(), dropped.try_recv()], [(); 2].map(|()| Poll::Ready(Err(ReadError::PlaceLost))));
+    assert_eq!(patiently(kept.recv_to_end(9)).await.unwrap(), b"cd");
 }
 
 /// Has `step` read two bytes and send two, after which the stream must go on in both directions.
-async fn goes_on(step: impl AsyncFnOnce(&Connection, &mut SendStream, &mut RecvStream)) {
+async fn goes_on(step: impl AsyncFnOnce(&mut SendStream, &mut RecvStream)) {
     let (mut scene, connection) = Scene::new().await;
     let [(mut upload, mut answer), (mut send, mut recv)] = stream(&scene, &connection, b"abcd").await;
-    patiently(connection.pausable(step(&connection, &mut send, &mut recv))).await;
+    patiently(connection.pausable(step(&mut send, &mut recv))).await;
 
     let (mut send, mut recv) = scene.deploy().accept_bi().await.unwrap();
     upload.finish().unwrap();
@@ -117,21 +154,14 @@ async fn exchange(send: &mut SendStream, recv: &mut RecvStream) {
 
 #[tokio::test]
 async fn a_stream_that_was_saved_after_an_adapters_call_goes_on() {
-    goes_on(async |_, send, recv| {
+    goes_on(async |send, recv| {
         exchange(send, recv).await;
         tokio::task::yield_now().await;
         send.save("");
         recv.save("");
     })
     .await;
-    goes_on(async |connection, send, recv| {
-        recv.read_exact(&mut [0; 2]).await.unwrap();
-        send.save("");
-        send.write_all(b"xy").await.unwrap();
-        connection.save("");
-    })
-    .await;
-    goes_on(async |_, send, recv| {
+    goes_on(async |send, recv| {
         exchange(send, recv).await;
         send.shutdown().await.unwrap();
         recv.save("");
@@ -142,12 +172,12 @@ async fn a_stream_that_was_saved_after_an_adapters_call_goes_on() {
 /// Its task may have no state, or keep it in the listener's bytes.
 #[tokio::test]
 async fn cancel_safe_calls_need_no_save() {
-    goes_on(async |_, send, recv| {
+    goes_on(async |send, recv| {
         assert_eq!((recv.read(&mut [0]).await.unwrap(), recv.read_u8().await.unwrap()), (1, b'b'));
         assert_eq!((send.write(b"x").await.unwrap(), send.write_buf(&mut &b"y"[..]).await.unwrap()), (1, 1));
     })
     .await;
-    goes_on(async |_, send, recv| {
+    goes_on(async |send, recv| {
         assert_eq!((recv.read_buf(&mut &mut [0][..]).await.unwrap(), recv.read_i8().await.unwrap()), (1, b'b' as i8));
         assert_eq!(send.write_vectored(&[b"x", b"y"].map(|it| std::io::IoSlice::new(it))).await.unwrap(), 2);
     })
@@ -155,10 +185,10 @@ async fn cancel_safe_calls_need_no_save() {
 }
 
 #[tokio::test]
-async fn the_predecessor_resets_such_a_stream_for_a_successor_of_version_1() {
+async fn the_predecessor_fails_such_a_stream_for_a_successor_of_version_1() {
     let (scene, connection) = Scene::new().await;
-    let [(_upload, mut answer), (mut send, _recv)] = stream(&scene, &connection, b"?").await;
-    send.write_all(b"unsaved").await.unwrap();
+    let [(mut upload, mut answer), (mut send, mut recv)] = stream(&scene, &connection, b"abcd").await;
+    exchange(&mut send, &mut recv).await;
 
     let line = moorline_io::Line::dial(scene.listeners[0].local_addr()).unwrap().unwrap();
     let later = std::time::Instant::now() + std::time::Duration::from_secs(60);
@@ -173,5 +203,8 @@ async fn the_predecessor_resets_such_a_stream_for_a_successor_of_version_1() {
         }
     }
     drop(line);
+    assert_eq!(patiently(upload.delivered()).await, Err(SendError::Stopped(code())));
+    assert_eq!(patiently(recv.recv()).await, Ok(Some("cd".into())));
+    assert_eq!(patiently(recv.recv()).await, Err(ReadError::Reset(code())));
     assert_eq!(patiently(answer.received_reset()).await, Ok(Some(code())));
 }

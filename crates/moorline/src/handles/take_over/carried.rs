@@ -3,7 +3,6 @@
 use super::Gate;
 use super::gathered::Gathered;
 use super::record::{self, News, StreamRecord};
-use super::unsaved::{Half, Unsaved};
 use crate::handles::inbox::{Contents, Inbox};
 use crate::handles::shared::{Halves, Hold, Shared};
 use crate::sync::lock;
@@ -39,16 +38,14 @@ struct Notes {
     restored: Vec<Halves>,
     /// For the streams that a predecessor had finished, until they have an outcome. A `Delivered` may outlive their notes.
     endings: BTreeMap<StreamId, Ending>,
-    unsaved: Unsaved,
     /// The gate lists it.
     is_doubtful: bool,
 }
 
-impl Notes {
-    /// Whether a new task could not know how much the stream has taken.
-    fn is_cut(&self, stream: StreamId, note: &Note) -> bool {
-        note.is_amid_send_all || self.unsaved.has(stream, Half::Sending)
-    }
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Half {
+    Sending,
+    Receiving,
 }
 
 #[derive(Default)]
@@ -71,6 +68,11 @@ struct Note {
     /// What a `recv_to_end` has read so far.
     gathered: Weak<Mutex<Gathered>>,
     is_amid_send_all: bool,
+    /// Whatever drives `AsyncWrite` may keep its progress to itself, as `write_all` and `copy` do. So bytes that go that way
+    /// leave the half unsaved until its own `save`, whose borrow shows that no such call has it.
+    is_sender_unsaved: bool,
+    /// The same for `AsyncRead`.
+    unsaved_reader: Option<Weak<Inbox>>,
 }
 
 impl Note {
@@ -92,6 +94,11 @@ impl Note {
         // Their credit was returned, or is owed.
         contents.prepaid += rest.len() as u32;
         (contents, attached.to_vec())
+    }
+
+    /// Whether a new task could not know how much the stream has taken.
+    fn is_cut(&self) -> bool {
+        self.is_amid_send_all || self.is_sender_unsaved
     }
 
     /// A stream that has ended still counts, since its task may not have acted on what it has read.
@@ -123,21 +130,19 @@ impl Carried {
 
     /// A restored member that nobody has claimed goes too.
     pub fn on_sender_dropped(&self, stream: StreamId) {
-        lock(&self.notes).unsaved.clear(stream, Half::Sending);
         drop(self.update(stream, |note| {
-            note.holds_sender = false;
+            (note.holds_sender, note.is_sender_unsaved) = (false, false);
             note.member.take()
         }));
     }
 
     /// Nothing can be repeated or left out after the FIN.
     pub fn on_finished(&self, connection: &ConnectionRef, stream: StreamId) {
-        lock(&self.notes).unsaved.clear(stream, Half::Sending);
+        self.update(stream, |note| note.is_sender_unsaved = false);
         self.on_changed(connection);
     }
 
     pub fn on_receiver_dropped(&self, stream: StreamId) {
-        lock(&self.notes).unsaved.clear(stream, Half::Receiving);
         self.update(stream, |note| note.holds_receiver = false);
     }
 
@@ -181,13 +186,16 @@ impl Carried {
         self.on_doubt(hold);
     }
 
-    /// A call through `AsyncRead` or `AsyncWrite` has moved bytes, or else must wait.
     #[cfg(feature = "tokio")]
-    pub fn on_polled(&self, hold: &Arc<Hold>, stream: StreamId, half: Half, has_moved: bool) {
-        lock(&self.notes).unsaved.on_polled(stream, half, has_moved);
-        if has_moved {
-            self.on_doubt(hold);
-        }
+    pub fn on_sent_unseen(&self, hold: &Arc<Hold>, stream: StreamId) {
+        self.update(stream, |note| note.is_sender_unsaved = true);
+        self.on_doubt(hold);
+    }
+
+    #[cfg(feature = "tokio")]
+    pub fn on_read_unseen(&self, hold: &Arc<Hold>, stream: StreamId, inbox: &Arc<Inbox>) {
+        self.update(stream, |note| note.unsaved_reader = Some(Arc::downgrade(inbox)));
+        self.on_doubt(hold);
     }
 
     fn on_doubt(&self, hold: &Arc<Hold>) {
@@ -197,13 +205,26 @@ impl Carried {
         self.on_changed(&hold.connection);
     }
 
-    pub(super) fn reset_cut_streams(&self, hold: &Hold) {
+    pub(super) fn would_lose_confirmed_bytes(&self) -> bool {
         let notes = lock(&self.notes);
-        let cut = Vec::from_iter(notes.streams.iter().filter(|&(&id, note)| notes.is_cut(id, note)).map(|it| *it.0));
+        let mut unsaved = notes.streams.values().filter_map(|note| note.unsaved_reader.as_ref());
+        unsaved.any(|inbox| inbox.upgrade().is_none_or(|inbox| inbox.has_ended()))
+    }
+
+    pub(super) fn fail_cut_halves(&self, hold: &Hold) {
+        let (notes, code) = (lock(&self.notes), hold.established().dropped_code);
+        let reader = |note: &Note| note.unsaved_reader.as_ref().and_then(Weak::upgrade).filter(|it| !it.has_ended());
+        let streams = Vec::from_iter(notes.streams.iter().map(|(&id, note)| (id, note.is_cut(), reader(note))));
         drop(notes);
-        for stream in cut {
+        for (stream, is_cut, reader) in streams.into_iter().filter(|it| it.1 || it.2.is_some()) {
             warn_of_cut(stream);
-            _ = hold.connection.reset(stream, hold.established().dropped_code);
+            if is_cut {
+                _ = hold.connection.reset(stream, code);
+            }
+            if let Some(inbox) = reader {
+                inbox.cut_off(ReadError::Reset(code));
+                _ = hold.connection.stop(stream, code);
+            }
         }
     }
 
@@ -233,11 +254,12 @@ impl Carried {
     }
 
     pub(super) fn set_saved(&self, through: Option<(StreamId, Half)>, bytes: Bytes) {
-        lock(&self.notes).unsaved.on_saved(through);
-        match through {
-            Some((stream, _)) => _ = self.update(stream, |note| note.saved = bytes),
-            None => lock(&self.notes).saved = bytes,
-        }
+        let Some((stream, half)) = through else { return lock(&self.notes).saved = bytes };
+        self.update(stream, |note| {
+            note.saved = bytes;
+            note.is_sender_unsaved &= half != Half::Sending;
+            note.unsaved_reader.take_if(|_| half == Half::Receiving || !note.holds_receiver);
+        });
     }
 
     fn update<T>(&self, stream: StreamId, change: impl FnOnce(&mut Note) -> T) -> Option<T> {
@@ -264,16 +286,16 @@ impl Carried {
         let version = self.gate.succession.version();
         record::put_head(out, version, &notes.saved, &News { silent_since, path_changes, datagrams, outcomes });
         for (&id, note @ &Note { is_sending, is_reading, group, .. }) in &notes.streams {
-            let (saved, is_cut) = (note.saved.clone(), notes.is_cut(id, note));
-            let is_read_cut = notes.unsaved.has(id, Half::Receiving);
-            // Every version takes this for a reader that has failed.
-            let (inbox, attached) = if is_read_cut {
+            let (saved, is_cut, live) = (note.saved.clone(), note.is_cut(), inboxes.get(&id));
+            let is_read_cut =
+                note.unsaved_reader.is_some() || live.or(note.inbox.as_ref()).is_some_and(|it| it.is_place_lost());
+            // Version 1 cannot put an error ahead of bytes, so there the reader has failed for good.
+            let (is_reading, (inbox, attached)) = if is_read_cut && version == 1 {
                 let code = shared.established.get().map_or(0, |it| it.dropped_code);
-                (Contents { end: Some(Err(ReadError::Reset(code))), ..Contents::default() }, Vec::new())
+                (false, (Contents { end: Some(Err(ReadError::Reset(code))), ..Contents::default() }, Vec::new()))
             } else {
-                note.contents(inboxes.get(&id), version)
+                (is_reading, note.contents(live, version))
             };
-            let is_reading = is_reading && !is_read_cut;
             let send_end = note.send_end.as_deref().cloned();
             StreamRecord { id, is_reading, is_sending, group, saved, inbox, is_cut, send_end, attached, is_read_cut }
                 .put(out, version);
@@ -286,8 +308,9 @@ impl Carried {
             if stream.is_cut {
                 turn.reset(stream.id, turn.config().dropped_code);
             }
-            if stream.is_read_cut {
+            if stream.is_read_cut && stream.is_reading && stream.inbox.end.is_none() {
                 turn.stop(stream.id, turn.config().dropped_code);
+                stream.inbox.end = Some(Err(ReadError::Reset(turn.config().dropped_code)));
             }
             let mut writer = if stream.is_sending { turn.writer(stream.id) } else { Err(SendError::NotOpen) };
             // A closing connection gives its own error for every stream. A member's may still be finished by its group.
@@ -328,7 +351,7 @@ impl Carried {
         stream_window: u32,
         error: Option<&ConnectionError>,
         record: &[u8],
-        mut sending_half: impl FnMut(&StreamRecord) -> (Result<StreamWriter, SendError>, Option<Member>),
+        mut sending_half: impl FnMut(&mut StreamRecord) -> (Result<StreamWriter, SendError>, Option<Member>),
     ) -> Option<Inboxes> {
         let ((saved, news, streams), mut inboxes) = (record::read(record)?, Inboxes::new());
         let mut notes = Notes { saved, ..Notes::default() };
@@ -336,12 +359,23 @@ impl Carried {
         (state.silent_since, state.path_changes) = (news.silent_since, news.path_changes);
         state.datagrams.restore(news.datagrams, news.outcomes);
         drop(state);
-        for stream in streams {
+        for mut stream in streams {
             if stream.is_cut || stream.is_read_cut {
                 warn_of_cut(stream.id);
             }
-            let (writer, member) = sending_half(&stream);
-            let StreamRecord { id, is_reading, is_sending, group, saved, mut inbox, send_end, attached, .. } = stream;
+            let (writer, member) = sending_half(&mut stream);
+            let StreamRecord {
+                id,
+                is_reading,
+                is_sending,
+                group,
+                saved,
+                mut inbox,
+                send_end,
+                attached,
+                is_read_cut,
+                ..
+            } = stream;
             let writer = match (writer, &send_end) {
                 (_, Some(outcome)) => {
                     let (writer, end) = StreamWriter::detached(connection.clone(), id, outcome.is_err());
@@ -366,12 +400,17 @@ impl Carried {
             let read_end = inbox.end.clone().filter(|_| !is_reading).map(Box::new);
             let is_ours = id.initiator() == Side::Server;
             let send_end = send_end.map(Box::new);
-            let note =
+            let mut note =
                 Note { saved, is_sending, send_end, read_end, is_reading, group, member, ..Note::new(id, is_ours) };
-            notes.streams.insert(id, note);
             let attachment = |&number: &u32| lock(&self.gate.succession.attachments).get(number as usize).cloned();
             let head = attached.iter().map(attachment).collect::<Option<_>>()?;
             let inbox = Arc::new(Inbox::holding(head, inbox, stream_window));
+            if is_read_cut {
+                inbox.lose_place();
+                // A task that has been told may not have acted on that by the next take-over.
+                note.unsaved_reader = Some(Arc::downgrade(&inbox));
+            }
+            notes.streams.insert(id, note);
             inboxes.extend(is_reading.then(|| (id, inbox.clone())));
             let halves = Halves { id, writer: writer.map_err(Box::new), inbox: Some(inbox) };
             if is_ours {

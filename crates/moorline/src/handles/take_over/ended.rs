@@ -32,6 +32,10 @@ impl EndedConnections {
 }
 
 impl Annex for Gate {
+    fn would_lose_confirmed_bytes(&self) -> bool {
+        self.doubtful().iter().any(|hold| hold.carried().is_some_and(Carried::would_lose_confirmed_bytes))
+    }
+
     fn copy_ahead(&self, send: &mut dyn FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
         // An ended connection's record may refer to these.
         let first = self.gatherings.copy_ahead(send)?;

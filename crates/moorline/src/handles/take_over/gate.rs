@@ -2,7 +2,6 @@
 
 use super::ended::EndedConnections;
 use super::gathered::Gatherings;
-use super::unsaved::TaskPoll;
 use crate::handles::shared::Hold;
 use crate::succession::Succession;
 use crate::sync::lock;
@@ -24,7 +23,7 @@ pub(in crate::handles) struct Gate {
     waiting: Mutex<Vec<Waker>>,
     pub ended: EndedConnections,
     pub(super) gatherings: Gatherings,
-    /// The connections that have had a sending half at a place that its task could not tell.
+    /// The connections that have had a half of a stream at a place that its task could not tell.
     doubtful: Mutex<Vec<Weak<Hold>>>,
     pub succession: Arc<Succession>,
 }
@@ -48,9 +47,12 @@ impl Gate {
         }
         // A successor of version 1 cannot be asked to, so it is done here, although the take-over may still fail.
         if self.succession.version() == 1 && began.elapsed() < STEP_MAX {
-            let doubtful = Vec::from_iter(lock(&self.doubtful).iter().filter_map(Weak::upgrade));
-            doubtful.iter().for_each(|hold| hold.carried().into_iter().for_each(|it| it.reset_cut_streams(hold)));
+            self.doubtful().iter().for_each(|hold| hold.carried().into_iter().for_each(|it| it.fail_cut_halves(hold)));
         }
+    }
+
+    pub(super) fn doubtful(&self) -> Vec<Arc<Hold>> {
+        lock(&self.doubtful).iter().filter_map(Weak::upgrade).collect()
     }
 
     pub(super) fn add_doubtful(&self, hold: &Arc<Hold>) {
@@ -71,7 +73,6 @@ impl Gate {
                 return None;
             }
         }
-        TaskPoll::on_edge();
         Some(Inside(self))
     }
 }
@@ -87,7 +88,6 @@ pub(super) fn push_pruning<T>(all: &mut Vec<T>, item: T, is_held: impl FnMut(&T)
 
 impl Drop for Inside<'_> {
     fn drop(&mut self) {
-        TaskPoll::on_edge();
         self.0.state.fetch_sub(1, SeqCst);
     }
 }

@@ -9,13 +9,12 @@ mod ended;
 mod gate;
 mod gathered;
 mod record;
-mod unsaved;
 
 pub(super) use carried::Carried;
+use carried::Half;
 pub(super) use ended::restore as restore_ended;
 pub(super) use gate::Gate;
 pub use gate::Pausable;
-pub(super) use unsaved::Half;
 
 use super::shared::Hold;
 use super::{Connection, Listener, RecvStream, SendStream};
@@ -32,7 +31,7 @@ impl Listener {
     /// until running polls return, so never block in one.
     ///
     /// tokio's `write_all`, `read_exact`, `copy` and the like keep their progress to themselves. A half of a stream that has
-    /// moved bytes for one of them fails in the successor, unless [`SendStream::save`] or [`RecvStream::save`] came after.
+    /// moved bytes for one of them fails in the successor, unless that half's own `save` came after.
     pub fn pausable<F: Future>(&self, future: F) -> Pausable<F> {
         Pausable::new(self.gate.as_ref(), future)
     }

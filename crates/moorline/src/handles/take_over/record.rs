@@ -8,7 +8,7 @@
 //! core's forms: since when the peer is silent, the unread changes of path, the unread datagrams, and their unread outcomes.
 //! Each stream ends with *bytes* of notes too: whether the sending half must be reset (1), its outcome,
 //! as *bytes* the numbers (4 each) of the attachments that come before the unread bytes, and whose credit is paid, and
-//! whether the receiving half must be stopped (1, or nothing for no).
+//! whether the reader has lost its place (1, or nothing for no).
 //! A reader ignores what follows the notes that it knows.
 //!
 //! A listener's is `hnd1`, the application's *bytes*, and for each connection that has ended: the core's *bytes*, and
