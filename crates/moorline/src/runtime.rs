@@ -260,8 +260,8 @@ impl Delegation {
         if self.lateness > LATENESS_MAX {
             return Ok(self.give_back());
         }
-        // Readiness is by edge, so it is cleared before the sockets are read.
-        let has_event = self.poll_events(context)?;
+        // Readiness is by edge, so it is cleared only just before the sockets are read, which a round does first.
+        let has_event = self.driver.is_between_rounds() && self.poll_events(context)?;
         // tokio ends a yield with a wake-up of its own, even if the task has run since.
         if self.is_asleep && !has_event && since == Instant::default() {
             return Ok(Poll::Pending);
@@ -343,4 +343,37 @@ fn take_edge<T: AsRawFd>(source: &AsyncFd<T>, context: &mut Context<'_>) -> io::
     let Poll::Ready(mut ready) = source.poll_read_ready(context)? else { return Ok(false) };
     ready.clear_ready();
     Ok(true)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tests::support::{ANY_PORT, echo, server};
+
+    /// Lets the runtime see what has arrived, and polls once. Returns whether there is more to do.
+    async fn turn(delegation: &mut Delegation) -> bool {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+        delegation.lateness = 0;
+        poll_fn(|context| Poll::Ready(delegation.poll(context).unwrap().is_ready())).await
+    }
+
+    #[tokio::test]
+    async fn a_datagram_that_comes_while_a_round_yields_is_not_slept_on() {
+        let (server, mut drivers) = server().workers(1).serve_hosted(ANY_PORT, echo).unwrap();
+        let wake_up = Arc::new(WakeUp { task: Waker::noop().clone(), since: AtomicU64::new(0) });
+        let (mut delegation, socket) =
+            (Delegation::new(drivers.remove(0), wake_up), std::net::UdpSocket::bind(ANY_PORT));
+        let send = || socket.as_ref().unwrap().send_to(&[0x40; 30], server.local_addr()).unwrap();
+        while turn(&mut delegation).await {}
+        for round in 1..=5 {
+            send();
+            while delegation.driver.received() < 2 * round - 1 {
+                turn(&mut delegation).await;
+            }
+            assert!(!delegation.driver.is_between_rounds());
+            send();
+            while turn(&mut delegation).await {}
+            assert_eq!(delegation.driver.received(), 2 * round, "it sleeps with a datagram in its socket");
+        }
+    }
 }
