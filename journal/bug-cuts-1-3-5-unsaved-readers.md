@@ -20,6 +20,6 @@
 may always be one. Version 1 cannot put an error ahead of bytes, so a roll-back to ddf82da then loses that stream's unread bytes too.
 
 **Tests.** `a_take_over_waits_for_the_reader_of_a_confirmed_stream_to_save`, `confirmed_bytes_stay_readable_behind_a_lost_place`, `nor_does_a_save_in_the_same_poll` and
-`the_predecessor_fails_such_a_stream_for_a_successor_of_version_1`.
+`the_predecessor_fails_such_a_stream_for_a_successor_of_version_1`. `what_an_adapter_has_taken_of_a_confirmed_stream_passes` is expected to fail.
 
 **Cost.** A deploy can take 5 s longer, while the old process serves. A program that reads through the traits and saves only on the other half or the connection loses that stream.

@@ -16,6 +16,7 @@ const TICK: Micros = 5_000;
 const TICKS_TO_CALL: u8 = 2;
 /// Those who hold no place are not woken in any order, so they give the line a whole second.
 const TICKS_TO_GIVE_UP: u8 = 200;
+const _: () = assert!(TICKS_TO_GIVE_UP as Micros * TICK <= 1_000_000, "`poll_open_bi` documents a second");
 /// How many are called for each who has not come.
 const CALLED_FOR_EACH: usize = 8;
 

@@ -134,6 +134,16 @@ async fn confirmed_bytes_stay_readable_behind_a_lost_place() {
     assert_eq!(patiently(kept.recv_to_end(9)).await.unwrap(), b"cd");
 }
 
+/// Its sender can no longer be told, and nobody knows what the task has done with those bytes.
+#[tokio::test]
+#[should_panic(expected = "confirmed bytes did not pass")]
+async fn what_an_adapter_has_taken_of_a_confirmed_stream_passes() {
+    let (mut scene, connection) = Scene::new().await;
+    let _held = confirmed(&scene, &connection).await;
+    let (_send, mut recv) = scene.deploy().accept_bi().await.unwrap();
+    assert_eq!(patiently(recv.recv_to_end(9)).await, Ok(b"abcd".into()), "confirmed bytes did not pass");
+}
+
 /// Has `step` read two bytes and send two, after which the stream must go on in both directions.
 async fn goes_on(step: impl AsyncFnOnce(&mut SendStream, &mut RecvStream)) {
     let (mut scene, connection) = Scene::new().await;
