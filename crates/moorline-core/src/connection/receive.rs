@@ -15,6 +15,8 @@ const SHORT_NUMBER_OFFSET: usize = 1 + LOCAL_ID_LEN;
 
 /// What lay in the socket through a pause has been read after this long, even if the socket never empties.
 const CATCHING_UP: Micros = SECOND;
+/// A single missing packet may be a number that the peer has skipped.
+const OUTAGE_PACKETS_MIN: u64 = 2;
 
 /// What a datagram's packets have in common.
 #[derive(Clone, Copy)]
@@ -218,7 +220,7 @@ impl Connection {
         if received.is_duplicate(number) {
             return Ok(true);
         }
-        let (is_newest, follows_gap) = (number >= received.expected(), number > received.expected());
+        let (is_newest, missing) = (number >= received.expected(), number.saturating_sub(received.expected()));
         if opened.reserved_bits_set {
             return Err(Code::PROTOCOL_VIOLATION.because("reserved header bits were set"));
         }
@@ -238,6 +240,7 @@ impl Connection {
         }
         self.on_peer_heard(cx, level);
         let was_silent = self.is_path_silent(cx.now);
+        self.recovery.pacer.note_lateness(cx.now, &cx.was_late);
 
         let content = self.receive_frames(cx, frames, origin)?;
 
@@ -254,11 +257,14 @@ impl Connection {
         if self.handshake.is_none() && !self.has_ended() {
             let pause = if cx.now - cx.resumed_at < CATCHING_UP { cx.own_delay } else { 0 };
             self.owes_ping |= self.space.received.hold_if_stale(cx.now, pause);
+            // A peer that has backed off through an outage may wait for seconds, unless it sees its loss. An ACK of a
+            // bare ACK needs a PING beside it (RFC 9000 13.2.1). A busy worker may have dropped those packets itself.
+            self.owes_ping |= missing >= OUTAGE_PACKETS_MIN && !content.ack_eliciting && cx.has_time_to_spare;
         }
         if level != Level::OneRtt && self.side == Side::Server && !self.has_ended() {
             if level == Level::Initial && content.ack_eliciting {
                 self.retransmission().repeat_first_flight(cx.now);
-            } else if level == Level::Handshake && follows_gap && !content.ack_eliciting {
+            } else if level == Level::Handshake && missing > 0 && !content.ack_eliciting {
                 self.retransmission().report_missing_finished(cx.now);
             }
         }

@@ -64,7 +64,6 @@ fn a_finished_that_the_network_held_is_not_the_servers_round_trip() {
 }
 
 #[test]
-#[should_panic(expected = "taken for the round trip")]
 fn a_wait_for_the_servers_first_flight_is_not_the_clients_round_trip() {
     let mut world = World::pair(|_| {});
     let (server, until) = (world[SERVER].address, world.now + RTT);
@@ -91,4 +90,18 @@ fn a_client_of_which_only_the_finished_has_come_gets_a_handshake_ack_ahead_of_ha
     let repeats = Vec::from_iter((0..sent.len()).filter(|&at| sent[at].has(|frame| frame == Frame::HandshakeDone)));
     let is_handshake = |datagram: &Datagram| datagram.bytes[0] & 0xf0 == 0xe0;
     assert!(repeats.len() >= 2 && repeats.iter().all(|&at| at > 0 && is_handshake(sent[at - 1])));
+}
+
+/// Some peers stay backed off from the handshake's probes until a packet of theirs is acknowledged, be it a bare ACK.
+#[test]
+fn a_bare_ack_after_several_lost_packets_is_answered_once_the_handshake_is_over() {
+    let (mut world, raw, _) = World::with_raw_client(|_| {}, |_| {});
+    for (lost, expected) in [(0, 0), (1, 0), (3, 1)] {
+        world.wire.clear();
+        (0..lost).for_each(|_| _ = world[raw].seal(Level::OneRtt, &[0; 4]));
+        world[raw].acknowledge(Level::OneRtt);
+        world.quieten();
+        let is_answer = |it: &&Datagram| it.has(|f| matches!(f, Frame::Ack(_))) && it.has(|f| f == Frame::Ping);
+        assert_eq!(world.sent_by(SERVER).filter(is_answer).count(), expected, "after {lost}");
+    }
 }

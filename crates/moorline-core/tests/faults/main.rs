@@ -19,6 +19,7 @@ mod drains;
 mod early_writes;
 mod failover;
 mod false_address;
+mod frames_apart;
 mod game_state;
 mod given_up;
 mod handshakes;

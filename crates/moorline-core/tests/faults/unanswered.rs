@@ -93,9 +93,7 @@ fn run_seldom(world: &mut World, client: &App, times: usize) {
     }
 }
 
-/// It gets about two packets each time.
 #[test]
-#[should_panic(expected = "it crawls")]
 fn a_download_to_an_end_that_seldom_runs_gathers_speed() {
     let (mut world, client, server) = World::connected(|_| {});
     let stream = world.upload(&server, 100_000);

@@ -1,6 +1,7 @@
 //! What an acknowledgement tells of packets and of the path, and which packets are lost (RFC 9002 5 and 6.1).
 
 use super::congestion::{Acked, Lost};
+use super::received::STALE;
 use super::{HandshakeStatus, MAX_ACK_DELAY, Recovery, SentPacket, SentPackets, Space};
 use crate::wire::{Ack, Level};
 use crate::{Instant, MILLISECOND, Micros, TransportError};
@@ -63,7 +64,7 @@ impl Recovery {
         let backed_off = self.is_backed_off().then(|| self.pto_period(false));
         let (had_sample, newest) = (self.rtt.has_sample(), acked.first());
         let largest = newest.filter(|packet| packet.number == ack.largest);
-        let rtt = largest.and_then(|largest| self.sample_rtt(ack, largest.time, context));
+        let rtt = largest.and_then(|largest| self.sample_rtt(ack, largest.time, largest_before.is_none(), context));
         if let Some(newest) = newest {
             self.congestion.on_acked(acked.len(), || Acked {
                 now,
@@ -103,7 +104,7 @@ impl Recovery {
     }
 
     /// Returns the sample, less the time that either end held it up.
-    fn sample_rtt(&mut self, ack: &Ack<'_>, sent: Instant, context: AckContext) -> Option<Micros> {
+    fn sample_rtt(&mut self, ack: &Ack<'_>, sent: Instant, is_first: bool, context: AckContext) -> Option<Micros> {
         // A clock that ran backwards gives no sample. The partition makes it stand still instead.
         if !(context.timed_from..context.now).contains(&sent) {
             return None;
@@ -119,8 +120,13 @@ impl Recovery {
         let elapsed = context.now - sent;
         let rise = elapsed.saturating_sub(ack_delay).saturating_sub(self.rtt.smoothed());
         let rtt = elapsed - rise.min(context.own_delay);
+        if context.level == Level::OneRtt && is_first {
+            self.rtt.forget_waits(rtt);
+        }
         self.rtt.sample(rtt, ack_delay);
-        Some(rtt.saturating_sub(ack_delay).max(self.rtt.min()))
+        // The probe timeout must allow for a peer that was paused, but that is no queue on the path.
+        let held = if context.level == Level::OneRtt && claimed > STALE { claimed } else { ack_delay };
+        Some(rtt.saturating_sub(held).max(self.rtt.min()))
     }
 
     /// `passed` is the oldest packet that this ACK is the first to cover, if an earlier ACK covered a newer one.

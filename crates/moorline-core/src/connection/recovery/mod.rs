@@ -150,6 +150,8 @@ impl Recovery {
         self.pace(now, packet.size);
         if unsent == 0 {
             self.pacer.on_drained();
+        } else if self.pacer.holds_late_sender() {
+            self.on_room_kept(now, self.window().saturating_sub(self.in_flight));
         }
         self.mtu.on_sent(packet);
         self.ack_frequency.on_sent(packet.size, self.in_flight);

@@ -2,7 +2,8 @@
 
 use super::PACED_WAIT_MAX;
 use super::congestion::{INITIAL_WINDOW, Limits, Pace};
-use crate::{Instant, Micros};
+use crate::{Instant, MILLISECOND, Micros};
+use std::ops::Range;
 
 /// Timers are coarser than fast paths' packet spacing, so this much may always leave together.
 const BURST_NS_MIN: f32 = 2e6;
@@ -10,6 +11,8 @@ const BURST_NS_MIN: f32 = 2e6;
 const ADDED_WAIT_NS_MAX: f32 = 5e6;
 /// How much of its own lateness a sender makes up for. At the pace's gain, more would overflow a buffer of 20 ms.
 const CATCH_UP_NS_MAX: u64 = 15_000_000;
+/// A worker that comes less late than this has its accepted bytes leave in time all the same.
+const LATE_MIN: Micros = 8 * MILLISECOND;
 
 #[derive(Debug, Default)]
 pub(crate) struct Pacer {
@@ -20,9 +23,18 @@ pub(crate) struct Pacer {
     ns_per_byte: f32,
     /// Bytes that were accepted when bursts were large or the rate was high, and so must not wait for a slower pace (P1).
     owed: u16,
-    /// Accepted bytes wait for nothing but their time. If the worker comes later than that, as one does that is stepped
-    /// once a frame, what fell due meanwhile may leave (P1).
-    is_holding: bool,
+    hold: Hold,
+    /// How long after its time the worker last came for a packet, as one does that is stepped once a frame.
+    late_ms: u8,
+}
+
+/// Whether accepted bytes wait for nothing but their time. If so, what falls due while the worker is late may leave.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Hold {
+    #[default]
+    None,
+    Due,
+    Waiting,
 }
 
 impl Pacer {
@@ -39,9 +51,48 @@ impl Pacer {
         u64::from(datagram_size) + ((span + Micros::from(pace.burst_time)) as f32 * 1e3 / self.ns_per_byte) as u64
     }
 
+    /// Comes before each update. `absence` is the last time for which the worker did not run although it was due.
+    #[inline]
+    pub fn note_lateness(&mut self, now: Instant, absence: &Range<Instant>) {
+        if self.hold == Hold::Waiting && now >= self.release {
+            let late = absence.end - absence.start.max(self.release);
+            self.late_ms = (late / MILLISECOND).try_into().unwrap_or(u8::MAX);
+        }
+    }
+
+    /// What can leave within `span`, if the worker lately came too late to keep the pace. Each time, it sends a burst
+    /// and what it may catch up.
+    #[inline]
+    pub(super) fn late_bytes_within(&self, span: Micros, pace: Pace, datagram_size: u16) -> Option<u64> {
+        let late = Micros::from(self.late_ms) * MILLISECOND;
+        if !self.is_late() || self.ns_per_byte == 0.0 {
+            return None;
+        }
+        let each_ns = self.burst_ns(pace, datagram_size) + CATCH_UP_NS_MAX.min(late * 1000);
+        let each = (each_ns as f32 / self.ns_per_byte) as u64 + u64::from(datagram_size) / 2;
+        let interval = late + (f32::from(datagram_size) * self.ns_per_byte / 1e3) as Micros;
+        Some(each * (span / interval).max(1))
+    }
+
+    #[inline]
+    fn is_late(&self) -> bool {
+        Micros::from(self.late_ms) * MILLISECOND >= LATE_MIN
+    }
+
+    /// Whether bytes wait for a worker that comes late.
+    #[inline]
+    pub(super) fn holds_late_sender(&self) -> bool {
+        self.is_late() && self.hold == Hold::Waiting
+    }
+
+    fn burst_ns(&self, pace: Pace, datagram_size: u16) -> u64 {
+        let burst_ns = (pace.burst_time as f32 * 1e3).max(f32::from(datagram_size) * self.ns_per_byte);
+        burst_ns.min(INITIAL_WINDOW as f32 * self.ns_per_byte).max(BURST_NS_MIN) as u64
+    }
+
     /// No accepted byte waits any more.
     pub(super) fn on_drained(&mut self) {
-        (self.owed, self.is_holding) = (0, false);
+        (self.owed, self.hold) = (0, Hold::None);
     }
 
     /// Charges `size` bytes, which may be none, and takes the rate from the window and round trip as they are now.
@@ -73,12 +124,15 @@ impl Pacer {
         };
         // What is no longer in flight has left the path, however long a stale round trip says that it should take.
         let debt = (debt + f32::from(size) - unpaced).min(in_flight as f32);
-        let overdue_ns = if self.is_holding { now_ns.saturating_sub(self.drained_ns).min(CATCH_UP_NS_MAX) } else { 0 };
-        self.is_holding = (self.is_holding || size > 0) && in_flight + u64::from(datagram_size) <= window;
+        let was_holding = self.hold != Hold::None;
+        let overdue_ns = if was_holding { now_ns.saturating_sub(self.drained_ns).min(CATCH_UP_NS_MAX) } else { 0 };
         self.drained_ns = now_ns - overdue_ns + (debt * self.ns_per_byte) as u64;
-        let burst_ns = (pace.burst_time as f32 * 1e3).max(f32::from(datagram_size) * self.ns_per_byte);
-        let burst_ns = burst_ns.min(INITIAL_WINDOW as f32 * self.ns_per_byte).max(BURST_NS_MIN) as u64;
-        self.release = Instant(self.drained_ns.saturating_sub(burst_ns) / 1000);
+        self.release = Instant(self.drained_ns.saturating_sub(self.burst_ns(pace, datagram_size)) / 1000);
+        self.hold = match (was_holding || size > 0) && in_flight + u64::from(datagram_size) <= window {
+            false => Hold::None,
+            true if self.release > now => Hold::Waiting,
+            true => Hold::Due,
+        };
     }
 }
 
@@ -120,20 +174,6 @@ mod tests {
             let packets = frame(&mut pacer, Instant(10 * SECOND + 33_000));
             assert!(expected.contains(&packets), "{packets}");
         }
-    }
-
-    #[test]
-    #[should_panic(expected = "accepted bytes fall behind")]
-    fn a_sender_with_30_frames_a_second_keeps_its_whole_pace() {
-        let limits = Limits { window: 120_000, pace: Pace { gain: 1.0, burst_time: 1000 }, ..Limits::INITIAL };
-        let (mut pacer, mut in_flight) = (Pacer::default(), 0);
-        for now in [Instant(10 * SECOND), Instant(10 * SECOND + 33_000)] {
-            while pacer.release <= now {
-                in_flight += 1200;
-                pacer.update(now, 1200, in_flight, &limits, SECOND / 10, 1200);
-            }
-        }
-        assert!(in_flight >= 33 * 1200, "accepted bytes fall behind");
     }
 
     #[test]

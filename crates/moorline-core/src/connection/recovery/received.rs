@@ -25,7 +25,7 @@ const RANGES_MAX: usize = 32;
 const REORDERING_KEPT: u64 = 64;
 
 /// A packet that may have waited this long to be read is stale.
-const STALE: Micros = SECOND;
+pub(super) const STALE: Micros = SECOND;
 /// A packet of this size is taken for bulk.
 const BULK_SIZE_MIN: usize = 1000;
 
@@ -276,6 +276,10 @@ impl ReceivedPackets {
     #[inline]
     pub fn hold_if_stale(&mut self, now: Instant, pause: Micros) -> bool {
         let (is_stale, is_owed) = (pause >= STALE, self.deadline != Instant::NEVER);
+        // The pause counts as ACK delay, or the peer would take it for a queue, and send less and less (RFC 9000 13.2.5).
+        if is_stale && self.largest_time == now {
+            self.largest_time = Instant(now.0.saturating_sub(pause));
+        }
         // One hold, which is never lengthened, or an end that is paused again and again would acknowledge nothing.
         let holds = is_stale && is_owed && !self.has_held;
         if holds || (self.is_held && is_owed && !is_stale) {

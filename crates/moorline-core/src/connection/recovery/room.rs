@@ -1,6 +1,6 @@
 //! What congestion control offers to streams (Rule 3).
 
-use super::Recovery;
+use super::{PACED_WAIT_MAX, Recovery};
 use crate::Instant;
 
 /// What the path can carry soon.
@@ -25,6 +25,12 @@ impl Room {
 }
 
 impl Recovery {
+    /// What a sender that comes late for the pacer will get to send in time (P1). `None` if it is punctual.
+    #[inline]
+    pub fn late_senders_room(&self) -> Option<u64> {
+        self.pacer.late_bytes_within(self.rtt.min() + 2 * PACED_WAIT_MAX, self.congestion.limits().pace, self.mtu.size)
+    }
+
     /// A window of which `kept` bytes are spoken for counts as that much fuller, or it would never grow (RFC 9002 7.8).
     pub fn on_room_kept(&mut self, now: Instant, kept: u64) {
         self.congestion.on_sent(now, self.in_flight + kept, &self.rtt, self.mtu.size);

@@ -1,5 +1,6 @@
 //! The round-trip time estimate (RFC 9002 5).
 
+use super::MAX_ACK_DELAY;
 use crate::snapshot::saved;
 use crate::{MILLISECOND, Micros, SECOND};
 
@@ -60,6 +61,14 @@ impl Rtt {
         let adjusted = self.latest - if is_plausible { ack_delay as u32 } else { 0 };
         self.variance = (3 * self.variance + self.smoothed.abs_diff(adjusted)) / 4;
         self.smoothed = (7 * self.smoothed + adjusted) / 8;
+    }
+
+    /// Comes before the first sample after the handshake. If that is far below all of the handshake's, they
+    /// included a wait, such as the one for a server's first flight.
+    pub fn forget_waits(&mut self, rtt: Micros) {
+        if self.has_sample() && 2 * rtt + MAX_ACK_DELAY < self.min.into() {
+            *self = Self::guess(rtt);
+        }
     }
 
     pub fn smoothed(&self) -> Micros {

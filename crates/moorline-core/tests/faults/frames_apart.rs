@@ -1,0 +1,71 @@
+//! An upload from a client that is stepped once in each of a game's frames.
+
+use crate::harness::*;
+use moorline_core::bottleneck::Bottleneck;
+
+struct Upload {
+    /// From a send to its last byte's leaving, for each send.
+    waits: Vec<Micros>,
+    lost_permille: u64,
+    kbit: u64,
+}
+
+/// What 10 s bring after slow start, over a bottleneck with `buffer` of queue.
+fn upload(kbit: u64, rtt: Micros, buffer: Micros, frame: Micros) -> Upload {
+    let mut world = World::new();
+    world.one_way = rtt / 2;
+    let mut world = world.with_pair(|config| config.transport.stream_window = 8 << 20);
+    let (client, server) = world.connect();
+    let (address, stream) = (world[CLIENT].address, world.open(&client));
+    let mut link = Bottleneck::new(kbit * 125, (kbit * buffer / 8000) as usize);
+    world.set_link(move |datagram| match datagram.from == address {
+        true => link.enter(datagram.sent, datagram.bytes.len()).map_or(Fate::Lose, Fate::Delay),
+        false => Fate::Pass,
+    });
+    let (mut accepted, mut sends) = (0, Vec::new());
+    let mut lost_before = 0;
+    for number in 0..13 * SECOND / frame {
+        world[CLIENT].paused = false;
+        world.run_for(0);
+        if number == 3 * SECOND / frame {
+            lost_before = world.stats(&client).packets_lost;
+            sends.clear();
+            world.wire.clear();
+        }
+        let taken = world.turn(&client, move |turn| turn.send(stream, &vec![0; 1 << 20])).unwrap();
+        accepted += taken as u64;
+        sends.extend((taken > 0).then_some((accepted, world.now)));
+        world[CLIENT].paused = true;
+        world.run_for(frame);
+    }
+    world[CLIENT].paused = false;
+    let ends = |it: &Datagram, end| {
+        it.has(|frame| matches!(frame, Frame::Stream { offset, data, .. } if offset + data.len() as u64 >= end))
+    };
+    let packets = Vec::from_iter(world.sent_by(CLIENT));
+    let mut next = packets.iter().peekable();
+    let waits = sends.iter().map_while(|&(end, at)| {
+        while next.next_if(|it| !ends(it, end)).is_some() {}
+        Some(next.peek()?.sent - at)
+    });
+    let (waits, packets) = (waits.collect(), packets.len() as u64);
+    let lost_permille = (world.stats(&client).packets_lost - lost_before) * 1000 / packets;
+    Upload { waits, lost_permille, kbit: server.read_len(stream) as u64 / 1625 }
+}
+
+#[test]
+fn bytes_that_a_frame_accepts_leave_within_the_deadline_and_fill_the_path() {
+    for (frame, kbit, rtt) in [(33, 5000, 40), (33, 50_000, 10), (33, 20_000, 150), (50, 20_000, 50), (50, 20_000, 150)]
+    {
+        let upload = upload(kbit, rtt * MS, 300 * MS, frame * MS);
+        let longest = upload.waits.iter().max().unwrap() / MS;
+        assert!(longest <= rtt + 50, "{longest} ms at {kbit} kbit/s and {rtt} ms, with frames of {frame}");
+        assert!(upload.kbit * 3 > kbit, "{} of {kbit} kbit/s", upload.kbit);
+    }
+}
+
+#[test]
+fn a_shallow_buffer_loses_no_more_of_a_frames_bursts_than_of_a_punctual_senders_packets() {
+    let [punctual, late] = [1, 33].map(|frame| upload(5000, 40 * MS, 20 * MS, frame * MS).lost_permille);
+    assert!(late <= punctual.max(5), "{late} and {punctual} in 1,000");
+}
