@@ -44,6 +44,7 @@ impl Connection {
         self.check_idle(cx);
         self.path.on_received(arrival.route, arrival.size);
         self.lifecycle.on_datagram();
+        self.end_wait_for_client();
         // Opening a packet overwrites it, even if it fails.
         let tail = ResetToken::tail_of(datagram.bytes);
         match self.receive_packets(cx, datagram.bytes, arrival) {

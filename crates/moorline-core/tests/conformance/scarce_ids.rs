@@ -273,3 +273,30 @@ fn a_server_gives_no_ids_to_a_client_that_has_not_answered_and_so_can_follow_all
     (world[raw].acks, world[raw].answers_challenges) = (true, true);
     world.expect(SECOND, |world| world[raw].peer_ids.contains_key(&(sequence + 2)));
 }
+
+/// The IDs come again with the client's first packets from its new address.
+#[test]
+fn a_client_whose_spare_ids_were_lost_in_a_cut_is_followed_when_it_moves() {
+    for (moves_after, lasts) in
+        [(100 * MS, SECOND), (SECOND, 2 * SECOND), (2 * SECOND, 4 * SECOND), (4 * SECOND, 4 * SECOND)]
+    {
+        let mut world = World::pair(|_| {});
+        let (client, gateway) = (world.dial(), world[SERVER].address);
+        let until = world.now + lasts;
+        world.set_link(move |datagram| {
+            let is_cut = datagram.to == gateway && datagram.sent < until;
+            if is_cut && datagram.has_level(Level::OneRtt) {
+                // Only the handshake's packets, which come first, get through.
+                let short = datagram.packets.pop().unwrap().size;
+                datagram.bytes.truncate(datagram.bytes.len() - short);
+            }
+            if datagram.bytes.is_empty() { Fate::Lose } else { Fate::Pass }
+        });
+        world.expect(SECOND, |_| client.log().confirmed);
+        let (server, stream) = (world[SERVER].accepted().remove(0), world.upload(&client, 30_000));
+        world.run_for(moves_after);
+        assert!(world.frames().any(|frame| matches!(frame, Frame::NewConnectionId { .. })));
+        world.rebind_client();
+        world.expect_whole(lasts - moves_after + 2 * SECOND + 3 * RTT, &server, stream, 30_000);
+    }
+}

@@ -50,17 +50,22 @@ fn a_bare_ack_after_a_gap_is_answered_so_that_the_client_sees_its_loss() {
     assert_eq!(answers, 4, "a client that only leaves gaps draws no endless exchange");
 }
 
+/// Until a second sample comes, nothing tells such a hold from a path that is that long.
 #[test]
-#[should_panic(expected = "taken for the round trip")]
-fn a_finished_that_the_network_held_is_not_the_servers_round_trip() {
-    let mut world = World::pair(|_| {});
-    let server = world[SERVER].address;
-    world.dial();
-    world.run_for(RTT * 3 / 4);
-    world.set_link(move |datagram| if datagram.to == server { Fate::Delay(2 * SECOND) } else { Fate::Pass });
-    world.expect(3 * SECOND, |world| !world[SERVER].accepted().is_empty());
-    let gateway = world[SERVER].accepted().remove(0);
-    assert!(world.stats(&gateway).rtt.as_millis() < 500, "the hold is taken for the round trip");
+fn a_finished_that_the_network_held_is_the_servers_round_trip_only_until_the_next_ack() {
+    for hold in [250 * MS, 2 * SECOND] {
+        let mut world = World::pair(|_| {});
+        let server = world[SERVER].address;
+        world.dial();
+        world.run_for(RTT * 3 / 4);
+        let until = world.now + hold;
+        world.set_link(move |it| if it.to == server { Fate::Delay(until - it.sent) } else { Fate::Pass });
+        world.expect(3 * SECOND, |world| !world[SERVER].accepted().is_empty());
+        let gateway = world[SERVER].accepted().remove(0);
+        world.run_for(3 * RTT);
+        let rtt = world.stats(&gateway).rtt;
+        assert!(rtt.as_micros() < u128::from(3 * RTT), "{rtt:?} after a hold of {hold} µs");
+    }
 }
 
 #[test]
@@ -79,16 +84,22 @@ fn a_wait_for_the_servers_first_flight_is_not_the_clients_round_trip() {
 fn a_client_of_which_only_the_finished_has_come_gets_a_handshake_ack_ahead_of_handshake_done() {
     let mut world = World::pair(|_| {});
     let server = world[SERVER].address;
-    world.add_raw_client(server, |_| {});
+    let raw = world.add_raw_client(server, |_| {});
     world.run_for(RTT * 5 / 4);
     world.lose(|_| true);
-    world.run_for(4 * SECOND);
+    world.run_for(SECOND);
     assert_eq!(world[SERVER].accepted().len(), 1);
     world.wire.clear();
+    world.run_for(3 * SECOND);
+    let is_handshake = |datagram: &Datagram| datagram.bytes[0] & 0xf0 == 0xe0;
+    let is_late = |datagram: &Datagram| is_handshake(datagram) || datagram.has(|frame| frame == Frame::HandshakeDone);
+    assert!(!world.sent_by(SERVER).any(is_late), "the client would take the cut for a round trip");
+    world.lose(move |datagram| datagram.from == server);
+    world[raw].send_payload(Level::Handshake, &[1, 0, 0, 0]);
+    world.expect(RTT, |world| world.frames().any(|frame| frame == Frame::HandshakeDone));
     world.run_for(4 * SECOND);
     let sent = Vec::from_iter(world.sent_by(SERVER));
     let repeats = Vec::from_iter((0..sent.len()).filter(|&at| sent[at].has(|frame| frame == Frame::HandshakeDone)));
-    let is_handshake = |datagram: &Datagram| datagram.bytes[0] & 0xf0 == 0xe0;
     assert!(repeats.len() >= 2 && repeats.iter().all(|&at| at > 0 && is_handshake(sent[at - 1])));
 }
 

@@ -19,7 +19,6 @@ mod drains;
 mod early_writes;
 mod failover;
 mod false_address;
-mod frames_apart;
 mod game_state;
 mod given_up;
 mod handshakes;

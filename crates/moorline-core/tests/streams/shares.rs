@@ -24,6 +24,8 @@ enum Way {
     Timer(usize, u64),
     /// A post of this size, once in this many milliseconds.
     Posts(usize, u64),
+    /// The same, and ten more at once after a second.
+    LatePosts(usize, u64),
     /// A task that sends a message of this size, once in this many milliseconds, and waits if it must.
     Messages(usize, u64),
     /// A task that gives up its first wait.
@@ -57,7 +59,7 @@ impl Sender {
         match way {
             Way::Post => server.connection.post(stream, Bytes::from_static(&ZEROS)).unwrap(),
             Way::Handler => world.write(server, stream, Bytes::from_static(&ZEROS), false),
-            Way::Requests(_) | Way::Timer(..) | Way::Posts(..) => {}
+            Way::Requests(_) | Way::Timer(..) | Way::Posts(..) | Way::LatePosts(..) => {}
             _ => writer = world.turn(server, move |turn| turn.writer(stream)).ok(),
         }
         Self { way, stream, writer, woken: Arc::new(Woken(true.into())), runs_at: None }
@@ -89,6 +91,11 @@ impl Sender {
             }
             (Way::Posts(len, period), _) if ms.is_multiple_of(period) => {
                 server.connection.post(self.stream, Bytes::from_static(&ZEROS[..len])).unwrap();
+            }
+            (Way::LatePosts(len, period), _) if ms.is_multiple_of(period) => {
+                for _ in 0..if ms / period == 1000 / period { 11 } else { 1 } {
+                    server.connection.post(self.stream, Bytes::from_static(&ZEROS[..len])).unwrap();
+                }
             }
             (Way::Messages(len, period), Some(writer)) if self.runs_at.is_none_or(|at| at <= ms) => {
                 let is_sent = writer.poll_send(&mut Context::from_waker(&waker), &ZEROS[..len]).is_ready();
@@ -383,5 +390,14 @@ fn a_long_message_gets_the_last_of_the_connections_credit_beside_datagrams_or_ti
         };
         send_beside_traffic(&mut world, first, 30_000);
         send_beside_traffic(&mut world, second, 40_000);
+    }
+}
+
+/// An even share is less than the tick needs, so it would never catch up once two of its messages had waited together.
+#[test]
+fn a_tick_that_has_fallen_behind_catches_up_beside_many_downloads() {
+    for (kbit, downloads) in [(2000, 8), (2000, 40), (10_000, 40)] {
+        let got = race(kbit, &equals(&[(1, Way::LatePosts(1000, 16)), (downloads, BULK)]));
+        assert!(got[0].bytes > 300_000 && got[1..].iter().all(|it| it.bytes > 5000), "{kbit} kbit/s: {got:?}");
     }
 }

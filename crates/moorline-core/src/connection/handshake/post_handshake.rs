@@ -31,6 +31,7 @@ impl PostHandshake {
             token: Vec::new(),
             token_state,
             finished_acks: VecDeque::new(),
+            client: Client::JustHeard,
         }))
     }
 
@@ -61,6 +62,16 @@ pub(in crate::connection) struct ServerFrames {
     token_state: Delivery,
     /// Sealed Handshake packets.
     pub finished_acks: VecDeque<Box<[u8]>>,
+    client: Client,
+}
+
+/// What has come from the client since its Finished.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Client {
+    JustHeard,
+    /// HANDSHAKE_DONE waits for its next probe.
+    Silent,
+    HeardAgain,
 }
 
 impl ServerFrames {
@@ -77,7 +88,27 @@ impl ServerFrames {
 
     /// One for each time that HANDSHAKE_DONE is about to leave.
     pub fn take_finished_ack(&mut self) -> Option<Box<[u8]>> {
-        self.finished_acks.pop_front_if(|_| self.done == Delivery::Unsent)
+        let owes_done = self.owes_done();
+        self.finished_acks.pop_front_if(|_| owes_done)
+    }
+
+    fn owes_done(&self) -> bool {
+        self.done == Delivery::Unsent && self.client != Client::Silent
+    }
+
+    pub fn on_client_silent(&mut self) {
+        if self.client == Client::JustHeard {
+            self.client = Client::Silent;
+        }
+    }
+
+    /// Returns whether HANDSHAKE_DONE has waited for this.
+    pub fn on_client_heard(&mut self) -> bool {
+        let was_silent = self.client == Client::Silent;
+        if was_silent {
+            self.client = Client::HeardAgain;
+        }
+        was_silent && self.owes_done()
     }
 
     pub fn client_may_lack_done(&self) -> bool {
@@ -85,11 +116,11 @@ impl ServerFrames {
     }
 
     pub fn has_frames(&self) -> bool {
-        self.done == Delivery::Unsent || self.token_state == Delivery::Unsent || self.tickets.has_frames()
+        self.owes_done() || self.token_state == Delivery::Unsent || self.tickets.has_frames()
     }
 
     pub fn write_frames(&mut self, sink: &mut FrameSink<'_>) {
-        if self.done == Delivery::Unsent && sink.put(Frame::HandshakeDone, SentFrame::HandshakeDone) {
+        if self.owes_done() && sink.put(Frame::HandshakeDone, SentFrame::HandshakeDone) {
             self.done = Delivery::Sent;
         }
         if self.token_state == Delivery::Unsent && sink.put(Frame::NewToken(&self.token), SentFrame::NewToken) {
@@ -180,7 +211,7 @@ fn early_data_max(ticket: &[u8]) -> Option<&[u8]> {
     }
 }
 
-saved!(ServerFrames { tickets, done, token, token_state } afresh { finished_acks: VecDeque::new() });
+saved!(ServerFrames { tickets, done, token, token_state } afresh { client: Client::JustHeard, finished_acks: VecDeque::new() });
 
 /// Only a server's is ever saved.
 impl Saved for PostHandshake {

@@ -144,7 +144,8 @@ impl Recovery {
         // The probe takes the place of any early repeat.
         sent.take_repeats(Instant::NEVER);
         let mut size = 0;
-        let is_repeatable = |frame: &SentFrame| !matches!(frame, SentFrame::Datagram(_));
+        // After a migration the oldest packet is a challenge, and the server may need the IDs behind it to answer.
+        let is_repeatable = |frame: &SentFrame| !matches!(frame, SentFrame::Datagram(_) | SentFrame::PathProbe);
         let oldest = sent.iter().filter(|packet| packet.frames.iter().any(is_repeatable)).take_while(|packet| {
             let fits = size < repeat_budget;
             size += u64::from(packet.size);

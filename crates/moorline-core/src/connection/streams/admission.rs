@@ -40,8 +40,12 @@ impl Streams {
         let free = room.free - room.free / HEADER_SHARE;
         // Messages may pass retransmissions, and so need no room behind them, or behind what a larger window accepted.
         let queue = &self.send_queue;
-        let passable = || (free + room.beyond).saturating_sub(queue.passing()).min(queue.passing_left());
-        let passing = if lost > 0 { unsent + passable() } else { 0 };
+        let one_message = || (free + room.beyond).min(SMALL_WRITE_MAX).saturating_sub(queue.passing());
+        let passing = if lost > 0 {
+            (free + room.beyond).max(unsent + one_message()).min(unsent + queue.passing_left())
+        } else {
+            0
+        };
         let for_messages = (free + room.beyond).saturating_sub(lost).max(passing);
         let in_budget =
             self.send_max_kib.map_or(u64::MAX, |kib| (u64::from(kib.get()) << 10).saturating_sub(room.in_flight));

@@ -3,14 +3,18 @@
 //! Such a client backs off on Handshake probes. Some end that back-off only for an ACK, and not for HANDSHAKE_DONE, and send
 //! nothing meanwhile if their window is full. If none of their 1-RTT packets has come, only a Handshake ACK can reach them.
 //! The keys must go at confirmation (RFC 9001 4.9.2), so the packets are sealed before that.
+//!
+//! But a late ACK is a round trip as long as the cut, and puts the client's next probe off by as much again. So after a
+//! silence both wait for that probe, which every client sends until it has one of them (RFC 9002 6.2.2.1).
 
 use crate::connection::{Connection, Context};
 use crate::wire::Level;
-use crate::{Ecn, Outbox};
+use crate::{Ecn, Micros, Outbox, SECOND};
 
-/// One goes ahead of each repeat of HANDSHAKE_DONE. These last for ten seconds or more.
+/// One goes ahead of each repeat of HANDSHAKE_DONE.
 const COUNT: usize = 12;
 const SIZE_MAX: usize = 256;
+const SILENCE_MIN: Micros = SECOND / 2;
 
 impl Connection {
     pub(in crate::connection) fn seal_finished_acks(&mut self, cx: &Context) {
@@ -38,11 +42,22 @@ impl Connection {
     #[cold]
     pub(super) fn acknowledge_finished(&mut self, cx: &Context, out: &mut Outbox) {
         let is_needed = self.space.received.expected() == 0 && self.path.budget() == u64::MAX;
-        if let Some(packet) =
-            self.server_frames_mut().filter(|_| is_needed).and_then(|frames| frames.take_finished_ack())
-        {
+        let is_silent = cx.now - self.last_heard() > SILENCE_MIN;
+        let Some(frames) = self.server_frames_mut().filter(|_| is_needed) else { return };
+        if is_silent {
+            frames.on_client_silent();
+        }
+        if let Some(packet) = frames.take_finished_ack() {
             out.push(self.path.route, Ecn::NotEct, &packet);
             self.count_sent(cx, 1, packet.len());
+        }
+    }
+
+    /// A datagram has come, be it only a Handshake probe that we can no longer read.
+    #[inline]
+    pub(in crate::connection) fn end_wait_for_client(&mut self) {
+        if self.server_frames_mut().is_some_and(|frames| frames.on_client_heard()) {
+            self.space.sent.probes = self.space.sent.probes.max(1);
         }
     }
 }
