@@ -50,15 +50,16 @@ pub(crate) fn is_known(neighbour: Message<'_>) -> bool {
     neighbour.half_word(8) & (NUD_REACHABLE | NUD_STALE | NUD_DELAY | NUD_PROBE | NUD_PERMANENT) != 0
 }
 
-/// A router counts as known, since everybody's datagrams wait alike for one that is not.
+/// A host may have many routers, of which some are dead. One that the kernel has never asked for gets this datagram,
+/// which makes it ask. Neighbours do not, since a flood can name any number of them.
 pub(super) fn knows_next_hop(netlink: &mut Netlink, source: SocketAddr, destination: IpAddr) -> bool {
     let Some((device, router)) = next_hop(netlink, source, destination) else { return destination.is_loopback() };
-    let ((family, destination), mut fixed) = (family_and_octets(destination), [0; NEIGHBOUR_LEN]);
+    let ((family, hop), mut fixed) = (family_and_octets(router.unwrap_or(destination)), [0; NEIGHBOUR_LEN]);
     fixed[0] = family;
     fixed[4..8].copy_from_slice(&device.to_ne_bytes());
-    let mut knows = router.is_some();
-    if !knows {
-        _ = netlink.get(libc::RTM_GETNEIGH, &fixed, &[(NDA_DST, &destination)], |it| knows = is_known(it));
+    let mut knows = false;
+    match netlink.get(libc::RTM_GETNEIGH, &fixed, &[(NDA_DST, &hop)], |it| knows = is_known(it)) {
+        Ok(()) => knows,
+        Err(error) => router.is_some() && error.kind() == std::io::ErrorKind::NotFound,
     }
-    knows
 }
