@@ -12,10 +12,17 @@ which holds no turns. The connection marks its transmits. We first chose them by
 sends ahead was then overtaken by the close that hides its code. The test also showed a worker spinning while a full socket kept
 newcomers waiting. It now sleeps.
 
-**Left.** Good handshakes share the handshake socket's blockage. It cannot be replaced when full, as the siblings' is, since it must keep
+**Left at first.** Good handshakes shared the handshake socket's blockage. It cannot be replaced when full, as the siblings' is, since it must keep
 its port and its place in the steering. Sending for proved addresses by the established socket would help those with a token, but a token
-lasts a day, so it would open the first hole again. `answers_for_neighbours_that_are_gone_hold_up_no_other_handshake` is expected to fail.
+lasts a day, so it would open the first hole again.
 A path challenge to a dead address still leaves by the established socket.
+
+**Second fix.** While the handshake socket is full, the kernel is asked about each answer's next hop (`moorline-io/src/linux/neighbours.rs`). One that goes
+by a router, or to a neighbour whose link address is known, cannot wait for ARP, and leaves by the established socket. A live client on the link is known,
+since it has asked for our address. A quota of answers for the other socket was rejected, since the flood would use it up. That test now passes, and so
+does `newcomers_get_in_while_answers_for_dead_neighbours_fill_the_handshake_socket` on the real kernel. Both failed without it. It costs one or two netlink
+questions for each answer while the socket is full (not measured). Other systems, a server without steering, and routes into tunnels are as before. An answer
+that is the first to find the socket full waits for its client's repeat.
 
 **Test.** `answers_for_neighbours_that_are_gone_hold_up_no_connection` in the core's `secrets/ration.rs`. It failed before. The script's
 worst echo is now 19 ms (one run).

@@ -11,3 +11,4 @@ mod overload;
 mod pieces;
 mod siblings;
 mod stalls;
+mod starved_phones;

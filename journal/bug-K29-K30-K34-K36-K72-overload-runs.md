@@ -1,0 +1,15 @@
+# K29, K30, K34 to K36, K72 and K73: faults of earlier load runs (open)
+
+**Found by** earlier runs of the audit and of the referee. A model tried to repeat them, on a host at a load average of 27 to 140 on 20 CPUs. Every run
+whose report was read was invalid by the phones' own lag, so none shows a fault to be gone.
+
+| Fault | Repeated as | Result |
+|---|---|---|
+| K30, halls | `halls`, before and after [paced turns](bug-K24-K26-K27-stalls-past-capacity.md) | **Shows:** 17 and 16 s. Heavy rounds took up to 5.8 s, at about 230 µs a turn. Rooms of up to 512 members are swept as rising, so the heavy get half of the worker. The pace limits only what handlers are offered, and these turns mostly send. |
+| The same | A script of 1,200 phones in rooms of 100 to 400 | Did not show: no echo waited over 0.44 s. Its lines are only 24 bytes. |
+| K72, K73, bystanders | `bystanders`, before that change | **Shows:** a p99 of 8.7 s, at a load of 54. No fix was tried. |
+| K34, K35 | `restart.toml` with their flags, and 15,000 phones in place of 50,000 | Did not show: no message was over 1 s late, and nothing was owed at the end. |
+| K29, the starved audit | Not run | [The starved fleet lab](bug-k75-long-freezes.md) stalls streams and loses phones that move, as that audit did. |
+| K36, unexplained stalls | Not run | Its ticks over 10 s late are like those of `quota` on a slow host, where a round took 8 to 11 s. |
+
+**Next to try for halls.** Let the pace also cut what a turn may send, and count a sweep's members among the flows that wait.
