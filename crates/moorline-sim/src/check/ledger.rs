@@ -227,6 +227,7 @@ impl Flow {
 pub(super) struct Machine {
     /// When it last came up. `NEVER` while it is down.
     pub down_until: Instant,
+    pub down_from: Instant,
     pub strained_until: Instant,
     pub overloaded_until: Instant,
     pub swamped_until: Instant,

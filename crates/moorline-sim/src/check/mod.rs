@@ -307,7 +307,8 @@ impl Checker {
                 let retired = machine.secrets.iter().filter(|secret| secret.stage == Stage::Retired);
                 retired.for_each(|secret| _ = self.retired_at.entry(secret.config_id).or_insert(now));
             }
-            HostEvent::Down => machine.down_until = Instant::NEVER,
+            HostEvent::Down if machine.down_until == Instant::NEVER => {}
+            HostEvent::Down => (machine.down_from, machine.down_until) = (now, Instant::NEVER),
             HostEvent::Up => machine.down_until = machine.down_until.min(now),
             HostEvent::Strained(true) => machine.strained_until = Instant::NEVER,
             HostEvent::Strained(false) => machine.strained_until = machine.strained_until.min(now),

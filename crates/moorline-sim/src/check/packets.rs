@@ -26,6 +26,8 @@ const LOSS_WAIT_EXTRA: Micros = 25 * MS;
 const STEPS_PER_TIMER: u64 = 8;
 /// The end of a drain, in which it closes every connection that is left.
 const DRAIN_FLUSH: Micros = 200 * MS;
+/// A second, less what a worker may have slept before it was paused.
+const STALE_PAUSE: Micros = 900 * MS;
 /// For a worker to wake, and for its timers' granularity.
 const ACK_SLACK: Micros = 15 * MS;
 
@@ -540,8 +542,11 @@ impl Checker {
         let is_acknowledged =
             self.wire(end).is_some_and(|wire| wire.acknowledged_until > number || wire.withheld.contains(&number));
         let is_excused = !self.party(end).is_open() || self.troubled_until(end) >= since;
-        // What lay in the socket through a pause is read just after it, and its ACK waits for a fresh packet.
-        let is_excused = is_excused || self.down_until(end) + 50 * MS >= since;
+        // What lay in its socket through a long pause is read just after it, and its ACK waits for a fresh packet.
+        let machine = self.host_of(end).and_then(|host| self.machines.get(&host));
+        let is_stale =
+            machine.is_some_and(|it| it.down_until + SLACK >= since && it.down_until - it.down_from >= STALE_PAUSE);
+        let is_excused = is_excused || is_stale;
         demand!(is_acknowledged || is_excused, "P5 late ACK", "{end} has not acknowledged packet {number}");
         Ok(())
     }

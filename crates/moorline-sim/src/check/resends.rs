@@ -16,6 +16,9 @@ const PASSED_MAX: u64 = 4;
 /// Two full datagrams (RFC 9002 6.2.4), and the rest of the packet whose frames fill the second.
 const PROBE_BYTES_MAX: u64 = 3 * 1500;
 
+/// A smaller packet had room for another STREAM frame.
+const ROOMY_SIZE_MAX: usize = 1100;
+
 /// One sender's account of 1-RTT stream bytes.
 #[derive(Default)]
 pub(super) struct Resends {
@@ -31,10 +34,13 @@ pub(super) struct Resends {
     called_away_at: Option<Instant>,
     /// The packet at hand elicits an ACK only by the warnings ahead of its own, which no probe timer waits for.
     is_only_warning: bool,
+    has_room_left: bool,
     eliciting_at: Instant,
     probed_at: Instant,
     /// What has been warranted for the probe that was due then.
     probe_bytes: u64,
+    /// The bytes of lost packets, less those sent again since.
+    unrepaired: u64,
     warranted: u64,
     resent: u64,
 }
@@ -61,7 +67,8 @@ impl Resends {
     /// Only a packet that a later one has passed can be lost (RFC 9002 6.1).
     pub fn on_lost(&mut self, number: u64) {
         if number < self.acknowledged_until {
-            self.warranted += self.in_flight.remove(&number).or(self.passed.remove(&number)).unwrap_or(0);
+            let bytes = self.in_flight.remove(&number).or(self.passed.remove(&number)).unwrap_or(0);
+            (self.warranted, self.unrepaired) = (self.warranted + bytes, self.unrepaired + bytes);
         }
     }
 
@@ -96,6 +103,7 @@ impl Checker {
         if is_sent {
             let is_warning =
                 |frame: &Frame<'_>| matches!(frame, Frame::StopSending { .. } | Frame::MaxStreamData { limit: 0, .. });
+            wire.resends.has_room_left = packet.size < ROOMY_SIZE_MAX;
             let mut rest = frames(packet).skip_while(is_warning);
             wire.resends.is_only_warning =
                 matches!(rest.next(), Some(Frame::Ack(_))) && !rest.any(|frame| frame.is_ack_eliciting());
@@ -125,6 +133,12 @@ impl Checker {
         let timeout = if wire.is_confirmed { ack_delay * 4 / 5 } else { MS };
         let timeout =
             self.terms.of(end).keep_alive.map_or(timeout, |interval| timeout.min(interval.as_micros() as Micros));
+        // A repair would have filled the packet, so no earlier warrant is still needed.
+        let is_settled = account.in_flight.is_empty() && account.passed.is_empty() && account.unrepaired == 0;
+        if is_settled && account.has_room_left && cargo.fresh > 0 && cargo.resent == 0 {
+            account.warranted = account.resent;
+        }
+        account.unrepaired = account.unrepaired.saturating_sub(cargo.resent);
         let is_unanswered = now - wire.last_received_at.max(account.probed_at) >= timeout;
         let is_probe_due = is_unanswered || now - account.eliciting_at >= timeout;
         if is_probe_due {

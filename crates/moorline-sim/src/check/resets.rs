@@ -169,7 +169,7 @@ impl Checker {
         Ok(())
     }
 
-    /// The running worker has ended the connection. Only its own handshakes excuse its delay.
+    /// The running worker has ended the connection. Only its own step excuses its delay.
     pub(super) fn judge_delayed_reset(&self, end: End) -> Verdict {
         let resets = self.delayed_resets.iter().filter(|&&(it, since)| it == end && self.down_until(end) < since);
         let Some((since, owner)) = resets.map(|&(_, since)| since).min().zip(self.running) else { return Ok(()) };
@@ -178,9 +178,10 @@ impl Checker {
         Ok(())
     }
 
+    /// What was left of the one step that was under way. Work that begins later must let the reset go first.
     fn handshake_work_since(&self, worker: (HostId, usize), since: Instant) -> Micros {
         let spans = self.handshake_work.get(&worker).into_iter().flatten().rev();
-        spans.take_while(|span| span.end > since).map(|span| span.end - span.start.max(since)).sum()
+        spans.take_while(|span| span.end > since).find(|span| span.start <= since).map_or(0, |span| span.end - since)
     }
 
     /// Tokens that must not close `victim`: its peer's retired ones, its peer's others with a bit flipped, and
