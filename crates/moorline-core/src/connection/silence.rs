@@ -77,12 +77,14 @@ impl Connection {
     }
 
     /// Small packets can keep a connection alive on a path that cannot carry its streams, or be validated (RFC 9000 14.2). An outage
-    /// that the idle timeout allows must not pass for that, so this waits twice as long.
+    /// that the idle timeout allows must not pass for that, so this waits twice as long, unless ACKs have ruled one out.
     #[inline]
     pub(super) fn end_if_path_is_unfit(&mut self, cx: &mut Context) {
         let heard = self.idle.last_received();
         let since = [self.streams.stuck_since(heard), self.path.unproved_since()].into_iter().flatten().min();
-        if since.is_some_and(|since| heard - since >= UNFIT_MIN.max(2 * self.idle.timeout(self.idle_context()))) {
+        let patience_max = || if self.streams.is_stuck_on_live_path() { 2 * UNFIT_MIN } else { Micros::MAX };
+        let patience = || (2 * self.idle.timeout(self.idle_context())).clamp(UNFIT_MIN, patience_max());
+        if since.is_some_and(|since| heard - since >= patience()) {
             self.fail(cx, Code::NO_VIABLE_PATH.because("only small packets arrive: the path's MTU may be too small"));
         }
     }

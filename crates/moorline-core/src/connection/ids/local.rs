@@ -144,6 +144,11 @@ impl LocalIds {
         self.unacknowledged.iter().any(|announcement| announcement.unsent)
     }
 
+    /// Whether a frame is to leave that has the peer retire IDs.
+    pub fn is_announcing_reissue(&self) -> bool {
+        self.unacknowledged.iter().any(|announcement| announcement.unsent && announcement.retire_prior_to > 0)
+    }
+
     pub fn write_frames(&mut self, sink: &mut FrameSink<'_>) {
         for Announcement { sequence, retire_prior_to, issued, unsent } in self.unacknowledged.iter_mut() {
             let (sequence, retire_prior_to) = (*sequence, *retire_prior_to);

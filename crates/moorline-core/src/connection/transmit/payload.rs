@@ -17,6 +17,10 @@ impl Connection {
         if self.server_frames().is_some_and(|frames| frames.client_may_lack_done()) {
             return true;
         }
+        // A peer keeps only so many retirements unacknowledged, and asks again sooner than this (RFC 9000 5.1.2).
+        if self.ids.local.is_announcing_reissue() && self.space.received.age(now) <= 2 * SECOND {
+            return true;
+        }
         let is_in_doubt = is_probe || self.path.budget() != u64::MAX || matches!(plan, Plan::Path(_));
         // The peer takes an ACK's age for a round trip, so an old one would stretch its probe timeout for seconds.
         is_in_doubt && self.space.received.age(now) <= SECOND

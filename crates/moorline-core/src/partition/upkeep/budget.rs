@@ -131,7 +131,9 @@ impl Partition {
     /// does one that has seen memory short, since groups' logs are in nobody's share.
     pub(super) fn budget_deadline(&self) -> Instant {
         let is_over = self.cx.usage().held.get() > self.share(Mark::EvictStopped).max(FLOOR);
-        if is_over || self.upkeep.budget.watch.as_ref().is_some_and(|watch| watch.evicts_stopped) {
+        // An endpoint that holds no more than the floor has nothing to evict, however small its budget.
+        let is_watching = self.upkeep.budget.watch.as_ref().is_some_and(|watch| watch.evicts_stopped);
+        if is_over || (is_watching && self.endpoint.held() > FLOOR) {
             self.upkeep.budget.next_check
         } else {
             Instant::NEVER

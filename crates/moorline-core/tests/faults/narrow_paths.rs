@@ -1,0 +1,56 @@
+//! Paths that let only some small packets through.
+
+use crate::harness::*;
+use std::time::Duration;
+
+/// The client gives up at 64 retirements that have had no acknowledgement.
+#[test]
+fn new_ids_acknowledge_the_last_retirements_although_a_lost_packet_did_so_already() {
+    for period in [500 * MS, 1200 * MS] {
+        let (mut world, client, server) = World::connected(|_| {});
+        let (gateway, is_new_id) =
+            (world[SERVER].address, |frame: Frame<'_>| matches!(frame, Frame::NewConnectionId { .. }));
+        world.lose(move |datagram| datagram.from == gateway && !datagram.has(is_new_id));
+        for round in 0..20 {
+            world.run_for(period);
+            assert_eq!(client.error(), None);
+            server.connection.move_to(round % 2).unwrap();
+        }
+        world.heal();
+        world.expect_working(&client, &server);
+    }
+}
+
+#[test]
+fn a_path_that_carries_only_small_packets_is_given_up_long_before_an_idle_timeout_of_a_day() {
+    let (mut world, client, _) = World::connected(|config| config.transport.idle_timeout = Duration::from_secs(86_400));
+    world.recording = false;
+    world.lose(|datagram| datagram.bytes.len() > 600);
+    world.upload(&client, 800);
+    world.expect(600 * SECOND, |_| client.failure() == Some(Code::NO_VIABLE_PATH));
+}
+
+#[test]
+fn an_outage_that_the_idle_timeout_allows_is_not_taken_for_a_narrow_path() {
+    let (mut world, client, server) =
+        World::connected(|config| config.transport.idle_timeout = Duration::from_secs(86_400));
+    world.recording = false;
+    world.lose(|_| true);
+    let stream = world.upload(&client, 20_000);
+    world.run_for(900 * SECOND);
+    world.heal();
+    world.expect_whole(30 * SECOND, &server, stream, 20_000);
+}
+
+/// Nothing so small is ever evicted, so there is nothing to check.
+#[test]
+fn a_worker_sleeps_while_a_dead_phones_few_bytes_are_all_that_passes_a_tiny_budget() {
+    let (mut world, _, server) = World::connected(|config| config.memory_budget = 1000);
+    world.lose(|_| true);
+    world.upload(&server, 900);
+    world.run_for(5 * SECOND);
+    let before = world[SERVER].rounds;
+    world.run_for(10 * SECOND);
+    let rounds = world[SERVER].rounds - before;
+    assert!(server.error().is_none() && rounds < 200, "{rounds} rounds");
+}
