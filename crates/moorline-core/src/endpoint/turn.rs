@@ -217,6 +217,8 @@ impl<'a> Turn<'a> {
         // A close may have ended the feed already, and nothing would end it again.
         if connection == self.connection.key && self.connection.is_open() {
             self.connection.streams.begin_leaving_group(stream);
+            // A stopped stream may be gone by the time that its group serves it.
+            self.connection.streams.forgo_if_stopped(stream);
         }
     }
 

@@ -24,8 +24,6 @@ const SLOW_PROBE_GAPS: [Micros; 2] = [990 * MS, 1400 * MS];
 const LOSS_WAIT_EXTRA: Micros = 25 * MS;
 /// A worker wakes twice for a timer that is so far off, and takes four steps each time.
 const STEPS_PER_TIMER: u64 = 8;
-/// The end of a drain, in which it closes every connection that is left.
-const DRAIN_FLUSH: Micros = 200 * MS;
 /// A second, less what a worker may have slept before it was paused.
 const STALE_PAUSE: Micros = 900 * MS;
 /// For a worker to wake, and for its timers' granularity.
@@ -306,6 +304,10 @@ impl Checker {
             Frame::ResetStream { stream, .. } => self.flow(end, stream).is_cancelled_on_wire = true,
             Frame::StopSending { stream, code } => self.on_stop_sent(end, stream, code)?,
             Frame::MaxStreamData { stream, limit } => {
+                let is_closing = !self.party(end).close_codes.is_empty() && self.may_be_refused(end.peer());
+                if limit == 0 && is_closing && self.flow(end.peer(), stream).gone.is_none() {
+                    self.disturb(end, Fate::Jostled);
+                }
                 let flow = self.flow(end.peer(), stream);
                 flow.granted = flow.granted.max(limit);
                 self.watch_stream(end.peer(), stream);
@@ -373,12 +375,8 @@ impl Checker {
             if let Some(sender) = self.wires.iter_mut().rfind(|wire| wire.end == Some(end.peer())) {
                 sender.refused.insert(packet.number);
             }
-            // A drain serves its connections until it closes them, so it excuses no delay before its last flush.
-            let is_flushing = self
-                .machines
-                .get(&self.wires[tap].host)
-                .is_some_and(|it| self.now >= it.drain_began + (it.drain_span - DRAIN_FLUSH.min(it.drain_span / 8)));
-            if is_flushing || self.party(end).close_codes.iter().any(|&code| code != super::DRAIN_CODE) {
+            // A drain serves its connections until it closes them, which its first notice shows.
+            if self.party(end).close_codes.iter().any(|&code| code != super::DRAIN_CODE) {
                 self.disturb(end, Fate::Jostled);
             }
         }

@@ -14,7 +14,8 @@ const THIN_PACKETS_MAX: usize = 8;
 /// The packet threshold of RFC 9002 6.1.1, and a number that the sender has skipped.
 const PASSED_MAX: u64 = 4;
 /// Two full datagrams (RFC 9002 6.2.4), and the rest of the packet whose frames fill the second.
-const PROBE_BYTES_MAX: u64 = 3 * 1500;
+const PROBE_DATAGRAMS: u64 = 3;
+const ETHERNET_SIZE: u64 = 1500;
 
 /// A smaller packet had room for another STREAM frame.
 const ROOMY_SIZE_MAX: usize = 1100;
@@ -35,6 +36,8 @@ pub(super) struct Resends {
     /// The packet at hand elicits an ACK only by the warnings ahead of its own, which no probe timer waits for.
     is_only_warning: bool,
     has_room_left: bool,
+    /// The most stream bytes that one packet has held.
+    largest_packet: u64,
     eliciting_at: Instant,
     probed_at: Instant,
     /// What has been warranted for the probe that was due then.
@@ -47,8 +50,9 @@ pub(super) struct Resends {
 
 impl Resends {
     fn bytes_to_probe_with(&self) -> u64 {
-        let add = |sum: u64, bytes| Some(sum + bytes).filter(|&sum| sum < PROBE_BYTES_MAX);
-        self.in_flight.values().try_fold(0, add).unwrap_or(PROBE_BYTES_MAX)
+        let most = PROBE_DATAGRAMS * self.largest_packet.max(ETHERNET_SIZE);
+        let add = |sum: u64, bytes| Some(sum + bytes).filter(|&sum| sum < most);
+        self.in_flight.values().try_fold(0, add).unwrap_or(most)
     }
 
     fn is_thin(&self) -> bool {
@@ -155,6 +159,7 @@ impl Checker {
         }
         account.in_flight.extend(Some((number, cargo.fresh + cargo.resent)).filter(|&(_, bytes)| bytes > 0));
         account.resent += cargo.resent;
+        account.largest_packet = account.largest_packet.max(cargo.fresh + cargo.resent);
         let Resends { resent, warranted, .. } = *account;
         demand!(resent <= warranted, "P5 waste", "{end} has sent {resent} bytes again, with reason for {warranted}");
         if cargo.resent > 0 {
