@@ -112,6 +112,8 @@ pub(crate) struct Checker {
     delayed_resets: Vec<(End, Instant)>,
     /// The ends whose application asked to close only when the connection had ended.
     closed_too_late: Vec<End>,
+    /// The tails of the short packets that reached a client during its handshake.
+    early_tokens: Vec<(End, [u8; 16])>,
     /// When any application last read stream bytes.
     pub last_read_at: Instant,
     /// The events that went into probing silent peers at the longest interval, which P5 demands until the idle timeout.
@@ -138,6 +140,7 @@ impl Checker {
             running: None,
             delayed_resets: Vec::new(),
             closed_too_late: Vec::new(),
+            early_tokens: Vec::new(),
             last_read_at: Instant::default(),
             slow_probe_events: 0,
             last_slow_probe_at: Instant::default(),

@@ -16,6 +16,7 @@ const PASSED_MAX: u64 = 4;
 /// Two full datagrams (RFC 9002 6.2.4), and the rest of the packet whose frames fill the second.
 const PROBE_DATAGRAMS: u64 = 3;
 const ETHERNET_SIZE: u64 = 1500;
+const SMALLEST_SIZE: u64 = 1200;
 
 /// A smaller packet had room for another STREAM frame.
 const ROOMY_SIZE_MAX: usize = 1100;
@@ -36,6 +37,8 @@ pub(super) struct Resends {
     /// The packet at hand elicits an ACK only by the warnings ahead of its own, which no probe timer waits for.
     is_only_warning: bool,
     has_room_left: bool,
+    /// A packet above the smallest size was lost, and none has arrived since.
+    may_have_narrowed: bool,
     /// The most stream bytes that one packet has held.
     largest_packet: u64,
     eliciting_at: Instant,
@@ -60,6 +63,9 @@ impl Resends {
     }
 
     pub fn on_ack(&mut self, ack: &Ack<'_>) {
+        let is_large_acked =
+            |(number, &bytes): (&u64, &u64)| bytes > SMALLEST_SIZE && ack.ranges().any(|it| it.contains(number));
+        self.may_have_narrowed = self.may_have_narrowed && !self.in_flight.iter().any(is_large_acked);
         // What the last ACK left far behind is no reason for a probe, but may still be declared lost.
         let near = self.in_flight.split_off(&self.acknowledged_until.saturating_sub(PASSED_MAX));
         self.passed.extend(std::mem::replace(&mut self.in_flight, near));
@@ -73,6 +79,7 @@ impl Resends {
         if number < self.acknowledged_until {
             let bytes = self.in_flight.remove(&number).or(self.passed.remove(&number)).unwrap_or(0);
             (self.warranted, self.unrepaired) = (self.warranted + bytes, self.unrepaired + bytes);
+            self.may_have_narrowed |= bytes > SMALLEST_SIZE;
         }
     }
 
@@ -134,6 +141,8 @@ impl Checker {
         }
         // After the handshake a probe timeout includes the peer's ACK delay (RFC 9002 6.2.1).
         let ack_delay = self.terms.of(end.peer()).max_ack_delay.as_micros() as Micros;
+        // A black hole takes two to find, so they then allow only the default delay.
+        let ack_delay = if account.may_have_narrowed { ack_delay.min(25 * MS) } else { ack_delay };
         let timeout = if wire.is_confirmed { ack_delay * 4 / 5 } else { MS };
         let timeout =
             self.terms.of(end).keep_alive.map_or(timeout, |interval| timeout.min(interval.as_micros() as Micros));

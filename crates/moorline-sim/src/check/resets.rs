@@ -19,6 +19,10 @@ impl Checker {
             return Ok(());
         }
         self.party_mut(issuer).ids.insert(sequence, (id, token));
+        // A client may keep a reset that overtakes the parameters with its token.
+        if self.early_tokens.contains(&(issuer.peer(), token.0)) {
+            self.party_mut(issuer.peer()).has_true_reset = true;
+        }
         let last_secrets = self.party(issuer).last_secrets.as_ref();
         let secret = last_secrets.map_or_else(|| self.secret_for(issuer, &id), |secrets| secret_among(secrets, &id));
         let issued = Issued { issuer, sequence, id, token, secret, last_reset_at: Instant::default() };
@@ -82,6 +86,9 @@ impl Checker {
     }
 
     pub(super) fn on_arrived(&mut self, receiver: End, datagram: &Datagram) {
+        if receiver.side == Side::Client && self.party(receiver).life == Life::Unborn && has_short_header(datagram) {
+            self.early_tokens.extend(ResetToken::tail_of(&datagram.bytes).map(|token| (receiver, token.0)));
+        }
         if receiver.side == Side::Server
             && self.addressee_of(datagram).is_some_and(|issued| self.is_past_grace(&issued.id))
         {
