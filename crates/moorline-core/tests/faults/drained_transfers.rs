@@ -147,3 +147,29 @@ fn a_slow_upload_that_has_had_an_answer_finishes() {
     assert_eq!(server.read_len(stream), 50_000);
     world.expect(1200 * MS, |_| is_told(&client));
 }
+
+/// Until they end, such ticks are just what a slow download is.
+#[test]
+#[should_panic(expected = "the match held the drain")]
+fn ticks_that_are_larger_than_a_packet_hold_the_close_for_only_a_second() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = world.open(&server);
+    for tick in 0..30 {
+        _ = server.connection.post(stream, pattern(1300).into());
+        world.run_for(100 * MS);
+        _ = (tick == 2).then(|| drain(&mut world, 1000, 60));
+    }
+    assert!(is_told(&client), "the match held the drain");
+}
+
+#[test]
+fn a_phone_that_never_answers_its_close_holds_a_drain_for_the_close_timeout_or_until_the_deadline() {
+    for (deadline, seconds) in [(60, 10), (3, 3)] {
+        let (mut world, ..) = World::connected(|_| {});
+        world.lose(|_| true);
+        drain(&mut world, 1000, deadline);
+        world.run_for(seconds * SECOND - 100 * MS);
+        assert_eq!(world[SERVER].count(Metric::Connections), 1);
+        world.expect(300 * MS, |world| world[SERVER].count(Metric::Connections) == 0);
+    }
+}
