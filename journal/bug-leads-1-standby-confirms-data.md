@@ -24,4 +24,4 @@ of a candidate goes to `redials_after`, as for a connection in use. A silence th
 and `a_server_that_aborts_a_candidate_with_a_code_ends_the_dialling`, scripted.
 
 **Cost.** A server that sends to a candidate sees those packets as lost, and repeats them. Its confirmation comes up to a probe timeout
-later, and its window may shrink. A model that tested the fixes measured it (clientfixes-4): 500 KB sent at once from 100 ms away took 1.31 s, where it took 0.86. Each received packet has one more test of the connection's side.
+later, and its window may shrink. A model that tested the fixes measured it (clientfixes-4): 500 KB sent at once from 100 ms away took 1.31 s, where it took 0.86. [Those packets are now acknowledged at the take-up](bug-clientfixes-4-standby-slows-first-data.md). Each received packet has one more test of the connection's side.

@@ -7,7 +7,8 @@ use super::{Connection, Context};
 use crate::keys::{IdContents, Opened};
 use crate::wire::{DATAGRAM_SIZE_MIN, Frame, Header, LOCAL_ID_LEN, Level, LongType, Reader, ResetToken};
 use crate::{
-    Code, ConnectionError, Ecn, Incoming, Metric, Micros, Route, SECOND, Side, TapEvent, TapPacket, TransportError,
+    Code, ConnectionError, Ecn, Incoming, Instant, Metric, Micros, Route, SECOND, Side, TapEvent, TapPacket,
+    TransportError,
 };
 
 /// Where a short header's packet number begins.
@@ -26,6 +27,18 @@ struct Arrival {
     size: usize,
     /// The destination ID, if it is one of ours.
     id: Option<IdContents>,
+}
+
+/// Several first windows. The server repeats any more.
+const STANDBY_PACKETS_MAX: usize = 64;
+
+/// Its number, its time of arrival and its mark.
+type KeptPacket = (u64, Instant, Ecn);
+
+/// The packets whose stream data a client in standby has kept.
+#[derive(Default)]
+pub(super) struct Standby {
+    kept: Vec<KeptPacket>,
 }
 
 impl Connection {
@@ -251,7 +264,7 @@ impl Connection {
         }
         let policy = if level == Level::OneRtt { self.recovery.ack_frequency.ours } else { AckPolicy::AT_ONCE };
         let policy = if content.wants_immediate_ack { AckPolicy::AT_ONCE } else { policy };
-        let may_acknowledge = !content.unfinished && !self.withholds_ack(frames);
+        let may_acknowledge = !content.unfinished && !self.withholds_ack(frames, (number, cx.now, arrival.ecn));
         if let Some(space) = self.space_mut(level).filter(|_| may_acknowledge) {
             space.received.record(cx.now, number, size, arrival.ecn, content.ack_eliciting, policy);
         }
@@ -275,17 +288,38 @@ impl Connection {
         Ok(true)
     }
 
-    /// A client that may yet be thrown away keeps the stream data that comes, and confirms it only when it is repeated
-    /// after the standby (P1).
-    pub fn set_standby(&mut self, is_on_standby: bool) {
-        self.client_state_mut().into_iter().for_each(|client| client.is_on_standby = is_on_standby);
+    /// A client that may yet be thrown away keeps the stream data that comes, and does not confirm it (P1).
+    pub fn begin_standby(&mut self) {
+        self.client_state_mut().into_iter().for_each(|client| client.standby = Some(Box::default()));
+    }
+
+    /// An application has the connection now, so what was kept is acknowledged.
+    pub fn end_standby(&mut self) {
+        let kept = self.client_state_mut().and_then(|client| client.standby.take());
+        for (number, arrived, ecn) in kept.into_iter().flat_map(|standby| standby.kept) {
+            if !self.space.received.is_duplicate(number) {
+                self.space.received.record(arrived, number, 0, ecn, true, AckPolicy::AT_ONCE);
+            }
+        }
     }
 
     #[inline]
-    fn withholds_ack(&self, frames: &[u8]) -> bool {
-        self.side == Side::Client
-            && self.client_state().is_some_and(|client| client.is_on_standby)
-            && is_for_application(frames)
+    fn withholds_ack(&mut self, frames: &[u8], packet: KeptPacket) -> bool {
+        self.side == Side::Client && self.withholds_for_standby(frames, packet)
+    }
+
+    fn withholds_for_standby(&mut self, frames: &[u8], packet: KeptPacket) -> bool {
+        let is_refused = self.space.received.is_withholding();
+        let Some(standby) = self.client_state_mut().and_then(|client| client.standby.as_mut()) else { return false };
+        // A datagram has been dropped, so its packet stays lost.
+        if has_frame(frames, |frame| matches!(frame, Frame::Datagram(_))) {
+            return true;
+        }
+        let has_data = has_frame(frames, |frame| matches!(frame, Frame::Stream { .. }));
+        if has_data && !is_refused && standby.kept.len() < STANDBY_PACKETS_MAX {
+            standby.kept.push(packet);
+        }
+        has_data
     }
 
     fn on_peer_heard(&mut self, cx: &mut Context, level: Level) {
@@ -318,8 +352,7 @@ impl Connection {
 }
 
 #[cold]
-fn is_for_application(frames: &[u8]) -> bool {
+fn has_frame(frames: &[u8], is_wanted: impl Fn(Frame<'_>) -> bool) -> bool {
     let mut reader = Reader::new(frames);
-    std::iter::from_fn(|| Frame::parse(&mut reader).ok())
-        .any(|frame| matches!(frame, Frame::Stream { .. } | Frame::Datagram(_)))
+    std::iter::from_fn(|| Frame::parse(&mut reader).ok()).any(is_wanted)
 }

@@ -480,7 +480,6 @@ fn the_phones_of_a_dead_server_meet_again_within_three_seconds_on_a_lossy_path()
 }
 
 #[test]
-#[should_panic(expected = "waits for a repeat")]
 fn what_a_candidate_has_kept_is_confirmed_as_soon_as_it_is_taken_up() {
     let mut fleet = Fleet::new();
     fleet.connect();

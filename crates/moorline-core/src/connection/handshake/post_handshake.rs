@@ -49,7 +49,7 @@ impl PostHandshake {
             server_name: server_name.into(),
             server_addresses: None,
             no_migration_at: None,
-            is_on_standby: false,
+            standby: None,
         }))
     }
 }
@@ -153,7 +153,7 @@ pub(in crate::connection) struct ClientState {
     /// The address that it dialled, if the server there forbids migration.
     pub no_migration_at: Option<Box<SocketAddr>>,
     /// No application has the connection yet, and perhaps none will.
-    pub is_on_standby: bool,
+    pub standby: Option<Box<crate::connection::receive::Standby>>,
 }
 
 impl ClientState {

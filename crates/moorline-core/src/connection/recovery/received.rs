@@ -129,6 +129,10 @@ impl ReceivedPackets {
         }
     }
 
+    pub fn is_withholding(&self) -> bool {
+        self.rare.as_ref().is_some_and(|rare| !rare.withheld.at_hand.is_empty())
+    }
+
     /// The packet at hand is not acknowledged until it is released for `stream`.
     pub fn withhold(&mut self, stream: StreamId) {
         let withheld = &mut self.rare.get_or_insert_default().withheld;

@@ -175,7 +175,7 @@ impl Member {
         let Role::Standby(held) = std::mem::replace(&mut self.role, in_use) else { unreachable!("it was established") };
         let Role::InUse { application, .. } = &mut self.role else { unreachable!("it has just been set") };
         *application = Some(self.failover.0.service.application_for(connection, cx));
-        connection.set_standby(false);
+        connection.end_standby();
         self.failover.0.endpoint.note_server(connection.key, self.address);
         for event in held {
             if let Event::StreamOpened(stream) = event {
@@ -251,7 +251,7 @@ impl Application for Member {
     fn on_event(&mut self, connection: &mut Connection, cx: &mut Context, event: Event<'_>) -> usize {
         let Role::InUse { since, .. } = self.role else {
             if let Event::Established = event {
-                connection.set_standby(true);
+                connection.begin_standby();
             }
             if self.on_candidate_event(&mut Turn::new(connection, cx), event) {
                 self.take_up(connection, cx);
