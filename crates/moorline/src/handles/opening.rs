@@ -85,9 +85,7 @@ impl Connection {
                 None => state.join(topic, &mut place.ticket, context.waker()),
             }
             serve_line(&mut state, direction);
-            if opened.is_none() {
-                plan_roll_call(&mut state, &self.hold.connection);
-            }
+            plan_roll_call(&mut state, &self.hold.connection);
             opened.map_or(Poll::Pending, Poll::Ready)
         })
         .await

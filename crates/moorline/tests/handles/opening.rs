@@ -236,3 +236,18 @@ async fn a_late_waiter_does_not_have_the_whole_line_woken_at_once() {
     retire(&server, 1).await;
     assert_eq!(patiently(line.remove(0).0).await.unwrap().id().index(), 2);
 }
+
+#[tokio::test]
+async fn try_open_gets_that_stream_also_after_another_caller_has_passed() {
+    let ends = Ends::with(|config| config.unidirectional_streams = 2);
+    let (client, server) = ends.connect().await;
+    let open = [client.open_uni().await.unwrap(), client.open_uni().await.unwrap()];
+    let mut forgotten = Box::pin(client.open_uni());
+    assert!(poll_once(&mut forgotten).is_pending());
+    open.into_iter().for_each(|mut stream| stream.finish().unwrap());
+    retire(&server, 2).await;
+    // By then the roll calls have ended.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let _passed = patiently(client.open_uni()).await.unwrap();
+    until(async || client.try_open_uni().unwrap().is_some()).await;
+}
