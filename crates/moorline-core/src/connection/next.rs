@@ -161,7 +161,8 @@ impl Connection {
         }
         let mut until = Instant::NEVER;
         if self.path.is_changing()
-            && let Some((due, packet)) = self.path.next_packet(self.path_view())
+            && let Some((due, packet)) =
+                self.path.next_packet(self.path_view(), self.streams.has_frames() || self.datagrams.has_frames())
         {
             if due <= now {
                 return Plan::Path(packet);

@@ -94,6 +94,10 @@ fn a_client_of_which_only_the_finished_has_come_gets_a_handshake_ack_ahead_of_ha
     let is_handshake = |datagram: &Datagram| datagram.bytes[0] & 0xf0 == 0xe0;
     let is_late = |datagram: &Datagram| is_handshake(datagram) || datagram.has(|frame| frame == Frame::HandshakeDone);
     assert!(!world.sent_by(SERVER).any(is_late), "the client would take the cut for a round trip");
+    let probes = world
+        .sent_by(SERVER)
+        .filter(|it| it.has(is_crypto) || it.has(|frame| frame == Frame::ImmediateAck || frame == Frame::Ping));
+    assert!(probes.count() >= 2, "a client that has the ACK and lacks HANDSHAKE_DONE speaks only when it is asked");
     world.lose(move |datagram| datagram.from == server);
     world[raw].send_payload(Level::Handshake, &[1, 0, 0, 0]);
     world.expect(RTT, |world| world.frames().any(|frame| frame == Frame::HandshakeDone));

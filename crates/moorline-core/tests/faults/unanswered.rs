@@ -46,6 +46,17 @@ fn a_listening_phone_gets_its_ticks_again_after_a_rebinding_and_an_outage() {
 /// The server can afford two challenges, and nothing makes the phone expect more.
 #[test]
 #[should_panic(expected = "it did not happen")]
+fn a_quiet_phone_gets_a_message_that_was_sent_in_an_outage_after_a_rebinding() {
+    let (mut world, client, server) = World::connected(|_| {});
+    world.run_for(2 * SECOND);
+    rebind_then_cut(&mut world, 500 * MS);
+    world.upload(&server, 20);
+    world.run_for(200 * MS);
+    let stream = world.upload(&server, 20);
+    world.expect(300 * MS + 2 * SECOND + 3 * RTT, |_| client.read_len(stream) > 0);
+}
+
+#[test]
 fn a_quiet_phone_gets_its_next_message_after_a_rebinding_and_an_outage() {
     let (mut world, client, server) = World::connected(|_| {});
     world.run_for(2 * SECOND);
@@ -267,4 +278,25 @@ fn a_server_that_talks_and_acknowledges_nothing_is_silent_until_it_does() {
     world.heal();
     tick(&mut world, &server, ticks, 20, 2 * SECOND);
     assert_eq!(*silences.lock().unwrap(), [true, false]);
+}
+
+#[test]
+fn an_answer_that_a_long_close_leaves_unacknowledged_is_not_taken_for_a_narrow_path() {
+    let (mut world, client, server) = World::connected(|config| {
+        config.transport.imitate_other_stack = true;
+        config.transport.close_timeout = std::time::Duration::from_secs(180);
+    });
+    let stream = world.turn(&client, |turn| turn.open_stream(Bidirectional)).unwrap();
+    world.write(&client, stream, pattern(1), false);
+    world.quieten();
+    let (address, mut link) = (world[CLIENT].address, moorline_core::bottleneck::Bottleneck::new(12_500, 5000));
+    world.set_link(move |datagram| match datagram.from == address {
+        true => link.enter(datagram.sent, datagram.bytes.len()).map_or(Fate::Lose, Fate::Delay),
+        false => Fate::Pass,
+    });
+    client.connection.post(stream, pattern(1_000_000).into()).and(client.connection.finish(stream)).unwrap();
+    world.turn(&client, |turn| turn.close(0, ""));
+    world.write(&server, stream, pattern(8), true);
+    world.expect(150 * SECOND, |_| client.error().is_some());
+    assert_eq!(client.error(), Some(ConnectionError::Closed { delivered: true }));
 }

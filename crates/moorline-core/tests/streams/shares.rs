@@ -28,6 +28,8 @@ enum Way {
     LatePosts(usize, u64),
     /// A task that sends a message of this size, once in this many milliseconds, and waits if it must.
     Messages(usize, u64),
+    /// A task that tries each piece of this size before it waits.
+    TryFirst(usize),
     /// A task that gives up its first wait.
     Cancelled,
     /// A task that tries one piece of this size once in this many milliseconds, and gives up if it must wait.
@@ -100,6 +102,10 @@ impl Sender {
             (Way::Messages(len, period), Some(writer)) if self.runs_at.is_none_or(|at| at <= ms) => {
                 let is_sent = writer.poll_send(&mut Context::from_waker(&waker), &ZEROS[..len]).is_ready();
                 self.runs_at = is_sent.then_some(ms + period);
+            }
+            (Way::TryFirst(len), Some(writer)) if self.woken.0.swap(false, Relaxed) => {
+                while writer.try_send(&ZEROS[..len]).unwrap() == len {}
+                send_all(writer, len);
             }
             (Way::Cancelled, Some(writer)) if ms == 1500 => send_all(writer, 65_536),
             (Way::Impatient(len, period), Some(writer)) if ms.is_multiple_of(period) => {
@@ -400,4 +406,29 @@ fn a_tick_that_has_fallen_behind_catches_up_beside_many_downloads() {
         let got = race(kbit, &equals(&[(1, Way::LatePosts(1000, 16)), (downloads, BULK)]));
         assert!(got[0].bytes > 300_000 && got[1..].iter().all(|it| it.bytes > 5000), "{kbit} kbit/s: {got:?}");
     }
+}
+
+#[test]
+fn a_writer_that_tries_before_it_waits_has_no_more_than_its_share() {
+    for (window, one_way) in [(8000, MS), (8000, 20 * MS), (20_000, MS), (20_000, 20 * MS)] {
+        let ways = [equals(&[(3, Way::Task(500, 0)), (1, Way::TryFirst(500))]), vec![(Way::Ticks(5000, 900), 1)]];
+        let got = race_under(window, one_way, 10_000, &ways.concat());
+        assert!(got[..3].iter().all(|it| got[3].bytes <= 2 * it.bytes), "{got:?}");
+    }
+}
+
+#[test]
+fn writers_that_always_come_a_frame_late_keep_their_turns_beside_those_that_never_come() {
+    let ways = equals(&[(3, Way::Task(65_536, 16)), (2, BULK), (10, Way::Impatient(4000, 300))]);
+    let got = race_under(8000, 20 * MS, 10_000, &ways);
+    assert!(got[..3].iter().all(|it| it.bytes * 2 > got[3].bytes && it.longest_wait_ms < 1500), "{got:?}");
+}
+
+/// Its parked turn is for bulk data, and so is not kept from messages.
+#[test]
+#[should_panic(expected = "outranked")]
+fn a_poller_of_higher_priority_has_more_than_each_stream_of_messages_that_fill_the_path() {
+    let lower = equals(&[(1, BULK), (30, Way::Messages(1000, 100))]);
+    let got = race(1000, &[vec![(Way::Ticks(65_536, 100), 1)], lower].concat());
+    assert!(got[1..].iter().all(|it| got[0].bytes > it.bytes), "it is outranked: {got:?}");
 }

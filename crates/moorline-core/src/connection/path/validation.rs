@@ -12,6 +12,7 @@ use rand::RngCore;
 
 const PADDED: u64 = DATAGRAM_SIZE_MIN as u64;
 const PATH_FRAME_LEN: usize = 9;
+const TWO_CHALLENGES: usize = 100;
 /// Older responses and challenges are forgotten (RFC 9000 21.9).
 const FRAMES_MAX: usize = 4;
 const CHALLENGES_MAX: usize = 8;
@@ -274,13 +275,16 @@ impl PathManager {
     }
 
     /// The next packet of path frames that the amplification limit and the window allow, and when it is due.
-    pub fn next_packet(&self, view: PathView<'_>) -> Option<(Instant, PathPacket)> {
+    /// A quiet peer earns no more budget, so the last challenge that it pays for is kept until we `have_data`.
+    pub fn next_packet(&self, view: PathView<'_>, have_data: bool) -> Option<(Instant, PathPacket)> {
         let change = self.change.as_deref()?;
         let queued = change.frames.iter().find_map(|it| self.packet_for(view, it.route, Some(it.id), it.budget));
         queued.map(|packet| (Instant::default(), packet)).or_else(|| {
             let validation = change.validation.as_ref()?;
             let id = self.id_of(&view.ids.peer, validation.route, validation.shares_id);
-            Some((validation.next_challenge, self.packet_for(view, validation.route, id, 0)?))
+            let packet = self.packet_for(view, validation.route, id, 0)?;
+            let is_last = packet.size_max < TWO_CHALLENGES && !validation.challenges.is_empty();
+            (have_data || !is_last).then_some((validation.next_challenge, packet))
         })
     }
 

@@ -216,6 +216,10 @@ impl Streams {
         let len = source.as_slice().len() as u64;
         let mut accepted = 0;
         if let Ok(position) = self.position_fed(id, |feed| feed == Feed::Writer) {
+            let now_ms = self.growth.now_ms;
+            if self.priorities.is_contended() {
+                self.update_send(position, |send| send.on_writer_back(now_ms));
+            }
             // A post from another thread may have overtaken this send, and used its credit.
             let send = &self.table.streams()[position].send;
             accepted = if send.backlog() == 0 { len.min(send.credit()) } else { 0 };
@@ -233,8 +237,8 @@ impl Streams {
     /// The writer's send of `len` bytes was cut short. It joins the line, whether it polls or waits to be woken.
     pub fn await_room(&mut self, id: StreamId, len: u64) {
         if let Ok(position) = self.position_fed(id, |_| true) {
-            let size = self.size_awaited(position, len);
-            self.update_send(position, |send| send.await_room(size, len));
+            let (size, now_ms) = (self.size_awaited(position, len), self.growth.now_ms);
+            self.update_send(position, |send| send.await_room(size, len, now_ms));
         }
     }
 

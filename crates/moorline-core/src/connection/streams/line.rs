@@ -153,6 +153,7 @@ impl Streams {
         } else {
             self.publish_turn(*id, part.map_or(0, |part| part.len));
         }
+        let now_ms = self.growth.now_ms;
         self.publish(Some(room).filter(|_| !closing));
         Some(self.update_at(position, |stream| {
             stream.send.feed_waits = None;
@@ -162,7 +163,10 @@ impl Streams {
                 }
                 _ if closing => {}
                 Feed::Handler => return Admitted::Writable(stream.id),
-                Feed::Writer => stream.send.writer().into_iter().for_each(|writer| writer.wake()),
+                Feed::Writer => {
+                    stream.send.on_writer_woken(now_ms);
+                    stream.send.writer().into_iter().for_each(|writer| writer.wake());
+                }
             }
             Admitted::Served
         }))
@@ -192,6 +196,9 @@ impl Streams {
         let len = if send.polls() { len.min(parking).min(self.pollers_share(room)) } else { len };
         let grant = Grant { len: len.min(send.credit()), size };
         self.priorities.turns_mut().give(*id, send.priority(), grant, send.polls());
+        if send.comes_late() {
+            self.priorities.turns_mut().be_patient(*id);
+        }
         Some(grant)
     }
 

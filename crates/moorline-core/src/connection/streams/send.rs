@@ -8,6 +8,7 @@ use super::feed::{Feed, Supplier};
 use super::link::WriterHold;
 use super::send_buffer::{SendBuffer, Source};
 use super::stream::Totals;
+use super::turns::is_late_but_in_time;
 use crate::connection::recovery::{Delivery, FrameSink, SentFrame};
 use crate::prefetch::Reach;
 use crate::snapshot::saved;
@@ -54,6 +55,9 @@ struct Rare {
     message_awaited: u16,
     /// The writer waits by trying again, and cannot be woken.
     polls: bool,
+    /// The low bits of when it was woken for a turn, until it comes.
+    woken_ms: Option<u16>,
+    comes_late: bool,
     supplier: Option<Box<dyn Supplier>>,
     /// Where the largest message in the backlog is.
     largest_post: Range<u64>,
@@ -330,8 +334,30 @@ impl SendHalf {
         (self.feed, self.rare.get_or_insert_default().writer) = (Feed::Writer, Some(writer));
     }
 
-    pub fn await_room(&mut self, size: Size, len: u64) {
-        self.feed_waits = Some(size);
+    pub fn on_writer_woken(&mut self, now_ms: u32) {
+        if let Some(rare) = &mut self.rare {
+            (rare.woken_ms, rare.comes_late) = (Some(now_ms as u16), rare.comes_late && rare.woken_ms.is_none());
+        }
+    }
+
+    pub fn on_writer_back(&mut self, now_ms: u32) {
+        if let Some(rare) = &mut self.rare
+            && let Some(woken_ms) = rare.woken_ms.take()
+        {
+            rare.comes_late = is_late_but_in_time((now_ms as u16).wrapping_sub(woken_ms).into());
+        }
+    }
+
+    /// Whether its writer has answered its last wake-up, and needed the longer wait for that.
+    pub fn comes_late(&self) -> bool {
+        self.rare.as_ref().is_some_and(|rare| rare.comes_late && rare.woken_ms.is_none())
+    }
+
+    pub fn await_room(&mut self, size: Size, len: u64, now_ms: u32) {
+        self.on_writer_back(now_ms);
+        // A writer that tries and then waits asks twice, and its turn may have ended between the two.
+        let is_second = self.feed_waits == Some(Size::Bulk) && self.writer().is_some_and(|writer| !writer.polls());
+        self.feed_waits = Some(if is_second { Size::Bulk } else { size });
         if let Some(rare) = &mut self.rare {
             rare.message_awaited = len.min(SMALL_WRITE_MAX) as u16;
             rare.polls = rare.writer.as_ref().is_some_and(WriterHold::polls);
@@ -550,7 +576,7 @@ impl SendHalf {
 
 saved!(enum State { 0 => Open, 1 => Finished(delivery), 2 => Reset(delivery), 3 => Done });
 saved!(enum Size { 0 => Message, 1 => Bulk });
-saved!(Rare { reset, priority, largest_post, excused } afresh { writer: None, supplier: None, message_awaited: 0, polls: false });
+saved!(Rare { reset, priority, largest_post, excused } afresh { writer: None, supplier: None, message_awaited: 0, polls: false, woken_ms: None, comes_late: false });
 saved!(CompactSend { sent, limit, priority, early_repeat, is_open } afresh { feed: Feed::Handler });
 saved!(SendHalf {
     buffer, sent, accepted, limit, rare, state, blocked_frame, outcome_told, feed_waits, priority, early_repeat,

@@ -37,6 +37,8 @@ pub(super) struct Turn {
     pub is_used: bool,
     is_topped_up: bool,
     is_parked: bool,
+    /// Its writer is known to come, so it is never hurried.
+    is_patient: bool,
 }
 
 impl Turn {
@@ -55,6 +57,11 @@ pub(super) struct Turns {
 /// How long it is until `at_ms`, or less than 0 after it.
 pub(super) fn time_until(at_ms: u32, now_ms: u32) -> i32 {
     at_ms.wrapping_sub(now_ms) as i32
+}
+
+/// Whether a writer that comes this long after its wake-up would miss only a hurried turn.
+pub(super) fn is_late_but_in_time(delay_ms: u32) -> bool {
+    (IN_USE_MS..UNUSED_MS).contains(&delay_ms)
 }
 
 impl Turns {
@@ -113,7 +120,12 @@ impl Turns {
             is_used: false,
             is_topped_up: false,
             is_parked,
+            is_patient: false,
         });
+    }
+
+    pub fn be_patient(&mut self, stream: StreamId) {
+        self.all.iter_mut().filter(|turn| turn.stream == stream).for_each(|turn| turn.is_patient = true);
     }
 
     /// Only once, or a turn could go on for ever.
@@ -145,7 +157,7 @@ impl Turns {
             }
             None => {
                 turn.is_used = false;
-                let unused_ms = if self.hurried_until_ms.is_some() { IN_USE_MS } else { UNUSED_MS };
+                let unused_ms = if self.hurried_until_ms.is_some() && !turn.is_patient { IN_USE_MS } else { UNUSED_MS };
                 Some(now_ms.wrapping_add(if turn.is_parked { POLL_INTERVAL_MAX_MS } else { unused_ms }))
             }
             unchanged => unchanged,
