@@ -166,6 +166,9 @@ The four of the sweep before are mended.
 After the rules last changed, the four plants nearest to them were still caught.
 Seven plants were run again at `b6f3bfe`, and all were caught. But the pause that is taken for a round trip then took 10,267 seeds, not 513.
 
+Where an end plays another stack, `may_withhold_ack` excuses a FIN that crosses a stop until the sender's reset arrives. The promise ends that wait at the stop's ACK,
+so the excuse is wider, and no seed would catch a FIN that is never acknowledged. Only the scripted `a_discarded_fin_is_acknowledged_as_soon_as_…` bounds it.
+
 ## Why 250,000 seeds missed the reviewers' faults
 
 Most of [those faults](reviewed-faults.md) were out of the seeds' reach, and the rest were excused.
