@@ -9,6 +9,7 @@ mod frames_apart;
 mod group_endings;
 mod group_lag;
 mod groups;
+mod late_leaves;
 mod memory;
 mod posts;
 mod pressure;
