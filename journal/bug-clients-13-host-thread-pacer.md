@@ -22,10 +22,23 @@ a whole window would leave at once.
 | 50 ms | 3 to 5% | Passed |
 | 15 ms | 1.1 to 1.6% (3 runs) | Median 66 ms, 5 of 307 late, the worst by 26 ms (1 run) |
 
-**Still open.** At 30 frames a second a sender gets about half its pace, so bytes can still be late, more so on a long path. The whole cure
-would also accept less from a sender that comes late. That changes admission for every late gateway too, and was not tried.
+**The second fix.** At 30 frames a second bytes could still be late. A sender whose worker came 8 ms or more late for the pacer now accepts only what its frames will send in a round trip and 30 ms.
+Its window counts as full meanwhile: without that, 20 frames a second got 1 Mbit/s of 20. A full worker's own lateness does not count, nor does a wait for a path's validation.
 
-**Tests.** `a_late_sender_catches_up_within_a_shallow_buffer_but_a_rest_earns_nothing`, and
-`a_sender_with_30_frames_a_second_keeps_its_whole_pace`, which is expected to fail.
+| Scripted, with 300 ms of buffer | Late sends before | After | Mbit/s before | After |
+|---|---|---|---|---|
+| 30 frames a second, 5 Mbit/s, 40 ms | 8 of 268 | 0 | 4.2 | 4.2 |
+| 30, 50 Mbit/s, 10 ms | 18 of 272 | 0 | 36 | 30 |
+| 20, 20 Mbit/s, 150 ms | 151 of 169 | 0 | 2.3 | 8.8 |
+| 20, 5 Mbit/s, 300 ms | 139 of 150 | 0 | 3.1 | 1.7 |
 
-**Cost.** That loss. With a deep buffer, an echo beside the upload had a p95 of 122 to 152 ms where it had 88 to 104, at a higher rate.
+"Late" is by the path's own round trip. At 20 frames a second and 40 ms, up to one send in nine still took 100 ms, which is within the round trip as such a client measures it, and 50 ms.
+
+**The loss on shallow buffers** in the finder's case is slow start's overshoot: about 50 packets, as many as a punctual sender loses there. After it, 0.4% were lost. Limiting bursts to an
+initial window after a loss changed nothing but the rate, by up to 44%, and was dropped.
+
+**Still so.** Such a sender sends in bursts, and on a shallow buffer gets about half of the path. To keep its whole pace it would have to send a whole frame's bytes at once.
+
+**Tests.** `moorline-core/tests/streams/frames_apart.rs`, whose test of the deadline failed before, and `a_late_sender_catches_up_within_a_shallow_buffer_but_a_rest_earns_nothing`.
+
+**Cost.** The rates above. With a deep buffer, an echo beside the upload had a p95 of 122 to 152 ms where it had 88 to 104, at a higher rate.

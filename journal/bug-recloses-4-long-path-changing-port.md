@@ -1,15 +1,31 @@
-# recloses-4: ticks stall on a long path whose port changes each second
+# Ticks stalled on a long path whose port changes each second (recloses-4, core-5)
 
-**Found by** a model that tested the fixes to stops and paths. **Open, and not traced.** It has no test yet.
+**Found by** a model that tested the fixes to stops and paths, and by one that tested the core's fixes (core-5).
 
-**How it shows.** The stock gateway sends a phone ticks at 20 Hz beside a download, over 1 Mbit/s with a round trip of 600 ms. A proxy gives the phone a new
-port each second. Ticks come up to 45 and 56 s apart, and at 10% loss 79 s. `ddf82da` stalls too: 52 and 68 s. With the loss, 3 of 50 phones now end
-after about a minute with NO_VIABLE_PATH and a reason that blames the MTU, where `ddf82da` ended none of 38.
+**How it showed.** Ticks at 20 Hz beside a download, over 1 Mbit/s and 600 ms, with a new port each second, came up to a minute apart. With 10% loss, 3 of 50
+phones ended with NO_VIABLE_PATH and a reason that blamed the MTU. So did a clean, wide path on which a closing peer withheld one ACK for a minute (core-5).
 
-| left out | longest gap |
+**Causes**, from scripted traces. Such a path is valid for a tenth of each second, so only the first packet or two after each validation arrive.
+
+| Cause | Fix |
 |---|---|
-| The download | 4.5 s |
-| Half of the round trip, or two of three changes of port | 1.3 s |
+| The download's repairs never ended. Behind them the ticks' backlog counted as bulk and got no room, or was accepted and never sent. | After every eighth repair, and after each validation, the stream that has waited longest and has nothing to repair passes them with up to 1,200 bytes. Every eighth repair ignores priority. |
+| After a collapse of the window, 83 KB that the old one had accepted left no room even for a message. | During recovery one message fits however much waits. Letting more in made seed 1800056613 miss its deadline. |
+| The verdict "too narrow" never looked at sizes. | Its clock starts again when a full datagram is acknowledged, when any PATH_RESPONSE comes, and when the peer says that it is discarding. |
 
-**Cause, guessed.** The path is validated for only part of each second, and the same bytes of one stream are abandoned at each change while others get
-through. The ending is `end_if_path_is_unfit`, which does not look at packets' sizes before it names them.
+| Longest gap in 110 s, 8 scripted runs, 600 ms | Before | After |
+|---|---|---|
+| No loss | 24 to 60 s | 5 to 7 s |
+| 10% loss | 8 to 98 s | 7 to 20 s |
+
+**Wrong guesses.** That the ticks' own bytes were abandoned again and again: they were never sent. Our first fix counted repairs toward the line's overdue turn, and
+the download took those turns itself. It also did nothing for bytes that were accepted already.
+
+**What is left** is the path's. A server may send an unproved address three times what came from it (RFC 9000 8), and learns of a port half a round trip after it opens.
+So a port is of use for its life less one and a half round trips, and from 667 ms that is nothing. At 800 ms and more, one packet in a second or two gets through, and a stream waits
+up to a minute for its share of eight.
+
+**Tests.** `moorline-core/tests/faults/changing_ports.rs`. Before the fix, the same scenes gave the gaps above and the false ending.
+`an_answer_that_a_long_close_leaves_unacknowledged_is_not_taken_for_a_narrow_path`, in `unanswered.rs`, fails without its fix.
+
+**Cost.** One pass over the streams for every eight repairs. Not measured.

@@ -11,8 +11,8 @@ second or third frame: 54 KB in 40 s, against 79.
 
 **Test.** `an_end_that_is_paused_again_and_again_still_acknowledges`, in `moorline-core/tests/faults/unanswered.rs`.
 
-**Still open.** The stall is gone, but such a download crawls. The finder's hosted client now gets 75 KB of its 100 in 40 s, mostly 1,840 bytes a frame, so its script
-still fails. That is what one of Keel's dips leaves in flight, so we think that Keel takes the pauses for a queue. We did not confirm it.
-`a_download_to_an_end_that_seldom_runs_gathers_speed` is expected to fail. The finder's second case, a gateway that is stopped again and again, passes.
+**The download still crawled**, at about two packets a frame. A trace showed why: the ACK's delay counted from when the packet was read, so the pause looked like a queue, and Keel dipped without end.
+The delay now includes a pause of a second or more. A sender takes a delay of over a second off the sample that its controller gets, and leaves it in the probe timeout.
+`a_download_to_an_end_that_seldom_runs_gathers_speed` failed before. Doing the same from 250 ms made a heavy connection's stream wait 3.7 s after a cut, so shorter pauses still look like a queue.
 
 **Cost.** Not measured. The peer of such an end measures round trips of seconds, which is what they are.

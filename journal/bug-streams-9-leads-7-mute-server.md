@@ -14,8 +14,11 @@ Ticks then stopped until the keep-alive.
 - Passing the limit when only the port has changed. RFC 9000 8 forbids it.
 - A PING after every lone ACK. It closes the gap below, but doubles the packets of every quiet phone, and wakes its radio.
 
-**Still open.** A quiet phone that acknowledges a single message from a new port, just before an outage, gets the next one only after its keep-alive. It would
-wait as long if its NAT had changed the port in silence. `a_quiet_phone_gets_its_next_message_after_a_rebinding_and_an_outage` is expected to fail.
+**A quiet phone** that acknowledged a single message from a new port, just before an outage, still got the next one only after its keep-alive. The server now keeps the last challenge
+that it can afford until it has something to send. `a_quiet_phone_gets_its_next_message_after_a_rebinding_and_an_outage` failed before. That message pays a round trip more if the first challenge was lost.
+
+**No fix at the server** if that next message falls into the outage too: an ACK of 42 bytes pays for two challenges, and any two can be lost. The phone would wait as long if its NAT had changed the port in silence.
+`a_quiet_phone_gets_a_message_that_was_sent_in_an_outage_after_a_rebinding` is expected to fail.
 
 **Tests.** `a_listening_phone_gets_its_ticks_again_after_a_rebinding_and_an_outage` and `a_phone_whose_path_response_is_lost_is_heard_from_again`, in
 `moorline-core/tests/faults/unanswered.rs`. Both failed before.

@@ -15,11 +15,11 @@
 
 **Cost.** CPU not measured. Many slow pollers share one third of a window for each poll, so on a short path they get little and wait seconds. Waiting in `send` gives them all that they ask for.
 
-**Only partly fixed: turns-4 and turns-6.** The tester's scripts for turns-2 and turns-3 pass, and one case in each of the other two still fails.
-Under a connection window of 8,000 bytes, a download beside four slow pollers has 45 kB/s: it had 17 before the parking, and 108 before there were turns.
-Of 20 loops that poll every 250 ms on a short path, one still waits 3.7 s, where it was 11.5. The two tests in `shares.rs` that name a small connection window
-and dozens of loops are expected to fail. Room for a sender that cannot be woken must lie idle until it comes, so a larger share for one side is a smaller one for the other.
+**The rest of turns-4 and turns-6.** Under a connection window of 8,000 bytes, a download beside four slow pollers still had under half of its rate. Parked room now lies
+[within the credit that is kept back](bug-core-3-4-absent-writers.md) anyway. Among dozens of pollers some still waited over 3 s, so the parked room is now cut into parts that go round in about
+four polls. A try may then take only part of a message. Both tests, which had been expected to fail, pass.
 
-**Open: turns-7.** When 100 streams of small posts overfill a path, those whose backlog has passed 1,200 bytes count as bulk and have an eighth between them: 0.1 kB/s
-against 2.9, with gaps of 10 s. Scaling that eighth by the number that wait would cure it, but would take room from real messages beside many downloads. We did
-not build it. `many_streams_of_small_posts_share_a_path_that_they_overfill` is expected to fail.
+**Partly fixed: turns-7.** When 100 streams of small posts overfill a path, those whose backlog had passed 1,200 bytes had an eighth between them, and gaps of 10 s. The line's share now grows
+with its length, to a half at 28 streams of one priority, and `many_streams_of_small_posts_all_move_on_a_path_that_they_overfill` finds no gap of 2 s.
+The shares are still uneven, since a stream that has never fallen behind gets all that it posts. To the sender that is a tick beside many downloads, which is meant to go first.
+`many_streams_of_small_posts_share_a_path_that_they_overfill` is expected to fail.

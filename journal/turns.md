@@ -21,6 +21,7 @@ order, or an echo in the packet that brought the ACK. The order repeated from AC
 - A turn lapses 100 ms after its stream was woken, or 2 ms after its last use. That takes a timer, which [feeds](feeds.md) had avoided.
   An unused turn is then parked until 1.1 s, as a poller's is from the start. Parked turns keep at most a third of the window together.
   A writer that comes later still may take up to 2,400 bytes of the room for messages, so a wake-up gives something on any executor.
+  When more goes unused than that, [turns wait only 2 ms for a while](bug-core-3-4-absent-writers.md).
 - A bulk send joins the line if a stream waits that it does not outrank. So does a `try_send` that is cut short.
 - Once 8,400 bytes have gone ahead of the line, the stream that has waited longest has 1,200 of the messages' room, but not during one of Keel's dips.
 - A stream that comes straight back from its turn with more than a message's worth waits as bulk, however small its pieces.
