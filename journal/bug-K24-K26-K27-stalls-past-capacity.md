@@ -49,7 +49,7 @@ A round is at least N times the least turn, divided by the CPU that reading leav
 
 ## On real sockets
 
-Other work kept the host at a load average of 12 to 170 on 20 CPUs, so only runs side by side compare. `quota` showed 4.8 s before, at a load of 14. At about 140
+Other work kept the host at a load average of 12 to 170 on 20 CPUs, so only runs side by side compare. `quota` showed 4.8 s before, at a load of 14, and 18.4 s after, at about 50, where the old code had 17 to 18. At about 140
 the longest round was 10.9 s before and 7.9 s after, and the longest waits 21 and 20 s. `all-move` showed 9.0 s before, and could not ramp up afterwards,
 on either version. **So no run on real sockets has shown these cases within 3 s.** `perf` was refused, and the times above are from counters.
 

@@ -25,4 +25,4 @@ waiting ones dropped twice a second, on a worker that is that far behind. 16 byt
 had been hurried went 2.5 s without a turn. Those waits are not traced. The script's 3.2 s at 4.8 times capacity does not repeat at 5.6, so only the finder's script shows it reliably.
 
 **With [paced turns](bug-K24-K26-K27-stalls-past-capacity.md)** the script waits 1.3 s at 4 and 4.8 times capacity, and the test now has the second. At 5.6 and 6.4 times
-it waits 1.3 to 3.0 s. `hopping` showed 6.6 s just before that change, and was not run after it, since the host was too busy to judge.
+it waits 1.3 to 3.0 s. `hopping` showed 6.6 s just before that change, and 2.9 s in one run after it. One run does not close it.
