@@ -318,7 +318,7 @@ the bound that the manual states. The sentence in P5 was still there, and has si
 | The loom model of a close that races a send runs once more, 1 ms later. Its clock is frozen, and a close is now told in the next tick. | Accepted | |
 | A server that talks and acknowledges nothing is told silent within 4.2 s, not 1.2 s. | Accepted, though looser. Both bounds are newer than `ddf82da`. | |
 | `senders_wait_before_any_unread_byte_goes_for_memory` is expected to fail, and had lost an assertion. | Accepted only as an open bug | The assertion is back. |
-| The rooms' `P5 starved` went from 10 s to 3 s, but its clock stops while any member reads nothing. | Refused in part: keep the 10 s as well. | **Not yet done.** |
+| The rooms' `P5 starved` went from 10 s to 3 s, but its clock stops while any member reads nothing. | Refused in part: keep the 10 s as well. | Done in `7bcf9bf`. |
 | Three planted bugs that no seed caught were dropped. | Accepted, without seeing their scripted tests fail | |
 
 A third such model read two more. `hints_that_a_dead_server_still_has_locked_are_replayed`, which is expected to fail, passed: a client now sends a PING 1.25 s

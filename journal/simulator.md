@@ -128,28 +128,46 @@ which `993b089` mended.
 
 The excuse for a loss that is declared late, from seed 83000036, covers `P5 stall` as well as `P1 deadline`.
 
+### The fifteen of `3e48fb6`, and those after them
+
+There, 15 of the 250,000 seeds from 1,400,000,000 failed. Short numbers below are less that. All were traced, as were those of five later sweeps.
+
+| Seeds | Rule | Fault of the transport |
+|---|---|---|
+| 12842, 51885, 138200, 236450, 1500043587 | P5 stall | The turn of a writer that did not come kept all of a window of one byte, or so much of a larger one that the peer gave no credit. Fixed in `87a3142`. |
+| 39016, 53016, 111013, 700031078 | P5 waste, P5 progress | [Needless repeats](bug-seeds-1-needless-repeats.md). |
+| 76205, and five livelocks | P5 needless end, P5 livelock | [Narrow paths](bug-seeds-2-narrow-paths.md). |
+| 5018216 | P3 decrypt | [Reordered packets behind a stop](bug-seeds-3-reordered-behind-a-stop.md). |
+| 1900077798 | P1 false confirmation | [A leave after a stop](bug-seeds-5-leave-after-stop.md). |
+| 700100766 | P1 deadline | Keel lowered its window from 28,850 to 4,416 bytes under accepted bytes, with no loss. That is K71's first cause, which has its fix and test. |
+| 1282741013 | P2 owed reset | A server that had just drained kept its resets from a predecessor's phone. Fixed in `014645f`, and now tested in `owed_resets.rs`. |
+
+| Seeds | Rule | It demanded | Now |
+|---|---|---|---|
+| 17593 | P1 given up | A cause for a stop that a killed process sealed as it was dropped. | Such packets never leave, and are not judged. |
+| 157158 | P5 needless end | The code of a close that was asked for after a shutdown had ended the connection. | Only an earlier close counts. |
+| 8682 | P2 ignored reset | 50 ms from an owner that was inside one step of 300 ms. | The rest of that one step does not count. We first left out all of its handshakes, which a reader refused. |
+| 1304917614 | P2 owed reset | An answer to a packet that a full socket had dropped. | The next packet is judged. |
+| 2000061146 | P2 false reset | That a client ignores a true reset which overtook the parameters with its token. | It counts as true. |
+| 142364, 1900000026 | P1 deadline | The deadline beside a drain that had begun its close. | From its first notice it is a close like any other, with K90's excuse. |
+| 9105, 101848 | P5 waste | That warnings ahead of an ACK put the probe timeout off. | They do not. A peer that talks would put it off for ever. |
+| 48970, 1900084746, 2000008233 | P5 waste | That a probe holds only what was in flight when it first could have left, in datagrams of 1,500 bytes, after the peer's whole ACK delay. | What is in flight when it leaves, at the path's size, and after 25 ms of delay if a black hole is suspected. |
+| 1500146659 | P5 waste | A visible change of route from a server that could only challenge its client's new address. | Its return after a second counts. |
+| Room 1600002890 | P5 starved | A turn to publish for a member whose stream the gateway had stopped. | It no longer waits. |
+
+[The older excuses](bug-K88-K97-simulators-excuses.md) were taken out one by one, and two rules became stricter.
+
 ### Still open
 
-Over thirty sweeps of 8,000 fresh seeds were made while [the testers' bugs](README.md#bugs) were fixed, one for each change to the transport.
-Then, at `3e48fb6`, **15 of the 250,000 seeds from 1,400,000,000 failed**, where `ddf82da` failed 2 of as many under fewer rules and calls. None is
-about a wrong, lost or falsely confirmed byte, and none is traced.
+**The 250,000 seeds from 2,100,000,000 passed**, on these fixes just before they were rebased into `7960d35`, and without the last two corrections of the rules. So did 44 crowds at `7960d35`.
+The three sweeps of 100,000 before had each shown something new, so rarer faults surely remain. These are known:
 
-| Rule | Seeds, less 1,400,000,000 |
-|---|---|
-| P5 waste | 9105, 39016, 48970, 53016, 101848, 111013 |
-| P5 stall | 12842, 51885, 138200, 236450 |
-| P5 needless end | 76205 (CONNECTION_ID_LIMIT_ERROR), 157158 |
-| P2 ignored reset, P1 given up, P1 deadline | 8682, 17593, 142364 |
-
-The failures of the smaller sweeps below have no fix yet either. A seed replays only at its commit.
-
-| Seed, commit | Rule | What is known |
+| Seed | Rule | What is known |
 |---|---|---|
-| 1280686330 and 1282741753, `6713582` | P2 ignored reset | Another worker read the reset, and mailed it to the owner. The owner was under an imposed overload, and did not take its mail within 50 ms. In the first, it had by then ended the connection from its queue, and only the application was still untold. We first guessed that the mail had missed a moving connection. It had not. |
-| 1274956577, `203a13d`, and three more since | P2 owed reset | In the first, [leads-4](README.md#bugs)'s fix withheld resets just after a drain's deadline, also from a predecessor's connection. The others (618962, 1282741013, 1304917614) were not traced. |
-| 204517, 3844, 611342, 208552, each in a change that was under way | P5 stall, P5 late ACK, P1 deadline, P1 false confirmation (a dropped reader) | The first is an early answer to a dropped reader, which has a scripted test. The others were not traced. |
-| Seen once, since redrawn | P1 deadline | The path's queue jumped to about 500 ms, a probe took the small window, and accepted bytes waited one more ACK: 644 ms in all. |
-| 700031078 and 700100766, `ddf82da` | P5 progress, P1 deadline | Not traced. |
+| 1800035206, at `7960d35` too | P1 deadline | Dozens of streams send frames of about 100 bytes in a window of 5,500. Headers and MAX_STREAM_DATA seem to take more of each window than acceptance allows for, so the last bytes need one more round trip. No fix was tried, and it has no scripted test. |
+| 1800056613, at `151a6c0` | P1 deadline | A write seems to have been accepted as if all of it could pass its stream's repairs. It was not replayed since. |
+| Room 1600000876, at about `151a6c0` | P5 needless end | Past three quarters of the budget, a member that was reading was reset 52 KB behind. Not traced. The seed has passed since, which proves nothing. |
+| 3027025 and 3068788, after `72eaa5c` | P5 stall, P1 deadline | In the first, refused packets fill the window (K90). The second was not traced. |
 
 ### Earlier sweeps
 
@@ -305,7 +323,7 @@ probe timeout, a thin stream's repeat and a change of path each warrant some byt
   given up before that ACK was read. Responses are now applied last (f561a42).
 - **It was wrong twice.** Probe timeouts have no ACK delay during the handshake, so they can be 3 ms apart. And packets
   without stream data do not stop a stream from being thin.
-- **It is loose in one way:** unused warrants add up, so a small steady excess on a long connection can hide.
+- **It is loose in one way:** unused warrants lapse only when nothing is outstanding, so a sender that never drains can hide a small excess.
 
 ## A claim's stall, and two faults of the checker
 
