@@ -49,8 +49,7 @@ pub(crate) struct Context {
     pub has_time_to_spare: bool,
     /// So many connections wait that the turn at hand has less than a slice for its handler.
     pub is_turn_short: bool,
-    pub suspects_network: bool,
-    pub silent_server: Option<SocketAddr>,
+    pub silent_servers: Vec<(SocketAddr, bool)>,
     pub former_outboxes: Vec<(FormerSocket, Outbox)>,
     /// What the last full handshake established, and the last resumed one.
     pub last_peers: [Arc<PeerInfo>; 2],

@@ -81,6 +81,10 @@ impl Connection {
         self.with_path(cx, |path, cx| path.on_network_changed(cx, asks));
     }
 
+    pub fn stay_on(&mut self, former: FormerSocket) {
+        self.path.former_socket.get_or_insert(former);
+    }
+
     pub fn former_socket(&self) -> Option<FormerSocket> {
         self.path.former_socket
     }

@@ -133,8 +133,7 @@ impl Connection {
         let context = IdleContext { config, side: self.side, is_established: self.established, pto };
         let has_asked_again = self.idle.on_silence(cx.now, context);
         if self.may_migrate() {
-            cx.suspects_network |= has_asked_again;
-            cx.silent_server = Some(self.path.route.remote);
+            cx.silent_servers.push((self.path.route.remote, has_asked_again));
             // What has only just left must not be sent again, or count as lost.
             if self.recovery.is_overdue(cx.now, &self.space.sent) {
                 self.retransmission().probe_within_window(cx.now, 2);

@@ -10,15 +10,10 @@ use std::net::SocketAddr;
 use std::num::NonZeroU16;
 
 impl Partition {
-    /// Whether, since the last call, a client connection's probes have gone unanswered for long enough
-    /// that a new socket is worth trying.
-    pub(super) fn take_network_suspicion(&mut self) -> bool {
-        std::mem::take(&mut self.cx.suspects_network)
-    }
-
-    /// A server that has long been silent, and that a client connection has asked again since the last call.
-    pub(super) fn take_silent_server(&mut self) -> Option<SocketAddr> {
-        self.cx.silent_server.take()
+    /// The servers that have long been silent, and that a client connection has asked again since the last call. With
+    /// each, whether that has gone on for long enough that a new socket is worth trying.
+    pub(super) fn take_silent_servers(&mut self) -> Vec<(SocketAddr, bool)> {
+        std::mem::take(&mut self.cx.silent_servers)
     }
 
     /// The system refused an Initial from the connection that has this ID.
@@ -30,19 +25,23 @@ impl Partition {
         }
     }
 
-    /// Whether every connection has an ID to spare for a socket that is only a guess.
+    /// Whether a socket that is only a guess would be of use: not if all that are open lack an ID to spare for it.
     pub(super) fn can_try_new_socket(&self) -> bool {
-        self.connections.iter().all(Connection::can_try_new_socket)
+        let open = || self.connections.iter().filter(|it| !it.has_ended());
+        open().next().is_none() || open().any(Connection::can_try_new_socket)
     }
 
     /// Says that what is put in the outbox from now on leaves from a new socket. A connection in its handshake, with
-    /// no unused ID, or whose server forbids migration stays on the old one. If any does, this names that socket:
+    /// no ID to spare, or whose server forbids migration stays on the old one. If any does, this names that socket:
     /// keep receiving from it, and send [`Self::take_former_outbox`] from it.
-    pub(super) fn replace_socket(&mut self) -> Option<FormerSocket> {
+    pub(super) fn replace_socket(&mut self, is_guess: bool) -> Option<FormerSocket> {
         let mut names = (1..=u16::MAX).filter_map(NonZeroU16::new).map(FormerSocket);
         let former = names.find(|&name| !self.is_using(name));
         self.cx.former_outboxes.retain(|(socket, _)| Some(*socket) != former);
-        self.for_all(|connection, cx| connection.on_network_changed(cx, former));
+        self.for_all(|connection, cx| match former {
+            Some(former) if is_guess && !connection.can_try_new_socket() => connection.stay_on(former),
+            _ => connection.on_network_changed(cx, former),
+        });
         former.filter(|&former| self.is_using(former))
     }
 

@@ -98,3 +98,40 @@ fn new_sockets_that_do_not_help_leave_an_id_and_end_nothing() {
         }
     }
 }
+
+/// The client's other connection has lost its server, which `moves` changes of network then leave short of IDs.
+fn is_rebound_beside_a_lost_connection(moves: usize, is_address_dead: bool) -> bool {
+    let (mut world, client, server) = World::connected(|_| {});
+    let lost_server = world.add_server(|_| {});
+    let gone = world[lost_server].address;
+    let lost = world.dial_with(CLIENT, gone, world.client_tls());
+    world.run_for(SECOND);
+    let (stream, lost_stream) = (world.open(&client), world.open(&lost));
+    world.let_client_rebind();
+    let is_unheard = move |it: &Datagram| it.to == gone && (is_address_dead || it.bytes[0] & 0x80 == 0);
+    world.lose(is_unheard);
+    lost.connection.post(lost_stream, vec![0].into()).unwrap();
+    for _ in 0..moves {
+        world.rebind_client();
+        world.run_for(300 * MS);
+    }
+    world.run_for(300 * MS);
+    client.connection.post(stream, vec![0].into()).unwrap();
+    world.run_for(100 * MS);
+    let socket = world[CLIENT].address;
+    world.lose(move |it| it.from == socket || it.to == socket || is_unheard(it));
+    client.connection.post(stream, vec![0].into()).unwrap();
+    world.run_for(12 * SECOND);
+    assert_eq!(lost.error(), None);
+    server.read_len(stream) == 2
+}
+
+#[test]
+fn a_dead_server_does_not_take_the_probe_that_a_live_one_would_answer() {
+    assert!(is_rebound_beside_a_lost_connection(0, true));
+}
+
+#[test]
+fn a_connection_with_no_id_to_spare_does_not_keep_another_from_a_new_socket() {
+    assert!((2..6).all(|moves| is_rebound_beside_a_lost_connection(moves, false)));
+}

@@ -14,6 +14,8 @@ const BACKOFF_MIN: Micros = 500 * MILLISECOND;
 const BACKOFF_MAX: Micros = 8 * SECOND;
 /// A reachability probe is judged at the next suspicion, which comes a second or more after the probe left.
 const PROBE_WAIT: Micros = 900 * MILLISECOND;
+/// Each has a socket.
+const PROBES_MAX: usize = 16;
 /// How often a worker looks whether its former sockets are still in use.
 const FORMERS_REVIEW: Micros = 500 * MILLISECOND;
 
@@ -50,7 +52,10 @@ pub(super) struct Rebinder {
     pub automatic: bool,
     formers: Vec<(FormerSocket, SocketIo)>,
     formers_reviewed: Instant,
-    probe: Option<ReachabilityProbe>,
+    /// The latest for each silent server, oldest first.
+    probes: Vec<ReachabilityProbe>,
+    /// The socket that waits was asked for here, and not by the application.
+    is_guessing: bool,
     is_breakage_logged: bool,
     datagrams_in: u64,
     heard_at: Instant,
@@ -64,7 +69,8 @@ impl Rebinder {
             automatic: false,
             formers: Vec::new(),
             formers_reviewed: now,
-            probe: None,
+            probes: Vec::new(),
+            is_guessing: false,
             is_breakage_logged: false,
             datagrams_in: 0,
             heard_at: now,
@@ -119,25 +125,23 @@ impl Rebinder {
         let Some(replacement) = io.take_replacement() else { return };
         out.clear();
         self.close_unused_formers(io, partition);
-        self.end_probe(io);
+        self.end_probes(io);
         let old = mem::replace(socket, SocketIo::new(replacement));
         socket.traffic = old.traffic;
-        match partition.replace_socket() {
+        match partition.replace_socket(mem::take(&mut self.is_guessing)) {
             Some(name) => self.formers.push((name, old)),
             None => io.close(old.id),
         }
     }
 
-    fn end_probe(&mut self, io: &mut dyn Datapath) {
-        if let Some(probe) = self.probe.take() {
-            io.close(probe.socket);
-        }
+    fn end_probes(&mut self, io: &mut dyn Datapath) {
+        self.probes.drain(..).for_each(|probe| io.close(probe.socket));
     }
 
     fn check(&mut self, now: Instant, io: &mut dyn Datapath, socket: &SocketIo, partition: &mut Partition) {
         if socket.traffic.datagrams_in != self.datagrams_in {
             (self.datagrams_in, self.heard_at, self.backoff) = (socket.traffic.datagrams_in, now, 0);
-            self.end_probe(io);
+            self.end_probes(io);
         }
         let breakage = socket.breakage();
         if self.is_breakage_logged != breakage.is_some() {
@@ -149,10 +153,9 @@ impl Rebinder {
             self.backoff = (self.backoff * 2).clamp(BACKOFF_MIN, BACKOFF_MAX);
             self.next_attempt = now + self.backoff;
             // An answered probe is a guess too: any server at that address answers, whether it has our connections or not.
-            if partition.can_try_new_socket()
-                && let Err(error) = io.request_rebind()
-            {
-                tracing::warn!(%error, "cannot bind a new socket");
+            if partition.can_try_new_socket() {
+                let warn = |error: &io::Error| tracing::warn!(%error, "cannot bind a new socket");
+                self.is_guessing = io.request_rebind().inspect_err(warn).is_ok();
             }
         }
     }
@@ -165,19 +168,25 @@ impl Rebinder {
         io: &mut dyn Datapath,
         partition: &mut Partition,
     ) -> bool {
-        let (suspected, Some(server)) = (partition.take_network_suspicion(), partition.take_silent_server()) else {
-            return false;
-        };
-        let is_waiting = self.probe.as_ref().is_some_and(|probe| now - probe.sent_at < PROBE_WAIT);
-        if !self.automatic || is_waiting || now - self.heard_at < SILENCE {
+        let (servers, mut is_at_fault) = (partition.take_silent_servers(), false);
+        if !self.automatic || now - self.heard_at < SILENCE {
             return false;
         }
-        if self.probe.as_mut().is_some_and(|probe| probe.poll_answer(io)) {
-            return suspected;
+        for (server, is_suspected) in servers {
+            if let Some(index) = self.probes.iter().position(|probe| probe.server == server) {
+                if now - self.probes[index].sent_at < PROBE_WAIT {
+                    continue;
+                } else if self.probes[index].poll_answer(io) {
+                    is_at_fault |= is_suspected;
+                    continue;
+                }
+                io.close(self.probes.remove(index).socket);
+            } else if self.probes.len() == PROBES_MAX {
+                io.close(self.probes.remove(0).socket);
+            }
+            let probe = ReachabilityProbe::send(now, io, server, partition.cx.rng.next_u64());
+            self.probes.extend(probe.inspect_err(|error| tracing::debug!(%error, "another socket cannot send either")));
         }
-        self.end_probe(io);
-        let probe = ReachabilityProbe::send(now, io, server, partition.cx.rng.next_u64());
-        self.probe = probe.inspect_err(|error| tracing::debug!(%error, "another socket cannot send either")).ok();
-        false
+        is_at_fault
     }
 }
