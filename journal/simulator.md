@@ -160,10 +160,11 @@ There, 15 of the 250,000 seeds from 1,400,000,000 failed. Short numbers below ar
 ### Still open
 
 **The 250,000 seeds from 2,100,000,000 passed**, on these fixes just before they were rebased into `7960d35`, and without the last two corrections of the rules. So did 44 crowds at `7960d35`.
-The three sweeps of 100,000 before had each shown something new, so rarer faults surely remain. These are known:
+**But at `7960d35` itself, 3 of the 250,000 from 2,200,000,000 failed.** These are open:
 
 | Seed | Rule | What is known |
 |---|---|---|
+| 2200064748, 2200069571 and 2200144397, at `7960d35` | P5 stall, P3 decrypt, P5 progress | Not traced. |
 | 1800035206, at `7960d35` too | P1 deadline | Dozens of streams send frames of about 100 bytes in a window of 5,500. Headers and MAX_STREAM_DATA seem to take more of each window than acceptance allows for, so the last bytes need one more round trip. No fix was tried, and it has no scripted test. |
 | 1800056613, at `151a6c0` | P1 deadline | A write seems to have been accepted as if all of it could pass its stream's repairs. It was not replayed since. |
 | Room 1600000876, at about `151a6c0` | P5 needless end | Past three quarters of the budget, a member that was reading was reset 52 KB behind. Not traced. The seed has passed since, which proves nothing. |
