@@ -25,7 +25,7 @@ const CALLED_FOR_EACH: usize = 8;
 /// front first, which ends that.
 #[derive(Default)]
 pub(super) struct RollCalls {
-    /// By direction, since the front last came.
+    /// By direction, since the front last came, or about since a sleeper was last called.
     ticks: [u8; 2],
     is_planned: bool,
 }
@@ -69,7 +69,8 @@ impl Connection {
     }
 
     async fn open(&self, direction: Direction) -> Result<Halves, ConnectionError> {
-        let (topic, mut place) = (Topic::open(direction), Place { connection: self, ticket: Ticket::default() });
+        let topic = Topic::open(direction);
+        let mut place = Place { connection: self, topic, ticket: Ticket::default() };
         poll_fn(|context| {
             let mut state = self.state();
             let mut ahead = state.ahead_of(topic, place.ticket);
@@ -141,7 +142,7 @@ fn serve_line(state: &mut Guard<'_, State>, direction: Direction) {
     let Some(opener) = &mut state.opener else { return };
     opener.set_wanted(direction, in_line > 0 || is_polled);
     let available = opener.available(direction);
-    state.wake_first(line, available);
+    call_first(state, direction, available);
     if in_line == 0 {
         state.roll_calls.ticks[direction as usize] = 0;
     }
@@ -150,13 +151,23 @@ fn serve_line(state: &mut Guard<'_, State>, direction: Direction) {
     }
 }
 
+/// Whoever is woken has the whole time to come, however long others have stayed away.
+fn call_first(state: &mut Guard<'_, State>, direction: Direction, count: usize) {
+    if state.wake_first(Topic::open(direction), count) {
+        let ticks = &mut state.roll_calls.ticks[direction as usize];
+        *ticks = TICKS_TO_CALL.min(*ticks);
+    }
+}
+
 fn available(state: &State, direction: Direction) -> usize {
     state.opener.as_ref().map_or(0, |opener| opener.available(direction))
 }
 
-/// How many streams a caller without a place must leave.
+/// How many streams a caller without a place must leave. Only those who were woken and stayed away lose their claim.
 fn kept_for_line(state: &Guard<'_, State>, direction: Direction) -> usize {
-    if state.roll_calls.ticks[direction as usize] < TICKS_TO_GIVE_UP { state.count(Topic::open(direction)) } else { 0 }
+    let line = Topic::open(direction);
+    let has_given_up = state.roll_calls.ticks[direction as usize] >= TICKS_TO_GIVE_UP;
+    state.count(line) - if has_given_up { state.woken_at_front(line) } else { 0 }
 }
 
 pub(super) fn serve_lines(state: &mut Guard<'_, State>) {
@@ -193,7 +204,7 @@ pub(super) fn call_roll(state: &mut Guard<'_, State>, turn: &mut Turn<'_>) {
         state.roll_calls.ticks[direction as usize] = ticks;
         let absent = state.woken_at_front(line);
         if ticks >= TICKS_TO_CALL {
-            state.wake_first(line, absent * CALLED_FOR_EACH);
+            call_first(state, direction, absent * CALLED_FOR_EACH);
         }
         serve_line(state, direction);
         state.roll_calls.is_planned |= ticks < TICKS_TO_GIVE_UP || absent < state.count(line);
@@ -206,11 +217,16 @@ pub(super) fn call_roll(state: &mut Guard<'_, State>, turn: &mut Turn<'_>) {
 /// A caller's place in line. Dropping it leaves nothing behind.
 struct Place<'a> {
     connection: &'a Connection,
+    topic: Topic,
     ticket: Ticket,
 }
 
 impl Drop for Place<'_> {
     fn drop(&mut self) {
-        self.connection.stop_waiting(self.ticket);
+        if self.ticket.is_issued() {
+            let mut state = self.connection.state();
+            state.leave(self.topic, self.ticket);
+            serve_lines(&mut state);
+        }
     }
 }

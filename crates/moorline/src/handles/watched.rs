@@ -189,9 +189,11 @@ impl<T> Guard<'_, T> {
         self.wake_at(self.waiting_for(topic));
     }
 
-    pub fn wake_first(&mut self, topic: Topic, count: usize) {
-        let waiting = self.waiting_for(topic);
+    /// Tells whether any of them slept.
+    pub fn wake_first(&mut self, topic: Topic, count: usize) -> bool {
+        let (waiting, woken) = (self.waiting_for(topic), self.woken.0.len());
         self.wake_at(waiting.start..waiting.start + count.min(waiting.len()));
+        self.woken.0.len() > woken
     }
 
     /// Whether `ticket` has been woken, and has not come since.

@@ -251,3 +251,35 @@ async fn try_open_gets_that_stream_also_after_another_caller_has_passed() {
     let _passed = patiently(client.open_uni()).await.unwrap();
     until(async || client.try_open_uni().unwrap().is_some()).await;
 }
+
+#[tokio::test]
+async fn a_waiter_behind_a_forgotten_one_keeps_its_claim_against_try_open() {
+    let ends = Ends::with(|config| config.unidirectional_streams = 1);
+    let (client, server) = ends.connect().await;
+    let mut first = client.open_uni().await.unwrap();
+    let mut forgotten = Box::pin(client.open_uni());
+    assert!(poll_once(&mut forgotten).is_pending());
+    first.finish().unwrap();
+    retire(&server, 1).await;
+    let taken = OnceLock::new();
+    until(async || client.try_open_uni().unwrap().is_some_and(|stream| taken.set(stream).is_ok())).await;
+
+    let mut live = Box::pin(client.open_uni());
+    assert!(poll_once(&mut live).is_pending());
+    taken.into_inner().unwrap().finish().unwrap();
+    let _reader = std::thread::spawn(move || {
+        while let Ok(mut stream) = pollster::block_on(server.accept_uni()) {
+            _ = pollster::block_on(stream.recv_to_end(0));
+        }
+    });
+    let opened = patiently(async {
+        loop {
+            if let Poll::Ready(opened) = poll_once(&mut live) {
+                break opened;
+            }
+            assert!(client.try_open_uni().unwrap().is_none(), "the live waiter was passed");
+            tokio::task::yield_now().await;
+        }
+    });
+    assert_eq!(opened.await.unwrap().id().index(), 2);
+}
