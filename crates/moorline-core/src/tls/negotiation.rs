@@ -159,6 +159,9 @@ impl Negotiation {
             self.is_vetted = chain.is_some();
             return Ok(());
         }
+        // The ticket in each ClientHello held this chain, and one as large is yet to come.
+        let refused_len: usize = chain.unwrap_or_default().iter().map(|certificate| certificate.len()).sum();
+        self.bytes_read = self.bytes_read.saturating_sub(refused_len * restart.1.len());
         let (tls, hellos) = &**restart;
         let mut fresh = Self::server(&tls.opening_no_tickets(), self.parameters.clone())?;
         for hello in hellos {

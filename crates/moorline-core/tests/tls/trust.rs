@@ -158,7 +158,25 @@ impl ResolvesClientCert for Renewing {
 
 #[test]
 fn a_ticket_for_a_clients_old_certificate_fails_no_handshake_with_its_new_one() {
-    for needs_second_hello in [false, true] {
+    check_renewal(0, &[false, true]);
+}
+
+#[test]
+fn the_chain_in_a_refused_ticket_leaves_room_for_a_large_new_one() {
+    check_renewal(18_000, &[false]);
+    check_renewal(12_000, &[true]);
+}
+
+/// Both ClientHellos carry the ticket, and the ticket holds the chain.
+#[test]
+#[should_panic(expected = "CRYPTO_BUFFER_EXCEEDED")]
+fn a_large_client_chain_resumes_after_a_hello_retry_request() {
+    check_renewal(18_000, &[true]);
+}
+
+fn check_renewal(padding: usize, second_hellos: &[bool]) {
+    let chain = |it: &Identity| it.chain().into_iter().chain((padding > 0).then(|| vec![0; padding].into())).collect();
+    for &needs_second_hello in second_hellos {
         let [identity, old, new] = [NAME, "old", "new"].map(Identity::new);
         // Two verifiers that look alike from outside, of which each takes one of the certificates.
         let server = |trusted: &Identity| {
@@ -171,7 +189,7 @@ fn a_ticket_for_a_clients_old_certificate_fails_no_handshake_with_its_new_one() 
         let (before, after) = (server(&old), server(&new));
 
         let mut provider = crypto_provider();
-        let keys = [&old, &new].map(|it| CertifiedKey::from_der(it.chain(), it.key(), &provider).unwrap().into());
+        let keys = [&old, &new].map(|it| CertifiedKey::from_der(chain(it), it.key(), &provider).unwrap().into());
         let (certificate, sessions) =
             (Arc::new(Renewing(keys, false.into())), Arc::new(ClientSessionMemoryCache::new(64)));
         provider.kx_groups.push(rustls::crypto::aws_lc_rs::kx_group::MLKEM768);
