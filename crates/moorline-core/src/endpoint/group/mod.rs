@@ -36,7 +36,7 @@ struct Shared {
     name: u64,
     /// The endpoint's `backlog_max`.
     bound: u32,
-    companions: Mutex<Option<Box<member::Companions>>>,
+    companions: std::sync::Mutex<Option<Box<member::Companions>>>,
 }
 
 /// Streams that all get the same messages. Get one from [`Endpoint::group`] or [`Turn::group`](crate::Turn::group).
