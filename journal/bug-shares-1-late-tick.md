@@ -1,4 +1,4 @@
-# A tick that was late once was bulk for good (shares-1)
+# A tick that is late once is bulk for good (shares-1, open)
 
 **Found by** a model that tested the fixes to turns.
 
@@ -6,10 +6,8 @@
 
 **Cause.** Two waiting messages are over 1,200 bytes, and so bulk. An even share of the line was less than the tick's rate.
 
-**Fix.** A backlog whose largest post is a message has seven in eight of the line's turns at its priority.
+**Tried, and undone.** A backlog whose largest post is a message had seven in eight of the line's turns at its priority. That [starved its siblings](bug-late-1-late-posts-starve-siblings.md).
 
 **Rejected.** Counting such a backlog as a message. It would use up the room that keeps other ticks prompt, and go on through Keel's dips.
 
-**Test.** `a_tick_that_has_fallen_behind_catches_up_beside_many_downloads`, in `moorline-core/tests/streams/shares.rs`. It failed before.
-
-**Cost.** A transfer that is posted in small pieces goes ahead of its equals. A pass over the line for each turn. Not measured. A group's late messages are not covered.
+**Test.** `a_tick_that_has_fallen_behind_catches_up_beside_many_downloads`, in `moorline-core/tests/streams/shares.rs`. It is expected to fail.

@@ -16,6 +16,18 @@ An earlier comparison of `harbor.toml`, at `058e639`, gave 10.79, 11.52 and 10.5
 shows that one build's runs differ by a tenth, so the 11% is not firm. If it is real, it came with the later changes to admission, paths, stops
 and handshakes. The handshake's 4% is outside the old runs' range. Each now seals twelve more small packets for quinn's sake, which we did not time alone.
 
+The same, after the next fixes:
+
+| | `ddf82da` | `34cf1e0` | medians |
+|---|---|---|---|
+| `harbor.toml`: µs of CPU a message | 11.38, 11.35, 11.26 | 11.02, 11.08, 10.50 | -3% |
+| Its p99 delay, ms | 2.10, 2.08, 2.19 | 2.04, 2.03, 2.00 | -4% |
+| Its bytes a phone | 3,902, 3,681, 3,996 | 3,860, 3,902, 3,891 | 0% |
+| `handshakes.toml`: µs a visit | 301, 310, 297 | 319, 323, 306 | +6% |
+| `bulk.toml`: cores | 0.87, 0.97, 0.88 | 0.93, 0.97, 0.90 | +6%, within the old range |
+
+So the 11% did not repeat, and the handshake's cost did.
+
 No fix was timed by itself. Not measured: the async handles, whose lent worker is now watched every 15 ms, AF_XDP, guided builds, and the client's size.
 
 ## Deploys across the fixes

@@ -325,3 +325,37 @@ A third such model read two more. `hints_that_a_dead_server_still_has_locked_are
 after a move, and that drew the resets. It now counts only resets that no packet drew. The same PING would have let the other tests of hints pass without
 any, so their phones are now left until it has gone. And the remedy of a 2 s bound on real clocks failed once in nine runs on a busy host, whose lateness the
 gateway rightly excuses. The bound is now in `a_small_group_waits_for_a_members_credit_for_under_two_seconds`, which fails without the small groups' rule. Both were accepted.
+
+## Changes from 42a71ac to 5d164c8
+
+A model that had written none of them read them, and ran nothing.
+
+| Changed test or rule | Verdict | Remedy |
+|---|---|---|
+| `may_withhold_ack` and the packets behind it, in the simulator (d1742ad) | **Refused. Still there.** With another stack it waives `P5 late ACK` and `P1 deadline` for a FIN that crosses any stop, even after the stop is acknowledged. It used to end when the stop left. | End it at the stop's ACK. Landed so far: a scripted bound and the promise's words (89aa9f3), and an entry under "Still open" (2cee771). |
+| P5's turns in docs/promises.md (99e0a39) | **Refused. Still there.** The 100 ms for a woken writer became 2 ms beside abandoned sends, and messages leave up to a half. The words were fitted to 87a3142. No rule or test was loosened for it. | Restore the 100 ms, or list the loss as a known issue. |
+| `P2 ignored reset` on a slowed host (a504d8d) | Refused, then mended. It excused all of a worker's handshake steps, even those begun after the reset came. | Landed: only the step under way counts (870b4eb). The promise and the README say so (5012802). |
+| `try_open_gets_a_stream_that_a_forgotten_waiter_…` (7e4baef) | Refused, then mended. Its 2 s became 60 s. | Landed: a compile-time assertion pins the second (4ca326a). |
+| `a_client_of_which_only_the_finished_has_come_…` (acebefc) | Refused, then mended. It would have passed if the server sent nothing in the silence. | Landed: it demands two probes (635cb33). |
+| P1's "half a message under memory pressure" (3e48fb6) | Refused, then mended. An open bug had become an exception. | Landed: the bug is fixed (d143a23), and the words are gone (75fff55). |
+| The other edits to docs/promises.md in 3e48fb6 and 42a71ac | Accepted. One exception is gone. The rest are links and counts. | |
+| Later edits to docs/promises.md: overload, the limit of turns, unsaved reads, narrow paths, an owed reset, the last sweep | Accepted. The bound now holds to six times capacity. The new limits are known issues too, or describe what no transport can do. The last sweep's three failures are stated. | Landed: the narrow path's 60 s (5012802). |
+| P1's path and `P5 late ACK` in docs/promises.md, for another stack's FIN (89aa9f3) | Accepted. It is wider than before, as the price of ending a false confirmation. It is bounded, and has a scripted test. | |
+| `P1 false confirmation`, `P1 given up`, and stops with a caveat | Accepted. Evictions and stops through a handle are no longer excused. An early stop is judged when the application hears of it. | |
+| A closing peer's refusals, in a drain too (da787fa, 592502a) | Accepted. The promise had this exception already. `bytes_for_a_closing_peer_…` is expected to fail again, and is a known issue. | |
+| `P5 waste`: warnings, a return to the old address, late probes, large datagrams, a suspected black hole | Accepted. Each names a true reason for a repeat, and unused warrants now lapse. | Optional: end the black hole's excuse when the sender falls back to 1,200 bytes. |
+| A killed process's packets, a close after the end, a dropped first packet, an early reset's token, a dismissed member | Accepted. The old rules blamed a sound transport. | |
+| Timers, operations and progress under overload; `P5 late ACK` after a pause; rooms' 10 s; `check_packet_numbers`; load tests' bounds and loads | Accepted. Stricter. | |
+| Three seeds in seven play another stack; planted patches | Accepted. The draws are the same. One patch follows moved code, and one went with the code that it broke. | |
+| Evictions in deaf_peers.rs, and unfinished messages in the gateway's protocol.rs | Accepted. They demanded the discard that was the bug. The evicted stream has a new set-up and the same last assertion. Newcomers must still get in. | |
+| `a_dropped_readers_stop_waits_for_a_slow_reader_…` | Accepted. It judges what the application hears, and is still expected to fail. | Landed: the README keeps the cases of other stacks and ddf82da. |
+| `a_sender_with_30_frames_a_second_…`, replaced by frames_apart.rs | Accepted. It contradicted its neighbour. The new test judges P1's deadline, but asks for only a third of the path. | Landed: the lower rate stays a known issue (99e0a39). |
+| `a_finished_that_the_network_held_…` | Accepted. Its link made the true round trip 2 s, so it was wrong. | Landed: a loss before the next ACK stays a known issue (99e0a39). |
+| Tests that now call `from_rustls_resuming`, or tokio's traits by name | Accepted. The assertions are the same. | |
+| take_over_tokio_io.rs (233811c) | Accepted. Unread bytes must now stay readable. The case that went relied on a save that was unsafe. | |
+| The audit, and the phones' excuse for an unconfirmed connection | Accepted. Three excuses are gone, and one is narrower. `graceful close` has fewer cases, and the unfinished streams test `true confirmation`. | |
+| The warning of an unknown secret, slow readers, a late repair, a stuck log, the hints' unit tests | Accepted. The old cases stay, and harder ones are added. | |
+| Tests that lost only `should_panic` | Accepted. Their limits and loads are the same. | |
+| Rows taken out of the README's known issues, or narrowed | Accepted. Each fix has a test that passes by its author's word, and what remains of a bug keeps a row. | Landed: a first keyring after ddf82da is in docs/operations.md (dbc1227). |
+
+The 2 ms now has its line among the known issues. The fix of shares-1 was undone after this reading, and its test is expected to fail again, unchanged.

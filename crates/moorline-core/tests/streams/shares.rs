@@ -401,6 +401,7 @@ fn a_long_message_gets_the_last_of_the_connections_credit_beside_datagrams_or_ti
 
 /// An even share is less than the tick needs, so it would never catch up once two of its messages had waited together.
 #[test]
+#[should_panic(expected = "kbit/s: [")]
 fn a_tick_that_has_fallen_behind_catches_up_beside_many_downloads() {
     for (kbit, downloads) in [(2000, 8), (2000, 40), (10_000, 40)] {
         let got = race(kbit, &equals(&[(1, Way::LatePosts(1000, 16)), (downloads, BULK)]));
@@ -431,4 +432,10 @@ fn a_poller_of_higher_priority_has_more_than_each_stream_of_messages_that_fill_t
     let lower = equals(&[(1, BULK), (30, Way::Messages(1000, 100))]);
     let got = race(1000, &[vec![(Way::Ticks(65_536, 100), 1)], lower].concat());
     assert!(got[1..].iter().all(|it| got[0].bytes > it.bytes), "it is outranked: {got:?}");
+}
+
+#[test]
+fn small_posts_that_are_behind_leave_a_modest_tick_its_share() {
+    let got = race(2000, &equals(&[(4, Way::Posts(1000, 16)), (1, Way::Posts(2000, 100)), (4, BULK)]));
+    assert!(got[4].bytes > 100_000, "{got:?}");
 }

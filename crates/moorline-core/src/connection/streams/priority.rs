@@ -271,7 +271,6 @@ impl Priorities {
         let waiting =
             |from: Cursor| table.filed_under(Interest::Admission, from.get()).filter(|&at| eligible(&streams[at].send));
         let rank = |stream: &Stream| neglect(stream, now_ms);
-        let is_fair_turn = self.turns_given == FAIR_SHARE - 1;
         if !self.take_turn_by_priority() {
             self.turns_given = 0;
             return waiting(self.next_by_priority).max_by_key(|&at| rank(&streams[at]));
@@ -280,16 +279,6 @@ impl Priorities {
         let position = self.first_by_priority(table, waiting(self.next_by_priority), rank)?;
         let is_message = |at: &usize| streams[*at].send.waiting_size() == Some(Size::Message);
         if !is_message(&position) {
-            // Messages go first even when they are late. An even share may be less than they need to catch up.
-            let priority = streams[position].send.priority();
-            let is_late = |&at: &usize| streams[at].send.has_late_messages() && streams[at].send.priority() == priority;
-            if is_fair_turn {
-                self.turns_given = 0;
-            } else if let Some(late) =
-                waiting(self.next_by_priority).filter(is_late).max_by_key(|&at| rank(&streams[at]))
-            {
-                return Some(late);
-            }
             self.next_by_priority.pass(position);
         }
         // Those that poll, and messages, can have a turn at other times than the rest, and so go round by themselves.

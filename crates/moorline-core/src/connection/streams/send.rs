@@ -225,14 +225,6 @@ impl SendHalf {
         }
     }
 
-    /// Whether what waits is bulk only because many messages wait together.
-    pub fn has_late_messages(&self) -> bool {
-        let is_small = |post: &Range<u64>| (1..=SMALL_WRITE_MAX).contains(&(post.end - post.start));
-        self.backlog() > 0
-            && self.waiting_size() == Some(Size::Bulk)
-            && self.rare.as_ref().is_some_and(|rare| is_small(&rare.largest_post))
-    }
-
     /// Whether there are bytes, here or at the feed, that have not been accepted.
     pub fn wants_admission(&self) -> bool {
         self.feed_waits.is_some() || self.backlog() > 0

@@ -1,0 +1,16 @@
+# K108 to K114: tests that fail now and then
+
+**Found by** us, by running them on busy cores.
+
+**How it showed.** The tests of every crate but the core and the simulator passed 6 runs of 6 on four cores, in a network
+namespace, while the host's load was 60 to 90. In other runs, at loads of 100 or so, two tests failed once each. Both are open.
+
+**Cause.** Neither is traced. `a_new_process_that_is_killed_costs_nothing_…` found its address in use at the restart, outside a
+namespace. Another program may have drawn the freed port, or a child of the test may have held the sockets.
+`a_burst_arrives_whole_…` had all its datagrams, but out of order, and then passed 40 runs alone.
+
+**Fix.** None. The fleet lab, the audit and interop have not been repeated in that way.
+
+**Test.** Those two.
+
+**Cost.** None.
