@@ -29,7 +29,10 @@ impl Phone {
     /// Takes up the streams of a predecessor's phone.
     pub fn restored(mut self, connection: &mut Turn<'_>, saved: &[u8]) -> Result<Self, TryGetError> {
         self.roles.restore(connection, saved)?;
-        self.roles.ticks().for_each(|(stream, cadence)| self.ticker.restore(self.recipient(stream), cadence));
+        for (stream, cadence) in self.roles.ticks() {
+            mark_as_messages(connection, stream);
+            self.ticker.restore(self.recipient(stream), cadence);
+        }
         Ok(self)
     }
 
@@ -68,6 +71,7 @@ impl Phone {
             }
             Header::Tick { period_ms, size } => {
                 let cadence = Cadence::starting(connection.now(), period_ms, size);
+                mark_as_messages(connection, stream);
                 self.ticker.start(self.recipient(stream), cadence);
                 self.roles.add_tick(stream, cadence);
             }
@@ -117,6 +121,11 @@ impl Phone {
             _ => self.forget(stream, true),
         }
     }
+}
+
+/// A drain would otherwise take large ticks for a slow download, and serve them until its deadline.
+fn mark_as_messages(connection: &mut Turn<'_>, stream: StreamId) {
+    connection.set_early_repeat(stream, connection.config().early_repeat);
 }
 
 fn is_stop(error: SendError) -> bool {

@@ -110,6 +110,25 @@ fn sigterm_closes_every_connection_explicitly_and_exits() {
 }
 
 #[test]
+fn ticks_that_are_larger_than_a_packet_do_not_hold_a_drain() {
+    let site = Site::new();
+    let (mut gateway, client) = (site.gateway("--drain-timeout 1h"), site.client());
+    block_on(async {
+        let connection = gateway.connect(&client).await;
+        let mut ticks = open(&connection, &[b"T", &100u32.to_be_bytes(), &2500u16.to_be_bytes()]).await;
+        ticks.1.recv().await.unwrap();
+        gateway.signal(Signal::TERM);
+        // That is 40 s of them.
+        let error = ticks.1.recv_to_end(1_000_000).await.unwrap_err();
+        assert!(
+            matches!(error, RecvToEndError::Read(ReadError::Connection(ConnectionError::PeerClosed { code: 0, .. }))),
+            "{error:?}"
+        );
+    });
+    assert!(gateway.await_exit().success());
+}
+
+#[test]
 fn a_second_sigterm_ends_a_drain_at_once_and_still_tells_every_phone() {
     let site = Site::new();
     let (mut gateway, client) = (site.gateway("--drain-per-s 1 --drain-timeout 1h"), site.client());

@@ -1,5 +1,6 @@
 //! The ways in which a connection ends: gracefully, at once, or in silence. [`super::Lifecycle`] has the states.
 
+use super::ids::PeerIds;
 use super::lifecycle::{ANSWER_TIME, CloseFrame, Manner, Verdict};
 use super::path::PathManager;
 use super::recovery::Rtt;
@@ -133,6 +134,8 @@ impl Connection {
         let is_drained = self.lifecycle.is_winding_down() || self.lifecycle.is_flushing_for_drain();
         self.end(cx, error, Some(frame));
         if is_drained {
+            // A peer that does not answer a close resets its repeats instead, once it has forgotten the connection.
+            self.change_peer_id(cx, PeerIds::switch_to_id_with_token);
             self.lifecycle.repeat_close_unasked(micros(self.config.close_timeout));
         }
         if manner == Manner::Graceful {

@@ -9,9 +9,6 @@ use crate::tls::unexpected_message;
 use crate::wire::{Frame, Level, Reader};
 use crate::{Code, Instant, Metric, Side, StreamId, TransportError};
 
-/// So much of one stream fills the smallest packet, and is taken for a piece of a longer write.
-const FULL_FRAME_MIN: usize = 1100;
-
 /// What kinds of frame a packet held.
 #[derive(Default)]
 pub(super) struct Content {
@@ -76,7 +73,7 @@ impl Connection {
             Frame::Ack(ack) => self.on_ack(cx, origin.level, &ack, self.path.is_timed_by(origin.route))?,
             Frame::Stream { stream, offset, data, fin } => {
                 self.open_implied(cx, stream, peer)?;
-                if data.len() >= FULL_FRAME_MIN {
+                if self.lifecycle.is_winding_down() && self.streams.brings_bulk(stream, offset, data.len() as u64) {
                     self.lifecycle.on_bulk(cx.now);
                 }
                 match self.streams.on_data(stream, offset, data, fin, !self.is_open())? {

@@ -1,6 +1,7 @@
 //! A drain lets transfers finish, and a second drain never puts the first off.
 
 use crate::harness::*;
+use moorline_core::EarlyRepeat;
 use std::time::Duration;
 
 const CODE: u64 = 7;
@@ -172,4 +173,65 @@ fn a_phone_that_never_answers_its_close_holds_a_drain_for_the_close_timeout_or_u
         assert_eq!(world[SERVER].count(Metric::Connections), 1);
         world.expect(300 * MS, |world| world[SERVER].count(Metric::Connections) == 0);
     }
+}
+
+/// Whether a drain lets the phone go in about a second, while it posts inputs of `len` bytes every 30 ms.
+fn lets_inputs_go(world: &mut World, client: &App, stream: StreamId, len: usize) -> bool {
+    for input in 0..60 {
+        _ = client.connection.post(stream, pattern(len).into());
+        world.run_for(30 * MS * len as u64 / 400);
+        _ = (input == 3).then(|| drain(world, 1000, 60));
+    }
+    is_told(client)
+}
+
+fn conversation() -> (World, App, App, StreamId) {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = world.turn(&client, |turn| turn.open_stream(Bidirectional)).unwrap();
+    world.write(&client, stream, pattern(7), false);
+    world.quieten();
+    world.write(&server, stream, pattern(7), false);
+    (world, client, server, stream)
+}
+
+#[test]
+fn large_messages_of_a_stream_that_has_asked_for_early_repeats_hold_the_close_for_only_a_second() {
+    for is_down in [false, true] {
+        let (mut world, client, server, stream) = conversation();
+        world.turn(&server, move |turn| turn.set_early_repeat(stream, EarlyRepeat::WhenOverdue));
+        for tick in 0..15 {
+            _ = if is_down { &server } else { &client }.connection.post(stream, pattern(2500).into());
+            world.run_for(100 * MS);
+            _ = (tick == 2).then(|| drain(&mut world, 1000, 60));
+        }
+        assert!(is_told(&client), "the match held the drain");
+    }
+}
+
+#[test]
+fn a_members_large_messages_hold_the_close_for_only_a_second() {
+    let (mut world, client, server, stream) = conversation();
+    let _member = world.turn(&server, move |turn| turn.join(stream, &turn.group(1))).unwrap();
+    assert!(lets_inputs_go(&mut world, &client, stream, 1150), "the match held the drain");
+}
+
+#[test]
+fn small_inputs_that_are_repaired_together_are_no_upload() {
+    let (mut world, client, _, stream) = conversation();
+    let (phone, start) = (world[CLIENT].address, world.now);
+    let is_first_copy = |frame: Frame<'_>| matches!(frame, Frame::Stream { data, .. } if data.len() == 400);
+    world.lose(move |it| it.from == phone && (it.sent - start) % (600 * MS) < 100 * MS && it.has(is_first_copy));
+    assert!(lets_inputs_go(&mut world, &client, stream, 400), "the match held the drain");
+}
+
+/// As ddf82da's does.
+#[test]
+fn a_phone_that_hears_its_close_and_does_not_answer_ends_the_repeats_by_its_reset() {
+    let (mut world, client, _) = World::connected(|_| {});
+    let phone = world[CLIENT].address;
+    world.lose(move |it| it.from == phone && it.has(|frame| matches!(frame, Frame::TransportClose { .. })));
+    drain(&mut world, 1000, 60);
+    world.run_for(SECOND);
+    assert!(is_told(&client));
+    assert_eq!(world[SERVER].count(Metric::Connections), 0, "the phone held the drain");
 }

@@ -179,6 +179,15 @@ impl PeerIds {
         old
     }
 
+    /// A client's first ID has no token, so a reset that answers a packet to it would not be understood.
+    pub fn switch_to_id_with_token(&mut self) {
+        if self.current.token.is_none()
+            && let Some(next) = self.take_unused()
+        {
+            self.switch_to(next);
+        }
+    }
+
     /// Lets another route have a spare that no packet has been sent to, or else retires it.
     pub fn give_back(&mut self, sequence: u64) {
         match self.others.spare.iter_mut().find(|spare| spare.sequence == sequence) {

@@ -3,7 +3,10 @@
 use super::receive::{Situation, Stop};
 use super::{Growth, SMALL_WRITE_MAX, SendHalf, Stream, Streams};
 use crate::connection::recovery::Warning;
-use crate::{ConnectionError, Direction, SendError, StreamId};
+use crate::{ConnectionError, Direction, EarlyRepeat, SendError, StreamId};
+
+/// So much of one stream fills the smallest packet, and is taken for a piece of a longer write.
+const FULL_FRAME_MIN: u64 = 1100;
 
 /// How far the peer's requests have got. The transport cannot see messages, so it goes by the streams' states.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -108,10 +111,23 @@ impl Streams {
         }
     }
 
-    /// Whether more than a message is about to leave on one stream. A group's messages come in bunches.
+    /// Whether the application has shown that the stream carries messages, so that their size says nothing.
+    fn carries_messages(&self, stream: &Stream) -> bool {
+        stream.send.feed.is_group() || self.early_repeat(stream.id) > Some(EarlyRepeat::Never)
+    }
+
+    /// Whether a piece of a transfer is about to leave.
     pub fn is_sending_bulk(&self) -> bool {
-        let is_bulk = |Stream { send, .. }: &Stream| send.unsent() > SMALL_WRITE_MAX && !send.feed.is_group();
+        let is_bulk = |stream: &Stream| stream.send.unsent() > SMALL_WRITE_MAX && !self.carries_messages(stream);
         self.unsent() > SMALL_WRITE_MAX && self.table.streams().iter().any(is_bulk)
+    }
+
+    /// Whether a frame is a piece of a transfer. A repair is not, since it gathers messages that were sent apart.
+    pub fn brings_bulk(&mut self, id: StreamId, offset: u64, len: u64) -> bool {
+        let stream = self.fetch(id).map(|position| &self.table.streams()[position]);
+        stream.is_some_and(|it| {
+            offset + len >= offset.max(it.receive.highest()) + FULL_FRAME_MIN && !self.carries_messages(it)
+        })
     }
 
     /// An upload counts as under way until it has paused for `pause_ms`. Also gives the bytes moved so far, of which
