@@ -69,3 +69,12 @@ fn a_shallow_buffer_loses_no_more_of_a_frames_bursts_than_of_a_punctual_senders_
     let [punctual, late] = [1, 33].map(|frame| upload(5000, 40 * MS, 20 * MS, frame * MS).lost_permille);
     assert!(late <= punctual.max(5), "{late} and {punctual} in 1,000");
 }
+
+#[test]
+#[should_panic(expected = "left the path idle")]
+fn a_sender_with_frames_gets_most_of_what_a_punctual_one_does() {
+    for (frame, kbit, rtt, buffer) in [(33, 5000, 40, 20), (33, 50_000, 10, 300), (50, 20_000, 150, 300)] {
+        let [punctual, late] = [1, frame].map(|frame| upload(kbit, rtt * MS, buffer * MS, frame * MS).kbit);
+        assert!(late * 4 > punctual * 3, "frames of {frame} ms left the path idle: {late} of {punctual} kbit/s");
+    }
+}
