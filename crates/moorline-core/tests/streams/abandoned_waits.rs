@@ -1,7 +1,7 @@
 //! A writer counts as waiting from the send that is cut short, and only for as long as it keeps trying.
 
 use crate::harness::*;
-use crate::shares::Woken;
+use crate::race::Woken;
 use moorline_core::{BlockReason, StreamWriter};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -105,4 +105,42 @@ fn a_line_of_cancelled_sends_idles_the_path_only_once() {
         |writer: &mut StreamWriter, data: &[u8]| _ = writer.poll_send(&mut Context::from_waker(Waker::noop()), data);
     let wait = longest_wait_behind_absent_writers(cancel);
     assert!(wait < 250 * MS, "{wait} µs");
+}
+
+/// Twenty writers among 900 come `late_ms` after their first wake-up, and at once after any other. The rest have
+/// cancelled their sends. Gives the least that one of them sends in the two round trips after it has come.
+fn least_of_first_turns(late_ms: u64) -> usize {
+    let (mut world, _, server) = World::connected(|config| config.transport.unidirectional_streams = 1000);
+    let mut writers = Vec::from_iter((0..900).map(|_| {
+        let stream = world.open(&server);
+        (world.turn(&server, move |turn| turn.writer(stream)).unwrap(), Arc::new(Woken(false.into())))
+    }));
+    let send = |(writer, woken): &mut (StreamWriter, Arc<Woken>)| {
+        let (waker, mut sent) = (Waker::from(woken.clone()), 0);
+        while let Poll::Ready(taken) = writer.poll_send(&mut Context::from_waker(&waker), &[0; 30_000]) {
+            sent += taken.unwrap();
+        }
+        sent
+    };
+    writers.iter_mut().for_each(|writer| _ = send(writer));
+    let mut turns = [(None, 0); 20];
+    for ms in 0..2000 {
+        world.run_for(MS);
+        for (writer, (comes_at, sent)) in writers[50..].iter_mut().zip(&mut turns) {
+            let is_woken = writer.1.0.swap(false, Relaxed);
+            *comes_at = comes_at.or(is_woken.then_some(ms + late_ms));
+            if comes_at.is_some_and(|at| ms == at || (is_woken && (at..=at + 2 * RTT / MS).contains(&ms))) {
+                *sent += send(writer);
+            }
+        }
+    }
+    turns.iter().map(|it| it.1).min().unwrap()
+}
+
+#[test]
+fn writers_that_are_late_for_the_first_time_keep_their_turns_for_100_ms_beside_cancelled_sends() {
+    for late_ms in [0, 3, 10, 30, 60, 95] {
+        let sent = least_of_first_turns(late_ms);
+        assert!(sent >= 1800, "one that was {late_ms} ms late had {sent} bytes of its turn");
+    }
 }

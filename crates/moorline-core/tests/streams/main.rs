@@ -11,11 +11,13 @@ mod group_lag;
 mod groups;
 mod late_leaves;
 mod memory;
+mod mixes;
 mod posts;
 mod pressure;
 mod priority;
 #[path = "../properties/snapshots.rs"]
 mod properties;
+mod race;
 mod room;
 mod shares;
 mod snapshots;

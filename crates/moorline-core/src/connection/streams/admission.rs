@@ -5,7 +5,7 @@ use super::feed::Feed;
 use super::priority::{Retry, Sharing};
 use super::send::{SendHalf, Size};
 use super::table::Interest;
-use super::turns::Turns;
+use super::turns::{REST_MIN, Turns};
 use super::{SMALL_WRITE_MAX, Source, Stream, Streams};
 use crate::connection::recovery::Room;
 use crate::{SendError, StreamId};
@@ -218,7 +218,8 @@ impl Streams {
         if let Ok(position) = self.position_fed(id, |feed| feed == Feed::Writer) {
             let now_ms = self.growth.now_ms;
             if self.priorities.is_contended() {
-                self.update_send(position, |send| send.on_writer_back(now_ms));
+                let is_kept = self.priorities.keeps_turn(id);
+                self.update_send(position, |send| send.on_writer_back(len, is_kept, now_ms));
             }
             // A post from another thread may have overtaken this send, and used its credit.
             let send = &self.table.streams()[position].send;
@@ -238,7 +239,15 @@ impl Streams {
     pub fn await_room(&mut self, id: StreamId, len: u64) {
         if let Ok(position) = self.position_fed(id, |_| true) {
             let (size, now_ms) = (self.size_awaited(position, len), self.growth.now_ms);
-            self.update_send(position, |send| send.await_room(size, len, now_ms));
+            let is_kept = self.priorities.keeps_turn(id);
+            let left = self.update_send(position, |send| {
+                send.on_writer_back(0, is_kept, now_ms);
+                send.await_room(size, len);
+                send.waiting_size().map_or(0, |_| send.take_turn_left())
+            });
+            if left > REST_MIN.min(len / 2) {
+                self.priorities.turns_mut().owe(id);
+            }
         }
     }
 

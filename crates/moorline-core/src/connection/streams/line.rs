@@ -148,12 +148,13 @@ impl Streams {
             self.update_at(position, |stream| stream.send.accept(taken));
             return Some(Admitted::Served);
         }
+        let id = *id;
         if closing && !send.feed.is_group() {
-            self.priorities.release_claim_of(*id);
+            self.priorities.release_claim_of(id);
         } else {
-            self.publish_turn(*id, part.map_or(0, |part| part.len));
+            self.publish_turn(id, part.map_or(0, |part| part.len));
         }
-        let now_ms = self.growth.now_ms;
+        let (now_ms, turn) = (self.growth.now_ms, self.priorities.turns().map_or(0, |turns| turns.left_of(id)));
         self.publish(Some(room).filter(|_| !closing));
         Some(self.update_at(position, |stream| {
             stream.send.feed_waits = None;
@@ -164,7 +165,7 @@ impl Streams {
                 _ if closing => {}
                 Feed::Handler => return Admitted::Writable(stream.id),
                 Feed::Writer => {
-                    stream.send.on_writer_woken(now_ms);
+                    stream.send.on_writer_woken(turn, now_ms);
                     stream.send.writer().into_iter().for_each(|writer| writer.wake());
                 }
             }

@@ -128,6 +128,10 @@ impl Priorities {
         self.turns().is_some_and(|turns| turns.has(stream))
     }
 
+    pub fn keeps_turn(&self, stream: StreamId) -> bool {
+        self.turns().is_some_and(|turns| turns.keeps(stream))
+    }
+
     pub fn turns_mut(&mut self) -> &mut Turns {
         &mut self.contention.get_or_insert_default().turns
     }
@@ -277,6 +281,11 @@ impl Priorities {
         }
         // Higher priorities move the cursor too, so it cannot take the lower ones round.
         let position = self.first_by_priority(table, waiting(self.next_by_priority), rank)?;
+        let owed = self.contention.iter().flat_map(|it| it.turns.owed()).filter_map(|&id| table.position(id));
+        let is_next = |send: &SendHalf| eligible(send) && send.priority() >= streams[position].send.priority();
+        if let Some(owed) = { owed }.find(|&at| is_next(&streams[at].send)) {
+            return Some(owed);
+        }
         let is_message = |at: &usize| streams[*at].send.waiting_size() == Some(Size::Message);
         if !is_message(&position) {
             self.next_by_priority.pass(position);

@@ -58,6 +58,8 @@ struct Rare {
     /// The low bits of when it was woken for a turn, until it comes.
     woken_ms: Option<u16>,
     comes_late: bool,
+    /// What it has yet to take of the turn that it was woken for, if that may have been lent to others.
+    turn_left: u16,
     supplier: Option<Box<dyn Supplier>>,
     /// Where the largest message in the backlog is.
     largest_post: Range<u64>,
@@ -326,18 +328,26 @@ impl SendHalf {
         (self.feed, self.rare.get_or_insert_default().writer) = (Feed::Writer, Some(writer));
     }
 
-    pub fn on_writer_woken(&mut self, now_ms: u32) {
+    pub fn on_writer_woken(&mut self, turn: u64, now_ms: u32) {
         if let Some(rare) = &mut self.rare {
+            rare.turn_left = turn.try_into().unwrap_or(u16::MAX);
             (rare.woken_ms, rare.comes_late) = (Some(now_ms as u16), rare.comes_late && rare.woken_ms.is_none());
         }
     }
 
-    pub fn on_writer_back(&mut self, now_ms: u32) {
-        if let Some(rare) = &mut self.rare
-            && let Some(woken_ms) = rare.woken_ms.take()
-        {
+    /// It has `taken` so much. Its turn `is_kept` unless that has been hurried or has lapsed.
+    pub fn on_writer_back(&mut self, taken: u64, is_kept: bool, now_ms: u32) {
+        let Some(rare) = &mut self.rare else { return };
+        if let Some(woken_ms) = rare.woken_ms.take() {
             rare.comes_late = is_late_but_in_time((now_ms as u16).wrapping_sub(woken_ms).into());
+            rare.turn_left *= u16::from(rare.comes_late && !is_kept && !rare.polls);
         }
+        rare.turn_left = u64::from(rare.turn_left).saturating_sub(taken) as u16;
+    }
+
+    /// What its writer came in time for, and did not get. It is told once.
+    pub fn take_turn_left(&mut self) -> u64 {
+        self.rare.as_mut().map_or(0, |rare| std::mem::take(&mut rare.turn_left).into())
     }
 
     /// Whether its writer has answered its last wake-up, and needed the longer wait for that.
@@ -345,8 +355,7 @@ impl SendHalf {
         self.rare.as_ref().is_some_and(|rare| rare.comes_late && rare.woken_ms.is_none())
     }
 
-    pub fn await_room(&mut self, size: Size, len: u64, now_ms: u32) {
-        self.on_writer_back(now_ms);
+    pub fn await_room(&mut self, size: Size, len: u64) {
         // A writer that tries and then waits asks twice, and its turn may have ended between the two.
         let is_second = self.feed_waits == Some(Size::Bulk) && self.writer().is_some_and(|writer| !writer.polls());
         self.feed_waits = Some(if is_second { Size::Bulk } else { size });
@@ -568,7 +577,7 @@ impl SendHalf {
 
 saved!(enum State { 0 => Open, 1 => Finished(delivery), 2 => Reset(delivery), 3 => Done });
 saved!(enum Size { 0 => Message, 1 => Bulk });
-saved!(Rare { reset, priority, largest_post, excused } afresh { writer: None, supplier: None, message_awaited: 0, polls: false, woken_ms: None, comes_late: false });
+saved!(Rare { reset, priority, largest_post, excused } afresh { writer: None, supplier: None, message_awaited: 0, polls: false, woken_ms: None, comes_late: false, turn_left: 0 });
 saved!(CompactSend { sent, limit, priority, early_repeat, is_open } afresh { feed: Feed::Handler });
 saved!(SendHalf {
     buffer, sent, accepted, limit, rare, state, blocked_frame, outcome_told, feed_waits, priority, early_repeat,

@@ -5,6 +5,9 @@
 //!
 //! The turn of a stream that polls, or has not come in time, is *parked*. It waits for the next poll, and all such turns
 //! together keep no more than a part of the window.
+//!
+//! When more streams stay away than can be parked, turns are *hurried*: their room is soon lent to the next in the line.
+//! A writer that then comes in time is *owed* its turn, and has the next one of its priority.
 
 use super::allowance::Ceiling;
 use super::priority::POLL_INTERVAL_MAX_MS;
@@ -16,7 +19,7 @@ const UNUSED_MS: u32 = 100;
 /// The same after each use, since a sender may write in pieces, and while more streams stay away than can be parked.
 const IN_USE_MS: u32 = 2;
 /// No stream waits for a smaller rest of its turn. One that writes messages would take a whole one for it.
-const REST_MIN: u64 = super::SMALL_WRITE_MAX / 2;
+pub(super) const REST_MIN: u64 = super::SMALL_WRITE_MAX / 2;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Grant {
@@ -52,6 +55,8 @@ pub(super) struct Turns {
     all: Vec<Turn>,
     /// Until then no turn waits long for its stream, or each absent one in the line would idle the path in its turn.
     hurried_until_ms: Option<u32>,
+    /// Streams in the line that are owed a turn, in the order in which they came for it.
+    owed: Vec<StreamId>,
 }
 
 /// How long it is until `at_ms`, or less than 0 after it.
@@ -70,11 +75,28 @@ impl Turns {
     }
 
     pub fn is_unused(&self) -> bool {
-        self.is_empty() && self.hurried_until_ms.is_none()
+        self.is_empty() && self.hurried_until_ms.is_none() && self.owed.is_empty()
     }
 
     pub fn has(&self, stream: StreamId) -> bool {
         self.all.iter().any(|turn| turn.stream == stream)
+    }
+
+    /// Whether the stream has a turn that has not been parked, and so cut.
+    pub fn keeps(&self, stream: StreamId) -> bool {
+        self.all.iter().any(|turn| turn.stream == stream && !turn.is_parked)
+    }
+
+    pub fn left_of(&self, stream: StreamId) -> u64 {
+        self.all.iter().find(|turn| turn.stream == stream).map_or(0, |turn| turn.grant.len)
+    }
+
+    pub fn owe(&mut self, stream: StreamId) {
+        self.owed.push(stream);
+    }
+
+    pub fn owed(&self) -> &[StreamId] {
+        &self.owed
     }
 
     pub fn parked(&self) -> u64 {
@@ -145,6 +167,9 @@ impl Turns {
     /// Follows every change to a sending half. Returns the turn that the stream had, if any. One that is used up stays
     /// for a moment, to show whether its stream comes straight back for more.
     pub fn on_change(&mut self, stream: StreamId, accepted: u64, is_in_line: bool, now_ms: u32) -> Option<Grant> {
+        if !is_in_line {
+            self.owed.retain(|&owed| owed != stream);
+        }
         let at = self.all.iter().position(|turn| turn.stream == stream)?;
         let turn = &mut self.all[at];
         let before = turn.grant;
@@ -170,6 +195,7 @@ impl Turns {
 
     pub fn end(&mut self, stream: StreamId) {
         self.all.retain(|turn| turn.stream != stream);
+        self.owed.retain(|&owed| owed != stream);
     }
 
     pub fn lapses(&self) -> impl Iterator<Item = u32> {
