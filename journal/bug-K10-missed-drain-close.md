@@ -18,5 +18,5 @@ deadline itself brings about has its three copies sent together.
 **Tests.** `a_quiet_phone_hears_a_drains_close_although_three_copies_are_lost` and `a_drain_repeats_its_close_through_an_outage_…` in
 `moorline-core/tests/faults/own_close/last_packet.rs`.
 
-**Cost.** One more packet from a client for each close. A phone that has vanished, or whose stack does not answer, as ddf82da's does not, gets some 15 copies and
+**Cost.** One more packet from a client for each close. A phone that has vanished, or whose stack neither answers [nor resets](bug-lines-1-match-holds-the-drain.md), gets some 15 copies and
 keeps a drain from ending for up to 10 s, within its deadline.

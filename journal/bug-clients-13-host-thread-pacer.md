@@ -38,6 +38,7 @@ Its window counts as full meanwhile: without that, 20 frames a second got 1 Mbit
 initial window after a loss changed nothing but the rate, by up to 44%, and was dropped.
 
 **Still so.** Such a sender sends in bursts, and on a shallow buffer gets about half of the path. To keep its whole pace it would have to send a whole frame's bytes at once.
+`a_sender_with_frames_gets_most_of_what_a_punctual_one_does` is expected to fail. Its three cases get 2.6 of 4.7, 30 of 48 and 8.8 of 17.7 Mbit/s.
 
 **Tests.** `moorline-core/tests/streams/frames_apart.rs`, whose test of the deadline failed before, and `a_late_sender_catches_up_within_a_shallow_buffer_but_a_rest_earns_nothing`.
 

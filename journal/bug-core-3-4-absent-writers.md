@@ -19,7 +19,7 @@
 `moorline-core/tests/streams/abandoned_waits.rs`, and `sends_that_are_given_up_again_and_again_leave_a_download_most_of_the_path` in `shares.rs`. All failed before.
 The finder's scripts pass: 43 ms, and 0.8 s after an outage.
 
-**Cost.** While turns are hurried, a writer that comes over 2 ms late has a parked turn or up to 2,400 bytes, and not an even share. CPU not measured.
+**Cost.** While turns are hurried, a writer that comes over 2 ms late has a parked turn or up to 2,400 bytes, and [the rest later](bug-hurried-turns.md). CPU not measured.
 
 ## What a model that tested this fix found
 

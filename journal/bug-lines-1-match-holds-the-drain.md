@@ -1,23 +1,31 @@
-# A match with large messages holds a drain until its deadline (lines-1, open)
+# A match with large messages holds a drain until its deadline (lines-1, partly fixed)
 
-**Found by** a model that tested the clients and the gateway's drain. Both parts are the price of two fixes.
+**Found by** a model that tested the clients and the gateway's drain. Both parts were the price of two fixes:
+[a piece that is larger than a message counts as a transfer](bug-handles-3-drain-cuts-transfers.md), and [a close is repeated until it is answered](bug-K10-missed-drain-close.md).
 
-| The phone | The gateway exits after | At ddf82da |
-|---|---|---|
-| Gets ticks of 1,300 bytes, or sends inputs of 1,150 | 24.8 s, its deadline | 1.0 s |
-| Sends inputs of 400 bytes, which 5% loss bunches | 8.4 s | 1.1 s |
-| Runs ddf82da, or has vanished, and so does not answer the close | 10.0 s | 0.4 s |
+| 20 phones of the real program, a deadline of 15 s | Exit before | After | Cause | Fix |
+|---|---|---|---|---|
+| Ticks of 1,300 bytes | 15.3 s | 1.5 s | Their size | A stream that has asked for early repeats carries messages. The gateway asks for its ticks. |
+| Messages of 1,150 bytes to a room | 15.3 s | 2.2 s | A member's stream was exempt only on the way down. | It is exempt both ways. |
+| 400 bytes to a room, with 5% loss | 11.4 s | 1.6 s | A repair gathers messages into one full frame. | Only bytes beyond the highest offset count. |
+| The same, echoed | 3.4 s | 2.7 s | | |
+| ddf82da's, which do not answer a close | 11.2 s | 2.0 s | Such a phone does reset the repeats. But they went to a client's first ID, which has no token. | The close goes to an ID that has one. |
 
-**Cause.** [A piece that is larger than a message counts as a transfer](bug-handles-3-drain-cuts-transfers.md), and [a close is repeated until it is
-answered](bug-K10-missed-drain-close.md).
+Each is one run. ddf82da's phones shared their ports. With an address each, that program is deaf once a phone has ended, which is a phone that has vanished.
 
-**Why both stay.** Nothing is lost, and each cure brings back a cut transfer or a wrong code. None was built.
+**What stays, and why no fix can be complete.** Ticks of 1,300 bytes and a download that is posted at the same times are the same calls and the same packets until
+the download ends. So a rule that lets one go after a second cuts the other, and the same holds below 1,200 bytes. Only the application knows, and the rule now
+uses all that the existing calls say. A phone that has vanished is likewise the same as one in an outage, which the repeats are for.
 
-| Option | Why not |
+| Option, not built | Why not |
 |---|---|
 | A larger piece, such as two packets | It only moves the line, and cuts the transfers below it. |
 | Two full frames close together | An upload over a slow link brings them one at a time. |
-| Repeat at length only for phones of this release | quinn's phones answer too, and would get a reset again after three lost copies. |
+| Traffic both ways is a match | It cuts an upload whose pieces are each answered, and a download beside a match. |
+| Close the doubtful ones at the drain's rate, before the deadline | It cuts slow transfers that had time to finish. |
 
-**Tests.** In `moorline-core/tests/faults/drained_transfers.rs`, `ticks_that_are_larger_than_a_packet_…` is expected to fail, and
-`a_phone_that_never_answers_its_close_…` bounds the wait.
+**Tests.** In `moorline-core/tests/faults/drained_transfers.rs`, `large_messages_of_a_stream_that_has_asked_…`, `a_members_large_messages_…`,
+`small_inputs_that_are_repaired_together_…` and `a_phone_that_hears_its_close_and_does_not_answer_…` failed before. The gateway has
+`ticks_that_are_larger_than_a_packet_do_not_hold_a_drain`. `ticks_that_are_larger_than_a_packet_hold_the_close_…` is still expected to fail.
+
+**Cost.** A slow transfer into a group, or on a stream that has asked for early repeats, gets one second, as at ddf82da. A drain's close spends one of the phone's spare IDs.
