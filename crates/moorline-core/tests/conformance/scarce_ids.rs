@@ -300,3 +300,40 @@ fn a_client_whose_spare_ids_were_lost_in_a_cut_is_followed_when_it_moves() {
         world.expect_whole(lasts - moves_after + 2 * SECOND + 3 * RTT, &server, stream, 30_000);
     }
 }
+
+#[test]
+fn challenges_take_none_of_the_ids_that_a_client_keeps_back() {
+    for sees_local_address in [false, true] {
+        let (mut world, raw, client) = World::with_raw_server(|_| {}, |_| {});
+        world[CLIENT].sees_local_address = sees_local_address;
+        world.issue_ids(raw, &[(1, 0), (2, 0), (3, 0), (4, 0)]);
+        let home = world[CLIENT].address;
+        world[raw].acks = false;
+        world.turn(&client, |turn| turn.migrate(Some(ELSEWHERE)));
+        for token in 0..4 {
+            world[raw].remote = home;
+            world[raw].send(&[Frame::PathChallenge(token)]);
+            world.run_for(RTT);
+        }
+        assert!(world.frames().all(|frame| !matches!(frame, Frame::RetireConnectionId(1..))));
+    }
+}
+
+#[test]
+fn a_server_follows_with_its_last_id_a_client_that_answers_from_its_next_address() {
+    let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
+    world.issue_ids(raw, &[(1, 0), (2, 0)]);
+    world[raw].answers_challenges = false;
+    let mut frames = vec![Frame::PathChallenge(1), Frame::Ping];
+    for sequence in [1, 2] {
+        let address = world.new_address();
+        world[raw].move_to(address);
+        world[raw].destination = world[raw].peer_ids[&sequence].0;
+        world[raw].send(&frames);
+        world.run_for(RTT + MS);
+        assert_eq!(world.turn(&server, |turn| turn.route().remote), address);
+        let mut sent = world.wire.iter().filter(|datagram| datagram.to == address).flat_map(Datagram::frames);
+        let Some(Frame::PathChallenge(token)) = sent.find(|&frame| is_challenge(frame)) else { panic!("no challenge") };
+        frames.insert(0, Frame::PathResponse(token));
+    }
+}

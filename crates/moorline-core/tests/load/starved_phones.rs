@@ -4,11 +4,11 @@ use crate::harness::*;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 /// Both ends post for 42 s. They are starved for the first 40, and the last 12 are calm.
-fn delivers_everything(seed: u64) -> bool {
+fn delivers_everything(seed: u64, sees_local_address: bool) -> bool {
     let (mut rng, mut world) = (StdRng::seed_from_u64(seed), World::new());
     world.add_server(|_| {});
     world.add_client(|setup| (setup.partitions, setup.config.transport.imitate_nat) = (1, true));
-    world.one_way = 100;
+    (world.one_way, world[CLIENT].sees_local_address) = (100, sees_local_address);
     let (client, server) = world.connect();
     world.quieten();
     let (up, down, mut sent) = (world.open(&client), world.open(&server), 0);
@@ -36,7 +36,14 @@ fn delivers_everything(seed: u64) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "was left stuck or lost")]
 fn a_starved_phone_that_keeps_moving_keeps_its_streams() {
-    (0..3000).for_each(|seed| assert!(delivers_everything(seed), "seed {seed} was left stuck or lost"));
+    (0..3000).for_each(|seed| assert!(delivers_everything(seed, false), "seed {seed} was left stuck or lost"));
+}
+
+/// Its socket still holds the challenges of the addresses that it has left.
+#[test]
+fn so_does_one_that_sees_at_which_address_each_packet_came() {
+    for seed in [2053, 2450, 3329, 4661].into_iter().chain(0..300) {
+        assert!(delivers_everything(seed, true), "seed {seed} was left stuck or lost");
+    }
 }

@@ -1,8 +1,8 @@
 //! Path validation: PATH_CHALLENGE and PATH_RESPONSE (RFC 9000 8.2).
 
 use super::{
-    ACK_PACKET_SIZE, AMPLIFICATION, AmplificationBudget, Origin, PathContext, PathManager, PathView, changes_local,
-    same_hosts,
+    ACK_PACKET_SIZE, AMPLIFICATION, AmplificationBudget, Origin, PathChange, PathContext, PathId, PathManager,
+    PathView, changes_local, same_hosts,
 };
 use crate::connection::recovery::{FrameSink, INITIAL_WINDOW, MAX_ACK_DELAY, Rtt, SentFrame};
 use crate::snapshot::{Saved, load, load_record, save_record, saved};
@@ -63,6 +63,12 @@ pub(super) struct PathFrame {
     pub id: ConnectionId,
     frame: Frame<'static>,
     budget: u64,
+}
+
+impl PathFrame {
+    fn is_response(&self) -> bool {
+        matches!(self.frame, Frame::PathResponse(_))
+    }
 }
 
 /// The packet of path frames that is due.
@@ -153,9 +159,15 @@ impl PathManager {
     }
 
     /// A route for which no ID is left cannot be answered (RFC 9000 9.5).
-    pub fn on_challenge(&mut self, cx: &mut PathContext<'_>, origin: Origin, token: u64) {
+    pub fn on_challenge(&mut self, cx: &mut PathContext<'_>, mut origin: Origin, token: u64) {
+        let is_client = cx.terms.side == Side::Client;
+        // A client's socket need not say at which of its addresses a packet came.
+        origin.route.local = origin.route.local.or(self.route.local.filter(|_| is_client));
         let (route, id) = if self.is_on(origin.route) {
             (self.route, Some(*cx.ids.peer.current()))
+        } else if is_client && changes_local(self.route, origin.route) && !cx.view().has_id_to_spend() {
+            // An address that it has left is challenged again and again, which would take every ID that is kept back.
+            return;
         } else {
             let is_rebinding = origin.kept_id && !changes_local(self.route, origin.route);
             let may_share = cx.terms.side == Side::Server && is_rebinding;
@@ -167,7 +179,7 @@ impl PathManager {
         let budget = PADDED.min(u64::from(AMPLIFICATION) * origin.datagram_size as u64);
         self.queue_frame(PathFrame { route, id, frame: Frame::PathResponse(token), budget });
         // Only a server ever migrates to a route because its peer probed it.
-        if cx.terms.side == Side::Client {
+        if is_client {
             self.release_ids(&mut cx.ids.peer);
         }
     }
@@ -185,6 +197,8 @@ impl PathManager {
         if in_use_from.is_none() && !self.adopt_id(cx, route, shares_id, None) {
             return None;
         }
+        // The same packet may have challenged us from the client's next address, whose ID is needed to follow it there.
+        let probed = self.take_ids_of_probed_routes();
         if padded {
             self.end_validation(cx);
         } else if let Some(validation) = self.validation_mut().filter(|_| previous.is_some()) {
@@ -193,6 +207,7 @@ impl PathManager {
             (validation.previous, validation.deadline) = (None, cx.now + cx.view().validation_timeout());
             self.release_ids(&mut cx.ids.peer);
         }
+        probed.into_iter().for_each(|id| self.change().ids.push(id));
         let previous = previous?;
         self.set_validated();
         self.change.iter_mut().for_each(|change| change.unproved_since = None);
@@ -263,7 +278,13 @@ impl PathManager {
     }
 
     pub fn owes_response(&self) -> bool {
-        self.change.iter().flat_map(|change| &change.frames).any(|it| matches!(it.frame, Frame::PathResponse(_)))
+        self.change.iter().flat_map(|change| &change.frames).any(PathFrame::is_response)
+    }
+
+    /// The IDs of the routes that are owed a response.
+    fn take_ids_of_probed_routes(&mut self) -> Vec<PathId> {
+        let PathChange { ids, frames, .. } = self.change();
+        ids.extract_if(.., |id| frames.iter().any(|it| it.route == id.route && it.is_response())).collect()
     }
 
     /// Path frames on the route in use count as in flight, and wait for the congestion window (RFC 9002 7).
