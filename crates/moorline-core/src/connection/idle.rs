@@ -97,6 +97,12 @@ impl Idle {
         self.flow_acks = self.flow_acks.saturating_add(1);
     }
 
+    /// Whether a client has lately neither talked nor had a flow, and so may rest after a lone ACK until its keep-alive.
+    #[inline]
+    pub fn is_quiet(&self, last_eliciting: Instant) -> bool {
+        self.flow_acks < FLOW_ACKS - 1 && last_eliciting + FLOW_GAP <= self.last_received
+    }
+
     /// The server is validating this client's address.
     pub fn on_path_response_sent(&mut self) {
         self.flow_acks = FLOW_ACKS;

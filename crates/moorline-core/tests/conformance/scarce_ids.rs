@@ -337,3 +337,20 @@ fn a_server_follows_with_its_last_id_a_client_that_answers_from_its_next_address
         frames.insert(0, Frame::PathResponse(token));
     }
 }
+
+/// IDs come only in answer to a packet that spends one (RFC 9000 9.5).
+#[test]
+#[should_panic(expected = "it did not happen")]
+fn a_phone_survives_any_run_of_networks_that_go_before_their_first_answer() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let gateway = world[SERVER].address;
+    world.lose(move |datagram| datagram.from == gateway && !datagram.is_long());
+    for _ in 0..10 {
+        move_client(&mut world, &client, true);
+        world.run_for(3 * RTT);
+    }
+    world.heal();
+    world.expect(40 * SECOND, |world| {
+        server.log().paths.last().is_some_and(|route| route.remote == world[CLIENT].address)
+    });
+}

@@ -3,6 +3,7 @@
 use crate::harness::*;
 use moorline_core::{Dial, Handler, Turn};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 /// The server sends a tick of `len` bytes every 50 ms for `span`.
 fn tick(world: &mut World, server: &App, stream: StreamId, len: usize, span: Micros) {
@@ -43,9 +44,8 @@ fn a_listening_phone_gets_its_ticks_again_after_a_rebinding_and_an_outage() {
     }
 }
 
-/// The server can afford two challenges, and nothing makes the phone expect more.
+/// Nothing makes the phone expect more, so its one ACK must pay for every challenge.
 #[test]
-#[should_panic(expected = "it did not happen")]
 fn a_quiet_phone_gets_a_message_that_was_sent_in_an_outage_after_a_rebinding() {
     let (mut world, client, server) = World::connected(|_| {});
     world.run_for(2 * SECOND);
@@ -54,6 +54,48 @@ fn a_quiet_phone_gets_a_message_that_was_sent_in_an_outage_after_a_rebinding() {
     world.run_for(200 * MS);
     let stream = world.upload(&server, 20);
     world.expect(300 * MS + 2 * SECOND + 3 * RTT, |_| client.read_len(stream) > 0);
+}
+
+/// Its ACKs of `first` messages come from the new port, and the next message falls into the outage.
+fn expect_message_after_outages(first: usize, keep_alive: Option<Duration>) {
+    for outage in (300 * MS..26 * SECOND).step_by(700_000) {
+        let (mut world, client, server) = World::connected(|config| config.transport.keep_alive = keep_alive);
+        world.run_for(2 * SECOND);
+        let (inner, outer, began) = (world[CLIENT].address, world.new_address(), world.now);
+        let cut = began + 120 * MS..began + 120 * MS + outage;
+        world.set_link(move |datagram| {
+            let is_lost = cut.contains(&datagram.sent) || (datagram.sent < cut.start && datagram.has(is_challenge));
+            if datagram.from == inner {
+                datagram.from = outer;
+            } else if datagram.to == outer {
+                datagram.to = inner;
+            } else if datagram.sent > began {
+                return Fate::Lose;
+            } else if first == 2 && datagram.has(|frame| matches!(frame, Frame::Stream { offset: 1.., .. })) {
+                return Fate::Delay(40 * MS);
+            }
+            if is_lost { Fate::Lose } else { Fate::Pass }
+        });
+        let stream = world.open(&server);
+        (0..first).for_each(|_| world.write(&server, stream, pattern(20), false));
+        world.run_for(200 * MS);
+        assert_eq!(client.read_len(stream), 20 * first);
+        world.write(&server, stream, pattern(20), false);
+        let is_read = world.run_until(outage + 1920 * MS + 3 * RTT, |_| client.read_len(stream) > 20 * first);
+        assert!(is_read, "no message after an outage of {outage} µs");
+    }
+}
+
+#[test]
+fn a_quiet_phone_that_was_rebound_gets_its_message_after_an_outage_of_any_length() {
+    [1, 2].into_iter().for_each(|first| expect_message_after_outages(first, Some(Duration::from_secs(10))));
+}
+
+/// No size of ACK pays for challenges without end.
+#[test]
+#[should_panic(expected = "no message after an outage of 1")]
+fn a_quiet_phone_without_keep_alives_gets_its_message_after_a_long_outage() {
+    expect_message_after_outages(1, None);
 }
 
 #[test]

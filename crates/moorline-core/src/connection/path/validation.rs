@@ -7,7 +7,7 @@ use super::{
 use crate::connection::recovery::{FrameSink, INITIAL_WINDOW, MAX_ACK_DELAY, Rtt, SentFrame};
 use crate::snapshot::{Saved, load, load_record, save_record, saved};
 use crate::wire::{self, ConnectionId, DATAGRAM_SIZE_MIN, Frame, TAG_LEN};
-use crate::{Instant, Micros, Route, SECOND, Side};
+use crate::{Instant, MILLISECOND, Micros, Route, SECOND, Side};
 use rand::RngCore;
 
 const PADDED: u64 = DATAGRAM_SIZE_MIN as u64;
@@ -18,6 +18,8 @@ const FRAMES_MAX: usize = 4;
 const CHALLENGES_MAX: usize = 8;
 /// A real migration is validated sooner, and so costs no second challenge of its old path.
 const OLD_PATH_INTERVAL_MIN: Micros = SECOND / 2;
+/// Challenges that the budget leaves unpadded come at least this often, as probes do.
+const UNPADDED_INTERVAL_MAX: Micros = 1500 * MILLISECOND;
 
 pub(super) struct Validation {
     /// Differs from the route in use while a preferred address is tried, and after a server has reverted.
@@ -349,7 +351,8 @@ impl PathManager {
             }
             let padded = packet.size_max >= DATAGRAM_SIZE_MIN;
             validation.challenges.push(Challenge { route: packet.route, token, sent: cx.now, packet_number, padded });
-            validation.next_challenge = cx.now + (timeout << validation.attempts.min(8));
+            let interval = timeout << validation.attempts.min(8);
+            validation.next_challenge = cx.now + if padded { interval } else { interval.min(UNPADDED_INTERVAL_MAX) };
             (validation.attempts, challenges) = (validation.attempts.saturating_add(1), true);
         }
         self.free_finished_change();

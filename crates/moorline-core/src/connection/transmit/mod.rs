@@ -10,14 +10,19 @@ mod packet;
 mod payload;
 
 use super::next::Plan;
+use super::recovery::Space;
 use super::{Connection, Context, FormerSocket};
 use crate::usual::specialised;
 use crate::wire::{ConnectionId, DATAGRAM_SIZE_MIN, LOCAL_ID_LEN, Level};
-use crate::{Ecn, Instant, Metric, Outbox, Route};
+use crate::{Ecn, Instant, Metric, Outbox, Route, Side};
 use rand::RngCore;
 
 /// Smaller than this, a packet could not draw a stateless reset that we would recognise (RFC 9000 10.3).
 const RESETTABLE_SIZE: usize = LOCAL_ID_LEN + 22;
+/// A NAT may give a quiet client's ACK a new port, and the server can then send only three times its size (RFC 9000 8).
+/// This pays for challenges through an outage of 10 s, until the usual keep-alive. Two such do not yet pay for a padded
+/// challenge, which would take it all.
+const LAST_WORD_SIZE: usize = DATAGRAM_SIZE_MIN / 6 - 1;
 
 impl Connection {
     /// Sends the datagram that `plan` calls for.
@@ -79,6 +84,13 @@ impl Connection {
         sent.probes > 0
             || (recovery.mtu.suspects_black_hole() && self.streams.lost() > 0)
             || (self.streams.has_frames_ahead_of_fresh() && is_overdue())
+    }
+
+    /// Whether a packet that elicits nothing holds just an ACK, after which a client has no reason to speak.
+    #[inline]
+    fn is_last_word_an_ack(&self) -> bool {
+        let Space { sent, received } = &self.space;
+        self.side == Side::Client && self.idle.is_quiet(sent.last_eliciting) && !received.has_warnings()
     }
 
     #[inline]
@@ -158,7 +170,12 @@ impl Connection {
             _ => RESETTABLE_SIZE,
         };
         match plan {
-            Plan::Acks | Plan::Frames { .. } if !draft.is_ack_eliciting => draft.stretch_to(size_min, datagram),
+            Plan::Acks | Plan::Frames { .. } if !draft.is_ack_eliciting => {
+                draft.stretch_to(size_min, datagram);
+                if self.is_last_word_an_ack() {
+                    draft.repeat_to(LAST_WORD_SIZE, datagram);
+                }
+            }
             _ => draft.pad_to(size_min, datagram),
         }
         let ecn = self.mark(&draft);

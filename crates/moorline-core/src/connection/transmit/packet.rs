@@ -11,6 +11,9 @@ use std::ops::Range;
 
 /// Header protection samples from this far past the packet number's start (RFC 9001 5.4.2).
 const SAMPLE_OFFSET: usize = 4;
+/// Any ACK frame can be stretched to this, and grows by at most so much with each field.
+const STRETCHED_LEN: usize = 33;
+const STRETCH_STEP_MAX: usize = 7;
 
 /// A packet whose frames are written. Its offsets are within the datagram.
 pub(super) struct Draft {
@@ -46,6 +49,17 @@ impl Draft {
         if self.end() < size {
             let (start, len) = (self.payload.start, self.payload.len());
             self.payload.end = start + wire::stretch_ack(&mut datagram[start..], len, len + size - self.end());
+        }
+    }
+
+    /// Lengthens a lone ACK further than it can stretch, to `size` at most, by stretched copies of it.
+    pub fn repeat_to(&mut self, size: usize, datagram: &mut [u8]) {
+        let (ack, end) = (self.payload.clone(), size.min(datagram.len()) - TAG_LEN);
+        while self.payload.end + ack.len() <= end {
+            let copy = self.payload.end;
+            datagram.copy_within(ack.clone(), copy);
+            let len_min = (end - copy).saturating_sub(STRETCH_STEP_MAX - 1).min(STRETCHED_LEN);
+            self.payload.end += wire::stretch_ack(&mut datagram[copy..], ack.len(), len_min);
         }
     }
 
