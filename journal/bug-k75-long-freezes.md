@@ -20,7 +20,7 @@
 phones' own process lagged by 5 s. Since streams stuck in the same way without a take-over, it is not the cause, though it takes CPU.
 A script of one phone that runs only every few seconds and keeps moving got stuck or ended in 3 of 1,200 runs. Two had run out of connection IDs. The third
 kept sending from an address that it had left, as a client with no ID does. [Such a client](scarce-ids.md) may not reuse one (RFC 9000 9.5).
-That fits the real runs, but they were not traced, and nothing was changed for it.
+[Challenges had spent the IDs](bug-K37-challenges-spend-the-ids.md), which is fixed.
 
 **The 150 ms cannot be kept on a starved host.** Once the old process has committed, only the successor may send, or packet numbers would repeat. If the
 system then withholds the CPU for 200 ms, everybody waits. The test pauses it there too. Before the commit the freeze could be abandoned sooner, but everybody has
@@ -30,4 +30,4 @@ then waited as long, and does again at the next attempt.
 
 **Rejected.** Abandoning every freeze at 100 ms was tried when it was built: a machine that needs 110 then never deploys.
 
-**Test.** `a_take_over_that_succeeds_keeps_no_phone_waiting_for_150_ms` is expected to fail. So is that script, `a_starved_phone_that_keeps_moving_keeps_its_streams`.
+**Test.** `a_take_over_that_succeeds_keeps_no_phone_waiting_for_150_ms` is expected to fail.

@@ -18,7 +18,7 @@ Ticks then stopped until the keep-alive.
 that it can afford until it has something to send. `a_quiet_phone_gets_its_next_message_after_a_rebinding_and_an_outage` failed before. That message pays a round trip more if the first challenge was lost.
 
 **No fix at the server** if that next message falls into the outage too: an ACK of 42 bytes pays for two challenges, and any two can be lost. The phone would wait as long if its NAT had changed the port in silence.
-`a_quiet_phone_gets_a_message_that_was_sent_in_an_outage_after_a_rebinding` is expected to fail.
+So [the phone's ACK now pays for more](bug-K43-quiet-phones-last-ack.md).
 
 **Tests.** `a_listening_phone_gets_its_ticks_again_after_a_rebinding_and_an_outage` and `a_phone_whose_path_response_is_lost_is_heard_from_again`, in
 `moorline-core/tests/faults/unanswered.rs`. Both failed before.
