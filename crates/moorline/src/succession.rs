@@ -1,5 +1,6 @@
 //! What a server's hand-over thread and the application's side of it tell each other.
 
+use crate::StreamId;
 use bytes::Bytes;
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
@@ -8,14 +9,27 @@ use std::sync::{Arc, Mutex, OnceLock, Weak};
 /// What the library passes on beside the application's own bytes, because no worker has it.
 #[cfg_attr(not(target_os = "linux"), allow(dead_code, reason = "take-over needs Linux"))]
 pub(crate) trait Annex: Send + Sync {
-    /// Whether a reader would lose its place in a stream whose sender can no longer be told of that.
-    fn would_lose_confirmed_bytes(&self) -> bool;
+    /// The readers that would lose their place in a stream whose sender a stop can no longer tell.
+    fn unsaved_readers(&self) -> Vec<UnsavedReader>;
+
+    /// Once the application is paused: fails the halves whose place is lost, which a successor of version 1 would not.
+    fn fail_cut_halves(&self);
 
     /// Sends what it can before the freeze, as attachments.
     fn copy_ahead(&self, send: &mut dyn FnMut(&[u8]) -> io::Result<()>) -> io::Result<()>;
 
     /// Adds the rest to what the application saved, once that is paused and its calls have been applied.
     fn wrap(&self, application: &[u8]) -> Vec<u8>;
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[cfg_attr(not(target_os = "linux"), allow(dead_code, reason = "take-over needs Linux"))]
+pub(crate) struct UnsavedReader {
+    /// Tells its connection from the others.
+    pub connection: usize,
+    pub stream: StreamId,
+    /// Its peer has no answer left to wait for, and so would never hear of the loss. Or unread bytes would go too.
+    pub forbids_commit: bool,
 }
 
 impl crate::ServerBuilder {

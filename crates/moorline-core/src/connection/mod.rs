@@ -26,6 +26,7 @@ mod prefetch;
 mod receive;
 mod recovery;
 mod requests;
+mod roll_back;
 mod saved;
 mod silence;
 mod step;

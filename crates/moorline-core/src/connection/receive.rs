@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// Where a short header's packet number begins.
-const SHORT_NUMBER_OFFSET: usize = 1 + LOCAL_ID_LEN;
+pub(super) const SHORT_NUMBER_OFFSET: usize = 1 + LOCAL_ID_LEN;
 
 /// What lay in the socket through a pause has been read after this long, even if the socket never empties.
 const CATCHING_UP: Micros = SECOND;

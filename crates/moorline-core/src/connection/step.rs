@@ -136,7 +136,7 @@ impl Connection {
 
     /// A handler may take one message from each offer, so this goes on for as long as bytes are read. Each pass has
     /// several turns for every stream.
-    fn dispatch_remaining(&mut self, cx: &mut Context) {
+    pub fn dispatch_remaining(&mut self, cx: &mut Context) {
         self.streams.offers_pieces = false;
         loop {
             let moved = self.streams.moved();

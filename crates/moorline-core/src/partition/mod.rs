@@ -5,6 +5,7 @@
 
 mod fan_out;
 mod intake;
+mod roll_back;
 mod schedule;
 mod sockets;
 mod take_over;

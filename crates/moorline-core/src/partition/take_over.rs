@@ -1,6 +1,7 @@
 //! A partition's connections as records for a successor, and a predecessor's records as its connections (Rule 9).
 
 use super::Partition;
+use super::roll_back::Telling;
 use super::schedule::{Class, Position};
 use crate::connection::{Connection, Key, OwnedDatagram};
 use crate::snapshot::chunks::{Chunks, Exported};
@@ -21,7 +22,8 @@ const BATCH: usize = 8;
 
 /// The old partition's progress.
 pub(super) struct Export {
-    terms: Terms,
+    pub terms: Terms,
+    pub telling: Telling,
     round: VecDeque<Position>,
     /// From version 2.
     chunks: Option<Exported>,
@@ -55,6 +57,7 @@ impl Partition {
     pub(super) fn set_export(&mut self, terms: Option<Terms>) {
         self.connections.track_changes(terms.is_some());
         self.export = terms.map(|terms| Export {
+            telling: Telling::default(),
             round: VecDeque::new(),
             chunks: (terms.version > 1).then(Exported::default),
             terms,
@@ -64,6 +67,7 @@ impl Partition {
     /// Returns how many connections and chunks the round has. The last appends this partition's share of the groups.
     pub(super) fn begin_round(&mut self, is_last: bool, out: &mut Vec<u8>) -> usize {
         let Some(mut export) = self.export.take() else { return 0 };
+        export.telling.has_missed_one = false;
         if is_last {
             Exported::during(&mut export.chunks, || self.groups().for_each(|group| export.terms.save(&group, out)));
         } else if let Some(chunks) = &mut export.chunks {
@@ -88,6 +92,7 @@ impl Partition {
             copied += 1;
             let next = export.round.pop_front().and_then(|position| connections.take_for_copy(position));
             let Some((connection, stated)) = next else { continue };
+            export.telling.has_missed_one |= export.terms.version == 1 && connection.leaves_peer_untold();
             let (key, start) = (connection.key, out.len());
             let saved =
                 record::put(out, Kind::Connection, connection.partition_under(cx, &export.terms.steering), |out| {
@@ -127,6 +132,13 @@ impl Partition {
             let Some(position) = self.connections.position(slot) else { continue };
             let refuse = |connection: &mut Connection, cx: &mut _| connection.fail(cx, Refused::Other.into());
             self.connections.visit(&mut self.cx, position, Class::Light, out, refuse);
+        }
+    }
+
+    /// Lets the handles see which streams have arrived whole, since a stop can no longer tell their senders anything.
+    pub(super) fn offer_whole_streams(&mut self) {
+        for slot in self.connections.with_whole_streams() {
+            self.connections.with(&mut self.cx, slot, Connection::dispatch_remaining);
         }
     }
 

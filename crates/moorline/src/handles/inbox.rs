@@ -106,6 +106,15 @@ impl Inbox {
         lock(&self.0).has_ended
     }
 
+    /// Whether it has ended in a way that lets the sender count its bytes as delivered: by its FIN, or by a close.
+    pub fn may_be_confirmed(&self) -> bool {
+        matches!(lock(&self.0).end(), Some(Ok(()) | Err(ReadError::Connection(_))))
+    }
+
+    pub fn has_unread(&self) -> bool {
+        !lock(&self.0).first.is_empty()
+    }
+
     /// How the stream ended, if its reader has come to that.
     pub fn end_reached(&self) -> Option<Result<(), ReadError>> {
         let state = lock(&self.0);

@@ -41,6 +41,9 @@ pub struct RecvStream {
 
 impl RecvStream {
     pub(super) fn new(id: StreamId, inbox: Arc<Inbox>, hold: Arc<Hold>) -> Self {
+        if let Some(carried) = hold.carried().filter(|_| inbox.is_place_lost()) {
+            carried.on_doubt(&hold);
+        }
         Self { id, inbox, released: false, streak: Streak::default(), hold }
     }
 

@@ -8,6 +8,7 @@ mod messages;
 mod pauser;
 mod pieces;
 mod predecessor;
+mod settling;
 mod successor;
 mod trust;
 mod workers;

@@ -4,6 +4,7 @@ use super::bequest::{Call, Estate};
 use super::messages::{self, Commit, END_OF_ROUND, HELLO, Hello, Offer, PASSING, READY, RECORDS, unfit};
 use super::pauser::Pauser;
 use super::pieces::{PIECE_LEN, Pieces};
+use super::settling::Settling;
 use super::workers::Workers;
 use super::{patiently, trust};
 use crate::bind::WORKERS_MAX;
@@ -31,8 +32,6 @@ const ROUNDS_MIN: usize = 5;
 const ROUNDS_MAX: usize = 20;
 /// How long new handshakes wait for those that cannot pass to finish. It covers a mobile path's round trip.
 const HOLD_MAX: Micros = 250_000;
-/// How long a take-over waits for such readers to save or finish. A peer must not be able to hold a deploy up for good.
-const READERS_WAIT_MAX: Duration = Duration::from_secs(5);
 /// So few changes are not worth another round.
 const FEW_CHANGES: usize = 64;
 /// Operations that queue others for ever are cut short. Their connections are closed.
@@ -144,16 +143,16 @@ impl Predecessor {
     fn copy_ahead(&self, attempt: &Attempt<'_>) -> io::Result<()> {
         let (line, terms) = (attempt.line, attempt.terms.clone());
         self.workers.tell_all(move |worker, _| worker.begin_copying(terms));
-        let (began, annex) = (Instant::now(), self.succession.annex());
-        let awaits_readers =
-            || began.elapsed() < READERS_WAIT_MAX && annex.as_ref().is_some_and(|it| it.would_lose_confirmed_bytes());
-        while self.workers.ask_all(patiently(), |worker, _| worker.is_replaying())?.contains(&true) || awaits_readers()
-        {
+        // An empty round keeps the successor waiting.
+        let wait = || {
             thread::sleep(Duration::from_millis(20));
-            // It keeps the successor waiting.
-            self.send_round(line, UNHURRIED)?;
+            self.send_round(line, UNHURRIED).map(drop)
+        };
+        while self.workers.ask_all(patiently(), |worker, _| worker.is_replaying())?.contains(&true) {
+            wait()?;
         }
-        if let Some(annex) = annex.filter(|_| attempt.terms.version > 1) {
+        self.settling().await_slow_ones(wait)?;
+        if let Some(annex) = self.succession.annex().filter(|_| attempt.terms.version > 1) {
             annex.copy_ahead(&mut |attachment| line.send(messages::ATTACHMENT, &[attachment], &[], patiently()))?;
         }
         let mut before = usize::MAX;
@@ -171,6 +170,10 @@ impl Predecessor {
             self.copy_round(line)?;
         }
         Ok(())
+    }
+
+    fn settling(&self) -> Settling<'_> {
+        Settling { workers: &self.workers, annex: self.succession.annex(), version: self.succession.version() }
     }
 
     /// Returns how many connections it had.
@@ -234,8 +237,10 @@ impl Predecessor {
         // Queued datagrams still run handlers, which may count on the application's other threads. Those go on queueing
         // until the pause, so this waits only for what was queued before, and for what came with a moving connection.
         self.apply_queues(2, deadline)?;
+        self.settling().await_readers(began, || self.apply_queues(1, deadline))?;
         let saved = self.pauser.pause()?;
         self.apply_queues(PASSES_MAX, deadline)?;
+        self.settling().settle(began, || deadline.next(), || self.apply_queues(PASSES_MAX, deadline))?;
         // Only now can no more connections end.
         let saved = self.succession.annex().into_iter().fold(saved, |saved, annex| annex.wrap(&saved));
 
@@ -243,6 +248,7 @@ impl Predecessor {
         let bytes = self.send_round(line, deadline)?;
         tracing::debug!(changed, bytes, took = ?began.elapsed(), "copied in the freeze");
 
+        self.settling().check_last_round(deadline.next())?;
         self.check(attempt)?;
         if began.elapsed() > FREEZE_MAX {
             return Err(io::ErrorKind::TimedOut.into());

@@ -11,8 +11,14 @@ fn listen(address: SocketAddr) -> Listener {
 }
 
 fn listen_saving(address: SocketAddr, save: impl Fn() -> Vec<u8> + Send + Sync + 'static) -> Listener {
-    let builder = server().take_over(true).hand_over(|_| {});
-    builder.listen_with(address, ListenerOptions::default().carry_over(save)).unwrap()
+    try_listen(address, save).unwrap()
+}
+
+pub(super) fn try_listen(
+    address: SocketAddr,
+    save: impl Fn() -> Vec<u8> + Send + Sync + 'static,
+) -> Result<Listener, BindError> {
+    server().take_over(true).hand_over(|_| {}).listen_with(address, ListenerOptions::default().carry_over(save))
 }
 
 /// One connection, and the listeners that have had it.

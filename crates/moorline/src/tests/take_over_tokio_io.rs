@@ -1,7 +1,7 @@
 //! A take-over while tokio's adapters have a stream.
 
 use super::loopback::{patiently, pattern, poll_once};
-use super::take_over_handles::Scene;
+use super::take_over_handles::{Scene, try_listen};
 use crate::*;
 use std::pin::pin;
 use std::task::Poll;
@@ -126,7 +126,6 @@ async fn confirmed_bytes_stay_readable_behind_a_lost_place() {
     let _kept = confirmed(&scene, &connection).await;
     let (_answer, _send, dropped) = confirmed(&scene, &connection).await;
     drop(dropped);
-    patiently(scene.phone.close(0, "")).await.unwrap();
 
     let connection = scene.deploy();
     let [mut kept, mut dropped] = [(); 2].map(|()| connection.try_accept_bi().unwrap().unwrap().1);
@@ -134,7 +133,83 @@ async fn confirmed_bytes_stay_readable_behind_a_lost_place() {
     assert_eq!(patiently(kept.recv_to_end(9)).await.unwrap(), b"cd");
 }
 
-/// Its sender can no longer be told, and nobody knows what the task has done with those bytes.
+/// Has a take-over fail while `recv` has read "ab" of "abcd" and saved nothing, and pass once it has.
+async fn is_refused_until_saved(mut scene: Scene, recv: RecvStream) {
+    let error = try_listen(scene.listeners[0].local_addr(), Vec::new).expect_err("confirmed bytes were lost");
+    assert!(error.to_string().contains("`save`"), "{error}");
+    recv.save("ab");
+    let connection = scene.deploy();
+    let mut recv = match connection.try_accept_uni() {
+        Ok(Some(recv)) => recv,
+        _ => connection.try_accept_bi().unwrap().unwrap().1,
+    };
+    assert_eq!((recv.saved(), patiently(recv.recv_to_end(9)).await), ("ab".into(), Ok(b"cd".into())));
+}
+
+async fn confirmed_one_way(scene: &Scene, connection: &Connection) -> RecvStream {
+    let mut upload = scene.phone.open_uni().await.unwrap();
+    upload.send_last(&b"abcd"[..]).await.unwrap();
+    patiently(upload.delivered()).await.unwrap();
+    patiently(connection.accept_uni()).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_take_over_fails_rather_than_lose_confirmed_bytes_of_a_one_way_stream() {
+    let (scene, connection) = Scene::new().await;
+    let mut recv = confirmed_one_way(&scene, &connection).await;
+    recv.read_exact(&mut [0; 2]).await.unwrap();
+    is_refused_until_saved(scene, recv).await;
+}
+
+#[tokio::test]
+async fn or_of_a_peer_that_has_left() {
+    let (scene, connection) = Scene::new().await;
+    let (_answer, _send, recv) = confirmed(&scene, &connection).await;
+    patiently(scene.phone.close(0, "")).await.unwrap();
+    patiently(connection.closed()).await;
+    is_refused_until_saved(scene, recv).await;
+}
+
+/// At any moment some task is between its read and its record, so only the freeze can wait for all.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_confirmed_upload_is_lost_although_some_reader_is_always_unsaved() {
+    let ((mut scene, connection), (store, mut stored)) = (Scene::new().await, tokio::sync::mpsc::unbounded_channel());
+    let serve = |connection: Connection| {
+        let store = store.clone();
+        tokio::spawn(connection.clone().pausable(async move {
+            while let Ok(mut recv) = connection.accept_uni().await {
+                let store = store.clone();
+                tokio::spawn(connection.pausable(async move {
+                    let number = recv.read_u64().await;
+                    tokio::time::sleep(std::time::Duration::from_millis(40)).await;
+                    store.send(number.ok())
+                }));
+            }
+        }))
+    };
+    serve(connection);
+    let (phone, (stop, mut stopped)) = (scene.phone.clone(), tokio::sync::oneshot::channel());
+    let uploads = tokio::spawn(async move {
+        let mut count = 0u64;
+        while stopped.try_recv().is_err() {
+            phone.open_uni().await.unwrap().send_last(&count.to_be_bytes()[..]).await.unwrap();
+            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+            count += 1;
+        }
+        count
+    });
+    let mut numbers = vec![patiently(stored.recv()).await.unwrap()];
+    serve(scene.deploy());
+    stop.send(()).unwrap();
+    let count = uploads.await.unwrap();
+    while numbers.len() < count as usize {
+        numbers.push(patiently(stored.recv()).await.unwrap());
+    }
+    numbers.sort();
+    assert_eq!(numbers, Vec::from_iter((0..count).map(Some)));
+}
+
+/// Its peer still waits for an answer, and could keep the task from ever saving. Nobody knows what the task has done with those bytes.
 #[tokio::test]
 #[should_panic(expected = "confirmed bytes did not pass")]
 async fn what_an_adapter_has_taken_of_a_confirmed_stream_passes() {
@@ -194,12 +269,8 @@ async fn cancel_safe_calls_need_no_save() {
     .await;
 }
 
-#[tokio::test]
-async fn the_predecessor_fails_such_a_stream_for_a_successor_of_version_1() {
-    let (scene, connection) = Scene::new().await;
-    let [(mut upload, mut answer), (mut send, mut recv)] = stream(&scene, &connection, b"abcd").await;
-    exchange(&mut send, &mut recv).await;
-
+/// Plays a successor of version 1 until it has the freeze's records, or else gives the predecessor's refusal.
+fn roll_back(scene: &Scene) -> Result<moorline_io::Line, String> {
     let line = moorline_io::Line::dial(scene.listeners[0].local_addr()).unwrap().unwrap();
     let later = std::time::Instant::now() + std::time::Duration::from_secs(60);
     // A hello for one worker in version 1. The offer and each round get *ready*, except the freeze's.
@@ -207,14 +278,40 @@ async fn the_predecessor_fails_such_a_stream_for_a_successor_of_version_1() {
     loop {
         let message = line.receive(later).unwrap();
         match (message.kind, &message.body[..]) {
-            (5, [1]) => break,
+            (5, [1]) => return Ok(line),
             (2 | 5, _) => line.send(3, &[], &[], later).unwrap(),
+            // A busy machine can make a freeze too long.
+            (7, _) => return roll_back(scene),
+            (8, why) => return Err(String::from_utf8_lossy(why).into()),
             _ => {}
         }
     }
+}
+
+#[tokio::test]
+async fn the_predecessor_fails_such_a_stream_for_a_successor_of_version_1() {
+    let (scene, connection) = Scene::new().await;
+    let [(mut upload, mut answer), (mut send, mut recv)] = stream(&scene, &connection, b"abcd").await;
+    exchange(&mut send, &mut recv).await;
+
+    let line = roll_back(&scene).unwrap();
+    // That successor would confirm a FIN that waits in the spool, unless the phone knows by now.
+    assert_eq!(poll_once(&mut pin!(upload.delivered())), Poll::Ready(Err(SendError::Stopped(code()))));
     drop(line);
-    assert_eq!(patiently(upload.delivered()).await, Err(SendError::Stopped(code())));
     assert_eq!(patiently(recv.recv()).await, Ok(Some("cd".into())));
     assert_eq!(patiently(recv.recv()).await, Err(ReadError::Reset(code())));
     assert_eq!(patiently(answer.received_reset()).await, Ok(Some(code())));
+}
+
+#[tokio::test]
+async fn a_roll_back_fails_rather_than_lose_unread_bytes_and_then_fails_no_reader() {
+    let (scene, connection) = Scene::new().await;
+    let (_answer, _send, mut recv) = confirmed(&scene, &connection).await;
+    let [(mut upload, _answer), (_send, mut other)] = stream(&scene, &connection, b"ab").await;
+    other.read_exact(&mut [0; 2]).await.unwrap();
+
+    assert!(roll_back(&scene).is_err_and(|why| why.contains("`save`")));
+    assert_eq!(patiently(recv.recv_to_end(9)).await.unwrap(), b"cd");
+    upload.send_last(&b"cd"[..]).await.unwrap();
+    assert_eq!(patiently(other.recv_to_end(9)).await.unwrap(), b"cd");
 }

@@ -160,6 +160,10 @@ impl ReceivedPackets {
         self.rare.as_ref().is_some_and(|rare| !rare.withheld.warned.is_empty())
     }
 
+    pub fn warns_of(&self, stream: StreamId) -> bool {
+        self.rare.as_ref().is_some_and(|rare| rare.withheld.warned.contains(&stream))
+    }
+
     /// Whether the stream can have a stop ahead of each ACK, and leave room for that.
     pub fn may_warn(&self, stream: StreamId) -> bool {
         self.rare

@@ -25,6 +25,12 @@ impl Streams {
         self.table.filed_under(Interest::Event, 0).count()
     }
 
+    /// Whether a stream has arrived whole for a reader on another thread, and has yet to be offered.
+    pub fn has_whole_for_elsewhere(&self) -> bool {
+        let mut waiting = self.table.filed_under(Interest::Event, 0).map(|it| &self.table.streams()[it].receive);
+        waiting.any(|receive| receive.defers_credit && receive.has_event() && receive.unread().1)
+    }
+
     /// The next event for the handler. Streams take turns, since one that is resumed from each offer always has an event.
     /// Those that are over are freed on the way.
     pub fn next_event(&mut self) -> Option<StreamEvent> {

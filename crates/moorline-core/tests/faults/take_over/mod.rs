@@ -2,6 +2,7 @@
 
 mod gateway;
 mod phones;
+mod roll_back;
 mod steps;
 mod what_passes;
 

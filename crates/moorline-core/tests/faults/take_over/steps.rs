@@ -153,8 +153,14 @@ impl<'a> TakeOver<'a> {
         let frozen_at = *self.frozen_at.insert(self.scene.world.now);
         self.ask_old(|worker, io, clock, _| worker.freeze(io, clock))?;
         while self.ask_old(|worker, _, clock, _| worker.apply_queues(clock.now()))?.contains(&true) {}
+        while self.terms.version == 1
+            && self.ask_old(|worker, io, clock, _| worker.tell_peers(io, clock) > 0)?.contains(&true)
+        {}
         self.ask_old(|worker, _, _, out| worker.begin_last_round(out))?;
         self.copy_round()?;
+        if self.on_all(self.old, |worker, _, _| worker.has_left_a_peer_untold()).contains(&true) {
+            return Err(Failure::Abandoned);
+        }
         self.sorter.finish().unwrap();
         self.scene.world[self.old].endpoint.set_sealed(true);
         self.ask_old(|worker, io, _, out| worker.copy_spool(io, out))?;

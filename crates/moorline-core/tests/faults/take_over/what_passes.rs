@@ -65,7 +65,7 @@ impl Scene {
     }
 
     /// A guest whose first stream has had this byte.
-    fn guest_for(&mut self, role: &'static [u8], configure: fn(&mut EndpointSetup)) -> App {
+    pub fn guest_for(&mut self, role: &'static [u8], configure: fn(&mut EndpointSetup)) -> App {
         let app = self.guest(configure);
         self.world.expect(SECOND, |_| app.log().confirmed);
         self.world.turn(&app, |turn| turn.open_stream(Bidirectional).map(|stream| turn.post(stream, role)));

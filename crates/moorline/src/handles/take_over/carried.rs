@@ -5,6 +5,7 @@ use super::gathered::Gathered;
 use super::record::{self, News, StreamRecord};
 use crate::handles::inbox::{Contents, Inbox};
 use crate::handles::shared::{Halves, Hold, Shared};
+use crate::succession::UnsavedReader;
 use crate::sync::lock;
 use crate::{
     ConnectionError, ConnectionRef, Direction, Endpoint, Member, ReadError, SendError, Side, StreamId, StreamWriter,
@@ -73,6 +74,8 @@ struct Note {
     is_sender_unsaved: bool,
     /// The same for `AsyncRead`.
     unsaved_reader: Option<Weak<Inbox>>,
+    /// That mark is a predecessor's, and nothing has been read through the trait since.
+    has_lost_place: bool,
 }
 
 impl Note {
@@ -194,21 +197,29 @@ impl Carried {
 
     #[cfg(feature = "tokio")]
     pub fn on_read_unseen(&self, hold: &Arc<Hold>, stream: StreamId, inbox: &Arc<Inbox>) {
-        self.update(stream, |note| note.unsaved_reader = Some(Arc::downgrade(inbox)));
+        self.update(stream, |note| (note.unsaved_reader, note.has_lost_place) = (Some(Arc::downgrade(inbox)), false));
         self.on_doubt(hold);
     }
 
-    fn on_doubt(&self, hold: &Arc<Hold>) {
+    pub fn on_doubt(&self, hold: &Arc<Hold>) {
         if !std::mem::replace(&mut lock(&self.notes).is_doubtful, true) {
             self.gate.add_doubtful(hold);
         }
         self.on_changed(&hold.connection);
     }
 
-    pub(super) fn would_lose_confirmed_bytes(&self) -> bool {
-        let notes = lock(&self.notes);
-        let mut unsaved = notes.streams.values().filter_map(|note| note.unsaved_reader.as_ref());
-        unsaved.any(|inbox| inbox.upgrade().is_none_or(|inbox| inbox.has_ended()))
+    pub(super) fn unsaved_readers(&self, hold: &Arc<Hold>) -> Vec<UnsavedReader> {
+        let (has_ended, version) = (hold.shared.state.lock().error.is_some(), self.gate.succession.version());
+        let unsaved = |(&stream, note): (&StreamId, &Note)| {
+            let inbox = note.unsaved_reader.as_ref()?.upgrade();
+            let has_unread = inbox.as_ref().is_some_and(|inbox| inbox.has_unread());
+            // An earlier take-over has lost what there was to lose.
+            let is_unheard = (has_ended || !note.is_sending) && !note.has_lost_place;
+            let forbids_commit = is_unheard || (version == 1 && has_unread);
+            let reader = UnsavedReader { connection: Arc::as_ptr(hold).addr(), stream, forbids_commit };
+            inbox.is_none_or(|inbox| inbox.may_be_confirmed()).then_some(reader)
+        };
+        lock(&self.notes).streams.iter().filter_map(unsaved).collect()
     }
 
     pub(super) fn fail_cut_halves(&self, hold: &Hold) {
@@ -408,7 +419,7 @@ impl Carried {
             if is_read_cut {
                 inbox.lose_place();
                 // A task that has been told may not have acted on that by the next take-over.
-                note.unsaved_reader = Some(Arc::downgrade(&inbox));
+                (note.unsaved_reader, note.has_lost_place) = (Some(Arc::downgrade(&inbox)), true);
             }
             notes.streams.insert(id, note);
             inboxes.extend(is_reading.then(|| (id, inbox.clone())));

@@ -7,7 +7,7 @@ use super::gate::push_pruning;
 use super::{Carried, Gate, record};
 use crate::handles::Connection;
 use crate::handles::shared::{Established, Shared};
-use crate::succession::Annex;
+use crate::succession::{Annex, UnsavedReader};
 use crate::sync::lock;
 use crate::{Endpoint, TransportConfig};
 use bytes::Bytes;
@@ -32,8 +32,12 @@ impl EndedConnections {
 }
 
 impl Annex for Gate {
-    fn would_lose_confirmed_bytes(&self) -> bool {
-        self.doubtful().iter().any(|hold| hold.carried().is_some_and(Carried::would_lose_confirmed_bytes))
+    fn unsaved_readers(&self) -> Vec<UnsavedReader> {
+        self.doubtful().iter().filter_map(|hold| Some(hold.carried()?.unsaved_readers(hold))).flatten().collect()
+    }
+
+    fn fail_cut_halves(&self) {
+        self.doubtful().iter().for_each(|hold| hold.carried().into_iter().for_each(|it| it.fail_cut_halves(hold)));
     }
 
     fn copy_ahead(&self, send: &mut dyn FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {

@@ -45,10 +45,6 @@ impl Gate {
         while self.state.load(SeqCst) != PAUSED && began.elapsed() < STEP_MAX {
             std::thread::sleep(Duration::from_micros(50));
         }
-        // A successor of version 1 cannot be asked to, so it is done here, although the take-over may still fail.
-        if self.succession.version() == 1 && began.elapsed() < STEP_MAX {
-            self.doubtful().iter().for_each(|hold| hold.carried().into_iter().for_each(|it| it.fail_cut_halves(hold)));
-        }
     }
 
     pub(super) fn doubtful(&self) -> Vec<Arc<Hold>> {

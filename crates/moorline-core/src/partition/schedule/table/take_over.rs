@@ -115,6 +115,11 @@ impl ConnectionTable {
         keys.filter(|&key| self.endpoint.directory().is_scheduled(key)).collect()
     }
 
+    pub fn with_whole_streams(&self) -> Vec<u32> {
+        let queued = self.queued().filter_map(|position| self.at(position));
+        queued.filter(|it| it.streams.has_whole_for_elsewhere()).map(|it| it.key.slot).collect()
+    }
+
     pub fn take_all_deferred(&mut self, into: &mut Vec<OwnedDatagram>) {
         for position in Vec::from_iter(self.queued()) {
             self.take_deferred(position).unpack(into);

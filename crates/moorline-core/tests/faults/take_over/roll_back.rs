@@ -1,0 +1,113 @@
+//! Version 1 confirms whatever it discards, so a connection passes to it only once the peer knows of every stop.
+
+use super::Scene;
+use super::steps::{Failure, TakeOver};
+use crate::harness::*;
+use moorline_core::take_over::Terms;
+use moorline_core::{Handler, SendError, Service, Turn};
+use std::sync::Arc;
+
+const STREAM: StreamId = StreamId(0);
+const STOP: u8 = b'S';
+const DROP: u8 = b'D';
+const CLOSE: u8 = b'C';
+
+/// Gives a stream up in the way that its last byte names.
+struct Refuser;
+
+impl Service for Refuser {
+    fn accept(&self, _: &mut Turn<'_>) -> Box<dyn Handler> {
+        Box::new(Self)
+    }
+
+    fn restore(&self, _: &mut Turn<'_>, _: &[u8]) -> Option<Box<dyn Handler>> {
+        Some(Box::new(Self))
+    }
+}
+
+impl Handler for Refuser {
+    fn on_data(&mut self, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], _: bool) -> usize {
+        match data.last() {
+            Some(&STOP) => turn.stop(stream, 7),
+            Some(&way @ (DROP | CLOSE)) => {
+                turn.post(stream, &pattern(200_000)).and_then(|()| turn.finish(stream)).unwrap();
+                if way == DROP { turn.drop_reader(stream) } else { turn.close(0, "") }
+            }
+            _ => {}
+        }
+        data.len()
+    }
+
+    fn save(&self, _: &mut Vec<u8>) -> bool {
+        true
+    }
+}
+
+fn scene(seed: u64) -> (Scene, App) {
+    let mut scene = Scene::bare(seed, Arc::new(Refuser), |_| {});
+    scene.version = 1;
+    let phone = scene.guest_for(b"-", |_| {});
+    scene.world.quieten();
+    (scene, phone)
+}
+
+fn is_stop(frame: Frame<'_>) -> bool {
+    matches!(frame, Frame::StopSending { .. })
+}
+
+#[test]
+fn a_roll_back_does_not_commit_while_a_stop_is_lost() {
+    for seed in 0..6 {
+        let (mut scene, phone) = scene(seed);
+        scene.world.lose(|datagram| datagram.frames().any(is_stop));
+        scene.world.write(&phone, STREAM, vec![STOP], false);
+        scene.world.run_for(RTT);
+        scene.world.write(&phone, STREAM, pattern(100), true);
+        assert_eq!(TakeOver::new(&mut scene, None).run().0, Err(Failure::Abandoned));
+        assert_eq!(phone.send_end(STREAM), None);
+
+        scene.world.heal();
+        assert_eq!(TakeOver::new(&mut scene, None).run().0, Ok(()));
+        assert_eq!((phone.send_end(STREAM), phone.error()), (Some(Err(SendError::Stopped(7))), None));
+        scene.check_packet_numbers();
+    }
+}
+
+#[test]
+fn a_roll_back_sends_the_stops_that_were_held_back_until_they_have_arrived() {
+    for (seed, way) in (0..6).flat_map(|seed| [(seed, DROP), (seed, CLOSE)]) {
+        let (mut scene, phone) = scene(seed);
+        phone.log().paused = true;
+        scene.world.write(&phone, STREAM, vec![way], false);
+        scene.world.run_for(4 * RTT);
+        scene.world.write(&phone, STREAM, pattern(100), false);
+        scene.world.run_for(2 * RTT);
+        assert!(!scene.world.frames().any(is_stop));
+
+        scene.world.treat(3, Fate::Lose, |datagram| datagram.frames().any(is_stop));
+        assert_eq!(TakeOver::new(&mut scene, None).run().0, Ok(()));
+        assert!(matches!(phone.send_end(STREAM), Some(Err(SendError::Stopped(_)))), "{:?}", phone.send_end(STREAM));
+        scene.world.resume(&phone, STREAM);
+        scene.world.expect_whole(5 * SECOND, &phone, STREAM, 200_000);
+        scene.check_packet_numbers();
+    }
+}
+
+#[test]
+fn a_stop_that_the_freeze_has_not_waited_for_forbids_the_commit() {
+    let (Scene { mut world, gateway, .. }, phone) = scene(0);
+    let (terms, workers) = (Terms::new(world[gateway].endpoint.steering(), 1), world[gateway].partitions().count());
+    world.lose(|datagram| datagram.frames().any(is_stop));
+    world.write(&phone, STREAM, vec![STOP], false);
+    world.run_for(RTT);
+    let mut is_forbidden = |index| {
+        world.on_worker(gateway, index, |worker, io, clock| {
+            worker.begin_copying(terms.clone());
+            worker.freeze(io, clock);
+            worker.begin_last_round(&mut Vec::new());
+            worker.copy(usize::MAX, &mut Vec::new());
+            worker.has_left_a_peer_untold()
+        })
+    };
+    assert!((0..workers).any(&mut is_forbidden));
+}
