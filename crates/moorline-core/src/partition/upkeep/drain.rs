@@ -114,6 +114,10 @@ impl Drop for Partition {
     /// No connection is left without an answer, not even one that was on its way here.
     fn drop(&mut self) {
         self.endpoint.directory().shut(self.cx.partition);
+        if self.is_disowned {
+            // They are another process's, so the shutdown in the mail is not for them.
+            self.discard_all();
+        }
         self.collect_mail();
         if self.is_disowned {
             return self.discard_all();

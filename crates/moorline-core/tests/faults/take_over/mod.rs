@@ -187,6 +187,21 @@ fn the_new_process_is_paused_at_every_step() {
 }
 
 #[test]
+fn a_successor_can_give_up_while_it_has_the_copy_of_a_closed_connection() {
+    for step in 0.. {
+        let mut scene = Scene::new(0);
+        // A shutdown would free such a connection's slot at once.
+        scene.world.turn(&scene.phones.pop().unwrap().app, |turn| turn.abort(0, ""));
+        scene.world.run_for(scene.world.one_way);
+        let (outcome, was_reached) = TakeOver::new(&mut scene, Some((step, Fault::Kill(Process::New)))).run();
+        assert_eq!(outcome.is_err(), was_reached);
+        if !was_reached {
+            break;
+        }
+    }
+}
+
+#[test]
 fn a_publisher_on_another_thread_waits_once_its_group_is_saved_and_goes_on_if_the_take_over_fails() {
     let Scene { mut world, gateway, phones, .. } = Scene::new(0);
     let (room, workers) = (world[gateway].endpoint.group(0), world[gateway].partitions().count());

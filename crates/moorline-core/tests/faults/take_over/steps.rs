@@ -62,6 +62,8 @@ impl<'a> TakeOver<'a> {
     pub fn run(mut self) -> (Result<(), Failure>, bool) {
         let outcome = self.copy_ahead().and_then(|()| self.freeze_and_commit());
         if outcome.is_err() {
+            self.on_all(self.new, |worker, _, _| worker.leave());
+            self.scene.world[self.new].endpoint.shut_down();
             self.scene.world.kill(self.new);
         }
         if outcome == Err(Failure::Abandoned) {
