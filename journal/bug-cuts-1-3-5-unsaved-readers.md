@@ -18,6 +18,7 @@
 
 **What is left.** Bytes that an adapter has taken and nobody has saved are gone after those 5 s, and only the reader hears of that if their stream was confirmed. On a busy server with such tasks there
 may always be one. Version 1 cannot put an error ahead of bytes, so a roll-back to ddf82da then loses that stream's unread bytes too.
+Most of that [was mended later](bug-k7-confirmed-and-unsaved.md).
 
 **Tests.** `a_take_over_waits_for_the_reader_of_a_confirmed_stream_to_save`, `confirmed_bytes_stay_readable_behind_a_lost_place`, `nor_does_a_save_in_the_same_poll` and
 `the_predecessor_fails_such_a_stream_for_a_successor_of_version_1`. `what_an_adapter_has_taken_of_a_confirmed_stream_passes` is expected to fail.

@@ -60,7 +60,7 @@ The stop's state, the warnings, the caveat and the parameter are appended to a c
 
 ## A take-over back to ddf82da
 
-It skips the warnings in a record. If it takes a connection back while a dropped reader's stop is lost, it confirms what was discarded (cuts-8, open). We tried three
+It skips the warnings in a record. If it takes a connection back while a dropped reader's stop is lost, it confirms what was discarded (cuts-8). We tried three
 cures on real processes, one run each.
 
 | What the record says | The phone's `delivered` |
@@ -70,4 +70,4 @@ cures on real processes, one run each.
 | Also that the stream was evicted, so that a FIN ends the connection | An error, and the connection is lost |
 
 That is ddf82da's own fault with any lost stop ([K2](bug-K2-close-crosses-stop.md)), and it returns with that release. The third cure was not kept: a take-over back must
-keep every connection, and each FIN that was crossing a stop would cost one.
+keep every connection, and each FIN that was crossing a stop would cost one. What worked was [not to commit until the peer knows](bug-cuts-8-roll-back-confirms-discarded-bytes.md).
