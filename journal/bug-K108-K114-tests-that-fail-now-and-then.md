@@ -7,7 +7,12 @@ namespace, while the host's load was 60 to 90. In other runs, at loads of 100 or
 
 **Cause.** Neither is traced. `a_new_process_that_is_killed_costs_nothing_…` found its address in use at the restart, outside a
 namespace. Another program may have drawn the freed port, or a child of the test may have held the sockets.
-`a_burst_arrives_whole_…` had all its datagrams, but out of order, and then passed 40 runs alone.
+`a_burst_arrives_whole_…` had all its datagrams, but out of order, and then passed 5,170 runs alone, 3,050 of them twelve at a time on
+three busy cores. The manual lets datagrams be reordered, but we could not show that the kernel did it, so the test stands as it was.
+
+In a namespace, three copies of the take-over tests with 32 threads each ran three times on three busy cores. The restart always found its
+address free, which points to another program. Those runs did show [a panic](bug-starved-1-abandoned-successor-panics.md), and five tests ran into the
+take-over's own limits of time.
 
 **Fix.** None. The fleet lab, the audit and interop have not been repeated in that way.
 
