@@ -1,5 +1,8 @@
 //! One phone's streams, served on its connection's worker.
 
+#[cfg(test)]
+mod tests;
+
 use super::Recipient;
 use super::gathering::Gathering;
 use super::roles::{Download, Role, Roles};
@@ -114,6 +117,13 @@ impl Phone {
         self.forget(stream, false);
     }
 
+    /// Ends a slow member's stream, unless messages that were acknowledged wait. `on_data` then comes back to it.
+    fn abandon_once_relayed(&mut self, connection: &mut Turn<'_>, stream: StreamId) {
+        if harbor::whole_messages_len(connection.unread(stream).0) == 0 {
+            self.abandon(connection, stream, harbor::CODE_TOO_SLOW);
+        }
+    }
+
     /// The phone will send no more on a stream. A download goes on regardless.
     fn on_phone_done(&mut self, stream: StreamId) {
         match self.roles.download(stream) {
@@ -126,6 +136,10 @@ impl Phone {
 /// A drain would otherwise take large ticks for a slow download, and serve them until its deadline.
 fn mark_as_messages(connection: &mut Turn<'_>, stream: StreamId) {
     connection.set_early_repeat(stream, connection.config().early_repeat);
+}
+
+fn has_overflowed(connection: &mut Turn<'_>, stream: StreamId) -> bool {
+    connection.send(stream, &[]) == Err(SendError::Overflow)
 }
 
 fn is_stop(error: SendError) -> bool {
@@ -169,10 +183,13 @@ impl Handler for Phone {
                 return taken;
             }
             Role::Room => match self.relay(connection, stream, data) {
-                Ok(_) if !fin && connection.send(stream, &[]) == Err(SendError::Overflow) => {
-                    self.abandon(connection, stream, harbor::CODE_TOO_SLOW)
+                Ok(taken) if !fin => {
+                    if has_overflowed(connection, stream) {
+                        // This may have been only a piece, and the rest can only be seen from another call.
+                        connection.set_timer(Some(connection.now()));
+                    }
+                    return taken;
                 }
-                Ok(taken) if !fin => return taken,
                 Ok(_) => self.roles.take_room(stream).into_iter().for_each(|member| connection.leave(member)),
                 // The messages stay unread, which slows the phone, and are offered again when the room has space.
                 Err(Full) => return 0,
@@ -220,15 +237,22 @@ impl Handler for Phone {
     }
 
     fn on_send_ended(&mut self, connection: &mut Turn<'_>, stream: StreamId, outcome: Result<(), SendError>) {
-        let (role, unread) = (self.roles.of(stream), connection.unread(stream).0);
+        let role = self.roles.of(stream);
         match outcome {
             Ok(()) | Err(SendError::Connection(_)) => {}
-            // Messages that were acknowledged are relayed first, and `on_data` then stops the stream.
-            Err(SendError::Overflow) if role == Some(Role::Room) && harbor::whole_messages_len(unread) > 0 => {}
+            Err(SendError::Overflow) if role == Some(Role::Room) => self.abandon_once_relayed(connection, stream),
             // A phone that stops listening may have messages on their way. A header that has yet to come may be a room's.
             Err(SendError::Stopped(_)) if matches!(role, Some(Role::Room) | None) => {}
             Err(SendError::Overflow) => self.abandon(connection, stream, harbor::CODE_TOO_SLOW),
             Err(_) => self.abandon(connection, stream, CODE_ABANDONED),
+        }
+    }
+
+    fn on_timer(&mut self, connection: &mut Turn<'_>) {
+        for stream in Vec::from_iter(self.roles.streams(Role::Room)) {
+            if has_overflowed(connection, stream) {
+                self.abandon_once_relayed(connection, stream);
+            }
         }
     }
 }

@@ -89,7 +89,7 @@ impl Roles {
     }
 
     /// Members, cadences and downloads are in this order, so the first two need no IDs of their own.
-    fn streams(&self, role: Role) -> impl Iterator<Item = StreamId> {
+    pub fn streams(&self, role: Role) -> impl Iterator<Item = StreamId> {
         self.entries.iter().filter(move |entry| entry.role() == role).map(|entry| entry.stream())
     }
 

@@ -1,0 +1,73 @@
+//! What only an overloaded worker does to a phone's handler, played without the overload.
+
+use super::{Phone, Ticker};
+use crate::harbor::CODE_TOO_SLOW;
+use moorline::{Client, ClientTls, Handler, SendError, Server, ServerTls, StreamId, Turn};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::io::AsyncReadExt;
+
+const HEADER: &[u8] = b"R\0\0\0\0\0\0\0\x07";
+const WORD: &[u8] = b"\0\x02hi";
+const WORDS: usize = 50;
+
+/// It offers words only once their stream has overflowed, and then one at a time.
+struct Overloaded(Phone);
+
+impl Handler for Overloaded {
+    fn on_data(&mut self, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> usize {
+        if !data.starts_with(WORD) {
+            self.0.on_data(turn, stream, data, fin)
+        } else if turn.send(stream, &[]) == Err(SendError::Overflow) {
+            turn.resume_reading(stream);
+            self.0.on_data(turn, stream, WORD, false)
+        } else {
+            0
+        }
+    }
+
+    fn on_send_ended(&mut self, turn: &mut Turn<'_>, stream: StreamId, outcome: Result<(), SendError>) {
+        self.0.on_send_ended(turn, stream, outcome);
+    }
+
+    fn on_timer(&mut self, turn: &mut Turn<'_>) {
+        self.0.on_timer(turn);
+    }
+}
+
+#[tokio::test]
+async fn a_slow_members_messages_are_all_relayed_although_they_are_offered_in_pieces() {
+    let identity = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+    let (cert, key, any) = (identity.cert.pem(), identity.signing_key.serialize_pem(), "127.0.0.1:0".parse().unwrap());
+    let ticker = Arc::new(Ticker::spawn().unwrap());
+    let accept = move |turn: &mut Turn<'_>| Overloaded(Phone::new(turn.handle(), ticker.clone()));
+    let tls = ServerTls::from_pem(cert.as_bytes(), key.as_bytes()).unwrap().alpn(["harbor/1"]).build().unwrap();
+    let server = Server::builder(tls).workers(1).serve(any, accept).unwrap();
+    let tls = ClientTls::trusting_pem(cert.as_bytes()).unwrap().alpn(["harbor/1"]).build().unwrap();
+    let client = Client::builder(tls).bind(any).unwrap();
+    let join = async || {
+        let connection = client.connect(server.local_addr(), "localhost").await.unwrap();
+        let (mut send, mut recv) = connection.open_bi().await.unwrap();
+        send.send_all(HEADER).await.unwrap();
+        assert_eq!(recv.read_u16().await.unwrap(), 0);
+        (connection, send, recv)
+    };
+    let (mut slow, mut witness) = (join().await, join().await);
+    slow.1.post(WORD.repeat(WORDS).into()).unwrap();
+    let flood = async {
+        loop {
+            witness.1.send_all(&[&1000u16.to_be_bytes()[..], &[0; 1000]].concat()).await.unwrap();
+        }
+    };
+    // The words are acknowledged by the time that a later stream's bytes have come back.
+    let (mut ping, mut pong) = slow.0.open_bi().await.unwrap();
+    ping.send_all(b"E!").await.unwrap();
+    pong.read_u8().await.unwrap();
+    tokio::select! {
+        outcome = slow.1.delivered() => assert_eq!(outcome, Err(SendError::Stopped(CODE_TOO_SLOW))),
+        () = flood => {}
+    }
+    witness.1.finish().unwrap();
+    let heard = tokio::time::timeout(Duration::from_secs(60), witness.2.recv_to_end(usize::MAX)).await;
+    assert_eq!(heard.unwrap().unwrap().len(), WORDS * WORD.len());
+}
