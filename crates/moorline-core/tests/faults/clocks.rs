@@ -105,3 +105,23 @@ fn a_worker_that_sleeps_through_a_long_round_trip_still_measures_it() {
     let server = world[SERVER].accepted().remove(0);
     assert!((600..700).contains(&world.stats(&server).rtt.as_millis()));
 }
+
+/// The scheduler would take the worker's sleep for the wait of what the audit has queued, and so for an overload.
+#[test]
+fn an_audit_between_steps_does_not_make_an_idle_worker_seem_behind() {
+    let (mut world, client, server) = World::connected(|_| {});
+    server.connection.move_to(0).unwrap();
+    world.quieten();
+    world.treat(1, Fate::Hold, |_| true);
+    world.turn(&client, |turn| turn.ping());
+    world.run_for(MS);
+    let ping = world.held.pop().unwrap();
+    world.lose(|_| true);
+    world.run_for(700 * MS);
+
+    server.connection.run(|_| {}).unwrap();
+    let now = world.now;
+    assert_eq!(world[SERVER].partition(0).audit_all(now), 0);
+    world.deliver(ping);
+    assert_eq!(world[SERVER].count(Metric::DatagramsDeferred), 0);
+}

@@ -14,7 +14,7 @@ impl Partition {
 
     /// Audits every connection at once, and returns how many needed repair.
     pub fn audit_all(&mut self, now: Instant) -> usize {
-        self.advance_to(now);
+        self.observe(now);
         self.connections.slots().into_iter().filter(|&slot| !self.audit(slot)).count()
             + self.audit_groups(0..crate::Endpoint::GROUP_PARTS)
     }
