@@ -12,6 +12,7 @@ mod closing;
 mod cores;
 mod crowding;
 mod datagram_floods;
+mod deadlines;
 mod deaf_peers;
 mod drained_requests;
 mod drained_transfers;

@@ -11,7 +11,9 @@ const EARLY_REPEAT_GAP: Micros = 25 * MILLISECOND;
 impl Retransmission<'_> {
     pub(super) fn probe(&mut self, now: Instant, level: Level, count: u8) {
         // The ACKs may only be late. Repeats in every probe would then take the window from accepted bytes (P1).
-        let repeats = if self.streams.unsent() > 0 { 1 } else { count };
+        // So the lone probe of the first PTO carries those, and later ones repeat one packet.
+        let is_first = level == Level::OneRtt && count == 1 && self.recovery.is_in_first_short_backoff();
+        let repeats = if self.streams.unsent() > 0 { u8::from(!is_first) } else { count };
         if let Some((recovery, space)) = self.recovery_of(level) {
             let probe = recovery.probe(now, &mut space.sent, level, count, repeats);
             self.give_up_on(level, &probe.abandoned);

@@ -100,6 +100,11 @@ impl Recovery {
         self.pto_count > 0
     }
 
+    /// The same, and it was only one, and so short that a repair may wait for the next.
+    pub fn is_in_first_short_backoff(&self) -> bool {
+        self.pto_count == 1 && self.rtt.pto() <= PROBE_INTERVAL_MAX / 4
+    }
+
     /// Whether a PTO's time has passed since anything left that elicits an acknowledgement.
     pub fn is_overdue(&self, now: Instant, sent: &SentPackets) -> bool {
         sent.last_eliciting + self.pto() <= now

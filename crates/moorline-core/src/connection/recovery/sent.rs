@@ -1,5 +1,6 @@
 //! The record of packets that wait for an acknowledgement.
 
+use super::MAX_ACK_DELAY;
 use super::repeat::IN_FLIGHT_MAX;
 use super::rtt::Rtt;
 use crate::connection::Use;
@@ -311,7 +312,9 @@ impl SentPackets {
         while let Some(packet) = self.in_flight.front().filter(|packet| packet.number + 1 < self.acked_below) {
             let skips = u64::from((packet.number..self.acked_below).contains(&self.skipped));
             let is_passed = packet.number + PACKET_THRESHOLD + skips < self.acked_below;
-            let deadline = packet.time + lateness + if is_passed { rtt.passed_loss_delay() } else { rtt.loss_delay() };
+            let delay = if is_passed { rtt.passed_loss_delay() } else { rtt.loss_delay() };
+            // Until then the window may yet shrink under what is accepted (P1).
+            let deadline = packet.time + (delay + lateness).min(2 * rtt.smoothed() + MAX_ACK_DELAY).max(delay);
             if deadline > now && (lateness > 0 || !is_passed) && newest_sent - packet.time < REORDERING_MAX {
                 self.loss_time = deadline;
                 break;

@@ -42,6 +42,9 @@ impl Streams {
         let queue = &self.send_queue;
         let one_message = || (free + room.beyond).min(SMALL_WRITE_MAX).saturating_sub(queue.passing());
         let passing = if lost > 0 {
+            // The shares of a turn do not pass, so each must not make room for the next.
+            let left_over = |sharing: &Sharing| sharing.accepted_before.saturating_sub(self.sent) + queue.passing();
+            let unsent = self.priorities.sharing().map_or(unsent, |sharing| unsent.min(left_over(sharing)));
             (free + room.beyond).max(unsent + one_message()).min(unsent + queue.passing_left())
         } else {
             0
@@ -328,6 +331,24 @@ mod tests {
         assert_eq!(send_on_new(&mut streams, 2, 100_000), TURN);
         streams.begin_turn(true);
         assert_eq!(send_on_new(&mut streams, 40, 100_000), TURN);
+    }
+
+    #[test]
+    fn a_shared_turn_accepts_no_more_beside_repairs_than_without_them() {
+        let mut streams = streams(0);
+        assert_eq!(send_on_new(&mut streams, 1, 400), 400);
+        let run = streams.front_run().unwrap();
+        streams.on_run_sent(&run, run.len);
+        streams.on_data_acked_or_lost(run.stream, 0..400, false, false);
+        assert_eq!(send_on_new(&mut streams, 8, 1), 8);
+        let run = streams.front_run().unwrap();
+        streams.begin_turn(true);
+        let full = Room { free: 0, beyond: 1300, in_flight: 3000, ..ROOM };
+        let ids =
+            (0..8).map(|index| StreamId::new(Side::Server, Direction::Unidirectional, run.stream.index() + index));
+        let send = |id| streams.send(id, &Source::Borrowed(&[0; 5000]), full).unwrap();
+        let accepted: usize = ids.cycle().take(80).map(send).sum();
+        assert!((1000..=1300).contains(&accepted), "{accepted}");
     }
 
     #[test]

@@ -39,10 +39,8 @@ impl SendQueue {
     pub fn push(&mut self, stream: StreamId, mut len: usize, may_pass: bool, behind_repairs: bool) {
         let behind_bulk = || self.runs.iter().any(|run| run.value() as u64 > super::SMALL_WRITE_MAX);
         if may_pass && len <= self.passing_left.into() && (behind_repairs || behind_bulk()) {
-            self.runs.insert(self.passers.into(), Tagged::new(stream, len));
-            self.passers += 1;
-            self.passing_left -= len as u16;
-            return;
+            len += if behind_repairs { self.take_waiting(stream, len) } else { 0 };
+            return self.pass(stream, len);
         }
         if self.runs.len() > self.passers.into() && self.runs.last().is_some_and(|last| last.id() == stream) {
             len += self.runs.pop().map_or(0, Tagged::value);
@@ -52,6 +50,20 @@ impl SendQueue {
             self.runs.push(Tagged::new(stream, run));
             len -= run;
         }
+    }
+
+    /// A stream's bytes leave in order, so `len` new ones pass only if its earlier ones do. Takes those out and returns
+    /// their length, unless together they are more than a message, and than may pass.
+    #[cold]
+    fn take_waiting(&mut self, stream: StreamId, len: usize) -> usize {
+        let passers = usize::from(self.passers);
+        let waiting: usize = self.runs[passers..].iter().filter(|run| run.id() == stream).map(|run| run.value()).sum();
+        if waiting == 0 || (len + waiting) as u64 > self.passing_left().max(super::SMALL_WRITE_MAX) {
+            return 0;
+        }
+        let others: Vec<_> = self.runs.drain(passers..).filter(|run| run.id() != stream).collect();
+        self.runs.extend(others);
+        waiting
     }
 
     /// Moves up to `len` bytes of each stream ahead of the rest, behind the passers. Those that `go_last` follow the others.
@@ -104,7 +116,13 @@ impl SendQueue {
             0 => _ = self.runs.remove(at),
             rest => self.runs[at] = Tagged::new(stream, rest),
         }
-        self.push(stream, len, true, true);
+        self.pass(stream, len);
+    }
+
+    fn pass(&mut self, stream: StreamId, len: usize) {
+        self.runs.insert(self.passers.into(), Tagged::new(stream, len));
+        self.passers += 1;
+        self.passing_left = self.passing_left.saturating_sub(len as u16);
     }
 
     /// The bytes that have passed others, and have yet to leave.

@@ -1,0 +1,100 @@
+//! P1's deadline for what is accepted around a loss or a probe timeout.
+
+use crate::harness::*;
+use moorline_core::CongestionControl;
+
+const RTT: Micros = 600 * MS;
+
+fn long_path() -> (World, App, App) {
+    let mut world = World::new();
+    world.one_way = RTT / 2;
+    let mut world = world.with_pair(|config| {
+        (config.transport.congestion_control, config.transport.stream_window) = (CongestionControl::Cubic, 1 << 20)
+    });
+    let (client, server) = world.connect();
+    (world, client, server)
+}
+
+fn has_left(world: &World, stream: StreamId, until: usize) -> bool {
+    world.frames().any(|frame| {
+        matches!(frame, Frame::Stream { stream: it, offset, data, .. } if it == stream && offset as usize + data.len() == until)
+    })
+}
+
+/// Sends until the window is full, and returns how much that took.
+fn fill(world: &mut World, app: &App, stream: StreamId) -> usize {
+    let mut accepted = 0;
+    while let stats = world.stats(app)
+        && stats.bytes_in_flight + stats.datagram_size <= stats.congestion_window
+    {
+        accepted += world.turn(app, move |turn| turn.send(stream, &[0; 1000])).unwrap();
+        world.run_until(RTT, |world| has_left(world, stream, accepted));
+    }
+    accepted
+}
+
+/// A stream's bytes leave in order, so the message cannot pass the repairs unless those ahead of it do.
+#[test]
+fn a_message_passes_repairs_although_earlier_bytes_of_its_stream_wait_behind_them() {
+    let (mut world, client, server) = long_path();
+    let first = world.upload(&server, 100_000);
+    world.expect_whole(9 * SECOND, &client, first, 100_000);
+    world.quieten();
+
+    // All of a window but its last packet is lost, while 700 bytes wait beyond it.
+    let stream = world.open(&server);
+    world.set_link(|_| Fate::Hold);
+    let accepted = fill(&mut world, &server, stream) + 700;
+    assert_eq!(world.turn(&server, move |turn| turn.send(stream, &[0; 700])), Ok(700));
+    world.heal();
+    let last = world.held.pop().unwrap();
+    world.deliver(last);
+    world.expect(3 * SECOND, |world| world[SERVER].count(Metric::PacketsLost) > 10);
+
+    assert_eq!(world.turn(&server, move |turn| turn.send(stream, &[0; 4])), Ok(4));
+    world.expect(RTT + 50 * MS, |world| has_left(world, stream, accepted + 4));
+}
+
+/// Until it gives the packet up, its window may yet shrink under what it has accepted.
+#[test]
+fn a_sender_that_has_seen_reordering_waits_no_more_than_two_round_trips_for_a_lost_packet() {
+    let (mut world, client, server) = long_path();
+    world.treat(1, Fate::Delay(RTT + 25 * MS), |datagram| datagram.has(is_data));
+    let first = world.upload(&server, 10_000);
+    world.expect_whole(9 * SECOND, &client, first, 10_000);
+    world.quieten();
+
+    let before = world[SERVER].count(Metric::PacketsLost);
+    world.treat(1, Fate::Lose, |datagram| datagram.has(is_data));
+    world.wire.clear();
+    world.upload(&server, 7_000);
+    world.expect(3 * RTT, |world| world[SERVER].count(Metric::PacketsLost) > before);
+    let waited = world.now - world.wire.iter().find(|datagram| datagram.has(is_data)).unwrap().sent;
+    assert!((3 * RTT / 2..=2 * RTT + 30 * MS).contains(&waited), "{waited} µs");
+}
+
+/// The probes wait in the same queue, and take the room that the first ACKs free.
+#[test]
+fn probes_into_a_sudden_queue_do_not_take_a_small_window_from_accepted_bytes() {
+    for queue in (1..20).map(|step| step * 25 * MS) {
+        let (mut world, client, server) = World::connected(|config| {
+            (config.transport.congestion_control, config.transport.ack_frequency) = (CongestionControl::Cubic, false);
+            config.transport.datagram_size_max = 1200;
+        });
+        world.treat_at_random(0.2, Fate::Lose);
+        let first = world.upload(&client, 100_000);
+        world.expect_whole(60 * SECOND, &server, first, 100_000);
+        world.heal();
+        world.quieten();
+
+        let (stream, phone) = (world.open(&client), world[CLIENT].address);
+        world.set_link(move |datagram| if datagram.from == phone { Fate::Delay(queue) } else { Fate::Pass });
+        let mut accepted = 0;
+        for _ in 0..20 {
+            accepted += world.turn(&client, move |turn| turn.send(stream, &[0; 500])).unwrap();
+            world.run_for(MS);
+        }
+        let limit = queue + 2 * world.one_way + 50 * MS;
+        assert!(world.run_until(limit, |world| has_left(world, stream, accepted)), "behind {queue} µs");
+    }
+}
