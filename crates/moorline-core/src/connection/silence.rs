@@ -12,6 +12,8 @@ use std::time::Duration;
 const NARROWED_PROBE_PERIOD_MAX: Micros = 750 * MILLISECOND;
 /// A short idle timeout is for a silent peer. It must not end a connection over a spell of heavy loss.
 const UNFIT_MIN: Micros = 30 * SECOND;
+/// No outage lets this many ACKs through.
+pub(super) const ACKS_OF_NARROW_PATH: u8 = 200;
 
 impl Connection {
     #[inline]
@@ -82,7 +84,8 @@ impl Connection {
     pub(super) fn end_if_path_is_unfit(&mut self, cx: &mut Context) {
         let heard = self.idle.last_received();
         let since = [self.streams.stuck_since(heard), self.path.unproved_since()].into_iter().flatten().min();
-        let patience_max = || if self.streams.is_stuck_on_live_path() { 2 * UNFIT_MIN } else { Micros::MAX };
+        let is_live = || self.streams.is_stuck_on_live_path() || self.path.is_unproved_on_live_path();
+        let patience_max = || if is_live() { 2 * UNFIT_MIN } else { Micros::MAX };
         let patience = || (2 * self.idle.timeout(self.idle_context())).clamp(UNFIT_MIN, patience_max());
         if since.is_some_and(|since| heard - since >= patience()) {
             self.fail(cx, Code::NO_VIABLE_PATH.because("only small packets arrive: the path's MTU may be too small"));

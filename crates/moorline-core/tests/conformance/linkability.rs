@@ -151,7 +151,7 @@ fn a_server_needs_no_spare_to_return_from_a_copy_to_the_address_that_has_its_id(
 #[test]
 fn a_peer_that_keeps_retiring_the_id_lent_to_a_route_leaves_no_record_of_them_behind() {
     let freed_after = |rounds: u64| {
-        // A client that answers no challenge for two idle timeouts loses its connection.
+        // A client that answers no challenge for a minute loses its connection, so the rounds are short.
         let (mut world, raw, _) = World::with_raw_client(
             |config| config.transport.idle_timeout = std::time::Duration::from_secs(60),
             |raw| raw.parameters.max_idle_timeout_ms = 0,
@@ -160,6 +160,7 @@ fn a_peer_that_keeps_retiring_the_id_lent_to_a_route_leaves_no_record_of_them_be
         let [home_id, away_id] = [0, 1].map(|sequence| world[raw].peer_ids[&sequence].0);
         world[raw].move_to(away);
         world[raw].answers_challenges = false;
+        world.one_way = RTT / 4;
         for round in 0..rounds {
             let first = 2 * round + 1;
             let ids = [world[raw].new_id(first, first), world[raw].new_id(first + 1, first)];
@@ -171,7 +172,7 @@ fn a_peer_that_keeps_retiring_the_id_lent_to_a_route_leaves_no_record_of_them_be
             let probe = world[raw].seal(Level::OneRtt, &RawPeer::encode(&[Frame::PathChallenge(round)]));
             world[raw].outbox.push(Datagram { from: home, ..probe });
             world[raw].destination = away_id;
-            world.run_for(2 * RTT);
+            world.run_for(4 * world.one_way);
         }
         assert_eq!(world[raw].close_code(), None);
         -allocation_counter::measure(|| world.restart_server(|_| {})).bytes_current

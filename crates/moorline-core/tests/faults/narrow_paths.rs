@@ -54,3 +54,13 @@ fn a_worker_sleeps_while_a_dead_phones_few_bytes_are_all_that_passes_a_tiny_budg
     let rounds = world[SERVER].rounds - before;
     assert!(server.error().is_none() && rounds < 200, "{rounds} rounds");
 }
+
+/// The client's padded responses never arrive, and it acknowledges every challenge.
+#[test]
+fn a_new_address_whose_path_carries_only_small_packets_is_given_up_long_before_an_idle_timeout_of_a_day() {
+    let (mut world, _, server) = World::connected(|config| config.transport.idle_timeout = Duration::from_secs(86_400));
+    world.recording = false;
+    world.lose(|datagram| datagram.bytes.len() > 600);
+    world.rebind_client();
+    world.expect(600 * SECOND, |_| server.failure() == Some(Code::NO_VIABLE_PATH));
+}

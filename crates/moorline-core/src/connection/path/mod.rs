@@ -135,6 +135,8 @@ struct PathChange {
     /// The route that a client has left, if nothing at all has answered the validation of the new one.
     awaits_network: Option<Route>,
     unproved_since: Option<Instant>,
+    /// The challenges that have been acknowledged since then.
+    acked_challenges: u8,
 }
 
 impl PathManager {
@@ -308,5 +310,5 @@ impl Saved for AmplificationBudget {
 }
 
 // Only a server's is ever saved, and what starts afresh is a client's.
-saved!(PathChange { validation, frames, ids, ids_expire } afresh { migration: None, awaits_network: None, unproved_since: None });
+saved!(PathChange { validation, frames, ids, ids_expire } afresh { migration: None, awaits_network: None, unproved_since: None, acked_challenges: 0 });
 saved!(PathManager { route, budget, change } afresh { former_socket: None, has_migrated_unheard: false, has_new_socket: false });

@@ -5,6 +5,7 @@ use super::{
     PathView, changes_local, same_hosts,
 };
 use crate::connection::recovery::{FrameSink, INITIAL_WINDOW, MAX_ACK_DELAY, Rtt, SentFrame};
+use crate::connection::silence::ACKS_OF_NARROW_PATH;
 use crate::snapshot::{Saved, load, load_record, save_record, saved};
 use crate::wire::{self, ConnectionId, DATAGRAM_SIZE_MIN, Frame, TAG_LEN};
 use crate::{Instant, MILLISECOND, Micros, Route, SECOND, Side};
@@ -131,7 +132,7 @@ impl PathManager {
 
     pub(super) fn end_validation(&mut self, cx: &mut PathContext<'_>) {
         let change = self.change();
-        (change.validation, change.unproved_since) = (None, None);
+        (change.validation, change.unproved_since, change.acked_challenges) = (None, None, 0);
         self.release_ids(&mut cx.ids.peer);
     }
 
@@ -139,11 +140,14 @@ impl PathManager {
     /// comes sooner, to share a packet with the ACK that would otherwise let the peer fall silent.
     pub(super) fn hurry_validation(&mut self, cx: &PathContext<'_>) {
         let (timeout, acked) = (cx.view().challenge_timeout(), cx.space.sent.largest_acked());
-        let Some(Validation { challenges, next_challenge, attempts, .. }) = self.validation_mut() else { return };
+        let Some(PathChange { validation: Some(validation), acked_challenges, .. }) = self.change.as_deref_mut() else {
+            return;
+        };
+        let Validation { challenges, next_challenge, attempts, .. } = validation;
         let (Some(first), Some(last)) = (challenges.first(), challenges.last()) else { return };
         let wait = if Some(last.packet_number) <= acked {
             // As with any probe, an acknowledgement ends the backoff (RFC 9002 6.2.1).
-            *attempts = 0;
+            *acked_challenges = acked_challenges.saturating_add((std::mem::take(attempts) > 0).into());
             timeout
         } else {
             // The path may just be long, and a challenge must not be forgotten before its answer can come.
@@ -189,6 +193,7 @@ impl PathManager {
     pub fn on_response(&mut self, cx: &mut PathContext<'_>, token: u64) -> Option<Validated> {
         // It may be from an address that the client has left since. Either way, padded responses get through.
         self.change.iter_mut().flat_map(|change| &mut change.unproved_since).for_each(|since| *since = cx.now);
+        self.change.iter_mut().for_each(|change| change.acked_challenges = 0);
         let validation = self.validation()?;
         let answered = validation.challenges.iter().find(|challenge| challenge.token == token)?;
         let (rtt, padded) = (cx.now - answered.sent, answered.padded);
@@ -277,6 +282,12 @@ impl PathManager {
     #[inline]
     pub fn unproved_since(&self) -> Option<Instant> {
         self.change.as_ref()?.unproved_since
+    }
+
+    /// Whether the client has gone on acknowledging challenges meanwhile, which rules an outage out.
+    #[inline]
+    pub fn is_unproved_on_live_path(&self) -> bool {
+        self.change.as_ref().is_some_and(|change| change.acked_challenges >= ACKS_OF_NARROW_PATH)
     }
 
     pub fn owes_response(&self) -> bool {

@@ -2,13 +2,12 @@
 
 use super::Streams;
 use super::send::SendHalf;
+use crate::connection::silence::ACKS_OF_NARROW_PATH;
 use crate::wire::DATAGRAM_SIZE_MIN;
 use crate::{Instant, StreamId};
 
 /// Fewer losses may be bad luck.
 const LOSSES_MIN: u8 = 16;
-/// No outage lets this many ACKs through.
-const ACKS_OF_NARROW_PATH: u8 = 200;
 
 /// One stream that has had a loss is watched at a time, until the peer has more of it.
 pub(super) struct Stuck {
