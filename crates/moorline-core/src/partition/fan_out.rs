@@ -122,7 +122,10 @@ impl Partition {
             // Lost credit comes again after the peer's probe timeout, which our own delays may have stretched.
             let has_stopped =
                 connection.streams.is_without_credit(stream, connection.patience().max(SECOND), self.cx.now);
-            self.connections.inspect(key).of_member(eager_pace.try_into().unwrap_or(u32::MAX), has_stopped)
+            let mut finding =
+                self.connections.inspect(key).of_member(eager_pace.try_into().unwrap_or(u32::MAX), has_stopped);
+            finding.is_held_to_share = self.cx.send_max_kib.is_some_and(|kib| connection.is_held_to_share(kib));
+            finding
         });
     }
 

@@ -242,3 +242,32 @@ fn a_small_group_waits_for_a_members_credit_for_under_two_seconds() {
     world.expect(2 * SECOND, |_| deaf.server.send_end(deaf.stream) == OVERFLOWED);
     assert_eq!(group.members(), 2);
 }
+
+/// Its share of the memory lets 16 KiB be in flight to it, which is less than the room says in its round trip.
+#[test]
+fn an_eager_member_on_a_long_path_is_not_reset_for_the_pace_that_our_budget_sets() {
+    let (mut world, group, phones) = room(4, |config| config.memory_budget = 100 << 20);
+    let far = join_far(&mut world, &group, 50 * MS, 10_000_000);
+    far.server.connection.move_to(0).unwrap();
+    let _charge = world.turn(&phones[0].server, |turn| turn.charge(80 << 20));
+    let mut published = 0;
+    for _ in 0..1500 {
+        published += 20_000 * phones.iter().filter(|phone| phone.member().publish(&[0; 20_000]).is_ok()).count();
+        world.run_for(20 * MS);
+    }
+    assert_eq!(far.server.send_end(far.stream), None);
+    world.expect(2 * SECOND, |_| far.read_len() == published);
+}
+
+#[test]
+fn a_member_whose_own_path_is_slower_than_that_is_still_reset() {
+    let (mut world, group, phones) = room(2, |config| config.memory_budget = 100 << 20);
+    let far = join_far(&mut world, &group, 50 * MS, 40_000);
+    far.server.connection.move_to(0).unwrap();
+    let _charge = world.turn(&phones[0].server, |turn| turn.charge(80 << 20));
+    for _ in 0..600 {
+        _ = group.publish(&[0; 5000]);
+        world.run_for(20 * MS);
+    }
+    assert_eq!(far.server.send_end(far.stream), OVERFLOWED);
+}

@@ -2,6 +2,7 @@
 
 use crate::harness::*;
 use moorline_core::SendError;
+use moorline_sim::world::Bottleneck;
 
 #[test]
 fn a_peer_that_reads_nothing_is_reset_although_it_keeps_sending() {
@@ -176,4 +177,27 @@ fn a_handler_that_pauses_keeps_what_a_silent_peer_has_sent() {
     world.run_for(10 * SECOND);
     world.resume(&server, stream);
     assert_eq!(server.read_len(stream), 25_000, "acknowledged bytes were discarded");
+}
+
+/// Its uplink slows suddenly, so its ACKs wait in the queue behind its own upload.
+#[test]
+fn a_reader_whose_acks_are_queued_behind_its_upload_is_not_reset() {
+    let (mut world, client, server) =
+        World::connected(|config| (config.memory_budget, config.transport.stream_window) = (100_000, 1 << 20));
+    let (first, download) = (world.upload(&client, 1 << 20), world.upload(&server, 100_000));
+    world.expect_whole(5 * SECOND, &server, first, 1 << 20);
+    world.expect_whole(5 * SECOND, &client, download, 100_000);
+    let (phone, mut link) = (world[CLIENT].address, Bottleneck::new(25_000, 150_000));
+    world.set_link(move |datagram| match datagram.from == phone {
+        true => link.enter(datagram.sent, datagram.bytes.len()).map_or(Fate::Lose, Fate::Delay),
+        false => Fate::Pass,
+    });
+    world.upload(&client, 100_000);
+    world.run_for(RTT);
+    let download = world.open(&server);
+    world
+        .turn(&server, move |turn| turn.post(download, &pattern(80_000)).and_then(|()| turn.finish(download)))
+        .unwrap();
+    world.expect(10 * SECOND, |_| server.send_end(download).is_some());
+    assert_eq!(server.send_end(download), Some(Ok(())));
 }

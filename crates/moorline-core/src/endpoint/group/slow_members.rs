@@ -41,11 +41,13 @@ pub(crate) struct Finding {
     pub eager_pace: u32,
     /// It has acknowledged all, and no credit can still be on its way.
     pub has_stopped: bool,
+    /// Our memory budget lets no more be in flight to it.
+    pub is_held_to_share: bool,
 }
 
 impl Inspection {
     pub fn of_member(self, eager_pace: u32, has_stopped: bool) -> Finding {
-        Finding { inspection: self, eager_pace, has_stopped }
+        Finding { inspection: self, eager_pace, has_stopped, is_held_to_share: false }
     }
 }
 
@@ -102,7 +104,7 @@ impl Record {
 
     fn judge(&mut self, seen: &Sighting, bound: u64) {
         let was_asked_about = std::mem::replace(&mut self.was_blocked, seen.is_blocked);
-        let Finding { inspection, eager_pace, .. } = match seen.finding {
+        let Finding { inspection, eager_pace, is_held_to_share, .. } = match seen.finding {
             Some(finding) if seen.is_blocked || finding.inspection != Inspection::Heard => finding,
             None if seen.is_blocked && !was_asked_about => return,
             // Its partition has not answered, or the member waits for its turn.
@@ -133,6 +135,7 @@ impl Record {
         if has_had_turn {
             is_delayed_by_us &= std::mem::replace(&mut self.eager_cursor, seen.cursor) <= seen.cursor;
         }
+        is_delayed_by_us |= is_held_to_share && seen.has_credit && has_moved;
         self.note_lag(seen, is_delayed_by_us && (has_moved || !has_had_turn));
         let (strikes, weight) = (self.strikes, self.weight(seen, bound));
         self.holds_up = (self.holds_up || seen.keeps_log_full) && is_within_bound && seen.trails_by > LOG_LEN_MIN / 2;

@@ -25,7 +25,12 @@ pub(super) fn patience(connection: &Connection) -> Micros {
 }
 
 fn strikes_max(connection: &Connection, why: Held) -> u8 {
-    let least = if why == Held::InHalfMessages { HALF_MESSAGE_PATIENCE } else { 0 };
+    let least = match why {
+        Held::InHalfMessages => HALF_MESSAGE_PATIENCE,
+        // A sudden queue has made the round trip longer than any estimate.
+        Held::ForReader if connection.is_heard_without_ack() => PATIENCE_MAX,
+        _ => 0,
+    };
     patience(connection).max(least).div_ceil(REVIEW_EVERY) as u8
 }
 
