@@ -4,7 +4,7 @@ use super::content::is_stream_content;
 use super::ledger::{Life, ReadEnd};
 use super::{Checker, End, Verdict, datagram_bytes, demand};
 use crate::world::HostId;
-use moorline_core::{Instant, ReadError, SendError, StreamId};
+use moorline_core::{Instant, Micros, ReadError, SendError, StreamId};
 
 impl Checker {
     pub(super) fn on_read(&mut self, reader: End, stream: StreamId, data: &[u8], fin: bool) -> Verdict {
@@ -96,6 +96,12 @@ impl Checker {
             "{receiver} got datagram {number} damaged"
         );
         Ok(())
+    }
+
+    /// The longest that a datagram which has yet to come can be on its path.
+    pub fn datagram_transit(&self) -> Micros {
+        let senders = self.ends().filter(|&end| !self.party(end).datagrams_unreceived.is_empty());
+        senders.map(|end| self.pair(end).transits[end.side as usize].longest_since(self.now)).max().unwrap_or(0)
     }
 
     /// Once all is quiet: a datagram that was taken has crossed a clean path, or its host has `counted` its drop.

@@ -1,6 +1,7 @@
 //! P5: a client whose network changes late in an outage tries its new address, or is told at once that it cannot.
 
 use super::deadlines::Deadline;
+use super::packets::Wire;
 use super::{Checker, End, SLACK, Verdict, demand};
 use moorline_core::Instant;
 use std::net::IpAddr;
@@ -22,6 +23,13 @@ impl Checker {
     pub(super) fn judge_migration(&mut self, client: End, since: Instant, address: IpAddr) -> Verdict {
         let party = self.party(client);
         let is_excused = !party.is_open() || self.dropped_until(client).max(self.pair(client).rebound_at) >= since;
+        // A host whose network changed during a pause hears of that as it resumes, and then goes where its socket is.
+        let was_told_late = self.host_of(client).and_then(|host| self.machines.get(&host)).is_some_and(|machine| {
+            machine.down_from <= self.pair(client).rebound_at && machine.down_until + SLACK >= since
+        });
+        let has_followed =
+            |wire: &Wire| wire.last_sealed_at >= since && wire.route.is_some_and(|it| it.local.is_none());
+        let is_excused = is_excused || was_told_late && self.wire(client).is_some_and(has_followed);
         demand!(party.awaited_address != Some(address) || is_excused, "P5 stranded", "{client} never tried {address}");
         self.reach("judged: a change of network late in an outage");
         Ok(())

@@ -16,7 +16,7 @@ const PASSED_MAX: u64 = 4;
 /// Two full datagrams (RFC 9002 6.2.4), and the rest of the packet whose frames fill the second.
 const PROBE_DATAGRAMS: u64 = 3;
 const ETHERNET_SIZE: u64 = 1500;
-const SMALLEST_SIZE: u64 = 1200;
+const SMALLEST_SIZE: usize = 1200;
 
 /// A smaller packet had room for another STREAM frame.
 const ROOMY_SIZE_MAX: usize = 1100;
@@ -37,8 +37,10 @@ pub(super) struct Resends {
     /// The packet at hand elicits an ACK only by the warnings ahead of its own, which no probe timer waits for.
     is_only_warning: bool,
     has_room_left: bool,
-    /// A packet above the smallest size was lost, and none has arrived since.
-    may_have_narrowed: bool,
+    /// The size of each packet above the smallest that is neither acknowledged nor given up.
+    large: BTreeMap<u64, usize>,
+    /// The smallest of those that were lost, if none as large has arrived since.
+    suspect_size: Option<usize>,
     /// The most stream bytes that one packet has held.
     largest_packet: u64,
     eliciting_at: Instant,
@@ -63,9 +65,9 @@ impl Resends {
     }
 
     pub fn on_ack(&mut self, ack: &Ack<'_>) {
-        let is_large_acked =
-            |(number, &bytes): (&u64, &u64)| bytes > SMALLEST_SIZE && ack.ranges().any(|it| it.contains(number));
-        self.may_have_narrowed = self.may_have_narrowed && !self.in_flight.iter().any(is_large_acked);
+        let acked = self.large.extract_if(.., |number, _| ack.ranges().any(|range| range.contains(number)));
+        let largest = acked.map(|(_, size)| size).max();
+        self.suspect_size.take_if(|size| Some(*size) <= largest);
         // What the last ACK left far behind is no reason for a probe, but may still be declared lost.
         let near = self.in_flight.split_off(&self.acknowledged_until.saturating_sub(PASSED_MAX));
         self.passed.extend(std::mem::replace(&mut self.in_flight, near));
@@ -79,7 +81,7 @@ impl Resends {
         if number < self.acknowledged_until {
             let bytes = self.in_flight.remove(&number).or(self.passed.remove(&number)).unwrap_or(0);
             (self.warranted, self.unrepaired) = (self.warranted + bytes, self.unrepaired + bytes);
-            self.may_have_narrowed |= bytes > SMALLEST_SIZE;
+            self.suspect_size = self.large.remove(&number).into_iter().chain(self.suspect_size).min();
         }
     }
 
@@ -114,6 +116,10 @@ impl Checker {
         if is_sent {
             let is_warning =
                 |frame: &Frame<'_>| matches!(frame, Frame::StopSending { .. } | Frame::MaxStreamData { limit: 0, .. });
+            let has_data = frames(packet).any(|frame| matches!(frame, Frame::Stream { .. }));
+            wire.resends
+                .large
+                .extend((has_data && packet.size > SMALLEST_SIZE).then_some((packet.number, packet.size)));
             wire.resends.has_room_left = packet.size < ROOMY_SIZE_MAX;
             let mut rest = frames(packet).skip_while(is_warning);
             wire.resends.is_only_warning =
@@ -142,7 +148,7 @@ impl Checker {
         // After the handshake a probe timeout includes the peer's ACK delay (RFC 9002 6.2.1).
         let ack_delay = self.terms.of(end.peer()).max_ack_delay.as_micros() as Micros;
         // A black hole takes two to find, so they then allow only the default delay.
-        let ack_delay = if account.may_have_narrowed { ack_delay.min(25 * MS) } else { ack_delay };
+        let ack_delay = if account.suspect_size.is_some() { ack_delay.min(25 * MS) } else { ack_delay };
         let timeout = if wire.is_confirmed { ack_delay * 4 / 5 } else { MS };
         let timeout =
             self.terms.of(end).keep_alive.map_or(timeout, |interval| timeout.min(interval.as_micros() as Micros));

@@ -14,6 +14,8 @@ impl Run {
         self.reach_stage(Stage::Quiescing)?;
         self.reach_stage(Stage::Finishing)?;
         self.await_zero(Metric::HeldBytes)?;
+        // No stream waits for datagrams, which may still be crossing a long path.
+        self.pass(self.recorder.with_checker(|checker| checker.datagram_transit()))?;
         for host in self.hosts() {
             let drops = Metric::ALL.iter().filter(|metric| metric.name().starts_with("unreliable_datagrams_dropped"));
             let counted = drops.map(|&metric| self.world[host].count(metric)).sum();
