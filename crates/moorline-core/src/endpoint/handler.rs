@@ -61,7 +61,7 @@ pub trait Service: Send + Sync + 'static {
 
     /// The restored connections are this process's from now on. `saved` is from its predecessor's [`pause`](Self::pause).
     ///
-    /// Every peer waits meanwhile. If it panics or takes 10 s, the start fails and the predecessor serves on.
+    /// Every peer waits meanwhile. If it panics or takes 2 s, the start fails and the predecessor serves on.
     fn on_taken_over(&self, _saved: &[u8]) {}
 }
 

@@ -25,6 +25,8 @@ use std::{io, thread};
 /// A freeze that gets on may outlast [`STEP_MAX`], since abandoning it would only have everybody wait again. After more than this a
 /// full worker may never catch up.
 const FREEZE_MAX: Duration = Duration::from_millis(400);
+/// For `on_taken_over`, while every peer waits. Any longer, and their streams would count as stalled (P5).
+const HOOK_MAX: Duration = Duration::from_secs(2);
 /// Each worker has this many pieces asked for, so that it need not wait for the line.
 const PIECES_AHEAD: usize = 2;
 /// Rounds shrink fast only once the restless connections are known, and left for the freeze.
@@ -294,7 +296,7 @@ impl Predecessor {
         let _undisturbed = lock(attempt.call);
         line.send(messages::GO, &[], &[], Instant::now() + STEP_MAX)?;
         // Only the application's `on_taken_over` is left, which cannot be tried twice.
-        messages::await_taken(line, patiently())
+        messages::await_taken(line, Instant::now() + HOOK_MAX)
     }
 
     fn resume(&mut self, terms: &Terms) {

@@ -191,6 +191,15 @@ fn a_successor_that_panics_or_hangs_over_the_saved_state_leaves_the_old_server_s
     phone.expect_echo(1);
 }
 
+#[test]
+fn a_successor_that_is_slow_over_the_saved_state_is_given_up_before_streams_count_as_stalled() {
+    let client = client().bind(ANY_PORT).unwrap();
+    let (_witness, old, phone, _) = witnessed(&client);
+    let outcome = replaceable().serve(old.local_addr(), Heir(|| std::thread::sleep(Duration::from_secs(5))));
+    assert!(outcome.is_err(), "every phone waited for 5 s");
+    phone.expect_echo(1);
+}
+
 #[tokio::test]
 async fn a_listener_hands_over_only_once_its_application_has_restored_its_state_and_accepts() {
     let listen = |address, state: &Arc<Mutex<Vec<u8>>>| {

@@ -66,6 +66,8 @@ pub(super) struct Entry {
     /// Where the connection was last seen.
     pub partition: u16,
     pub place: Place,
+    /// Those of the last review, which a successor's first one goes on from.
+    pub strikes: u8,
     has_handle: bool,
     awaits_room: bool,
     /// It waited for room, and has yet to use its turn.
@@ -206,8 +208,18 @@ impl Roster {
     pub fn join(&mut self, connection: Key, stream: StreamId) -> Index {
         let (cursor, place) = (Some(self.log.head()), Place::Active);
         let (has_handle, awaits_room, was_woken) = (true, false, false);
-        let entry =
-            Entry { connection, stream, cursor, rare: None, partition: 0, place, has_handle, awaits_room, was_woken };
+        let entry = Entry {
+            connection,
+            stream,
+            cursor,
+            rare: None,
+            partition: 0,
+            place,
+            strikes: 0,
+            has_handle,
+            awaits_room,
+            was_woken,
+        };
         self.log.add_cursor(self.log.head());
         let index = (self.first_free as usize..self.entries.len()).find(|&index| self.entries[index].is_free());
         let index = index.unwrap_or(self.entries.len());
@@ -477,6 +489,9 @@ impl Roster {
 
     /// Returns whether it was watched before.
     pub fn set_watched(&mut self, is_watched: bool) -> bool {
+        if !is_watched {
+            self.entries.iter_mut().for_each(|entry| entry.strikes = 0);
+        }
         std::mem::replace(&mut self.crowd.get_or_insert_default().is_watched, is_watched)
     }
 

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 
 pub(crate) const REVIEW_EVERY: Micros = 100 * MILLISECOND;
 /// A review gives one strike to a member that its path holds back, which so has 9 s. Our own bursts can cause loss.
-const STRIKES_MAX: u8 = 90;
+pub(super) const STRIKES_MAX: u8 = 90;
 /// One that gives no credit has 3 s.
 const STRIKES_WITHOUT_CREDIT: u8 = 3;
 /// One that would soon fill the log, and so slow the publishers, has 0.3 s.
@@ -180,6 +180,7 @@ impl SlowMembers {
         for index in 0..roster.entries.len() as Index {
             let entry = roster.entry(index);
             let (name, finding) = ((entry.connection, entry.stream), entry.take_finding());
+            let strikes = std::mem::take(&mut entry.strikes);
             let last = before.next_if(|(at, _)| *at == index).map(|(_, it)| it).filter(|it| it.name == name);
             let Some((cursor, behind)) = entry.cursor.zip(lag_to_judge(entry, head, limits)) else { continue };
             let seen = Sighting {
@@ -191,12 +192,13 @@ impl SlowMembers {
                 has_credit: entry.out_of_credit_at().is_none(),
                 finding,
             };
-            let mut record = last.unwrap_or_else(|| Record::new(name, cursor));
+            let mut record = last.unwrap_or_else(|| Record { strikes, ..Record::new(name, cursor) });
             record.judge(&seen, limits.bound);
             if record.strikes >= STRIKES_MAX {
                 roster.cut_off(index, effects);
                 continue;
             }
+            entry.strikes = record.strikes;
             if seen.is_blocked {
                 effects.ask_to_inspect(entry.partition);
             }

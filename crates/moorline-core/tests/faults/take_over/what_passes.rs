@@ -7,7 +7,7 @@ use bytes::Bytes;
 use moorline_core::driver::EndpointSetup;
 use moorline_core::keys::{Keyring, Secret, Stage};
 use moorline_core::take_over::Terms;
-use moorline_core::{Admission, Handler, Member, Service, Turn};
+use moorline_core::{Admission, Handler, Member, ReadError, Service, Turn};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -282,4 +282,18 @@ fn logs_that_are_past_the_budget_already_keep_no_take_over_of_version_1_from_pas
     let (mut scene, _listener) = full_room(1, 30_000 * MESSAGE_LEN);
     scene.configure = |setup| setup.config.memory_budget = 8 << 20;
     scene.deploy();
+}
+
+#[test]
+fn a_member_that_holds_its_room_up_is_reset_however_often_its_server_is_replaced() {
+    for version in [1, 2] {
+        let (mut scene, listener) = full_room(version, 30_000 * MESSAGE_LEN);
+        for _ in 0..6 {
+            scene.deploy();
+            scene.world.run_for(SECOND);
+        }
+        scene.world.resume(&listener, StreamId(0));
+        scene.world.run_for(2 * RTT);
+        assert!(matches!(listener.read_end(StreamId(0)), Some(Err(ReadError::Reset(_)))), "it was given more time");
+    }
 }

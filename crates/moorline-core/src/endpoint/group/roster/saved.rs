@@ -6,6 +6,7 @@ use crate::connection::Source;
 use crate::endpoint::Key;
 use crate::endpoint::group::Group;
 use crate::endpoint::group::log::{Piece, SEGMENT_LEN};
+use crate::endpoint::group::slow_members::STRIKES_MAX;
 use crate::snapshot::chunks::{Exported, has_references, load_pieces, save_pieces};
 use crate::sync::lock;
 use crate::take_over::Unfit;
@@ -18,6 +19,9 @@ use std::ops::Range;
 const ENDS: u8 = 1;
 const ENDS_WITH_FIN: u8 = 2;
 const AWAITS_ROOM: u8 = 4;
+/// The other flags are a third of the member's strikes, which an earlier release ignores.
+const STRIKES_SHIFT: u8 = 3;
+const STRIKES_UNIT: u8 = 3;
 /// In place of the log's length.
 const IN_PIECES: [u8; 4] = [0xff; 4];
 
@@ -106,7 +110,10 @@ impl Roster {
             put_key(out, connection);
             out.put_u64(stream.0);
             out.put_u64(cursor - start);
-            out.put_u8(flag(ENDS, entry.end().is_some()) | flag(ENDS_WITH_FIN, fin) | flag(AWAITS_ROOM, awaits_room));
+            let flags = flag(ENDS, entry.end().is_some()) | flag(ENDS_WITH_FIN, fin) | flag(AWAITS_ROOM, awaits_room);
+            // Rounding up makes good the review that a take-over skips. The last strike is for a review to give.
+            let strikes = entry.strikes.div_ceil(STRIKES_UNIT).min((STRIKES_MAX - 1) / STRIKES_UNIT);
+            out.put_u8(flags | strikes << STRIKES_SHIFT);
             out.put_u64(end.saturating_sub(start));
             let own = entry.rare.iter().flat_map(|rare| &rare.own).flat_map(|own| [own.start, own.end]);
             put_bytes(out, |out| own.for_each(|offset| out.put_u64(offset - start)));
@@ -145,6 +152,10 @@ impl Roster {
             let rare = self.entry(index).rare.get_or_insert_default();
             rare.own = own.into_iter().map(|own| start + own.start..start + own.end).collect();
             rare.end = (flags & ENDS != 0).then_some((start + end, flags & ENDS_WITH_FIN != 0));
+            if let strikes @ 1.. = flags >> STRIKES_SHIFT {
+                self.entry(index).strikes = strikes * STRIKES_UNIT;
+                self.watch(effects);
+            }
             if flags & AWAITS_ROOM != 0 {
                 effects.rare().resumed.push(name);
             }
