@@ -147,11 +147,17 @@ impl SendStream {
 
     /// [`Self::delivered`] for hand-written futures. Another task may send meanwhile.
     pub fn poll_delivered(&mut self, context: &mut Context<'_>) -> Poll<Result<(), SendError>> {
+        self.on_awaiting_outcome();
         self.writer()?.poll_ended(context)
+    }
+
+    fn on_awaiting_outcome(&self) {
+        self.hold.carried().inspect(|carried| carried.on_awaiting_outcome(self.id()));
     }
 
     /// [`Self::delivered`] as a future of its own, which can wait beside a send, or after the stream is dropped.
     pub fn delivery(&self) -> Delivered {
+        self.on_awaiting_outcome();
         self.writer.as_ref().map_or_else(|ended| ended.1.clone().into(), StreamWriter::delivered)
     }
 

@@ -170,6 +170,36 @@ async fn or_of_a_peer_that_has_left() {
     is_refused_until_saved(scene, recv).await;
 }
 
+/// The phone reads nothing, so the answer stays unacknowledged.
+fn finish_long_answer(send: &mut SendStream) {
+    send.post(pattern(1 << 20).into()).and_then(|()| send.finish()).unwrap();
+}
+
+#[tokio::test]
+async fn or_behind_an_answer_that_is_finished_and_on_its_way() {
+    let (scene, connection) = Scene::new().await;
+    let (_answer, mut send, recv) = confirmed(&scene, &connection).await;
+    finish_long_answer(&mut send);
+    is_refused_until_saved(scene, recv).await;
+}
+
+#[tokio::test]
+async fn neither_a_dropped_reader_nor_a_task_that_waits_for_its_answer_to_arrive_forbids_a_take_over() {
+    let (mut scene, connection) = Scene::new().await;
+    let (_answer, mut answered, dropped) = confirmed(&scene, &connection).await;
+    drop(dropped);
+    answered.finish().unwrap();
+    patiently(answered.delivered()).await.unwrap();
+    let (_answer, mut waiting, _recv) = confirmed(&scene, &connection).await;
+    finish_long_answer(&mut waiting);
+    assert!(poll_once(&mut pin!(waiting.delivered())).is_pending());
+
+    let connection = scene.deploy();
+    for _ in 0..2 {
+        assert_eq!(connection.try_accept_bi().unwrap().unwrap().1.try_recv(), Poll::Ready(Err(ReadError::PlaceLost)));
+    }
+}
+
 /// At any moment some task is between its read and its record, so only the freeze can wait for all.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn no_confirmed_upload_is_lost_although_some_reader_is_always_unsaved() {

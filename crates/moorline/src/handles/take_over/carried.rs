@@ -53,6 +53,9 @@ pub(super) enum Half {
 struct Note {
     saved: Bytes,
     is_sending: bool,
+    is_finished: bool,
+    /// Its task has gone on to wait for the finished half's outcome, which is up to the peer.
+    awaits_outcome: bool,
     /// How the sending half ended, if that is known.
     send_end: Option<Box<Result<(), SendError>>>,
     /// How the receiving half ended, once its reader is done.
@@ -104,6 +107,11 @@ impl Note {
         self.is_amid_send_all || self.is_sender_unsaved
     }
 
+    /// Whether the peer could still hear of a failed task, or could keep this one waiting for good.
+    fn is_answering(&self) -> bool {
+        self.is_sending && if self.is_finished { self.awaits_outcome } else { self.holds_sender || self.holds_member }
+    }
+
     /// A stream that has ended still counts, since its task may not have acted on what it has read.
     fn is_in_use(&self) -> bool {
         self.holds_sender || self.holds_receiver || (self.is_sending && self.holds_member)
@@ -141,8 +149,12 @@ impl Carried {
 
     /// Nothing can be repeated or left out after the FIN.
     pub fn on_finished(&self, connection: &ConnectionRef, stream: StreamId) {
-        self.update(stream, |note| note.is_sender_unsaved = false);
+        self.update(stream, |note| (note.is_finished, note.is_sender_unsaved) = (true, false));
         self.on_changed(connection);
+    }
+
+    pub fn on_awaiting_outcome(&self, stream: StreamId) {
+        self.update(stream, |note| note.awaits_outcome = note.is_finished);
     }
 
     pub fn on_receiver_dropped(&self, stream: StreamId) {
@@ -214,8 +226,9 @@ impl Carried {
             let inbox = note.unsaved_reader.as_ref()?.upgrade();
             let has_unread = inbox.as_ref().is_some_and(|inbox| inbox.has_unread());
             // An earlier take-over has lost what there was to lose.
-            let is_unheard = (has_ended || !note.is_sending) && !note.has_lost_place;
-            let forbids_commit = is_unheard || (version == 1 && has_unread);
+            let is_unheard = (has_ended || !note.is_answering()) && !note.has_lost_place;
+            // Dropping the reader says that its task is done with it, as on a stream that then does not pass at all.
+            let forbids_commit = note.holds_receiver && (is_unheard || (version == 1 && has_unread));
             let reader = UnsavedReader { connection: Arc::as_ptr(hold).addr(), stream, forbids_commit };
             inbox.is_none_or(|inbox| inbox.may_be_confirmed()).then_some(reader)
         };
@@ -413,6 +426,7 @@ impl Carried {
             let send_end = send_end.map(Box::new);
             let mut note =
                 Note { saved, is_sending, send_end, read_end, is_reading, group, member, ..Note::new(id, is_ours) };
+            note.is_finished = group.is_none() && notes.endings.contains_key(&id);
             let attachment = |&number: &u32| lock(&self.gate.succession.attachments).get(number as usize).cloned();
             let head = attached.iter().map(attachment).collect::<Option<_>>()?;
             let inbox = Arc::new(Inbox::holding(head, inbox, stream_window));
