@@ -1,6 +1,7 @@
 //! A take-over while tokio's adapters have a stream.
 
 use super::loopback::{patiently, pattern, poll_once};
+use super::support;
 use super::take_over_handles::{Scene, try_listen};
 use crate::*;
 use std::pin::pin;
@@ -300,19 +301,26 @@ async fn cancel_safe_calls_need_no_save() {
 }
 
 /// Plays a successor of version 1 until it has the freeze's records, or else gives the predecessor's refusal.
-fn roll_back(scene: &Scene) -> Result<moorline_io::Line, String> {
-    let line = moorline_io::Line::dial(scene.listeners[0].local_addr()).unwrap().unwrap();
+fn roll_back(listener: &Listener) -> Result<moorline_io::Line, String> {
+    (0..6).find_map(|_| try_roll_back(listener)).unwrap_or_else(|| Err("six attempts have failed".into()))
+}
+
+/// `None` if it is to ask again.
+fn try_roll_back(listener: &Listener) -> Option<Result<moorline_io::Line, String>> {
+    let line = moorline_io::Line::dial(listener.local_addr()).unwrap().unwrap();
     let later = std::time::Instant::now() + std::time::Duration::from_secs(60);
     // A hello for one worker in version 1. The offer and each round get *ready*, except the freeze's.
     line.send(1, &[&[0, 0, 0, 1, 0, 0, 0, 1, 0, 1]], &[], later).unwrap();
     loop {
         let message = line.receive(later).unwrap();
         match (message.kind, &message.body[..]) {
-            (5, [1]) => return Ok(line),
+            (5, [1]) => return Some(Ok(line)),
             (2 | 5, _) => line.send(3, &[], &[], later).unwrap(),
-            // A busy machine can make a freeze too long.
-            (7, _) => return roll_back(scene),
-            (8, why) => return Err(String::from_utf8_lossy(why).into()),
+            (7, _) => {
+                std::thread::sleep(std::time::Duration::from_millis(200));
+                return None;
+            }
+            (8, why) => return Some(Err(String::from_utf8_lossy(why).into())),
             _ => {}
         }
     }
@@ -324,7 +332,7 @@ async fn the_predecessor_fails_such_a_stream_for_a_successor_of_version_1() {
     let [(mut upload, mut answer), (mut send, mut recv)] = stream(&scene, &connection, b"abcd").await;
     exchange(&mut send, &mut recv).await;
 
-    let line = roll_back(&scene).unwrap();
+    let line = roll_back(&scene.listeners[0]).unwrap();
     // That successor would confirm a FIN that waits in the spool, unless the phone knows by now.
     assert_eq!(poll_once(&mut pin!(upload.delivered())), Poll::Ready(Err(SendError::Stopped(code()))));
     drop(line);
@@ -340,8 +348,47 @@ async fn a_roll_back_fails_rather_than_lose_unread_bytes_and_then_fails_no_reade
     let [(mut upload, _answer), (_send, mut other)] = stream(&scene, &connection, b"ab").await;
     other.read_exact(&mut [0; 2]).await.unwrap();
 
-    assert!(roll_back(&scene).is_err_and(|why| why.contains("`save`")));
+    assert!(roll_back(&scene.listeners[0]).is_err_and(|why| why.contains("`save`")));
     assert_eq!(patiently(recv.recv_to_end(9)).await.unwrap(), b"cd");
     upload.send_last(&b"cd"[..]).await.unwrap();
     assert_eq!(patiently(other.recv_to_end(9)).await.unwrap(), b"cd");
+}
+
+/// A round trip of 350 ms.
+#[derive(Default)]
+struct Far(std::collections::VecDeque<(Instant, Way, Route, Vec<u8>)>);
+
+impl Link for Far {
+    fn carry(&mut self, now: Instant, way: Way, route: Route, datagram: &[u8], _: &mut dyn FnMut(Way, Route, &[u8])) {
+        self.0.push_back((now + 175_000, way, route, datagram.to_vec()));
+    }
+
+    fn release(&mut self, now: Instant, pass: &mut dyn FnMut(Way, Route, &[u8])) -> Instant {
+        while let Some((_, way, route, datagram)) = self.0.pop_front_if(|kept| kept.0 <= now) {
+            pass(way, route, &datagram);
+        }
+        self.0.front().map_or(Instant::NEVER, |kept| kept.0)
+    }
+}
+
+#[tokio::test]
+async fn a_roll_back_waits_for_a_far_phone_that_has_a_new_stop_in_every_freeze() {
+    let readers = std::sync::Arc::new(std::sync::Mutex::new(Vec::<RecvStream>::new()));
+    let in_pause = readers.clone();
+    let stop_one = move || {
+        in_pause.lock().unwrap().pop().into_iter().for_each(|recv| recv.stop(7));
+        Vec::new()
+    };
+    let listener = try_listen(support::ANY_PORT, stop_one).unwrap();
+    let client = support::client().link(|_| Box::<Far>::default()).bind(support::ANY_PORT).unwrap();
+    let phone = client.connect(listener.local_addr(), "localhost").await.unwrap();
+    let (connection, mut uploads) = (listener.accept().await.unwrap(), Vec::new());
+    for _ in 0..6 {
+        uploads.push(phone.open_uni().await.unwrap());
+        uploads.last_mut().unwrap().send_all(b"half").await.unwrap();
+        let recv = patiently(connection.accept_uni()).await.unwrap();
+        readers.lock().unwrap().push(recv);
+    }
+    roll_back(&listener).unwrap();
+    assert_eq!(poll_once(&mut pin!(uploads[5].delivered())), Poll::Ready(Err(SendError::Stopped(7))));
 }
