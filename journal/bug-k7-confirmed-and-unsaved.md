@@ -11,9 +11,9 @@ stream that has arrived whole, since one that the worker still held looked as if
 
 | An unsaved reader of a confirmed stream | The freeze waits | Then |
 |---|---|---|
-| One-way, or its answer has arrived or was stopped, or the connection has ended | 300 ms | The take-over fails, and names the cause |
+| One-way, or its answer is finished or was stopped, or the connection has ended | 300 ms | The take-over fails, and names the cause |
 | With unread bytes, for version 1, which would drop them | 300 ms | The same |
-| Its answer is still open | 20 ms | `PlaceLost`, as before |
+| Its answer is still open, or [its task waits for that to arrive, or has dropped the reader](bug-settles-1-2-whom-a-deploy-waits-for.md) | 20 ms | `PlaceLost`, as before |
 
 **Why the last row stays.** Those bytes cannot simply pass. Two programs call `read_exact` and then wait. One has stored the record, and the other is waiting to. Nothing that the library sees differs, so
 reading them again doubles the first one's record, and not doing so loses the second's. The same holds for a `save` that leaves out a `BufReader`'s read-ahead. So the only right course is not to commit.
