@@ -42,37 +42,59 @@ const CROWDS: [&[(usize, Way)]; 13] = [
     &[(6, Publishes(1000, 30)), (2, Post)],
 ];
 
-/// A line for each mix, to compare before and after a change to the turns.
+type Mix = (Path, &'static [(usize, Way)], (Way, i8));
+
+fn mixes() -> impl Iterator<Item = Mix> {
+    let probes = || PROBES.into_iter().flat_map(|way| [0, 1, -1].map(|priority| (way, priority)));
+    let scenes = PATHS.into_iter().flat_map(|path| CROWDS.map(|crowd| (path, crowd)));
+    scenes.flat_map(move |(path, crowd)| probes().map(move |probe| (path, crowd, probe)))
+}
+
+/// What the one stream got, and then each of the crowd.
+fn play(((window, one_way, kbit), crowd, probe): Mix) -> Vec<Got> {
+    race_under(window, one_way, kbit, &[vec![probe], equals(crowd)].concat())
+}
+
+/// Eleven is prime to the tables' lengths, so the sample has every path, crowd, kind and priority.
+#[test]
+fn a_stream_of_any_kind_moves_beside_any_crowd() {
+    for mix @ (_, crowd, (way, priority)) in mixes().step_by(11) {
+        let got = play(mix)[0];
+        // Parked turns are few, and abandoned sends take them.
+        let lacks_parking = matches!((way, crowd), (Ticks(65_536, _), [_, (_, Impatient(..))])) && priority < 1;
+        let wait_max = if priority > 0 { 600 } else { 3000 };
+        assert!(got.longest_wait_ms < wait_max || got.is_reset || lacks_parking, "{mix:?}: {got:?}");
+        if let (Posts(200, _) | LatePosts(200, _) | Writes(200, _) | Publishes(200, _), 1) = (way, priority) {
+            assert!(got.bytes > 45_000, "a tick of 62,500 bytes was outranked in {mix:?}: {got:?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "it starves")]
+fn a_poller_of_large_pieces_moves_beside_abandoned_sends() {
+    let got = play((PATHS[3], CROWDS[9], (Ticks(65_536, 100), -1)))[0];
+    assert!(got.longest_wait_ms < 3000, "it starves: {got:?}");
+}
+
+/// A line for each mix, to compare before and after a change to the turns. The one stream has its bytes, longest wait,
+/// backlog and whether it was reset. Each part of the crowd has its least bytes, longest wait, most bytes and sum.
 #[test]
 #[ignore = "it takes minutes, and only prints"]
 fn print_every_mix() {
-    let mixes = PATHS.into_iter().flat_map(|path| CROWDS.map(|crowd| (path, crowd)));
-    let mixes = Vec::from_iter(mixes.flat_map(|(path, crowd)| {
-        PROBES.into_iter().flat_map(move |way| [0, 1, -1].map(|priority| (path, crowd, (way, priority))))
-    }));
-    std::thread::scope(|scope| {
-        for thread in 0..6 {
-            let mixes = mixes.iter().skip(thread).step_by(6);
-            scope.spawn(move || {
-                for &(path @ (window, one_way, kbit), crowd, probe) in mixes {
-                    let got = race_under(window, one_way, kbit, &[vec![probe], equals(crowd)].concat());
-                    let (Got { bytes, longest_wait_ms, behind_max, is_reset }, mut rest) = (got[0], &got[1..]);
-                    let mut line =
-                        format!("{path:?}|{crowd:?}|{probe:?}|{bytes} {longest_wait_ms} {behind_max} {is_reset}");
-                    for &(count, _) in crowd {
-                        let alike = rest.split_off(..count).unwrap();
-                        let bytes = || alike.iter().map(|it| it.bytes);
-                        let wait = alike.iter().map(|it| it.longest_wait_ms).max().unwrap();
-                        line += &format!(
-                            "|{} {wait} {} {}",
-                            bytes().min().unwrap(),
-                            bytes().max().unwrap(),
-                            bytes().sum::<usize>()
-                        );
-                    }
-                    println!("{line}");
-                }
-            });
+    let print = |mix @ (path, crowd, probe): Mix| {
+        let got = play(mix);
+        let (Got { bytes, longest_wait_ms, behind_max, is_reset }, mut rest) = (got[0], &got[1..]);
+        let mut line = format!("{path:?}|{crowd:?}|{probe:?}|{bytes} {longest_wait_ms} {behind_max} {is_reset}");
+        for &(count, _) in crowd {
+            let alike = rest.split_off(..count).unwrap();
+            let (bytes, wait) = (|| alike.iter().map(|it| it.bytes), alike.iter().map(|it| it.longest_wait_ms).max());
+            let [least, most] = [bytes().min(), bytes().max()].map(Option::unwrap);
+            line += &format!("|{least} {} {most} {}", wait.unwrap(), bytes().sum::<usize>());
         }
+        println!("{line}");
+    };
+    std::thread::scope(|scope| {
+        (0..6).for_each(|first| _ = scope.spawn(move || mixes().skip(first).step_by(6).for_each(print)))
     });
 }

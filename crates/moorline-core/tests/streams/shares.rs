@@ -222,9 +222,8 @@ fn a_long_message_gets_the_last_of_the_connections_credit_beside_datagrams_or_ti
     }
 }
 
-/// An even share is less than the tick needs, so it would never catch up once two of its messages had waited together.
+/// An even share is less than the tick needs.
 #[test]
-#[should_panic(expected = "kbit/s: [")]
 fn a_tick_that_has_fallen_behind_catches_up_beside_many_downloads() {
     for (kbit, downloads) in [(2000, 8), (2000, 40), (10_000, 40)] {
         let got = race(kbit, &equals(&[(1, Way::LatePosts(1000, 16)), (downloads, BULK)]));
@@ -248,9 +247,7 @@ fn writers_that_always_come_a_frame_late_keep_their_turns_beside_those_that_neve
     assert!(got[..3].iter().all(|it| it.bytes * 2 > got[3].bytes && it.longest_wait_ms < 1500), "{got:?}");
 }
 
-/// Its parked turn is for bulk data, and so is not kept from messages.
 #[test]
-#[should_panic(expected = "outranked")]
 fn a_poller_of_higher_priority_has_more_than_each_stream_of_messages_that_fill_the_path() {
     let lower = equals(&[(1, BULK), (30, Way::Messages(1000, 100))]);
     let got = race(1000, &[vec![(Way::Ticks(65_536, 100), 1)], lower].concat());
@@ -261,4 +258,47 @@ fn a_poller_of_higher_priority_has_more_than_each_stream_of_messages_that_fill_t
 fn small_posts_that_are_behind_leave_a_modest_tick_its_share() {
     let got = race(2000, &equals(&[(4, Way::Posts(1000, 16)), (1, Way::Posts(2000, 100)), (4, BULK)]));
     assert!(got[4].bytes > 100_000, "{got:?}");
+}
+
+#[test]
+fn posts_that_cannot_catch_up_take_only_from_downloads_and_at_most_half() {
+    for modest in [Way::Posts(2000, 100), Way::Writes(2000, 100), Way::Publishes(2000, 100)] {
+        // An even share is about 113,000 bytes.
+        let got = race(2000, &equals(&[(1, modest), (1, Way::Pieces(1000)), (8, BULK)]));
+        assert!(got[0].bytes > 95_000 && got[2..].iter().all(|it| it.bytes > 56_000), "{modest:?}: {got:?}");
+        assert!(got[1].bytes < 130_000 + (256 << 10), "it was helped without end: {:?}", got[1]);
+    }
+}
+
+/// A download that is written in small pieces looks like a modest tick, which must keep its share.
+#[test]
+#[should_panic(expected = "stays behind")]
+fn a_tick_that_has_fallen_behind_catches_up_beside_downloads_in_small_pieces() {
+    let got = race(2000, &equals(&[(1, Way::LatePosts(1000, 16)), (8, Way::Task(1000, 0))]));
+    assert!(got[0].bytes > 300_000, "it stays behind: {:?}", got[0]);
+}
+
+#[test]
+fn messages_that_fill_the_path_do_not_keep_a_dip_from_ending() {
+    let got = race(
+        1000,
+        &[vec![(Way::Ticks(65_536, 100), 1)], equals(&[(1, BULK), (30, Way::Messages(1000, 100))])].concat(),
+    );
+    assert!(got[1].longest_wait_ms < 1000, "{:?}", got[1]);
+    let got = race_under(32 << 20, 2 * MS, 1000, &equals(&[(1, Way::Post), (1, BULK), (10, Way::Requests(1000))]));
+    assert!(got[..2].iter().all(|it| it.longest_wait_ms < 1000), "{:?}", &got[..2]);
+}
+
+#[test]
+fn a_writer_whose_room_messages_take_each_time_that_it_is_woken_still_moves() {
+    let got =
+        race_under(8000, 10 * MS, 10_000, &equals(&[(1, Way::Posts(200, 16)), (1, BULK), (10, Way::Requests(1000))]));
+    assert!(got[1].longest_wait_ms < 1000, "{:?}", got[1]);
+}
+
+#[test]
+fn one_stream_of_another_priority_does_not_starve_many_streams_of_small_posts() {
+    let ways = [vec![(Way::Posts(200, 16), 1)], equals(&[(100, Way::Posts(30, 10))])].concat();
+    let got = race_under(32 << 20, 2 * MS, 1000, &ways);
+    assert!(got.iter().all(|it| it.longest_wait_ms < 2000), "{got:?}");
 }

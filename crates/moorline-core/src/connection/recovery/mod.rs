@@ -129,7 +129,8 @@ impl Recovery {
     }
 
     pub fn room(&self) -> Room {
-        let window = self.usable_window();
+        // Messages that kept the old window full would put the next off for ever, and bulk data with it.
+        let window = self.usable_window().min(self.congestion.limits().next_window);
         let paced = self.pacer.bytes_within(PACED_WAIT_MAX, self.congestion.limits().pace, self.mtu.size);
         // One more packet asks for the ACK that a dip would otherwise wait 250 ms for.
         let to_prompt = if self.ack_frequency.may_hold(self.in_flight) { u64::from(self.mtu.size / 2) } else { 0 };

@@ -243,6 +243,7 @@ impl Streams {
         if let Ok(position) = self.position_fed(id, |_| true) {
             let (size, now_ms) = (self.size_awaited(position, len), self.growth.now_ms);
             let is_kept = self.priorities.keeps_turn(id);
+            self.priorities.on_refused(id, self.table.streams()[position].send.polls());
             let left = self.update_send(position, |send| {
                 send.on_writer_back(0, is_kept, now_ms);
                 send.await_room(size, len);
@@ -265,8 +266,10 @@ impl Streams {
     }
 
     pub fn set_priority(&mut self, id: StreamId, priority: i32) {
-        if self.get(id).is_some_and(|stream| stream.send.priority() == priority) {
-            return;
+        match self.get(id).map(|stream| stream.send.priority()) {
+            Some(old) if old == priority => return,
+            Some(old) => self.priorities.set_late(id, old, false),
+            None => {}
         }
         self.priorities.include(priority);
         self.priorities.release_claim_of(id);

@@ -11,7 +11,7 @@ use super::{Room, SMALL_WRITE_MAX, Stream, Streams};
 use crate::{Instant, StreamId};
 
 /// With less, a turn that falls on a scrap of room would be worth far less than the next.
-const TURN_MIN: u64 = 2 * SMALL_WRITE_MAX;
+pub(super) const TURN_MIN: u64 = 2 * SMALL_WRITE_MAX;
 
 /// Every stream that polls has a turn within about this many of its polls.
 const POLLS_PER_ROUND: u64 = 4;
@@ -78,6 +78,19 @@ impl Streams {
         self.priorities.sharing().is_none()
             && waiting
                 .any(|other| other != position && streams[other].send.priority() >= streams[position].send.priority())
+    }
+
+    /// How many rivals a message of this priority passes. 0 while a higher one's message waits, which must not pay for them.
+    pub(super) fn rivals_passed_by(&self, priority: i32) -> u64 {
+        if self.priorities.are_all_equal() {
+            return self.table.count(Interest::Admission);
+        }
+        if self.waiting().any(|send| send.priority() > priority && send.waiting_size() == Some(Size::Message)) {
+            return 0;
+        }
+        self.waiting()
+            .filter(|send| send.priority() == priority && send.waiting_size() == Some(Size::Bulk) && !send.polls())
+            .count() as u64
     }
 
     /// A stream that waits for the rest of its turn, and can now have some.
@@ -175,7 +188,7 @@ impl Streams {
 
     /// Sets the stream's part of the `free` room aside. There is no need if it has no rival, or has a share.
     fn give_turn(&mut self, position: usize, free: u64, parking: u64, room: Room, parts: &mut u64) -> Option<Grant> {
-        let Stream { id, send, .. } = &self.table.streams()[position];
+        let send = &self.table.streams()[position].send;
         let (count, size) = (self.table.count(Interest::Admission), send.waiting_size()?);
         if self.priorities.sharing().is_some() || (count == 1 && self.priorities.turns().is_none()) {
             self.priorities.on_line_served();
@@ -183,7 +196,7 @@ impl Streams {
         }
         let len = match size {
             // Only a writer's message is not taken before the next stream's turn.
-            Size::Message if send.backlog() == 0 => send.message_awaited().into(),
+            Size::Message if send.backlog() == 0 => SMALL_WRITE_MAX.min(send.len_awaited().into()),
             Size::Message => return None,
             Size::Bulk => {
                 let line = self.line();
@@ -195,6 +208,8 @@ impl Streams {
             }
         };
         let len = if send.polls() { len.min(parking).min(self.pollers_share(room)) } else { len };
+        let len = if size == Size::Bulk { self.share_with_late_posts(position, len) } else { len };
+        let Stream { id, send, .. } = &self.table.streams()[position];
         let grant = Grant { len: len.min(send.credit()), size };
         self.priorities.turns_mut().give(*id, send.priority(), grant, send.polls());
         if send.comes_late() {
@@ -220,8 +235,9 @@ impl Streams {
             && send.priority() == line.highest
             && self.priorities.take_turn_by_priority()
         {
-            let grant = Grant { len: line.divide(free + rest.len, TURN_MIN, parts).max(rest.len), ..rest };
-            self.priorities.turns_mut().top_up(*id, grant);
+            let (id, more) = (*id, line.divide(free + rest.len, TURN_MIN, parts).saturating_sub(rest.len));
+            let grant = Grant { len: rest.len + self.share_with_late_posts(position, more), ..rest };
+            self.priorities.turns_mut().top_up(id, grant);
             return grant;
         }
         rest
@@ -245,11 +261,20 @@ impl Streams {
     #[cold]
     fn give_overdue_turn(&mut self, room: Room, ceiling: Ceiling) {
         self.priorities.on_line_served();
-        let waiting = self.table.filed_under(Interest::Admission, 0).map(|position| &self.table.streams()[position]);
-        let bulk = waiting
-            .filter(|stream| stream.send.waiting_size() == Some(Size::Bulk) && ceiling.has_parking_for(&stream.send));
-        if let Some(Stream { id, send, .. }) = bulk.max_by_key(|stream| neglect(stream, self.growth.now_ms)) {
-            let grant = Grant { len: self.least_turn(room).min(SMALL_WRITE_MAX), size: Size::Message };
+        let (now_ms, len) = (self.growth.now_ms, self.least_turn(room).min(SMALL_WRITE_MAX));
+        let waiting = || self.table.filed_under(Interest::Admission, 0).map(|position| &self.table.streams()[position]);
+        let bulk = || waiting().filter(|stream| stream.send.waiting_size() == Some(Size::Bulk));
+        let neglected = bulk().filter(|it| ceiling.has_parking_for(&it.send)).max_by_key(|it| neglect(it, now_ms));
+        // One that outranks messages which wait has a turn each time. A poller's must last until its next poll.
+        let lowest =
+            waiting().filter(|it| it.send.waiting_size() == Some(Size::Message)).map(|it| it.send.priority()).min();
+        let highest = bulk()
+            .filter(|it| lowest.is_some_and(|lowest| it.send.priority() > lowest) && ceiling.has_parking_for(&it.send))
+            .max_by_key(|it| (it.send.priority(), neglect(it, now_ms)));
+        let for_highest =
+            highest.map(|it| (it, if it.send.polls() { ceiling.parking.min(self.pollers_share(room)) } else { len }));
+        for (Stream { id, send, .. }, len) in neglected.map(|it| (it, len)).into_iter().chain(for_highest) {
+            let grant = Grant { len, size: Size::Message };
             self.priorities.turns_mut().give(*id, send.priority(), grant, send.polls());
         }
     }

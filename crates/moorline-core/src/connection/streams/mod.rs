@@ -16,6 +16,7 @@ mod feed;
 mod fragments;
 mod frames;
 mod holdings;
+mod late;
 mod line;
 mod link;
 mod priority;

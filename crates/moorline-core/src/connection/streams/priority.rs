@@ -1,5 +1,6 @@
 //! Whose bytes are admitted first: the turns of the streams that wait, and the claim of one that polls.
 
+use super::late::Late;
 use super::send::{SendHalf, Size};
 use super::stuck::Stuck;
 use super::table::{Cursor, Interest, Table};
@@ -41,6 +42,7 @@ struct Contention {
     claim: Option<Claim>,
     sharing: Option<Sharing>,
     turns: Turns,
+    late: Late,
     /// When the writers that wait for credit are next asked whether they still do.
     roll_call_ms: Option<u32>,
     stuck: Option<Stuck>,
@@ -132,6 +134,10 @@ impl Priorities {
         self.turns().is_some_and(|turns| turns.keeps(stream))
     }
 
+    pub fn on_refused(&mut self, stream: StreamId, polls: bool) {
+        self.contention.iter_mut().for_each(|contention| contention.turns.on_refused(stream, polls, self.lowest));
+    }
+
     pub fn turns_mut(&mut self) -> &mut Turns {
         &mut self.contention.get_or_insert_default().turns
     }
@@ -157,6 +163,22 @@ impl Priorities {
     pub fn on_change(&mut self, stream: StreamId, accepted: u64, is_in_line: bool, now_ms: u32) -> Option<Size> {
         let turn = self.contention.as_mut().and_then(|it| it.turns.on_change(stream, accepted, is_in_line, now_ms));
         turn.filter(|turn| turn.len > 0).map(|turn| turn.size)
+    }
+
+    pub fn set_late(&mut self, stream: StreamId, priority: i32, is_late: bool) {
+        if is_late {
+            self.late_mut().insert(stream, priority);
+        } else if self.late() > 0 {
+            self.lessen_contention(|contention| contention.late.remove(stream, priority));
+        }
+    }
+
+    pub fn late(&self) -> u64 {
+        self.contention.as_ref().map_or(0, |contention| contention.late.count())
+    }
+
+    pub fn late_mut(&mut self) -> &mut Late {
+        &mut self.contention.get_or_insert_default().late
     }
 
     pub fn on_line_passed(&mut self, len: u64) {
@@ -204,8 +226,13 @@ impl Priorities {
     fn lessen_contention(&mut self, change: impl FnOnce(&mut Contention)) {
         self.contention.take_if(|contention| {
             change(contention);
-            let Contention { claim, sharing, turns, roll_call_ms, stuck } = &**contention;
-            claim.is_none() && sharing.is_none() && turns.is_unused() && roll_call_ms.is_none() && stuck.is_none()
+            let Contention { claim, sharing, turns, late, roll_call_ms, stuck } = &**contention;
+            late.count() == 0
+                && claim.is_none()
+                && sharing.is_none()
+                && turns.is_unused()
+                && roll_call_ms.is_none()
+                && stuck.is_none()
         });
     }
 

@@ -45,14 +45,17 @@ const WIDE: i8 = i8::MIN;
 /// As much as may wait in a connection's queue. Past it a stream is reset whoever is late, since a post cannot wait.
 const EXCUSED_MAX: u64 = 16 << 20;
 
+/// Gifts end with their count's range, at 256 KiB. A backlog that they have not cleared is no tick that was late once.
+const GIFT_UNIT: u64 = 4;
+
 /// What few streams need.
 #[derive(Default)]
 struct Rare {
     reset: Option<(u64, SendError)>,
     writer: Option<WriterHold>,
     priority: i32,
-    /// How long the writer's message is, if it waits with one.
-    message_awaited: u16,
+    /// How much the writer waits with.
+    len_awaited: u16,
     /// The writer waits by trying again, and cannot be woken.
     polls: bool,
     /// The low bits of when it was woken for a turn, until it comes.
@@ -60,6 +63,8 @@ struct Rare {
     comes_late: bool,
     /// What it has yet to take of the turn that it was woken for, if that may have been lent to others.
     turn_left: u16,
+    /// What it has had out of downloads' turns since its backlog was last empty, in [`GIFT_UNIT`]s.
+    gifts: u16,
     supplier: Option<Box<dyn Supplier>>,
     /// Where the largest message in the backlog is.
     largest_post: Range<u64>,
@@ -227,6 +232,29 @@ impl SendHalf {
         }
     }
 
+    /// Whether it waits with posts that would each have gone ahead of the line, had they not come to wait together.
+    pub fn is_catching_up(&self) -> bool {
+        let is_of_messages = |rare: &Rare| rare.largest_post.end - rare.largest_post.start <= SMALL_WRITE_MAX;
+        self.backlog() > 0
+            && self.waiting_size() == Some(Size::Bulk)
+            && self.rare.as_deref().is_some_and(|rare| rare.gifts < u16::MAX && is_of_messages(rare))
+    }
+
+    pub fn on_gift(&mut self, len: u64) {
+        if let Some(rare) = &mut self.rare {
+            rare.gifts = (u64::from(rare.gifts) + len.div_ceil(GIFT_UNIT)).try_into().unwrap_or(u16::MAX);
+        }
+    }
+
+    /// Whether it waits with one piece of more than `len`. Nothing then piles up behind that if it is slowed.
+    pub fn is_download(&self, len: u64) -> bool {
+        match (self.backlog(), self.feed) {
+            (0, Feed::Handler) => true,
+            (0, Feed::Writer) => !self.polls() && u64::from(self.len_awaited()) > len,
+            (backlog, _) => backlog > len && backlog == self.rest_of_largest_post(),
+        }
+    }
+
     /// Whether there are bytes, here or at the feed, that have not been accepted.
     pub fn wants_admission(&self) -> bool {
         self.feed_waits.is_some() || self.backlog() > 0
@@ -360,7 +388,7 @@ impl SendHalf {
         let is_second = self.feed_waits == Some(Size::Bulk) && self.writer().is_some_and(|writer| !writer.polls());
         self.feed_waits = Some(if is_second { Size::Bulk } else { size });
         if let Some(rare) = &mut self.rare {
-            rare.message_awaited = len.min(SMALL_WRITE_MAX) as u16;
+            rare.len_awaited = len.try_into().unwrap_or(u16::MAX);
             rare.polls = rare.writer.as_ref().is_some_and(WriterHold::polls);
         }
     }
@@ -371,8 +399,8 @@ impl SendHalf {
     }
 
     /// 0 unless it has a writer.
-    pub fn message_awaited(&self) -> u16 {
-        self.rare.as_ref().map_or(0, |rare| rare.message_awaited)
+    pub fn len_awaited(&self) -> u16 {
+        self.rare.as_ref().map_or(0, |rare| rare.len_awaited)
     }
 
     pub fn take_writer(&mut self) -> Option<WriterHold> {
@@ -442,7 +470,9 @@ impl SendHalf {
         debug_assert!(self.accepted <= self.limit.min(self.written()), "bytes were accepted without credit");
         self.rare.take_if(|rare| {
             rare.excused = rare.excused.min(self.buffer.end().saturating_sub(self.accepted));
-            rare.is_unused() && rare.largest_post.end <= self.accepted && rare.excused == 0
+            let has_backlog = self.buffer.end() > self.accepted;
+            rare.gifts *= u16::from(has_backlog);
+            rare.is_unused() && !has_backlog
         });
     }
 
@@ -577,7 +607,7 @@ impl SendHalf {
 
 saved!(enum State { 0 => Open, 1 => Finished(delivery), 2 => Reset(delivery), 3 => Done });
 saved!(enum Size { 0 => Message, 1 => Bulk });
-saved!(Rare { reset, priority, largest_post, excused } afresh { writer: None, supplier: None, message_awaited: 0, polls: false, woken_ms: None, comes_late: false, turn_left: 0 });
+saved!(Rare { reset, priority, largest_post, excused } afresh { writer: None, supplier: None, len_awaited: 0, polls: false, woken_ms: None, comes_late: false, turn_left: 0, gifts: 0 });
 saved!(CompactSend { sent, limit, priority, early_repeat, is_open } afresh { feed: Feed::Handler });
 saved!(SendHalf {
     buffer, sent, accepted, limit, rare, state, blocked_frame, outcome_told, feed_waits, priority, early_repeat,

@@ -9,6 +9,7 @@
 //! When more streams stay away than can be parked, turns are *hurried*: their room is soon lent to the next in the line.
 //! A writer that then comes in time is *owed* its turn, and has the next one of its priority.
 
+use super::SMALL_WRITE_MAX;
 use super::allowance::Ceiling;
 use super::priority::POLL_INTERVAL_MAX_MS;
 use super::send::Size;
@@ -19,7 +20,7 @@ const UNUSED_MS: u32 = 100;
 /// The same after each use, since a sender may write in pieces, and while more streams stay away than can be parked.
 const IN_USE_MS: u32 = 2;
 /// No stream waits for a smaller rest of its turn. One that writes messages would take a whole one for it.
-pub(super) const REST_MIN: u64 = super::SMALL_WRITE_MAX / 2;
+pub(super) const REST_MIN: u64 = SMALL_WRITE_MAX / 2;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Grant {
@@ -144,6 +145,30 @@ impl Turns {
             is_parked,
             is_patient: false,
         });
+    }
+
+    /// Adds to a backlog's turn, or gives it one for bulk data.
+    pub fn add(&mut self, stream: StreamId, priority: i32, len: u64) {
+        match self.all.iter_mut().find(|turn| turn.stream == stream) {
+            Some(turn) => turn.grant = Grant { len: turn.grant.len + len, size: Size::Bulk },
+            None => {
+                self.give(stream, priority, Grant { len, size: Size::Bulk }, false);
+                // A top-up would come out of everybody's room.
+                self.top_up(stream, Grant { len, size: Size::Bulk });
+            }
+        }
+    }
+
+    /// If a writer has come for its turn and found nothing, messages have taken the room, and could each time. So they
+    /// now leave a message's worth, or a whole parked turn above the `lowest` priority.
+    pub fn on_refused(&mut self, stream: StreamId, polls: bool, lowest: i32) {
+        // Many that seldom come would leave the messages nothing.
+        let may_park = polls && !self.all.iter().any(|turn| turn.is_parked && turn.grant.size == Size::Message);
+        let Some(turn) = self.all.iter_mut().find(|turn| turn.stream == stream) else { return };
+        if !turn.is_in_line() && !turn.is_used && turn.grant.size == Size::Bulk && (may_park || !turn.is_parked) {
+            let most = if turn.is_parked && turn.priority > lowest { u64::MAX } else { SMALL_WRITE_MAX };
+            turn.grant = Grant { len: turn.grant.len.min(most), size: Size::Message };
+        }
     }
 
     pub fn be_patient(&mut self, stream: StreamId) {

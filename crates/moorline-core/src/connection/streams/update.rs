@@ -133,13 +133,14 @@ impl Streams {
         if self.priorities.stuck().is_some_and(|stuck| stuck.stream == *id && stuck.has_moved(send)) {
             self.priorities.end_stuck();
         }
+        self.priorities.set_late(*id, send.priority(), send.is_catching_up());
         let accepted = send.accepted().saturating_sub(before.accepted);
         let turn = self.priorities.on_change(*id, accepted, send.waiting_size().is_some(), self.growth.now_ms);
         let mut others = self.table.filed_under(Interest::Admission, 0).filter(|&other| other != position);
         if accepted > 0 && turn != Some(Size::Bulk) && others.next().is_some() {
             // An eighth is too little for a long line of streams that were passed until their messages became bulk.
-            let weight = if self.priorities.are_all_equal() { self.table.count(Interest::Admission) / 4 } else { 1 };
-            self.priorities.on_line_passed(accepted * weight.clamp(1, 7));
+            let weight = (self.rivals_passed_by(send.priority()) / 4).clamp(1, 7);
+            self.priorities.on_line_passed(accepted * weight);
         } else if accepted > 0
             && send.priority() > self.priorities.lowest()
             && others.any(|other| self.table.streams()[other].send.priority() < send.priority())

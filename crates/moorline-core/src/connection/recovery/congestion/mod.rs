@@ -84,6 +84,8 @@ pub(super) struct Limits {
     pub window: u64,
     /// No bulk is accepted that would put more in flight. Messages and accepted bytes ignore it (P1).
     pub bulk_in_flight: u64,
+    /// A smaller window that is to come, once the bytes that were accepted under this one have left.
+    pub next_window: u64,
     /// How often a peer with thinned ACKs is asked for one.
     pub ack_interval: Micros,
     pub pace: Pace,
@@ -93,6 +95,7 @@ impl Limits {
     pub const INITIAL: Self = Self {
         window: INITIAL_WINDOW,
         bulk_in_flight: u64::MAX,
+        next_window: u64::MAX,
         ack_interval: 25 * MILLISECOND,
         pace: Pace::SLOW_START,
     };

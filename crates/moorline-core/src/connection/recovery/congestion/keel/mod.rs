@@ -324,11 +324,13 @@ impl Controller for Keel {
     }
 
     fn limits(&self) -> Limits {
+        let next_window = self.lowered.map_or(u64::MAX, |window| window as u64);
         Limits {
             window: self.window() as u64,
+            next_window,
             bulk_in_flight: match self.phase {
                 Phase::Dip(dip) if !dip.is_brief || dip.drained == Instant::NEVER => dip.limit as u64,
-                _ => self.lowered.map_or(u64::MAX, |window| window as u64),
+                _ => next_window,
             },
             ack_interval: ACK_INTERVAL,
             pace: if self.is_slow_start() { PACE_IN_SLOW_START } else { PACE },
