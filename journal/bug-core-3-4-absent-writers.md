@@ -30,6 +30,5 @@ The finder's scripts pass: 43 ms, and 0.8 s after an outage.
 
 `a_writer_that_tries_before_it_waits_has_no_more_than_its_share` and `writers_that_always_come_a_frame_late_keep_their_turns_…`, in `shares.rs`, failed before.
 
-**Open: shares-3**, which is older. Where messages of lower priority fill the path, a stream that polls with more than a message gets less than each of them, and waits
-seconds. By reading, its parked turn is for bulk data, which messages need not leave free. We had no time to try a fix.
-`a_poller_of_higher_priority_has_more_than_each_stream_of_messages_that_fill_the_path` is expected to fail.
+**shares-3** is older. Where messages of lower priority fill the path, a stream that polls with more than a message gets less than each of them, and waits
+seconds. It had [three causes](bug-mixes-messages-starve-siblings.md), which are fixed.

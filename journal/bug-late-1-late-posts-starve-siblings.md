@@ -9,8 +9,8 @@ was a regression from the fix of shares-1.
 larger messages then had the very bug that the fix had cured for smaller ones.
 
 **Fix.** That fix is undone. Its bug needs a tick above an even share, and `ddf82da` has it too. The new one hit ticks below
-theirs. Not tried: giving the late turns only out of what streams above their even share would get.
+theirs. [The next fix](bug-shares-1-late-tick.md) takes only from downloads.
 
 **Test.** `small_posts_that_are_behind_leave_a_modest_tick_its_share`.
 
-**Cost.** shares-1 is open again.
+**Cost.** shares-1 was open again.

@@ -23,3 +23,7 @@ four polls. A try may then take only part of a message. Both tests, which had be
 with its length, to a half at 28 streams of one priority, and `many_streams_of_small_posts_all_move_on_a_path_that_they_overfill` finds no gap of 2 s.
 The shares are still uneven, since a stream that has never fallen behind gets all that it posts. To the sender that is a tick beside many downloads, which is meant to go first.
 `many_streams_of_small_posts_share_a_path_that_they_overfill` is expected to fail.
+
+**A quota was built for it, and dropped.** While eight or more streams were late, and were given half as much again as they could send, each other stream's posts could pass the line
+by 600 bytes a round, and turns were 1,200 bytes. The test's streams then had 3,693 to 10,359 bytes, where they have about 3,100 to 15,800, so it still failed. And beside 20 downloads in
+small posts, a prompt tick of 62,500 bytes fell to 18,000 to 43,000 in the [matrix](bug-mixes-messages-starve-siblings.md), because those too are given more than they send as they start.

@@ -48,7 +48,7 @@ Two equal downloads now differ by at most 1.5 times in that test, whichever way 
 A download beside 20 loops that each try 1,000-byte messages every millisecond got 14 KB where they got about 100 KB each. It moved at least
 every 0.6 s. Those loops have their turns and the messages' room as well.
 
-A tester then found [four more faults, and one that is open](bug-turns-2-3-4-6-7-more-starvation.md).
+A tester then found [five more faults](bug-turns-2-3-4-6-7-more-starvation.md), and a matrix of mixes [three more](bug-mixes-messages-starve-siblings.md).
 
 ## Cost
 
