@@ -43,11 +43,13 @@ pub(crate) struct Finding {
     pub has_stopped: bool,
     /// Our memory budget lets no more be in flight to it.
     pub is_held_to_share: bool,
+    /// It is out of credit, and more will wait here for a turn, even if nothing does just now.
+    pub will_wait: bool,
 }
 
 impl Inspection {
     pub fn of_member(self, eager_pace: u32, has_stopped: bool) -> Finding {
-        Finding { inspection: self, eager_pace, has_stopped, is_held_to_share: false }
+        Finding { inspection: self, eager_pace, has_stopped, is_held_to_share: false, will_wait: false }
     }
 }
 
@@ -104,7 +106,7 @@ impl Record {
 
     fn judge(&mut self, seen: &Sighting, bound: u64) {
         let was_asked_about = std::mem::replace(&mut self.was_blocked, seen.is_blocked);
-        let Finding { inspection, eager_pace, is_held_to_share, .. } = match seen.finding {
+        let Finding { inspection, eager_pace, is_held_to_share, will_wait, .. } = match seen.finding {
             Some(finding) if seen.is_blocked || finding.inspection != Inspection::Heard => finding,
             None if seen.is_blocked && !was_asked_about => return,
             // Its partition has not answered, or the member waits for its turn.
@@ -127,7 +129,7 @@ impl Record {
             Inspection::Heard => {
                 let is_excused = self.reviews_excused > 0;
                 self.reviews_excused -= u8::from(is_excused);
-                (is_excused, true)
+                (is_excused || will_wait, true)
             }
         };
         // A peer cannot hide behind our overload by making itself heavy. That explains only so low a pace.
@@ -287,5 +289,29 @@ impl Leaders {
     /// On a partition that is late, all members trail those of the other partitions through no fault of their own.
     fn for_member_on(&self, partition: u16) -> u64 {
         self.by_partition.get(&partition).filter(|(_, is_late)| *is_late).map_or(self.overall, |&(leader, _)| leader)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each inspection falls between its turns. An eager reader would take 8,000 bytes in a review.
+    #[test]
+    fn a_member_whose_credit_waits_for_every_turn_is_blamed_only_if_it_also_reads_slowly() {
+        for (pace, will_wait, is_reset) in [(66_000, true, false), (2_000, true, true), (66_000, false, true)] {
+            let mut record = Record::new((Key { slot: 0, tag: 0 }, StreamId(0)), 0);
+            let finding = Some(Finding { will_wait, ..Inspection::Heard.of_member(8_000, false) });
+            let has_struck_out = (1..100).any(|review| {
+                let (behind, trails_by, keeps_log_full) = (200_000, 200_000, true);
+                let (cursor, is_blocked, has_credit) = (review * pace, true, false);
+                record.judge(
+                    &Sighting { cursor, behind, trails_by, keeps_log_full, is_blocked, has_credit, finding },
+                    64 << 10,
+                );
+                record.strikes >= STRIKES_MAX
+            });
+            assert_eq!(has_struck_out, is_reset, "{pace}, {will_wait}");
+        }
     }
 }

@@ -578,6 +578,11 @@ impl ConnectionTable {
         }
     }
 
+    /// Whether a turn that the connection asked for now would be late.
+    pub fn would_wait(&self, key: Key) -> bool {
+        self.find(key).is_some_and(|position| self.scheduler.wait(self.entries[position as usize].flow.class) > LATE)
+    }
+
     pub fn is_queued(&self, slot: u32) -> bool {
         self.position(slot).is_some_and(|position| self.entries[position as usize].queued.is_some())
     }
