@@ -5,13 +5,17 @@
 
 use super::tell_systemd;
 use anyhow::{Context, Result, bail};
+use rustix::process::{Pid, Signal, kill_process};
 use sd_notify::NotifyState;
 use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::process::CommandExt;
 use std::process::{self, Command, ExitCode, Stdio};
+use tokio::signal::unix::{SignalKind, signal};
 
 /// The gateway's news when it has said why itself. Otherwise that is its process ID.
 const FAILED: &str = "failed";
+/// Ends a gateway for as long as that costs no phone anything, and does nothing later. SIGTERM would then drain them.
+pub const CALL_OFF: Signal = Signal::USR1;
 
 fn this_command(old_flag: &str, new_flag: &str) -> Result<Command> {
     let mut command = Command::new(std::env::current_exe().context("cannot find this program's own file")?);
@@ -19,15 +23,29 @@ fn this_command(old_flag: &str, new_flag: &str) -> Result<Command> {
     Ok(command)
 }
 
-/// Prints the gateway's process ID.
+/// Prints the gateway's process ID. SIGINT and SIGTERM call the start off, and the status says whether that was in time.
 pub fn run() -> Result<ExitCode> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_io().build()?;
+    let _context = runtime.enter();
+    let catch = |kind| signal(kind).context("cannot catch signals");
+    let stops = [catch(SignalKind::interrupt())?, catch(SignalKind::terminate())?];
+
     let mut command = this_command("--detach", "--detaching")?;
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).process_group(0);
     let mut go_between = command.spawn().context("cannot start the gateway")?;
-    let (input, mut news) = (go_between.stdin.take(), String::new());
+    let (input, mut started, mut news) = (go_between.stdin.take(), String::new(), String::new());
     go_between.wait()?;
     drop(input);
     let mut output = BufReader::new(go_between.stdout.take().context("the gateway has no output")?);
+    output.read_line(&mut started)?;
+    let gateway = started.trim().parse().ok().and_then(Pid::from_raw).context("the gateway was not started")?;
+    for mut stop in stops {
+        runtime.spawn(async move {
+            while stop.recv().await.is_some() {
+                kill_process(gateway, CALL_OFF).ok();
+            }
+        });
+    }
     output.read_line(&mut news)?;
     let pid = match news.trim() {
         FAILED => {
@@ -46,8 +64,11 @@ pub fn run() -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+/// Prints the process ID of the gateway, which is silent until this has ended.
 pub fn go_between() -> Result<ExitCode> {
-    this_command("--detaching", "--detached")?.process_group(0).spawn().context("cannot start the gateway")?;
+    let gateway =
+        this_command("--detaching", "--detached")?.process_group(0).spawn().context("cannot start the gateway")?;
+    writeln!(io::stdout(), "{}", gateway.id()).ok();
     Ok(ExitCode::SUCCESS)
 }
 

@@ -9,6 +9,7 @@ mod detach;
 mod gathering;
 mod metrics;
 mod phone;
+mod reload;
 mod roles;
 mod service;
 mod settings;
@@ -18,7 +19,8 @@ mod wheel;
 pub use arguments::Arguments;
 
 use anyhow::{Context, Result, anyhow};
-use moorline::{BindError, ConnectionRef, Endpoint, HandedOver, Metric, Server, StreamId, files};
+use moorline::{BindError, ConnectionRef, HandedOver, Metric, Server, StreamId, files};
+use reload::Reloader;
 use rustix::process::Pid;
 use sd_notify::NotifyState;
 use settings::Settings;
@@ -60,8 +62,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
 
 fn serve(mut arguments: Arguments) -> Result<ExitCode> {
     // A successor that is told to stop must not first take the phones of a gateway that nobody has told so.
-    let stops_at_once = Arc::new(AtomicBool::new(arguments.take_over));
-    for signal in [SIGTERM, SIGINT] {
+    let stops_at_once = Arc::new(AtomicBool::new(arguments.take_over || arguments.detached));
+    for signal in [SIGTERM, SIGINT].into_iter().chain(arguments.detached.then_some(detach::CALL_OFF.as_raw())) {
         register_conditional_shutdown(signal, 1, stops_at_once.clone()).context("cannot catch signals")?;
     }
     crate::ALLOCATOR.start().context("cannot start the thread that faults memory in")?;
@@ -76,7 +78,8 @@ fn serve(mut arguments: Arguments) -> Result<ExitCode> {
     // With such a chain it starts only where there is no gateway to replace.
     let refusal = settings.chain_fault.take().filter(|_| std::mem::take(&mut arguments.take_over));
     let report = Arc::new(metrics::Report::new(arguments.id, &settings));
-    let mut server = start(&arguments, settings, refusal, handed_over.clone(), stops_at_once.clone())?;
+    let (pauses, is_paused) = watch::channel(false);
+    let mut server = start(&arguments, settings, refusal, handed_over.clone(), pauses, stops_at_once.clone())?;
     stops_at_once.store(false, SeqCst);
     // Nothing may fail from here on, since the phones may be a predecessor's.
     let endpoint = server.endpoint().clone();
@@ -108,18 +111,22 @@ fn serve(mut arguments: Arguments) -> Result<ExitCode> {
         tell_systemd(&[NotifyState::Ready]);
     }
 
+    let mut reloader =
+        Reloader { arguments: &arguments, endpoint: endpoint.clone(), report, is_paused, successor, reloaded_at: None };
     loop {
         match runtime.block_on(signals.next()) {
-            Request::Reload => reload(&arguments, &endpoint, &report),
+            Request::Reload => runtime.block_on(reloader.reload()),
             Request::Stop => break,
-            Request::Leave => return Ok(leave(server)),
+            Request::Leave => return Ok(runtime.block_on(leave(server, &reloader, signals.hangup))),
         }
     }
     server.stop();
     tell_systemd(&[NotifyState::Stopping]);
     tracing::info!(connections = endpoint.total(Metric::Connections), "draining; signal again to stop at once");
     runtime.spawn(async move {
-        while signals.next().await == Request::Reload {}
+        while signals.next().await == Request::Reload {
+            tracing::error!("reload refused, since this gateway is draining");
+        }
         endpoint.shut_down();
     });
     server.drain(arguments.drain_per_s, arguments.drain_timeout);
@@ -137,13 +144,19 @@ async fn return_free_memory() {
 }
 
 /// Ends a gateway that has handed over. Freeing its memory takes CPU that its successor needs for catching up, so it
-/// waits, and then gives way. Meanwhile it answers the scrapes that it had accepted.
-fn leave(server: Server) -> ExitCode {
+/// waits, and then gives way. Meanwhile it answers the scrapes that it had accepted, and passes reloads on.
+async fn leave(server: Server, reloader: &Reloader<'_>, mut hangup: Signal) -> ExitCode {
+    reloader.pass_on_if_newer_than_successor();
     for thread in procfs::process::Process::myself().and_then(|process| process.tasks()).into_iter().flatten().flatten()
     {
         rustix::process::setpriority_process(Pid::from_raw(thread.tid), LOWEST_PRIORITY).ok();
     }
-    std::thread::sleep(LINGER);
+    let pass_on = async {
+        while hangup.recv().await.is_some() {
+            reloader.pass_on();
+        }
+    };
+    tokio::time::timeout(LINGER, pass_on).await.ok();
     // The kernel frees it all at once.
     std::mem::forget(server);
     ExitCode::SUCCESS
@@ -154,6 +167,7 @@ fn start(
     settings: Settings,
     refusal: Option<anyhow::Error>,
     handed_over: watch::Sender<Option<HandedOver>>,
+    is_paused: watch::Sender<bool>,
     stops_at_once: Arc<AtomicBool>,
 ) -> Result<Server> {
     let config = arguments.config()?;
@@ -194,7 +208,7 @@ fn start(
             }
             handed_over.send_replace(Some(successor));
         });
-    builder.serve(arguments.listen, service::Harbor { ticker }).map_err(|error| match (error, refusal) {
+    builder.serve(arguments.listen, service::Harbor { ticker, is_paused }).map_err(|error| match (error, refusal) {
         (error @ (BindError::InUse(_) | BindError::TcpListener { .. }), Some(refusal)) => {
             anyhow!("{error}, and nothing is taken over: {refusal:#}")
         }
@@ -210,19 +224,6 @@ fn start(
 fn tell_systemd(states: &[NotifyState<'_>]) {
     if let Err(error) = sd_notify::notify(states) {
         tracing::warn!(%error, "cannot notify systemd");
-    }
-}
-
-fn reload(arguments: &Arguments, endpoint: &Endpoint, report: &metrics::Report) {
-    match Settings::read(arguments).and_then(|settings| settings.apply(endpoint)) {
-        Ok(()) => {
-            report.on_reloaded();
-            tracing::info!("reloaded");
-        }
-        Err(error) => {
-            report.on_reload_refused();
-            tracing::error!("reload refused, so the old settings stay: {error:#}");
-        }
     }
 }
 

@@ -4,9 +4,11 @@ use super::phone::Phone;
 use super::ticker::Ticker;
 use moorline::{Handler, Service, Turn};
 use std::sync::Arc;
+use tokio::sync::watch;
 
 pub struct Harbor {
     pub ticker: Arc<Ticker>,
+    pub is_paused: watch::Sender<bool>,
 }
 
 impl Service for Harbor {
@@ -15,11 +17,13 @@ impl Service for Harbor {
     }
 
     fn pause(&self) -> Vec<u8> {
+        self.is_paused.send_replace(true);
         self.ticker.pause().expect("the tick thread runs").to_be_bytes().into()
     }
 
     fn resume(&self) {
         self.ticker.resume();
+        self.is_paused.send_replace(false);
     }
 
     fn restore(&self, connection: &mut Turn<'_>, saved: &[u8]) -> Option<Box<dyn Handler>> {

@@ -129,6 +129,11 @@ impl Gateway {
         }
     }
 
+    /// Waits until it ends.
+    pub fn rest_of_log(&self) -> String {
+        Vec::from_iter(&self.log).join("\n")
+    }
+
     pub fn pid(&self) -> rustix::process::Pid {
         rustix::process::Pid::from_child(&self.child)
     }

@@ -1,6 +1,7 @@
 //! A new gateway process takes a running one's phones, or fails and leaves them where they were.
 
 mod readiness;
+mod reloads;
 mod surroundings;
 
 use crate::players::Players;

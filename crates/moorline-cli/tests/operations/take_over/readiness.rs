@@ -1,18 +1,19 @@
 //! A successor does all that can fail, and can be called off, while its predecessor can still serve on.
 
 use crate::players::Players;
-use crate::site::{Gateway, Site, assert_echoes, block_on};
+use crate::site::{Gateway, PATIENCE, Site, assert_echoes, block_on};
 use crate::take_over::successor;
 use crate::take_over_faults::{relay, stand_before};
 use moorline_io::Message;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal};
 use std::fs;
+use std::io::ErrorKind::UnexpectedEof;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::process::{Command, Stdio};
+use std::time::Instant;
 
 const HELLO: u8 = 1;
-const END_OF_ROUND: u8 = 5;
 const COMMIT: u8 = 6;
 const ASK_AGAIN: u8 = 7;
 
@@ -75,43 +76,6 @@ fn however_few_descriptors_a_successor_may_open_one_of_the_two_serves() {
     }
 }
 
-fn secrets(gateway: &Gateway) -> Vec<String> {
-    let page = gateway.page();
-    let mut secrets =
-        Vec::from_iter(page.lines().filter(|it| it.starts_with("moorline_secret_info")).map(String::from));
-    secrets.sort();
-    secrets
-}
-
-#[test]
-fn a_reload_before_the_offer_or_during_the_copying_outlasts_the_take_over() {
-    for (kind, rolls) in [(HELLO, true), (END_OF_ROUND, true), (END_OF_ROUND, false)] {
-        let site = Site::new();
-        let old = site.gateway("");
-        let (ends, mut new) = (stand_before(&old), Gateway::spawn(successor(&site, old.address, "")));
-        let (pid, once) = (old.pid(), std::sync::Once::new());
-        let old = std::sync::Mutex::new((old, Vec::new()));
-        relay(ends, |_, message| {
-            if message.kind == kind {
-                once.call_once(|| {
-                    ["cert.pem", "key.pem"].into_iter().for_each(|name| fs::remove_file(site.path(name)).unwrap());
-                    site.succeed("cert");
-                    rolls.then(|| site.succeed("keys roll keyring"));
-                    rustix::process::kill_process(pid, Signal::HUP).unwrap();
-                    let (old, reloaded) = &mut *old.lock().unwrap();
-                    old.await_log("reloaded");
-                    *reloaded = secrets(old);
-                });
-            }
-        });
-        new.await_serving();
-        let (mut old, reloaded) = old.into_inner().unwrap();
-        assert!(old.await_exit().success());
-        assert_eq!(secrets(&new), reloaded);
-        block_on(async { assert_echoes(&new.connect(&site.client()).await).await });
-    }
-}
-
 #[test]
 fn a_detached_successor_is_an_orphan_before_anybody_can_name_it_to_systemd() {
     let site = Site::new();
@@ -121,7 +85,7 @@ fn a_detached_successor_is_an_orphan_before_anybody_can_name_it_to_systemd() {
     let pid = listener.accept(stop.as_fd()).unwrap().map(|call| (call.peer_pid() as i32, call)).unwrap();
     let parent = |pid| procfs::process::Process::new(pid).and_then(|it| it.stat()).ok().map(|it| it.ppid);
     let ancestors = Vec::from_iter(std::iter::successors(Some(pid.0), |&pid| parent(pid)));
-    rustix::process::kill_process(rustix::process::Pid::from_raw(pid.0).unwrap(), Signal::KILL).unwrap();
+    rustix::process::kill_process(Pid::from_raw(pid.0).unwrap(), Signal::KILL).unwrap();
     assert!(!ancestors.contains(&command.pid().as_raw_nonzero().get()), "{ancestors:?}");
     assert_eq!(command.await_exit().code(), Some(1));
 }
@@ -180,4 +144,59 @@ fn a_detached_deploy_succeeds_though_its_output_is_full() {
     // Its own successor ends it.
     let _last = Gateway::start(successor(&site, old.address, ""));
     assert_eq!(status.code(), Some(0));
+}
+
+#[test]
+fn a_detached_deploy_that_is_told_to_stop_while_it_waits_is_called_off() {
+    let site = Site::new();
+    let (old, client) = (site.gateway(""), site.client());
+    block_on(async {
+        let mut players = Players::join(&client, old.address).await;
+        for signal in [Signal::INT, Signal::TERM] {
+            let ((_line, listener), (stop, _open)) = (stand_before(&old), UnixStream::pair().unwrap());
+            let mut command = Gateway::spawn(successor(&site, old.address, "--detach"));
+            let call = listener.accept(stop.as_fd()).unwrap().unwrap();
+            let next = || call.receive(Instant::now() + PATIENCE).map(|it| it.kind).map_err(|error| error.kind());
+            assert_eq!(next(), Ok(HELLO));
+            command.signal(signal);
+            let (code, news) = (command.await_exit().code(), next());
+            if news != Err(UnexpectedEof) {
+                rustix::process::kill_process(Pid::from_raw(call.peer_pid() as i32).unwrap(), Signal::KILL).unwrap();
+            }
+            assert_eq!((code, news), (Some(1), Err(UnexpectedEof)));
+            players.play().await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_detached_deploy_that_is_told_to_stop_too_late_succeeds_and_drains_nobody() {
+    let site = Site::new();
+    let (old, client) = (site.gateway(""), site.client());
+    block_on(async {
+        let mut players = Players::join(&client, old.address).await;
+        let mut signalled = None;
+        // A busy machine may abandon a freeze.
+        while signalled.is_none() {
+            let (ends, mut command) = (stand_before(&old), Gateway::spawn(successor(&site, old.address, "--detach")));
+            let (pid, has_committed) = (command.pid(), std::sync::OnceLock::new());
+            relay(ends, |_, message| {
+                as_version_1(message);
+                if message.kind == COMMIT {
+                    has_committed.set(rustix::process::kill_process(pid, Signal::INT)).unwrap();
+                    std::thread::sleep(std::time::Duration::from_millis(100));
+                }
+            });
+            if has_committed.get().is_none() {
+                command.signal(Signal::INT);
+                command.await_exit();
+            }
+            signalled = has_committed.get().map(|_| command);
+        }
+        let code = signalled.as_mut().unwrap().await_exit().code();
+        // Its own successor ends it.
+        let _last = Gateway::start(successor(&site, old.address, ""));
+        assert_eq!(code, Some(0));
+        players.play().await.unwrap();
+    });
 }

@@ -1,0 +1,119 @@
+//! A reload that meets a take-over reaches the gateway that serves afterwards.
+
+use crate::site::{Gateway, PATIENCE, Site, assert_echoes, block_on};
+use crate::take_over::successor;
+use crate::take_over_faults::{relay, stand_before};
+use rustix::process::{Signal, kill_process};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, MutexGuard, Once, PoisonError};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+const HELLO: u8 = 1;
+const END_OF_ROUND: u8 = 5;
+const TAKEN: u8 = 9;
+
+/// A gateway takes the relay for its successor, so this process gets the SIGHUP that is passed on. One test has it at a time.
+struct PassedOn {
+    has_come: Arc<AtomicBool>,
+    _turn: MutexGuard<'static, ()>,
+}
+
+impl PassedOn {
+    fn catch() -> Self {
+        static TURN: Mutex<()> = Mutex::new(());
+        let caught = Self { has_come: Arc::default(), _turn: TURN.lock().unwrap_or_else(PoisonError::into_inner) };
+        signal_hook::flag::register(signal_hook::consts::SIGHUP, caught.has_come.clone()).unwrap();
+        caught
+    }
+
+    fn assert_comes(&self) {
+        let deadline = Instant::now() + PATIENCE;
+        while !self.has_come.load(SeqCst) {
+            assert!(Instant::now() < deadline, "the reload was not passed on");
+            thread::sleep(Duration::from_millis(10));
+        }
+    }
+}
+
+fn secrets(gateway: &Gateway) -> Vec<String> {
+    let page = gateway.page();
+    let mut secrets =
+        Vec::from_iter(page.lines().filter(|it| it.starts_with("moorline_secret_info")).map(String::from));
+    secrets.sort();
+    secrets
+}
+
+#[test]
+fn a_reload_before_the_offer_or_during_the_copying_outlasts_the_take_over() {
+    for (kind, rolls) in [(HELLO, true), (END_OF_ROUND, true), (END_OF_ROUND, false)] {
+        let (site, _passed_on) = (Site::new(), PassedOn::catch());
+        let old = site.gateway("");
+        let (ends, mut new) = (stand_before(&old), Gateway::spawn(successor(&site, old.address, "")));
+        let (pid, once) = (old.pid(), Once::new());
+        let old = Mutex::new((old, Vec::new()));
+        relay(ends, |_, message| {
+            if message.kind == kind {
+                once.call_once(|| {
+                    ["cert.pem", "key.pem"].into_iter().for_each(|name| fs::remove_file(site.path(name)).unwrap());
+                    site.succeed("cert");
+                    rolls.then(|| site.succeed("keys roll keyring"));
+                    kill_process(pid, Signal::HUP).unwrap();
+                    let (old, reloaded) = &mut *old.lock().unwrap();
+                    old.await_log("reloaded");
+                    *reloaded = secrets(old);
+                });
+            }
+        });
+        new.await_serving();
+        let (mut old, reloaded) = old.into_inner().unwrap();
+        assert!(old.await_exit().success());
+        assert_eq!(secrets(&new), reloaded);
+        // A successor of ddf82da needs this, since it reads its files only at its start.
+        old.await_log("the reload is passed on");
+        block_on(async { assert_echoes(&new.connect(&site.client()).await).await });
+    }
+}
+
+#[test]
+fn a_reload_after_the_successor_has_read_its_files_is_passed_on_and_not_confirmed() {
+    let (site, passed_on) = (Site::new(), PassedOn::catch());
+    let (old, is_signalled) = (site.gateway(""), AtomicBool::new(false));
+    // A busy machine may abandon a freeze.
+    while !is_signalled.load(SeqCst) {
+        let (ends, new) = (stand_before(&old), Mutex::new(Gateway::spawn(successor(&site, old.address, ""))));
+        let pid = old.pid();
+        relay(ends, |_, message| {
+            if message.kind == TAKEN {
+                new.lock().unwrap().await_serving();
+                site.succeed("keys roll keyring");
+                kill_process(pid, Signal::HUP).unwrap();
+                is_signalled.store(true, SeqCst);
+                thread::sleep(Duration::from_millis(200));
+            }
+        });
+    }
+    assert_eq!(old.await_any_log(&["reloaded", "the reload is passed on"]), 1);
+    passed_on.assert_comes();
+}
+
+#[test]
+fn a_reload_that_is_sent_to_a_gateway_that_has_handed_over_reaches_its_successor() {
+    let site = Site::new();
+    let mut old = site.gateway("");
+    // A busy machine may sleep through the old one's last second.
+    for _ in 0..5 {
+        let new = Gateway::start(successor(&site, old.address, ""));
+        let (before, keyring) = (secrets(&new), fs::read(site.path("keyring")).unwrap());
+        site.succeed("keys roll keyring");
+        old.signal(Signal::HUP);
+        assert!(old.await_exit().success());
+        if old.rest_of_log().contains("the reload is passed on") {
+            new.await_log("reloaded");
+            return assert_eq!(secrets(&new).len(), before.len() + 1);
+        }
+        site.write("keyring", keyring);
+        old = new;
+    }
+    panic!("no reload was passed on");
+}
