@@ -135,3 +135,68 @@ fn a_dead_server_does_not_take_the_probe_that_a_live_one_would_answer() {
 fn a_connection_with_no_id_to_spare_does_not_keep_another_from_a_new_socket() {
     assert!((2..6).all(|moves| is_rebound_beside_a_lost_connection(moves, false)));
 }
+
+/// Returns how many connections go on after the client's port has died, when only the servers in `alive` still run.
+fn survivors_of_a_dead_port(servers: usize, alive: std::ops::Range<usize>, gap: Micros) -> usize {
+    let (mut world, _, _) = World::connected(|_| {});
+    let hosts = Vec::from_iter((0..servers).map(|_| world.add_server(|_| {})));
+    let addresses = Vec::from_iter(hosts.iter().map(|&host| world[host].address));
+    let clients = Vec::from_iter(addresses.iter().map(|&to| world.dial_with(CLIENT, to, world.client_tls())));
+    world.run_for(SECOND);
+    let streams = Vec::from_iter(clients.iter().map(|client| world.open(client)));
+    world.let_client_rebind();
+    let (socket, live) = (world[CLIENT].address, addresses[alive].to_vec());
+    world.lose(move |it| it.from == socket || it.to == socket || !(live.contains(&it.to) || live.contains(&it.from)));
+    for (client, &stream) in clients.iter().zip(&streams) {
+        client.connection.post(stream, vec![0].into()).unwrap();
+        world.turn(client, move |turn| turn.finish(stream).unwrap());
+        world.run_for(gap);
+    }
+    world.run_for(10 * SECOND);
+    clients.iter().zip(streams).filter(|(client, stream)| client.send_end(*stream) == Some(Ok(()))).count()
+}
+
+#[test]
+fn a_client_with_many_servers_leaves_a_dead_port_whichever_of_them_are_alive() {
+    for gap in [0, 20 * MS] {
+        for (servers, alive) in [(17, 0..17), (40, 0..40), (40, 0..1), (40, 20..21), (40, 39..40)] {
+            assert_eq!(survivors_of_a_dead_port(servers, alive.clone(), gap), alive.len(), "{alive:?} of {servers}");
+        }
+    }
+}
+
+/// Returns after how long the client took a new socket. The server always has something to repeat, so it is heard.
+fn leaves_a_port_that_only_hears(is_talking: bool, is_only_port: bool) -> Option<Micros> {
+    let (mut world, client, server) = World::connected(|_| {});
+    let (up, down) = (world.open(&client), world.open(&server));
+    world.let_client_rebind();
+    world.run_for(SECOND);
+    let (socket, began) = (world[CLIENT].address, world.now);
+    world.lose(move |it| if is_only_port { it.from == socket } else { it.from.ip() == socket.ip() });
+    server.connection.post(down, vec![0].into()).unwrap();
+    world.turn(&server, move |turn| turn.finish(down).unwrap());
+    is_talking.then(|| client.connection.post(up, vec![0].into()).unwrap());
+    while world[CLIENT].rebinds == 0 && world.now - began < 20 * SECOND {
+        world.run_for(100 * MS);
+    }
+    let took = world.now - began;
+    if !is_only_port {
+        world.heal();
+    }
+    world.run_for(5 * SECOND);
+    assert_eq!((server.send_end(down), server.read_len(up)), (Some(Ok(())), is_talking.into()));
+    assert!(world[CLIENT].rebinds <= 1);
+    (world[CLIENT].rebinds > 0).then_some(took)
+}
+
+#[test]
+fn a_client_leaves_a_port_that_is_blocked_only_outbound() {
+    let [talking, listening] = [true, false].map(|is_talking| leaves_a_port_that_only_hears(is_talking, true).unwrap());
+    assert!((8 * SECOND..9 * SECOND).contains(&talking), "{talking}");
+    assert!(listening < 14 * SECOND, "{listening}");
+}
+
+#[test]
+fn a_client_keeps_its_port_through_an_outage_of_its_uplink() {
+    assert_eq!([true, false].map(|is_talking| leaves_a_port_that_only_hears(is_talking, false)), [None; 2]);
+}

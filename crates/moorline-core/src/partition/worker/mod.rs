@@ -7,6 +7,7 @@
 mod coalescing;
 mod imposed;
 mod load;
+mod reachability;
 mod rebind;
 mod replay;
 mod send_queue;

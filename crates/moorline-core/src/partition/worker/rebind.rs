@@ -1,10 +1,9 @@
 //! When a client changes socket. It keeps an old socket open for connections that may not migrate.
 
+use super::reachability::Probes;
 use super::socket::SocketIo;
-use crate::driver::{Datapath, SocketId};
-use crate::{Ecn, FormerSocket, Instant, MILLISECOND, Micros, Outbox, Partition, SECOND, Transmit, wire};
-use rand::RngCore;
-use std::net::SocketAddr;
+use crate::driver::Datapath;
+use crate::{FormerSocket, Instant, MILLISECOND, Micros, Outbox, Partition, SECOND};
 use std::{io, mem};
 
 /// Probe timeouts blame the socket only if nothing at all has arrived on it for this long.
@@ -12,48 +11,15 @@ const SILENCE: Micros = SECOND;
 /// The wait after an automatic rebind. It doubles until something arrives, since the fault may be the peer's.
 const BACKOFF_MIN: Micros = 500 * MILLISECOND;
 const BACKOFF_MAX: Micros = 8 * SECOND;
-/// A reachability probe is judged at the next suspicion, which comes a second or more after the probe left.
-const PROBE_WAIT: Micros = 900 * MILLISECOND;
-/// Each has a socket.
-const PROBES_MAX: usize = 16;
 /// How often a worker looks whether its former sockets are still in use.
 const FORMERS_REVIEW: Micros = 500 * MILLISECOND;
-
-/// Asks whether a silent server would answer another socket. In an outage it would not, and a move would only cost.
-///
-/// The question is a packet of a version that nobody speaks, which belongs to no connection and draws Version
-/// Negotiation (RFC 9000 6.1 and 15).
-struct ReachabilityProbe {
-    socket: SocketId,
-    server: SocketAddr,
-    sent_at: Instant,
-    is_answered: bool,
-}
-
-impl ReachabilityProbe {
-    /// The ID is random, since anything that this host counts would link one probe to the next.
-    fn send(now: Instant, io: &mut dyn Datapath, server: SocketAddr, id: u64) -> io::Result<Self> {
-        let (socket, bytes) = (io.open()?, &wire::reachability_probe(&id.to_le_bytes(), &[0; 8]));
-        let transmit = Transmit { bytes, segment_size: bytes.len(), route: server.into(), ecn: Ecn::NotEct };
-        io.send(socket, &[transmit]).inspect_err(|_| io.close(socket))?;
-        Ok(Self { socket, server, sent_at: now, is_answered: false })
-    }
-
-    fn poll_answer(&mut self, io: &mut dyn Datapath) -> bool {
-        let is_answered = &mut self.is_answered;
-        io.receive(self.socket, &mut |batch| *is_answered |= batch.iter().any(|it| it.route.remote == self.server))
-            .ok();
-        self.is_answered
-    }
-}
 
 /// One worker's watch over its socket.
 pub(super) struct Rebinder {
     pub automatic: bool,
     formers: Vec<(FormerSocket, SocketIo)>,
     formers_reviewed: Instant,
-    /// The latest for each silent server, oldest first.
-    probes: Vec<ReachabilityProbe>,
+    probes: Probes,
     /// The socket that waits was asked for here, and not by the application.
     is_guessing: bool,
     is_breakage_logged: bool,
@@ -69,7 +35,7 @@ impl Rebinder {
             automatic: false,
             formers: Vec::new(),
             formers_reviewed: now,
-            probes: Vec::new(),
+            probes: Probes::default(),
             is_guessing: false,
             is_breakage_logged: false,
             datagrams_in: 0,
@@ -125,7 +91,7 @@ impl Rebinder {
         let Some(replacement) = io.take_replacement() else { return };
         out.clear();
         self.close_unused_formers(io, partition);
-        self.end_probes(io);
+        self.probes.end(io);
         let old = mem::replace(socket, SocketIo::new(replacement));
         socket.traffic = old.traffic;
         match partition.replace_socket(mem::take(&mut self.is_guessing)) {
@@ -134,14 +100,10 @@ impl Rebinder {
         }
     }
 
-    fn end_probes(&mut self, io: &mut dyn Datapath) {
-        self.probes.drain(..).for_each(|probe| io.close(probe.socket));
-    }
-
     fn check(&mut self, now: Instant, io: &mut dyn Datapath, socket: &SocketIo, partition: &mut Partition) {
         if socket.traffic.datagrams_in != self.datagrams_in {
             (self.datagrams_in, self.heard_at, self.backoff) = (socket.traffic.datagrams_in, now, 0);
-            self.end_probes(io);
+            self.probes.end(io);
         }
         let breakage = socket.breakage();
         if self.is_breakage_logged != breakage.is_some() {
@@ -173,19 +135,7 @@ impl Rebinder {
             return false;
         }
         for (server, is_suspected) in servers {
-            if let Some(index) = self.probes.iter().position(|probe| probe.server == server) {
-                if now - self.probes[index].sent_at < PROBE_WAIT {
-                    continue;
-                } else if self.probes[index].poll_answer(io) {
-                    is_at_fault |= is_suspected;
-                    continue;
-                }
-                io.close(self.probes.remove(index).socket);
-            } else if self.probes.len() == PROBES_MAX {
-                io.close(self.probes.remove(0).socket);
-            }
-            let probe = ReachabilityProbe::send(now, io, server, partition.cx.rng.next_u64());
-            self.probes.extend(probe.inspect_err(|error| tracing::debug!(%error, "another socket cannot send either")));
+            is_at_fault |= self.probes.ask(now, io, server, &mut partition.cx.rng) && is_suspected;
         }
         is_at_fault
     }
