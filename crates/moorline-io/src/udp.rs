@@ -136,7 +136,7 @@ impl<B: Backend> Datapath for Udp<B> {
     fn knows_next_hop(&mut self, Route { remote, local }: Route) -> bool {
         let bound = Some(self.first_address.ip().to_canonical()).filter(|ip| ip.is_ipv4() == remote.is_ipv4());
         let source = local.or(bound).unwrap_or(Ipv4Addr::UNSPECIFIED.into());
-        self.backend.knows_next_hop((source, self.first_address.port()).into(), remote.ip())
+        self.backend.knows_next_hop((source, self.first_address.port()).into(), remote)
     }
 
     fn can_segment(&self) -> bool {

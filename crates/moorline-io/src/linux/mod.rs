@@ -30,7 +30,7 @@ use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 use smallvec::SmallVec;
 use socket2::Socket;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::task::{Wake, Waker};
@@ -84,7 +84,7 @@ impl Backend for Linux {
         self.batch.send(socket, is_v6, transmits)
     }
 
-    fn knows_next_hop(&mut self, source: SocketAddr, destination: IpAddr) -> bool {
+    fn knows_next_hop(&mut self, source: SocketAddr, destination: SocketAddr) -> bool {
         self.netlink = self.netlink.take().or_else(|| Netlink::open(None).ok());
         self.netlink.as_mut().is_some_and(|netlink| neighbours::knows_next_hop(netlink, source, destination))
     }

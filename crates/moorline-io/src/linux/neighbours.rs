@@ -12,6 +12,7 @@ const RTA_VIA: u16 = 18;
 const RTA_ENCAP: u16 = 22;
 const RTA_IP_PROTO: u16 = 27;
 const RTA_SPORT: u16 = 28;
+const RTA_DPORT: u16 = 29;
 
 /// A device's index, and the router unless the destination is on the link.
 pub(crate) type NextHop = (u32, Option<IpAddr>);
@@ -24,15 +25,17 @@ fn family_and_octets(address: IpAddr) -> (u8, Vec<u8>) {
 }
 
 /// As `ip route get` does, for two addresses of one family. An error, a local address and a tunnel have none.
-pub(crate) fn next_hop(netlink: &mut Netlink, source: SocketAddr, destination: IpAddr) -> Option<NextHop> {
-    let ((family, destination), (_, from)) = (family_and_octets(destination), family_and_octets(source.ip()));
+/// A multipath route may hash the ports.
+pub(crate) fn next_hop(netlink: &mut Netlink, source: SocketAddr, destination: SocketAddr) -> Option<NextHop> {
+    let ((family, to), (_, from)) = (family_and_octets(destination.ip()), family_and_octets(source.ip()));
     let mut fixed = [0; ROUTE_LEN];
-    fixed[..3].copy_from_slice(&[family, 8 * destination.len() as u8, 8 * from.len() as u8]);
+    fixed[..3].copy_from_slice(&[family, 8 * to.len() as u8, 8 * from.len() as u8]);
     let attributes = [
-        (RTA_DST, &destination[..]),
+        (RTA_DST, &to[..]),
         (RTA_SRC, &from),
         (RTA_IP_PROTO, &[libc::IPPROTO_UDP as u8]),
         (RTA_SPORT, &source.port().to_be_bytes()),
+        (RTA_DPORT, &destination.port().to_be_bytes()),
     ];
     let mut answer = None;
     let take = |route: Message<'_>| {
@@ -44,7 +47,7 @@ pub(crate) fn next_hop(netlink: &mut Netlink, source: SocketAddr, destination: I
     netlink.get(libc::RTM_GETROUTE, &fixed, &attributes, take).ok().and(answer)
 }
 
-/// Whether the kernel sends to this neighbour without first asking for its link address.
+/// Whether the kernel has learnt this neighbour's link address, or been told it.
 pub(crate) fn is_known(neighbour: Message<'_>) -> bool {
     use libc::{NUD_DELAY, NUD_PERMANENT, NUD_PROBE, NUD_REACHABLE, NUD_STALE};
     neighbour.half_word(8) & (NUD_REACHABLE | NUD_STALE | NUD_DELAY | NUD_PROBE | NUD_PERMANENT) != 0
@@ -52,13 +55,14 @@ pub(crate) fn is_known(neighbour: Message<'_>) -> bool {
 
 /// A host may have many routers, of which some are dead. One that the kernel has never asked for gets this datagram,
 /// which makes it ask. Neighbours do not, since a flood can name any number of them.
-pub(super) fn knows_next_hop(netlink: &mut Netlink, source: SocketAddr, destination: IpAddr) -> bool {
-    let Some((device, router)) = next_hop(netlink, source, destination) else { return destination.is_loopback() };
-    let ((family, hop), mut fixed) = (family_and_octets(router.unwrap_or(destination)), [0; NEIGHBOUR_LEN]);
+pub(super) fn knows_next_hop(netlink: &mut Netlink, source: SocketAddr, destination: SocketAddr) -> bool {
+    let Some((device, router)) = next_hop(netlink, source, destination) else { return destination.ip().is_loopback() };
+    let ((family, hop), mut fixed) = (family_and_octets(router.unwrap_or(destination.ip())), [0; NEIGHBOUR_LEN]);
     fixed[0] = family;
     fixed[4..8].copy_from_slice(&device.to_ne_bytes());
     let mut knows = false;
-    match netlink.get(libc::RTM_GETNEIGH, &fixed, &[(NDA_DST, &hop)], |it| knows = is_known(it)) {
+    let judge = |it: Message<'_>| knows = is_known(it) || it.half_word(8) & libc::NUD_NOARP != 0;
+    match netlink.get(libc::RTM_GETNEIGH, &fixed, &[(NDA_DST, &hop)], judge) {
         Ok(()) => knows,
         Err(error) => router.is_some() && error.kind() == std::io::ErrorKind::NotFound,
     }

@@ -210,7 +210,8 @@ fn read_range_ends(netlink: &mut Netlink) -> io::Result<[BTreeSet<u128>; 2]> {
 /// Where it has no next hop, the socket sends.
 fn ask(netlink: &mut Netlink, source: SocketAddr, destination: u128) -> Option<NextHop> {
     let v4 = Ipv4Addr::from_bits((destination >> 96) as u32);
-    next_hop(netlink, source, if source.is_ipv4() { v4.into() } else { Ipv6Addr::from_bits(destination).into() })
+    let address = if source.is_ipv4() { v4.into() } else { Ipv6Addr::from_bits(destination).into() };
+    next_hop(netlink, source, SocketAddr::new(address, 0))
 }
 
 fn read_devices(netlink: &mut Netlink) -> io::Result<Vec<Device>> {
