@@ -49,12 +49,23 @@ pub(crate) struct Context {
     pub has_time_to_spare: bool,
     /// So many connections wait that the turn at hand has less than a slice for its handler.
     pub is_turn_short: bool,
-    pub silent_servers: Vec<(SocketAddr, bool)>,
+    pub silent_servers: Vec<SilentServer>,
+    /// When a connection that is on the present socket last had something acknowledged.
+    pub acknowledged_at: Instant,
     pub former_outboxes: Vec<(FormerSocket, Outbox)>,
     /// What the last full handshake established, and the last resumed one.
     pub last_peers: [Arc<PeerInfo>; 2],
     /// Scratch space for processing an ACK.
     pub acked: Vec<SentPacket>,
+}
+
+/// A server that has long acknowledged nothing, and that a client connection has just asked again.
+pub(crate) struct SilentServer {
+    pub address: SocketAddr,
+    /// It had done so before, so a new socket is worth trying.
+    pub has_asked_again: bool,
+    /// The server's own packets arrive, so only the way there may be blocked.
+    pub is_heard: bool,
 }
 
 impl Context {

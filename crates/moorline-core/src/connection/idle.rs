@@ -30,6 +30,10 @@ impl IdleContext<'_> {
         micros(self.config.silence_threshold).max(2 * self.pto)
     }
 
+    fn answer_wait(self) -> Micros {
+        ANSWER_WAIT_MIN.max(2 * self.pto)
+    }
+
     /// When a server counts as silent although it is heard.
     #[inline]
     pub fn deafness_deadline(self, unacknowledged_since: Instant) -> Instant {
@@ -181,19 +185,39 @@ impl Idle {
         std::mem::replace(&mut self.is_silence_told, is_told)
     }
 
+    /// When a client has borne it for long enough that it hears nothing.
+    pub fn unheard_deadline(&self, context: IdleContext<'_>) -> Instant {
+        if self.is_unanswered { self.part_of_timeout(context, PATIENCE_DIVISOR) } else { Instant::NEVER }
+    }
+
+    /// The same, or that it has no ACK from a server that was still heard when one was overdue.
+    fn end_of_patience(&self, context: IdleContext<'_>, unacknowledged_since: Instant) -> Instant {
+        let heard_for = self.last_received - unacknowledged_since.min(self.last_received);
+        if context.is_established && heard_for >= context.answer_wait() {
+            self.unheard_deadline(context).min(unacknowledged_since + self.timeout(context) / PATIENCE_DIVISOR)
+        } else {
+            self.unheard_deadline(context)
+        }
+    }
+
     /// When a client whose packets go unanswered should next do something about it.
-    pub fn silence_deadline(&self, context: IdleContext<'_>) -> Instant {
-        if context.side == Side::Server || !self.is_unanswered {
+    #[inline]
+    pub fn silence_deadline(
+        &self,
+        context: IdleContext<'_>,
+        unacknowledged_since: impl FnOnce() -> Instant,
+    ) -> Instant {
+        if context.side == Side::Server {
             return Instant::NEVER;
         }
         // A time that is left from an earlier silence is the smaller.
-        self.suspicion_time.max(self.part_of_timeout(context, PATIENCE_DIVISOR))
+        self.suspicion_time.max(self.end_of_patience(context, unacknowledged_since()))
     }
 
     /// Returns whether the client has already asked again in this silence.
-    pub fn on_silence(&mut self, now: Instant, context: IdleContext<'_>) -> bool {
-        let has_asked_again = self.suspicion_time > self.part_of_timeout(context, PATIENCE_DIVISOR);
-        self.suspicion_time = now + ANSWER_WAIT_MIN.max(2 * context.pto);
+    pub fn on_silence(&mut self, now: Instant, context: IdleContext<'_>, unacknowledged_since: Instant) -> bool {
+        let has_asked_again = self.suspicion_time > self.end_of_patience(context, unacknowledged_since);
+        self.suspicion_time = now + context.answer_wait();
         has_asked_again
     }
 }

@@ -36,7 +36,7 @@ mod transmit;
 
 pub(crate) use accounting::Accounting;
 pub(crate) use application::{Application, Event};
-pub(crate) use context::Context;
+pub(crate) use context::{Context, SilentServer};
 pub use datagrams::{DatagramOptions, DatagramOutcome};
 pub use dial::Dial;
 pub(crate) use handshake::OwnedDatagram;

@@ -136,7 +136,7 @@ impl Connection {
             (recovery, Timer::Recovery(level)),
             (self.space.sent.repeat_time, Timer::Repeat),
             (self.keep_alive_deadline(), Timer::KeepAlive),
-            (self.idle.silence_deadline(self.idle_context()), Timer::Silence),
+            (self.idle.silence_deadline(self.idle_context(), || self.unacknowledged_since()), Timer::Silence),
             (self.idle.telling_deadline(self.idle_context(), || self.unacknowledged_since()), Timer::TellSilence),
             (self.streams.line_deadline(self.idle.last_received()), Timer::Line),
             (self.streams.early_stop_deadline(self.idle.last_received()), Timer::EarlyStops),

@@ -2,7 +2,7 @@
 
 use super::idle::IdleContext;
 use super::next::Plan;
-use super::{Connection, Context, Event};
+use super::{Connection, Context, Event, SilentServer};
 use crate::wire::DATAGRAM_SIZE_MIN;
 use crate::{Code, ConfigError, ConnectionError, Instant, MILLISECOND, Micros, SECOND, Side, TransportConfig};
 use std::sync::Arc;
@@ -134,9 +134,10 @@ impl Connection {
     pub(super) fn on_silence(&mut self, cx: &mut Context) {
         let (config, pto) = (&*self.config, self.recovery.pto());
         let context = IdleContext { config, side: self.side, is_established: self.established, pto };
-        let has_asked_again = self.idle.on_silence(cx.now, context);
+        let has_asked_again = self.idle.on_silence(cx.now, context, self.unacknowledged_since());
         if self.may_migrate() {
-            cx.silent_servers.push((self.path.route.remote, has_asked_again));
+            let is_heard = cx.now < self.idle.unheard_deadline(context);
+            cx.silent_servers.push(SilentServer { address: self.path.route.remote, has_asked_again, is_heard });
             // What has only just left must not be sent again, or count as lost.
             if self.recovery.is_overdue(cx.now, &self.space.sent) {
                 self.retransmission().probe_within_window(cx.now, 2);

@@ -114,6 +114,7 @@ impl Partition {
                 has_time_to_spare: true,
                 is_turn_short: false,
                 silent_servers: Vec::new(),
+                acknowledged_at: Instant::default(),
                 former_outboxes: Vec::new(),
                 acked: Vec::new(),
             },

@@ -2,17 +2,15 @@
 
 use super::Partition;
 use crate::Outbox;
-use crate::connection::{Connection, FormerSocket};
+use crate::connection::{Connection, FormerSocket, SilentServer};
 use crate::endpoint::Key;
 use crate::wire::ConnectionId;
 use std::io;
-use std::net::SocketAddr;
 use std::num::NonZeroU16;
 
 impl Partition {
-    /// The servers that have long been silent, and that a client connection has asked again since the last call. With
-    /// each, whether that has gone on for long enough that a new socket is worth trying.
-    pub(super) fn take_silent_servers(&mut self) -> Vec<(SocketAddr, bool)> {
+    /// Those since the last call.
+    pub(super) fn take_silent_servers(&mut self) -> Vec<SilentServer> {
         std::mem::take(&mut self.cx.silent_servers)
     }
 

@@ -200,3 +200,30 @@ fn a_client_leaves_a_port_that_is_blocked_only_outbound() {
 fn a_client_keeps_its_port_through_an_outage_of_its_uplink() {
     assert_eq!([true, false].map(|is_talking| leaves_a_port_that_only_hears(is_talking, false)), [None; 2]);
 }
+
+/// Another process answers the probes for a server that acknowledges nothing, and the second server is healthy.
+#[test]
+fn a_port_that_works_for_one_server_is_not_left_for_another() {
+    for is_heard in [false, true] {
+        let (mut world, client, server) = World::connected(|_| {});
+        let failing = world.add_server(|_| {});
+        let address = world[failing].address;
+        let stuck = world.dial_with(CLIENT, address, world.client_tls());
+        world.run_for(SECOND);
+        let (stuck_server, stuck_stream) = (world[failing].accepted().remove(0), world.open(&stuck));
+        world.let_client_rebind();
+        world.lose(move |it| it.bytes[0] & 0x80 == 0 && (it.to == address || (it.from == address && !is_heard)));
+        stuck.connection.post(stuck_stream, vec![0].into()).unwrap();
+        // Against a server that is heard, only an ACK shows that the port works.
+        let senders = [if is_heard { &client } else { &server }, &stuck_server];
+        let streams = senders.map(|sender| world.open(sender));
+        for _ in 0..100 {
+            senders
+                .iter()
+                .zip(streams)
+                .for_each(|(sender, stream)| sender.connection.post(stream, vec![0].into()).unwrap());
+            world.run_for(200 * MS);
+        }
+        assert_eq!(world[CLIENT].rebinds, 0, "{is_heard}");
+    }
+}

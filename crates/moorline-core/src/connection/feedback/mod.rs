@@ -65,6 +65,9 @@ impl Connection {
         let Some((recovery, space)) = self.recovery_of(level) else { return Ok(()) };
         let mut acked = std::mem::take(&mut cx.acked);
         if let Some(outcome) = recovery.on_ack(space, ack, context, &mut acked)? {
+            if self.path.former_socket.is_none() {
+                cx.acknowledged_at = now;
+            }
             if let Some(keys) = self.keys.as_mut().filter(|_| level == Level::OneRtt) {
                 keys.on_acked(ack.largest, cx.now, self.recovery.key_timeout());
             }

@@ -43,17 +43,27 @@ impl ProbeSocket {
 
 /// The latest probe of each silent server. None is given up before it has been judged.
 #[derive(Default)]
-pub(super) struct Probes(Vec<ProbeSocket>);
+pub(super) struct Probes {
+    sockets: Vec<ProbeSocket>,
+    last_sent_at: Instant,
+}
 
 impl Probes {
-    /// Returns whether the server has answered. If not, it is asked again.
-    pub fn ask(&mut self, now: Instant, io: &mut dyn Datapath, server: SocketAddr, rng: &mut impl RngCore) -> bool {
-        if let Some(socket) = self.0.iter_mut().find(|socket| socket.probes.contains_key(&server)) {
+    /// Returns whether the server has answered a probe that left after `since`. If not, it is asked again.
+    pub fn ask(
+        &mut self,
+        now: Instant,
+        io: &mut dyn Datapath,
+        server: SocketAddr,
+        since: Instant,
+        rng: &mut impl RngCore,
+    ) -> bool {
+        if let Some(socket) = self.sockets.iter_mut().find(|socket| socket.probes.contains_key(&server)) {
             if now - socket.probes[&server].sent_at < PROBE_WAIT {
                 return false;
             }
             socket.receive(io);
-            if socket.probes[&server].is_answered {
+            if socket.probes[&server].is_answered && socket.probes[&server].sent_at > since {
                 return true;
             }
             socket.probes.remove(&server);
@@ -67,17 +77,24 @@ impl Probes {
     }
 
     fn send(&mut self, now: Instant, io: &mut dyn Datapath, server: SocketAddr, id: u64) -> io::Result<()> {
-        if self.0.len() < SOCKETS_MAX {
-            self.0.push(ProbeSocket { id: io.open()?, probes: BTreeMap::new() });
+        if self.sockets.len() < SOCKETS_MAX {
+            self.sockets.push(ProbeSocket { id: io.open()?, probes: BTreeMap::new() });
         }
-        self.0.last_mut().expect("there is a socket").send(now, io, server, id)
+        self.last_sent_at = now;
+        self.sockets.last_mut().expect("there is a socket").send(now, io, server, id)
     }
 
     fn close_unused(&mut self, io: &mut dyn Datapath) {
-        self.0.extract_if(.., |socket| socket.probes.is_empty()).for_each(|socket| io.close(socket.id));
+        self.sockets.extract_if(.., |socket| socket.probes.is_empty()).for_each(|socket| io.close(socket.id));
+    }
+
+    pub fn end_if_older(&mut self, io: &mut dyn Datapath, time: Instant) {
+        if !self.sockets.is_empty() && self.last_sent_at <= time {
+            self.end(io);
+        }
     }
 
     pub fn end(&mut self, io: &mut dyn Datapath) {
-        self.0.drain(..).for_each(|socket| io.close(socket.id));
+        self.sockets.drain(..).for_each(|socket| io.close(socket.id));
     }
 }

@@ -6,7 +6,8 @@ use crate::driver::Datapath;
 use crate::{FormerSocket, Instant, MILLISECOND, Micros, Outbox, Partition, SECOND};
 use std::{io, mem};
 
-/// Probe timeouts blame the socket only if nothing at all has arrived on it for this long.
+/// Probe timeouts blame the socket only if nothing at all has arrived on it for this long, or, if the silent server is
+/// heard, no acknowledgement.
 const SILENCE: Micros = SECOND;
 /// The wait after an automatic rebind. It doubles until something arrives, since the fault may be the peer's.
 const BACKOFF_MIN: Micros = 500 * MILLISECOND;
@@ -103,8 +104,8 @@ impl Rebinder {
     fn check(&mut self, now: Instant, io: &mut dyn Datapath, socket: &SocketIo, partition: &mut Partition) {
         if socket.traffic.datagrams_in != self.datagrams_in {
             (self.datagrams_in, self.heard_at, self.backoff) = (socket.traffic.datagrams_in, now, 0);
-            self.probes.end(io);
         }
+        self.probes.end_if_older(io, partition.cx.acknowledged_at);
         let breakage = socket.breakage();
         if self.is_breakage_logged != breakage.is_some() {
             self.is_breakage_logged =
@@ -130,12 +131,13 @@ impl Rebinder {
         io: &mut dyn Datapath,
         partition: &mut Partition,
     ) -> bool {
-        let (servers, mut is_at_fault) = (partition.take_silent_servers(), false);
-        if !self.automatic || now - self.heard_at < SILENCE {
-            return false;
-        }
-        for (server, is_suspected) in servers {
-            is_at_fault |= self.probes.ask(now, io, server, &mut partition.cx.rng) && is_suspected;
+        let mut is_at_fault = false;
+        for server in partition.take_silent_servers() {
+            let worked_at = if server.is_heard { partition.cx.acknowledged_at } else { self.heard_at };
+            if self.automatic && now - worked_at >= SILENCE {
+                let is_answered = self.probes.ask(now, io, server.address, worked_at, &mut partition.cx.rng);
+                is_at_fault |= is_answered && server.has_asked_again;
+            }
         }
         is_at_fault
     }
