@@ -27,7 +27,7 @@ impl Reloader<'_> {
         let has_handed_over = tokio::select! {
             biased;
             Ok(_) = self.successor.wait_for(Option::is_some) => true,
-            _ = self.is_paused.wait_for(|is_paused| !is_paused) => false,
+            Ok(_) = self.is_paused.wait_for(|is_paused| !is_paused) => false,
         };
         if has_handed_over {
             return self.pass_on();
