@@ -41,7 +41,7 @@ metrics! {
     DatagramsSent "datagrams_sent_total" "UDP datagrams sent by connections.",
     BytesReceived "bytes_received_total" "UDP payload bytes received.",
     BytesSent "bytes_sent_total" "UDP payload bytes sent by connections.",
-    PacketsLost "packets_lost_total" "Sent packets declared lost.",
+    PacketsLost "packets_lost_total" "Sent packets declared lost, or given up unacknowledged at a change of path.",
     ProbeTimeouts "probe_timeouts_total" "Probe timeouts.",
     DroppedUnroutable "datagrams_dropped_total{cause=\"unroutable\"}" "Datagrams that were malformed or for no connection.",
     DroppedUnknownConfig "datagrams_dropped_total{cause=\"unknown_config\"}" "Datagrams whose ID names a secret that the keyring lacks.",

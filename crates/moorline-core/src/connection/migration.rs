@@ -4,7 +4,7 @@ use super::path::{FormerSocket, PathContext, PathManager, PathPacket, PathTerms,
 use super::recovery::{FrameSink, Rtt};
 use super::{Connection, Context, Event};
 use crate::wire::{self, DATAGRAM_SIZE_MIN, Level};
-use crate::{Code, ConnectionError, Ecn, Outbox, Route, Side};
+use crate::{Code, ConnectionError, Ecn, Metric, Outbox, Route, Side};
 use std::net::{IpAddr, SocketAddr};
 
 impl Connection {
@@ -122,9 +122,15 @@ impl Connection {
         }
     }
 
+    /// Gives up the packets below `number`. Nothing else would count them, or the unreliable datagrams in them.
+    fn abandon_old_path(&mut self, cx: &Context, number: u64) {
+        let abandoned = self.retransmission().abandon_before(cx.now, Level::OneRtt, number);
+        cx.metrics.add(Metric::PacketsLost, abandoned as u64);
+    }
+
     pub(super) fn on_validation_deadline(&mut self, cx: &mut Context) {
         if self.with_path(cx, PathManager::on_validation_deadline) {
-            self.retransmission().abandon_in_flight(cx.now, Level::OneRtt);
+            self.abandon_old_path(cx, u64::MAX);
         }
     }
 
@@ -134,7 +140,7 @@ impl Connection {
         // Only now is it certain that nobody listens at the old address. If a mere copy from another
         // address had the window sent again, a run of copies would outrun congestion control.
         if previous.remote != route.remote {
-            self.retransmission().abandon_before(cx.now, Level::OneRtt, in_use_from.unwrap_or(u64::MAX));
+            self.abandon_old_path(cx, in_use_from.unwrap_or(u64::MAX));
             // An address that soon changes again carries only the first few packets.
             self.streams.let_neglected_pass_repairs();
         }
@@ -155,7 +161,7 @@ impl Connection {
     pub(super) fn write_path_frames(&mut self, cx: &mut Context, packet: PathPacket, sink: &mut FrameSink<'_>) -> bool {
         // A client has left its old path. It gives up what was in flight only now, for ACKs that had already arrived.
         if self.side == Side::Client && self.path.opens_route(packet) {
-            self.retransmission().abandon_in_flight(cx.now, Level::OneRtt);
+            self.abandon_old_path(cx, u64::MAX);
         }
         if self.path.owes_response() {
             self.idle.on_path_response_sent();

@@ -59,3 +59,13 @@ fn a_path_that_carries_full_datagrams_now_and_then_is_not_given_up_as_too_narrow
         (0..8).for_each(|seed| _ = longest_gap(one_way, loss, seed));
     }
 }
+
+/// A server learns of a port half a round trip after it opens, and needs another to prove it (RFC 9000 8).
+#[test]
+#[should_panic(expected = "a tick waited")]
+fn ticks_keep_their_bound_on_a_port_that_lasts_one_and_a_half_round_trips() {
+    for one_way in [300 * MS, 333 * MS] {
+        let gap = longest_gap(one_way, 0.0, 0);
+        assert!(gap <= 2 * SECOND + 6 * one_way, "a tick waited {gap} µs");
+    }
+}

@@ -128,3 +128,19 @@ fn copies_from_ever_new_ports_do_not_make_a_download_repeat_itself() {
     assert!(world[SERVER].count(Metric::PathChanges) >= 100);
     assert!(sent < 2_100_000, "{sent}");
 }
+
+/// Too few packets follow it for loss detection, and the change of path gives it up.
+#[test]
+fn a_datagram_that_goes_to_an_address_just_left_is_counted_as_a_lost_packet() {
+    for is_nat in [false, true] {
+        let (mut world, client, server) = World::connected(|config| config.transport.imitate_nat = true);
+        world[CLIENT].address = world.new_address();
+        let local = Some(world[CLIENT].address.ip());
+        world.turn(&client, move |turn| if is_nat { turn.rebind_silently(local) } else { turn.migrate(local) });
+        world.run_for(RTT / 2 - MS);
+        world.turn(&server, |turn| turn.send_datagram(&[0; 100])).unwrap();
+        world.run_for(SECOND);
+        let arrived = client.log().datagrams.len();
+        assert_eq!((arrived, world[SERVER].count(Metric::PacketsLost)), (0, 1));
+    }
+}

@@ -105,17 +105,17 @@ impl Retransmission<'_> {
         }
     }
 
-    /// Takes a space's packets out of flight and queues their frames again, with no sign of congestion.
-    pub fn abandon_in_flight(&mut self, now: Instant, level: Level) {
-        self.abandon_before(now, level, u64::MAX);
+    /// Takes a space's packets out of flight and queues their frames again, with no sign of congestion. Returns how many.
+    pub fn abandon_in_flight(&mut self, now: Instant, level: Level) -> usize {
+        self.abandon_before(now, level, u64::MAX)
     }
 
     /// The same for those numbered below `number`.
-    pub fn abandon_before(&mut self, now: Instant, level: Level, number: u64) {
-        if let Some((recovery, space)) = self.recovery_of(level) {
-            let abandoned = recovery.abandon_before(now, &mut space.sent, number);
-            recovery.note_left_behind(&abandoned);
-            self.give_up_on(level, &abandoned);
-        }
+    pub fn abandon_before(&mut self, now: Instant, level: Level, number: u64) -> usize {
+        let Some((recovery, space)) = self.recovery_of(level) else { return 0 };
+        let abandoned = recovery.abandon_before(now, &mut space.sent, number);
+        recovery.note_left_behind(&abandoned);
+        self.give_up_on(level, &abandoned);
+        abandoned.len()
     }
 }
