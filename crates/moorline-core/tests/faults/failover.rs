@@ -107,6 +107,11 @@ impl Fleet {
         failover
     }
 
+    fn connect_with_tickets(&mut self) {
+        self.dial_with(self.world.credentials.client().resumption(true).build().unwrap());
+        self.world.quieten();
+    }
+
     fn kill(&mut self, servers: &[usize]) {
         let dead: Vec<_> = servers.iter().map(|&server| self.address(server)).collect();
         self.world.lose(move |datagram| dead.contains(&datagram.to) || dead.contains(&datagram.from));
@@ -441,10 +446,9 @@ fn a_panic_over_a_failed_dial_ends_it() {
 }
 
 #[test]
-#[should_panic(expected = "a full handshake")]
 fn a_failover_still_resumes_after_a_tunnel() {
     let mut fleet = Fleet::new();
-    fleet.connect();
+    fleet.connect_with_tickets();
     fleet.world.lose(|_| true);
     fleet.world.run_for(3 * SECOND);
     fleet.world.heal();
@@ -453,6 +457,25 @@ fn a_failover_still_resumes_after_a_tunnel() {
     fleet.world.run_for(5 * SECOND);
     let phone = fleet.given().remove(1);
     assert!(fleet.world.turn(&phone, |turn| turn.peer().unwrap().resumed), "a full handshake");
+}
+
+#[test]
+fn a_dead_servers_phone_resumes_after_tunnels_if_the_next_answers_probes_and_connects_in_any_case() {
+    for (tunnel, answers_probes) in [(0, true), (2 * SECOND, true), (20 * SECOND, true), (0, false)] {
+        let mut fleet = Fleet::new();
+        fleet.connect_with_tickets();
+        for _ in 0..3 {
+            fleet.world.lose(|_| true);
+            fleet.world.run_for(tunnel);
+            fleet.world.heal();
+            fleet.world.run_for(15 * SECOND);
+        }
+        let dead = fleet.address(0);
+        fleet.world.lose(move |it| [it.to, it.from].contains(&dead) || (!answers_probes && it.packets.is_empty()));
+        fleet.world.expect(3 * SECOND, |world| world[CLIENT].accepted().len() == 2);
+        let phone = fleet.given().remove(1);
+        assert_eq!(fleet.world.turn(&phone, |turn| turn.peer().unwrap().resumed), answers_probes, "{tunnel} µs");
+    }
 }
 
 #[test]
