@@ -21,6 +21,8 @@ pub enum Request {
     Allowance(u16),
     /// The message also goes to the others in a room of this size.
     Room(u64),
+    /// The same, as a line of eight messages.
+    Hall(u64),
 }
 
 /// Request 3 opens two streams and leaves their writers here. Request 4 wants no echo.
@@ -42,14 +44,16 @@ impl Handler for Echo {
                 let streams = [(); 2].map(|()| turn.open_stream(Bidirectional).unwrap());
                 self.1.lock().unwrap().extend(streams.map(|stream| turn.writer(stream).unwrap()));
             }
-            if request == 5 {
+            if request >= 5 {
                 let join = || {
                     let (stream, group) = (turn.open_stream(Unidirectional).unwrap(), turn.group(argument));
                     turn.join(stream, &group).unwrap()
                 };
-                self.2.get_or_insert_with(join).publish(message).unwrap();
+                let published =
+                    self.2.get_or_insert_with(join).publish(&message.repeat(if request == 6 { 8 } else { 1 }));
+                assert!(published.is_ok() || request == 6, "only a hall fills its log");
             }
-            if request < 3 || request == 5 {
+            if request < 3 || request >= 5 {
                 _ = turn.post(stream, message);
             }
         }
@@ -65,6 +69,8 @@ pub struct Record {
     pub delays: Vec<Micros>,
     /// The longest that a phone which was owed an echo went without one.
     pub longest_stall: Micros,
+    /// The longest that a member went without a line, after its first.
+    pub longest_lull: Micros,
     pub unanswered: u64,
     pub established: usize,
     pub ended: usize,
@@ -95,6 +101,7 @@ struct Phone {
     stream: Option<StreamId>,
     unanswered: u64,
     last_progress: Instant,
+    last_line: Option<Instant>,
 }
 
 impl Handler for Phone {
@@ -114,6 +121,7 @@ impl Handler for Phone {
                 Request::Work(micros) => (1, micros),
                 Request::Allowance(messages) => (2, messages.into()),
                 Request::Room(size) => (5, size << 32 | (self.number / size)),
+                Request::Hall(size) => (6, size << 32 | (self.number / size)),
             };
             let message = [turn.now().0, request, argument].map(u64::to_ne_bytes);
             turn.post(self.stream.unwrap(), message.as_flattened()).unwrap();
@@ -130,6 +138,10 @@ impl Handler for Phone {
 
     fn on_data(&mut self, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], _: bool) -> usize {
         let (mut record, (messages, _)) = (self.crowd.record(), data.as_chunks::<MESSAGE_LEN>());
+        if Some(stream) != self.stream {
+            let lull = self.last_line.replace(turn.now()).map_or(0, |last| turn.now() - last);
+            record.longest_lull = record.longest_lull.max(lull);
+        }
         for message in messages {
             record.delays.push(turn.now().0 - u64::from_ne_bytes(message.as_chunks().0[0]));
             if Some(stream) == self.stream {
@@ -170,7 +182,15 @@ pub fn dial_crowd(world: &mut World, phones: usize, per_second: f64) -> Crowd {
     let tls = world.credentials.client().post_quantum(false).build().unwrap();
     for number in 0..phones as u64 {
         let rng = StdRng::seed_from_u64(world.now.0);
-        let phone = Phone { crowd: crowd.clone(), number, rng, stream: None, unanswered: 0, last_progress: world.now };
+        let phone = Phone {
+            crowd: crowd.clone(),
+            number,
+            rng,
+            stream: None,
+            unanswered: 0,
+            last_progress: world.now,
+            last_line: None,
+        };
         world[CLIENT].endpoint.dial(Dial::new(tls.clone(), world[SERVER].address, NAME), Box::new(phone)).unwrap();
         world.run_for(world[SERVER].slowdown * 250);
     }

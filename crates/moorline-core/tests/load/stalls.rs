@@ -111,3 +111,25 @@ fn a_message_behind_the_probes_of_a_mass_move_waits_for_one_round_only() {
 fn streams_keep_moving_when_all_of_a_workers_phones_change_network_at_once() {
     expect_no_stall_when_all_move(1000);
 }
+
+/// Each phone is as `slowdown`, and its hall's lines alone are several times what the worker can send.
+#[track_caller]
+fn expect_no_stall_in_halls(slowdown: u64, phones: usize, size: u64, per_second: f64) {
+    let mut world = gateway(slowdown);
+    let members = dial_crowd(&mut world, phones, 1.0);
+    members.record().request = Request::Hall(size);
+    members.record().per_second = per_second;
+    for _ in 0..15 {
+        world.run_for(SECOND);
+        members.record().delays.clear();
+    }
+    expect_no_stall(&members);
+    let longest = members.record().longest_lull;
+    assert!(longest <= WAIT_MAX, "a stream stalled for {longest} µs between lines");
+}
+
+#[test]
+fn echoes_and_lines_keep_moving_in_loud_halls() {
+    expect_no_stall_in_halls(100, 300, 100, 3.0);
+    expect_no_stall_in_halls(100, 400, 400, 2.0);
+}

@@ -194,7 +194,10 @@ impl Scheduler {
         }
         // A datagram of bulk data costs about half a message.
         let datagrams = HEAVY_ROUND as usize * 2 / MESSAGE as usize / self.waiting().max(1);
-        NonZeroU16::new((datagrams.max(2) * DATAGRAM_SIZE_MIN).min(52_000) as u16)
+        // Only the pace knows what else takes the time. A class that is behind it must not wait for later ones' long turns.
+        let time = self.paces[..=class as usize].iter().filter_map(Pace::short_turn).min().unwrap_or(SLICE);
+        let len = (datagrams * DATAGRAM_SIZE_MIN).min(52_000) * time as usize / SLICE as usize;
+        NonZeroU16::new(len.max(2 * DATAGRAM_SIZE_MIN) as u16)
     }
 
     #[inline]
