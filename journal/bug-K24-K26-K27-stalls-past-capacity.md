@@ -47,6 +47,20 @@ A round is at least N times the least turn, divided by the CPU that reading leav
 - **A quota on real sockets.** With 12,000 Harbor phones and 160 ms of each second, reading took 45 ms, and a turn with its packet 21 µs. So a round
   was at least 2.2 s, and a stream whose message was dropped needs two.
 
+## Later attempts at the mass move
+
+It had grown to 7.9 s. In its first second each phone sends 3.3 padded challenges and 3 probes, and the first round takes 5.5 s. None of these was kept.
+
+| Attempt | Longest wait, s |
+|---|---|
+| The new IDs and the echo take the place of the response's padding | 5.5 |
+| No challenge of the old path, against RFC 9000 9.3.3 | 5.6 |
+| Challenges are repeated after 1 s, which every lost one would then cost | 7.3 |
+| The first and the third | 4.9 |
+| All three | 3.9 |
+
+The first breaks no rule, and is the one to take up. It puts stream data into packets that may pass the congestion window, and would not have closed the bug.
+
 ## On real sockets
 
 Other work kept the host at a load average of 12 to 170 on 20 CPUs, so only runs side by side compare. `quota` showed 4.8 s before, at a load of 14, and 18.4 s after, at about 50, where the old code had 17 to 18. At about 140

@@ -27,5 +27,6 @@ up to a minute for its share of eight.
 
 **Tests.** `moorline-core/tests/faults/changing_ports.rs`. Before the fix, the same scenes gave the gaps above and the false ending.
 `an_answer_that_a_long_close_leaves_unacknowledged_is_not_taken_for_a_narrow_path`, in `unanswered.rs`, fails without its fix.
+`ticks_keep_their_bound_on_a_port_that_lasts_one_and_a_half_round_trips` is expected to fail.
 
 **Cost.** One pass over the streams for every eight repairs. Not measured.
