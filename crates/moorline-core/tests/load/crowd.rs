@@ -53,7 +53,7 @@ impl Handler for Echo {
                     self.2.get_or_insert_with(join).publish(&message.repeat(if request == 6 { 8 } else { 1 }));
                 assert!(published.is_ok() || request == 6, "only a hall fills its log");
             }
-            if request < 3 || request >= 5 {
+            if !matches!(request, 3 | 4) {
                 _ = turn.post(stream, message);
             }
         }
