@@ -16,7 +16,11 @@ carrier's NAT looks like. So whatever evicts it sooner resets honest streams, an
 | Strikes that pass to the address's next connection | A neighbour inherits them, and the peer needs only a second address, or to leave before the first review. |
 | Refuse that address first | It can dial many idle connections beforehand and use them in turn, since strikes wear off. |
 
-None was built. It is load: the peer pays a handshake and every byte, each time, and its own dials are refused as others' are. `Service::admit` can
+**One more was built.** Past eleven sixteenths of the budget, a connection above the floor dropped stream frames that lay behind a gap, and left their packets unacknowledged. That resets nobody, and the peer of the test
+then held 140 KB of 200, and newcomers got in. But the same peer with no gap, and half a message on each stream, held 156 KB and kept all ten out again. Those bytes are in order, and an honest reader needs them to go on.
+The change also broke `P5 late ACK` in five of the fixed seeds. It would weaken a promise and leave the dodge, so it was taken out.
+
+It is load: the peer pays a handshake and every byte, each time, and its own dials are refused as others' are. `Service::admit` can
 limit an address where the operator knows that it is not shared.
 
 **Test.** `a_peer_that_reconnects_before_it_is_judged_…` in `moorline-core/tests/faults/deaf_peers.rs` is expected to fail.
