@@ -18,4 +18,4 @@ end for free. The unit has `Restart=always`. That line may fail, or be given up.
 has no test here.
 
 **Cost.** One more round trip on the line in the freeze. A successor that is paused inside `on_taken_over` still holds everybody for up to
-10 s.
+10 s, [later 2 s](bug-takeover-17-hung-hook.md).

@@ -20,7 +20,7 @@ Only the stops' fate is taken from those packets. Applying a whole ACK would pas
 | Send the stops before the commit, and do not wait | Wrong again whenever one is lost |
 | Wait before the freeze for a moment with no such stream | A server that refuses uploads under load has none. |
 | Update the keys with the stop, so that `ddf82da` cannot read what was sent before it | Its next packet would bring the new keys without the stop. |
-| End the connections of peers that do not answer | A roll-back must keep every connection, and a phone in a tunnel comes back. |
+| End the connections of peers that do not answer | A roll-back must keep every connection, and a phone in a tunnel comes back. It became [the last resort](bug-settles-3-roll-back-never-commits.md). |
 
 | 40 phones at 40 ms with 15% loss, which finish just after the server has stopped them. 10 take-overs. | Wrongly confirmed | Freeze |
 |---|---|---|
@@ -28,7 +28,7 @@ Only the stops' fate is taken from those packets. Applying a whole ACK would pas
 | To the real `ddf82da`, before | 33 of 4,809 | 1 to 6 ms |
 | After | 0 of 4,841 | 47 to 156 ms |
 
-No connection was lost, and no roll-back failed. A first form of that run counted 347 after the fix too. It let a lost first packet arrive after the FIN, so
+No connection was lost, and no roll-back failed. Nor did any of four with the gateway and 8,000 Harbor phones, of which some vanished, where freezes took 30 to 75 ms. A first form of that run counted 347 after the fix too. It let a lost first packet arrive after the FIN, so
 that the whole stream was there before the reader gave it up.
 
 **Tests.** `moorline-core/tests/faults/take_over/roll_back.rs`. All three failed without the fix.
@@ -37,7 +37,7 @@ that the whole stream was there before the reader gave it up.
 
 - Each worker looks at every connection in the freeze, which was not timed at 50,000 phones. If one has such a stream, everybody waits for the slowest peer's round trip, up to 750 ms.
 - A stop that was held back for its stream's other half, or for a close, leaves early.
-- A phone that is out of reach with such a stream makes the roll-back fail, until its connection has timed out. On a large fleet that refuses many uploads there may always be one, and a drain is then the way back.
+- A phone that is out of reach with such a stream holds the roll-back up for 30 s at most, and may then lose its connection.
 
 **What stays.** A roll-back that is abandoned in its freeze has still failed the readers that had not saved. Their peers must hear before the commit, and a stop cannot be taken back.
 It now fails them only after all else has been checked, and waits before the freeze for the peers that are known to be out of reach. What `ddf82da` itself stops after the commit has [its own fault](bug-K2-close-crosses-stop.md).
