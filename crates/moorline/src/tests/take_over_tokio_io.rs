@@ -392,3 +392,15 @@ async fn a_roll_back_waits_for_a_far_phone_that_has_a_new_stop_in_every_freeze()
     roll_back(&listener).unwrap();
     assert_eq!(poll_once(&mut pin!(uploads[5].delivered())), Poll::Ready(Err(SendError::Stopped(7))));
 }
+
+/// The phone must hear of the stop before the commit, which can still fail.
+#[tokio::test]
+#[should_panic(expected = "the reader was failed for nothing")]
+async fn a_roll_back_that_is_abandoned_costs_no_stream() {
+    let (scene, connection) = Scene::new().await;
+    let [(mut upload, _answer), (_send, mut recv)] = stream(&scene, &connection, b"ab").await;
+    recv.read_exact(&mut [0; 2]).await.unwrap();
+    drop(roll_back(&scene.listeners[0]).unwrap());
+    _ = upload.send_last(&b"cd"[..]).await;
+    assert_eq!(patiently(recv.recv_to_end(9)).await, Ok(b"cd".into()), "the reader was failed for nothing");
+}
