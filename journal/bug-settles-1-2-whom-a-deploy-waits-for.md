@@ -11,5 +11,6 @@
 One that stores its request only after that wait can therefore still lose it, and only its successor hears.
 
 **Tests.** `or_behind_an_answer_that_is_finished_and_on_its_way` and `neither_a_dropped_reader_nor_a_task_that_waits_for_its_answer_to_arrive_forbids_a_take_over`. Both failed before.
+The finder's runs then lost 0 of 1,066 uploads in 8 deploys, and passed 2 deploys of 2 beside dropped readers.
 
 **Cost.** With `carry_over`, a lock for each poll of `delivered`.

@@ -16,4 +16,6 @@ confirmation, or a drain, which ends them all. Marking the stream as evicted in 
 **Tests.** `a_roll_back_waits_for_a_far_phone_that_has_a_new_stop_in_every_freeze` failed with 300 ms. `a_roll_back_that_gives_up_on_a_peer_ends_only_that_connection_and_confirms_nothing`
 plays the workers' part of the last resort. Its 30 s have no test.
 
+The finder's runs then passed at the first try: the far phones with one wait of 411 ms, and the vanishing ones after 32 s, with one of 763 ms.
+
 **Cost.** A roll-back's freeze can last over a second, and it can end the connection of a phone in a tunnel.
