@@ -578,9 +578,10 @@ impl ConnectionTable {
         }
     }
 
-    /// Whether a turn that the connection asked for now would be late.
+    /// Whether a turn that the connection asked for now would be late, behind its own class or one that goes first.
     pub fn would_wait(&self, key: Key) -> bool {
-        self.find(key).is_some_and(|position| self.scheduler.wait(self.entries[position as usize].flow.class) > LATE)
+        let own = self.find(key).map(|position| self.entries[position as usize].flow.class);
+        Class::ALL.into_iter().any(|class| Some(class) <= own && self.scheduler.wait(class) > LATE)
     }
 
     pub fn is_queued(&self, slot: u32) -> bool {
