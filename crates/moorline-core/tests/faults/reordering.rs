@@ -127,3 +127,23 @@ fn reordering_does_not_make_an_honest_receivers_ecn_counts_look_wrong() {
     world.expect_whole(20 * SECOND, &client, stream, 1_000_000);
     assert!(world.stats(&server).ecn_validated);
 }
+
+/// P1: the sender's accepted bytes may be waiting for that ACK, and have 50 ms for it and the pacer.
+#[test]
+fn a_gap_holds_acks_for_less_than_the_send_deadline_allows_however_late_packets_have_come() {
+    let long_delay =
+        |config: &mut EndpointConfig| config.transport.max_ack_delay = std::time::Duration::from_millis(200);
+    let (mut world, raw, _) = World::with_raw_client(long_delay, |_| {});
+    for lateness in [0, 60 * MS] {
+        let late = send_bulk(&mut world, raw, 4, &[1]).remove(0);
+        world.run_for(lateness);
+        world.deliver(late);
+    }
+    world.run_for(2 * RTT);
+    world.wire.clear();
+    let opened = world.now;
+    send_bulk(&mut world, raw, 8, &[2]);
+    world.run_for(SECOND);
+    let held = gap_reported_at(&world).unwrap() - opened;
+    assert!((26 * MS..=35 * MS).contains(&held), "{held} µs");
+}

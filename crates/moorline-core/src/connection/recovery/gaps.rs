@@ -6,12 +6,13 @@
 
 use super::received::MAX_ACK_DELAY;
 use crate::range_set::RangeSet;
-use crate::{Instant, Micros, SECOND};
+use crate::{Instant, MILLISECOND, Micros, SECOND};
 use std::collections::VecDeque;
 use std::ops::Range;
 
-/// The longest wait, however long an ACK delay the peer has asked for.
-const PATIENCE_MAX: Micros = 2 * MAX_ACK_DELAY;
+/// The longest wait, however long an ACK delay the peer has asked for. Bytes that it has accepted may be waiting for
+/// that ACK and then for its pacer, with 50 ms for both (P1).
+const PATIENCE_MAX: Micros = 30 * MILLISECOND;
 /// A gap that is this old was a loss.
 const GAP_KEPT: Micros = 8 * MAX_ACK_DELAY;
 /// More gaps than this at once are congestion, and all are reported.
