@@ -386,8 +386,9 @@ impl Checker {
         let is_withheld = self.note_if_withheld(end);
         // ACKs stop short of a packet that waits for a stop's ACK, for a probe timeout at most.
         let wire = &self.wires[tap];
+        let timeout = if wire.longest_rtt == 0 { super::INITIAL_PTO } else { 5 * wire.longest_rtt };
         let is_hidden = wire.last_withheld.is_some_and(|(at, number)| {
-            number >= wire.acknowledged_until && self.now <= at + 5 * wire.longest_rtt + wire.longest_ack_delay + SLACK
+            number >= wire.acknowledged_until && self.now <= at + timeout + wire.longest_ack_delay + SLACK
         });
         if is_hidden && !is_withheld {
             self.note_withheld_behind(tap, end, packet.number);
