@@ -26,3 +26,4 @@ had been hurried went 2.5 s without a turn. Those waits are not traced. The scri
 
 **With [paced turns](bug-K24-K26-K27-stalls-past-capacity.md)** the script waits 1.3 s at 4 and 4.8 times capacity, and the test now has the second. At 5.6 and 6.4 times
 it waits 1.3 to 3.0 s. `hopping` showed 6.6 s just before that change, and 2.9 s in one run after it. One run does not close it.
+A later run, at a load average of 180 on 20 CPUs, showed 5.3 s.

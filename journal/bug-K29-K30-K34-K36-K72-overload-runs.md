@@ -12,4 +12,6 @@ whose report was read was invalid by the phones' own lag, so none shows a fault 
 | K29, the starved audit | Two of its plans, `gateway-deploys` and `recorder-restarts`, with quinn's and our phones, at a load of 110 | **Shows in part.** `take-over delay` broke 746 times in 56,614, and those printed were handshakes that never finished. `take-over serves` broke once in 22. No other rule broke, not `progress` or `overload bound` either. Eight servers at once were not run. |
 | K36, unexplained stalls | 6,000 phones on one worker, at a load of 60 to 105 | Did not show with 2% loss (1.8 s at most), or after a restart (all back in 3.3 s). At four times the load a wait was 4.8 s, on 0.44 of a CPU. After a pause of 45 s it was 11.5 s, but there the phones' process lagged by 6 s and sent under 1,000 packets a second, so that run shows nothing. |
 
+Side by side at a load of 140, `bystanders` had a p99 of 12.4 s before the change for halls and 14.1 s after, and `quota` 3.0 s on both. Another run of each, after it, showed 24.7 and 15.3 s.
+
 Halls have since been [repeated in a script, and shortened](bug-K30-loud-halls.md).

@@ -21,6 +21,7 @@ If not, it starts without the session store, after two round trips at the earlie
 
 **Tests**, in `moorline-core/tests/faults/failover.rs`. `a_failover_still_resumes_after_a_tunnel` had been expected to fail, but could never have passed: its client had resumption off.
 With it on, that test and `a_dead_servers_phone_resumes_after_tunnels_…` fail without the fix. The other failover tests also passed once with resumption on.
+The finder's script passed three times, with 12 of 12 resumed.
 
 **Cost.** 1,200 bytes and their answer for each such dial. A dial whose wait is shorter than a round trip starts that much later, and by 300 ms at most. If the probe or its answer is lost or later than that, or the
 server answers none, that handshake is a full one. A ticket is still spent if the next server answers and the old one is then heard before the handshake ends.

@@ -18,6 +18,7 @@ In two runs of 150 quinn phones none waited over 5 s, and the longest waits were
 
 **K43, 30% loss each way.** Of 150 Moorline phones none waited over 5 s, and the longest wait was 3.3 s. Of 150 quinn phones 5 did, at most 7.2 s (one run). A client that has heard nothing
 probes at 1, 3 and 7 s, and a server cannot answer a ClientHello that it has not got. At that loss some phone in a few hundred passes any such bound, with either stack. We tried no change.
+A later run, on a host at a load of 190, had none of 150 Moorline phones over 5 s. Of 150 quinn phones one was, and one was lost.
 
 **Tests**, in `moorline-core/tests/faults/lost_finished.rs`. `a_wait_for_the_servers_first_flight_is_not_the_clients_round_trip` and `a_bare_ack_after_several_lost_packets_is_answered_…`
 failed before. `a_finished_that_the_network_held_is_the_servers_round_trip_only_until_the_next_ack` replaces a test whose link stayed slow, so that its 2 s were the true round trip.
