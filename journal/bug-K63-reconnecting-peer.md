@@ -20,6 +20,9 @@ carrier's NAT looks like. So whatever evicts it sooner resets honest streams, an
 then held 140 KB of 200, and newcomers got in. But the same peer with no gap, and half a message on each stream, held 156 KB and kept all ten out again. Those bytes are in order, and an honest reader needs them to go on.
 The change also broke `P5 late ACK` in five of the fixed seeds. It would weaken a promise and leave the dodge, so it was taken out.
 
+So was leaving all bytes behind gaps out of the sum by which newcomers are refused. The test's newcomers then got in, and 150 honest uploaders with 1 or 3% loss fared the same.
+But it too leaves the dodge by half messages, and leaving those out [ends honest connections](bug-half-messages-keep-newcomers-out.md).
+
 It is load: the peer pays a handshake and every byte, each time, and its own dials are refused as others' are. `Service::admit` can
 limit an address where the operator knows that it is not shared.
 

@@ -17,7 +17,7 @@ the connection read 32 KiB or sent 256 KiB within a second, and serves on while 
 deadline, when all then left at once (closes-7).
 
 **Slower transfers** got one second at first, since no rate tells 80 KB/s of a download from 50 KB/s of ticks. The size of the pieces does. A stream that has more
-than a message's 1,200 bytes to send at once, or brings a frame that fills a packet, is a transfer for the next second. A group's members are left out.
+than a message's 1,200 bytes to send at once, or brings a frame [of 300 bytes](bug-moves-1-2-drain-cuts-slow-uploads.md), is a transfer for the next second. What a group sends is left out.
 
 **What stays.** A slow transfer in pieces no larger than a message is the same on the wire as ticks, and gets one second. Ticks of over 1,200 bytes hold their
 connection until the deadline.

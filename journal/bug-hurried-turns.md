@@ -18,3 +18,4 @@ One late writer alone does not show it, since it may take 2,400 bytes of the mes
 **Test.** `writers_that_are_late_for_the_first_time_keep_their_turns_…` in `moorline-core/tests/streams/abandoned_waits.rs` failed before.
 
 **Cost.** Such a writer may find no room at the instant when it comes, and is woken again with the next. CPU not measured.
+A model that tested the fix saw writers that are 10 ms late get about a quarter less than before, beside 600 that cancel. That was not traced.

@@ -25,5 +25,5 @@ The shares are still uneven, since a stream that has never fallen behind gets al
 `many_streams_of_small_posts_share_a_path_that_they_overfill` is expected to fail.
 
 **A quota was built for it, and dropped.** While eight or more streams were late, and were given half as much again as they could send, each other stream's posts could pass the line
-by 600 bytes a round, and turns were 1,200 bytes. The test's streams then had 3,693 to 10,359 bytes, where they have about 3,100 to 15,800, so it still failed. And beside 20 downloads in
+by 600 bytes a round, and turns were 1,200 bytes. The test's streams then had 3,693 to 10,359 bytes, so it still failed. And beside 20 downloads in
 small posts, a prompt tick of 62,500 bytes fell to 18,000 to 43,000 in the [matrix](bug-mixes-messages-starve-siblings.md), because those too are given more than they send as they start.

@@ -11,7 +11,6 @@ Each is from a model that tested the fixes between `42a71ac` and `c3b4b45`. None
 | Closes | At 10 to 15% loss, an early abort loses its code in 4 to 16% of dials, with client certificates or a quinn server. |
 | Overload | From `finish` to `delivered` took up to 21 s, on a host with a load of 50 to 150. |
 | Overload | In the fleet lab on 3 CPUs, 47 streams of moving phones stuck, probably for want of IDs. |
-| Memory | Half messages of at most 16 KiB, or of exactly one window, still keep newcomers out. |
 | Groups | By reading, past three quarters of the budget an eager member on a long path may be reset. |
 | Handshakes | A replayed ClientHello may run the application's verifier. Asking the kernel for a neighbour may wait for its routing lock. |
 | Sockets | valgrind reports uninitialised bytes in `sendmmsg`, from the stack. |

@@ -32,6 +32,7 @@ impl Phone {
     /// Takes up the streams of a predecessor's phone.
     pub fn restored(mut self, connection: &mut Turn<'_>, saved: &[u8]) -> Result<Self, TryGetError> {
         self.roles.restore(connection, saved)?;
+        self.roles.streams(Role::Room).for_each(|stream| mark_as_messages(connection, stream));
         for (stream, cadence) in self.roles.ticks() {
             mark_as_messages(connection, stream);
             self.ticker.restore(self.recipient(stream), cadence);
@@ -67,6 +68,7 @@ impl Phone {
                 return header_len + taken;
             }
             Header::Room { room } => {
+                mark_as_messages(connection, stream);
                 let joined = connection.post(stream, harbor::JOINED);
                 let member = joined.and_then(|()| connection.join(stream, &connection.group(room)));
                 // A phone that can no longer be sent anything is still heard.
@@ -133,7 +135,7 @@ impl Phone {
     }
 }
 
-/// A drain would otherwise take large ticks for a slow download, and serve them until its deadline.
+/// A drain would otherwise take large messages for a slow transfer, and serve them until its deadline.
 fn mark_as_messages(connection: &mut Turn<'_>, stream: StreamId) {
     connection.set_early_repeat(stream, connection.config().early_repeat);
 }

@@ -73,7 +73,7 @@ impl Connection {
             Frame::Ack(ack) => self.on_ack(cx, origin.level, &ack, self.path.is_timed_by(origin.route))?,
             Frame::Stream { stream, offset, data, fin } => {
                 self.open_implied(cx, stream, peer)?;
-                if self.lifecycle.is_winding_down() && self.streams.brings_bulk(stream, offset, data.len() as u64) {
+                if self.lifecycle.is_winding_down() && self.streams.brings_bulk(stream, data.len()) {
                     self.lifecycle.on_bulk(cx.now);
                 }
                 match self.streams.on_data(stream, offset, data, fin, !self.is_open())? {

@@ -284,3 +284,45 @@ fn a_paused_application_keeps_its_streams_while_there_is_room_or_its_peer_can_se
         assert_eq!(world[SERVER].count(Metric::StreamOverflows), 0, "{budget}, {window}, {fin}");
     }
 }
+
+/// To the transport this is an application that has paused, whose senders wait.
+#[test]
+#[should_panic(expected = "the newcomer was refused")]
+fn half_messages_of_exactly_one_window_cannot_keep_incoming_connections_out() {
+    let (mut world, ..) = with_unread_streams(220_000, 30_000, false);
+    world.run_for(20 * SECOND);
+    let new_client = world.dial();
+    assert!(world.run_until(SECOND, |_| new_client.log().confirmed), "the newcomer was refused");
+}
+
+/// None holds enough ever to be evicted, so only the refusals keep them within the budget.
+#[test]
+#[should_panic(expected = "the newcomer was refused")]
+fn small_half_messages_on_many_connections_cannot_keep_incoming_connections_out() {
+    let mut world = World::pair(|config| config.memory_budget = 200_000);
+    for _ in 0..20 {
+        let client = world.dial();
+        assert!(world.run_until(SECOND, |_| client.log().confirmed), "the newcomer was refused");
+        world[SERVER].accepted().pop().unwrap().log().paused = true;
+        let stream = world.open(&client);
+        world.write(&client, stream, pattern(12_000), false);
+        world.run_for(7 * SECOND);
+    }
+}
+
+#[test]
+fn uploads_to_a_paused_application_keep_newcomers_out_and_none_is_ended() {
+    let mut world = World::pair(|config| (config.memory_budget, config.transport.stream_window) = (400_000, 30_000));
+    let mut admitted = Vec::new();
+    for _ in 0..20 {
+        let client = world.dial();
+        if world.run_until(SECOND, |_| client.log().confirmed) {
+            world[SERVER].accepted().pop().unwrap().log().paused = true;
+            world.upload(&client, 100_000);
+            admitted.push(client);
+        }
+        world.run_for(7 * SECOND);
+    }
+    let ended = admitted.iter().filter(|it| it.error().is_some()).count();
+    assert!(admitted.len() < 20 && ended == 0, "{ended} of {} were ended", admitted.len());
+}

@@ -2,6 +2,7 @@
 
 use crate::harness::*;
 use moorline_core::EarlyRepeat;
+use moorline_core::bottleneck::Bottleneck;
 use std::time::Duration;
 
 const CODE: u64 = 7;
@@ -208,14 +209,9 @@ fn large_messages_of_a_stream_that_has_asked_for_early_repeats_hold_the_close_fo
     }
 }
 
+/// They are just what an upload over a slow link is.
 #[test]
-fn a_members_large_messages_hold_the_close_for_only_a_second() {
-    let (mut world, client, server, stream) = conversation();
-    let _member = world.turn(&server, move |turn| turn.join(stream, &turn.group(1))).unwrap();
-    assert!(lets_inputs_go(&mut world, &client, stream, 1150), "the match held the drain");
-}
-
-#[test]
+#[should_panic(expected = "the match held the drain")]
 fn small_inputs_that_are_repaired_together_are_no_upload() {
     let (mut world, client, _, stream) = conversation();
     let (phone, start) = (world[CLIENT].address, world.now);
@@ -234,4 +230,46 @@ fn a_phone_that_hears_its_close_and_does_not_answer_ends_the_repeats_by_its_rese
     world.run_for(SECOND);
     assert!(is_told(&client));
     assert_eq!(world[SERVER].count(Metric::Connections), 0, "the phone held the drain");
+}
+
+#[test]
+fn an_upload_over_a_slow_link_finishes_although_its_packets_are_short() {
+    let mut cut = Vec::new();
+    for (kbit, queue_ms) in [(32, 1000), (64, 300), (96, 300), (96, 1000), (96, 4000), (128, 150), (200, 100)] {
+        for drain_after in [500, 2000, 3100] {
+            let (mut world, client, server, stream) = conversation();
+            let (phone, len) = (world[CLIENT].address, kbit as usize * 1500);
+            let mut link = Bottleneck::new(kbit * 125, (kbit * queue_ms / 8) as usize);
+            world.set_link(move |it| match it.from == phone {
+                true => link.enter(it.sent, it.bytes.len()).map_or(Fate::Lose, Fate::Delay),
+                false => Fate::Pass,
+            });
+            world.write(&client, stream, pattern(len), true);
+            world.run_for(drain_after * MS);
+            drain(&mut world, 1000, 60);
+            if !world.run_until(50 * SECOND, |_| server.read_len(stream) == 7 + len) {
+                cut.push((kbit, queue_ms, drain_after));
+            }
+        }
+    }
+    assert_eq!(cut, []);
+}
+
+#[test]
+fn an_upload_that_waits_for_a_repair_finishes() {
+    let (mut world, client, server, stream) = conversation();
+    world.lose(|it| it.has(|frame| matches!(frame, Frame::Stream { offset: 7, .. })));
+    world.write(&client, stream, pattern(50_000), true);
+    world.run_for(RTT);
+    drain(&mut world, 1000, 60);
+    world.run_for(3 * SECOND);
+    world.heal();
+    world.expect(10 * SECOND, |_| server.read_len(stream) == 50_007);
+}
+
+#[test]
+fn a_members_slow_upload_finishes() {
+    let (mut world, client, server, stream) = conversation();
+    let _member = world.turn(&server, move |turn| turn.join(stream, &turn.group(1))).unwrap();
+    assert!(!lets_inputs_go(&mut world, &client, stream, 1150), "the upload was cut");
 }

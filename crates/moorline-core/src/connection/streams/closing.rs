@@ -5,8 +5,8 @@ use super::{Growth, SMALL_WRITE_MAX, SendHalf, Stream, Streams};
 use crate::connection::recovery::Warning;
 use crate::{ConnectionError, Direction, EarlyRepeat, SendError, StreamId};
 
-/// So much of one stream fills the smallest packet, and is taken for a piece of a longer write.
-const FULL_FRAME_MIN: u64 = 1100;
+/// A sender on a slow link fills no packet, since each ACK frees so little. A match's inputs are smaller still.
+const PIECE_MIN: usize = 300;
 
 /// How far the peer's requests have got. The transport cannot see messages, so it goes by the streams' states.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -111,23 +111,22 @@ impl Streams {
         }
     }
 
-    /// Whether the application has shown that the stream carries messages, so that their size says nothing.
-    fn carries_messages(&self, stream: &Stream) -> bool {
-        stream.send.feed.is_group() || self.early_repeat(stream.id) > Some(EarlyRepeat::Never)
+    /// Whether the application has said that the stream carries messages, so that their size says nothing.
+    fn carries_messages(&self, id: StreamId) -> bool {
+        self.early_repeat(id) > Some(EarlyRepeat::Never)
     }
 
-    /// Whether a piece of a transfer is about to leave.
+    /// Whether a piece of a transfer is about to leave. A group's messages come in bunches.
     pub fn is_sending_bulk(&self) -> bool {
-        let is_bulk = |stream: &Stream| stream.send.unsent() > SMALL_WRITE_MAX && !self.carries_messages(stream);
+        let is_bulk = |Stream { id, send, .. }: &Stream| {
+            send.unsent() > SMALL_WRITE_MAX && !send.feed.is_group() && !self.carries_messages(*id)
+        };
         self.unsent() > SMALL_WRITE_MAX && self.table.streams().iter().any(is_bulk)
     }
 
-    /// Whether a frame is a piece of a transfer. A repair is not, since it gathers messages that were sent apart.
-    pub fn brings_bulk(&mut self, id: StreamId, offset: u64, len: u64) -> bool {
-        let stream = self.fetch(id).map(|position| &self.table.streams()[position]);
-        stream.is_some_and(|it| {
-            offset + len >= offset.max(it.receive.highest()) + FULL_FRAME_MIN && !self.carries_messages(it)
-        })
+    /// Whether a frame of `len` bytes is taken for a piece of a transfer.
+    pub fn brings_bulk(&mut self, id: StreamId, len: usize) -> bool {
+        len >= PIECE_MIN && self.fetch(id).is_some() && !self.carries_messages(id)
     }
 
     /// An upload counts as under way until it has paused for `pause_ms`. Also gives the bytes moved so far, of which
@@ -139,12 +138,14 @@ impl Streams {
             let is_upload = receive.highest() > 0 && !receive.size_is_final() && send.written() == 0 && is_recent;
             // Half a message waits for the peer, and not for its reader.
             let is_unread = receive.held() > receive.held_behind_gap() + receive.unfinished();
+            // On a slow link a repair can take longer than any pause.
+            let awaits_repair = receive.held_behind_gap() > 0 && !self.carries_messages(*id);
             let is_sending = send.check_open().is_ok() && send.written() > 0;
             let is_receiving =
                 receive.highest() > 0 && (owes_answer || receive.is_arriving(self.growth.now_ms, pause_ms));
             if send.wants_admission() {
                 Requests::HeldBack
-            } else if is_upload || is_unread || (owes_answer && receive.size_is_final()) {
+            } else if is_upload || is_unread || awaits_repair || (owes_answer && receive.size_is_final()) {
                 Requests::UnderWay
             } else if (is_sending || is_receiving) && is_recent {
                 Requests::Possible
