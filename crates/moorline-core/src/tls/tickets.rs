@@ -21,6 +21,9 @@ const LIFETIME_PERIODS: u32 = 24;
 const SKEW_PERIODS: u32 = 2;
 const SALT_LEN: usize = 16;
 const HEADER_LEN: usize = 1 + size_of::<u32>() + SALT_LEN;
+/// A session holds its client's chain. Two ClientHellos with the ticket, and the chain again if that does not open, must
+/// fit in the 32 KiB that a server takes.
+const SESSION_LEN_MAX: usize = 8 << 10;
 const SUITE: Suite = Suite::Aes256;
 
 pub(super) struct Tickets {
@@ -90,7 +93,7 @@ impl ProducesTickets for Tickets {
     }
 
     fn encrypt(&self, session: &[u8]) -> Option<Vec<u8>> {
-        let (config_id, secret) = self.secrets.first()?;
+        let (config_id, secret) = self.secrets.first().filter(|_| session.len() <= SESSION_LEN_MAX)?;
         let mut salt = [0; SALT_LEN];
         self.random.fill(&mut salt).ok()?;
         let mut ticket = [&[*config_id][..], &self.period()?.to_be_bytes(), &salt, session, &[0; TAG_LEN]].concat();

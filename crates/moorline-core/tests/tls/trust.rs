@@ -158,24 +158,24 @@ impl ResolvesClientCert for Renewing {
 
 #[test]
 fn a_ticket_for_a_clients_old_certificate_fails_no_handshake_with_its_new_one() {
-    check_renewal(0, &[false, true]);
+    check_renewal([0; 2], &[false, true]);
 }
 
 #[test]
 fn the_chain_in_a_refused_ticket_leaves_room_for_a_large_new_one() {
-    check_renewal(18_000, &[false]);
-    check_renewal(12_000, &[true]);
+    check_renewal([7000, 26_000], &[false, true]);
 }
 
-/// Both ClientHellos carry the ticket, and the ticket holds the chain.
+/// Both ClientHellos would carry the ticket, and the ticket would hold the chain.
 #[test]
-#[should_panic(expected = "CRYPTO_BUFFER_EXCEEDED")]
-fn a_large_client_chain_resumes_after_a_hello_retry_request() {
-    check_renewal(18_000, &[true]);
+fn a_client_with_a_large_chain_connects_again_after_a_hello_retry_request() {
+    [7000, 12_000, 18_000, 26_000].into_iter().for_each(|padding| check_renewal([padding; 2], &[false, true]));
 }
 
-fn check_renewal(padding: usize, second_hellos: &[bool]) {
-    let chain = |it: &Identity| it.chain().into_iter().chain((padding > 0).then(|| vec![0; padding].into())).collect();
+fn check_renewal(paddings: [usize; 2], second_hellos: &[bool]) {
+    let [old_resumes, new_resumes] = paddings.map(|padding| padding <= 7000);
+    let chain =
+        |it: &Identity, padding| it.chain().into_iter().chain((padding > 0).then(|| vec![0; padding].into())).collect();
     for &needs_second_hello in second_hellos {
         let [identity, old, new] = [NAME, "old", "new"].map(Identity::new);
         // Two verifiers that look alike from outside, of which each takes one of the certificates.
@@ -189,7 +189,8 @@ fn check_renewal(padding: usize, second_hellos: &[bool]) {
         let (before, after) = (server(&old), server(&new));
 
         let mut provider = crypto_provider();
-        let keys = [&old, &new].map(|it| CertifiedKey::from_der(chain(it), it.key(), &provider).unwrap().into());
+        let keys = [(&old, paddings[0]), (&new, paddings[1])]
+            .map(|(it, padding)| CertifiedKey::from_der(chain(it, padding), it.key(), &provider).unwrap().into());
         let (certificate, sessions) =
             (Arc::new(Renewing(keys, false.into())), Arc::new(ClientSessionMemoryCache::new(64)));
         provider.kx_groups.push(rustls::crypto::aws_lc_rs::kx_group::MLKEM768);
@@ -207,9 +208,9 @@ fn check_renewal(padding: usize, second_hellos: &[bool]) {
             let pair = connect(&client, server).unwrap();
             (pair.client_info().resumed, pair.client_info().certificates.as_deref().unwrap().to_vec())
         };
-        assert_eq!([dial(&before), dial(&before)], [(false, old.chain()), (true, old.chain())]);
+        assert_eq!([dial(&before), dial(&before)], [(false, old.chain()), (old_resumes, old.chain())]);
         certificate.1.store(true, SeqCst);
-        assert_eq!([dial(&after), dial(&after)], [(false, new.chain()), (true, new.chain())]);
+        assert_eq!([dial(&after), dial(&after)], [(false, new.chain()), (new_resumes, new.chain())]);
     }
 }
 
