@@ -14,6 +14,7 @@ mod inbox;
 mod listener;
 mod opening;
 mod recv_stream;
+mod runs;
 mod send_stream;
 mod shared;
 #[cfg_attr(not(target_os = "linux"), allow(dead_code, reason = "only Linux hands connections over"))]

@@ -1,5 +1,6 @@
 //! State behind a lock, and the tasks that wait for it to change. It needs no runtime.
 
+use super::runs::Runs;
 use crate::Direction;
 use crate::deferral::Deferral;
 use crate::sync::lock;
@@ -86,7 +87,7 @@ struct Waiter {
 struct Inner<T> {
     state: T,
     /// In order of topic, then ticket. Most connections have one that waits to accept, and many one for datagrams.
-    waiters: SmallVec<[Waiter; 2]>,
+    waiters: Runs<Waiter>,
     last_ticket: Ticket,
     streak: Streak,
 }
@@ -162,7 +163,7 @@ impl<T> Guard<'_, T> {
             *ticket = self.inner.last_ticket;
         }
         match self.position(topic, *ticket) {
-            Ok(position) => match &mut self.inner.waiters[position].waker {
+            Ok(position) => match &mut self.inner.waiters.iter_mut_from(position).next().expect("it is there").waker {
                 Some(known) => known.clone_from(waker),
                 woken => *woken = Some(waker.clone()),
             },
@@ -175,14 +176,16 @@ impl<T> Guard<'_, T> {
     pub fn leave(&mut self, topic: Topic, ticket: Ticket) {
         if let Ok(position) = self.position(topic, ticket) {
             self.inner.waiters.remove(position);
-            self.shrink();
         }
     }
 
     /// Takes `ticket` out of every topic.
     pub fn forget(&mut self, ticket: Ticket) {
-        self.inner.waiters.retain(|waiter| waiter.ticket != ticket);
-        self.shrink();
+        let mut position = 0;
+        while let Some(topic) = self.at(position).map(|waiter| waiter.topic) {
+            self.leave(topic, ticket);
+            position = self.waiting_for(topic).end;
+        }
     }
 
     pub fn wake(&mut self, topic: Topic) {
@@ -198,12 +201,16 @@ impl<T> Guard<'_, T> {
 
     /// Whether `ticket` has been woken, and has not come since.
     pub fn is_woken(&self, topic: Topic, ticket: Ticket) -> bool {
-        self.position(topic, ticket).is_ok_and(|position| self.inner.waiters[position].waker.is_none())
+        self.position(topic, ticket)
+            .ok()
+            .and_then(|position| self.at(position))
+            .is_some_and(|waiter| waiter.waker.is_none())
     }
 
     /// How many of those there are ahead of the first who sleeps.
     pub fn woken_at_front(&self, topic: Topic) -> usize {
-        self.inner.waiters[self.waiting_for(topic)].iter().take_while(|waiter| waiter.waker.is_none()).count()
+        let waiters = self.inner.waiters.iter_from(self.waiting_for(topic).start);
+        waiters.take_while(|waiter| waiter.topic == topic && waiter.waker.is_none()).count()
     }
 
     pub fn count(&self, topic: Topic) -> usize {
@@ -221,7 +228,8 @@ impl<T> Guard<'_, T> {
     }
 
     fn wake_at(&mut self, positions: Range<usize>) {
-        self.woken.0.extend(self.inner.waiters[positions].iter_mut().filter_map(|waiter| waiter.waker.take()));
+        let waiters = self.inner.waiters.iter_mut_from(positions.start).take(positions.len());
+        self.woken.0.extend(waiters.filter_map(|waiter| waiter.waker.take()));
     }
 
     fn waiting_for(&self, topic: Topic) -> Range<usize> {
@@ -230,14 +238,13 @@ impl<T> Guard<'_, T> {
     }
 
     fn position(&self, topic: Topic, ticket: Ticket) -> Result<usize, usize> {
-        self.inner.waiters.binary_search_by_key(&(topic, ticket), |waiter| (waiter.topic, waiter.ticket))
+        let position = self.inner.waiters.partition_point(|waiter| (waiter.topic, waiter.ticket) < (topic, ticket));
+        let is_there = self.at(position).is_some_and(|waiter| (waiter.topic, waiter.ticket) == (topic, ticket));
+        if is_there { Ok(position) } else { Err(position) }
     }
 
-    fn shrink(&mut self) {
-        let waiters = &mut self.inner.waiters;
-        if waiters.capacity() > 8 * (waiters.len() + 1) {
-            waiters.shrink_to_fit();
-        }
+    fn at(&self, position: usize) -> Option<&Waiter> {
+        self.inner.waiters.iter_from(position).next()
     }
 }
 
@@ -287,6 +294,6 @@ mod tests {
         drop((state, first));
         assert_eq!(wakes.0.load(Relaxed), 1);
         assert_eq!(second.as_mut().poll(&mut Context::from_waker(&waker)), Poll::Ready(7));
-        assert!(watched.lock().inner.waiters.is_empty());
+        assert_eq!(watched.lock().inner.waiters.len(), 0);
     }
 }
