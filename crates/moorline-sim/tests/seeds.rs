@@ -41,6 +41,8 @@ fn a_fixed_set_of_seeds_keeps_every_promise_and_reaches_the_rare_events() {
         "stream_overflows_total",
         "datagrams_deferred_total",
         "probed before spending an ID",
+        "more stops than go ahead of an ACK",
+        "judged: a packet that had waited for a stop's ACK",
     ];
     for event in events {
         let is_reached = reports.iter().any(|report| report.reached.get(event).is_some_and(|&times| times > 0));

@@ -12,6 +12,7 @@ pub(crate) enum Event<'a> {
     StreamOpened(StreamId),
     Data { stream: StreamId, data: &'a [u8], fin: bool },
     ReadFailed(StreamId, ReadError),
+    CreditAwaited,
     Writable(StreamId),
     SendEnded(StreamId, Result<(), SendError>),
     StreamsAvailable(Direction),

@@ -2,7 +2,7 @@
 
 use super::lifecycle::Manner;
 use super::path::{Origin, PathManager};
-use super::recovery::MAX_ACK_DELAY;
+use super::recovery::{MAX_ACK_DELAY, Warning};
 use super::streams::{Arrival, Caveat};
 use super::{Connection, Context, Event, TOKEN_LEN_MAX};
 use crate::tls::unexpected_message;
@@ -82,7 +82,7 @@ impl Connection {
                         self.streams.after_direct_read(stream, data, taken, fin);
                     }
                     Arrival::Kept => {}
-                    Arrival::Discarded => self.space.received.warn(stream),
+                    Arrival::Discarded => self.warn_of(cx.now, stream),
                     Arrival::Stopped => self.space.received.withhold_briefly(stream, cx.now + self.recovery.pto()),
                     Arrival::Refused { may_complete } => self.refuse(cx.now, stream, may_complete),
                 }
@@ -147,6 +147,14 @@ impl Connection {
         Ok(())
     }
 
+    #[cold]
+    fn warn_of(&mut self, now: Instant, stream: StreamId) {
+        match self.streams.warning(stream, !self.is_open()) {
+            Some(Warning::Stop { .. }) => self.space.received.warn_by_stop(now, stream),
+            _ => self.space.received.warn(stream),
+        }
+    }
+
     /// A close that waits for the peer to read on must let it write, and refused packets would fill its window.
     #[cold]
     fn refuse(&mut self, now: Instant, stream: StreamId, may_complete: bool) {
@@ -155,7 +163,7 @@ impl Connection {
         let is_stopped = is_starved && may_complete && self.streams.stop_if_harmless(stream, self.config.dropped_code);
         let has_room = self.space.received.may_warn(stream);
         if (is_stopped && has_room && self.streams.peer_heeds_warnings) || (is_starved && !may_complete) {
-            return self.space.received.warn(stream);
+            return self.warn_of(now, stream);
         }
         if is_stopped && has_room {
             return self.space.received.withhold_briefly(stream, now + self.recovery.pto());

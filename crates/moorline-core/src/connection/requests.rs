@@ -69,12 +69,12 @@ impl Connection {
     /// The same for a sender that has been told that it succeeded.
     pub fn finish_queued(&mut self, stream: StreamId, by_writer: bool) {
         match self.finish(stream, by_writer) {
-            Err(SendError::Stopped(_)) => self.streams.has_discarded = true,
             // It has another feed, or has been finished already.
             Err(SendError::NotOpen) if self.streams.is_open(stream) => {
                 self.streams.reset(stream, self.config.dropped_code, SendError::NotOpen);
             }
-            _ => {}
+            Err(_) => self.streams.forgo_if_stopped(stream),
+            Ok(()) => {}
         }
     }
 

@@ -86,7 +86,10 @@ impl Connection {
                 Timer::Silence => self.on_silence(cx),
                 Timer::TellSilence => self.tell_silence(cx),
                 Timer::Line => self.streams.on_line_deadline(self.room()),
-                Timer::EarlyStops => self.streams.check_early_stops(),
+                Timer::EarlyStops => {
+                    self.notify(cx, Event::CreditAwaited);
+                    self.streams.check_early_stops();
+                }
                 Timer::Application => {
                     self.application_timer = Instant::NEVER;
                     self.notify(cx, Event::Timer);

@@ -107,6 +107,10 @@ pub trait Handler: Application + Send + 'static {
         connection.reset(stream, connection.config().dropped_code);
     }
 
+    /// A handler that returns deferred credit in batches should return what it owes, or its readers count as paused.
+    #[doc(hidden)]
+    fn on_credit_awaited(&mut self, connection: &mut Turn<'_>) {}
+
     /// A stream whose last [`Turn::send`] took less than it was given can take more.
     fn on_writable(&mut self, connection: &mut Turn<'_>, stream: StreamId) {}
 
@@ -173,6 +177,7 @@ impl<H: Handler> Application for H {
             Event::Confirmed => self.on_confirmed(turn),
             Event::StreamOpened(stream) => self.on_stream_opened(turn, stream),
             Event::ReadFailed(stream, error) => self.on_read_failed(turn, stream, error),
+            Event::CreditAwaited => self.on_credit_awaited(turn),
             Event::Writable(stream) => self.on_writable(turn, stream),
             Event::SendEnded(stream, outcome) => self.on_send_ended(turn, stream, outcome),
             Event::StreamsAvailable(direction) => self.on_streams_available(turn, direction),

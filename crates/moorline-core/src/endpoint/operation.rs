@@ -206,12 +206,12 @@ impl Connection {
             Operation::Dropped(stream) if !self.streams.is_in_group(stream) => {}
             Operation::Dropped(stream) => self.reset(stream, self.config.dropped_code),
             Operation::Join(stream, subscription) => {
-                if self.streams.join_group(stream, true).is_ok() {
+                if self.streams.seat_member(stream, true) {
                     subscription.supply(self, cx);
                 }
             }
             Operation::Rejoin(stream, subscription) => {
-                if self.streams.join_group(stream, false).is_ok() {
+                if self.streams.seat_member(stream, false) {
                     subscription.supply(self, cx);
                 }
             }

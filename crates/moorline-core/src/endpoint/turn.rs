@@ -205,7 +205,7 @@ impl<'a> Turn<'a> {
     fn rejoin_from(&mut self, stream: StreamId, group_name: u64, by_writer: bool) -> Member {
         let (member, subscription) = Member::join(&self.group(group_name), self.connection.key, stream);
         // A closing connection's member would end before its group's log is restored. The log brings one of its own.
-        if self.connection.is_open() && self.connection.streams.join_group(stream, by_writer).is_ok() {
+        if self.connection.is_open() && self.connection.streams.seat_member(stream, by_writer) {
             subscription.supply(self.connection, self.cx);
         }
         member
@@ -217,8 +217,6 @@ impl<'a> Turn<'a> {
         // A close may have ended the feed already, and nothing would end it again.
         if connection == self.connection.key && self.connection.is_open() {
             self.connection.streams.begin_leaving_group(stream);
-            // A stopped stream may be gone by the time that its group serves it.
-            self.connection.streams.forgo_if_stopped(stream);
         }
     }
 

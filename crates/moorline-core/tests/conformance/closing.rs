@@ -3,16 +3,18 @@
 use crate::harness::*;
 
 #[test]
-fn an_application_close_before_confirmation_goes_at_each_level_and_keeps_its_reason_private() {
+fn an_application_close_before_confirmation_follows_the_finished_and_keeps_its_reason_private() {
     let mut world = World::pair(|_| {});
     let client = world.dial();
     world.expect(RTT, |_| client.log().established);
     world.turn(&client, |turn| turn.abort(7, "private"));
     let last = world.wire.last().unwrap();
     let closes: Vec<_> = last.packets.iter().map(|it| (it.level, it.frames().find(|&it| is_close(it)))).collect();
-    let public = Frame::TransportClose { code: Code::APPLICATION_ERROR.0, frame_type: 0, reason: &[] };
     let private = Frame::ApplicationClose { code: 7, reason: b"private" };
-    assert_eq!(closes, [(Level::Handshake, Some(public)), (Level::OneRtt, Some(private))]);
+    assert_eq!(closes, [(Level::Handshake, None), (Level::OneRtt, Some(private))]);
+    assert!(last.packets[0].frames().any(is_crypto), "the server may lack the keys for that close");
+    world.run_for(RTT);
+    assert!(matches!(world[SERVER].accepted()[0].error(), Some(ConnectionError::PeerClosed { code: 7, .. })));
 }
 
 #[test]

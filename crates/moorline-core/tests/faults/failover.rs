@@ -306,6 +306,36 @@ fn a_candidate_that_is_dismissed_has_confirmed_nothing() {
 }
 
 #[test]
+fn a_stream_that_was_stopped_and_ended_in_standby_still_tells_the_stops_code() {
+    #[derive(Clone)]
+    struct Answerer(Sender<Result<usize, moorline_core::SendError>>);
+    impl Handler for Answerer {
+        fn on_stream_opened(&mut self, turn: &mut Turn<'_>, stream: StreamId) {
+            self.0.send(turn.send(stream, b"hello")).unwrap();
+        }
+
+        fn on_data(&mut self, _: &mut Turn<'_>, _: StreamId, data: &[u8], _: bool) -> usize {
+            data.len()
+        }
+    }
+    let (mut fleet, (sender, answers)) = (Fleet::new(), channel());
+    let dials = (0..3).map(|server| Dial::new(fleet.world.client_tls(), fleet.address(server), NAME)).collect();
+    let service = std::sync::Arc::new(move |_: &mut Turn<'_>| Answerer(sender.clone()));
+    let failover = fleet.world[CLIENT].endpoint.dial_any(dials, FailoverConfig::default(), service).unwrap();
+    fleet.world.quieten();
+    let gateway = fleet.standby();
+    fleet.world.turn(&gateway, |turn| {
+        let [reset, finished] = [(); 2].map(|()| turn.open_stream(Bidirectional).unwrap());
+        [reset, finished].into_iter().for_each(|stream| turn.stop(stream, 50));
+        turn.reset(reset, 1);
+        turn.finish(finished).unwrap();
+    });
+    fleet.world.run_for(3 * SECOND);
+    assert_eq!(Vec::from_iter(answers.try_iter()), [(); 2].map(|()| Err(moorline_core::SendError::Stopped(50))));
+    assert_eq!((fleet.world.stats(&gateway).open_streams, failover.end_cause()), (0, None));
+}
+
+#[test]
 fn a_last_message_to_a_candidate_is_read_and_the_code_after_it_is_obeyed() {
     let mut fleet = Fleet::new();
     let failover = fleet.connect();

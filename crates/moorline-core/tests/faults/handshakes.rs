@@ -142,10 +142,11 @@ fn pair_with_moody_hook() -> (World, Arc<Pool>) {
     (world, pool)
 }
 
-/// The client's first Handshake datagram is lost, and it aborts at once.
-fn abort_early(world: &mut World, tls: ClientTls) {
+/// The start of the client's last flight is lost so many times, and it aborts at once.
+fn abort_early(world: &mut World, tls: ClientTls, losses: usize) {
     let from = world[CLIENT].address;
-    world.treat(1, Fate::Lose, move |it| it.from == from && it.has_level(Level::Handshake) && it.has(is_crypto));
+    let is_start = |frame: Frame<'_>| matches!(frame, Frame::Crypto { offset: 0, .. });
+    world.treat(losses, Fate::Lose, move |it| it.from == from && it.has_level(Level::Handshake) && it.has(is_start));
     let client = world.dial_with(CLIENT, world[SERVER].address, tls);
     world.expect(SECOND, |_| client.log().established);
     world.turn(&client, |turn| turn.abort(42, &"why ".repeat(64)));
@@ -157,18 +158,31 @@ fn abort_early(world: &mut World, tls: ClientTls) {
 #[test]
 fn an_early_abort_is_heard_with_its_code_however_long_the_clients_certificate_and_slow_its_verifier() {
     for (extra_names, pool_delay) in (0..80).step_by(3).flat_map(|names| [(names, None), (names, Some(50 * MS))]) {
-        let (mut world, phone) = (World::new(), Credentials::new(extra_names));
-        let mut roots = rustls::RootCertStore::empty();
-        roots.add(phone.chain[0].clone()).unwrap();
-        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-        let verifier = rustls::server::WebPkiClientVerifier::builder_with_provider(roots.into(), provider);
-        let tls = world.credentials.server().client_verifier(verifier.build().unwrap()).build().unwrap();
-        let pool = pool_delay.map(|delay| world.threads().tls_pool(delay));
-        world.add_server(|setup| (setup.server.as_mut().unwrap().0, setup.tls_pool) = (tls, pool));
-        world.add_client(|_| {});
-        let tls = world.credentials.client().client_certificate(phone.chain, phone.key).build().unwrap();
-        abort_early(&mut world, tls);
+        let (mut world, tls) = with_client_certificate(extra_names, pool_delay);
+        abort_early(&mut world, tls, 1);
     }
+}
+
+#[test]
+fn an_early_abort_is_heard_with_its_code_although_a_piece_of_the_certificate_is_lost_twice() {
+    for extra_names in [60, 200] {
+        let (mut world, tls) = with_client_certificate(extra_names, None);
+        abort_early(&mut world, tls, 2);
+    }
+}
+
+fn with_client_certificate(extra_names: usize, pool_delay: Option<moorline_core::Micros>) -> (World, ClientTls) {
+    let (mut world, phone) = (World::new(), Credentials::new(extra_names));
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(phone.chain[0].clone()).unwrap();
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let verifier = rustls::server::WebPkiClientVerifier::builder_with_provider(roots.into(), provider);
+    let tls = world.credentials.server().client_verifier(verifier.build().unwrap()).build().unwrap();
+    let pool = pool_delay.map(|delay| world.threads().tls_pool(delay));
+    world.add_server(|setup| (setup.server.as_mut().unwrap().0, setup.tls_pool) = (tls, pool));
+    world.add_client(|_| {});
+    let tls = world.credentials.client().client_certificate(phone.chain, phone.key).build().unwrap();
+    (world, tls)
 }
 
 #[test]

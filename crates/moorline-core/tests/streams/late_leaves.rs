@@ -50,9 +50,73 @@ fn a_close_does_not_confirm_the_last_messages_of_a_member_that_was_just_stopped(
     expect_unconfirmed(|turn, member| turn.leave(member));
 }
 
-/// The group has dropped the member by then, and so tells its connection nothing.
 #[test]
-#[should_panic(expected = "it was confirmed")]
 fn a_close_reports_a_stopped_member_that_is_finished_by_its_handle() {
     expect_unconfirmed(|_, member| member.finish());
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Ending {
+    Stopped,
+    Reset,
+}
+
+/// Ends a stream that owes nothing, and waits until it has gone. Returns whether a close after `late` claims delivery.
+fn is_confirmed(ending: Ending, joins: bool, late: fn(&mut World, &App, StreamId, &mut Option<Member>)) -> bool {
+    let (mut world, client, server) = World::connected(|_| {});
+    // Another stream's stop does not count against this one.
+    let [other, stream] = [(); 2].map(|()| world.open(&server));
+    [other, stream].into_iter().for_each(|stream| world.write(&server, stream, pattern(5), false));
+    let mut member = joins.then(|| world.turn(&server, move |turn| turn.join(stream, &turn.group(1))).unwrap());
+    world.quieten();
+    client.connection.stop(other, 1).unwrap();
+    match ending {
+        Ending::Stopped => client.connection.stop(stream, 1).unwrap(),
+        Ending::Reset => server.connection.reset(stream, 1).unwrap(),
+    }
+    world.quieten();
+    assert_eq!(world.stats(&server).open_streams, 0);
+    late(&mut world, &server, stream, &mut member);
+    world.quieten();
+    server.connection.close(0, "").unwrap();
+    world.expect(SECOND, |_| server.error().is_some());
+    server.error() == Some(ConnectionError::Closed { delivered: true })
+}
+
+#[test]
+fn a_close_answers_for_what_a_group_took_for_a_stopped_stream_that_has_gone_but_not_for_one_that_was_reset() {
+    for ending in [Ending::Stopped, Ending::Reset] {
+        let confirmed = [
+            is_confirmed(ending, true, |_, _, _, member| member.take().unwrap().finish()),
+            is_confirmed(ending, true, |_, _, _, member| member.as_ref().unwrap().group().publish(b"last").unwrap()),
+            is_confirmed(ending, true, |world, server, _, member| {
+                let member = member.take().unwrap();
+                world.turn(server, |turn| turn.leave(member));
+            }),
+        ];
+        assert_eq!(confirmed, [ending == Ending::Reset; 3], "{ending:?}");
+        assert!(is_confirmed(ending, true, |_, _, _, member| drop(member.take())), "nothing was lost");
+    }
+}
+
+#[test]
+fn a_close_answers_for_a_queued_finish_of_a_stopped_stream_that_has_gone_even_through_a_snapshot() {
+    for ending in [Ending::Stopped, Ending::Reset] {
+        let is_confirmed = is_confirmed(ending, false, |world, server, stream, _| {
+            let (now, partition) = (world.now, server.connection.partition().unwrap());
+            assert_eq!(world[SERVER].partition(partition).reload_all(now).len(), 1);
+            server.connection.finish(stream).unwrap();
+        });
+        assert_eq!(is_confirmed, ending == Ending::Reset, "{ending:?}");
+    }
+}
+
+#[test]
+fn a_close_answers_for_a_member_that_is_given_back_after_its_stream_was_stopped() {
+    for ending in [Ending::Stopped, Ending::Reset] {
+        let is_confirmed = is_confirmed(ending, false, |world, server, stream, _| {
+            world.turn(server, move |turn| turn.rejoin(stream, 1)).finish();
+        });
+        assert_eq!(is_confirmed, ending == Ending::Reset, "{ending:?}");
+    }
 }

@@ -13,6 +13,9 @@ use std::net::IpAddr;
 /// About 90 KB.
 const DATAGRAM_BURST: u64 = 200;
 const STRAGGLERS: usize = 12;
+/// The stops of so many streams, with so long a code, need more than a packet.
+const MANY_STREAMS: usize = 125;
+const LONG_STOP_CODE: u64 = 1 << 40;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Action {
@@ -44,6 +47,9 @@ pub(crate) enum Action {
     Close,
     Abort,
     Panic,
+    OpenMany,
+    TickAll,
+    StopAll,
     MatchTick,
     CatchUp,
     FinishAll,
@@ -209,6 +215,21 @@ impl State {
                 self.opens_wanted[direction as usize] += 1;
                 if self.opens_wanted[direction as usize] == 1 {
                     self.open_wanted(turn, direction);
+                }
+            }
+            (Action::OpenMany, ..) if self.readings.len() < MANY_STREAMS && self.opens_wanted[0] == 0 => {
+                self.opens_wanted[0] = MANY_STREAMS as _;
+                self.open_wanted(turn, Direction::Bidirectional);
+            }
+            (Action::TickAll, ..) => {
+                let streams = Vec::from_iter(self.sendings.keys().copied().filter(|&it| Some(it) != self.match_stream));
+                streams.into_iter().for_each(|stream| self.send(Some(turn), stream, 4));
+            }
+            (Action::StopAll, ..) => {
+                for stream in std::mem::take(&mut self.readings).into_keys() {
+                    self.note(Call::Stopped { stream, code: LONG_STOP_CODE });
+                    turn.stop(stream, LONG_STOP_CODE);
+                    self.note(Call::ReaderGone { stream, is_dropped: false });
                 }
             }
             (Action::ResumeReading, _, Some(stream)) => self.catch_up(turn, stream),

@@ -1,6 +1,7 @@
 //! The application's reactions to its connection.
 
 use super::actions::Mail;
+use super::sending::Sending;
 use super::{Action, App, Stage, State};
 use crate::check::{Call, Payload};
 use moorline_core::{ConnectionError, Direction, Handler, ReadError, SendError, Side, StreamId, Turn};
@@ -97,7 +98,10 @@ impl Handler for AppHandler {
     fn on_send_ended(&mut self, _: &mut Turn<'_>, stream: StreamId, outcome: Result<(), SendError>) {
         let mut state = self.0.state();
         state.note(Call::SendEnded { stream, outcome: &outcome });
-        if !state.sendings.get(&stream).is_some_and(|sending| sending.has_writer()) {
+        // An application may not have heard of it yet where it keeps a member or makes its posts.
+        let goes_on =
+            |sending: &mut Sending| sending.has_writer() || (stream.index().is_multiple_of(2) && sending.miss_end());
+        if !state.sendings.get_mut(&stream).is_some_and(goes_on) {
             state.sendings.remove(&stream);
         }
     }

@@ -184,7 +184,8 @@ impl App {
     pub fn unmet(&self) -> Option<String> {
         let state = self.state();
         let (end, is_finishing) = (state.end, state.stage >= Stage::Finishing);
-        if let Some((stream, _)) = state.sendings.iter().find(|(_, sending)| sending.is_waiting() || is_finishing) {
+        let mut sendings = state.sendings.iter().filter(|(_, sending)| !sending.has_missed_end);
+        if let Some((stream, _)) = sendings.find(|(_, sending)| sending.is_waiting() || is_finishing) {
             Some(format!("{end}'s writer of stream {stream} was never woken"))
         } else if state.is_closed || state.handle.is_none() {
             None

@@ -29,6 +29,7 @@ pub(super) struct Sending {
     /// It is finished, reset or has failed, and takes no more.
     is_done: bool,
     is_blocked: bool,
+    pub has_missed_end: bool,
     /// Posts in the queue that its writer has not been told of. A send may end up in the backlog behind them.
     unseen_posts: u32,
 }
@@ -40,6 +41,12 @@ impl Sending {
 
     pub fn has_writer(&self) -> bool {
         matches!(self.way, Way::Writer(..))
+    }
+
+    /// Returns whether it goes on after the stream's end, of which none of its calls would tell it.
+    pub fn miss_end(&mut self) -> bool {
+        self.has_missed_end = !self.is_done && matches!(self.way, Way::Posts | Way::Group(Some(_)));
+        self.has_missed_end
     }
 
     pub fn is_waiting(&self) -> bool {

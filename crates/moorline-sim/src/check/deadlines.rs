@@ -18,6 +18,8 @@ pub(super) enum Deadline {
     /// The peer has more of this stream, if it is owed any.
     Moves(StreamId),
     Acknowledges(u64),
+    /// It has acknowledged this packet, which no longer waits for any stop.
+    Releases(u64),
     /// The peer has decrypted this packet.
     Decrypted(u64),
     /// The reader has been offered this stream more than `offers` times.
@@ -77,6 +79,7 @@ impl Checker {
             Deadline::Advances(witness) => self.judge_progress(end, since, witness)?,
             Deadline::Moves(stream) => self.judge_movement(end, stream)?,
             Deadline::Acknowledges(number) => self.judge_acknowledgement(end, since, number)?,
+            Deadline::Releases(number) => self.judge_release(end, since, number)?,
             Deadline::Decrypted(number) => self.judge_decryption(end, since, number)?,
             Deadline::Offered { stream, offers } => {
                 let flow = &self.party(end.peer()).flows[&stream];
@@ -147,7 +150,7 @@ impl Checker {
             && self.troubled_until(sender) < since
             && self.wire(sender).is_some_and(|wire| {
                 // A peer that is closing leaves packets with new data unacknowledged, which is a loss to their sender.
-                wire.last_late_loss_at.max(wire.last_refusal_at) <= since
+                wire.last_late_loss_at.max(wire.last_refusal_at) <= since && !wire.awaits_refused()
             })
     }
 

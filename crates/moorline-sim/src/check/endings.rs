@@ -25,8 +25,7 @@ impl Checker {
         let party = self.party_mut(end);
         if party.close_codes.is_empty() {
             for flow in party.flows.values_mut() {
-                flow.owed_at_close =
-                    (flow.joined_at.filter(|_| !flow.is_finished).unwrap_or(flow.accepted), flow.is_finished);
+                flow.owed_at_close = (flow.accepted, flow.is_finished);
             }
         }
         party.close_codes.push(code);

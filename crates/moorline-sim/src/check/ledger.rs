@@ -148,7 +148,7 @@ pub(super) struct Flow {
     /// `accepted` and `is_finished` when the sender asked to close.
     pub owed_at_close: (u64, bool),
     pub was_reset_before_close: bool,
-    /// What it had accepted when it joined a group. A close vouches for more only once the member has left.
+    /// What it had accepted when it joined a group.
     pub joined_at: Option<u64>,
     pub reset_codes: Vec<u64>,
     pub has_outcome: bool,
@@ -180,6 +180,8 @@ pub(super) struct Flow {
     /// Its reader was dropped when the stream's other half had been finished.
     pub was_dropped_behind_fin: bool,
     pub has_stop_left: bool,
+    /// The reader has had an ACK of any copy of its stop.
+    pub is_stop_acknowledged: bool,
     /// When a stop first left that its sender is not to hear of yet.
     pub early_stop_at: Option<Instant>,
     /// When its FIN was first left unacknowledged for a dropped reader, and when a repeat first came after the limit.
@@ -194,6 +196,7 @@ pub(super) struct Flow {
 pub(super) struct Gone {
     pub at: Instant,
     pub arrived: u64,
+    pub had_fin: bool,
     pub is_dropped: bool,
 }
 

@@ -3,7 +3,6 @@
 use super::deadlines::Deadline;
 use super::ledger::Life;
 use super::resends::{Cargo, Resends};
-use super::stops::Caveat;
 use super::turns::PeakWindow;
 use super::{Checker, End, Fate, SLACK, Terms, Verdict, demand};
 use crate::addresses::dial_of;
@@ -62,6 +61,10 @@ pub(super) struct Wire {
     /// The packets that it may have left unacknowledged for the sake of a stop.
     withheld: BTreeSet<u64>,
     last_withheld: Option<(Instant, u64)>,
+    /// Those of them that no ACK has covered, and the streams that they still wait for.
+    unreleased: BTreeMap<u64, Vec<StreamId>>,
+    /// The stops that it has sent and has no ACK of, by packet.
+    stops: Vec<(u64, StreamId)>,
     /// When the first ack-eliciting packet left, of those since the last receipt.
     pub unanswered_since: Option<Instant>,
     /// One of those packets retired an ID.
@@ -114,6 +117,8 @@ impl Wire {
             at_hand: Default::default(),
             withheld: BTreeSet::new(),
             last_withheld: None,
+            unreleased: BTreeMap::new(),
+            stops: Vec::new(),
             unanswered_since: None,
             has_retired_unanswered: false,
             undecrypted: BTreeMap::new(),
@@ -157,6 +162,11 @@ impl Wire {
         self.is_confirmed && !self.is_validating() && self.outstanding.values().all(|&sent_at| sent_at > trouble)
     }
 
+    /// Whether a packet that its peer refused still takes room in its window.
+    pub fn awaits_refused(&self) -> bool {
+        self.refused.iter().any(|&number| self.outstanding.contains_key(&(Level::OneRtt, number)))
+    }
+
     fn confirm(&mut self) {
         self.is_confirmed = true;
         self.outstanding.retain(|(level, _), _| *level == Level::OneRtt);
@@ -192,8 +202,9 @@ pub(super) fn frames<'a>(packet: &TapPacket<'a>) -> impl Iterator<Item = Frame<'
     std::iter::from_fn(move || if reader.is_empty() { None } else { Frame::parse(&mut reader).ok() })
 }
 
-fn with_caveats<'a>(packet: &TapPacket<'a>) -> impl Iterator<Item = (Option<Caveat>, Frame<'a>)> + use<'a> {
-    frames(packet).scan(None, |last, frame| Some((std::mem::replace(last, Caveat::of(frame)), frame)))
+/// Each frame, and whether a caveat is directly ahead of it.
+fn with_caveats<'a>(packet: &TapPacket<'a>) -> impl Iterator<Item = (bool, Frame<'a>)> + use<'a> {
+    frames(packet).scan(false, |last, frame| Some((std::mem::replace(last, matches!(frame, Frame::MaxData(0))), frame)))
 }
 
 impl Checker {
@@ -271,9 +282,14 @@ impl Checker {
             self.wires[tap].resends.on_route_changed(now);
             self.disturb(end, Fate::Jostled);
         }
+        for frame in frames(packet) {
+            if let Frame::StopSending { stream, .. } = frame {
+                self.wires[tap].stops.push((packet.number, stream));
+            }
+        }
         let mut cargo = Cargo::default();
         with_caveats(packet).try_for_each(|it| match it {
-            (Some(caveat), Frame::StopSending { stream, .. }) => self.on_stop_sent_with(caveat, end, stream),
+            (true, Frame::StopSending { stream, .. }) => self.on_early_stop_sent(end, stream),
             (_, frame) => self.on_frame_sent(tap, end, packet.route, frame, &mut cargo),
         })?;
         // A probe of another path is not in flight on this one, and does not put off its timeout (RFC 9000 9.4).
@@ -312,7 +328,10 @@ impl Checker {
                 flow.granted = flow.granted.max(limit);
                 self.watch_stream(end.peer(), stream);
             }
-            Frame::Ack(ack) => self.wires[tap].acknowledged_until = ack.largest + 1,
+            Frame::Ack(ack) => {
+                self.wires[tap].acknowledged_until = ack.largest + 1;
+                self.wires[tap].unreleased.retain(|number, _| !ack.ranges().any(|range| range.contains(number)));
+            }
             Frame::AckFrequency { max_ack_delay_us, .. } => {
                 self.wires[tap].longest_ack_delay = self.wires[tap].longest_ack_delay.max(max_ack_delay_us);
             }
@@ -355,14 +374,7 @@ impl Checker {
             }
         }
         let Some(end) = wire.end else { return Ok(()) };
-        for it in with_caveats(packet) {
-            match it {
-                (Some(Caveat::Closing), Frame::StopSending { stream, .. }) => {
-                    self.flow(end, stream).is_discarded = true
-                }
-                (_, frame) => self.on_frame_received(tap, end, packet.level, frame)?,
-            }
-        }
+        frames(packet).try_for_each(|frame| self.on_frame_received(tap, end, packet.level, frame))?;
         if packet.level == Level::OneRtt { self.on_decrypted(tap, end, packet) } else { Ok(()) }
     }
 
@@ -425,12 +437,42 @@ impl Checker {
     /// Whether `reader` may leave the packet at hand unacknowledged. A handler can stop a stream in the middle of one.
     pub(super) fn note_if_withheld(&mut self, reader: End) -> bool {
         let Some(tap) = self.party(reader).tap else { return false };
-        let (at, number, streams) = self.wires[tap].at_hand.clone();
-        let is_withheld = at == self.now && streams.into_iter().any(|stream| self.may_withhold_ack(reader, stream));
+        let (at, number, mut streams) = self.wires[tap].at_hand.clone();
+        streams.retain(|&stream| at == self.now && self.may_withhold_ack(reader, stream));
+        let is_withheld = !streams.is_empty();
         if is_withheld {
+            self.wires[tap].unreleased.insert(number, streams);
             self.note_withheld(tap, reader, number);
         }
         is_withheld
+    }
+
+    /// The excuse for a stream's packets ends with its stop's ACK.
+    fn on_stops_acknowledged(&mut self, tap: usize, reader: End, ack: &Ack<'_>) {
+        let is_covered = |(number, _): &(u64, StreamId)| ack.ranges().any(|range| range.contains(number));
+        while let Some((_, stream)) = self.wires[tap].stops.iter().copied().find(is_covered) {
+            self.flow(reader.peer(), stream).is_stop_acknowledged = true;
+            let (wire, mut free) = (&mut self.wires[tap], Vec::new());
+            wire.stops.retain(|it| it.1 != stream);
+            for (&number, streams) in wire.unreleased.iter_mut().filter(|(_, streams)| streams.contains(&stream)) {
+                streams.retain(|&it| it != stream);
+                free.extend(streams.is_empty().then_some(number));
+            }
+            let within = wire.max_ack_delay + ACK_SLACK;
+            free.into_iter().for_each(|number| self.expect(reader, within, Deadline::Releases(number)));
+        }
+    }
+
+    pub(super) fn judge_release(&mut self, reader: End, since: Instant, number: u64) -> Verdict {
+        let Some(wire) = self.wire(reader).filter(|wire| wire.unreleased.contains_key(&number)) else {
+            self.reach("judged: a packet that had waited for a stop's ACK");
+            return Ok(());
+        };
+        let is_behind_another = wire.acknowledged_until <= number && wire.unreleased.range(..number).next().is_some();
+        let is_passed = wire.received.last().is_some_and(|&last| last > number + REORDERING_MAX);
+        let is_excused = is_behind_another || is_passed || self.is_ack_excused(reader, since);
+        demand!(is_excused, "P5 late ACK", "{reader} still withholds packet {number}, after its stop's ACK");
+        Ok(())
     }
 
     fn note_withheld(&mut self, tap: usize, reader: End, number: u64) {
@@ -457,6 +499,7 @@ impl Checker {
                     self.disturb(end, Fate::Jostled);
                 }
             }
+            Frame::Ack(ack) if level == Level::OneRtt => self.on_stops_acknowledged(tap, end, &ack),
             Frame::PathResponse(data) => {
                 if let Some(&(validated, _, sent_at)) = wire.challenges.iter().find(|(_, sent, _)| *sent == data) {
                     wire.longest_rtt = wire.longest_rtt.max(self.now - sent_at);
@@ -540,14 +583,17 @@ impl Checker {
     pub(super) fn judge_acknowledgement(&mut self, end: End, since: Instant, number: u64) -> Verdict {
         let is_acknowledged =
             self.wire(end).is_some_and(|wire| wire.acknowledged_until > number || wire.withheld.contains(&number));
-        let is_excused = !self.party(end).is_open() || self.troubled_until(end) >= since;
+        let is_excused = self.is_ack_excused(end, since);
+        demand!(is_acknowledged || is_excused, "P5 late ACK", "{end} has not acknowledged packet {number}");
+        Ok(())
+    }
+
+    fn is_ack_excused(&self, end: End, since: Instant) -> bool {
         // What lay in its socket through a long pause is read just after it, and its ACK waits for a fresh packet.
         let machine = self.host_of(end).and_then(|host| self.machines.get(&host));
         let is_stale =
             machine.is_some_and(|it| it.down_until + SLACK >= since && it.down_until - it.down_from >= STALE_PAUSE);
-        let is_excused = is_excused || is_stale;
-        demand!(is_acknowledged || is_excused, "P5 late ACK", "{end} has not acknowledged packet {number}");
-        Ok(())
+        !self.party(end).is_open() || self.troubled_until(end) >= since || is_stale
     }
 }
 

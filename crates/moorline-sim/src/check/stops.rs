@@ -5,32 +5,16 @@ use super::SLACK;
 use super::ledger::{Flow, Gone};
 use super::{Checker, End, Verdict, demand};
 use crate::world::{MS, SECOND};
-use moorline_core::wire::Frame;
-use moorline_core::{Direction, StreamId};
+use moorline_core::StreamId;
 
-/// What the frame directly ahead of a stop says about it.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Caveat {
-    Early,
-    Closing,
-}
-
-impl Caveat {
-    pub fn of(frame: Frame<'_>) -> Option<Self> {
-        match frame {
-            Frame::MaxData(0) => Some(Self::Early),
-            Frame::MaxStreams { direction: Direction::Bidirectional, limit: 0 } => Some(Self::Closing),
-            _ => None,
-        }
-    }
-}
+const STOPS_MAX: usize = 56;
 
 impl Checker {
     /// The reader's transport has just applied the stop or the drop.
     pub(super) fn on_reader_gone(&mut self, reader: End, stream: StreamId, is_dropped: bool) {
         let at = self.now;
         let flow = self.flow(reader.peer(), stream);
-        flow.gone = Some(Gone { at, arrived: flow.arrivals.until, is_dropped });
+        flow.gone = Some(Gone { at, arrived: flow.arrivals.until, had_fin: flow.arrivals.has_fin, is_dropped });
         self.note_if_withheld(reader);
     }
 
@@ -43,10 +27,10 @@ impl Checker {
         self.terms.of(sender).imitate_other_stack || self.terms.of(sender.peer()).imitate_other_stack
     }
 
-    pub(super) fn on_stop_sent_with(&mut self, caveat: Caveat, reader: End, stream: StreamId) -> Verdict {
+    pub(super) fn on_early_stop_sent(&mut self, reader: End, stream: StreamId) -> Verdict {
         let is_heeded = !self.has_other_stack(reader);
         let (now, flow) = (self.now, self.flow(reader.peer(), stream));
-        let has_cause = caveat == Caveat::Early && flow.gone.is_some_and(|it| it.is_dropped);
+        let has_cause = flow.gone.is_some_and(|it| it.is_dropped);
         demand!(
             is_heeded && has_cause && flow.arrivals.has_fin,
             "P1 given up",
@@ -109,17 +93,27 @@ impl Checker {
     }
 
     /// Whether the reader may leave this stream's packets unacknowledged, since they could complete it before another
-    /// stack has its stop.
+    /// stack has its stop, or since more stops await their ACK than go ahead of one.
     pub(super) fn may_withhold_ack(&mut self, reader: End, stream: StreamId) -> bool {
-        let has_other_stack = self.has_other_stack(reader);
         let flow = self.flow(reader.peer(), stream);
-        let is_stopped = flow.gone.is_some() || flow.has_stop_left;
-        has_other_stack && is_stopped && flow.arrivals.has_fin && !flow.arrivals.has_reset
+        let has_fin = flow.arrivals.has_fin;
+        if !flow.awaits_stop() {
+            return false;
+        }
+        let is_crowded = self.party(reader.peer()).flows.values().filter(|it| it.awaits_stop()).count() > STOPS_MAX;
+        if is_crowded {
+            self.reach("more stops than go ahead of an ACK");
+        }
+        is_crowded || (has_fin && self.has_other_stack(reader))
     }
 
     /// A dropped reader's stop waits only until the first repeat after a second and four round trips.
     pub(super) fn judge_withholding(&mut self, reader: End, stream: StreamId, end: u64) -> Verdict {
-        let is_judged = self.may_withhold_ack(reader, stream) && self.party(reader).is_open();
+        let has_fin = self.flow(reader.peer(), stream).arrivals.has_fin;
+        let is_judged = has_fin
+            && self.has_other_stack(reader)
+            && self.may_withhold_ack(reader, stream)
+            && self.party(reader).is_open();
         let round_trip = self.wire(reader).map_or(0, |wire| wire.longest_rtt);
         let (now, troubled_until) = (self.now, self.troubled_until(reader));
         let flow = self.flow(reader.peer(), stream);
@@ -136,6 +130,12 @@ impl Checker {
 }
 
 impl Flow {
+    /// Whether its reader has gone before it was whole, and the sender may not know.
+    fn awaits_stop(&self) -> bool {
+        let has_lost_any = self.gone.is_some_and(|gone| !gone.had_fin || gone.arrived < self.arrivals.highest());
+        (has_lost_any || self.has_stop_left) && !self.is_stop_acknowledged && !self.arrivals.has_reset
+    }
+
     /// Whether what was confirmed had arrived before the reader went.
     pub fn had_arrived_when_reader_went(&self) -> bool {
         self.gone.is_none_or(|Gone { at, arrived, .. }| self.confirmed_at < at || self.confirmed.0 <= arrived)

@@ -187,6 +187,14 @@ impl Mix {
         }
     }
 
+    /// Both ends use as many streams as they may, and now and then stop them all.
+    pub fn stop_in_masses(&mut self) {
+        let actions = [(Action::OpenMany, 2), (Action::TickAll, 8), (Action::StopAll, 2), (Action::Finish, 2)];
+        (self.habits.actions, self.habits.size_max) = (Weighted(actions.into()), 16);
+        (self.config.transport.bidirectional_streams, self.phone_transport.bidirectional_streams) = (128, 128);
+        self.call_count = self.call_count.min(150);
+    }
+
     /// The longest that the settings let a connection wait for a peer that has gone.
     pub fn longest_timeout(&self) -> Duration {
         let (gateway, phone) = (&self.config.transport, &self.phone_transport);

@@ -116,6 +116,9 @@ impl Run {
         // By the number, which leaves every draw as it was.
         (mix.phone_transport.imitate_other_stack, mix.config.transport.imitate_other_stack) =
             (seed % 7 < 2, seed % 7 == 1 || seed % 7 == 2);
+        if seed % 101 == 100 {
+            mix.stop_in_masses();
+        }
         let mut world = World::new(rng.random());
         let threads = world.threads().clone();
         let recorder = Recorder::new(threads.clone(), mix.terms(), is_traced);

@@ -123,6 +123,10 @@ impl Handler for Bridge {
         }
     }
 
+    fn on_credit_awaited(&mut self, turn: &mut Turn<'_>) {
+        self.inboxes.iter().for_each(|(&stream, inbox)| return_credit(turn, stream, inbox.take_debt()));
+    }
+
     fn on_send_ended(&mut self, _: &mut Turn<'_>, stream: StreamId, outcome: Result<(), SendError>) {
         if let Some(carried) = &self.shared.carried {
             carried.on_send_ended(stream, outcome);

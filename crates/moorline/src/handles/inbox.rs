@@ -134,6 +134,11 @@ impl Inbox {
         })
     }
 
+    /// The credit for what has been read, which the worker must now return.
+    pub fn take_debt(&self) -> usize {
+        take(&mut lock(&self.0).owed) as usize
+    }
+
     /// Ends the stream at once, dropping what is unread. Returns the credit for all that it held.
     pub fn discard(&self, error: ReadError) -> usize {
         self.update(|state| {

@@ -34,23 +34,35 @@ async fn a_finished_stream_arrives_before_its_dropped_reader_stops_the_peer() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the stop was told to a reader that was reading")]
 async fn a_reader_of_two_kilobytes_a_second_hears_of_no_stop_while_the_upload_comes() {
+    read_slowly(true).await;
+}
+
+#[tokio::test]
+async fn nor_does_one_that_keeps_answering() {
+    read_slowly(false).await;
+}
+
+async fn read_slowly(finishes: bool) {
     let ends = Ends::new();
     let (client, server) = ends.connect().await;
     let (mut send, recv) = client.open_bi().await.unwrap();
     send.post(Bytes::from(pattern(200_000))).and(send.finish()).unwrap();
     drop(recv);
     let (mut answer, mut request) = patiently(server.accept_bi()).await.unwrap();
-    answer.send_last(&b"accepted"[..]).await.unwrap();
+    let (outcome, poster) = (answer.delivery(), answer.poster());
+    if finishes {
+        answer.send_last(&b"accepted"[..]).await.unwrap();
+    }
     let reads = async {
-        for _ in 0..120 {
+        for _ in 0..40 {
             patiently(request.read(&mut [0; 500])).await.unwrap();
+            _ = (!finishes).then(|| poster.post(Bytes::from(pattern(20_000))));
             tokio::time::sleep(std::time::Duration::from_millis(250)).await;
         }
     };
     tokio::select! {
         () = reads => {}
-        outcome = answer.delivered() => assert_ne!(outcome, Err(SendError::Stopped(0)), "the stop was told to a reader that was reading"),
+        outcome = outcome => assert_ne!(outcome, Err(SendError::Stopped(0)), "the stop was told to a reader that was reading"),
     }
 }

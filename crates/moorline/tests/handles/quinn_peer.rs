@@ -288,3 +288,34 @@ async fn a_close_carries_its_code_and_reason_from_either_end() {
         assert_eq!(patiently(theirs.closed()).await, quinn::ConnectionError::ApplicationClosed(close));
     }
 }
+
+/// What `stopped` says of bytes and a FIN that follow our stop.
+async fn outcome_after_a_stop(asks_late: bool) -> Option<u64> {
+    let peers = PLAIN.with_our_server();
+    let (ours, theirs) = peers.connect().await;
+    let mut send = theirs.open_uni().await.unwrap();
+    send.write_all(b"head").await.unwrap();
+    patiently(ours.accept_uni()).await.unwrap().stop(5);
+    // quinn runs on this thread, and so does not hear of the stop before it has finished the stream.
+    pollster::block_on(ours.stats()).unwrap();
+    pollster::block_on(send.write_all(b"discarded")).unwrap();
+    send.finish().unwrap();
+    if asks_late {
+        until(async || ours.stats().await.unwrap().open_streams == 0).await;
+        exchange(&ours, &theirs, 10).await;
+        exchange(&ours, &theirs, 10).await;
+    }
+    patiently(send.stopped()).await.unwrap().map(Into::into)
+}
+
+#[tokio::test]
+async fn quinn_is_told_of_a_stop_that_crosses_its_fin() {
+    assert_eq!(outcome_after_a_stop(false).await, Some(5));
+}
+
+/// quinn forgets a stream, and its stop, once all of it is acknowledged.
+#[tokio::test]
+#[should_panic(expected = "it was confirmed")]
+async fn quinn_is_told_of_a_stop_that_crosses_its_fin_although_it_asks_late() {
+    assert_eq!(outcome_after_a_stop(true).await, Some(5), "it was confirmed");
+}

@@ -91,6 +91,9 @@ impl Connection {
             self.tap(cx.now, |connection| TapEvent::Recovery(connection.stats()));
         }
         cx.acked = acked;
+        if level == Level::OneRtt {
+            self.space.received.take_acked_stops(ack, |stream| self.streams.on_stop_acked_or_lost(stream, true));
+        }
         Ok(())
     }
 

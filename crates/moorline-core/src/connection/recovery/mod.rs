@@ -13,6 +13,7 @@ mod repeat;
 mod room;
 mod rtt;
 mod sent;
+mod stops_sent;
 mod withheld;
 
 pub(crate) use loss::AckContext;

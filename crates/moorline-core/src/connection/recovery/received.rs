@@ -18,8 +18,8 @@ pub(crate) const MIN_ACK_DELAY: Micros = 3 * MILLISECOND;
 const TIMER_MARGIN: Micros = 2 * MILLISECOND;
 /// For one more warning, the ACK and a close.
 const ROOM_AFTER_WARNINGS: usize = 64;
-/// So many stops with caveats fit in the smallest packet.
-const WARNED_MAX: usize = 64;
+/// So many stops with caveats fit in the smallest packet, with the longest codes and stream numbers.
+const STOPS_MAX: usize = 56;
 const RANGES_MAX: usize = 32;
 /// How far behind a packet may arrive and still be taken, once the peer has seen it missing.
 const REORDERING_KEPT: u64 = 64;
@@ -115,11 +115,15 @@ impl ReceivedPackets {
     }
 
     pub fn record(&mut self, now: Instant, number: u64, size: usize, ecn: Ecn, eliciting: bool, policy: AckPolicy) {
+        let is_late = number < self.expected();
         match self.rare.as_mut().map(|rare| &mut rare.withheld).filter(|withheld| !withheld.at_hand.is_empty()) {
             Some(withheld) => {
                 let streams = std::mem::take(&mut withheld.at_hand);
                 let hidden_until = std::mem::take(&mut withheld.at_hand_hidden_until);
-                withheld.push(Packet { number, arrived: now, ecn, policy, streams, hidden_until });
+                // The counts have passed a late packet already.
+                let hidden_until = if is_late && self.ecn.is_some() { now } else { hidden_until };
+                let counts = self.ecn.as_deref().copied().unwrap_or_default();
+                withheld.push(Packet { number, arrived: now, ecn, policy, streams, hidden_until, counts });
                 // The last stop may have been lost.
                 if hidden_until > now && !self.ranges.is_empty() {
                     self.hasten(now);
@@ -166,29 +170,52 @@ impl ReceivedPackets {
 
     /// Whether the stream can have a stop ahead of each ACK, and leave room for that.
     pub fn may_warn(&self, stream: StreamId) -> bool {
-        self.rare
-            .as_ref()
-            .is_none_or(|rare| rare.withheld.warned.iter().filter(|&&it| it != stream).count() < WARNED_MAX)
+        let stopping = self.rare.as_ref().map_or(&[][..], |rare| &rare.withheld.stopping);
+        stopping.len() < STOPS_MAX || stopping.contains(&stream)
     }
 
-    /// They are repeated with the next ACK, and so need no record. Nor may the congestion window hold an ACK up.
-    /// Returns whether all fitted. If not, the ACK must wait for more room or fewer stops, and is put off.
+    /// [`Self::warn`] where only the stop will do. If that has no room, the packet at hand waits for the stop's ACK.
+    pub fn warn_by_stop(&mut self, now: Instant, stream: StreamId) {
+        let has_room = self.may_warn(stream);
+        self.warn(stream);
+        let Withheld { stopping, at_hand, .. } = &mut self.rare.get_or_insert_default().withheld;
+        if !has_room {
+            at_hand.push(stream);
+            // Only an ACK takes the other stops past a full window.
+            if !self.ranges.is_empty() {
+                self.hasten(now);
+            }
+        } else if !stopping.contains(&stream) {
+            stopping.push(stream);
+        }
+    }
+
+    /// They are repeated with the next ACK, and the congestion window may not hold that up. Returns the streams whose
+    /// stops it wrote, or `None` if the packet is unusually small. Then the ACK must wait for more room, and is put off.
     #[inline]
     pub fn write_warnings(
         &mut self,
         now: Instant,
         writer: &mut Writer<'_>,
         warning: impl Fn(StreamId) -> Option<Warning>,
-    ) -> bool {
-        let Some(rare) = &mut self.rare else { return true };
-        let (mut has_notice, mut have_fitted) = (false, true);
-        rare.withheld.warned.retain(|&stream| {
+    ) -> Option<Vec<StreamId>> {
+        let Some(Rare { withheld: Withheld { warned, stopping, .. }, .. }) = self.rare.as_deref_mut() else {
+            return Some(Vec::new());
+        };
+        stopping.retain(|&stream| warning(stream).is_some());
+        let (mut spare, mut has_notice, mut have_fitted) = (STOPS_MAX.saturating_sub(stopping.len()), false, true);
+        let mut stops = Vec::new();
+        warned.retain(|&stream| {
             let (caveat, frame) = match warning(stream) {
                 None => return false,
+                Some(Warning::Stop { caveat, code }) if spare > 0 || stopping.contains(&stream) => {
+                    spare -= usize::from(!stopping.contains(&stream));
+                    stops.push(stream);
+                    (caveat, Frame::StopSending { stream, code })
+                }
                 // One notice tells the peer's close as much as all.
-                Some(Warning::Notice) if std::mem::replace(&mut has_notice, true) => return true,
-                Some(Warning::Notice) => (None, Frame::MaxStreamData { stream, limit: 0 }),
-                Some(Warning::Stop { caveat, code }) => (caveat, Frame::StopSending { stream, code }),
+                Some(_) if std::mem::replace(&mut has_notice, true) => return true,
+                Some(_) => (None, Frame::MaxStreamData { stream, limit: 0 }),
             };
             have_fitted &= writer.remaining() >= ROOM_AFTER_WARNINGS
                 && caveat.into_iter().chain([frame]).all(|frame| frame.write(writer));
@@ -197,7 +224,21 @@ impl ReceivedPackets {
         if !have_fitted && self.deadline <= now {
             self.deadline = now + MAX_ACK_DELAY;
         }
-        have_fitted
+        have_fitted.then_some(stops)
+    }
+
+    /// The packet with this number has these streams' stops among its warnings.
+    #[cold]
+    pub fn on_stops_sent(&mut self, number: u64, streams: &[StreamId]) {
+        self.rare.get_or_insert_default().withheld.stops_sent.push(number, streams);
+    }
+
+    /// Calls `on_acked` for each stream whose stop was among the warnings of a packet that the peer acknowledges.
+    #[inline]
+    pub fn take_acked_stops(&mut self, ack: &wire::Ack<'_>, on_acked: impl FnMut(StreamId)) {
+        if let Some(rare) = &mut self.rare {
+            rare.withheld.stops_sent.take_acked(ack, on_acked);
+        }
     }
 
     /// Acknowledges the earlier packets that waited only for streams that are now `free`.
@@ -251,11 +292,8 @@ impl ReceivedPackets {
         if self.ranges.len() > RANGES_MAX {
             self.forget_lowest();
         }
-        match ecn {
-            Ecn::NotEct => {}
-            Ecn::Ect0 => self.ecn.get_or_insert_default().ect0 += 1,
-            Ecn::Ect1 => self.ecn.get_or_insert_default().ect1 += 1,
-            Ecn::Ce => self.ecn.get_or_insert_default().ce += 1,
+        if ecn != Ecn::NotEct {
+            self.count_mark(number, ecn);
         }
         if let Some(gap) = self.withheld_gap(now).filter(|gap| gap.numbers.start < number) {
             return self.hasten(gap.report_time);
@@ -265,6 +303,23 @@ impl ReceivedPackets {
             self.eliciting_unacked = self.eliciting_unacked.saturating_add(1);
             let urgent = self.eliciting_unacked > policy.threshold || (number != expected && policy.reports_reordering);
             self.hasten(now + if urgent { 0 } else { delay_max });
+        }
+    }
+
+    fn count_mark(&mut self, number: u64, ecn: Ecn) {
+        let count = |counts: &mut EcnCounts| match ecn {
+            Ecn::NotEct => {}
+            Ecn::Ect0 => counts.ect0 += 1,
+            Ecn::Ect1 => counts.ect1 += 1,
+            Ecn::Ce => counts.ce += 1,
+        };
+        count(self.ecn.get_or_insert_default());
+        if let Some(rare) = &mut self.rare {
+            rare.withheld.counts_above(number).for_each(count);
+            // Congestion is told at once, and a loss beside it costs the peer no more.
+            if ecn == Ecn::Ce {
+                rare.withheld.hide_nothing();
+            }
         }
     }
 
@@ -303,12 +358,12 @@ impl ReceivedPackets {
         self.rare.as_ref()?.gaps.as_ref()?.withheld(now).filter(|gap| gap.numbers.start > self.floor)
     }
 
-    /// The same for a packet that waits for a stop's ACK. ECN counts would run ahead, as for a gap.
+    /// The same for a packet that waits for a stop's ACK.
     #[inline]
     fn hidden_packet(&self, now: Instant) -> Option<&Packet> {
         let is_inside =
             |number| self.ranges.first().is_some_and(|first| first.start < number) && number < self.expected();
-        self.rare.as_ref()?.withheld.hidden(now).filter(|packet| self.ecn.is_none() && is_inside(packet.number))
+        self.rare.as_ref()?.withheld.hidden(now).filter(|packet| is_inside(packet.number))
     }
 
     /// Has the next ACK cover all that has come, even after a fresh gap or through a pause.
@@ -343,12 +398,14 @@ impl ReceivedPackets {
             Some(gap) => (gap.numbers.start, now - gap.edge_time, gap.report_time),
             None => (self.expected(), self.age(now), Instant::NEVER),
         };
-        let (below, age, deadline) = match self.hidden_packet(now).filter(|packet| packet.number < below) {
+        let hidden = self.hidden_packet(now).filter(|packet| packet.number < below);
+        let ecn = self.ecn.as_deref().map(|all| hidden.map_or(*all, |packet| packet.counts));
+        let (below, age, deadline) = match hidden {
             Some(packet) => (packet.number, now - packet.arrived, deadline.min(packet.hidden_until)),
             None => (below, age, deadline),
         };
         let withheld = self.ranges.iter().rev().take_while(|range| range.end > below).count();
-        let (ranges, ecn) = (self.ranges.iter().rev().skip(withheld), self.ecn.as_deref().copied());
+        let ranges = self.ranges.iter().rev().skip(withheld);
         if ranges.len() == 0
             || (self.is_held && now < self.deadline)
             || !wire::write_ack(writer, ranges, age >> ACK_DELAY_EXPONENT, ecn)

@@ -2,8 +2,9 @@
 //! and warnings that go ahead of every ACK.
 
 use super::AckPolicy;
+use super::stops_sent::StopsSent;
 use crate::snapshot::saved;
-use crate::wire::Frame;
+use crate::wire::{EcnCounts, Frame};
 use crate::{Ecn, Instant, StreamId};
 
 /// An older one is never acknowledged, which to the peer is a loss. Nor is one taken that so many have passed (P3).
@@ -31,6 +32,8 @@ pub(super) struct Packet {
     pub streams: Vec<StreamId>,
     /// Until then ACKs stop short of it, so that the peer does not take it for lost.
     pub hidden_until: Instant,
+    /// The ECN counts of such an ACK. If they ran ahead of it, the next would fail the peer's validation.
+    pub counts: EcnCounts,
 }
 
 #[derive(Debug, Default)]
@@ -43,6 +46,9 @@ pub(super) struct Withheld {
     pub notices: Vec<StreamId>,
     /// The streams whose discarded data has been acknowledged, while the peer may not know of that.
     pub warned: Vec<StreamId>,
+    /// Those of them for which no notice will do. They are so few that an ACK always fits behind their stops.
+    pub stopping: Vec<StreamId>,
+    pub stops_sent: StopsSent,
 }
 
 impl Withheld {
@@ -60,6 +66,11 @@ impl Withheld {
     /// The first packet that ACKs stop short of.
     pub fn hidden(&self, now: Instant) -> Option<&Packet> {
         self.packets.iter().filter(|packet| packet.hidden_until > now).min_by_key(|packet| packet.number)
+    }
+
+    /// The counts of the packets that are above `number`.
+    pub fn counts_above(&mut self, number: u64) -> impl Iterator<Item = &mut EcnCounts> {
+        self.packets.iter_mut().rev().take_while(move |packet| packet.number > number).map(|packet| &mut packet.counts)
     }
 
     pub fn hide_nothing(&mut self) {
@@ -85,8 +96,8 @@ impl Withheld {
     }
 }
 
-saved!(Packet { number, arrived, ecn, policy, streams } afresh { hidden_until: Instant::default() });
-saved!(Withheld { packets, forgotten_below, notices, warned } afresh { at_hand: Vec::new(), at_hand_hidden_until: Instant::default() });
+saved!(Packet { number, arrived, ecn, policy, streams } afresh { hidden_until: Instant::default(), counts: EcnCounts::default() });
+saved!(Withheld { packets, forgotten_below, notices, warned } appended { stopping: Vec::<StreamId>::new() } afresh { stops_sent: StopsSent::default(), at_hand: Vec::new(), at_hand_hidden_until: Instant::default() });
 
 #[cfg(test)]
 mod tests {
@@ -99,7 +110,8 @@ mod tests {
         for number in (0..60).chain((61..180).step_by(2)).chain((60..180).step_by(2)) {
             assert!(!withheld.may_contain(number), "{number}");
             let (arrived, policy) = (Instant::default(), AckPolicy::AT_ONCE);
-            withheld.push(Packet { number, arrived, ecn: Ecn::NotEct, policy, streams: vec![], hidden_until: arrived });
+            let (ecn, counts) = (Ecn::NotEct, EcnCounts::default());
+            withheld.push(Packet { number, arrived, ecn, policy, streams: vec![], hidden_until: arrived, counts });
         }
         assert!((0..180).all(|number| withheld.may_contain(number)));
     }

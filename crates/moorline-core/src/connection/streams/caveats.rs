@@ -70,19 +70,27 @@ impl Streams {
     pub fn on_early_stop(&mut self, id: StreamId, code: u64) {
         if self.reset(id, code, SendError::Stopped(code)) {
             self.update(id, |stream| stream.caveat = Some(Caveat::Early));
-            self.early_stops.get_or_insert_default();
+            self.peer_stops.get_or_insert_default().early.get_or_insert_default();
         }
+    }
+
+    /// A peer that holds a stop back watches our credit, so slow readers must show their progress as for an early stop.
+    pub(super) fn plan_early_stops_check(&mut self) {
+        let check_ms = Some(self.growth.now_ms.wrapping_add(CHECK_EVERY_MS));
+        self.peer_stops.get_or_insert_default().early.get_or_insert(EarlyStops { check_ms, progress: Vec::new() });
     }
 
     /// `near` is a time of the last few days.
     #[inline]
     pub fn early_stop_deadline(&self, near: Instant) -> Instant {
-        self.early_stops.as_ref().map_or(Instant::NEVER, |it| it.check_ms.map_or(near, |ms| near.nearest_with_ms(ms)))
+        let early = self.peer_stops.as_ref().and_then(|stops| stops.early.as_ref());
+        early.map_or(Instant::NEVER, |it| it.check_ms.map_or(near, |ms| near.nearest_with_ms(ms)))
     }
 
     /// Tells of the early stops whose other half waits for the application, and has not moved for [`UNREAD_MS`].
     pub fn check_early_stops(&mut self) {
-        let (now_ms, last) = (self.growth.now_ms, self.early_stops.take().unwrap_or_default().progress);
+        let (now_ms, last) =
+            (self.growth.now_ms, self.peer_stops.get_or_insert_default().early.take().unwrap_or_default().progress);
         let mut progress = Vec::new();
         for position in 0..self.table.streams().len() {
             let stream @ Stream { id, receive, .. } = &self.table.streams()[position];
@@ -97,7 +105,8 @@ impl Streams {
             }
         }
         let check_ms = Some(now_ms.wrapping_add(CHECK_EVERY_MS));
-        self.early_stops = (!progress.is_empty()).then(|| Box::new(EarlyStops { check_ms, progress }));
+        self.peer_stops.get_or_insert_default().early =
+            (!progress.is_empty()).then_some(EarlyStops { check_ms, progress });
     }
 }
 

@@ -56,7 +56,9 @@ impl Streams {
     pub(super) fn situation(&self, stream: &Stream, is_closing: bool) -> Situation {
         let (Growth { now_ms, within_ms: two_round_trips_ms, .. }, send) = (self.growth, &stream.send);
         let is_finishing = send.is_finishing();
-        let is_unread = is_finishing && send.wants_admission() && send.held() == send.backlog();
+        // A stream that only waits behind its siblings says nothing of the peer.
+        let is_refused = || send.credit() == 0 || (self.is_short_of_credit() && self.totals.unacknowledged == 0);
+        let is_unread = is_finishing && send.wants_admission() && send.held() == send.backlog() && is_refused();
         let unread_for_ms = if is_unread { now_ms.wrapping_sub(stream.waiting_since) } else { 0 };
         Situation {
             is_closing,
@@ -101,6 +103,7 @@ impl Streams {
         self.has_discarded = true;
         // Its packets arrive, so the path is not too narrow for them.
         self.priorities.end_stuck();
+        self.plan_early_stops_check();
         let Some(Stream { send, receive, .. }) = self.get(id).filter(|stream| stream.send.is_undelivered()) else {
             return;
         };

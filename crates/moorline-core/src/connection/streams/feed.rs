@@ -97,6 +97,12 @@ impl Streams {
         Ok(())
     }
 
+    /// The same for a member that exists already. Returns whether its subscription goes on. That of a stopped stream
+    /// does, until it has something to lose, and so tells the close.
+    pub fn seat_member(&mut self, id: StreamId, by_writer: bool) -> bool {
+        self.join_group(id, by_writer).is_ok() || self.was_stopped(id)
+    }
+
     pub fn is_open(&mut self, id: StreamId) -> bool {
         self.position_fed(id, |_| true).is_ok()
     }
@@ -137,11 +143,6 @@ impl Streams {
         if let Ok(position) = self.position_fed(id, Feed::is_group) {
             self.update_at(position, |stream| stream.send.feed = Feed::LeavingGroup);
         }
-    }
-
-    /// The peer's stop may have come before the stream knew that its member had finished.
-    pub fn forgo_if_stopped(&mut self, id: StreamId) {
-        self.has_discarded |= matches!(self.position_fed(id, Feed::is_group), Err(SendError::Stopped(_)));
     }
 
     /// Has every stream's unread bytes offered again. A relay may have left some for want of room in a group.

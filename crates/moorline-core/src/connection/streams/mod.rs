@@ -25,6 +25,7 @@ mod saved;
 mod send;
 mod send_buffer;
 mod send_queue;
+mod stopped;
 mod stream;
 mod stuck;
 mod table;
@@ -50,7 +51,6 @@ use crate::prefetch::Reach;
 use crate::wire::TransportParameters;
 use crate::{ConnectionError, Direction, EarlyRepeat, SendError, Side, StreamId, TransportConfig};
 use allowance::Allowance;
-use caveats::EarlyStops;
 use compacted::Compacted;
 use counts::{Ours, Theirs};
 use credit::Credit;
@@ -60,6 +60,7 @@ use receive::ReceiveHalf;
 use send::SendHalf;
 use send_queue::SendQueue;
 use std::num::NonZeroU16;
+use stopped::PeerStops;
 use stream::{Stream, Totals};
 use table::Table;
 
@@ -90,7 +91,7 @@ pub(crate) struct Streams {
     pub has_discarded: bool,
     /// The peer keeps a stop that comes ahead of an ACK, and understands notices and [`Caveat`]s.
     pub peer_heeds_warnings: bool,
-    early_stops: Option<Box<EarlyStops>>,
+    peer_stops: Option<Box<PeerStops>>,
     blocked_frame: Delivery,
     side: Side,
     /// The positions of the last two streams that changed, which are the likeliest to change next.
@@ -153,7 +154,7 @@ impl Streams {
             offers_pieces: false,
             has_discarded: false,
             peer_heeds_warnings: false,
-            early_stops: None,
+            peer_stops: None,
             blocked_frame: Delivery::Unsent,
             side,
             recent: [0; 2],
@@ -280,6 +281,7 @@ impl Streams {
 
     /// Returns whether the stream was still live.
     pub fn reset(&mut self, id: StreamId, code: u64, cause: SendError) -> bool {
+        let is_stop = matches!(cause, SendError::Stopped(_));
         let reset = |Stream { send, .. }: &mut Stream| {
             let discards = match cause {
                 SendError::Reset(_) => false,
@@ -291,6 +293,9 @@ impl Streams {
         self.priorities.release_claim_of(id);
         let (was_live, discards) = self.update(id, reset).unwrap_or_default();
         self.has_discarded |= was_live && discards;
+        if was_live && is_stop && !self.has_discarded {
+            self.note_stopped(id);
+        }
         was_live
     }
 
@@ -314,6 +319,11 @@ impl Streams {
 
     pub fn defer_credit(&mut self, id: StreamId) {
         self.update(id, |stream| stream.receive.defers_credit = true);
+    }
+
+    /// Undoes [`Self::defer_credit`] for a stream of which nothing has been read.
+    pub fn end_deferral(&mut self, id: StreamId) {
+        self.update(id, |stream| stream.receive.end_deferral());
     }
 
     pub fn return_credit(&mut self, id: StreamId, len: usize) {

@@ -134,7 +134,6 @@ impl ReceiveHalf {
     pub fn compact(&self) -> Option<CompactReceive> {
         let Self { window, probation, defers_credit, .. } = *self;
         let is_open = self.reader == Reader::Current && !self.size_is_final && !self.owes_limit;
-        let is_open = is_open && self.stop != Stop::Closing;
         let holds_nothing = self.consumed == self.highest && self.withheld == 0 && self.rare.is_none();
         let (consumed, limit) = (self.consumed.try_into().ok()?, self.limit.try_into().ok()?);
         let compact = CompactReceive { consumed, limit, window, probation, is_open, defers_credit };
@@ -369,6 +368,13 @@ impl ReceiveHalf {
 
     fn after_last_event(&mut self) {
         self.reader = if self.defers_credit { Reader::Lingering } else { Reader::Gone };
+    }
+
+    pub fn end_deferral(&mut self) {
+        self.defers_credit = false;
+        if self.reader == Reader::Lingering {
+            self.reader = Reader::Gone;
+        }
     }
 
     pub fn resume(&mut self) {

@@ -1,6 +1,8 @@
 //! The streams' part of a snapshot. Their sets and totals are recomputed.
 
+use super::caveats::EarlyStops;
 use super::feed::Feed;
+use super::stopped::{PeerStops, Stopped};
 use super::{Allowance, Growth, PeerWindows, Priorities, Stream, Streams, Totals};
 use crate::Side;
 use crate::snapshot::{Saved, load, load_record, save_record};
@@ -24,7 +26,7 @@ impl Saved for Streams {
             offers_pieces: _,
             has_discarded,
             peer_heeds_warnings,
-            early_stops: _,
+            peer_stops,
             blocked_frame,
             side: _,
             recent: _,
@@ -52,9 +54,11 @@ impl Saved for Streams {
             window.save(out);
             (0..3).for_each(|index| peer_windows.get(index).save(out));
             read_elsewhere.save(out);
-            // Appended, so the first release of this version skips it.
-            if *peer_heeds_warnings {
-                peer_heeds_warnings.save(out);
+            // Appended, so the first release of this version skips them.
+            let stopped = peer_stops.as_ref().map(|stops| &stops.stopped);
+            if *peer_heeds_warnings || !stopped.is_some_and(Stopped::is_unknown) {
+                (*peer_heeds_warnings, stopped.is_some()).save(out);
+                stopped.iter().for_each(|stopped| stopped.save(out));
             }
         });
     }
@@ -78,7 +82,7 @@ impl Saved for Streams {
             peer_windows: PeerWindows::new([load(from)?, load(from)?, load(from)?]),
             read_elsewhere: load(from)?,
             peer_heeds_warnings: !from.is_empty() && load(from)?,
-            early_stops: None,
+            peer_stops: None,
             totals: Totals::default(),
             allowance: Allowance::default(),
             send_max_kib: None,
@@ -90,7 +94,10 @@ impl Saved for Streams {
             priorities: Priorities::default(),
         };
         streams.audit();
-        streams.early_stops = streams.table.streams().iter().any(Stream::has_early_stop).then(Box::default);
+        let stopped = if from.is_empty() { Some(Stopped::UNKNOWN) } else { load(from)? };
+        let early = streams.table.streams().iter().any(Stream::has_early_stop).then(EarlyStops::default);
+        streams.peer_stops = (early.is_some() || stopped.is_some())
+            .then(|| Box::new(PeerStops { early, stopped: stopped.unwrap_or_default() }));
         let priorities = streams.table.streams().iter().map(|stream| stream.send.priority());
         priorities.chain(streams.compacted.priorities()).for_each(|priority| streams.priorities.include(priority));
         let accepted = streams.sent.checked_add(streams.totals.unsent)?;

@@ -4,7 +4,7 @@ use crate::connection::next::{CLOSE_PACKET_SIZE, Plan};
 use crate::connection::recovery::{FrameSink, SentFrame};
 use crate::connection::{Connection, Context};
 use crate::wire::{Frame, Level};
-use crate::{Instant, Metrics, SECOND};
+use crate::{ConnectionError, Instant, Metrics, SECOND, Side, StreamId};
 
 /// A CRYPTO frame of one byte.
 const LAST_BYTE_FRAME_MAX: usize = 8;
@@ -53,7 +53,8 @@ impl Connection {
             }
             _ => ack_is_due,
         };
-        let acknowledged_below = if with_ack { self.write_ack(cx.now, level, plan, sink) } else { 0 };
+        let mut stops = Vec::new();
+        let acknowledged_below = if with_ack { self.write_ack(cx.now, level, plan, sink, &mut stops) } else { 0 };
         if eliciting {
             self.write_eliciting(cx, level, is_probe, sink);
             if is_probe && !sink.ack_eliciting {
@@ -66,20 +67,32 @@ impl Connection {
                 return 0;
             }
         }
+        if !stops.is_empty() {
+            self.space.received.on_stops_sent(self.space.sent.next_number(), &stops);
+        }
         acknowledged_below
     }
 
+    /// Names the streams whose `stops` it wrote ahead of the ACK.
     #[inline(always)]
-    fn write_ack(&mut self, now: Instant, level: Level, plan: Plan, sink: &mut FrameSink<'_>) -> u64 {
+    fn write_ack(
+        &mut self,
+        now: Instant,
+        level: Level,
+        plan: Plan,
+        sink: &mut FrameSink<'_>,
+        stops: &mut Vec<StreamId>,
+    ) -> u64 {
         if level == Level::OneRtt {
             let warning = |stream| self.streams.warning(stream, !self.lifecycle.is_open());
-            if !self.space.received.write_warnings(now, &mut sink.writer, warning) {
+            let Some(written) = self.space.received.write_warnings(now, &mut sink.writer, warning) else {
                 // The stops themselves need the room more.
                 if let Plan::Frames { .. } | Plan::Close = plan {
                     sink.writer.rewind();
                 }
                 return 0;
-            }
+            };
+            *stops = written;
         }
         self.space_mut(level).map_or(0, |space| space.received.write(now, &mut sink.writer))
     }
@@ -103,12 +116,18 @@ impl Connection {
         if level != Level::Initial && !self.repeat_finished(level, sink) {
             return 0;
         }
+        // A close at this level would hide the code, and end a server that has yet to get all of the Finished.
+        let has_code = matches!(self.lifecycle.error(), Some(ConnectionError::Closed { .. }));
+        if level == Level::Handshake && self.side == Side::Client && self.established && has_code {
+            return 0;
+        }
         self.space.received.withhold_nothing();
         // The peer learns what arrived, so that its streams end as delivered.
         let with_ack = level == Level::OneRtt && self.path.budget() >= CLOSE_PACKET_SIZE;
         // The streams go once the application has been told, and their warnings with them.
         let with_ack = with_ack && !(self.lifecycle.expiry().is_some() && self.space.received.has_warnings());
-        let acknowledged_below = if with_ack { self.write_ack(now, level, Plan::Close, sink) } else { 0 };
+        let acknowledged_below =
+            if with_ack { self.write_ack(now, level, Plan::Close, sink, &mut Vec::new()) } else { 0 };
         self.lifecycle.write_close(level, sink);
         acknowledged_below
     }

@@ -97,7 +97,11 @@ impl Member {
             (Event::Confirmed, Role::Standby(held)) => held.push(Event::Confirmed),
             (Event::Silent, Role::Standby(held)) => held.push(Event::Silent),
             (Event::Heard, Role::Standby(held)) => held.retain(|event| !matches!(event, Event::Silent)),
-            (Event::StreamOpened(stream), Role::Standby(held)) => held.push(Event::StreamOpened(stream)),
+            (Event::StreamOpened(stream), Role::Standby(held)) => {
+                // That keeps the stream, and with it the cause of its end, until the application has heard of it.
+                turn.defer_credit(stream);
+                held.push(Event::StreamOpened(stream));
+            }
             (Event::ReadFailed(stream, error), Role::Standby(held)) => held.push(Event::ReadFailed(stream, error)),
             (Event::SendEnded(stream, outcome), Role::Standby(held)) => held.push(Event::SendEnded(stream, outcome)),
             (Event::Data { stream, data: [], fin: true }, Role::Standby(held)) => {
@@ -179,6 +183,7 @@ impl Member {
         self.failover.0.endpoint.note_server(connection.key, self.address);
         for event in held {
             if let Event::StreamOpened(stream) = event {
+                connection.streams.end_deferral(stream);
                 Turn::new(connection, cx).resume_reading(stream);
             }
             self.on_event(connection, cx, event);

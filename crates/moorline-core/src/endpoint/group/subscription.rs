@@ -97,7 +97,7 @@ impl Subscription {
                 Next::Park => return self.group = None,
                 Next::End { fin } => return connection.streams.leave_group(stream, fin),
                 Next::Overflow => return connection.overflow(cx, stream),
-                Next::Fail => return,
+                Next::Fail => return connection.streams.forgo_if_stopped(stream),
             }
         }
     }
@@ -108,9 +108,7 @@ fn note_debt(roster: &Roster, index: Index, connection: &mut Connection) {
     if roster.is_owed_its_end(index) {
         let stream = roster.entries[index as usize].stream;
         connection.streams.begin_leaving_group(stream);
-        if roster.ends_with_fin(index) {
-            connection.streams.forgo_if_stopped(stream);
-        }
+        connection.streams.forgo_if_stopped(stream);
     }
 }
 

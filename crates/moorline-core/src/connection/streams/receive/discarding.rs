@@ -28,8 +28,6 @@ pub(in crate::connection::streams) enum Stop {
     Needless,
     /// It waits no longer, and has [`Caveat::Early`].
     Early,
-    /// It goes only ahead of ACKs. No release sets this.
-    Closing,
 }
 
 impl Stop {
@@ -89,7 +87,7 @@ impl ReceiveHalf {
     pub(super) fn is_unannounced(&self) -> bool {
         match self.stop {
             Stop::Unasked => !self.is_reading() && !self.size_is_final,
-            Stop::Dropped | Stop::Urgent | Stop::Early | Stop::Closing => true,
+            Stop::Dropped | Stop::Urgent | Stop::Early => true,
             Stop::Needless => false,
         }
     }
@@ -187,4 +185,4 @@ impl ReceiveHalf {
     }
 }
 
-saved!(enum Stop { 0 => Unasked, 1 => Dropped, 2 => Urgent, 3 => Needless, 4 => Early, 5 => Closing });
+saved!(enum Stop { 0 => Unasked, 1 => Dropped, 2 => Urgent, 3 => Needless, 4 => Early });

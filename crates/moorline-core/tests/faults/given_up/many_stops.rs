@@ -1,0 +1,72 @@
+//! Many readers that are given up at once.
+
+use super::*;
+
+const CODE: u64 = 5_000_000_000;
+
+#[test]
+fn two_ends_that_give_up_hundreds_of_readers_in_an_outage_go_on_and_confirm_nothing_that_was_discarded() {
+    for (is_other_stack, finishes, drops) in (0..8).map(|bits| (bits & 1 > 0, bits & 2 > 0, bits & 4 > 0)) {
+        let (mut world, client, server) = World::connected(|config| {
+            let transport = &mut config.transport;
+            (transport.bidirectional_streams, transport.dropped_code) = (400, CODE);
+            transport.imitate_other_stack = is_other_stack;
+        });
+        let streams = [(); 300].map(|()| world.turn(&client, |turn| turn.open_stream(Bidirectional)).unwrap());
+        streams.iter().for_each(|&stream| client.connection.post(stream, pattern(1).into()).unwrap());
+        world.quieten();
+        // The bytes arrive just behind the stops, and all that follows them is lost.
+        for app in [&client, &server] {
+            for stream in streams {
+                app.connection.post(stream, pattern(10).into()).unwrap();
+                _ = finishes.then(|| app.connection.finish(stream));
+            }
+        }
+        world.run_for(RTT / 2 - MS);
+        world.lose(|_| true);
+        for app in [&client, &server] {
+            let give_up = move |turn: &mut Turn<'_>, it| if drops { turn.drop_reader(it) } else { turn.stop(it, CODE) };
+            app.connection.run(move |turn| streams.into_iter().for_each(|it| give_up(turn, it))).unwrap();
+            _ = world.upload(app, 30_000);
+        }
+        world.run_for(SECOND);
+        world.heal();
+        let is_told = |app: &App| streams.iter().all(|&stream| app.send_end(stream).is_some());
+        world.expect(3 * SECOND, |_| is_told(&client) && is_told(&server));
+        for (app, stream) in [&client, &server].into_iter().flat_map(|app| streams.map(|stream| (app, stream))) {
+            assert_eq!(app.send_end(stream), Some(Err(SendError::Stopped(CODE))));
+        }
+        world.expect_working(&client, &server);
+    }
+}
+
+#[test]
+fn an_upload_that_waits_for_seconds_behind_its_siblings_holds_its_dropped_readers_stop() {
+    for connection_window in [1 << 20, 8000] {
+        let (mut world, client, server) = World::connected(|it| it.transport.connection_window = connection_window);
+        let streams = [(); 100].map(|()| shared_stream(&mut world, &client));
+        let (from, mut free_at) = (world[CLIENT].address, world.now);
+        // 300 kbit/s.
+        world.set_link(move |datagram| {
+            if datagram.from != from {
+                return Fate::Pass;
+            }
+            free_at = free_at.max(datagram.sent) + 27 * datagram.bytes.len() as u64;
+            Fate::Delay(free_at - datagram.sent)
+        });
+        world.recording = false;
+        for stream in streams {
+            post_rest(&client, stream, 4000);
+            client.connection.run(move |turn| turn.drop_reader(stream)).unwrap();
+        }
+        let deadline = world.now + 60 * SECOND;
+        while streams.iter().any(|&stream| server.read_end(stream).is_none()) {
+            for stream in streams.into_iter().filter(|&stream| server.read_end(stream).is_none()) {
+                assert_eq!(server.send_end(stream), None, "the stop came ahead of the upload");
+                server.connection.post(stream, pattern(2).into()).unwrap();
+            }
+            world.run_for(16 * MS);
+            assert!(world.now < deadline);
+        }
+    }
+}
