@@ -228,7 +228,7 @@ impl ServerTlsBuilder {
     /// Whether each client gets a ticket with which to resume. There is never 0-RTT data.
     ///
     /// By default it is on while clients are not asked for certificates. A resumed client's certificate is verified
-    /// again. If it no longer passes, the handshake is a full one.
+    /// again. If it no longer passes, the handshake is a full one. A client whose chain is over 8 KiB gets no ticket.
     pub fn resumption(self, enabled: bool) -> Self {
         Self { resumption: Some(enabled), ..self }
     }

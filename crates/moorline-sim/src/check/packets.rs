@@ -63,8 +63,8 @@ pub(super) struct Wire {
     last_withheld: Option<(Instant, u64)>,
     /// Those of them that no ACK has covered, and the streams that they still wait for.
     unreleased: BTreeMap<u64, Vec<StreamId>>,
-    /// The stops that it has sent and has no ACK of, by packet.
-    stops: Vec<(u64, StreamId)>,
+    /// The stops that it has sent and has no ACK of, by packet. One that it has declared lost may be forgotten.
+    stops: Vec<(u64, StreamId, Instant)>,
     /// When the first ack-eliciting packet left, of those since the last receipt.
     pub unanswered_since: Option<Instant>,
     /// One of those packets retired an ID.
@@ -162,6 +162,10 @@ impl Wire {
         self.is_confirmed && !self.is_validating() && self.outstanding.values().all(|&sent_at| sent_at > trouble)
     }
 
+    pub fn has_at_hand(&self, now: Instant, stream: StreamId) -> bool {
+        self.at_hand.0 == now && self.at_hand.2.contains(&stream)
+    }
+
     /// Whether a packet that its peer refused still takes room in its window.
     pub fn awaits_refused(&self) -> bool {
         self.refused.iter().any(|&number| self.outstanding.contains_key(&(Level::OneRtt, number)))
@@ -223,6 +227,7 @@ impl Checker {
                 }
                 if *level == Level::OneRtt {
                     self.wires[tap].resends.on_lost(*number);
+                    self.wires[tap].stops.retain(|it| it.0 != *number);
                 }
             }
             TapEvent::Closed(error) => {
@@ -284,7 +289,7 @@ impl Checker {
         }
         for frame in frames(packet) {
             if let Frame::StopSending { stream, .. } = frame {
-                self.wires[tap].stops.push((packet.number, stream));
+                self.wires[tap].stops.push((packet.number, stream, now));
             }
         }
         let mut cargo = Cargo::default();
@@ -449,8 +454,11 @@ impl Checker {
 
     /// The excuse for a stream's packets ends with its stop's ACK.
     fn on_stops_acknowledged(&mut self, tap: usize, reader: End, ack: &Ack<'_>) {
-        let is_covered = |(number, _): &(u64, StreamId)| ack.ranges().any(|range| range.contains(number));
-        while let Some((_, stream)) = self.wires[tap].stops.iter().copied().find(is_covered) {
+        // A probe may have given up an earlier one, which no tap shows.
+        let troubled_until = self.troubled_until(reader);
+        self.wires[tap].stops.retain(|&(.., sent_at)| sent_at > troubled_until);
+        let is_covered = |(number, ..): &(u64, StreamId, Instant)| ack.ranges().any(|range| range.contains(number));
+        while let Some((_, stream, _)) = self.wires[tap].stops.iter().copied().find(is_covered) {
             self.flow(reader.peer(), stream).is_stop_acknowledged = true;
             let (wire, mut free) = (&mut self.wires[tap], Vec::new());
             wire.stops.retain(|it| it.1 != stream);

@@ -3,7 +3,6 @@
 //! Needless copies break no other rule until they choke a path, because the peer discards them.
 
 use super::packets::frames;
-use super::stops::Caveat;
 use super::{Checker, End, Verdict, demand};
 use crate::world::{MS, SECOND};
 use moorline_core::wire::{Ack, Frame, Level};
@@ -116,8 +115,7 @@ impl Checker {
         let is_sent = matches!(event, TapEvent::Sent(_));
         if is_sent {
             let is_warning = |frame: &Frame<'_>| {
-                Caveat::of(*frame).is_some()
-                    || matches!(frame, Frame::StopSending { .. } | Frame::MaxStreamData { limit: 0, .. })
+                matches!(frame, Frame::MaxData(0) | Frame::StopSending { .. } | Frame::MaxStreamData { limit: 0, .. })
             };
             let has_data = frames(packet).any(|frame| matches!(frame, Frame::Stream { .. }));
             wire.resends

@@ -12,9 +12,11 @@ const STOPS_MAX: usize = 56;
 impl Checker {
     /// The reader's transport has just applied the stop or the drop.
     pub(super) fn on_reader_gone(&mut self, reader: End, stream: StreamId, is_dropped: bool) {
-        let at = self.now;
+        // A handler can stop a stream ahead of the rest of the packet at hand.
+        let (at, is_at_hand) = (self.now, self.wire(reader).is_some_and(|wire| wire.has_at_hand(self.now, stream)));
         let flow = self.flow(reader.peer(), stream);
-        flow.gone = Some(Gone { at, arrived: flow.arrivals.until, had_fin: flow.arrivals.has_fin, is_dropped });
+        flow.gone =
+            Some(Gone { at, arrived: flow.arrivals.until, had_fin: flow.arrivals.has_fin && !is_at_hand, is_dropped });
         self.note_if_withheld(reader);
     }
 

@@ -2,7 +2,7 @@
 
 use super::FrameSink;
 use super::gaps::{Gap, Gaps};
-use super::withheld::{Packet, Warning, Withheld};
+use super::withheld::{Packet, Stops, Warning, Withheld};
 use crate::range_set::RangeSet;
 use crate::snapshot::{Saved, load, load_record, save_record, saved};
 use crate::wire::{self, EcnCounts, Frame, Reader, Writer};
@@ -170,7 +170,7 @@ impl ReceivedPackets {
 
     /// Whether the stream can have a stop ahead of each ACK, and leave room for that.
     pub fn may_warn(&self, stream: StreamId) -> bool {
-        let stopping = self.rare.as_ref().map_or(&[][..], |rare| &rare.withheld.stopping);
+        let stopping = self.rare.as_ref().map_or(&[][..], |rare| &rare.withheld.stops.stopping);
         stopping.len() < STOPS_MAX || stopping.contains(&stream)
     }
 
@@ -178,7 +178,7 @@ impl ReceivedPackets {
     pub fn warn_by_stop(&mut self, now: Instant, stream: StreamId) {
         let has_room = self.may_warn(stream);
         self.warn(stream);
-        let Withheld { stopping, at_hand, .. } = &mut self.rare.get_or_insert_default().withheld;
+        let Withheld { stops: Stops { stopping, .. }, at_hand, .. } = &mut self.rare.get_or_insert_default().withheld;
         if !has_room {
             at_hand.push(stream);
             // Only an ACK takes the other stops past a full window.
@@ -199,7 +199,9 @@ impl ReceivedPackets {
         writer: &mut Writer<'_>,
         warning: impl Fn(StreamId) -> Option<Warning>,
     ) -> Option<Vec<StreamId>> {
-        let Some(Rare { withheld: Withheld { warned, stopping, .. }, .. }) = self.rare.as_deref_mut() else {
+        let Some(Rare { withheld: Withheld { warned, stops: Stops { stopping, .. }, .. }, .. }) =
+            self.rare.as_deref_mut()
+        else {
             return Some(Vec::new());
         };
         stopping.retain(|&stream| warning(stream).is_some());
@@ -230,14 +232,14 @@ impl ReceivedPackets {
     /// The packet with this number has these streams' stops among its warnings.
     #[cold]
     pub fn on_stops_sent(&mut self, number: u64, streams: &[StreamId]) {
-        self.rare.get_or_insert_default().withheld.stops_sent.push(number, streams);
+        self.rare.get_or_insert_default().withheld.stops.sent.push(number, streams);
     }
 
     /// Calls `on_acked` for each stream whose stop was among the warnings of a packet that the peer acknowledges.
     #[inline]
     pub fn take_acked_stops(&mut self, ack: &wire::Ack<'_>, on_acked: impl FnMut(StreamId)) {
         if let Some(rare) = &mut self.rare {
-            rare.withheld.stops_sent.take_acked(ack, on_acked);
+            rare.withheld.stops.sent.take_acked(ack, on_acked);
         }
     }
 

@@ -1,30 +1,31 @@
 //! Which packets had which stops ahead of their ACK. Most of them are not in flight, and leave no other record.
 
 use crate::StreamId;
+use crate::snapshot::saved;
 use crate::wire::Ack;
 
 /// Past either of these, a stop waits for the ACK of an earlier copy or of its own packet.
 const PACKETS_MAX: usize = 512;
-const SPANS_MAX: usize = 256;
+const SPANS_MAX: usize = 512;
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, PartialEq)]
 pub(super) struct StopsSent {
     /// In order.
     packets: Vec<u64>,
     /// A stream, and the first and the last of a run of those packets that all had its stop.
-    spans: Vec<(StreamId, u64, u64)>,
+    spans: Vec<(StreamId, (u64, u64))>,
 }
 
 impl StopsSent {
     pub fn push(&mut self, number: u64, streams: &[StreamId]) {
-        if self.packets.len() == PACKETS_MAX {
+        if self.packets.len() >= PACKETS_MAX {
             return;
         }
         let previous = self.packets.last().copied();
         for &stream in streams {
-            match self.spans.iter().position(|&(it, _, last)| (it, Some(last)) == (stream, previous)) {
-                Some(at) => self.spans[at].2 = number,
-                None if self.spans.len() < SPANS_MAX => self.spans.push((stream, number, number)),
+            match self.spans.iter().position(|&(it, (_, last))| (it, Some(last)) == (stream, previous)) {
+                Some(at) => self.spans[at].1.1 = number,
+                None if self.spans.len() < SPANS_MAX => self.spans.push((stream, (number, number))),
                 None => {}
             }
         }
@@ -35,7 +36,7 @@ impl StopsSent {
     pub fn take_acked(&mut self, ack: &Ack<'_>, mut on_acked: impl FnMut(StreamId)) {
         let passed = self.packets.drain(..self.packets.partition_point(|&number| number <= ack.largest));
         let acked = Vec::from_iter(passed.filter(|number| ack.ranges().any(|range| range.contains(number))));
-        self.spans.retain(|&(stream, first, last)| {
+        self.spans.retain(|&(stream, (first, last))| {
             let is_acked = acked.iter().any(|number| (first..=last).contains(number));
             if is_acked {
                 on_acked(stream);
@@ -44,3 +45,5 @@ impl StopsSent {
         });
     }
 }
+
+saved!(StopsSent { packets, spans });

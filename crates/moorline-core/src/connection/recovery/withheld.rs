@@ -46,9 +46,14 @@ pub(super) struct Withheld {
     pub notices: Vec<StreamId>,
     /// The streams whose discarded data has been acknowledged, while the peer may not know of that.
     pub warned: Vec<StreamId>,
-    /// Those of them for which no notice will do. They are so few that an ACK always fits behind their stops.
+    pub stops: Stops,
+}
+
+#[derive(Debug, Default, PartialEq)]
+pub(super) struct Stops {
+    /// The warned streams for which no notice will do. They are so few that an ACK always fits behind their stops.
     pub stopping: Vec<StreamId>,
-    pub stops_sent: StopsSent,
+    pub sent: StopsSent,
 }
 
 impl Withheld {
@@ -97,7 +102,8 @@ impl Withheld {
 }
 
 saved!(Packet { number, arrived, ecn, policy, streams } afresh { hidden_until: Instant::default(), counts: EcnCounts::default() });
-saved!(Withheld { packets, forgotten_below, notices, warned } appended { stopping: Vec::<StreamId>::new() } afresh { stops_sent: StopsSent::default(), at_hand: Vec::new(), at_hand_hidden_until: Instant::default() });
+saved!(Stops { stopping, sent });
+saved!(Withheld { packets, forgotten_below, notices, warned } appended { stops: Stops::default() } afresh { at_hand: Vec::new(), at_hand_hidden_until: Instant::default() });
 
 #[cfg(test)]
 mod tests {

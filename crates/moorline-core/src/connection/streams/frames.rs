@@ -266,6 +266,9 @@ impl Streams {
         if !acked {
             self.note_loss(position);
         }
+        if fin && range.is_empty() {
+            self.note_ending(id, acked);
+        }
         self.update_send(position, |send| {
             if acked {
                 send.on_data_acked(range, fin)
@@ -279,10 +282,12 @@ impl Streams {
     }
 
     pub fn on_reset_acked_or_lost(&mut self, id: StreamId, acked: bool) {
+        self.note_ending(id, acked);
         self.update(id, |stream| stream.send.on_reset_acked_or_lost(acked));
     }
 
     pub fn on_stop_acked_or_lost(&mut self, id: StreamId, acked: bool) {
+        self.note_ending(id, acked);
         self.update(id, |stream| stream.receive.on_stop_acked_or_lost(acked));
     }
 

@@ -1,4 +1,4 @@
-//! A stream whose oldest bytes are sent again and again, and never arrive.
+//! A stream whose oldest bytes are sent again and again, and never arrive. So may FINs, resets and stops, if they are many.
 
 use super::Streams;
 use super::send::SendHalf;
@@ -8,12 +8,16 @@ use crate::{Instant, StreamId};
 
 /// Fewer losses may be bad luck.
 const LOSSES_MIN: u8 = 16;
+/// Endings whose losses pause for so long have arrived, or are no longer needed.
+const ENDINGS_PAUSE_MAX_MS: u32 = 20_000;
 
 /// One stream that has had a loss is watched at a time, until the peer has more of it.
 pub(super) struct Stuck {
     pub stream: StreamId,
-    offset: u64,
+    /// `None` if only endings are lost. They are watched together, until the peer has any.
+    offset: Option<u64>,
     since_ms: u32,
+    last_loss_ms: u32,
     losses: u8,
     /// ACKs since then, all of small packets.
     acks: u8,
@@ -21,7 +25,11 @@ pub(super) struct Stuck {
 
 impl Stuck {
     pub fn has_moved(&self, send: &SendHalf) -> bool {
-        send.held() == 0 || acknowledged(send) != self.offset
+        self.offset.is_some_and(|offset| send.held() == 0 || acknowledged(send) != offset)
+    }
+
+    fn has_lapsed(&self, now_ms: u32) -> bool {
+        self.offset.is_none() && now_ms.wrapping_sub(self.last_loss_ms) > ENDINGS_PAUSE_MAX_MS
     }
 }
 
@@ -34,16 +42,31 @@ impl Streams {
     #[cold]
     pub(super) fn note_loss(&mut self, position: usize) {
         let stream = &self.table.streams()[position];
-        let (offset, since_ms) = (acknowledged(&stream.send), self.growth.now_ms);
+        let offset = acknowledged(&stream.send);
         if offset < stream.send.sent() && stream.send.held() > 0 {
-            let stuck = self.priorities.stuck_mut().get_or_insert(Stuck {
-                stream: stream.id,
-                offset,
-                since_ms,
-                losses: 0,
-                acks: 0,
-            });
-            stuck.losses = stuck.losses.saturating_add(1);
+            self.count_loss(stream.id, Some(offset));
+        }
+    }
+
+    /// A FIN, a reset or a stop has arrived, or is to be sent again.
+    #[inline]
+    pub(super) fn note_ending(&mut self, stream: StreamId, acked: bool) {
+        if !acked {
+            self.count_loss(stream, None);
+        } else if self.priorities.stuck().is_some_and(|stuck| stuck.offset.is_none()) {
+            self.priorities.end_stuck();
+        }
+    }
+
+    /// Lost bytes take the place of lost endings.
+    #[cold]
+    fn count_loss(&mut self, stream: StreamId, offset: Option<u64>) {
+        let (now_ms, watched) = (self.growth.now_ms, self.priorities.stuck_mut());
+        watched.take_if(|it| it.has_lapsed(now_ms) || (it.offset.is_none() && offset.is_some()));
+        let stuck =
+            watched.get_or_insert(Stuck { stream, offset, since_ms: now_ms, last_loss_ms: now_ms, losses: 0, acks: 0 });
+        if stuck.offset.is_some() == offset.is_some() {
+            (stuck.losses, stuck.last_loss_ms) = (stuck.losses.saturating_add(1), now_ms);
         }
     }
 
@@ -66,7 +89,10 @@ impl Streams {
     /// Since when the peer has had no more of some stream, through loss after loss. `near` is within days of now.
     #[inline]
     pub fn stuck_since(&self, near: Instant) -> Option<Instant> {
-        let stuck = self.priorities.stuck().filter(|stuck| stuck.losses >= LOSSES_MIN)?;
+        let stuck = self
+            .priorities
+            .stuck()
+            .filter(|stuck| stuck.losses >= LOSSES_MIN && !stuck.has_lapsed(self.growth.now_ms))?;
         Some(near.nearest_with_ms(stuck.since_ms))
     }
 }

@@ -70,3 +70,24 @@ fn an_upload_that_waits_for_seconds_behind_its_siblings_holds_its_dropped_reader
         }
     }
 }
+
+#[test]
+fn a_path_that_is_too_narrow_for_hundreds_of_endings_ends_the_connection() {
+    let endings: [fn(&mut Turn<'_>, StreamId); 3] =
+        [|turn, it| turn.finish(it).unwrap(), |turn, it| turn.reset(it, CODE), |turn, it| turn.stop(it, CODE)];
+    for end in endings {
+        let (mut world, client, _) = World::connected(|config| config.transport.bidirectional_streams = 400);
+        let streams = [(); 300].map(|()| world.turn(&client, |turn| turn.open_stream(Bidirectional)).unwrap());
+        streams.iter().for_each(|&stream| client.connection.post(stream, pattern(1).into()).unwrap());
+        world.quieten();
+        world.recording = false;
+        world.lose(|datagram| datagram.bytes.len() > 600);
+        world.turn(&client, move |turn| streams.into_iter().for_each(|stream| end(turn, stream)));
+        let has_concluded = || streams.iter().all(|&stream| client.send_end(stream).is_some());
+        for _ in 0..120 {
+            _ = client.connection.run(|turn| turn.ping());
+            world.run_for(SECOND);
+        }
+        assert!(has_concluded() || client.error().is_some(), "it hangs with no error");
+    }
+}
