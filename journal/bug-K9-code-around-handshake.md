@@ -13,7 +13,7 @@ A client repeats its Finished ahead of each close, until that has been acknowled
 **Rejected, and wrong guesses.** An abort that waited for the Finished to be acknowledged no longer closed at once, and was taken out. We then thought that
 repeating the Finished was useless, since the close beside it is read first. That is the receiver's own choice.
 
-**What stays.** Another stack may let the hidden close stand. A client certificate that needs several datagrams is sent twice, and both copies of a piece can be lost.
+**What stayed.** Another stack may let the hidden close stand, and both copies of a piece of a long certificate can be lost. So a client [no longer sends that close](bug-stops-2-early-abort-loses-its-code.md).
 
 **Tests.** Two in `moorline-core/tests/faults/own_close/last_packet.rs`, and `an_early_abort_is_heard_with_its_code_however_long_…` in `tests/faults/handshakes.rs`.
 

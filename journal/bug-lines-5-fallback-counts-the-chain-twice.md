@@ -10,7 +10,7 @@
 
 **Test.** `the_chain_in_a_refused_ticket_leaves_room_for_a_large_new_one`.
 
-**Still open.** I first took the count at the fallback for the whole fault. After a HelloRetryRequest, two ClientHellos with such a ticket pass the limit by themselves,
-before the second is read. `a_large_client_chain_resumes_after_a_hello_retry_request` is expected to fail. Issuing no ticket for so large a chain may mend it, and was not tried.
+**Wrong guess.** I first took the count at the fallback for the whole fault. After a HelloRetryRequest, two ClientHellos with such a ticket pass the limit by themselves,
+before the second is read. So large a chain now [gets no ticket](bug-callers-2-large-tickets.md).
 
 **Cost.** Whoever holds a real ticket with a refused chain can have up to twice as many bytes kept for a handshake. Not measured.

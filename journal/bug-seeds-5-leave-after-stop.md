@@ -7,10 +7,7 @@ but a later `close` said that all was delivered.
 
 **Cause.** The publication made the group serve the stream, find it failed, and drop the member. Nothing then told the connection that the member had left, and was owed a FIN.
 
-**Fix.** `Turn::leave` itself notes that it has finished a stopped stream, as `Turn::finish` does.
-
-**Still open.** `Member::finish` has no turn, and the group no longer knows its connection's stream, so the same order of events still gives `Ok` from `close`. The stream's own outcome is right.
-It was found too late to attempt a fix. `a_close_reports_a_stopped_member_that_is_finished_by_its_handle` is expected to fail.
+**Fix.** `Turn::leave` itself noted that it had finished a stopped stream. That left `Member::finish`, and [one fix for both](bug-late-3-close-after-a-stopped-member.md) has replaced it.
 
 **Wrong guess.** That the group came too late, after the stream had gone. Two scripts with the publication and the leave in one call passed without the fix.
 

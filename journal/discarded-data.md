@@ -15,7 +15,7 @@ After a stop, a dropped reader or a close, the peer's data keeps coming. Three t
 
 The warning is the STOP_SENDING itself, where one may go. Otherwise it is a **notice**: MAX_STREAM_DATA with a limit of 0, which every stack must
 ignore (RFC 9000 4.1). A Moorline sender that has had one confirms no close. If it is closing too, it gives that stream up, and if it is
-holding back its own stop, it sends that. So two ends that both wait find out in a round trip, with no timer. Warnings leave no record and
+holding back its own stop, it sends that. So two ends that both wait find out in a round trip, with no timer. Warnings are never in flight, and
 pass the congestion window, as the ACK that they ride with does.
 
 A notice cannot keep a FIN's ACK from confirming its stream. At first that ACK was withheld, which was a loss to the peer each time. Now two ends of this
@@ -50,7 +50,14 @@ of 0.18 s took 2.2 s. ddf82da ignores the notice, so its `close` can confirm an 
 Where our half has all been sent, ACKs stop short of another stack's refused FIN, since the stop is only two round trips off. Without that, a server that answered
 small requests and dropped their readers cut a quinn phone's upload to a fiftieth (cuts-7, found by a model that tested this design).
 
-**Still open**, from the same model. The async handles return credit in batches, so a reader of 2 KB a second counts as paused (cuts-9).
+**Two confirmations that a reader cannot prevent.** Both were repeated, and have tests that are expected to fail.
+
+| Sender | What it says | Why our end cannot mend it |
+|---|---|---|
+| ddf82da, in the second and fourth rows | `close` was `Ok` 5 times of 5, where this release's was an error | It says so as soon as the bytes are acknowledged. A stop ahead of that makes its gateway [give up our half](bug-record-2-close-stops-streams.md). Refusing them [livelocks an echo](bug-closes-1-to-6-withheld-acks.md). |
+| quinn, if `stopped()` is first called after the FIN's ACK | `None` | It sends no reset for a stream that it has finished, and forgets the stream at that ACK. Without the ACK it repeats the FIN for as long as the stream is held, and each repeat is a loss. |
+
+At most [56 stops](bug-callers-1-many-stops-deadlock-acks.md) go ahead of an ACK. A [slow reader](bug-cuts-9-slow-readers-count-as-paused.md) is not a paused one.
 
 A stop that has gone ahead of a FIN's ACK stays a stop. At first a later `finish` turned it back into a notice, and seed 7844 had a false confirmation.
 Three seeds in seven play one end or both as another stack, so that the simulator still reaches the last column.

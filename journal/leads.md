@@ -8,7 +8,6 @@ Each is from a model that tested the fixes between `42a71ac` and `c3b4b45`. None
 | Take-over | One quinn phone, cut after its Finished amid deploys, had no echo for 9 s and no reset after a restart. That run's faults raced each other. |
 | Take-over | With a 2 MiB budget and 110 deploys, 7 of 25,114 confirmed room messages did not reach a member. Not traced, and not compared with a run without deploys. |
 | Restarts | With phones that lagged by seconds, 160 to 1,737 of 50,000 good handshakes ended by a reset, probably evicted after 3 s. With more CPU none did. |
-| Closes | At 10 to 15% loss, an early abort loses its code in 4 to 16% of dials, with client certificates or a quinn server. |
 | Overload | From `finish` to `delivered` took up to 21 s, on a host with a load of 50 to 150. |
 | Overload | In the fleet lab on 3 CPUs, 47 streams of moving phones stuck, probably for want of IDs. |
 | Groups | By reading, past three quarters of the budget an eager member on a long path may be reset. |
