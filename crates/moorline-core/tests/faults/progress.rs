@@ -180,3 +180,18 @@ fn acks_that_wait_for_a_busy_worker_are_not_taken_for_the_paths_delay() {
     let rtt = world.stats(&server).rtt.as_micros() as Micros;
     assert!(rtt < 2 * RTT, "{rtt} µs");
 }
+
+/// Each window of credit takes a round trip, which under overload can be most of a second.
+#[test]
+fn lower_priorities_get_their_eighth_of_a_small_connection_window() {
+    let (mut world, client, server) = World::connected(|config| config.transport.connection_window = 4096);
+    let [urgent, lower @ ..] = [(); 4].map(|()| world.open(&client));
+    world.turn(&client, move |turn| turn.set_priority(urgent, 1));
+    [urgent].into_iter().chain(lower).for_each(|stream| world.write(&client, stream, pattern(1 << 20), false));
+    world.expect(5 * SECOND, |_| lower.iter().all(|&stream| server.read_len(stream) > 0));
+    let passed = server.read_len(urgent);
+    assert!(passed <= 5 * 4096, "a lower stream waited for {passed} bytes");
+    world.expect(30 * SECOND, |_| server.read_len(urgent) > 400_000);
+    let others: usize = lower.iter().map(|&stream| server.read_len(stream)).sum();
+    assert!((40_000..200_000).contains(&others), "{others}");
+}

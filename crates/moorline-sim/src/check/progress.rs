@@ -105,12 +105,7 @@ impl Checker {
         }
         // The least window carries two datagrams in a round trip, and the connection's streams take turns in it.
         let ack_delay = self.terms.of(sender.peer()).max_ack_delay.as_micros() as Micros;
-        // An overloaded host adds its own waits to each.
-        let overloaded = self.dropped_until(sender).clamp(since, self.now) - since;
-        let slowed_trip = self.wire(sender).map_or(0, |wire| wire.round_trip()).min(HEAVY_WAIT_MAX).max(round_trip);
-        let round_trips =
-            overloaded / (slowed_trip + ack_delay) + (self.now - since - overloaded) / (round_trip + ack_delay);
-        let turns = (round_trips / 4).max(1);
+        let turns = ((self.now - since) / (round_trip + ack_delay) / 4).max(1);
         let turn_bytes = (self.terms.connection_window(sender.peer()) / 4).clamp(1, DATAGRAM_SIZE_MIN as u64);
         let is_path_busy = party.arrived_bytes - arrived_then >= turns * turn_bytes;
         let flow = &party.flows[&stream];

@@ -11,7 +11,7 @@ use crate::connection::recovery::Room;
 use crate::{SendError, StreamId};
 
 /// Connection credit that bulk streams leave to messages while more than that is on its way.
-const CREDIT_KEPT_BACK_MAX: u64 = 4096;
+pub(super) const CREDIT_KEPT_BACK_MAX: u64 = 4096;
 /// A claim always leaves this much in flight to the lower streams, or they would wait out the peer's ACK delay with the
 /// window open. Where ACKs are thinned, its last packet or the next one asks for an ACK.
 const ACKED_AT_ONCE: u64 = 4800;

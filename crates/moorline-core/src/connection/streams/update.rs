@@ -1,6 +1,7 @@
 //! The only ways to change a stream. Each files the stream, and adjusts the connection's totals, from what it finds
 //! afterwards (Rule 2). A change to one half is lent only that half, and so spares the other's accounts.
 
+use super::admission::CREDIT_KEPT_BACK_MAX;
 use super::receive::ReceiveHalf;
 use super::send::{SendHalf, Size};
 use super::stream::{Stream, Totals};
@@ -137,16 +138,18 @@ impl Streams {
         let accepted = send.accepted().saturating_sub(before.accepted);
         let turn = self.priorities.on_change(*id, accepted, send.waiting_size().is_some(), self.growth.now_ms);
         let mut others = self.table.filed_under(Interest::Admission, 0).filter(|&other| other != position);
+        // In a connection window of a few packets, what may pass the line would take many round trips.
+        let passed = accepted * (CREDIT_KEPT_BACK_MAX / u64::from(self.credit_kept_back).max(1)).min(4);
         if accepted > 0 && turn != Some(Size::Bulk) && others.next().is_some() {
             // An eighth is too little for a long line of streams that were passed until their messages became bulk.
             let weight = (self.rivals_passed_by(send.priority()) / 4).clamp(1, 7);
-            self.priorities.on_line_passed(accepted * weight);
+            self.priorities.on_line_passed((accepted * weight).max(passed));
         } else if accepted > 0
             && send.priority() > self.priorities.lowest()
             && others.any(|other| self.table.streams()[other].send.priority() < send.priority())
         {
             // A claim can keep the lower streams from their one turn in eight. If they have that, this seldom adds up.
-            self.priorities.on_line_passed(accepted / 2);
+            self.priorities.on_line_passed(passed / 2);
         }
         turn
     }
