@@ -1,7 +1,7 @@
 //! What a partition notes in each of its connections, so that the notes travel with a move.
 
 use super::Connection;
-use crate::{Instant, Micros, SECOND};
+use crate::{Instant, Micros};
 use std::num::NonZeroU16;
 
 pub(crate) struct Accounting {
@@ -22,19 +22,7 @@ impl Accounting {
     }
 }
 
-/// On a longer path, a member that only its share holds back would still slow its group too much.
-const SHARE_RTT_MAX: Micros = SECOND / 2;
-
 impl Connection {
-    /// Whether its share of a memory budget under pressure, and not its path or its peer, sets the pace of its streams.
-    pub fn is_held_to_share(&self, send_max_kib: NonZeroU16) -> bool {
-        let (share, recovery) = (u64::from(send_max_kib.get()) << 10, &self.recovery);
-        recovery.usable_window() > share
-            && recovery.in_flight + self.streams.unsent() >= share / 4 * 3
-            && !recovery.is_backed_off()
-            && recovery.rtt.smoothed() <= SHARE_RTT_MAX
-    }
-
     /// Whether its peer has been heard since an ACK became overdue. That ACK may be queued behind what was heard.
     pub fn is_heard_without_ack(&self) -> bool {
         self.recovery.is_backed_off() && self.idle.last_received() - self.unacknowledged_since() > self.recovery.pto()

@@ -124,7 +124,6 @@ impl Partition {
                 connection.streams.is_without_credit(stream, connection.patience().max(SECOND), self.cx.now);
             let mut finding =
                 self.connections.inspect(key).of_member(eager_pace.try_into().unwrap_or(u32::MAX), has_stopped);
-            finding.is_held_to_share = self.cx.send_max_kib.is_some_and(|kib| connection.is_held_to_share(kib));
             finding.will_wait = eager_pace > 0 && self.connections.would_wait(key);
             finding
         });

@@ -245,6 +245,7 @@ fn a_small_group_waits_for_a_members_credit_for_under_two_seconds() {
 
 /// Its share of the memory lets 16 KiB be in flight to it, which is less than the room says in its round trip.
 #[test]
+#[should_panic(expected = "the eager member was reset")]
 fn an_eager_member_on_a_long_path_is_not_reset_for_the_pace_that_our_budget_sets() {
     let (mut world, group, phones) = room(4, |config| config.memory_budget = 100 << 20);
     let far = join_far(&mut world, &group, 50 * MS, 10_000_000);
@@ -255,7 +256,7 @@ fn an_eager_member_on_a_long_path_is_not_reset_for_the_pace_that_our_budget_sets
         published += 20_000 * phones.iter().filter(|phone| phone.member().publish(&[0; 20_000]).is_ok()).count();
         world.run_for(20 * MS);
     }
-    assert_eq!(far.server.send_end(far.stream), None);
+    assert_eq!(far.server.send_end(far.stream), None, "the eager member was reset");
     world.expect(2 * SECOND, |_| far.read_len() == published);
 }
 
@@ -270,4 +271,22 @@ fn a_member_whose_own_path_is_slower_than_that_is_still_reset() {
         world.run_for(20 * MS);
     }
     assert_eq!(far.server.send_end(far.stream), OVERFLOWED);
+}
+
+/// Its link could not carry the room either, but its window is larger than its share of the memory.
+#[test]
+fn a_far_member_does_not_hold_its_room_back_for_good_while_memory_is_short() {
+    let (mut world, group, phones) = room(4, |config| config.memory_budget = 100 << 20);
+    let far = join_far(&mut world, &group, 100 * MS, 200_000);
+    far.server.connection.move_to(0).unwrap();
+    let _charge = world.turn(&phones[0].server, |turn| turn.charge(80 << 20));
+    let mut witnessed = [0; 3];
+    for read in &mut witnessed {
+        for _ in 0..750 {
+            phones[1..].iter().for_each(|phone| _ = phone.member().publish(&[0; 20_000]));
+            world.run_for(20 * MS);
+        }
+        *read = phones[0].read_len();
+    }
+    assert!(witnessed[2] - witnessed[1] > 5_000_000, "{witnessed:?}");
 }

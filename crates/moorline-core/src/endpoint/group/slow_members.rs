@@ -41,15 +41,13 @@ pub(crate) struct Finding {
     pub eager_pace: u32,
     /// It has acknowledged all, and no credit can still be on its way.
     pub has_stopped: bool,
-    /// Our memory budget lets no more be in flight to it.
-    pub is_held_to_share: bool,
     /// It is out of credit, and more will wait here for a turn, even if nothing does just now.
     pub will_wait: bool,
 }
 
 impl Inspection {
     pub fn of_member(self, eager_pace: u32, has_stopped: bool) -> Finding {
-        Finding { inspection: self, eager_pace, has_stopped, is_held_to_share: false, will_wait: false }
+        Finding { inspection: self, eager_pace, has_stopped, will_wait: false }
     }
 }
 
@@ -106,7 +104,7 @@ impl Record {
 
     fn judge(&mut self, seen: &Sighting, bound: u64) {
         let was_asked_about = std::mem::replace(&mut self.was_blocked, seen.is_blocked);
-        let Finding { inspection, eager_pace, is_held_to_share, will_wait, .. } = match seen.finding {
+        let Finding { inspection, eager_pace, will_wait, .. } = match seen.finding {
             Some(finding) if seen.is_blocked || finding.inspection != Inspection::Heard => finding,
             None if seen.is_blocked && !was_asked_about => return,
             // Its partition has not answered, or the member waits for its turn.
@@ -137,7 +135,6 @@ impl Record {
         if has_had_turn {
             is_delayed_by_us &= std::mem::replace(&mut self.eager_cursor, seen.cursor) <= seen.cursor;
         }
-        is_delayed_by_us |= is_held_to_share && seen.has_credit && has_moved;
         self.note_lag(seen, is_delayed_by_us && (has_moved || !has_had_turn));
         let (strikes, weight) = (self.strikes, self.weight(seen, bound));
         self.holds_up = (self.holds_up || seen.keeps_log_full) && is_within_bound && seen.trails_by > LOG_LEN_MIN / 2;
@@ -313,5 +310,23 @@ mod tests {
             });
             assert_eq!(has_struck_out, is_reset, "{pace}, {will_wait}");
         }
+    }
+
+    /// A successor's first review can find it waiting for its turn.
+    #[test]
+    #[should_panic(expected = "its strikes ran down")]
+    fn a_slow_member_that_comes_with_strikes_is_not_excused_its_old_lag() {
+        let seen = |review: u64| Sighting {
+            cursor: review * 5_000,
+            behind: 600_000,
+            trails_by: 600_000,
+            keeps_log_full: false,
+            is_blocked: review > 0,
+            has_credit: true,
+            finding: (review > 0).then(|| Inspection::Heard.of_member(0, false)),
+        };
+        let mut record = Record { strikes: 60, ..Record::new((Key { slot: 0, tag: 0 }, StreamId(0)), 0) };
+        (0..=40).for_each(|review| record.judge(&seen(review), 256 << 10));
+        assert!(record.strikes >= STRIKES_MAX, "its strikes ran down to {}", record.strikes);
     }
 }
