@@ -24,9 +24,8 @@ impl Checker {
         let party = self.party(client);
         let is_excused = !party.is_open() || self.dropped_until(client).max(self.pair(client).rebound_at) >= since;
         // A host whose network changed during a pause hears of that as it resumes, and then goes where its socket is.
-        let was_told_late = self.host_of(client).and_then(|host| self.machines.get(&host)).is_some_and(|machine| {
-            machine.down_from <= self.pair(client).rebound_at && machine.down_until + SLACK >= since
-        });
+        let told = self.host_of(client).and_then(|host| self.told_in_pause.get(&host).zip(self.machines.get(&host)));
+        let was_told_late = told.is_some_and(|(&at, it)| it.down_from <= at && it.down_until + SLACK >= since);
         let has_followed =
             |wire: &Wire| wire.last_sealed_at >= since && wire.route.is_some_and(|it| it.local.is_none());
         let is_excused = is_excused || was_told_late && self.wire(client).is_some_and(has_followed);

@@ -106,6 +106,8 @@ pub(crate) struct Checker {
     deadlines_set: u64,
     /// When each worker of a slowed host was inside the work of a handshake, which nothing can interrupt.
     handshake_work: BTreeMap<(HostId, usize), Vec<Range<Instant>>>,
+    /// The hosts that were told of another network during a pause, and when.
+    told_in_pause: BTreeMap<HostId, Instant>,
     /// The worker whose step is being played.
     running: Option<(HostId, usize)>,
     /// The ends that such work has kept from a true reset, and when that came.
@@ -137,6 +139,7 @@ impl Checker {
             deadlines: BTreeMap::new(),
             deadlines_set: 0,
             handshake_work: BTreeMap::new(),
+            told_in_pause: BTreeMap::new(),
             running: None,
             delayed_resets: Vec::new(),
             closed_too_late: Vec::new(),
@@ -305,6 +308,7 @@ impl Checker {
         let hosted: Vec<_> = self.ends().filter(|&end| self.host_of(end) == Some(host)).collect();
         let (now, machine) = (self.now, self.machines.entry(host).or_default());
         match event {
+            HostEvent::ToldOfNetwork => self.told_in_pause.extend(machine.is_paused.then_some((host, now))),
             HostEvent::Keyed(keyring) => {
                 machine.secrets = keyring.secrets().to_vec();
                 let retired = machine.secrets.iter().filter(|secret| secret.stage == Stage::Retired);

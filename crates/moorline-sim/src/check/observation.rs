@@ -178,6 +178,8 @@ impl fmt::Debug for Payload<'_> {
 pub(crate) enum HostEvent<'a> {
     /// It started, or reloaded its keyring.
     Keyed(&'a Keyring),
+    /// Its application has said that its network changed.
+    ToldOfNetwork,
     /// It is paused, dead, or unable to forward for its siblings.
     Down,
     Up,

@@ -186,6 +186,7 @@ impl Run {
         if let [dial] = self.process(phone).dials[..] {
             self.recorder.remark(format_args!("{phone:?}: changes network"));
             self.recorder.note(Observation::Rebound { dial });
+            self.note_host(phone, HostEvent::ToldOfNetwork);
             let (now, host) = (self.world.now(), &mut self.world[phone]);
             host.address.set_ip(phone.ip(dial, self.rng.random()));
             if self.mix.has_real_phones && self.extra.random_bool(0.7) {
