@@ -29,6 +29,8 @@ pub fn run() -> Result<ExitCode> {
     let _context = runtime.enter();
     let catch = |kind| signal(kind).context("cannot catch signals");
     let stops = [catch(SignalKind::interrupt())?, catch(SignalKind::terminate())?];
+    // Uncaught, it would fail this command while the deploy goes on.
+    let _ignored = catch(SignalKind::hangup())?;
 
     let mut command = this_command("--detach", "--detaching")?;
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).process_group(0);

@@ -16,7 +16,7 @@ pub struct Reloader<'a> {
     /// From before a take-over's commit until that has failed.
     pub is_paused: watch::Receiver<bool>,
     pub successor: watch::Receiver<Option<HandedOver>>,
-    /// In seconds since boot, as a process's start is.
+    /// In seconds since boot, as a process's start is. Infinite if the clock could not be read.
     pub reloaded_at: Option<f64>,
 }
 
@@ -34,7 +34,7 @@ impl Reloader<'_> {
         }
         match settings.and_then(|settings| settings.apply(&self.endpoint)) {
             Ok(()) => {
-                self.reloaded_at = Uptime::current().ok().map(|it| it.uptime);
+                self.reloaded_at = Some(Uptime::current().map_or(f64::INFINITY, |it| it.uptime));
                 self.report.on_reloaded();
                 tracing::info!("reloaded");
             }
@@ -45,13 +45,15 @@ impl Reloader<'_> {
         }
     }
 
-    /// A successor of ddf82da reads the files only at its start.
+    /// A successor of ddf82da reads the files only at its start. Where a time is unknown, the reload may be newer.
     pub fn pass_on_if_newer_than_successor(&self) {
+        // One in another PID namespace is not ddf82da.
+        let (Some(reloaded_at), Some(pid)) = (self.reloaded_at, self.successor_pid()) else { return };
         let started_at = || {
-            let stat = procfs::process::Process::new(self.successor_pid()?.as_raw_nonzero().get()).ok()?.stat().ok()?;
+            let stat = procfs::process::Process::new(pid.as_raw_nonzero().get()).ok()?.stat().ok()?;
             Some(stat.starttime as f64 / procfs::ticks_per_second() as f64)
         };
-        if self.reloaded_at.is_some_and(|reloaded_at| started_at().is_some_and(|it| it <= reloaded_at)) {
+        if started_at().is_none_or(|it| it <= reloaded_at) {
             self.pass_on();
         }
     }

@@ -196,6 +196,34 @@ fn a_client_leaves_a_port_that_is_blocked_only_outbound() {
     assert!(listening < 14 * SECOND, "{listening}");
 }
 
+/// Sends the client 64 bytes at this interval, and drops all that leaves its port.
+fn listen_on_a_port_that_only_hears(interval: Micros) {
+    let (mut world, client, server) = World::connected(|_| {});
+    let down = world.open(&server);
+    world.let_client_rebind();
+    world.run_for(SECOND);
+    let (socket, began) = (world[CLIENT].address, world.now);
+    world.lose(move |it| it.from == socket);
+    while world.now - began < 45 * SECOND {
+        assert!(server.error().is_none(), "the server gave up after {} rebinds", world[CLIENT].rebinds);
+        server.connection.post(down, vec![0; 64].into()).unwrap();
+        world.run_for(interval);
+    }
+    assert_eq!((client.error(), world[CLIENT].rebinds), (None, 1));
+}
+
+#[test]
+fn a_listener_to_a_fast_tick_leaves_a_port_that_is_blocked_only_outbound() {
+    listen_on_a_port_that_only_hears(16 * MS);
+}
+
+/// A known issue: it sends only ACKs, so it has nothing unacknowledged to count from.
+#[test]
+#[should_panic(expected = "the server gave up after 0 rebinds")]
+fn a_listener_to_a_slow_tick_leaves_a_port_that_is_blocked_only_outbound() {
+    listen_on_a_port_that_only_hears(500 * MS);
+}
+
 #[test]
 fn a_client_keeps_its_port_through_an_outage_of_its_uplink() {
     assert_eq!([true, false].map(|is_talking| leaves_a_port_that_only_hears(is_talking, false)), [None; 2]);

@@ -170,6 +170,23 @@ fn a_detached_deploy_that_is_told_to_stop_while_it_waits_is_called_off() {
 }
 
 #[test]
+fn a_detached_deploy_succeeds_though_its_command_gets_sighup() {
+    let site = Site::new();
+    let old = site.gateway("");
+    let (ends, mut command) = (stand_before(&old), Gateway::spawn(successor(&site, old.address, "--detach")));
+    let pid = command.pid();
+    relay(ends, |_, message| {
+        if message.kind == HELLO {
+            rustix::process::kill_process(pid, Signal::HUP).unwrap();
+        }
+    });
+    let code = command.await_exit().code();
+    // Its own successor ends it.
+    let _last = Gateway::start(successor(&site, old.address, ""));
+    assert_eq!(code, Some(0));
+}
+
+#[test]
 fn a_detached_deploy_that_is_told_to_stop_too_late_succeeds_and_drains_nobody() {
     let site = Site::new();
     let (old, client) = (site.gateway(""), site.client());

@@ -4,6 +4,7 @@ use crate::site::{Gateway, PATIENCE, Site, assert_echoes, block_on};
 use crate::take_over::successor;
 use crate::take_over_faults::{relay, stand_before};
 use rustix::process::{Signal, kill_process};
+use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, Once, PoisonError};
 use std::time::{Duration, Instant};
@@ -73,6 +74,35 @@ fn a_reload_before_the_offer_or_during_the_copying_outlasts_the_take_over() {
         old.await_log("the reload is passed on");
         block_on(async { assert_echoes(&new.connect(&site.client()).await).await });
     }
+}
+
+/// As under systemd's `ProcSubset=pid`.
+#[test]
+fn a_reload_during_a_take_over_is_passed_on_where_proc_has_no_uptime() {
+    let without_uptime = || {
+        let mut unshare = Command::new("unshare");
+        unshare.args(["--mount", "sh", "-c", r#"mount -t proc -o subset=pid proc /proc && exec "$@""#, "-"]);
+        unshare.stderr(Stdio::piped());
+        unshare
+    };
+    if !without_uptime().arg("true").output().is_ok_and(|output| output.status.success()) {
+        return eprintln!("/proc cannot be mounted here");
+    }
+    let (site, passed_on) = (Site::new(), PassedOn::catch());
+    let (gateway, mut command) = (site.gateway_command("127.0.0.1:0".parse().unwrap(), ""), without_uptime());
+    command.arg(gateway.get_program()).args(gateway.get_args()).current_dir(gateway.get_current_dir().unwrap());
+    let old = Gateway::start(command);
+    let (ends, mut new) = (stand_before(&old), Gateway::spawn(successor(&site, old.address, "")));
+    let (old, once) = (Mutex::new(old), Once::new());
+    relay(ends, |_, _| {
+        once.call_once(|| {
+            let old = old.lock().unwrap();
+            old.signal(Signal::HUP);
+            old.await_log("reloaded");
+        });
+    });
+    new.await_serving();
+    passed_on.assert_comes();
 }
 
 #[test]
