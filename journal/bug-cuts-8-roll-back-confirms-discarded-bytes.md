@@ -20,7 +20,7 @@ Only the stops' fate is taken from those packets. Applying a whole ACK would pas
 | Send the stops before the commit, and do not wait | Wrong again whenever one is lost |
 | Wait before the freeze for a moment with no such stream | A server that refuses uploads under load has none. |
 | Update the keys with the stop, so that `ddf82da` cannot read what was sent before it | Its next packet would bring the new keys without the stop. |
-| End the connections of peers that do not answer | A roll-back must keep every connection, and a phone in a tunnel comes back. It became [the last resort](bug-settles-3-roll-back-never-commits.md). |
+| End the connections of peers that do not answer | A roll-back must keep every connection, and a phone in a tunnel comes back. It was [tried as a last resort, and undone](bug-settles-3-roll-back-never-commits.md). |
 
 | 40 phones at 40 ms with 15% loss, which finish just after the server has stopped them. 10 take-overs. | Wrongly confirmed | Freeze |
 |---|---|---|
@@ -37,7 +37,7 @@ that the whole stream was there before the reader gave it up.
 
 - Each worker looks at every connection in the freeze, which was not timed at 50,000 phones. If one has such a stream, everybody waits for the slowest peer's round trip, up to 750 ms.
 - A stop that was held back for its stream's other half, or for a close, leaves early.
-- A phone that is out of reach with such a stream holds the roll-back up for 30 s at most, and may then lose its connection.
+- A phone that is out of reach with such a stream makes the roll-back fail, until its connection has timed out. On a large fleet there may always be one, and a drain is then the way back.
 
 **What stays.** A roll-back that is abandoned in its freeze has still failed the readers that had not saved. Their peers must hear before the commit, and a stop cannot be taken back.
 It now fails them only after all else has been checked, and waits before the freeze for the peers that are known to be out of reach. What `ddf82da` itself stops after the commit has [its own fault](bug-K2-close-crosses-stop.md).

@@ -7,15 +7,16 @@ vanished every 5 s, 4 of 4 failed. The gateway itself stops such a phone's strea
 
 **Cause.** The freeze waited 300 ms for the answers, and each had new stops. And there was always a phone that had yet to time out.
 
-**Fix.** It waits 750 ms, on top of its own 400. One long freeze costs less than six that fail. Phones that are out of reach are waited for 30 s, in which each comes back or meets the default
-idle timeout. If there are still some, the freeze ends the connections that do not answer.
+**Fix.** It waits 750 ms, on top of its own 400. One long freeze costs less than six that fail. The far phones' run then passed at the first try, with one wait of 411 ms.
 
-That gives up "a roll-back keeps every connection" in this one case. Such a connection [cannot pass rightly](bug-cuts-8-roll-back-confirms-discarded-bytes.md), so the other courses were a false
-confirmation, or a drain, which ends them all. Marking the stream as evicted in its record would spare a phone that comes back with no FIN, but `ddf82da` would acknowledge its other bytes, and its `close` be `Ok`.
+**Still open** for phones that keep vanishing. Such a connection [cannot pass rightly](bug-cuts-8-roll-back-confirms-discarded-bytes.md), which leaves three courses.
 
-**Tests.** `a_roll_back_waits_for_a_far_phone_that_has_a_new_stop_in_every_freeze` failed with 300 ms. `a_roll_back_that_gives_up_on_a_peer_ends_only_that_connection_and_confirms_nothing`
-plays the workers' part of the last resort. Its 30 s have no test.
+| Course | Result |
+|---|---|
+| Refuse the roll-back | Chosen. Nothing is lost or ended, but the way back may be a drain. |
+| After 30 s, end the connections that do not answer (`7f6851c`) | The finder's run passed after 32 s, with one wait of 763 ms. We undid it: a roll-back must keep every connection, and a phone in a tunnel comes back. |
+| Mark the stream as evicted in its record | It would spare a phone that comes back with no FIN, but `ddf82da` would acknowledge its other bytes, and its `close` be `Ok`. |
 
-The finder's runs then passed at the first try: the far phones with one wait of 411 ms, and the vanishing ones after 32 s, with one of 763 ms.
+**Tests.** `a_roll_back_waits_for_a_far_phone_that_has_a_new_stop_in_every_freeze` failed with 300 ms. `a_roll_back_passes_beside_a_phone_that_hears_no_stop` is expected to fail.
 
-**Cost.** A roll-back's freeze can last over a second, and it can end the connection of a phone in a tunnel.
+**Cost.** A roll-back's freeze can last over a second.

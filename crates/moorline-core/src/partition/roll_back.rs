@@ -2,7 +2,7 @@
 
 use super::Partition;
 use crate::connection::{Connection, Key, OwnedDatagram};
-use crate::{Code, Instant, MILLISECOND, Micros, Outbox};
+use crate::{Instant, MILLISECOND, Micros, Outbox};
 
 /// Everybody waits for the slowest peer, so a loss is repaired well before a probe timeout.
 const REPEAT_EVERY: Micros = 25 * MILLISECOND;
@@ -21,17 +21,6 @@ pub(super) struct Telling {
 impl Partition {
     pub(super) fn peers_out_of_reach(&self) -> usize {
         self.connections.iter().filter(|connection| connection.cannot_tell_peer(self.cx.now)).count()
-    }
-
-    pub(super) fn give_up_on_untold_peers(&mut self, out: &mut Outbox) -> usize {
-        let untold = self.export.as_mut().and_then(|export| export.telling.untold.take()).unwrap_or_default();
-        for key in &untold {
-            self.connections.with(&mut self.cx, key.slot, |connection, cx| {
-                connection.fail(cx, Code::NO_ERROR.because("the server was replaced"));
-                connection.tell_peer(cx, out);
-            });
-        }
-        untold.len()
     }
 
     /// Returns how many peers have yet to answer.

@@ -98,8 +98,8 @@ impl Predecessor {
         let (heritage, steering) = (self.endpoint.heritage(), self.endpoint.steering().among(hello.workers));
         trust::check(line, &hello.proofs, heritage.keyring())?;
         let attempt = Attempt { line, call, heritage, terms: Terms::new(steering, version) };
-        let outcome = self.offer(&attempt).and_then(|()| self.copy_ahead(&attempt)).and_then(|gives_up| {
-            self.freeze(&attempt, gives_up).map_err(|error| match error.kind() {
+        let outcome = self.offer(&attempt).and_then(|()| self.copy_ahead(&attempt)).and_then(|()| {
+            self.freeze(&attempt).map_err(|error| match error.kind() {
                 io::ErrorKind::TimedOut => io::Error::new(PASSING, format!("the freeze took too long: {error}")),
                 _ => error,
             })
@@ -141,9 +141,8 @@ impl Predecessor {
         self.estate.port.make_room_for(attempt.terms.steering.partitions())
     }
 
-    /// Copies every connection, and then those that have changed, for as long as they become fewer. Returns whether the freeze is to
-    /// give up on peers that do not answer.
-    fn copy_ahead(&self, attempt: &Attempt<'_>) -> io::Result<bool> {
+    /// Copies every connection, and then those that have changed, for as long as they become fewer.
+    fn copy_ahead(&self, attempt: &Attempt<'_>) -> io::Result<()> {
         let (line, terms) = (attempt.line, attempt.terms.clone());
         self.workers.tell_all(move |worker, _| worker.begin_copying(terms));
         // An empty round keeps the successor waiting.
@@ -154,7 +153,7 @@ impl Predecessor {
         while self.workers.ask_all(patiently(), |worker, _| worker.is_replaying())?.contains(&true) {
             wait()?;
         }
-        let gives_up = self.settling().await_slow_ones(wait)?;
+        self.settling().await_slow_ones(wait)?;
         if let Some(annex) = self.succession.annex().filter(|_| attempt.terms.version > 1) {
             annex.copy_ahead(&mut |attachment| line.send(messages::ATTACHMENT, &[attachment], &[], patiently()))?;
         }
@@ -172,7 +171,7 @@ impl Predecessor {
             thread::sleep(Duration::from_millis(2));
             self.copy_round(line)?;
         }
-        Ok(gives_up)
+        Ok(())
     }
 
     fn settling(&self) -> Settling<'_> {
@@ -233,7 +232,7 @@ impl Predecessor {
         messages::expect(line, READY, deadline.next()).map(|_| bytes)
     }
 
-    fn freeze(&mut self, attempt: &Attempt<'_>, gives_up: bool) -> io::Result<()> {
+    fn freeze(&mut self, attempt: &Attempt<'_>) -> io::Result<()> {
         let (line, began) = (attempt.line, Instant::now());
         let (frozen_at, deadline) = (now(), Deadline { freeze_ends: Some(began + FREEZE_MAX) });
         self.workers.ask_all(deadline.next(), |worker, io| worker.freeze(io, &mut SystemClock))?;
@@ -243,7 +242,7 @@ impl Predecessor {
         self.settling().await_readers(began, || self.apply_queues(1, deadline))?;
         let saved = self.pauser.pause()?;
         self.apply_queues(PASSES_MAX, deadline)?;
-        let freeze_max = FREEZE_MAX + self.settling().settle(gives_up, || self.apply_queues(PASSES_MAX, deadline))?;
+        let freeze_max = FREEZE_MAX + self.settling().settle(|| self.apply_queues(PASSES_MAX, deadline))?;
         let deadline = Deadline { freeze_ends: Some(began + freeze_max) };
         // Only now can no more connections end.
         let saved = self.succession.annex().into_iter().fold(saved, |saved, annex| annex.wrap(&saved));

@@ -15,8 +15,6 @@ use std::{io, thread};
 
 /// How long the old process serves while it waits for those who would hold a freeze up.
 const BEFORE_FREEZE_MAX: Duration = Duration::from_secs(5);
-/// The same for peers that are out of reach. In the default idle timeout each has come back or is gone, so any that are left are new.
-const OUT_OF_REACH_MAX: Duration = Duration::from_secs(30);
 /// For readers. It leaves the last round the rest of the longest freeze.
 const IN_FREEZE_MAX: Duration = Duration::from_millis(300);
 /// For stops, on top of the longest freeze. It covers a satellite's round trip, which no later attempt would shorten.
@@ -42,8 +40,7 @@ impl Settling<'_> {
     }
 
     /// Before the freeze. On a busy server new readers keep coming, so those are left for the freeze, when none can.
-    /// Returns whether peers keep vanishing, so that no moment will come at which all answer.
-    pub fn await_slow_ones(&self, wait: impl Fn() -> io::Result<()>) -> io::Result<bool> {
+    pub fn await_slow_ones(&self, wait: impl Fn() -> io::Result<()>) -> io::Result<()> {
         let (began, mut slow) = (Instant::now(), self.unsaved_readers());
         while !slow.is_empty() && began.elapsed() < BEFORE_FREEZE_MAX {
             wait()?;
@@ -57,12 +54,12 @@ impl Settling<'_> {
         while self.version == 1
             && self.workers.ask_all(patiently(), |worker, _| worker.peers_out_of_reach() > 0)?.contains(&true)
         {
-            if began.elapsed() >= OUT_OF_REACH_MAX {
-                return Ok(true);
+            if began.elapsed() >= BEFORE_FREEZE_MAX {
+                return Err(io::Error::new(PASSING, UNTOLD));
             }
             wait()?;
         }
-        Ok(false)
+        Ok(())
     }
 
     /// In the freeze, before the pause: the tasks finish with what has come.
@@ -77,7 +74,7 @@ impl Settling<'_> {
 
     /// After the pause. A half that is failed here stays so if the take-over then fails, since its peer must hear first.
     /// Returns how long it has waited for peers.
-    pub fn settle(&self, gives_up: bool, apply_queues: impl Fn() -> io::Result<()>) -> io::Result<Duration> {
+    pub fn settle(&self, apply_queues: impl Fn() -> io::Result<()>) -> io::Result<Duration> {
         if self.unsaved_readers().iter().any(|it| it.forbids_commit) {
             return Err(io::Error::new(PASSING, UNSAVED));
         }
@@ -89,16 +86,10 @@ impl Settling<'_> {
         let (began, tell) =
             (Instant::now(), |worker: &mut Worker, io: &mut dyn Io| worker.tell_peers(io, &mut SystemClock) > 0);
         while self.workers.ask_all(Instant::now() + STEP_MAX, tell)?.contains(&true) {
-            if began.elapsed() < ANSWERS_MAX {
-                thread::sleep(LOOK_EVERY);
-            } else if gives_up {
-                let ended =
-                    self.workers.ask_all(Instant::now() + STEP_MAX, |worker, _| worker.give_up_on_untold_peers())?;
-                tracing::warn!(connections = ended.iter().sum::<usize>(), "ending connections, since {UNTOLD}");
-                break;
-            } else {
+            if began.elapsed() >= ANSWERS_MAX {
                 return Err(io::Error::new(PASSING, UNTOLD));
             }
+            thread::sleep(LOOK_EVERY);
         }
         Ok(began.elapsed())
     }

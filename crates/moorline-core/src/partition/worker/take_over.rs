@@ -123,11 +123,6 @@ impl Worker {
         left
     }
 
-    /// Ends the connections that [`Self::tell_peers`] still waits for, and returns how many. Their closes have no ACK.
-    pub fn give_up_on_untold_peers(&mut self) -> usize {
-        self.partition.give_up_on_untold_peers(&mut self.outbox)
-    }
-
     /// After the last round: whether a stop came too late for [`Self::tell_peers`]. There must then be no commit.
     pub fn has_left_a_peer_untold(&self) -> bool {
         self.partition.export.as_ref().is_some_and(|export| export.telling.has_missed_one)

@@ -41,8 +41,6 @@ pub struct TakeOver<'a> {
     rounds: usize,
     frozen_at: Option<Instant>,
     is_committed: bool,
-    /// It ends the connections of peers that do not acknowledge their stops.
-    pub gives_up: bool,
 }
 
 impl<'a> TakeOver<'a> {
@@ -55,18 +53,7 @@ impl<'a> TakeOver<'a> {
         scene.world[new].endpoint.inherit_graces(&scene.world[old].endpoint.graces());
         let terms = Terms::new(scene.world[new].endpoint.steering(), scene.version);
         let chunks = sorter.chunks();
-        let mut this = Self {
-            scene,
-            old,
-            new,
-            sorter,
-            terms,
-            fault,
-            rounds,
-            frozen_at: None,
-            is_committed: false,
-            gives_up: false,
-        };
+        let mut this = Self { scene, old, new, sorter, terms, fault, rounds, frozen_at: None, is_committed: false };
         this.on_all(new, |worker, _, clock| worker.await_commit(clock.now(), chunks.clone()));
         this
     }
@@ -170,12 +157,7 @@ impl<'a> TakeOver<'a> {
         while self.ask_old(|worker, _, clock, _| worker.apply_queues(clock.now()))?.contains(&true) {}
         while self.terms.version == 1
             && self.ask_old(|worker, io, clock, _| worker.tell_peers(io, clock) > 0)?.contains(&true)
-        {
-            if self.gives_up && self.scene.world.now - frozen_at > FREEZE_MAX / 2 {
-                self.ask_old(|worker, _, _, _| worker.give_up_on_untold_peers())?;
-                break;
-            }
-        }
+        {}
         self.ask_old(|worker, _, _, out| worker.begin_last_round(out))?;
         self.copy_round()?;
         if self.on_all(self.old, |worker, _, _| worker.has_left_a_peer_untold()).contains(&true) {
