@@ -14,7 +14,11 @@ In a namespace, three copies of the take-over tests with 32 threads each ran thr
 address free, which points to another program. Those runs did show [a panic](bug-starved-1-abandoned-successor-panics.md), and five tests ran into the
 take-over's own limits of time.
 
-**Fix.** None. The fleet lab, the audit and interop have not been repeated in that way.
+`a_reader_that_keeps_bytes_to_itself_leaves_no_hole` hung in 16 runs of 120, thirty at a time. It took `accept_bi` to mean that the stream's first bytes
+had come, but a stream is announced just ahead of them. The reader had then taken nothing, so the take-over rightly failed nothing. It now waits for that turn's end,
+with the same assertions, and passed 150 runs of 150.
+
+**Fix.** None for the first two. The fleet lab, the audit and interop have not been repeated in that way.
 
 **Test.** Those two.
 

@@ -18,7 +18,10 @@ fn code() -> u64 {
 async fn stream(scene: &Scene, connection: &Connection, first: &[u8]) -> [(SendStream, RecvStream); 2] {
     let mut phone = scene.phone.open_bi().await.unwrap();
     phone.0.send_all(first).await.unwrap();
-    [phone, patiently(connection.accept_bi()).await.unwrap()]
+    let accepted = patiently(connection.accept_bi()).await.unwrap();
+    // The stream is announced just ahead of its bytes. The worker answers this after the turn that brings both.
+    patiently(accepted.0.blocked()).await.unwrap();
+    [phone, accepted]
 }
 
 /// Has `read` take the start of a message and wait for more. Both ends must then hear of the take-over.
