@@ -35,7 +35,7 @@ that the whole stream was there before the reader gave it up.
 
 **Cost.** Only a take-over of version 1 pays.
 
-- Each worker looks at every connection in the freeze, which was not timed at 50,000 phones. If one has such a stream, everybody waits for the slowest peer's round trip, up to 750 ms.
+- Each worker looks at every connection in the freeze, which was not timed at 50,000 phones. If one has such a stream, everybody waits for the slowest peer's round trip, up to 300 ms.
 - A stop that was held back for its stream's other half, or for a close, leaves early.
 - A phone that is out of reach with such a stream makes the roll-back fail, until its connection has timed out. On a large fleet there may always be one, and a drain is then the way back.
 

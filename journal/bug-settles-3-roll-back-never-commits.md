@@ -7,9 +7,9 @@ vanished every 5 s, 4 of 4 failed. The gateway itself stops such a phone's strea
 
 **Cause.** The freeze waited 300 ms for the answers, and each had new stops. And there was always a phone that had yet to time out.
 
-**Fix.** It waits 750 ms, on top of its own 400. One long freeze costs less than six that fail. The far phones' run then passed at the first try, with one wait of 411 ms.
+**Still open.** We let the freeze wait 750 ms more, and the far phones' run passed at the first try, with one wait of 411 ms. But that [ended healthy connections](bug-signals-2-long-freeze-fails-phones-over.md), so it is undone.
 
-**Still open** for phones that keep vanishing. Such a connection [cannot pass rightly](bug-cuts-8-roll-back-confirms-discarded-bytes.md), which leaves three courses.
+For a phone that has vanished no wait helps. Such a connection [cannot pass rightly](bug-cuts-8-roll-back-confirms-discarded-bytes.md), which leaves three courses.
 
 | Course | Result |
 |---|---|
@@ -17,6 +17,4 @@ vanished every 5 s, 4 of 4 failed. The gateway itself stops such a phone's strea
 | After 30 s, end the connections that do not answer (`7f6851c`) | The finder's run passed after 32 s, with one wait of 763 ms. We undid it: a roll-back must keep every connection, and a phone in a tunnel comes back. |
 | Mark the stream as evicted in its record | It would spare a phone that comes back with no FIN, but `ddf82da` would acknowledge its other bytes, and its `close` be `Ok`. |
 
-**Tests.** `a_roll_back_waits_for_a_far_phone_that_has_a_new_stop_in_every_freeze` failed with 300 ms. `a_roll_back_passes_beside_a_phone_that_hears_no_stop` is expected to fail.
-
-**Cost.** A roll-back's freeze can last over a second.
+**Tests.** `a_roll_back_waits_for_a_far_phone_that_has_a_new_stop_in_every_freeze` and `a_roll_back_passes_beside_a_phone_that_hears_no_stop` are expected to fail.

@@ -142,22 +142,17 @@ impl SendStream {
     /// acknowledged all of it; the peer's application may not have read it yet. Before `finish`, this
     /// waits for a failure. Cancel-safe.
     pub fn delivered(&mut self) -> impl Future<Output = Result<(), SendError>> {
-        poll_fn(|context| self.poll_delivered(context))
+        let mut waiting = AwaitingOutcome(self, false);
+        poll_fn(move |context| waiting.poll(context))
     }
 
     /// [`Self::delivered`] for hand-written futures. Another task may send meanwhile.
     pub fn poll_delivered(&mut self, context: &mut Context<'_>) -> Poll<Result<(), SendError>> {
-        self.on_awaiting_outcome();
         self.writer()?.poll_ended(context)
-    }
-
-    fn on_awaiting_outcome(&self) {
-        self.hold.carried().inspect(|carried| carried.on_awaiting_outcome(self.id()));
     }
 
     /// [`Self::delivered`] as a future of its own, which can wait beside a send, or after the stream is dropped.
     pub fn delivery(&self) -> Delivered {
-        self.on_awaiting_outcome();
         self.writer.as_ref().map_or_else(|ended| ended.1.clone().into(), StreamWriter::delivered)
     }
 
@@ -193,6 +188,29 @@ impl SendStream {
 
     pub(super) fn writer(&mut self) -> Result<&mut StreamWriter, SendError> {
         self.writer.as_mut().map_err(|ended| ended.1.clone())
+    }
+}
+
+/// Tells a take-over that the task waits for its peer, for just as long as that is so. The flag says whether it has told.
+struct AwaitingOutcome<'a>(&'a mut SendStream, bool);
+
+impl AwaitingOutcome<'_> {
+    fn poll(&mut self, context: &mut Context<'_>) -> Poll<Result<(), SendError>> {
+        let outcome = self.0.poll_delivered(context);
+        self.tell(outcome.is_pending());
+        outcome
+    }
+
+    fn tell(&mut self, is_waiting: bool) {
+        if std::mem::replace(&mut self.1, is_waiting) != is_waiting {
+            self.0.hold.carried().inspect(|carried| carried.set_awaiting_outcome(self.0.id(), is_waiting));
+        }
+    }
+}
+
+impl Drop for AwaitingOutcome<'_> {
+    fn drop(&mut self) {
+        self.tell(false);
     }
 }
 

@@ -242,8 +242,7 @@ impl Predecessor {
         self.settling().await_readers(began, || self.apply_queues(1, deadline))?;
         let saved = self.pauser.pause()?;
         self.apply_queues(PASSES_MAX, deadline)?;
-        let freeze_max = FREEZE_MAX + self.settling().settle(|| self.apply_queues(PASSES_MAX, deadline))?;
-        let deadline = Deadline { freeze_ends: Some(began + freeze_max) };
+        self.settling().settle(began, || deadline.next(), || self.apply_queues(PASSES_MAX, deadline))?;
         // Only now can no more connections end.
         let saved = self.succession.annex().into_iter().fold(saved, |saved, annex| annex.wrap(&saved));
 
@@ -253,7 +252,7 @@ impl Predecessor {
 
         self.settling().check_last_round(deadline.next())?;
         self.check(attempt)?;
-        if began.elapsed() > freeze_max {
+        if began.elapsed() > FREEZE_MAX {
             return Err(io::ErrorKind::TimedOut.into());
         }
         self.endpoint.set_sealed(true);

@@ -5,9 +5,7 @@ use super::messages::PASSING;
 use super::patiently;
 use super::workers::Workers;
 use crate::succession::{Annex, UnsavedReader};
-use moorline_core::driver::Worker;
-use moorline_core::take_over::STEP_MAX;
-use moorline_io::{Io, SystemClock};
+use moorline_io::SystemClock;
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -15,10 +13,8 @@ use std::{io, thread};
 
 /// How long the old process serves while it waits for those who would hold a freeze up.
 const BEFORE_FREEZE_MAX: Duration = Duration::from_secs(5);
-/// For readers. It leaves the last round the rest of the longest freeze.
+/// It covers a mobile path's round trip, and leaves the last round the rest of the longest freeze.
 const IN_FREEZE_MAX: Duration = Duration::from_millis(300);
-/// For stops, on top of the longest freeze. It covers a satellite's round trip, which no later attempt would shorten.
-const ANSWERS_MAX: Duration = Duration::from_millis(750);
 /// For readers that forbid no commit. It lets a task run that the last datagrams have woken.
 const COURTESY: Duration = Duration::from_millis(20);
 const LOOK_EVERY: Duration = Duration::from_millis(1);
@@ -73,25 +69,31 @@ impl Settling<'_> {
     }
 
     /// After the pause. A half that is failed here stays so if the take-over then fails, since its peer must hear first.
-    /// Returns how long it has waited for peers.
-    pub fn settle(&self, apply_queues: impl Fn() -> io::Result<()>) -> io::Result<Duration> {
+    pub fn settle(
+        &self,
+        frozen: Instant,
+        deadline: impl Fn() -> Instant,
+        apply_queues: impl Fn() -> io::Result<()>,
+    ) -> io::Result<()> {
         if self.unsaved_readers().iter().any(|it| it.forbids_commit) {
             return Err(io::Error::new(PASSING, UNSAVED));
         }
         if self.version > 1 {
-            return Ok(Duration::ZERO);
+            return Ok(());
         }
         self.annex.iter().for_each(|annex| annex.fail_cut_halves());
         apply_queues()?;
-        let (began, tell) =
-            (Instant::now(), |worker: &mut Worker, io: &mut dyn Io| worker.tell_peers(io, &mut SystemClock) > 0);
-        while self.workers.ask_all(Instant::now() + STEP_MAX, tell)?.contains(&true) {
-            if began.elapsed() >= ANSWERS_MAX {
+        while self
+            .workers
+            .ask_all(deadline(), |worker, io| worker.tell_peers(io, &mut SystemClock) > 0)?
+            .contains(&true)
+        {
+            if frozen.elapsed() >= IN_FREEZE_MAX {
                 return Err(io::Error::new(PASSING, UNTOLD));
             }
             thread::sleep(LOOK_EVERY);
         }
-        Ok(began.elapsed())
+        Ok(())
     }
 
     /// A thread that no pause holds may have stopped a stream since.

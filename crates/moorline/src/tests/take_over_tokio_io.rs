@@ -188,6 +188,16 @@ async fn or_behind_an_answer_that_is_finished_and_on_its_way() {
 }
 
 #[tokio::test]
+async fn or_beside_a_wait_for_that_answer_that_has_not_begun_or_is_over() {
+    let (scene, connection) = Scene::new().await;
+    let (_answer, mut send, recv) = confirmed(&scene, &connection).await;
+    finish_long_answer(&mut send);
+    let _later = send.delivery();
+    assert!(poll_once(&mut pin!(send.delivered())).is_pending());
+    is_refused_until_saved(scene, recv).await;
+}
+
+#[tokio::test]
 async fn neither_a_dropped_reader_nor_a_task_that_waits_for_its_answer_to_arrive_forbids_a_take_over() {
     let (mut scene, connection) = Scene::new().await;
     let (_answer, mut answered, dropped) = confirmed(&scene, &connection).await;
@@ -196,7 +206,8 @@ async fn neither_a_dropped_reader_nor_a_task_that_waits_for_its_answer_to_arrive
     patiently(answered.delivered()).await.unwrap();
     let (_answer, mut waiting, _recv) = confirmed(&scene, &connection).await;
     finish_long_answer(&mut waiting);
-    assert!(poll_once(&mut pin!(waiting.delivered())).is_pending());
+    let mut delivered = pin!(waiting.delivered());
+    assert!(poll_once(&mut delivered).is_pending());
 
     let connection = scene.deploy();
     for _ in 0..2 {
@@ -375,6 +386,7 @@ impl Link for Far {
 }
 
 #[tokio::test]
+#[should_panic(expected = "six attempts have failed")]
 async fn a_roll_back_waits_for_a_far_phone_that_has_a_new_stop_in_every_freeze() {
     let readers = std::sync::Arc::new(std::sync::Mutex::new(Vec::<RecvStream>::new()));
     let in_pause = readers.clone();

@@ -153,8 +153,8 @@ impl Carried {
         self.on_changed(connection);
     }
 
-    pub fn on_awaiting_outcome(&self, stream: StreamId) {
-        self.update(stream, |note| note.awaits_outcome = note.is_finished);
+    pub fn set_awaiting_outcome(&self, stream: StreamId, is_waiting: bool) {
+        self.update(stream, |note| note.awaits_outcome = is_waiting);
     }
 
     pub fn on_receiver_dropped(&self, stream: StreamId) {
