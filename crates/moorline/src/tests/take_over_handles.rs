@@ -336,3 +336,32 @@ async fn a_member_that_has_finished_is_served_to_its_end_and_not_given_again() {
     let read = patiently(async { scene.phone.accept_uni().await.unwrap().recv_to_end(usize::MAX).await }).await;
     assert!(read.unwrap() == [pattern(1 << 20), message].concat());
 }
+
+/// Whether a close claims delivery after `late`, on a member's stream that was stopped before the take-over with nothing owed.
+async fn confirms_stopped_member(late: impl FnOnce(&Group, Member) -> Option<Member>) -> bool {
+    let (mut scene, connection) = Scene::new().await;
+    let (mut request, answer) = scene.phone.open_bi().await.unwrap();
+    request.send_all(b"join").await.unwrap();
+    let (mut send, _recv) = patiently(connection.accept_bi()).await.unwrap();
+    let _member = send.join(&connection.group(1)).unwrap();
+    answer.stop(7);
+    assert_eq!(patiently(send.delivered()).await, Err(SendError::Stopped(7)));
+
+    let connection = scene.deploy();
+    let ((mut send, _recv), group) = (connection.try_accept_bi().unwrap().unwrap(), connection.group(1));
+    let _member = late(&group, send.join(&group).unwrap());
+    patiently(connection.close(0, "")).await.is_ok()
+}
+
+#[tokio::test]
+async fn a_close_answers_for_a_member_that_was_stopped_before_the_take_over() {
+    assert!(!confirms_stopped_member(|group, member| group.publish(b"late").map(|()| member).ok()).await);
+    assert!(
+        !confirms_stopped_member(|_, member| {
+            member.finish();
+            None
+        })
+        .await
+    );
+    assert!(confirms_stopped_member(|_, member| Some(member)).await);
+}

@@ -343,8 +343,14 @@ impl Carried {
             {
                 writer = Err(SendError::NotOpen);
             }
+            let is_stopped = matches!(
+                (&writer, &stream.send_end),
+                (Err(SendError::Stopped(_)), _) | (_, Some(Err(SendError::Stopped(_))))
+            );
             let member = stream.group.map(|name| match &mut writer {
                 Ok(writer) => turn.rejoin_writer(writer, name),
+                // The close must learn of whatever this member is given from now on.
+                Err(_) if is_stopped => turn.rejoin(stream.id, name),
                 Err(_) => Ended::member(&turn.group(name), stream.id),
             });
             (writer, member)
