@@ -8,6 +8,7 @@
 | 1800035206 at `7960d35` | During repairs, one message may be accepted beyond what waits. In a shared turn each stream's share came from that room and did not pass, so each made room for the next: 9 KB went into a window of 4. | In a shared turn only what earlier turns left counts as waiting. |
 | 3200149719 at `494f3d9` | After reordering, a sender waited 553 ms for a lost packet on a path of 242. The window was then cut under bytes that it had accepted meanwhile. The limit on lateness left out the loss delay's own eighth, and an ACK's delay. | The whole wait is at most two round trips and 25 ms, unless the plain loss delay is longer. |
 | 8191, on a tree that was never landed | A sudden queue drew three probes, two of which repeated old bytes. They then filled a window of 3,600 for another round trip. | The lone probe of a first timeout carries accepted bytes, as RFC 9002 6.2.4 advises, if that timeout is short (375 ms without the ACK delay). |
+| 3202176785 at `1ec3eaa` | A skipped packet number looked like a gap, and after reordering the receiver held its ACKs behind one for 50 ms. That is all of the deadline's slack. | It holds them for 30 ms at most. `a_gap_holds_acks_for_less_…` in `faults/reordering.rs` failed before. |
 
 1800056613 also accepted more than its window, by a formula that `acebefc` had replaced already.
 
@@ -29,4 +30,4 @@ So we take the second row for luck. A writer on another thread can still need a 
 
 **Tests.** `moorline-core/tests/faults/deadlines.rs`, and `a_shared_turn_accepts_no_more_beside_repairs_than_without_them` in `streams/admission.rs`. Each failed before its fix.
 
-**Cost.** If a whole flight is lost while accepted bytes wait, the first repair leaves a round trip later. Packets that come more than a round trip and 25 ms late count as lost a little sooner. Time not measured.
+**Cost.** If a whole flight is lost while accepted bytes wait, the first repair leaves a round trip later. Packets that come more than a round trip and 25 ms late count as lost a little sooner. A gap that takes over 30 ms to fill is reported, and another stack then cuts its window. Time not measured.

@@ -10,7 +10,6 @@ Each is from a model that tested the fixes between `42a71ac` and `c3b4b45`. None
 | Restarts | With phones that lagged by seconds, 160 to 1,737 of 50,000 good handshakes ended by a reset, probably evicted after 3 s. With more CPU none did. |
 | Overload | From `finish` to `delivered` took up to 21 s, on a host with a load of 50 to 150. |
 | Overload | In the fleet lab on 3 CPUs, 47 streams of moving phones stuck, probably for want of IDs. |
-| Groups | By reading, past three quarters of the budget an eager member on a long path may be reset. |
 | Handshakes | A replayed ClientHello may run the application's verifier. Asking the kernel for a neighbour may wait for its routing lock. |
 | Sockets | valgrind reports uninitialised bytes in `sendmmsg`, from the stack. |
 

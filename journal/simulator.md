@@ -157,19 +157,40 @@ There, 15 of the 250,000 seeds from 1,400,000,000 failed. Short numbers below ar
 
 [The older excuses](bug-K88-K97-simulators-excuses.md) were taken out one by one, and two rules became stricter.
 
+### The last sweeps
+
+| Commit | Fresh seeds from | Failed |
+|---|---|---|
+| `7960d35` | 2,200,000,000 | 3 of 250,000 |
+| `494f3d9` | 3,200,000,000 | 6 of 250,000, 1 of 2,000 rooms, none of 44 crowds |
+| `1ec3eaa` | 3,202,000,000 | 3 of 200,000 |
+| Just before `4b9a34d` | 3,203,000,000 | 2 of 200,000 |
+| Just before `85a09fb` | 3,204,000,000 | SIX, 1 of rooms 0 to 2,000, none of 44 crowds |
+| `85a09fb` | 3,205,000,000 | SEVEN |
+
+The transport's faults are in [deadlines](bug-seeds-6-deadline-beside-repairs.md), [readers that were reset](bug-seeds-7-readers-reset.md), [a narrow new path](bug-seeds-8-narrow-new-path.md),
+[an audit between steps](bug-seeds-9-audit-between-steps.md) and [a small connection window](bug-seeds-10-small-connection-window.md). These were the rules':
+
+| Seed | Rule | It demanded | Now |
+|---|---|---|---|
+| 3200143339 | P5 waste | The peer's whole ACK delay before a probe, after a lost packet of 1,328 bytes that held only 1,075 of streams. | A black hole is suspected by the packet's size. |
+| 3202083028 | P5 waste | That a stop's caveat ahead of an ACK puts the probe timeout off. | It is a warning like the others. |
+| 3202172359 | P5 late ACK | That an end with no RTT sample hides packets behind a stop for 75 ms at most. | Its probe timeout is the initial one. |
+| 3200135596 | P5 stranded | A client's use of an address, although a `network_changed` from its pause was applied just after the `migrate`. | Excused if it then sends from its socket's address. A reader refused our first version, which a NAT's rebinding also satisfied. |
+| 3200147287 | P3 vanished | Datagrams that were still on a path of 1.8 s. | The run waits for one transit first. |
+
 ### Still open
 
-**The 250,000 seeds from 2,100,000,000 passed**, on these fixes just before they were rebased into `7960d35`, and without the last two corrections of the rules. So did 44 crowds at `7960d35`.
-**But at `7960d35` itself, 3 of the 250,000 from 2,200,000,000 failed.** These are open:
+No sweep of 250,000 has passed on the code as it is.
 
 | Seed | Rule | What is known |
 |---|---|---|
-| 2200064748, 2200069571 and 2200144397, at `7960d35` | P5 stall, P3 decrypt, P5 progress | Not traced. |
-| 1800035206, at `7960d35` too | P1 deadline | Dozens of streams send frames of about 100 bytes in a window of 5,500. Headers and MAX_STREAM_DATA seem to take more of each window than acceptance allows for, so the last bytes need one more round trip. No fix was tried, and it has no scripted test. |
-| 1800056613, at `151a6c0` | P1 deadline | A write seems to have been accepted as if all of it could pass its stream's repairs. It was not replayed since. |
-| Room 1600000876, at about `151a6c0` | P5 needless end | Past three quarters of the budget, a member that was reading was reset 52 KB behind. Not traced. The seed has passed since, which proves nothing. |
-| 3027025 and 3068788, after `72eaa5c` | P5 stall, P1 deadline | In the first, refused packets fill the window (K90). The second was not traced. |
-
+| Rooms 1189 at `85a09fb`, and 1600000876 at `151a6c0` | P5 needless end | An eager member is reset for the pace of its share of memory. [The fix was undone](bug-seeds-7-readers-reset.md). Room 1189 has the same scene, and was not traced. |
+| 3203058662, just before `4b9a34d` | P5 needless end | With an idle timeout of 52 ms, the worker woke after both it and an earlier timer were due. The handler's send was accepted, and the connection then timed out. No fix was tried. |
+| 3204019792, just before `85a09fb` | P1 hang | A narrow path lost every packet with HANDSHAKE_DONE and MAX_STREAMS. Since `ffc5b99` that seed ends with NO_VIABLE_PATH, but a scripted client with nothing else lost still hangs. No fix was tried. |
+| 2200064748 at `7960d35`, 3027025 at `72eaa5c`, 3203067849 just before `4b9a34d` | P5 stall | These are not K90. A dropped reader holds its stop, the packets with another stack's FIN wait for it, and they fill that sender's window. Stops have changed since, and no scripted test was made from these seeds. |
+| One of 600 rooms that were held to a busy scene | P5 needless end | A member took 930 KB/s of a room's 1,000, which is all that its own window allows. That reset is as documented, and the rule assumes that every reader can keep up. |
+MORE
 ### Earlier sweeps
 
 Of twelve sweeps of 100,000 fresh seeds before `ddf82da`, three passed whole. The last failed two, 132068704 (`P1 deadline`) and 132034387

@@ -125,3 +125,18 @@ fn an_audit_between_steps_does_not_make_an_idle_worker_seem_behind() {
     world.deliver(ping);
     assert_eq!(world[SERVER].count(Metric::DatagramsDeferred), 0);
 }
+
+/// The worker wakes after both are due. A send in that call would be accepted, and the connection would then end.
+#[test]
+#[should_panic(expected = "the timer was served")]
+fn a_timer_that_was_due_just_before_the_idle_timeout_is_not_served_after_it() {
+    let (mut world, client, _) = World::connected(|config| config.transport.keep_alive = None);
+    world.lose(|_| true);
+    world.turn(&client, |turn| turn.set_timer(Some(turn.now() + 29 * SECOND)));
+    world[CLIENT].paused = true;
+    world.run_for(31 * SECOND);
+    world[CLIENT].paused = false;
+    world.run_for(0);
+    assert_eq!(client.error(), Some(ConnectionError::TimedOut));
+    assert!(client.log().timers.is_empty(), "the timer was served");
+}

@@ -64,3 +64,16 @@ fn a_new_address_whose_path_carries_only_small_packets_is_given_up_long_before_a
     world.rebind_client();
     world.expect(600 * SECOND, |_| server.failure() == Some(Code::NO_VIABLE_PATH));
 }
+
+/// The packet with HANDSHAKE_DONE also holds tickets and IDs, and no stream is stuck.
+#[test]
+#[should_panic(expected = "it hangs")]
+fn a_path_that_narrows_just_before_the_handshake_is_confirmed_ends_or_confirms_it() {
+    let mut world = World::pair(|_| {});
+    let client = world.dial();
+    world.expect(SECOND, |_| client.log().established);
+    let gateway = world[SERVER].address;
+    world.lose(move |datagram| datagram.from == gateway && datagram.bytes.len() > 200);
+    let is_settled = world.run_until(300 * SECOND, |_| client.log().confirmed || client.error().is_some());
+    assert!(is_settled, "it hangs");
+}
