@@ -195,3 +195,18 @@ fn lower_priorities_get_their_eighth_of_a_small_connection_window() {
     let others: usize = lower.iter().map(|&stream| server.read_len(stream)).sum();
     assert!((40_000..200_000).contains(&others), "{others}");
 }
+
+#[test]
+fn a_message_moves_beside_downloads_of_two_priorities_in_a_small_connection_window() {
+    for window in (3000..=9000).step_by(500) {
+        let (mut world, client, server) = World::connected(|config| config.transport.connection_window = window);
+        let [urgent, download, messages] = [(); 3].map(|()| world.open(&server));
+        world.turn(&server, move |turn| turn.set_priority(urgent, 1));
+        [urgent, download].into_iter().for_each(|stream| world.write(&server, stream, pattern(4 << 20), false));
+        for sent in 1..=20 {
+            world.run_for(3 * RTT + sent as Micros * MS);
+            world.write(&server, messages, pattern(700), false);
+            assert!(world.run_until(20 * RTT, |_| client.read_len(messages) == sent * 700), "{window}: {sent}");
+        }
+    }
+}

@@ -1,6 +1,6 @@
 //! The line of streams that wait for room: whose turn it is, how much a turn gives, and who has left for good.
 
-use super::admission::SHARE_MIN;
+use super::admission::{CREDIT_KEPT_BACK_MAX, SHARE_MIN};
 use super::allowance::Ceiling;
 use super::feed::{Feed, Supplier};
 use super::priority::neglect;
@@ -264,7 +264,11 @@ impl Streams {
         let (now_ms, len) = (self.growth.now_ms, self.least_turn(room).min(SMALL_WRITE_MAX));
         let waiting = || self.table.filed_under(Interest::Admission, 0).map(|position| &self.table.streams()[position]);
         let bulk = || waiting().filter(|stream| stream.send.waiting_size() == Some(Size::Bulk));
-        let neglected = bulk().filter(|it| ceiling.has_parking_for(&it.send)).max_by_key(|it| neglect(it, now_ms));
+        // In a small connection window these turns can leave no room for messages, which then take part in them.
+        let is_small = 2 * u64::from(self.credit_kept_back) <= CREDIT_KEPT_BACK_MAX;
+        let neglected = waiting()
+            .filter(|it| (is_small || it.send.waiting_size() == Some(Size::Bulk)) && ceiling.has_parking_for(&it.send))
+            .max_by_key(|it| neglect(it, now_ms));
         // One that outranks messages which wait has a turn each time. A poller's must last until its next poll.
         let lowest =
             waiting().filter(|it| it.send.waiting_size() == Some(Size::Message)).map(|it| it.send.priority()).min();
