@@ -8,6 +8,10 @@
 
 **Fix.** In a window of 8 KiB or less, what passes counts two to four times. With that change alone at `7960d35`, the seed passes, and the stream moves after 2.2 s.
 
+**The fix's own fault** (seed 3100101963 at `39e014a`, `P5 turn`). The line was then overdue in every round trip. Its turns, and a higher priority's, took all of the credit, and went only to
+bulk data, so a waiting message of the lower priority starved. In such a window a message that has waited longest now has that turn.
+`a_message_moves_beside_downloads_of_two_priorities_…` failed before.
+
 **Wrong guess.** We first took it for a fault of the rule, and counted an overload's slow round trips in the siblings' excuse. A second reader refused that: the credit was used up, but none
 went to the line, and no other rule bounds such a wait under overload. The rule is as it was.
 

@@ -165,8 +165,8 @@ There, 15 of the 250,000 seeds from 1,400,000,000 failed. Short numbers below ar
 | `494f3d9` | 3,200,000,000 | 6 of 250,000, 1 of 2,000 rooms, none of 44 crowds |
 | `1ec3eaa` | 3,202,000,000 | 3 of 200,000 |
 | Just before `4b9a34d` | 3,203,000,000 | 2 of 200,000 |
-| Just before `85a09fb` | 3,204,000,000 | SIX, 1 of rooms 0 to 2,000, none of 44 crowds |
-| `85a09fb` | 3,205,000,000 | SEVEN |
+| Just before `85a09fb` | 3,204,000,000 | 1 of 60,000, 1 of rooms 0 to 2,000, none of 44 crowds |
+| `85a09fb` | 3,205,000,000 | 3 of 250,000 |
 
 The transport's faults are in [deadlines](bug-seeds-6-deadline-beside-repairs.md), [readers that were reset](bug-seeds-7-readers-reset.md), [a narrow new path](bug-seeds-8-narrow-new-path.md),
 [an audit between steps](bug-seeds-9-audit-between-steps.md) and [a small connection window](bug-seeds-10-small-connection-window.md). These were the rules':
@@ -181,7 +181,7 @@ The transport's faults are in [deadlines](bug-seeds-6-deadline-beside-repairs.md
 
 ### Still open
 
-No sweep of 250,000 has passed on the code as it is.
+No sweep of 250,000 has passed on the code as it is. "Just before" means a tree that was then rebased, where a seed may be another run.
 
 | Seed | Rule | What is known |
 |---|---|---|
@@ -190,7 +190,8 @@ No sweep of 250,000 has passed on the code as it is.
 | 3204019792, just before `85a09fb` | P1 hang | A narrow path lost every packet with HANDSHAKE_DONE and MAX_STREAMS. Since `ffc5b99` that seed ends with NO_VIABLE_PATH, but a scripted client with nothing else lost still hangs. No fix was tried. |
 | 2200064748 at `7960d35`, 3027025 at `72eaa5c`, 3203067849 just before `4b9a34d` | P5 stall | These are not K90. A dropped reader holds its stop, the packets with another stack's FIN wait for it, and they fill that sender's window. Stops have changed since, and no scripted test was made from these seeds. |
 | One of 600 rooms that were held to a busy scene | P5 needless end | A member took 930 KB/s of a room's 1,000, which is all that its own window allows. That reset is as documented, and the rule assumes that every reader can keep up. |
-MORE
+| 3205086630 and 3205196013 at `85a09fb` | P1 deadline | Hundreds of streams send 4 bytes each, and acceptance allows only a sixteenth for headers. The second was not traced, but names such a stream too. No fix was tried. `hundreds_of_streams_that_each_send_…` is expected to fail. |
+| 3205072332 at `85a09fb` | P5 livelock | With an idle timeout of 7 hours, several connections probe dead or long paths for 6,000 s, and pass the cap on events by 3%. We read only the trace's end. It has no test. |
 ### Earlier sweeps
 
 Of twelve sweeps of 100,000 fresh seeds before `ddf82da`, three passed whole. The last failed two, 132068704 (`P1 deadline`) and 132034387

@@ -98,3 +98,21 @@ fn probes_into_a_sudden_queue_do_not_take_a_small_window_from_accepted_bytes() {
         assert!(world.run_until(limit, |world| has_left(world, stream, accepted)), "behind {queue} µs");
     }
 }
+
+/// Acceptance allows a sixteenth for headers, and here they are larger than the bytes.
+#[test]
+#[should_panic(expected = "they left late")]
+fn hundreds_of_streams_that_each_send_a_few_bytes_keep_the_deadline() {
+    let mut world = World::new();
+    world.one_way = RTT / 2;
+    let mut world = world.with_pair(|config| config.transport.unidirectional_streams = 1000);
+    let (_, server) = world.connect();
+    let (last, accepted) = world.turn(&server, |turn| {
+        let streams: Vec<_> = (0..1000).map(|_| turn.open_stream(Unidirectional).unwrap()).collect();
+        let takes = |&stream: &StreamId| turn.send(stream, &[0]) == Ok(1);
+        let taken: Vec<_> = streams.into_iter().cycle().take_while(takes).collect();
+        let last = *taken.last().unwrap();
+        (last, taken.iter().filter(|&&stream| stream == last).count())
+    });
+    assert!(world.run_until(RTT + 50 * MS, |world| has_left(world, last, accepted)), "they left late");
+}
