@@ -167,6 +167,7 @@ There, 15 of the 250,000 seeds from 1,400,000,000 failed. Short numbers below ar
 | Just before `4b9a34d` | 3,203,000,000 | 2 of 200,000 |
 | Just before `85a09fb` | 3,204,000,000 | 1 of 60,000, 1 of rooms 0 to 2,000, none of 44 crowds |
 | `85a09fb` | 3,205,000,000 | 3 of 250,000 |
+| `39e014a`, with the second fix for small connection windows | 3,206,000,000 | 3 of 60,000, all by `P1 deadline` on a few bytes of one of hundreds of streams, and not traced |
 
 The transport's faults are in [deadlines](bug-seeds-6-deadline-beside-repairs.md), [readers that were reset](bug-seeds-7-readers-reset.md), [a narrow new path](bug-seeds-8-narrow-new-path.md),
 [an audit between steps](bug-seeds-9-audit-between-steps.md) and [a small connection window](bug-seeds-10-small-connection-window.md). These were the rules':
