@@ -273,3 +273,37 @@ fn a_members_slow_upload_finishes() {
     let _member = world.turn(&server, move |turn| turn.join(stream, &turn.group(1))).unwrap();
     assert!(!lets_inputs_go(&mut world, &client, stream, 1150), "the upload was cut");
 }
+
+/// Those of twenty moments, in milliseconds, at which an outage that begins then ends an upload at 128 kbit/s.
+fn cut_by_outage(outage: Micros, drains: bool) -> Vec<u64> {
+    let is_cut = |after_ms: &u64| {
+        let (mut world, client, server, stream) = conversation();
+        let (phone, out_from) = (world[CLIENT].address, world.now.0 + after_ms * MS);
+        let mut link = Bottleneck::new(16_000, 2400);
+        world.set_link(move |it| match it.from == phone {
+            _ if (out_from..out_from + outage).contains(&it.sent.0) => Fate::Lose,
+            true => link.enter(it.sent, it.bytes.len()).map_or(Fate::Lose, Fate::Delay),
+            false => Fate::Pass,
+        });
+        world.write(&client, stream, pattern(192_000), true);
+        world.run_for(2 * SECOND);
+        if drains {
+            drain(&mut world, 1000, 60);
+        }
+        !world.run_until(50 * SECOND, |_| server.read_len(stream) == 192_007)
+    };
+    (0..20).map(|index| 3000 + index * 110).filter(is_cut).collect()
+}
+
+#[test]
+fn a_slow_upload_survives_either_a_drain_or_a_short_outage() {
+    assert_eq!(cut_by_outage(0, true), []);
+    assert_eq!(cut_by_outage(500 * MS, false), []);
+}
+
+/// A second in which nothing arrives is taken for the upload's end.
+#[test]
+#[should_panic(expected = "the drain cut it")]
+fn a_slow_upload_survives_a_short_outage_during_a_drain() {
+    assert_eq!(cut_by_outage(500 * MS, true), [], "the drain cut it");
+}

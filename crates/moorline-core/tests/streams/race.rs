@@ -26,6 +26,8 @@ pub enum Way {
     Posts(usize, u64),
     /// The same, and ten more at once after a second.
     LatePosts(usize, u64),
+    /// The same as `Posts`, but those of the first second all come at its end.
+    Stalled(usize, u64),
     /// A task that sends a message of this size, once in this many milliseconds, and waits if it must.
     Messages(usize, u64),
     /// A task that tries each piece of this size before it waits.
@@ -76,7 +78,12 @@ impl Sender {
         match way {
             Way::Post => server.connection.post(stream, Bytes::from_static(&ZEROS)).unwrap(),
             Way::Handler => world.write(server, stream, Bytes::from_static(&ZEROS), false),
-            Way::Requests(_) | Way::Timer(..) | Way::Posts(..) | Way::LatePosts(..) | Way::Pieces(_) => {}
+            Way::Requests(_)
+            | Way::Timer(..)
+            | Way::Posts(..)
+            | Way::LatePosts(..)
+            | Way::Stalled(..)
+            | Way::Pieces(_) => {}
             Way::Publishes(..) => {
                 let joined = world[SERVER].endpoint.group(stream.index());
                 group = Some((joined.clone(), world.turn(server, move |turn| turn.join(stream, &joined)).unwrap()));
@@ -147,6 +154,11 @@ impl Sender {
                     self.post(server, len);
                 }
             }
+            (Way::Stalled(len, period), _) if ms >= 1000 => {
+                while self.offered <= (ms / period) as usize * len {
+                    self.post(server, len);
+                }
+            }
             (Way::Messages(len, period), Some(writer)) if self.runs_at.is_none_or(|at| at <= ms) => {
                 let is_sent = writer.poll_send(&mut Context::from_waker(&waker), &ZEROS[..len]).is_ready();
                 self.runs_at = is_sent.then_some(ms + period);
@@ -209,6 +221,10 @@ pub fn race(kbit: u64, ways: &[(Way, i8)]) -> Vec<Got> {
 }
 
 pub fn race_under(connection_window: u32, one_way: Micros, kbit: u64, ways: &[(Way, i8)]) -> Vec<Got> {
+    race_for(5, connection_window, one_way, kbit, ways)
+}
+
+pub fn race_for(seconds: u64, connection_window: u32, one_way: Micros, kbit: u64, ways: &[(Way, i8)]) -> Vec<Got> {
     let (mut world, client, server) = World::connected(|config| {
         (config.transport.stream_window, config.transport.unidirectional_streams) = (4 << 20, 1000);
         config.transport.connection_window = connection_window;
@@ -217,7 +233,7 @@ pub fn race_under(connection_window: u32, one_way: Micros, kbit: u64, ways: &[(W
     limit_rate(&mut world, SERVER, kbit);
     let mut senders: Vec<_> = ways.iter().map(|&way| Sender::start(&mut world, &server, way)).collect();
     let mut got = vec![(Got::default(), 0, 1000); ways.len()];
-    for ms in 0..6000 {
+    for ms in 0..(1 + seconds) * 1000 {
         senders.iter_mut().zip(&got).for_each(|(sender, got)| sender.run(&mut world, &server, ms, got.1));
         world.run_for(MS);
         for (sender, (got, read, moved_at)) in senders.iter().zip(&mut got) {

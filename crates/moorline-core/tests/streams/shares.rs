@@ -302,3 +302,62 @@ fn one_stream_of_another_priority_does_not_starve_many_streams_of_small_posts() 
     let got = race_under(32 << 20, 2 * MS, 1000, &ways);
     assert!(got.iter().all(|it| it.longest_wait_ms < 2000), "{got:?}");
 }
+
+/// The loop offers 18 KB a second, of the path's 125.
+fn beside_a_seldom_poller(priority: i8, siblings: (usize, Way)) -> Vec<Got> {
+    let ways = [vec![(Way::Ticks(16_000, 900), priority)], equals(&[siblings])].concat();
+    race_for(20, 32 << 20, 20 * MS, 1000, &ways)
+}
+
+fn expect_a_full_path_beside_a_poller(priority: i8) {
+    let bytes: usize = beside_a_seldom_poller(priority, (1, BULK)).iter().map(|it| it.bytes).sum();
+    assert!(bytes > 2_500_000 * 7 / 10, "the path is idle: {bytes} bytes");
+}
+
+fn expect_ticks_to_last_beside_a_poller(priority: i8) {
+    let got = beside_a_seldom_poller(priority, (2, Way::Posts(1000, 20)));
+    assert!(got.iter().all(|it| !it.is_reset), "a tick was reset: {got:?}");
+}
+
+#[test]
+fn a_poller_of_equal_priority_leaves_a_narrow_path_to_downloads_and_ticks() {
+    expect_a_full_path_beside_a_poller(0);
+    expect_ticks_to_last_beside_a_poller(0);
+}
+
+#[test]
+#[should_panic(expected = "the path is idle")]
+fn a_poller_of_higher_priority_leaves_a_narrow_path_to_a_download() {
+    expect_a_full_path_beside_a_poller(1);
+}
+
+#[test]
+#[should_panic(expected = "a tick was reset")]
+fn a_poller_of_higher_priority_leaves_a_narrow_path_to_ticks_that_fit() {
+    expect_ticks_to_last_beside_a_poller(1);
+}
+
+/// It offers 1,625,000 bytes in all.
+fn expect_a_stalled_tick_to_catch_up(siblings: Way) {
+    let got = race_for(25, 32 << 20, 20 * MS, 2000, &equals(&[(1, Way::Stalled(1000, 16)), (8, siblings)]))[0];
+    assert!(!got.is_reset, "the tick was reset: {got:?}");
+    assert!(got.bytes > 1_600_000, "it stays behind: {got:?}");
+}
+
+#[test]
+fn a_tick_that_is_a_second_late_catches_up_beside_sends_of_8_kib_or_more() {
+    expect_a_stalled_tick_to_catch_up(Way::Writes(8192, 10));
+    expect_a_stalled_tick_to_catch_up(Way::Writes(30_000, 10));
+}
+
+#[test]
+#[should_panic(expected = "the tick was reset")]
+fn a_tick_that_is_a_second_late_catches_up_beside_sends_of_4_kib() {
+    expect_a_stalled_tick_to_catch_up(Way::Writes(4096, 10));
+}
+
+#[test]
+#[should_panic(expected = "the tick was reset")]
+fn a_tick_that_is_a_second_late_catches_up_beside_large_posts_that_pile_up() {
+    expect_a_stalled_tick_to_catch_up(Way::Posts(30_000, 1100));
+}
