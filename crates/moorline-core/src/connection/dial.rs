@@ -22,8 +22,6 @@ pub struct Dial {
     pub(crate) delay: Micros,
     /// The round trip to assume until one is measured.
     pub(crate) initial_rtt: Option<Micros>,
-    /// The network may be down, so a session ticket is offered only if the server answers a probe.
-    pub(crate) guards_ticket: bool,
 }
 
 impl Dial {
@@ -37,7 +35,6 @@ impl Dial {
             transport: None,
             delay: 0,
             initial_rtt: None,
-            guards_ticket: false,
         }
     }
 }

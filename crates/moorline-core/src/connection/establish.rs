@@ -205,9 +205,6 @@ impl Connection {
     }
 
     pub(super) fn on_version_negotiation(&mut self, cx: &mut Context, source: &[u8], versions: &[u8]) {
-        if let Some(guard) = self.handshake.as_mut().and_then(|handshake| handshake.ticket_guard.as_mut()) {
-            guard.is_answered |= guard.probe_id == source;
-        }
         if self.handshake.as_ref().is_some_and(|handshake| handshake.is_version_refused(source, versions)) {
             self.end_silently(cx, ConnectionError::VersionMismatch);
         }

@@ -116,14 +116,10 @@ impl Connection {
     /// `out` is the new socket's, if there is one.
     pub(super) fn on_migration_deadline(&mut self, cx: &mut Context, out: &mut Outbox) {
         if let Some((route, destination)) = self.with_path(cx, PathManager::on_migration_deadline) {
-            self.send_reachability_probe(cx, route, destination, out);
+            let source = self.ids.local.unlisted(cx.minter(self.key)).id;
+            out.space(DATAGRAM_SIZE_MIN).copy_from_slice(&wire::reachability_probe(&destination, &source));
+            out.commit(route, Ecn::NotEct, DATAGRAM_SIZE_MIN);
         }
-    }
-
-    pub(super) fn send_reachability_probe(&mut self, cx: &mut Context, route: Route, id: [u8; 8], out: &mut Outbox) {
-        let source = self.ids.local.unlisted(cx.minter(self.key)).id;
-        out.space(DATAGRAM_SIZE_MIN).copy_from_slice(&wire::reachability_probe(&id, &source));
-        out.commit(route, Ecn::NotEct, DATAGRAM_SIZE_MIN);
     }
 
     /// Gives up the packets below `number`. Nothing else would count them, or the unreliable datagrams in them.

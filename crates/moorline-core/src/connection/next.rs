@@ -44,7 +44,6 @@ pub(super) enum Plan {
 pub(super) enum Timer {
     Idle,
     Handshake,
-    TicketGuard,
     Close,
     Validation,
     Migration,
@@ -127,12 +126,10 @@ impl Connection {
     fn earliest_timer(&self) -> (Instant, Timer) {
         let (recovery, level) = self.recovery_timer();
         let handshake = self.handshake.as_ref().filter(|_| !self.established);
-        let ticket_guard = handshake.and_then(|handshake| handshake.ticket_guard.as_ref());
         let migration =
             if self.path.is_changing() { self.path.migration_deadline(self.path_view()) } else { Instant::NEVER };
         let timers = [
             (handshake.map_or(Instant::NEVER, |handshake| handshake.deadline), Timer::Handshake),
-            (ticket_guard.map_or(Instant::NEVER, |guard| guard.deadline()), Timer::TicketGuard),
             (self.lifecycle.deadline(), Timer::Close),
             (self.path.validation_deadline(), Timer::Validation),
             (migration, Timer::Migration),

@@ -1,6 +1,6 @@
 //! How a connection begins, at either end.
 
-use super::handshake::{Handshake, HandshakeIds, PostHandshake, TicketGuard, parameters};
+use super::handshake::{Handshake, HandshakeIds, PostHandshake, parameters};
 use super::idle::Idle;
 use super::ids::ConnectionIds;
 use super::lifecycle::Lifecycle;
@@ -11,7 +11,7 @@ use super::{Accounting, Application, Connection, Context, Dial, Key};
 use crate::keys::LevelKeys;
 use crate::tls::{ClientTls, ServerTls, Session};
 use crate::wire::{ConnectionId, Level, PreferredAddress, TransportParameters};
-use crate::{Instant, Outbox, Route, Side, TransportConfig, TransportError};
+use crate::{Instant, Route, Side, TransportConfig, TransportError};
 use rand::{Rng, RngCore};
 use std::sync::Arc;
 
@@ -87,7 +87,7 @@ impl Connection {
         let handshake = Handshake::new(cx.now, &connection.config, ids, keys);
         cx.handshakes.insert((route.remote, destination), key);
         connection.post_handshake = Some(PostHandshake::server());
-        connection.begin(cx, handshake, || Some(Session::server(tls, parameters.encode())));
+        connection.begin(cx, handshake, || Session::server(tls, parameters.encode()));
         connection
     }
 
@@ -96,40 +96,15 @@ impl Connection {
         let original_id = ConnectionId::new(&cx.rng.random::<[u8; 16]>()).unwrap_or_default();
         let config = dial.transport.unwrap_or_else(|| cx.transport.clone());
         let mut connection = Self::new(cx, key, Side::Client, config, PathManager::new(dial.route, true), original_id);
-        let (mut handshake, parameters) =
-            connection.client_handshake(cx, start, original_id, &dial.tls, &dial.server_name);
+        let (handshake, parameters) = connection.client_handshake(cx, start, original_id, &dial.tls, &dial.server_name);
         (connection.handler, connection.post_handshake) =
             (Some(handler), Some(PostHandshake::client(&dial.server_name, dial.tls.resumes())));
         if let Some(rtt) = dial.initial_rtt {
             connection.recovery.rtt = Rtt::guess(rtt);
         }
         (connection.idle, connection.recovery.pacer.release) = (Idle::new(start, &connection.config), start);
-        if dial.guards_ticket && dial.tls.resumes() {
-            let (probe_id, start_max) = (cx.rng.random(), start.max(cx.now + 2 * connection.rtt()));
-            let guard = TicketGuard { parameters, probe_id, has_asked: false, is_answered: false, start, start_max };
-            handshake.ticket_guard = Some(Box::new(guard));
-            connection.begin(cx, handshake, || None);
-        } else {
-            connection.begin(cx, handshake, || Some(Session::client(&dial.tls, &dial.server_name, parameters)));
-        }
+        connection.begin(cx, handshake, || Session::client(&dial.tls, &dial.server_name, parameters));
         connection
-    }
-
-    /// Sends the probe, and the next time starts TLS.
-    pub(super) fn on_ticket_guard_deadline(&mut self, cx: &mut Context, out: &mut Outbox) {
-        let Some(handshake) = self.handshake.as_deref_mut() else { return };
-        if let Some(guard) = handshake.ticket_guard.as_mut().filter(|guard| !guard.has_asked) {
-            guard.has_asked = true;
-            let probe_id = guard.probe_id;
-            return self.send_reachability_probe(cx, self.path.route, probe_id, out);
-        }
-        let (Some(guard), Some(tls)) = (handshake.ticket_guard.take(), &mut handshake.client_tls) else { return };
-        if !guard.is_answered {
-            *tls = tls.without_resumption();
-        }
-        let tls = tls.clone();
-        let Some(name) = self.client_state().map(|client| client.server_name.clone()) else { return };
-        self.guarded(cx, |connection, cx| connection.begin_tls(cx, Session::client(&tls, &name, guard.parameters)));
     }
 
     /// Returns the transport parameters too.
@@ -179,12 +154,12 @@ impl Connection {
         &mut self,
         cx: &mut Context,
         handshake: Box<Handshake>,
-        session: impl FnOnce() -> Option<Result<Session, TransportError>>,
+        session: impl FnOnce() -> Result<Session, TransportError>,
     ) {
         let original_id = self.handshake.insert(handshake).ids.original;
         self.guarded(cx, |connection, cx| {
             connection.tap = cx.host.taps().and_then(|taps| taps.open(connection.side, &original_id)).map(Box::new);
-            session().into_iter().for_each(|session| connection.begin_tls(cx, session));
+            connection.begin_tls(cx, session());
         });
     }
 

@@ -73,7 +73,6 @@ impl Connection {
             match timer {
                 Timer::Idle => self.on_idle_deadline(cx),
                 Timer::Handshake => self.end_silently(cx, ConnectionError::HandshakeTimedOut),
-                Timer::TicketGuard => self.on_ticket_guard_deadline(cx, out),
                 Timer::Close => self.advance_close(cx),
                 Timer::Validation => self.on_validation_deadline(cx),
                 Timer::Migration => self.on_migration_deadline(cx, out),

@@ -72,13 +72,6 @@ impl ClientTls {
         }
     }
 
-    /// The same for a dial that leaves the session store alone.
-    pub(crate) fn without_resumption(&self) -> Self {
-        let mut config = ClientConfig::clone(&self.config);
-        config.resumption = Resumption::disabled();
-        Self { config: Arc::new(config), resumes: false, has_slow_store: false, vetted_tickets: None, ..self.clone() }
-    }
-
     /// Whether it takes session tickets, for which a session must be kept a little past its handshake.
     pub fn resumes(&self) -> bool {
         self.resumes

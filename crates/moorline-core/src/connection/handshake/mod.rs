@@ -8,14 +8,12 @@ mod early_packets;
 mod ids;
 pub(super) mod parameters;
 mod post_handshake;
-mod ticket_guard;
 mod tls;
 
 pub(super) use crypto_stream::CryptoStream;
 pub(crate) use early_packets::OwnedDatagram;
 pub(super) use ids::HandshakeIds;
 pub(super) use post_handshake::{ClientState, PostHandshake, ServerFrames};
-pub(super) use ticket_guard::TicketGuard;
 
 use super::recovery::Space;
 use crate::keys::{LevelKeys, OneRttKeys};
@@ -64,8 +62,6 @@ pub(super) struct Handshake {
     pub deferred: Deferred,
     /// For a client to dial again.
     pub client_tls: Option<ClientTls>,
-    /// While this is set, TLS has not started.
-    pub ticket_guard: Option<Box<TicketGuard>>,
     pub deadline: Instant,
     pub last_sent: Instant,
     /// Times that a server has repeated its flight or reported a missing Finished, ahead of the probe timeout.
@@ -85,7 +81,6 @@ impl Handshake {
             early_packets: EarlyPackets::default(),
             deferred: Deferred::default(),
             client_tls: None,
-            ticket_guard: None,
             deadline: now + micros(config.handshake_timeout),
             last_sent: now,
             early_repeats: 0,
@@ -209,4 +204,4 @@ saved!(Handshake {
     peer_has_validated_us,
     peer_id_limit,
     forgeries,
-} afresh { client_tls: None, ticket_guard: None });
+} afresh { client_tls: None });

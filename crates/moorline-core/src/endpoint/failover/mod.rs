@@ -165,8 +165,7 @@ impl FailoverRef {
     fn plan_dial(&self, state: &mut State, wait: Micros) -> (Dial, Micros) {
         debug_assert!(state.candidate.is_none() && state.end_cause.is_none());
         let rtt = state.current.as_ref().map_or(INITIAL_RTT, |it| it.rtt.clamp(INITIAL_RTT_MIN, INITIAL_RTT));
-        let guards_ticket = state.current.is_some();
-        let dial = Dial { delay: wait, initial_rtt: Some(rtt), guards_ticket, ..state.order.begin_dial().clone() };
+        let dial = Dial { delay: wait, initial_rtt: Some(rtt), ..state.order.begin_dial().clone() };
         (dial, micros(self.0.config.dial_timeout) * state.order.round())
     }
 
