@@ -26,7 +26,18 @@ The same, after the next fixes:
 | `handshakes.toml`: µs a visit | 301, 310, 297 | 319, 323, 306 | +6% |
 | `bulk.toml`: cores | 0.87, 0.97, 0.88 | 0.93, 0.97, 0.90 | +6%, within the old range |
 
-So the 11% did not repeat, and the handshake's cost did.
+So the 11% did not repeat, and the handshake's cost did. And after the next:
+
+| | `ddf82da` | `246278f` | medians |
+|---|---|---|---|
+| `harbor.toml`: µs of CPU a message | 10.96, 10.94, 10.16 | 11.65, 11.93, 11.12 | +7% |
+| Its median delay, ms | 1.12, 1.10, 1.03 | 1.36, 1.40, 1.13 | +23% |
+| Its p99 delay, ms | 2.02, 1.99, 1.97 | 2.08, 2.05, 2.01 | +3% |
+| Its bytes a phone | 4,027, 3,734, 3,734 | 3,987, 3,986, 3,943 | +7%, within the old range |
+| `handshakes.toml`: µs a visit | 311, 310, 296 | 315, 317, 304 | +2% |
+| `bulk.toml`: cores | 0.92, 0.90, 0.77 | 0.89, 0.91, 0.87 | -1% |
+
+Here each new run of `harbor.toml` cost more than each old one, nearly all of it in user time.
 
 No fix was timed by itself. Not measured: the async handles, whose lent worker is now watched every 15 ms, AF_XDP, guided builds, and the client's size.
 
