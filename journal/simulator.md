@@ -368,7 +368,11 @@ probe timeout, a thin stream's repeat and a change of path each warrant some byt
 ## Planted bugs
 
 `crates/moorline-sim/planted/run.sh` applies each patch to a scratch copy and runs seeds from 0 until one fails. CI checks
-that each still applies. All 57 were caught just after `07165aa`. The counts move with any change to the transport.
+that each still applies. The tables are from just after `07165aa`, when all 57 were caught. The counts move with any change to the transport.
+
+**At `246278f`, 74 of 76 were caught,** with rooms up to 1,100, since room 1189 fails with nothing planted. The slowest took 9,572 seeds. Two survived 20,000:
+all of a small connection window kept back for messages, and another stack's FIN refused past its limit. With both planted, three scripted tests fail: two of
+small connection windows in `faults/progress.rs`, and `another_stacks_early_answer_is_refused_for_about_a_second_…`. Why the seeds miss them was not traced.
 
 | Planted bug | Seeds to catch it | Caught by |
 |---|---|---|
