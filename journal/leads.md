@@ -1,6 +1,6 @@
 # Leads that testers had no time for
 
-Each is from a model that tested the fixes between `42a71ac` and `c3b4b45`. None was repeated or traced.
+Each is from a model that tested the fixes between `42a71ac` and `b399e70`. None was repeated or traced.
 
 | Part | Lead |
 |---|---|
@@ -11,6 +11,14 @@ Each is from a model that tested the fixes between `42a71ac` and `c3b4b45`. None
 | Overload | From `finish` to `delivered` took up to 21 s, on a host with a load of 50 to 150. |
 | Overload | In the fleet lab on 3 CPUs, 47 streams of moving phones stuck, probably for want of IDs. |
 | Handshakes | A replayed ClientHello may run the application's verifier. Asking the kernel for a neighbour may wait for its routing lock. |
-| Sockets | valgrind reports uninitialised bytes in `sendmmsg`, from the stack. |
+| Sockets | valgrind reports uninitialised bytes in `sendmmsg`, which it traces to `Generations::judge_rate`. It may be a false alarm from ring. |
+| Closes | With 2 to 4% loss, a few peers of a close that was `Ok` got a timeout and no code. Under memory pressure, one graceful close had its echo stopped with code 1. |
+| Closes | By reading, a phone's close that crosses a freeze can be `Ok` for an unsaved, unfinished stream. So can one whose bytes come just as `harbor_async` stops a slow member. |
+| Drains | `Listener::drain` aborts handshakes in flight, which the gateway's drain lets finish. Vanished phones held a drain for 21 to 23 s. |
+| Deploys | A roll-back took 25 s on a path without loss, as if a close had been missed. A phone that was cut off as its handshake ended was reset 10 s later. A `systemctl stop` during a reload leaves the unit failed. |
+| Groups | An eager member at a round trip of 600 ms, in a room of 300 to 500 KB/s, is reset within 5 s, as on `ddf82da`. |
+| Turns | Beside 600 writers that cancel, writers that are 10 ms late got a quarter fewer bytes after `a55a47a`. Under overload a download waited 3.2 s after `2c97dfb`, and 2.1 s before. |
+| Paths | Phones with cuts and changes of port sometimes waited 2.4 to 5.5 s on a clear path. |
+| Metrics | A holdout that is closed for a retired secret counts as `cause="error"`, which the manual calls a protocol violation. |
 
-Nobody has tried the caveats of stops through C, a failover or a drain, nor address tokens, envelopes and gateway lists across releases.
+Nobody has tried address tokens across releases, whose code has not changed since `ddf82da`, or a frozen disk under a take-over.
