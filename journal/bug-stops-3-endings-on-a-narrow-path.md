@@ -6,7 +6,7 @@
 
 **Cause.** Only lost bytes of a stream counted towards [NO_VIABLE_PATH](bug-streams-8-path-too-narrow.md).
 
-**Fix.** Lost endings count too, all together, until any is acknowledged or a full packet is. The count lapses after 20 s with no such loss, since an ending can become needless.
+**Fix.** Lost endings count too, all together, until any is acknowledged or a full packet is. The count lapses after 20 s with no such loss, since an ending can become needless. That was not enough: see [halts-3](bug-halts-3-needless-stops-end-a-healed-connection.md).
 
 **Test.** `a_path_that_is_too_narrow_for_hundreds_of_endings_…`, in `moorline-core/tests/faults/given_up/many_stops.rs`, fails without it.
 

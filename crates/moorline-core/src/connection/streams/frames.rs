@@ -2,6 +2,7 @@
 
 use super::admission::credit_kept_back;
 use super::receive::Stop;
+use super::stuck::Ending;
 use super::table::Interest;
 use super::{Arrival, DIRECTIONS, SMALL_WRITE_MAX, Stream, Streams};
 use crate::connection::recovery::{Delivery, FrameSink, SentFrame};
@@ -267,7 +268,7 @@ impl Streams {
             self.note_loss(position);
         }
         if fin && range.is_empty() {
-            self.note_ending(id, acked);
+            self.note_ending(id, Ending::FinOrReset, acked);
         }
         self.update_send(position, |send| {
             if acked {
@@ -282,12 +283,12 @@ impl Streams {
     }
 
     pub fn on_reset_acked_or_lost(&mut self, id: StreamId, acked: bool) {
-        self.note_ending(id, acked);
+        self.note_ending(id, Ending::FinOrReset, acked);
         self.update(id, |stream| stream.send.on_reset_acked_or_lost(acked));
     }
 
     pub fn on_stop_acked_or_lost(&mut self, id: StreamId, acked: bool) {
-        self.note_ending(id, acked);
+        self.note_ending(id, Ending::Stop, acked);
         self.update(id, |stream| stream.receive.on_stop_acked_or_lost(acked));
     }
 

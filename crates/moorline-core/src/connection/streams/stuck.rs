@@ -8,14 +8,33 @@ use crate::{Instant, StreamId};
 
 /// Fewer losses may be bad luck.
 const LOSSES_MIN: u8 = 16;
-/// Endings whose losses pause for so long have arrived, or are no longer needed.
+/// Endings whose losses pause for so long are not being sent again.
 const ENDINGS_PAUSE_MAX_MS: u32 = 20_000;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Ending {
+    FinOrReset,
+    Stop,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Lost {
+    /// The oldest bytes, by their offset.
+    Bytes(u64),
+    /// The losses of all endings count with it, until the peer has any or this one is needless.
+    Ending(Ending),
+}
+
+impl Lost {
+    fn is_ending(self) -> bool {
+        matches!(self, Self::Ending(_))
+    }
+}
 
 /// One stream that has had a loss is watched at a time, until the peer has more of it.
 pub(super) struct Stuck {
     pub stream: StreamId,
-    /// `None` if only endings are lost. They are watched together, until the peer has any.
-    offset: Option<u64>,
+    lost: Lost,
     since_ms: u32,
     last_loss_ms: u32,
     losses: u8,
@@ -25,11 +44,7 @@ pub(super) struct Stuck {
 
 impl Stuck {
     pub fn has_moved(&self, send: &SendHalf) -> bool {
-        self.offset.is_some_and(|offset| send.held() == 0 || acknowledged(send) != offset)
-    }
-
-    fn has_lapsed(&self, now_ms: u32) -> bool {
-        self.offset.is_none() && now_ms.wrapping_sub(self.last_loss_ms) > ENDINGS_PAUSE_MAX_MS
+        matches!(self.lost, Lost::Bytes(offset) if send.held() == 0 || acknowledged(send) != offset)
     }
 }
 
@@ -44,28 +59,44 @@ impl Streams {
         let stream = &self.table.streams()[position];
         let offset = acknowledged(&stream.send);
         if offset < stream.send.sent() && stream.send.held() > 0 {
-            self.count_loss(stream.id, Some(offset));
+            self.count_loss(stream.id, Lost::Bytes(offset));
         }
     }
 
     /// A FIN, a reset or a stop has arrived, or is to be sent again.
     #[inline]
-    pub(super) fn note_ending(&mut self, stream: StreamId, acked: bool) {
-        if !acked {
-            self.count_loss(stream, None);
-        } else if self.priorities.stuck().is_some_and(|stuck| stuck.offset.is_none()) {
+    pub(super) fn note_ending(&mut self, stream: StreamId, ending: Ending, acked: bool) {
+        if acked && self.priorities.stuck().is_some_and(|stuck| stuck.lost.is_ending()) {
             self.priorities.end_stuck();
+        } else if !acked && self.is_needed(stream, ending) {
+            self.count_loss(stream, Lost::Ending(ending));
         }
+    }
+
+    /// Whether an ending that has been sent is repeated until it is acknowledged. The peer's reset makes a stop needless.
+    fn is_needed(&self, stream: StreamId, ending: Ending) -> bool {
+        self.get(stream).is_some_and(|stream| match ending {
+            Ending::FinOrReset => stream.send.is_undelivered(),
+            Ending::Stop => stream.receive.is_unannounced(),
+        })
+    }
+
+    /// No ACK need ever come for an ending that is not sent again, so the lack of one says nothing of the path.
+    fn has_lapsed(&self, stuck: &Stuck) -> bool {
+        let Lost::Ending(ending) = stuck.lost else { return false };
+        !self.is_needed(stuck.stream, ending)
+            || self.growth.now_ms.wrapping_sub(stuck.last_loss_ms) > ENDINGS_PAUSE_MAX_MS
     }
 
     /// Lost bytes take the place of lost endings.
     #[cold]
-    fn count_loss(&mut self, stream: StreamId, offset: Option<u64>) {
+    fn count_loss(&mut self, stream: StreamId, lost: Lost) {
+        let has_lapsed = self.priorities.stuck().is_some_and(|stuck| self.has_lapsed(stuck));
         let (now_ms, watched) = (self.growth.now_ms, self.priorities.stuck_mut());
-        watched.take_if(|it| it.has_lapsed(now_ms) || (it.offset.is_none() && offset.is_some()));
+        watched.take_if(|it| has_lapsed || (it.lost.is_ending() && !lost.is_ending()));
         let stuck =
-            watched.get_or_insert(Stuck { stream, offset, since_ms: now_ms, last_loss_ms: now_ms, losses: 0, acks: 0 });
-        if stuck.offset.is_some() == offset.is_some() {
+            watched.get_or_insert(Stuck { stream, lost, since_ms: now_ms, last_loss_ms: now_ms, losses: 0, acks: 0 });
+        if stuck.lost.is_ending() == lost.is_ending() {
             (stuck.losses, stuck.last_loss_ms) = (stuck.losses.saturating_add(1), now_ms);
         }
     }
@@ -89,10 +120,7 @@ impl Streams {
     /// Since when the peer has had no more of some stream, through loss after loss. `near` is within days of now.
     #[inline]
     pub fn stuck_since(&self, near: Instant) -> Option<Instant> {
-        let stuck = self
-            .priorities
-            .stuck()
-            .filter(|stuck| stuck.losses >= LOSSES_MIN && !stuck.has_lapsed(self.growth.now_ms))?;
+        let stuck = self.priorities.stuck().filter(|stuck| stuck.losses >= LOSSES_MIN && !self.has_lapsed(stuck))?;
         Some(near.nearest_with_ms(stuck.since_ms))
     }
 }

@@ -1,6 +1,7 @@
 //! Many readers that are given up at once.
 
 use super::*;
+use std::time::Duration;
 
 const CODE: u64 = 5_000_000_000;
 
@@ -90,4 +91,30 @@ fn a_path_that_is_too_narrow_for_hundreds_of_endings_ends_the_connection() {
         }
         assert!(has_concluded() || client.error().is_some(), "it hangs with no error");
     }
+}
+
+#[test]
+fn stops_that_became_needless_in_an_outage_do_not_end_the_healed_connection() {
+    let (mut world, client, server) =
+        World::connected(|config| config.transport.idle_timeout = Duration::from_secs(15));
+    let streams = [(); 20].map(|()| shared_stream(&mut world, &client));
+    let (ticks, phone) = (world.open(&server), world[CLIENT].address);
+    world.run_for(5 * SECOND);
+    world.expect_working(&client, &server);
+    world.quieten();
+    world.lose(|_| true);
+    world.turn(&client, move |turn| streams.into_iter().for_each(|stream| turn.stop(stream, CODE)));
+    world.run_for(12 * SECOND);
+    // The resets arrive, and no stop ever does.
+    world.lose(move |datagram| datagram.from == phone);
+    world.turn(&server, move |turn| streams.into_iter().for_each(|stream| turn.reset(stream, CODE)));
+    world.run_for(500 * MS);
+    // The ACK of an MTU probe would show that the path is wide enough.
+    world.lose(|datagram| datagram.bytes.len() > 1472);
+    for _ in 0..600 {
+        _ = server.connection.post(ticks, vec![0].into());
+        world.run_for(100 * MS);
+    }
+    assert_eq!(client.error(), None);
+    world.expect_working(&client, &server);
 }

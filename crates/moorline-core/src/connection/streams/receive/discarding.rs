@@ -84,7 +84,7 @@ impl ReceiveHalf {
 
     /// Whether the reader has gone, and the peer may not know.
     #[inline]
-    pub(super) fn is_unannounced(&self) -> bool {
+    pub fn is_unannounced(&self) -> bool {
         match self.stop {
             Stop::Unasked => !self.is_reading() && !self.size_is_final,
             Stop::Dropped | Stop::Urgent | Stop::Early => true,
