@@ -63,8 +63,9 @@ pub(super) struct Wire {
     last_withheld: Option<(Instant, u64)>,
     /// Those of them that no ACK has covered, and the streams that they still wait for.
     unreleased: BTreeMap<u64, Vec<StreamId>>,
-    /// The stops that it has sent and has no ACK of, by packet. One that it has declared lost may be forgotten.
-    stops: Vec<(u64, StreamId, Instant)>,
+    /// The stops that it has sent and has no ACK of, by packet, and when each left. One that it has declared lost may be
+    /// forgotten. Those ahead of an ACK have no time: it keeps them, lost or not, until an ACK passes them.
+    stops: Vec<(u64, StreamId, Option<Instant>)>,
     /// When the first ack-eliciting packet left, of those since the last receipt.
     pub unanswered_since: Option<Instant>,
     /// One of those packets retired an ID.
@@ -227,7 +228,7 @@ impl Checker {
                 }
                 if *level == Level::OneRtt {
                     self.wires[tap].resends.on_lost(*number);
-                    self.wires[tap].stops.retain(|it| it.0 != *number);
+                    self.wires[tap].stops.retain(|it| it.0 != *number || it.2.is_none());
                 }
             }
             TapEvent::Closed(error) => {
@@ -287,9 +288,10 @@ impl Checker {
             self.wires[tap].resends.on_route_changed(now);
             self.disturb(end, Fate::Jostled);
         }
-        for frame in frames(packet) {
+        let ack_at = frames(packet).position(|frame| matches!(frame, Frame::Ack(_)));
+        for (at, frame) in frames(packet).enumerate() {
             if let Frame::StopSending { stream, .. } = frame {
-                self.wires[tap].stops.push((packet.number, stream, now));
+                self.wires[tap].stops.push((packet.number, stream, ack_at.is_none_or(|it| it < at).then_some(now)));
             }
         }
         let mut cargo = Cargo::default();
@@ -456,8 +458,8 @@ impl Checker {
     fn on_stops_acknowledged(&mut self, tap: usize, reader: End, ack: &Ack<'_>) {
         // A probe may have given up an earlier one, which no tap shows.
         let troubled_until = self.troubled_until(reader);
-        self.wires[tap].stops.retain(|&(.., sent_at)| sent_at > troubled_until);
-        let is_covered = |(number, ..): &(u64, StreamId, Instant)| ack.ranges().any(|range| range.contains(number));
+        self.wires[tap].stops.retain(|&(.., sent_at)| sent_at.is_none_or(|it| it > troubled_until));
+        let is_covered = |(number, ..): &(u64, StreamId, _)| ack.ranges().any(|range| range.contains(number));
         while let Some((_, stream, _)) = self.wires[tap].stops.iter().copied().find(is_covered) {
             self.flow(reader.peer(), stream).is_stop_acknowledged = true;
             let (wire, mut free) = (&mut self.wires[tap], Vec::new());
@@ -469,6 +471,7 @@ impl Checker {
             let within = wire.max_ack_delay + ACK_SLACK;
             free.into_iter().for_each(|number| self.expect(reader, within, Deadline::Releases(number)));
         }
+        self.wires[tap].stops.retain(|&(number, _, sent_at)| sent_at.is_some() || number > ack.largest);
     }
 
     pub(super) fn judge_release(&mut self, reader: End, since: Instant, number: u64) -> Verdict {
