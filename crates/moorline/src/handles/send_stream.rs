@@ -4,10 +4,12 @@ use super::shared::Hold;
 use super::take_over::AmidSendAll;
 use crate::{Blocked, ConnectionError, Delivered, Poster, SendError, StreamId, StreamWriter};
 use bytes::{Buf, Bytes};
+use moorline_core::WaitObserver;
 use std::fmt;
 use std::future::poll_fn;
 use std::io::IoSlice;
-use std::sync::Arc;
+use std::panic::AssertUnwindSafe;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 
 /// The sending half of a stream. Only [`Self::finish`] ends it cleanly: dropping it before that
@@ -142,8 +144,17 @@ impl SendStream {
     /// acknowledged all of it; the peer's application may not have read it yet. Before `finish`, this
     /// waits for a failure. Cancel-safe.
     pub fn delivered(&mut self) -> impl Future<Output = Result<(), SendError>> {
-        let mut waiting = AwaitingOutcome(self, false);
-        poll_fn(move |context| waiting.poll(context))
+        let mut observer = self.wait_observer();
+        poll_fn(move |context| {
+            let outcome = self.poll_delivered(context);
+            observer.iter_mut().for_each(|observer| observer.tell(outcome.is_pending()));
+            outcome
+        })
+    }
+
+    fn wait_observer(&self) -> Option<AwaitingOutcome> {
+        let hold = self.hold.carried().map(|_| AssertUnwindSafe(Arc::downgrade(&self.hold)))?;
+        Some(AwaitingOutcome { hold, stream: self.id(), is_waiting: false })
     }
 
     /// [`Self::delivered`] for hand-written futures. Another task may send meanwhile.
@@ -153,7 +164,8 @@ impl SendStream {
 
     /// [`Self::delivered`] as a future of its own, which can wait beside a send, or after the stream is dropped.
     pub fn delivery(&self) -> Delivered {
-        self.writer.as_ref().map_or_else(|ended| ended.1.clone().into(), StreamWriter::delivered)
+        let delivered = self.writer.as_ref().map_or_else(|ended| ended.1.clone().into(), StreamWriter::delivered);
+        self.wait_observer().into_iter().fold(delivered, Delivered::observed_by)
     }
 
     /// Abandons the stream. The reader gets `code` in place of whatever it has not read.
@@ -191,24 +203,26 @@ impl SendStream {
     }
 }
 
-/// Tells a take-over that the task waits for its peer, for just as long as that is so. The flag says whether it has told.
-struct AwaitingOutcome<'a>(&'a mut SendStream, bool);
+/// Tells a take-over that a task waits for the stream's peer, for just as long as that is so.
+#[derive(Debug)]
+struct AwaitingOutcome {
+    hold: AssertUnwindSafe<Weak<Hold>>,
+    stream: StreamId,
+    is_waiting: bool,
+}
 
-impl AwaitingOutcome<'_> {
-    fn poll(&mut self, context: &mut Context<'_>) -> Poll<Result<(), SendError>> {
-        let outcome = self.0.poll_delivered(context);
-        self.tell(outcome.is_pending());
-        outcome
-    }
-
+impl WaitObserver for AwaitingOutcome {
     fn tell(&mut self, is_waiting: bool) {
-        if std::mem::replace(&mut self.1, is_waiting) != is_waiting {
-            self.0.hold.carried().inspect(|carried| carried.set_awaiting_outcome(self.0.id(), is_waiting));
+        if std::mem::replace(&mut self.is_waiting, is_waiting) != is_waiting
+            && let Some(hold) = self.hold.upgrade()
+            && let Some(carried) = hold.carried()
+        {
+            carried.on_outcome_awaited(self.stream, is_waiting);
         }
     }
 }
 
-impl Drop for AwaitingOutcome<'_> {
+impl Drop for AwaitingOutcome {
     fn drop(&mut self) {
         self.tell(false);
     }

@@ -208,9 +208,13 @@ async fn neither_a_dropped_reader_nor_a_task_that_waits_for_its_answer_to_arrive
     finish_long_answer(&mut waiting);
     let mut delivered = pin!(waiting.delivered());
     assert!(poll_once(&mut delivered).is_pending());
+    let (_answer, mut also_waiting, _recv) = confirmed(&scene, &connection).await;
+    let mut delivery = also_waiting.delivery();
+    finish_long_answer(&mut also_waiting);
+    assert!(poll_once(&mut delivery).is_pending());
 
     let connection = scene.deploy();
-    for _ in 0..2 {
+    for _ in 0..3 {
         assert_eq!(connection.try_accept_bi().unwrap().unwrap().1.try_recv(), Poll::Ready(Err(ReadError::PlaceLost)));
     }
 }

@@ -54,8 +54,8 @@ struct Note {
     saved: Bytes,
     is_sending: bool,
     is_finished: bool,
-    /// Its task has gone on to wait for the finished half's outcome, which is up to the peer.
-    awaits_outcome: bool,
+    /// How many futures wait for the sending half's outcome, which after the FIN is up to the peer.
+    waits: u32,
     /// How the sending half ended, if that is known.
     send_end: Option<Box<Result<(), SendError>>>,
     /// How the receiving half ended, once its reader is done.
@@ -109,7 +109,7 @@ impl Note {
 
     /// Whether the peer could still hear of a failed task, or could keep this one waiting for good.
     fn is_answering(&self) -> bool {
-        self.is_sending && if self.is_finished { self.awaits_outcome } else { self.holds_sender || self.holds_member }
+        self.is_sending && if self.is_finished { self.waits > 0 } else { self.holds_sender || self.holds_member }
     }
 
     /// A stream that has ended still counts, since its task may not have acted on what it has read.
@@ -153,8 +153,8 @@ impl Carried {
         self.on_changed(connection);
     }
 
-    pub fn set_awaiting_outcome(&self, stream: StreamId, is_waiting: bool) {
-        self.update(stream, |note| note.awaits_outcome = is_waiting);
+    pub fn on_outcome_awaited(&self, stream: StreamId, is_waiting: bool) {
+        self.update(stream, |note| note.waits = note.waits.saturating_add_signed(if is_waiting { 1 } else { -1 }));
     }
 
     pub fn on_receiver_dropped(&self, stream: StreamId) {
