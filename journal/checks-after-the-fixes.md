@@ -1,6 +1,6 @@
 # The checks, repeated after the fixes
 
-These ran within a few commits of each other, on a busy machine. Four small fixes came after `246278f`.
+These ran within a few commits of each other, on a busy machine. Five small fixes came after `246278f`.
 
 | Check | Commit | Result |
 |---|---|---|

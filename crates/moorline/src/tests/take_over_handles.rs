@@ -365,3 +365,29 @@ async fn a_close_answers_for_a_member_that_was_stopped_before_the_take_over() {
     );
     assert!(confirms_stopped_member(|_, member| Some(member)).await);
 }
+
+/// The same after a publication, if the predecessor keeps either the member or the stream's halves, and nobody joins again.
+async fn confirms_beside_stopped_stream(keeps_member: bool) -> bool {
+    let (mut scene, connection) = Scene::new().await;
+    let (mut request, answer) = scene.phone.open_bi().await.unwrap();
+    request.send_all(b"join").await.unwrap();
+    let (mut send, recv) = patiently(connection.accept_bi()).await.unwrap();
+    let member = send.join(&connection.group(1)).unwrap();
+    answer.stop(7);
+    assert_eq!(patiently(send.delivered()).await, Err(SendError::Stopped(7)));
+    let _kept = (keeps_member.then_some(member), (!keeps_member).then_some((send, recv)));
+
+    let connection = scene.deploy();
+    connection.group(1).publish(b"late").unwrap();
+    patiently(connection.close(0, "")).await.is_ok()
+}
+
+#[tokio::test]
+async fn a_stopped_stream_passes_with_its_member_alone() {
+    assert!(!confirms_beside_stopped_stream(true).await);
+}
+
+#[tokio::test]
+async fn a_stopped_streams_dropped_member_does_not_come_back() {
+    assert!(confirms_beside_stopped_stream(false).await);
+}

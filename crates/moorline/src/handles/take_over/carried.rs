@@ -114,7 +114,7 @@ impl Note {
 
     /// A stream that has ended still counts, since its task may not have acted on what it has read.
     fn is_in_use(&self) -> bool {
-        self.holds_sender || self.holds_receiver || (self.is_sending && self.holds_member)
+        self.holds_sender || self.holds_receiver || self.holds_member
     }
 }
 
@@ -257,7 +257,11 @@ impl Carried {
     }
 
     pub fn on_member_dropped(&self, stream: StreamId) {
-        self.update(stream, |note| note.holds_member = false);
+        self.update(stream, |note| {
+            note.holds_member = false;
+            // A stream that is still sending may be owed its group's last messages.
+            note.group.take_if(|_| !note.is_sending);
+        });
     }
 
     /// The stream's restored place in `group`.
