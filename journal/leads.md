@@ -1,6 +1,6 @@
 # Leads that testers had no time for
 
-Each is from a model that tested the fixes between `42a71ac` and `90141df`. None was repeated or traced.
+Each is from a model that tested the fixes between `42a71ac` and `bebc26a`. None was repeated or traced.
 
 | Part | Lead |
 |---|---|
@@ -19,6 +19,8 @@ Each is from a model that tested the fixes between `42a71ac` and `90141df`. None
 | Groups | An eager member at a round trip of 600 ms, in a room of 300 to 500 KB/s, is reset within 5 s, as on `ddf82da`. |
 | Turns | Beside 600 writers that cancel, writers that are 10 ms late got a quarter fewer bytes after `a55a47a`. Under overload a download waited 3.2 s after `2c97dfb`, and 2.1 s before. |
 | Paths | Phones with cuts and changes of port sometimes waited 2.4 to 5.5 s on a clear path. |
+| Turns | In connection windows of 2 to 4 KiB a download of higher priority gets 60 to 78%. Abandoned sends waited 8.4 s in one mix after `213fdef`, and 4.9 s before. |
+| Closes | With cuts, 0.3% of closes after `Member::finish` confirm a stopped member. It may be a harmless crossing of FIN and stop. |
 | Metrics | A holdout that is closed for a retired secret counts as `cause="error"`, which the manual calls a protocol violation. |
 
 Nobody has tried address tokens across releases, whose code has not changed since `ddf82da`, or a frozen disk under a take-over.

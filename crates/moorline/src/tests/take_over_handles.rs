@@ -3,7 +3,10 @@
 use super::loopback::{patiently, pattern, until};
 use super::support::*;
 use crate::*;
+use moorline_io::{Line, LineListener};
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex};
 
 fn listen(address: SocketAddr) -> Listener {
@@ -46,6 +49,35 @@ impl Scene {
     pub fn deploy(&mut self) -> Connection {
         self.listeners.push(listen(self.listeners[0].local_addr()));
         self.listeners.last().unwrap().try_accept().unwrap().unwrap()
+    }
+
+    /// Stands between the two, and lowers the newest version in the successor's hello.
+    fn deploy_in_version_1(&mut self) -> Connection {
+        let address = self.listeners[0].local_addr();
+        let (old, stand_in) = (Line::dial(address).unwrap().unwrap(), LineListener::bind(address, 1 << 20).unwrap());
+        let later = || std::time::Instant::now() + std::time::Duration::from_secs(60);
+        let pass = |from: &Line, to: &Line, mut is_hello: bool| {
+            while let Ok(mut message) = from.receive(later()) {
+                if std::mem::take(&mut is_hello) {
+                    message.body[4..8].copy_from_slice(&1u32.to_be_bytes());
+                }
+                let descriptors = Vec::from_iter(message.descriptors.iter().map(AsFd::as_fd));
+                _ = to.send(message.kind, &[&message.body], &descriptors, later());
+            }
+            to.hang_up();
+        };
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                let (stop, _open) = UnixStream::pair().unwrap();
+                let new = stand_in.accept(stop.as_fd()).unwrap().unwrap();
+                drop(stand_in);
+                std::thread::scope(|scope| {
+                    scope.spawn(|| pass(&new, &old, true));
+                    pass(&old, &new, false);
+                });
+            });
+            self.deploy()
+        })
     }
 }
 
@@ -338,7 +370,10 @@ async fn a_member_that_has_finished_is_served_to_its_end_and_not_given_again() {
 }
 
 /// Whether a close claims delivery after `late`, on a member's stream that was stopped before the take-over with nothing owed.
-async fn confirms_stopped_member(late: impl FnOnce(&Group, Member) -> Option<Member>) -> bool {
+async fn confirms_stopped_member(
+    deploy: fn(&mut Scene) -> Connection,
+    late: impl FnOnce(&Group, Member) -> Option<Member>,
+) -> bool {
     let (mut scene, connection) = Scene::new().await;
     let (mut request, answer) = scene.phone.open_bi().await.unwrap();
     request.send_all(b"join").await.unwrap();
@@ -347,7 +382,7 @@ async fn confirms_stopped_member(late: impl FnOnce(&Group, Member) -> Option<Mem
     answer.stop(7);
     assert_eq!(patiently(send.delivered()).await, Err(SendError::Stopped(7)));
 
-    let connection = scene.deploy();
+    let connection = deploy(&mut scene);
     let ((mut send, _recv), group) = (connection.try_accept_bi().unwrap().unwrap(), connection.group(1));
     let _member = late(&group, send.join(&group).unwrap());
     patiently(connection.close(0, "")).await.is_ok()
@@ -355,15 +390,17 @@ async fn confirms_stopped_member(late: impl FnOnce(&Group, Member) -> Option<Mem
 
 #[tokio::test]
 async fn a_close_answers_for_a_member_that_was_stopped_before_the_take_over() {
-    assert!(!confirms_stopped_member(|group, member| group.publish(b"late").map(|()| member).ok()).await);
-    assert!(
-        !confirms_stopped_member(|_, member| {
-            member.finish();
-            None
-        })
-        .await
-    );
-    assert!(confirms_stopped_member(|_, member| Some(member)).await);
+    for deploy in [Scene::deploy, Scene::deploy_in_version_1] {
+        assert!(!confirms_stopped_member(deploy, |group, member| group.publish(b"late").map(|()| member).ok()).await);
+        assert!(
+            !confirms_stopped_member(deploy, |_, member| {
+                member.finish();
+                None
+            })
+            .await
+        );
+        assert!(confirms_stopped_member(deploy, |_, member| Some(member)).await);
+    }
 }
 
 /// The same after a publication, if the predecessor keeps either the member or the stream's halves, and nobody joins again.

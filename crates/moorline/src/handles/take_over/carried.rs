@@ -347,14 +347,15 @@ impl Carried {
             {
                 writer = Err(SendError::NotOpen);
             }
-            let is_stopped = matches!(
-                (&writer, &stream.send_end),
-                (Err(SendError::Stopped(_)), _) | (_, Some(Err(SendError::Stopped(_))))
-            );
+            let may_be_stopped = match &stream.send_end {
+                Some(end) => matches!(end, Err(SendError::Stopped(_))),
+                // Version 1 does not say how a half has ended.
+                None => !stream.is_sending || matches!(writer, Err(SendError::Stopped(_))),
+            };
             let member = stream.group.map(|name| match &mut writer {
                 Ok(writer) => turn.rejoin_writer(writer, name),
                 // The close must learn of whatever this member is given from now on.
-                Err(_) if is_stopped => turn.rejoin(stream.id, name),
+                Err(_) if may_be_stopped => turn.rejoin(stream.id, name),
                 Err(_) => Ended::member(&turn.group(name), stream.id),
             });
             (writer, member)
