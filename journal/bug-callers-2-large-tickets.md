@@ -14,5 +14,7 @@
 
 **Tests.** `a_client_with_a_large_chain_connects_again_after_a_hello_retry_request` replaces the test that was expected to fail. It asks for a full handshake where that asked for a resumed one.
 `the_chain_in_a_refused_ticket_…` now has an old chain of 7 KB and a new one of 26. The finder's script passes.
+What stays has two tests that are expected to fail, and in both the next dial succeeds: `an_earlier_releases_large_ticket_fails_no_dial`, in which plain rustls issues a ticket of ddf82da's size,
+and `a_ticket_that_does_not_open_leaves_room_for_a_chain_that_has_grown`.
 
 **Cost.** Clients with a chain of over 8 KiB make full handshakes.

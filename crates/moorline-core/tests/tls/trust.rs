@@ -2,16 +2,21 @@
 
 use crate::authority::Subject;
 use crate::pair::{Identity, NAME, Pair, connect};
+use moorline_core::Code;
 use moorline_core::tls::{ClientTls, crypto_provider};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{
     ClientSessionMemoryCache, ClientSessionStore, ResolvesClientCert, Resumption, WebPkiServerVerifier,
 };
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::quic::{self, Space};
+use rustls::server::ProducesTickets;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::sign::CertifiedKey;
 use rustls::time_provider::TimeProvider;
-use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, RootCertStore, SignatureScheme};
+use rustls::{
+    CertificateError, DigitallySignedStruct, DistinguishedName, Error, RootCertStore, SideData, SignatureScheme,
+};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
@@ -172,10 +177,115 @@ fn a_client_with_a_large_chain_connects_again_after_a_hello_retry_request() {
     [7000, 12_000, 18_000, 26_000].into_iter().for_each(|padding| check_renewal([padding; 2], &[false, true]));
 }
 
-fn check_renewal(paddings: [usize; 2], second_hellos: &[bool]) {
-    let [old_resumes, new_resumes] = paddings.map(|padding| padding <= 7000);
+/// A client of `server` with two certificates, whose chains are padded by so many bytes.
+fn renewing_client(
+    server: &Identity,
+    chains: [(&Identity, usize); 2],
+) -> (rustls::ClientConfig, Arc<Renewing>, Arc<ClientSessionMemoryCache>) {
     let chain =
         |it: &Identity, padding| it.chain().into_iter().chain((padding > 0).then(|| vec![0; padding].into())).collect();
+    let mut provider = crypto_provider();
+    let keys =
+        chains.map(|(it, padding)| CertifiedKey::from_der(chain(it, padding), it.key(), &provider).unwrap().into());
+    let (certificate, sessions) = (Arc::new(Renewing(keys, false.into())), Arc::new(ClientSessionMemoryCache::new(64)));
+    provider.kx_groups.push(rustls::crypto::aws_lc_rs::kx_group::MLKEM768);
+    let builder = rustls::ClientConfig::builder_with_provider(provider.into());
+    let builder = builder.with_protocol_versions(&[&rustls::version::TLS13]).unwrap();
+    let mut config =
+        builder.with_root_certificates(store(server.chain())).with_client_cert_resolver(certificate.clone());
+    (config.alpn_protocols, config.resumption) = (vec![b"moorline/1".into()], Resumption::store(sessions.clone()));
+    (config, certificate, sessions)
+}
+
+/// Tickets that hold a session of any size, as ddf82da's do, and that no keyring opens.
+#[derive(Debug)]
+struct ForeignTickets;
+
+impl ProducesTickets for ForeignTickets {
+    fn enabled(&self) -> bool {
+        true
+    }
+
+    fn lifetime(&self) -> u32 {
+        86_400
+    }
+
+    fn encrypt(&self, session: &[u8]) -> Option<Vec<u8>> {
+        Some(session.into())
+    }
+
+    fn decrypt(&self, _: &[u8]) -> Option<Vec<u8>> {
+        None
+    }
+}
+
+fn pass<A: SideData, B: SideData>(
+    from: &mut quic::ConnectionCommon<A>,
+    to: &mut quic::ConnectionCommon<B>,
+    spaces: &[Space],
+) {
+    for &space in spaces {
+        let mut bytes = Vec::new();
+        from.write_hs(&mut bytes);
+        if !bytes.is_empty() {
+            to.read_hs_in_space(&bytes, space).unwrap();
+        }
+    }
+}
+
+/// The dial that offers a ticket for the first chain, and then presents the second.
+fn dial_with_foreign_ticket(paddings: [usize; 2], needs_second_hello: bool) {
+    let ([identity, phone], verifier) = ([NAME, "phone"].map(Identity::new), Arc::new(Switched::default()));
+    verifier.1.set(phone.chain().remove(0)).unwrap();
+    verifier.0.store(true, SeqCst);
+    let builder = rustls::ServerConfig::builder_with_provider(crypto_provider().into());
+    let builder = builder.with_protocol_versions(&[&rustls::version::TLS13]).unwrap();
+    let mut config =
+        builder.with_client_cert_verifier(verifier.clone()).with_single_cert(identity.chain(), identity.key()).unwrap();
+    (config.alpn_protocols, config.ticketer) = (vec![b"moorline/1".into()], Arc::new(ForeignTickets));
+    config.send_tls13_tickets = 1;
+    let mut before = quic::ServerConnection::new(config.into(), quic::Version::V1, vec![]).unwrap();
+    let after = identity.server().client_verifier(verifier).resumption(true).build().unwrap();
+
+    let (config, certificate, sessions) = renewing_client(&identity, paddings.map(|padding| (&phone, padding)));
+    let name = NAME.try_into().unwrap();
+    let mut first = quic::ClientConnection::new(config.clone().into(), quic::Version::V1, name, vec![]).unwrap();
+    pass(&mut first, &mut before, &[Space::Initial]);
+    pass(&mut before, &mut first, &[Space::Initial, Space::Handshake]);
+    pass(&mut first, &mut before, &[Space::Initial, Space::Handshake]);
+    pass(&mut before, &mut first, &[Space::ApplicationData]);
+    assert_eq!(first.tls13_tickets_received(), 1);
+    let client = ClientTls::from_rustls_resuming(config).unwrap();
+    certificate.1.store(true, SeqCst);
+    if needs_second_hello {
+        sessions.set_kx_hint(NAME.try_into().unwrap(), rustls::NamedGroup::MLKEM768);
+    }
+    if let Err(error) = connect(&client, &after) {
+        assert_eq!(error.code, Code::CRYPTO_BUFFER_EXCEEDED);
+        connect(&client, &after).unwrap();
+        panic!("the ticket cost a dial");
+    }
+}
+
+#[test]
+fn a_ticket_that_does_not_open_leaves_room_for_the_same_chain() {
+    dial_with_foreign_ticket([7000; 2], true);
+}
+
+#[test]
+#[should_panic(expected = "the ticket cost a dial")]
+fn an_earlier_releases_large_ticket_fails_no_dial() {
+    dial_with_foreign_ticket([18_000; 2], false);
+}
+
+#[test]
+#[should_panic(expected = "the ticket cost a dial")]
+fn a_ticket_that_does_not_open_leaves_room_for_a_chain_that_has_grown() {
+    dial_with_foreign_ticket([7000, 18_000], true);
+}
+
+fn check_renewal(paddings: [usize; 2], second_hellos: &[bool]) {
+    let [old_resumes, new_resumes] = paddings.map(|padding| padding <= 7000);
     for &needs_second_hello in second_hellos {
         let [identity, old, new] = [NAME, "old", "new"].map(Identity::new);
         // Two verifiers that look alike from outside, of which each takes one of the certificates.
@@ -188,17 +298,7 @@ fn check_renewal(paddings: [usize; 2], second_hellos: &[bool]) {
         };
         let (before, after) = (server(&old), server(&new));
 
-        let mut provider = crypto_provider();
-        let keys = [(&old, paddings[0]), (&new, paddings[1])]
-            .map(|(it, padding)| CertifiedKey::from_der(chain(it, padding), it.key(), &provider).unwrap().into());
-        let (certificate, sessions) =
-            (Arc::new(Renewing(keys, false.into())), Arc::new(ClientSessionMemoryCache::new(64)));
-        provider.kx_groups.push(rustls::crypto::aws_lc_rs::kx_group::MLKEM768);
-        let builder = rustls::ClientConfig::builder_with_provider(provider.into());
-        let builder = builder.with_protocol_versions(&[&rustls::version::TLS13]).unwrap();
-        let mut config =
-            builder.with_root_certificates(store(identity.chain())).with_client_cert_resolver(certificate.clone());
-        (config.alpn_protocols, config.resumption) = (vec![b"moorline/1".into()], Resumption::store(sessions.clone()));
+        let (config, certificate, sessions) = renewing_client(&identity, [(&old, paddings[0]), (&new, paddings[1])]);
         let client = ClientTls::from_rustls_resuming(config).unwrap();
         let dial = |server| {
             if needs_second_hello {
