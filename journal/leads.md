@@ -21,6 +21,5 @@ Each is from a model that tested the fixes between `42a71ac` and `bebc26a`. None
 | Paths | Phones with cuts and changes of port sometimes waited 2.4 to 5.5 s on a clear path. |
 | Turns | In connection windows of 2 to 4 KiB a download of higher priority gets 60 to 78%. Abandoned sends waited 8.4 s in one mix after `213fdef`, and 4.9 s before. |
 | Closes | With cuts, 0.3% of closes after `Member::finish` confirm a stopped member. It may be a harmless crossing of FIN and stop. |
-| Metrics | A holdout that is closed for a retired secret counts as `cause="error"`, which the manual calls a protocol violation. |
 
 Nobody has tried address tokens across releases, whose code has not changed since `ddf82da`, or a frozen disk under a take-over.

@@ -83,7 +83,7 @@ metrics! {
     VersionNegotiationsSent "version_negotiations_sent_total" "Version Negotiation packets sent.",
     EndedByApplication "connections_ended_total{cause=\"application\"}" "Established connections that this end closed.",
     EndedByPeer "connections_ended_total{cause=\"peer\"}" "Established connections that the peer closed.",
-    EndedByError "connections_ended_total{cause=\"error\"}" "Established connections that our transport ended.",
+    EndedByError "connections_ended_total{cause=\"error\"}" "Established connections that our transport ended with an error.",
     EndedByReset "connections_ended_total{cause=\"reset\"}" "Established connections ended by a stateless reset.",
     EndedByTimeout "connections_ended_total{cause=\"timeout\"}" "Established connections that timed out.",
     ResetsSent "stateless_resets_sent_total" "Stateless resets sent.",

@@ -249,6 +249,8 @@ fn metric_of(error: &ConnectionError, established: bool) -> Metric {
     match (error, established) {
         (Closed { .. } | EndpointStopped | Unreachable { .. }, true) => Metric::EndedByApplication,
         (PeerClosed { .. } | PeerFailed(_) | VersionMismatch, true) => Metric::EndedByPeer,
+        // As for a retired secret, or in a take-over. Nobody has broken a rule.
+        (Failed(error), true) if error.code == Code::NO_ERROR => Metric::EndedByApplication,
         (Failed(_), true) => Metric::EndedByError,
         (Reset, true) => Metric::EndedByReset,
         (TimedOut | HandshakeTimedOut, true) => Metric::EndedByTimeout,
@@ -257,7 +259,7 @@ fn metric_of(error: &ConnectionError, established: bool) -> Metric {
         (TimedOut | HandshakeTimedOut, false) => Metric::HandshakeFailedTimeout,
         (Failed(error), false) => match error.code {
             NO_APPLICATION_PROTOCOL => Metric::HandshakeFailedAlpn,
-            Code::INTERNAL_ERROR => Metric::HandshakeFailedLocal,
+            Code::NO_ERROR | Code::INTERNAL_ERROR => Metric::HandshakeFailedLocal,
             Code::CONNECTION_REFUSED => Metric::HandshakesRefused,
             code if code.tls_alert().is_some() => Metric::HandshakeFailedTls,
             _ => Metric::HandshakeFailedProtocol,

@@ -82,6 +82,8 @@ fn a_connection_that_keeps_a_retired_secrets_id_is_closed_when_its_grace_ends() 
     assert_eq!(world[holdout].close_code(), None);
     world.run_for(3 * RTT);
     assert_eq!(world[holdout].close_code(), Some(Code::NO_ERROR));
+    let causes = [Metric::EndedByApplication, Metric::EndedByError].map(|cause| world[SERVER].count(cause));
+    assert_eq!(causes, [1, 0], "it broke no rule");
 }
 
 #[test]
