@@ -1,4 +1,4 @@
-# K65: a start takes on a retired secret that its file still lists (no fix)
+# K65: a start takes on a retired secret that its file still lists
 
 **Found by** us, as was that copies of a secret on a stack are not zeroed.
 
@@ -8,15 +8,22 @@
 loaded the file, or within the grace, and its phones' IDs are under that secret. P2 owes those phones a reset, whose token only
 that secret gives.
 
-**Fix.** None is possible without breaking P2. A date in the keyring says when the file was written, and not when a gateway loaded
-it, which can be any time later. The restart hints could say, but they are optional, and a reboot loses them. A take-over does
-know, and [keeps the deadline](bug-leads-12-new-grace.md).
+**Fix.** A server writes the fingerprints of the secrets that it has erased to a file beside its restart hints, and the next one on that address, with that number,
+leaves those out if the keyring calls them retired. A secret that comes back into use leaves the file. The file is new, so no format has changed, and ddf82da ignores it.
+It can be stale, after a frozen disk or a spell of ddf82da, so a secret is held all the same if a hint names a phone under it.
 
-What the secret can do in those 2 minutes: it gives resets, and opens siblings' envelopes, since a reset may be owed for a
+**Wrong guess.** We first took it that no fix could keep P2, since the hints are optional. That only means that a missing record must read as "not erased".
+
+**Rejected.** A date in the keyring says when the file was written, and not when a gateway loaded it. A record of the secrets that are held, in place of those erased,
+would cost phones their resets whenever it was stale. `keys roll` could drop the secret from the file at once, but a crash in the grace would then leave holdouts to time out.
+
+**What stays.** With no record the two starts still look alike: after a reboot that empties `/dev/shm`, in a new container, with `--no-restart-hints`, or straight after ddf82da.
+For those 2 minutes the secret gives resets, and opens siblings' envelopes, since a reset may be owed for a
 forwarded packet. It opens no ticket or address token, and proves no successor. Taking it out of the file ends that too.
 
 Rust moves values by copying, so no code can promise that a stack holds no copy. Each holder on the heap is zeroed.
 
-**Test.** `a_secret_whose_grace_is_over_stays_forgotten_after_a_restart` is expected to fail.
+**Tests.** `moorline/src/tests/retired_secrets.rs`. Two of them failed without the fix, and `a_stale_record_of_erasure_costs_no_phone_its_reset` without the look at the hints.
+`a_secret_whose_grace_is_over_stays_forgotten_after_a_restart_without_hints` is expected to fail.
 
-**Cost.** None.
+**Cost.** One file of up to 54 bytes, which an orderly stop leaves behind while the keyring lists an erased secret.

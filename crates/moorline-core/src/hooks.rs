@@ -1,5 +1,6 @@
 //! What the core asks of its surroundings, where they offer it.
 
+use crate::keys::Keyring;
 use crate::wire::Level;
 use crate::{ConnectionError, Instant, Route, Side, Stats};
 
@@ -15,6 +16,8 @@ pub trait RestartHints: Send + Sync {
     fn record(&self, slot: u32, route: Route, id: &[u8]);
     /// The connection in `slot` has ended.
     fn forget(&self, slot: u32);
+    /// These are the secrets in force, at the start and after each change.
+    fn hold_secrets(&self, _held: &Keyring) {}
     /// Has the changes so far stored, and does not wait for that. Returns false once for each failure to store.
     fn flush(&self) -> bool {
         true

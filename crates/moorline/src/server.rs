@@ -109,6 +109,8 @@ impl ServerBuilder {
 
     /// Whether to keep each peer's address and connection ID in a file, so that after a crash the next
     /// server on this address can reset them all at once. On, but it does nothing without a keyring.
+    ///
+    /// That server also learns which of its keyring's retired secrets have had their grace, and does not take them on.
     pub fn restart_hints(mut self, keep: bool) -> Self {
         self.restart_hints = keep;
         self
@@ -258,7 +260,7 @@ impl ServerBuilder {
         setup.hints = hints.as_ref().map(Hints::recorder);
         setup.identity = self.gateway_id.map_or_else(|| unnumbered(address), Identity::Numbered);
         setup.keyring = match &self.keyring {
-            Some(keyring) => keyring.clone(),
+            Some(keyring) => hints.as_ref().map_or_else(|| Ok(keyring.clone()), |it| it.secrets_to_hold(keyring))?,
             // Keyrings take the config IDs from 0 up, so a first one can follow this in a reload or a take-over.
             None => Keyring::new(vec![Secret { config_id: Keyring::CONFIG_ID_MAX, ..*setup.keyring.minting() }])?,
         };

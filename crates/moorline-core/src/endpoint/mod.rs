@@ -215,7 +215,7 @@ impl Endpoint {
             hints: setup.hints,
             taps: setup.taps,
         }));
-        lock(&endpoint.0.settings).update_retirements(setup.partitions);
+        endpoint.on_keys_changed(&mut lock(&endpoint.0.settings));
         Ok((endpoint, rng))
     }
 
@@ -292,7 +292,7 @@ impl Endpoint {
     pub fn set_keyring(&self, keyring: &Keyring) -> Result<(), ConfigError> {
         self.reconfigure(|settings| {
             settings.keys = Arc::new(settings.keys.reloaded(keyring)?);
-            settings.update_retirements(self.partitions());
+            self.on_keys_changed(settings);
             settings.tls = settings.tls.as_ref().map(|tls| tls.with_ticket_keys(keyring));
             Ok(())
         })

@@ -38,7 +38,7 @@ impl Retirement {
 
 impl Settings {
     /// Makes the retirements match the keys.
-    pub(super) fn update_retirements(&mut self, partitions: usize) {
+    fn update_retirements(&mut self, partitions: usize) {
         let retired = self.keys.keyring().secrets().iter().filter(|secret| secret.stage == Stage::Retired);
         let retirement = |config_id| {
             let begun = self.retirements.iter().find(|begun| begun.config_id == config_id).cloned();
@@ -52,6 +52,12 @@ impl Settings {
 }
 
 impl Endpoint {
+    /// Follows each change of the keys.
+    pub(super) fn on_keys_changed(&self, settings: &mut Settings) {
+        settings.update_retirements(self.partitions());
+        self.hints().into_iter().for_each(|hints| hints.hold_secrets(settings.keys.keyring()));
+    }
+
     /// When each retired secret's grace ends, by config ID, if that is known yet.
     #[doc(hidden)]
     pub fn graces(&self) -> Vec<(u8, Instant)> {
@@ -80,7 +86,7 @@ impl Endpoint {
         self.reconfigure(|settings| {
             if settings.retirements.iter().any(|current| Arc::ptr_eq(current, retirement)) {
                 settings.keys = Arc::new(settings.keys.without(retirement.config_id));
-                settings.update_retirements(self.partitions());
+                self.on_keys_changed(settings);
                 tracing::info!(config_id = retirement.config_id, "a retired secret was forgotten");
             }
         });

@@ -8,13 +8,16 @@
 //!
 //! A connection keeps its slot in a take-over, so the successor goes on writing the same file.
 
+mod erased;
 mod record;
 mod recorder;
 mod store;
 
 use crate::disk::PATIENCE;
-use moorline_core::RestartHints;
+use erased::Erased;
 use moorline_core::driver::Replay;
+use moorline_core::keys::Keyring;
+use moorline_core::{ConfigError, RestartHints};
 use recorder::{Ending, Recorder, Task};
 use std::io;
 use std::net::SocketAddr;
@@ -27,6 +30,7 @@ use store::Store;
 pub(crate) struct Hints {
     recorder: Arc<Recorder>,
     file_name: String,
+    erased: Erased,
     /// While a server is taking over, the file is its predecessor's, and the disk thread waits for this.
     committed: Option<Sender<()>>,
 }
@@ -56,20 +60,21 @@ impl Hints {
             Task::Check => store.check(),
             Task::Inherit => {
                 let hints = store.inherit();
-                found.send(hints.as_ref().cloned().unwrap_or_default()).ok();
+                found.send(hints.as_ref().map(|hints| (hints.clone(), store.read_erased())).unwrap_or_default()).ok();
                 // At once, so that a directory without room is named at the start.
                 hints.and_then(|_| store.own_file()).map(drop)
             }
             Task::Write { bytes, offset } => store.write_at(bytes, offset),
+            Task::WriteErased(text) => store.write_erased(text),
             Task::DeleteInherited => {
                 store.delete_inherited();
                 Ok(())
             }
             Task::DeleteOwn => store.delete_own(),
         })?);
-        let Ok(hints) = inheritance.recv_timeout(PATIENCE) else {
+        let Ok((hints, erased)) = inheritance.recv_timeout(PATIENCE) else {
             recorder.report_no_answer();
-            return Ok((Self { recorder, file_name, committed: None }, Vec::new()));
+            return Ok((Self { recorder, file_name, erased: Erased::default(), committed: None }, Vec::new()));
         };
         let replaying = Arc::new(recorder.clone());
         let share = |worker| {
@@ -80,7 +85,13 @@ impl Hints {
             })
         };
         let replays = (0..workers).map(share).collect();
-        Ok((Self { recorder, file_name, committed: None }, replays))
+        Ok((Self { recorder, file_name, erased: Erased::new(erased, &hints), committed: None }, replays))
+    }
+
+    /// The secrets to start with: those `listed`, less the retired ones that the last server had erased.
+    pub fn secrets_to_hold(&self, listed: &Keyring) -> Result<Keyring, ConfigError> {
+        self.recorder.note_listed(listed);
+        self.erased.leave_out(listed)
     }
 
     pub fn recorder(&self) -> Arc<dyn RestartHints> {
@@ -100,12 +111,13 @@ impl Hints {
             store.as_mut().map_or(Ok(()), |store| match task {
                 Task::Inherit => store.own_file().map(drop),
                 Task::Write { bytes, offset } => store.write_at(bytes, offset),
+                Task::WriteErased(text) => store.write_erased(text),
                 Task::Check => store.check(),
                 Task::AwaitTurn | Task::DeleteInherited => Ok(()),
                 Task::DeleteOwn => store.delete_own(),
             })
         })?;
-        Ok(Self { recorder: Arc::new(recorder), file_name, committed: Some(committed) })
+        Ok(Self { recorder: Arc::new(recorder), file_name, erased: Erased::default(), committed: Some(committed) })
     }
 
     pub fn commit(&mut self) {

@@ -23,6 +23,11 @@ pub(super) struct Hint {
 }
 
 impl Hint {
+    /// That of the secret under which the ID was issued: QUIC-LB's first three bits.
+    pub fn config_id(&self) -> u8 {
+        self.id[0] >> 5
+    }
+
     pub fn encode(&self) -> [u8; RECORD_LEN] {
         let octets = |ip| match ip {
             IpAddr::V4(v4) => v4.to_ipv6_mapped().octets(),

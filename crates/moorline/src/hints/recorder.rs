@@ -1,8 +1,10 @@
 //! Writing this process's hints, one record for each slot.
 
+use super::erased::Seen;
 use super::record::{Hint, RECORD_LEN};
 use crate::disk::{DiskThread, Failure, PATIENCE};
 use crate::sync::lock;
+use moorline_core::keys::Keyring;
 use moorline_core::{RestartHints, Route};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -26,6 +28,9 @@ type Changes = BTreeMap<u32, [u8; RECORD_LEN]>;
 struct Requests {
     changes: Changes,
     delete_inherited: bool,
+    seen: Seen,
+    /// What the file of erased secrets has yet to be given.
+    erased: Option<String>,
     ending: Option<Ending>,
     /// While the thread waits for the disk: since when, or when that was last reported.
     waiting_since: Option<Instant>,
@@ -49,6 +54,7 @@ pub(super) enum Task<'a> {
         bytes: &'a [u8],
         offset: u64,
     },
+    WriteErased(&'a str),
     DeleteInherited,
     DeleteOwn,
 }
@@ -101,6 +107,11 @@ impl Recorder {
         self.thread.failure.note::<()>(Err(io::Error::new(io::ErrorKind::TimedOut, "the disk does not answer")));
     }
 
+    /// Those of these secrets that the server does not hold count as erased.
+    pub fn note_listed(&self, listed: &Keyring) {
+        lock(&self.requests).seen.add(listed);
+    }
+
     pub fn delete_inherited(&self) {
         lock(&self.requests).delete_inherited = true;
         self.wake();
@@ -118,8 +129,11 @@ impl Recorder {
 fn serve(requests: &Mutex<Requests>, store: &mut impl FnMut(Task<'_>) -> io::Result<()>, failure: &Failure) -> bool {
     let mut shared = lock(requests);
     let (mut changes, delete_inherited) = (mem::take(&mut shared.changes), mem::take(&mut shared.delete_inherited));
-    let ending = shared.ending;
+    let (ending, erased) = (shared.ending, shared.erased.take());
     drop(shared);
+    if let Some(erased) = erased.filter(|erased| failure.note(store(Task::WriteErased(erased))).is_none()) {
+        lock(requests).erased.get_or_insert(erased);
+    }
     if delete_inherited {
         failure.note(store(Task::DeleteInherited));
     }
@@ -158,6 +172,13 @@ impl RestartHints for Recorder {
 
     fn forget(&self, slot: u32) {
         self.change(slot, [0; RECORD_LEN]);
+    }
+
+    fn hold_secrets(&self, held: &Keyring) {
+        let mut requests = lock(&self.requests);
+        requests.erased = Some(requests.seen.erased_from(held));
+        drop(requests);
+        self.wake();
     }
 
     fn flush(&self) -> bool {

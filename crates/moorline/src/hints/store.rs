@@ -83,6 +83,26 @@ impl Store {
         self.inherited.drain(..).for_each(|path| _ = fs::remove_file(path));
     }
 
+    /// Its name outlasts the process and the network stack.
+    fn erased_path(&self) -> PathBuf {
+        self.directory.join(format!("{}erased-secrets", self.prefix))
+    }
+
+    pub fn read_erased(&self) -> String {
+        let path = Some(self.erased_path()).filter(|path| path.is_file());
+        path.and_then(|path| fs::read_to_string(path).ok()).unwrap_or_default()
+    }
+
+    /// With no text there is no file.
+    pub fn write_erased(&self, text: &str) -> io::Result<()> {
+        let path = self.erased_path();
+        if text.is_empty() {
+            return if path.is_file() { fs::remove_file(path) } else { Ok(()) };
+        }
+        sys::make_private_dir(&self.directory)?;
+        sys::private_file().write(true).create(true).truncate(true).open(path)?.write_all(text.as_bytes())
+    }
+
     pub fn write_at(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {
         let file = self.own_file()?;
         file.seek(SeekFrom::Start(offset))?;

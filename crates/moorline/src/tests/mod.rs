@@ -7,6 +7,7 @@ mod lifecycle;
 mod links;
 mod rebinding;
 mod restarts;
+mod retired_secrets;
 mod slow_hooks;
 mod socket_faults;
 #[cfg(target_os = "linux")]

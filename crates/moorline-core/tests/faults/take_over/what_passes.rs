@@ -266,7 +266,7 @@ fn a_successors_limit_need_cover_only_the_connections_that_are_left() {
 
 #[test]
 #[should_panic(expected = "a restart took the secret on again")]
-fn a_secret_whose_grace_is_over_stays_forgotten_after_a_restart() {
+fn a_secret_whose_grace_is_over_stays_forgotten_after_a_restart_without_hints() {
     let mut scene = Scene::bare(0, Arc::new(Relay::default()), |setup| {
         let secret = |config_id, stage| Secret { config_id, stage, bytes: [config_id; 32] };
         setup.keyring = Keyring::new(vec![secret(0, Stage::Retired), secret(1, Stage::Minting)]).unwrap();
