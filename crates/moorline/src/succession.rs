@@ -9,8 +9,11 @@ use std::sync::{Arc, Mutex, OnceLock, Weak};
 /// What the library passes on beside the application's own bytes, because no worker has it.
 #[cfg_attr(not(target_os = "linux"), allow(dead_code, reason = "take-over needs Linux"))]
 pub(crate) trait Annex: Send + Sync {
-    /// The readers that would lose their place in a stream whose sender a stop can no longer tell.
+    /// The readers that would lose their place in a stream whose sender may count it as delivered.
     fn unsaved_readers(&self) -> Vec<UnsavedReader>;
+
+    /// While that holds, no reader becomes unsaved.
+    fn hold_readers_back(&self, is_holding: bool);
 
     /// Once the application is paused: fails the halves whose place is lost, which a successor of version 1 would not.
     fn fail_cut_halves(&self);
@@ -28,7 +31,9 @@ pub(crate) struct UnsavedReader {
     /// Tells its connection from the others.
     pub connection: usize,
     pub stream: StreamId,
-    /// Its peer has no answer left to wait for, and so would never hear of the loss. Or unread bytes would go too.
+    /// Tells a reader that keeps saving from one that is stuck.
+    pub saves: u32,
+    /// What its task has taken would be lost, or unread bytes would.
     pub forbids_commit: bool,
 }
 

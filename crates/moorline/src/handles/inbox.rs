@@ -111,6 +111,15 @@ impl Inbox {
         matches!(lock(&self.0).end(), Some(Ok(()) | Err(ReadError::Connection(_))))
     }
 
+    /// Whether its reader has had all that came and waits for the peer, or else its sender has been told of a failure.
+    pub fn is_awaited_or_reset(&self) -> bool {
+        let state = lock(&self.0);
+        match state.end() {
+            None => state.is_awaited(),
+            Some(end) => matches!(end, Err(ReadError::Reset(_) | ReadError::Overflow)),
+        }
+    }
+
     pub fn has_unread(&self) -> bool {
         !lock(&self.0).first.is_empty()
     }
@@ -124,8 +133,7 @@ impl Inbox {
     /// Adds bytes. Returns the credit that the worker must now return.
     pub fn fill(&self, data: &[u8], fin: bool) -> usize {
         self.update(|state| {
-            let is_awaited = state.reader.is_some() && state.first.is_empty();
-            if is_awaited && data.len() <= HANDED_OVER_MAX.min(state.debt_max as usize) {
+            if state.is_awaited() && data.len() <= HANDED_OVER_MAX.min(state.debt_max as usize) {
                 (state.prepaid, state.owed) = (data.len() as u32, state.owed + data.len() as u32);
             }
             state.append(data);
@@ -219,6 +227,10 @@ impl Rare {
 }
 
 impl State {
+    fn is_awaited(&self) -> bool {
+        self.reader.is_some() && self.first.is_empty()
+    }
+
     fn later(&self) -> impl Iterator<Item = &BytesMut> {
         self.rare.iter().flat_map(|rare| &rare.later)
     }

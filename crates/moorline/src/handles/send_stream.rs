@@ -4,12 +4,10 @@ use super::shared::Hold;
 use super::take_over::AmidSendAll;
 use crate::{Blocked, ConnectionError, Delivered, Poster, SendError, StreamId, StreamWriter};
 use bytes::{Buf, Bytes};
-use moorline_core::WaitObserver;
 use std::fmt;
 use std::future::poll_fn;
 use std::io::IoSlice;
-use std::panic::AssertUnwindSafe;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
 /// The sending half of a stream. Only [`Self::finish`] ends it cleanly: dropping it before that
@@ -144,17 +142,7 @@ impl SendStream {
     /// acknowledged all of it; the peer's application may not have read it yet. Before `finish`, this
     /// waits for a failure. Cancel-safe.
     pub fn delivered(&mut self) -> impl Future<Output = Result<(), SendError>> {
-        let mut observer = self.wait_observer();
-        poll_fn(move |context| {
-            let outcome = self.poll_delivered(context);
-            observer.iter_mut().for_each(|observer| observer.tell(outcome.is_pending()));
-            outcome
-        })
-    }
-
-    fn wait_observer(&self) -> Option<AwaitingOutcome> {
-        let hold = self.hold.carried().map(|_| AssertUnwindSafe(Arc::downgrade(&self.hold)))?;
-        Some(AwaitingOutcome { hold, stream: self.id(), is_waiting: false })
+        poll_fn(|context| self.poll_delivered(context))
     }
 
     /// [`Self::delivered`] for hand-written futures. Another task may send meanwhile.
@@ -164,8 +152,7 @@ impl SendStream {
 
     /// [`Self::delivered`] as a future of its own, which can wait beside a send, or after the stream is dropped.
     pub fn delivery(&self) -> Delivered {
-        let delivered = self.writer.as_ref().map_or_else(|ended| ended.1.clone().into(), StreamWriter::delivered);
-        self.wait_observer().into_iter().fold(delivered, Delivered::observed_by)
+        self.writer.as_ref().map_or_else(|ended| ended.1.clone().into(), StreamWriter::delivered)
     }
 
     /// Abandons the stream. The reader gets `code` in place of whatever it has not read.
@@ -200,31 +187,6 @@ impl SendStream {
 
     pub(super) fn writer(&mut self) -> Result<&mut StreamWriter, SendError> {
         self.writer.as_mut().map_err(|ended| ended.1.clone())
-    }
-}
-
-/// Tells a take-over that a task waits for the stream's peer, for just as long as that is so.
-#[derive(Debug)]
-struct AwaitingOutcome {
-    hold: AssertUnwindSafe<Weak<Hold>>,
-    stream: StreamId,
-    is_waiting: bool,
-}
-
-impl WaitObserver for AwaitingOutcome {
-    fn tell(&mut self, is_waiting: bool) {
-        if std::mem::replace(&mut self.is_waiting, is_waiting) != is_waiting
-            && let Some(hold) = self.hold.upgrade()
-            && let Some(carried) = hold.carried()
-        {
-            carried.on_outcome_awaited(self.stream, is_waiting);
-        }
-    }
-}
-
-impl Drop for AwaitingOutcome {
-    fn drop(&mut self) {
-        self.tell(false);
     }
 }
 

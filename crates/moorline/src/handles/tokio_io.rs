@@ -12,6 +12,9 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 impl AsyncRead for RecvStream {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
         let this = self.get_mut();
+        if this.hold.carried().is_some_and(|carried| carried.holds_reader_back(this.id(), context.waker())) {
+            return Poll::Pending;
+        }
         let outcome = this.poll_copy(context, buffer.remaining(), |bytes| buffer.put_slice(bytes));
         if let (Some(carried), Poll::Ready(Ok(1..))) = (this.hold.carried(), &outcome) {
             carried.on_read_unseen(&this.hold, this.id(), &this.inbox);

@@ -107,6 +107,7 @@ impl Predecessor {
         if outcome.is_err() {
             self.resume(&attempt.terms);
         }
+        self.settling().release_readers();
         self.pieces = Pieces::default();
         outcome
     }
@@ -165,11 +166,15 @@ impl Predecessor {
             }
             before = changed;
         }
+        let keep_copying = || {
+            thread::sleep(Duration::from_millis(2));
+            self.copy_round(line).map(drop)
+        };
+        self.settling().hold_readers_back(keep_copying)?;
         let until = now() + HOLD_MAX;
         let hold = move |worker: &mut Worker, _: &mut dyn Io| worker.hold_handshakes(until + HOLD_MAX);
         while self.workers.ask_all(patiently(), hold)?.iter().any(|&unportable| unportable > 0) && now() < until {
-            thread::sleep(Duration::from_millis(2));
-            self.copy_round(line)?;
+            keep_copying()?;
         }
         Ok(())
     }

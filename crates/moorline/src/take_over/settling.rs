@@ -13,14 +13,16 @@ use std::{io, thread};
 
 /// How long the old process serves while it waits for those who would hold a freeze up.
 const BEFORE_FREEZE_MAX: Duration = Duration::from_secs(5);
+/// How long new readers are held back before the freeze. With that, their streams stay far from a stall (P5).
+const HOLD_BACK_MAX: Duration = Duration::from_secs(1);
 /// It covers a mobile path's round trip, and leaves the last round the rest of the longest freeze.
 const IN_FREEZE_MAX: Duration = Duration::from_millis(300);
 /// For readers that forbid no commit. It lets a task run that the last datagrams have woken.
 const COURTESY: Duration = Duration::from_millis(20);
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 
-const UNSAVED: &str = "a task has read a confirmed stream through `AsyncRead`, and has neither called `save` on it nor \
-                       dropped it, so those bytes would be lost";
+const UNSAVED: &str = "a task has read confirmed bytes through `AsyncRead`, and has neither called `save` on their stream \
+                       nor dropped it, so they would be lost";
 const UNTOLD: &str =
     "a peer has yet to acknowledge a stream's stop, and the successor's release would confirm what is discarded";
 
@@ -35,14 +37,14 @@ impl Settling<'_> {
         self.annex.as_ref().map(|annex| annex.unsaved_readers()).unwrap_or_default()
     }
 
-    /// Before the freeze. On a busy server new readers keep coming, so those are left for the freeze, when none can.
+    /// Before the freeze. On a busy server new readers keep coming, so those are left for [`Self::hold_readers_back`].
     pub fn await_slow_ones(&self, wait: impl Fn() -> io::Result<()>) -> io::Result<()> {
         let (began, mut slow) = (Instant::now(), self.unsaved_readers());
         while !slow.is_empty() && began.elapsed() < BEFORE_FREEZE_MAX {
             wait()?;
-            let known = HashSet::<_>::from_iter(slow.iter().map(|it| (it.connection, it.stream)));
+            let known = HashSet::<_>::from_iter(slow.iter().map(|it| (it.connection, it.stream, it.saves)));
             slow = self.unsaved_readers();
-            slow.retain(|it| known.contains(&(it.connection, it.stream)));
+            slow.retain(|it| known.contains(&(it.connection, it.stream, it.saves)));
         }
         if slow.iter().any(|it| it.forbids_commit) {
             return Err(io::Error::other(UNSAVED));
@@ -56,6 +58,21 @@ impl Settling<'_> {
             wait()?;
         }
         Ok(())
+    }
+
+    /// Just before the freeze, which opens no ACKs: lets the tasks that are under way get to their `save`, and no others
+    /// begin until [`Self::release_readers`].
+    pub fn hold_readers_back(&self, wait: impl Fn() -> io::Result<()>) -> io::Result<()> {
+        self.annex.iter().for_each(|annex| annex.hold_readers_back(true));
+        let began = Instant::now();
+        while self.unsaved_readers().iter().any(|it| it.forbids_commit) && began.elapsed() < HOLD_BACK_MAX {
+            wait()?;
+        }
+        Ok(())
+    }
+
+    pub fn release_readers(&self) {
+        self.annex.iter().for_each(|annex| annex.hold_readers_back(false));
     }
 
     /// In the freeze, before the pause: the tasks finish with what has come.

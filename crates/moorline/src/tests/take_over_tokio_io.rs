@@ -5,7 +5,9 @@ use super::support;
 use super::take_over_handles::{Scene, try_listen};
 use crate::*;
 use std::pin::pin;
+use std::sync::{Arc, OnceLock};
 use std::task::Poll;
+use std::time::Duration;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, BufWriter};
 use tokio_stream::StreamExt;
 use tokio_util::codec::{FramedRead, LinesCodec};
@@ -115,7 +117,7 @@ async fn a_take_over_waits_for_the_reader_of_a_confirmed_stream_to_save() {
     let (mut scene, connection) = Scene::new().await;
     let (_answer, _send, recv) = confirmed(&scene, &connection).await;
     let saver = std::thread::spawn(move || {
-        std::thread::sleep(std::time::Duration::from_millis(300));
+        std::thread::sleep(Duration::from_millis(300));
         recv.save("two");
         recv
     });
@@ -124,23 +126,32 @@ async fn a_take_over_waits_for_the_reader_of_a_confirmed_stream_to_save() {
     saver.join().unwrap();
 }
 
+/// ddf82da's manual lets a task save on either half.
 #[tokio::test]
-async fn confirmed_bytes_stay_readable_behind_a_lost_place() {
+async fn a_save_on_the_open_answer_lets_a_take_over_pass_and_the_rest_stays_readable() {
     let (mut scene, connection) = Scene::new().await;
-    let _kept = confirmed(&scene, &connection).await;
-    let (_answer, _send, dropped) = confirmed(&scene, &connection).await;
+    let (_answer, send, _kept) = confirmed(&scene, &connection).await;
+    send.save("ab");
+    let (_answer, send, dropped) = confirmed(&scene, &connection).await;
+    send.save("ab");
     drop(dropped);
 
     let connection = scene.deploy();
     let [mut kept, mut dropped] = [(); 2].map(|()| connection.try_accept_bi().unwrap().unwrap().1);
-    assert_eq!([kept.try_recv(), dropped.try_recv()], [(); 2].map(|()| Poll::Ready(Err(ReadError::PlaceLost))));
+    assert_eq!([kept.saved(), dropped.saved()], ["ab"; 2]);
+    assert_eq!(kept.try_recv(), Poll::Ready(Err(ReadError::PlaceLost)));
     assert_eq!(patiently(kept.recv_to_end(9)).await.unwrap(), b"cd");
+    assert_eq!(dropped.try_recv(), Poll::Ready(Err(ReadError::Reset(code()))));
+}
+
+fn expect_refusal(scene: &Scene) {
+    let error = try_listen(scene.listeners[0].local_addr(), Vec::new).expect_err("confirmed bytes were lost");
+    assert!(error.to_string().contains("`save`"), "{error}");
 }
 
 /// Has a take-over fail while `recv` has read "ab" of "abcd" and saved nothing, and pass once it has.
 async fn is_refused_until_saved(mut scene: Scene, recv: RecvStream) {
-    let error = try_listen(scene.listeners[0].local_addr(), Vec::new).expect_err("confirmed bytes were lost");
-    assert!(error.to_string().contains("`save`"), "{error}");
+    expect_refusal(&scene);
     recv.save("ab");
     let connection = scene.deploy();
     let mut recv = match connection.try_accept_uni() {
@@ -198,25 +209,97 @@ async fn or_beside_a_wait_for_that_answer_that_has_not_begun_or_is_over() {
 }
 
 #[tokio::test]
-async fn neither_a_dropped_reader_nor_a_task_that_waits_for_its_answer_to_arrive_forbids_a_take_over() {
-    let (mut scene, connection) = Scene::new().await;
-    let (_answer, mut answered, dropped) = confirmed(&scene, &connection).await;
-    drop(dropped);
-    answered.finish().unwrap();
-    patiently(answered.delivered()).await.unwrap();
-    let (_answer, mut waiting, _recv) = confirmed(&scene, &connection).await;
-    finish_long_answer(&mut waiting);
-    let mut delivered = pin!(waiting.delivered());
-    assert!(poll_once(&mut delivered).is_pending());
-    let (_answer, mut also_waiting, _recv) = confirmed(&scene, &connection).await;
-    let mut delivery = also_waiting.delivery();
-    finish_long_answer(&mut also_waiting);
-    assert!(poll_once(&mut delivery).is_pending());
+async fn or_beside_a_wait_for_that_answer_that_is_under_way() {
+    let (scene, connection) = Scene::new().await;
+    let (_answer, mut send, recv) = confirmed(&scene, &connection).await;
+    finish_long_answer(&mut send);
+    let (mut delivery, mut delivered) = (send.delivery(), pin!(send.delivered()));
+    assert!(poll_once(&mut delivery).is_pending() && poll_once(&mut delivered).is_pending());
+    is_refused_until_saved(scene, recv).await;
+}
 
-    let connection = scene.deploy();
-    for _ in 0..3 {
-        assert_eq!(connection.try_accept_bi().unwrap().unwrap().1.try_recv(), Poll::Ready(Err(ReadError::PlaceLost)));
-    }
+#[tokio::test]
+async fn or_beside_an_answer_that_is_still_open() {
+    let (scene, connection) = Scene::new().await;
+    let (_answer, _send, recv) = confirmed(&scene, &connection).await;
+    is_refused_until_saved(scene, recv).await;
+}
+
+#[tokio::test]
+async fn or_that_were_read_after_a_save_on_that_answer() {
+    let (scene, connection) = Scene::new().await;
+    let [(mut upload, _answer), (send, mut recv)] = stream(&scene, &connection, b"abcd").await;
+    upload.finish().unwrap();
+    recv.read_exact(&mut [0]).await.unwrap();
+    send.save("a");
+    recv.read_exact(&mut [0]).await.unwrap();
+    is_refused_until_saved(scene, recv).await;
+}
+
+#[tokio::test]
+async fn or_of_a_reader_that_was_dropped() {
+    let (mut scene, connection) = Scene::new().await;
+    let (_answer, send, recv) = confirmed(&scene, &connection).await;
+    drop(recv);
+    expect_refusal(&scene);
+    send.save("ab");
+    assert_eq!(scene.deploy().try_accept_bi().unwrap().unwrap().0.saved(), "ab");
+}
+
+#[tokio::test]
+async fn or_that_copy_holds_for_its_writer() {
+    let (scene, connection) = Scene::new().await;
+    let [(mut upload, _answer), (_send, mut recv)] = stream(&scene, &connection, b"abcd").await;
+    upload.finish().unwrap();
+    patiently(upload.delivered()).await.unwrap();
+    let (mut narrow, _other_end) = tokio::io::duplex(1);
+    let mut copying = pin!(connection.pausable(tokio::io::copy(&mut recv, &mut narrow)));
+    assert!(poll_once(&mut copying).is_pending());
+    expect_refusal(&scene);
+}
+
+/// Has `read` take the bytes of an unfinished stream, and the phone close in the freeze, if there is one.
+async fn is_lost_beside_a_good_close(read: impl AsyncFnOnce(&mut RecvStream)) -> bool {
+    let (phone, closed) = (Arc::new(OnceLock::<Connection>::new()), Arc::new(OnceLock::new()));
+    let (in_pause, outcome) = (phone.clone(), closed.clone());
+    let close = move || {
+        outcome.get_or_init(|| pollster::block_on(in_pause.get().unwrap().close(0, "")));
+        Vec::new()
+    };
+    let old = try_listen(support::ANY_PORT, close).unwrap();
+    let client = support::client().own_threads(true).bind(support::ANY_PORT).unwrap();
+    phone.set(client.connect(old.local_addr(), "localhost").await.unwrap()).unwrap();
+    let (phone, connection) = (phone.get().unwrap(), old.accept().await.unwrap());
+    let mut upload = phone.open_uni().await.unwrap();
+    upload.send_all(b"ab").await.unwrap();
+    let mut recv = patiently(connection.accept_uni()).await.unwrap();
+    // The ACK of a later stream covers the first one's bytes too.
+    let mut marker = phone.open_uni().await.unwrap();
+    marker.finish().unwrap();
+    patiently(marker.delivered()).await.unwrap();
+    let mut reading = pin!(connection.pausable(read(&mut recv)));
+    assert!(poll_once(&mut reading).is_pending());
+
+    let Ok(new) = try_listen(old.local_addr(), Vec::new) else { return false };
+    let mut recv = new.try_accept().unwrap().unwrap().try_accept_uni().unwrap().unwrap();
+    closed.get() == Some(&Ok(())) && patiently(recv.recv()).await != Ok(Some("ab".into()))
+}
+
+#[tokio::test]
+async fn a_close_that_crosses_a_freeze_confirms_no_record_that_a_task_has_yet_to_store() {
+    let store = async |recv: &mut RecvStream| {
+        recv.read_exact(&mut [0; 2]).await.unwrap();
+        std::future::pending().await
+    };
+    assert!(!is_lost_beside_a_good_close(store).await, "confirmed bytes did not pass");
+}
+
+/// A phone that has vanished in the middle of a message looks the same, and could forbid every deploy.
+#[tokio::test]
+#[should_panic(expected = "confirmed bytes did not pass")]
+async fn a_close_that_crosses_a_freeze_confirms_no_half_of_a_message_that_is_lost() {
+    let half = async |recv: &mut RecvStream| _ = recv.read_exact(&mut [0; 4]).await;
+    assert!(!is_lost_beside_a_good_close(half).await, "confirmed bytes did not pass");
 }
 
 /// At any moment some task is between its read and its record, so only the freeze can wait for all.
@@ -230,7 +313,7 @@ async fn no_confirmed_upload_is_lost_although_some_reader_is_always_unsaved() {
                 let store = store.clone();
                 tokio::spawn(connection.pausable(async move {
                     let number = recv.read_u64().await;
-                    tokio::time::sleep(std::time::Duration::from_millis(40)).await;
+                    tokio::time::sleep(Duration::from_millis(40)).await;
                     store.send(number.ok())
                 }));
             }
@@ -242,7 +325,7 @@ async fn no_confirmed_upload_is_lost_although_some_reader_is_always_unsaved() {
         let mut count = 0u64;
         while stopped.try_recv().is_err() {
             phone.open_uni().await.unwrap().send_last(&count.to_be_bytes()[..]).await.unwrap();
-            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+            tokio::time::sleep(Duration::from_millis(5)).await;
             count += 1;
         }
         count
@@ -258,14 +341,131 @@ async fn no_confirmed_upload_is_lost_although_some_reader_is_always_unsaved() {
     assert_eq!(numbers, Vec::from_iter((0..count).map(Some)));
 }
 
-/// Its peer still waits for an answer, and could keep the task from ever saving. Nobody knows what the task has done with those bytes.
+/// Deploys amid requests whose tasks `answer` and then store. Each must be stored once.
+async fn stores_each_request<F: Future<Output = ()> + Send + 'static>(answer: fn(SendStream, RecvStream) -> F) {
+    let (store, mut stored) = tokio::sync::mpsc::unbounded_channel();
+    let serve = |connection: Connection| {
+        let store = store.clone();
+        tokio::spawn(connection.clone().pausable(async move {
+            while let Ok((send, mut recv)) = connection.accept_bi().await {
+                let store = store.clone();
+                tokio::spawn(connection.pausable(async move {
+                    let number = recv.read_u64().await;
+                    answer(send, recv).await;
+                    store.send(number.ok())
+                }));
+            }
+        }))
+    };
+    let old = try_listen(support::ANY_PORT, Vec::new).unwrap();
+    let client = support::client().link(|_| Box::new(Delay::<20>::default())).bind(support::ANY_PORT).unwrap();
+    let phone = client.connect(old.local_addr(), "localhost").await.unwrap();
+    serve(old.accept().await.unwrap());
+    let (stop, mut stopped) = tokio::sync::oneshot::channel();
+    let requests = tokio::spawn(async move {
+        let mut answers = Vec::new();
+        while stopped.try_recv().is_err() {
+            let (mut send, mut recv) = phone.open_bi().await.unwrap();
+            send.send_last(&(answers.len() as u64).to_be_bytes()[..]).await.unwrap();
+            answers.push(tokio::spawn(async move { recv.recv_to_end(9).await }));
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        (phone, answers)
+    });
+    let mut numbers = vec![patiently(stored.recv()).await.unwrap()];
+    let new = try_listen(old.local_addr(), Vec::new).unwrap();
+    serve(new.try_accept().unwrap().unwrap());
+    stop.send(()).unwrap();
+    let (_phone, answers) = requests.await.unwrap();
+    while numbers.len() < answers.len() {
+        numbers.push(patiently(stored.recv()).await.unwrap());
+    }
+    numbers.sort();
+    assert_eq!(numbers, Vec::from_iter((0..answers.len() as u64).map(Some)), "confirmed bytes did not pass");
+    for answer in answers {
+        assert_eq!(patiently(answer).await.unwrap().unwrap(), b"ok");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_an_adapter_has_taken_of_a_confirmed_stream_is_not_lost_behind_an_open_answer() {
+    stores_each_request(|mut send, recv| async move {
+        let _kept = recv;
+        tokio::time::sleep(Duration::from_millis(60)).await;
+        _ = send.send_last(&b"ok"[..]).await;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_by_a_task_that_drops_its_reader() {
+    stores_each_request(|mut send, recv| async move {
+        drop(recv);
+        _ = send.send_last(&b"ok"[..]).await;
+        tokio::time::sleep(Duration::from_millis(60)).await;
+    })
+    .await;
+}
+
+/// A freeze opens no ACKs, so these tasks must be done before it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_by_a_task_that_waits_in_delivered() {
+    stores_each_request(|mut send, recv| async move {
+        let _kept = recv;
+        _ = send.send_last(&b"ok"[..]).await;
+        _ = send.delivered().await;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_does_one_that_waits_in_poll_delivered_make_the_take_over_fail() {
+    stores_each_request(|mut send, recv| async move {
+        let _kept = recv;
+        _ = send.send_last(&b"ok"[..]).await;
+        _ = std::future::poll_fn(|context| send.poll_delivered(context)).await;
+    })
+    .await;
+}
+
+/// It reads again in the poll in which it saves, so no look finds it saved.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_task_that_is_always_behind_and_saves_after_each_record_keeps_its_stream() {
+    let ((mut scene, connection), (store, mut stored)) = (Scene::new().await, tokio::sync::mpsc::unbounded_channel());
+    let serve = |connection: Connection| {
+        let store = store.clone();
+        tokio::spawn(connection.clone().pausable(async move {
+            let mut recv = connection.accept_uni().await.unwrap();
+            loop {
+                let number = recv.read_u16().await;
+                tokio::time::sleep(Duration::from_millis(20)).await;
+                _ = store.send(number.ok());
+                recv.save("");
+            }
+        }))
+    };
+    serve(connection);
+    let mut upload = scene.phone.open_uni().await.unwrap();
+    upload.send_all(&Vec::from_iter((0..5000).flat_map(u16::to_be_bytes))).await.unwrap();
+    assert_eq!(patiently(stored.recv()).await, Some(Some(0)));
+    let connection = scene.deploy();
+    let by_predecessor = stored.len() as u16;
+    serve(connection);
+    for number in 1..by_predecessor + 5 {
+        assert_eq!(patiently(stored.recv()).await, Some(Some(number)));
+    }
+}
+
 #[tokio::test]
-#[should_panic(expected = "confirmed bytes did not pass")]
-async fn what_an_adapter_has_taken_of_a_confirmed_stream_passes() {
-    let (mut scene, connection) = Scene::new().await;
-    let _held = confirmed(&scene, &connection).await;
-    let (_send, mut recv) = scene.deploy().accept_bi().await.unwrap();
-    assert_eq!(patiently(recv.recv_to_end(9)).await, Ok(b"abcd".into()), "confirmed bytes did not pass");
+async fn a_reader_that_a_take_over_has_held_back_goes_on_if_that_fails() {
+    let (scene, connection) = Scene::new().await;
+    let mut recv = confirmed_one_way(&scene, &connection).await;
+    let line = roll_back(&scene.listeners[0]).unwrap();
+    // No pause holds this task.
+    let reading = tokio::spawn(async move { recv.read_u32().await.unwrap() });
+    tokio::task::yield_now().await;
+    drop(line);
+    assert_eq!(patiently(reading).await.unwrap().to_be_bytes(), *b"abcd");
 }
 
 /// Has `step` read two bytes and send two, after which the stream must go on in both directions.
@@ -326,7 +526,7 @@ fn roll_back(listener: &Listener) -> Result<moorline_io::Line, String> {
 /// `None` if it is to ask again.
 fn try_roll_back(listener: &Listener) -> Option<Result<moorline_io::Line, String>> {
     let line = moorline_io::Line::dial(listener.local_addr()).unwrap().unwrap();
-    let later = std::time::Instant::now() + std::time::Duration::from_secs(60);
+    let later = std::time::Instant::now() + Duration::from_secs(60);
     // A hello for one worker in version 1. The offer and each round get *ready*, except the freeze's.
     line.send(1, &[&[0, 0, 0, 1, 0, 0, 0, 1, 0, 1]], &[], later).unwrap();
     loop {
@@ -335,7 +535,7 @@ fn try_roll_back(listener: &Listener) -> Option<Result<moorline_io::Line, String
             (5, [1]) => return Some(Ok(line)),
             (2 | 5, _) => line.send(3, &[], &[], later).unwrap(),
             (7, _) => {
-                std::thread::sleep(std::time::Duration::from_millis(200));
+                std::thread::sleep(Duration::from_millis(200));
                 return None;
             }
             (8, why) => return Some(Err(String::from_utf8_lossy(why).into())),
@@ -349,12 +549,12 @@ async fn the_predecessor_fails_such_a_stream_for_a_successor_of_version_1() {
     let (scene, connection) = Scene::new().await;
     let [(mut upload, mut answer), (mut send, mut recv)] = stream(&scene, &connection, b"abcd").await;
     exchange(&mut send, &mut recv).await;
+    assert!(poll_once(&mut pin!(recv.read_exact(&mut [0; 4]))).is_pending());
 
     let line = roll_back(&scene.listeners[0]).unwrap();
     // That successor would confirm a FIN that waits in the spool, unless the phone knows by now.
     assert_eq!(poll_once(&mut pin!(upload.delivered())), Poll::Ready(Err(SendError::Stopped(code()))));
     drop(line);
-    assert_eq!(patiently(recv.recv()).await, Ok(Some("cd".into())));
     assert_eq!(patiently(recv.recv()).await, Err(ReadError::Reset(code())));
     assert_eq!(patiently(answer.received_reset()).await, Ok(Some(code())));
 }
@@ -362,9 +562,10 @@ async fn the_predecessor_fails_such_a_stream_for_a_successor_of_version_1() {
 #[tokio::test]
 async fn a_roll_back_fails_rather_than_lose_unread_bytes_and_then_fails_no_reader() {
     let (scene, connection) = Scene::new().await;
-    let (_answer, _send, mut recv) = confirmed(&scene, &connection).await;
+    let (_answer, send, mut recv) = confirmed(&scene, &connection).await;
+    send.save("ab");
     let [(mut upload, _answer), (_send, mut other)] = stream(&scene, &connection, b"ab").await;
-    other.read_exact(&mut [0; 2]).await.unwrap();
+    assert!(poll_once(&mut pin!(other.read_exact(&mut [0; 4]))).is_pending());
 
     assert!(roll_back(&scene.listeners[0]).is_err_and(|why| why.contains("`save`")));
     assert_eq!(patiently(recv.recv_to_end(9)).await.unwrap(), b"cd");
@@ -372,13 +573,13 @@ async fn a_roll_back_fails_rather_than_lose_unread_bytes_and_then_fails_no_reade
     assert_eq!(patiently(other.recv_to_end(9)).await.unwrap(), b"cd");
 }
 
-/// A round trip of 350 ms.
+/// So many milliseconds each way.
 #[derive(Default)]
-struct Far(std::collections::VecDeque<(Instant, Way, Route, Vec<u8>)>);
+struct Delay<const MS: u64>(std::collections::VecDeque<(Instant, Way, Route, Vec<u8>)>);
 
-impl Link for Far {
+impl<const MS: u64> Link for Delay<MS> {
     fn carry(&mut self, now: Instant, way: Way, route: Route, datagram: &[u8], _: &mut dyn FnMut(Way, Route, &[u8])) {
-        self.0.push_back((now + 175_000, way, route, datagram.to_vec()));
+        self.0.push_back((now + MS * 1000, way, route, datagram.to_vec()));
     }
 
     fn release(&mut self, now: Instant, pass: &mut dyn FnMut(Way, Route, &[u8])) -> Instant {
@@ -392,14 +593,14 @@ impl Link for Far {
 #[tokio::test]
 #[should_panic(expected = "six attempts have failed")]
 async fn a_roll_back_waits_for_a_far_phone_that_has_a_new_stop_in_every_freeze() {
-    let readers = std::sync::Arc::new(std::sync::Mutex::new(Vec::<RecvStream>::new()));
+    let readers = Arc::new(std::sync::Mutex::new(Vec::<RecvStream>::new()));
     let in_pause = readers.clone();
     let stop_one = move || {
         in_pause.lock().unwrap().pop().into_iter().for_each(|recv| recv.stop(7));
         Vec::new()
     };
     let listener = try_listen(support::ANY_PORT, stop_one).unwrap();
-    let client = support::client().link(|_| Box::<Far>::default()).bind(support::ANY_PORT).unwrap();
+    let client = support::client().link(|_| Box::<Delay<175>>::default()).bind(support::ANY_PORT).unwrap();
     let phone = client.connect(listener.local_addr(), "localhost").await.unwrap();
     let (connection, mut uploads) = (listener.accept().await.unwrap(), Vec::new());
     for _ in 0..6 {
@@ -418,7 +619,7 @@ async fn a_roll_back_waits_for_a_far_phone_that_has_a_new_stop_in_every_freeze()
 async fn a_roll_back_that_is_abandoned_costs_no_stream() {
     let (scene, connection) = Scene::new().await;
     let [(mut upload, _answer), (_send, mut recv)] = stream(&scene, &connection, b"ab").await;
-    recv.read_exact(&mut [0; 2]).await.unwrap();
+    assert!(poll_once(&mut pin!(recv.read_exact(&mut [0; 4]))).is_pending());
     drop(roll_back(&scene.listeners[0]).unwrap());
     _ = upload.send_last(&b"cd"[..]).await;
     assert_eq!(patiently(recv.recv_to_end(9)).await, Ok(b"cd".into()), "the reader was failed for nothing");

@@ -54,8 +54,6 @@ struct Note {
     saved: Bytes,
     is_sending: bool,
     is_finished: bool,
-    /// How many futures wait for the sending half's outcome, which after the FIN is up to the peer.
-    waits: u32,
     /// How the sending half ended, if that is known.
     send_end: Option<Box<Result<(), SendError>>>,
     /// How the receiving half ended, once its reader is done.
@@ -77,8 +75,12 @@ struct Note {
     is_sender_unsaved: bool,
     /// The same for `AsyncRead`.
     unsaved_reader: Option<Weak<Inbox>>,
+    /// How often that mark has been cleared by a `save`.
+    saves: u32,
     /// That mark is a predecessor's, and nothing has been read through the trait since.
     has_lost_place: bool,
+    /// The other half has saved since that read. It is believed while the peer can still hear of a failed task.
+    is_saved_by_sender: bool,
 }
 
 impl Note {
@@ -107,9 +109,9 @@ impl Note {
         self.is_amid_send_all || self.is_sender_unsaved
     }
 
-    /// Whether the peer could still hear of a failed task, or could keep this one waiting for good.
+    /// Whether the peer could still hear of a failed task.
     fn is_answering(&self) -> bool {
-        self.is_sending && if self.is_finished { self.waits > 0 } else { self.holds_sender || self.holds_member }
+        self.is_sending && !self.is_finished && (self.holds_sender || self.holds_member)
     }
 
     /// A stream that has ended still counts, since its task may not have acted on what it has read.
@@ -153,12 +155,11 @@ impl Carried {
         self.on_changed(connection);
     }
 
-    pub fn on_outcome_awaited(&self, stream: StreamId, is_waiting: bool) {
-        self.update(stream, |note| note.waits = note.waits.saturating_add_signed(if is_waiting { 1 } else { -1 }));
-    }
-
     pub fn on_receiver_dropped(&self, stream: StreamId) {
-        self.update(stream, |note| note.holds_receiver = false);
+        self.update(stream, |note| {
+            note.holds_receiver = false;
+            note.unsaved_reader.take_if(|_| note.is_saved_by_sender);
+        });
     }
 
     pub fn on_connection_dropped(&self) {
@@ -209,8 +210,17 @@ impl Carried {
 
     #[cfg(feature = "tokio")]
     pub fn on_read_unseen(&self, hold: &Arc<Hold>, stream: StreamId, inbox: &Arc<Inbox>) {
-        self.update(stream, |note| (note.unsaved_reader, note.has_lost_place) = (Some(Arc::downgrade(inbox)), false));
+        self.update(stream, |note| {
+            note.unsaved_reader = Some(Arc::downgrade(inbox));
+            (note.has_lost_place, note.is_saved_by_sender) = (false, false);
+        });
         self.on_doubt(hold);
+    }
+
+    /// Whether a read through `AsyncRead` must wait, since a take-over is near and the reader has yet to leave a place that passes.
+    #[cfg(feature = "tokio")]
+    pub fn holds_reader_back(&self, stream: StreamId, waker: &std::task::Waker) -> bool {
+        self.gate.readers.hold_back(waker, || self.update(stream, |note| note.unsaved_reader.is_none()) == Some(true))
     }
 
     pub fn on_doubt(&self, hold: &Arc<Hold>) {
@@ -225,12 +235,15 @@ impl Carried {
         let unsaved = |(&stream, note): (&StreamId, &Note)| {
             let inbox = note.unsaved_reader.as_ref()?.upgrade();
             let has_unread = inbox.as_ref().is_some_and(|inbox| inbox.has_unread());
+            let is_confirmed = inbox.as_ref().is_none_or(|inbox| inbox.may_be_confirmed());
             // An earlier take-over has lost what there was to lose.
-            let is_unheard = (has_ended || !note.is_answering()) && !note.has_lost_place;
-            // Dropping the reader says that its task is done with it, as on a stream that then does not pass at all.
-            let forbids_commit = note.holds_receiver && (is_unheard || (version == 1 && has_unread));
-            let reader = UnsavedReader { connection: Arc::as_ptr(hold).addr(), stream, forbids_commit };
-            inbox.is_none_or(|inbox| inbox.may_be_confirmed()).then_some(reader)
+            let is_excused = note.has_lost_place || (note.is_saved_by_sender && !has_ended && note.is_answering());
+            // A close confirms an unfinished stream too, and may be on its way.
+            let is_at_risk = !is_excused && !inbox.is_some_and(|inbox| inbox.is_awaited_or_reset());
+            let forbids_commit = is_at_risk || (is_confirmed && version == 1 && note.holds_receiver && has_unread);
+            let reader =
+                UnsavedReader { connection: Arc::as_ptr(hold).addr(), stream, saves: note.saves, forbids_commit };
+            (is_confirmed || forbids_commit).then_some(reader)
         };
         lock(&self.notes).streams.iter().filter_map(unsaved).collect()
     }
@@ -286,7 +299,9 @@ impl Carried {
         self.update(stream, |note| {
             note.saved = bytes;
             note.is_sender_unsaved &= half != Half::Sending;
-            note.unsaved_reader.take_if(|_| half == Half::Receiving || !note.holds_receiver);
+            note.is_saved_by_sender = half == Half::Sending;
+            let mark = note.unsaved_reader.take_if(|_| half == Half::Receiving || !note.holds_receiver);
+            note.saves = note.saves.wrapping_add(mark.is_some().into());
         });
     }
 

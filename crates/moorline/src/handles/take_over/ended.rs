@@ -36,6 +36,10 @@ impl Annex for Gate {
         self.doubtful().iter().filter_map(|hold| Some(hold.carried()?.unsaved_readers(hold))).flatten().collect()
     }
 
+    fn hold_readers_back(&self, is_holding: bool) {
+        self.readers.set_holding(is_holding);
+    }
+
     fn fail_cut_halves(&self) {
         self.doubtful().iter().for_each(|hold| hold.carried().into_iter().for_each(|it| it.fail_cut_halves(hold)));
     }

@@ -2,6 +2,7 @@
 
 use super::ended::EndedConnections;
 use super::gathered::Gatherings;
+use super::held_readers::HeldReaders;
 use crate::handles::shared::Hold;
 use crate::succession::Succession;
 use crate::sync::lock;
@@ -23,6 +24,7 @@ pub(in crate::handles) struct Gate {
     waiting: Mutex<Vec<Waker>>,
     pub ended: EndedConnections,
     pub(super) gatherings: Gatherings,
+    pub(super) readers: HeldReaders,
     /// The connections that have had a half of a stream at a place that its task could not tell.
     doubtful: Mutex<Vec<Weak<Hold>>>,
     pub succession: Arc<Succession>,

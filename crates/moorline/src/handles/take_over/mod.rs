@@ -8,6 +8,7 @@ mod carried;
 mod ended;
 mod gate;
 mod gathered;
+mod held_readers;
 mod record;
 
 pub(super) use carried::Carried;
@@ -31,7 +32,8 @@ impl Listener {
     /// until running polls return, so never block in one.
     ///
     /// tokio's `write_all`, `read_exact`, `copy` and the like keep their progress to themselves. A half of a stream that has
-    /// moved bytes for one of them fails in the successor, unless that half's own `save` came after.
+    /// moved bytes for one of them fails in the successor, unless that half's own `save` came after. A take-over waits for a task
+    /// that has read so and has yet to save, and fails if it does not.
     pub fn pausable<F: Future>(&self, future: F) -> Pausable<F> {
         Pausable::new(self.gate.as_ref(), future)
     }
