@@ -30,3 +30,5 @@ But a task with an open answer usually waits for its peer: an echo for credit, a
 
 **Cost.** A program that keeps such a stream and never saves cannot be deployed by a take-over until it does. Nor can one under load whose tasks need over 300 ms between a read and its `save`. For programs that use the traits, the freeze looks
 at their connections at least twice, which was not timed, and lasts as long as their tasks need.
+
+The last row [was closed later](bug-watches-1-2-6-unsaved-bytes-forbid-a-commit.md), by holding new reads back.

@@ -17,3 +17,5 @@ cannot say when its caller stops waiting, so it still sets none, and fails deplo
 `neither_a_dropped_reader_nor_a_task_that_waits_…` failed without the mark of `delivery`.
 
 **Cost.** With `carry_over`, an allocation for each `delivery`.
+
+The mark [was taken out later](bug-watches-1-2-6-unsaved-bytes-forbid-a-commit.md), and `poll_delivered` no longer fails deploys.

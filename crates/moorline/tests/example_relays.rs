@@ -9,7 +9,7 @@ mod support;
 #[path = "../examples/harbor_async/ticks.rs"]
 mod ticks;
 
-use moorline::Connection;
+use moorline::{Client, Connection, Server};
 use std::sync::Arc;
 use support::*;
 use tokio::io::AsyncReadExt;
@@ -92,4 +92,66 @@ async fn the_room_of_posters_relays_the_lines_of_a_player_that_has_closed() {
     let mut read = vec![0; lines.len()];
     patiently(heard.read_exact(&mut read)).await.unwrap();
     assert_eq!(read, lines);
+}
+
+/// Each phone's members have fallen behind. Their tasks learn of that a little later for each phone, as its last messages arrive.
+#[test]
+fn the_async_gateway_relays_what_is_confirmed_just_as_it_stops_a_slow_member() {
+    const PHONES: u8 = 60;
+    const MEMBERS: u8 = 20;
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    let (identity, outside) = (Identity::named("localhost"), runtime());
+    let listener = Server::builder(identity.server().build().unwrap()).workers(1).own_threads(true).listen(ANY_PORT);
+    let client = Client::builder(identity.client().build().unwrap()).own_threads(true).bind(ANY_PORT);
+    let ends = Ends { listener: listener.unwrap(), client: client.unwrap(), loss: Loss::default() };
+    let gateway: &streams::Gateway = Box::leak(Box::new(streams::Gateway::start(ends.listener.endpoint().clone())));
+    let room = ends.listener.endpoint().group(7);
+    let join = async |phone: u8| {
+        let ((client, server), mut members) = (ends.connect().await, Vec::new());
+        for _ in 0..MEMBERS {
+            let (mut send, recv) = client.open_bi().await.unwrap();
+            send.send_all(HEADER).await.unwrap();
+            let halves = server.accept_bi().await.unwrap();
+            gateway.spawn(halves.0, halves.1);
+            members.push((send, recv));
+        }
+        until(async || room.members() == usize::from(phone + 1) * usize::from(MEMBERS)).await;
+        (members, server)
+    };
+    let mut phones = Vec::from_iter((0..PHONES).map(|phone| {
+        let tasks = runtime();
+        let (members, server) = tasks.block_on(patiently(join(phone)));
+        (members, tasks, server)
+    }));
+    (0..400).for_each(|_| room.publish(&[0; 1000]).unwrap());
+    for (_, recv) in phones.iter_mut().flat_map(|phone| &mut phone.0) {
+        assert_eq!(outside.block_on(patiently(recv.received_reset())), Ok(Some(1)));
+    }
+    let (witness, served) = outside.block_on(ends.connect());
+    let witness_member = outside.block_on(served.open_uni()).unwrap().join(&room).unwrap();
+
+    let mut confirmed = Vec::new();
+    for (phone, (members, tasks, _)) in (0..).zip(&mut phones) {
+        for (member, (send, _)) in (0..).zip(&mut *members) {
+            pollster::block_on(send.send_last(&[0, 2, phone, member][..])).unwrap();
+        }
+        if phone == 0 {
+            members.iter_mut().for_each(|(send, _)| outside.block_on(patiently(send.delivered())).unwrap());
+        }
+        let later = std::time::Instant::now() + std::time::Duration::from_micros(10 * u64::from(phone));
+        while std::time::Instant::now() < later {}
+        tasks.block_on(until(async || tasks.metrics().num_alive_tasks() == 0));
+        for (member, (send, _)) in (0..).zip(members) {
+            match outside.block_on(patiently(send.delivered())) {
+                Ok(()) => confirmed.push([0, 2, phone, member]),
+                Err(error) => assert_eq!(error, moorline::SendError::Stopped(1)),
+            }
+        }
+    }
+    witness_member.finish();
+    let heard = outside.block_on(patiently(async { witness.accept_uni().await.unwrap().recv_to_end(9999).await }));
+    let heard = heard.unwrap();
+    assert!(confirmed.len() >= MEMBERS.into());
+    confirmed.retain(|message| !heard.as_chunks().0.contains(message));
+    assert!(confirmed.is_empty(), "these were confirmed and not relayed: {confirmed:?}");
 }

@@ -102,13 +102,15 @@ async fn relay(
     send: &mut SendStream,
     recv: &mut RecvStream,
 ) -> Result<(), Fault> {
-    let mut partial = BytesMut::new();
+    let (mut partial, mut is_too_slow) = (BytesMut::new(), false);
     loop {
-        // The phone counts what has arrived as delivered, so that comes before any failure of the other half.
-        let next = poll_fn(|context| match (send.poll_delivered(context), recv.try_recv()) {
-            (_, Poll::Ready(next)) => Poll::Ready(next.map_err(Fault::from)),
-            (Poll::Ready(Err(SendError::Overflow)), _) => Poll::Ready(Err(Fault::TooSlow)),
-            _ => recv.poll_recv(context).map_err(Fault::from),
+        let next = poll_fn(|context| {
+            if !is_too_slow && send.poll_delivered(context) == Poll::Ready(Err(SendError::Overflow)) {
+                // The phone counts what has arrived as delivered, so that is still relayed.
+                is_too_slow = true;
+                recv.stop_and_keep(Fault::TooSlow as u64);
+            }
+            recv.poll_recv(context)
         });
         let Some(mut data) = tokio::task::coop::cooperative(next).await? else { return Ok(()) };
         if !partial.is_empty() || whole_messages(&data) < data.len() {

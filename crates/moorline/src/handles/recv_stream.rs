@@ -106,6 +106,21 @@ impl RecvStream {
         self.release(Some(code));
     }
 
+    /// Asks the peer to stop sending, and keeps what has arrived. Reads give that, and then
+    /// [`ReadError::Reset`] with `code`, or the end if all had arrived. [`Self::stop`] also discards what comes just as it is called.
+    pub fn stop_and_keep(&mut self, code: u64) {
+        let (stream, inbox) = (self.id, self.inbox.clone());
+        _ = self.hold.connection.run(move |turn| {
+            if !inbox.has_ended() {
+                let (unread, is_all) = turn.unread(stream);
+                inbox.fill(unread, is_all);
+                inbox.cut_off(ReadError::Reset(code));
+                inbox.charge_unread(|unread| turn.charge(unread));
+                turn.stop(stream, code);
+            }
+        });
+    }
+
     /// The worker may refill the inbox as fast as it is read, and the task must still yield now and then.
     pub(super) fn read_fairly<T>(
         &mut self,

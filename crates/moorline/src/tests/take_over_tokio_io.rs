@@ -237,6 +237,17 @@ async fn or_that_were_read_after_a_save_on_that_answer() {
 }
 
 #[tokio::test]
+async fn or_behind_an_answer_that_its_member_has_finished() {
+    let (scene, connection) = Scene::new().await;
+    let (_answer, mut send, recv) = confirmed(&scene, &connection).await;
+    send.post(pattern(1 << 20).into()).unwrap();
+    send.join(&connection.group(1)).unwrap().finish();
+    send.save("other");
+    expect_refusal(&scene);
+    drop(recv);
+}
+
+#[tokio::test]
 async fn or_of_a_reader_that_was_dropped() {
     let (mut scene, connection) = Scene::new().await;
     let (_answer, send, recv) = confirmed(&scene, &connection).await;

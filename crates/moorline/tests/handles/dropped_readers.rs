@@ -1,7 +1,7 @@
 //! Dropping a reader never makes the peer give up what is still being delivered.
 
 use crate::support::*;
-use moorline::{Bytes, SendError};
+use moorline::{Bytes, ReadError, SendError};
 
 #[tokio::test]
 async fn a_finished_stream_arrives_before_its_dropped_reader_stops_the_peer() {
@@ -65,4 +65,20 @@ async fn read_slowly(finishes: bool) {
         () = reads => {}
         outcome = outcome => assert_ne!(outcome, Err(SendError::Stopped(0)), "the stop was told to a reader that was reading"),
     }
+}
+
+#[tokio::test]
+async fn a_stop_can_keep_what_has_arrived() {
+    let ends = Ends::new();
+    let (client, server) = ends.connect().await;
+    let (mut open, mut finished) = (client.open_uni().await.unwrap(), client.open_uni().await.unwrap());
+    open.send_all(b"open").await.unwrap();
+    finished.send_last(&b"finished"[..]).await.unwrap();
+    patiently(finished.delivered()).await.unwrap();
+    let mut readers = [server.accept_uni().await.unwrap(), server.accept_uni().await.unwrap()];
+    readers.iter_mut().for_each(|recv| recv.stop_and_keep(7));
+    assert_eq!(patiently(open.delivered()).await, Err(SendError::Stopped(7)));
+    assert_eq!(patiently(readers[0].recv()).await, Ok(Some("open".into())));
+    assert_eq!(patiently(readers[0].recv()).await, Err(ReadError::Reset(7)));
+    assert_eq!(patiently(readers[1].recv_to_end(9)).await.unwrap(), b"finished");
 }

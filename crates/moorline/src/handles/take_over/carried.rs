@@ -111,7 +111,7 @@ impl Note {
 
     /// Whether the peer could still hear of a failed task.
     fn is_answering(&self) -> bool {
-        self.is_sending && !self.is_finished && (self.holds_sender || self.holds_member)
+        self.is_sending && !self.is_finished && if self.group.is_some() { self.holds_member } else { self.holds_sender }
     }
 
     /// A stream that has ended still counts, since its task may not have acted on what it has read.
