@@ -170,7 +170,8 @@ There, 15 of the 250,000 seeds from 1,400,000,000 failed. Short numbers below ar
 | `39e014a`, with the second fix for small connection windows | 3,206,000,000 | 3 of 60,000, all by `P1 deadline` on a few bytes of one of hundreds of streams, and not traced |
 
 The transport's faults are in [deadlines](bug-seeds-6-deadline-beside-repairs.md), [readers that were reset](bug-seeds-7-readers-reset.md), [a narrow new path](bug-seeds-8-narrow-new-path.md),
-[an audit between steps](bug-seeds-9-audit-between-steps.md) and [a small connection window](bug-seeds-10-small-connection-window.md). These were the rules':
+[an audit between steps](bug-seeds-9-audit-between-steps.md), [a small connection window](bug-seeds-10-small-connection-window.md), [tiny sends](bug-seeds-11-headers-of-tiny-sends.md),
+[a narrow path before confirmation](bug-seeds-12-narrow-before-confirmation.md) and [a timer after the timeout](bug-seeds-13-timer-after-the-timeout.md). These were the rules':
 
 | Seed | Rule | It demanded | Now |
 |---|---|---|---|
@@ -187,11 +188,9 @@ No sweep of 250,000 has passed on the code as it is. "Just before" means a tree 
 | Seed | Rule | What is known |
 |---|---|---|
 | Rooms 1189 at `85a09fb`, and 1600000876 at `151a6c0` | P5 needless end | An eager member is reset for the pace of its share of memory. [The fix was undone](bug-seeds-7-readers-reset.md). Room 1189 has the same scene, and was not traced. |
-| 3203058662, just before `4b9a34d` | P5 needless end | With an idle timeout of 52 ms, the worker woke after both it and an earlier timer were due. The handler's send was accepted, and the connection then timed out. No fix was tried. |
-| 3204019792, just before `85a09fb` | P1 hang | A narrow path lost every packet with HANDSHAKE_DONE and MAX_STREAMS. Since `ffc5b99` that seed ends with NO_VIABLE_PATH, but a scripted client with nothing else lost still hangs. No fix was tried. |
 | 2200064748 at `7960d35`, 3027025 at `72eaa5c`, 3203067849 just before `4b9a34d` | P5 stall | These are not K90. A dropped reader holds its stop, the packets with another stack's FIN wait for it, and they fill that sender's window. Stops have changed since, and no scripted test was made from these seeds. |
 | One of 600 rooms that were held to a busy scene | P5 needless end | A member took 930 KB/s of a room's 1,000, which is all that its own window allows. That reset is as documented, and the rule assumes that every reader can keep up. |
-| 3205086630 and 3205196013 at `85a09fb` | P1 deadline | Hundreds of streams send 4 bytes each, and acceptance allows only a sixteenth for headers. The second was not traced, but names such a stream too. No fix was tried. `hundreds_of_streams_that_each_send_…` is expected to fail. |
+| 4040036561, with the fix for tiny sends | P1 deadline | [Hundreds of stops go ahead of accepted bytes](bug-seeds-11-headers-of-tiny-sends.md). |
 | 3205072332 at `85a09fb` | P5 livelock | With an idle timeout of 7 hours, several connections probe dead or long paths for 6,000 s, and pass the cap on events by 3%. We read only the trace's end. It has no test. |
 A second reader found two excuses in `check/stops.rs` and `check/packets.rs` looser than the promise.
 

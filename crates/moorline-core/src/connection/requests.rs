@@ -13,11 +13,15 @@ impl Connection {
     #[inline]
     pub fn room(&self) -> Room {
         let mut room = self.recovery.room();
+        if self.accounting.admit_max.is_none()
+            && let Some(most) = self.recovery.late_senders_room()
+        {
+            (room.free, room.beyond) = (room.free.min(most), room.beyond.min(self.recovery.mtu.size.into()));
+        }
+        room = room.less(self.streams.headers_waiting());
         if let Some(most) = self.accounting.admit_max {
             room.free = room.free.min(most.get().into());
             room.beyond = room.beyond.min(u64::from(most.get()) - room.free);
-        } else if let Some(most) = self.recovery.late_senders_room() {
-            (room.free, room.beyond) = (room.free.min(most), room.beyond.min(self.recovery.mtu.size.into()));
         }
         self.datagrams.room_for_streams(room, self.recovery.usable_window())
     }

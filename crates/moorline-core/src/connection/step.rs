@@ -74,6 +74,8 @@ impl Connection {
                 Timer::Idle => self.on_idle_deadline(cx),
                 Timer::Handshake => self.end_silently(cx, ConnectionError::HandshakeTimedOut),
                 Timer::Close => self.advance_close(cx),
+                // As in `check_idle`: the others would ask the application for bytes that can never leave.
+                _ if cx.now >= self.idle_deadline() => self.on_idle_deadline(cx),
                 Timer::Validation => self.on_validation_deadline(cx),
                 Timer::Migration => self.on_migration_deadline(cx, out),
                 Timer::Recovery(level) => self.on_recovery_timer(cx, level),

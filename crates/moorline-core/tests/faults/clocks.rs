@@ -128,7 +128,6 @@ fn an_audit_between_steps_does_not_make_an_idle_worker_seem_behind() {
 
 /// The worker wakes after both are due. A send in that call would be accepted, and the connection would then end.
 #[test]
-#[should_panic(expected = "the timer was served")]
 fn a_timer_that_was_due_just_before_the_idle_timeout_is_not_served_after_it() {
     let (mut world, client, _) = World::connected(|config| config.transport.keep_alive = None);
     world.lose(|_| true);

@@ -99,20 +99,60 @@ fn probes_into_a_sudden_queue_do_not_take_a_small_window_from_accepted_bytes() {
     }
 }
 
-/// Acceptance allows a sixteenth for headers, and here they are larger than the bytes.
-#[test]
-#[should_panic(expected = "they left late")]
-fn hundreds_of_streams_that_each_send_a_few_bytes_keep_the_deadline() {
+/// A server on a long path, and a thousand streams of its own.
+fn many_streams() -> (World, App, Vec<StreamId>) {
     let mut world = World::new();
     world.one_way = RTT / 2;
     let mut world = world.with_pair(|config| config.transport.unidirectional_streams = 1000);
     let (_, server) = world.connect();
-    let (last, accepted) = world.turn(&server, |turn| {
-        let streams: Vec<_> = (0..1000).map(|_| turn.open_stream(Unidirectional).unwrap()).collect();
-        let takes = |&stream: &StreamId| turn.send(stream, &[0]) == Ok(1);
-        let taken: Vec<_> = streams.into_iter().cycle().take_while(takes).collect();
-        let last = *taken.last().unwrap();
-        (last, taken.iter().filter(|&&stream| stream == last).count())
-    });
+    let streams = world.turn(&server, |turn| (0..1000).map(|_| turn.open_stream(Unidirectional).unwrap()).collect());
+    (world, server, streams)
+}
+
+/// Each stream that was `taken` accepted one byte.
+fn expect_in_time(world: &mut World, taken: &[StreamId]) {
+    assert!(taken.len() >= 1000, "only {} sends were accepted", taken.len());
+    let last = *taken.last().unwrap();
+    let accepted = taken.iter().filter(|&&stream| stream == last).count();
     assert!(world.run_until(RTT + 50 * MS, |world| has_left(world, last, accepted)), "they left late");
+}
+
+/// The headers are larger than the bytes.
+#[test]
+fn hundreds_of_streams_that_each_send_a_few_bytes_keep_the_deadline() {
+    let (mut world, server, streams) = many_streams();
+    let taken: Vec<_> = world.turn(&server, |turn| {
+        streams.into_iter().cycle().take_while(|&stream| turn.send(stream, &[0]) == Ok(1)).collect()
+    });
+    expect_in_time(&mut world, &taken);
+}
+
+/// The worker sees none of the sends before the last has been accepted.
+#[test]
+fn hundreds_of_writers_that_each_send_a_few_bytes_keep_the_deadline() {
+    let (mut world, server, streams) = many_streams();
+    let mut writers: Vec<_> =
+        world.turn(&server, |turn| streams.into_iter().map(|stream| turn.writer(stream).unwrap()).collect());
+    let take = |index: usize| (writers[index].try_send(&[0]) == Ok(1)).then(|| writers[index].id());
+    let taken: Vec<_> = (0..1000).cycle().map_while(take).collect();
+    expect_in_time(&mut world, &taken);
+}
+
+/// A known issue: a stop cannot be refused, and goes ahead of all data.
+#[test]
+#[should_panic(expected = "they left late")]
+fn accepted_bytes_keep_the_deadline_although_hundreds_of_streams_are_then_stopped() {
+    let mut world = World::new();
+    world.one_way = RTT / 2;
+    let mut world = world.with_pair(|config| config.transport.bidirectional_streams = 3000);
+    let (_, server) = world.connect();
+    let stream = world.open(&server);
+    let accepted = fill(&mut world, &server, stream) + 1000;
+    assert_eq!(world.turn(&server, move |turn| turn.send(stream, &[0; 1000])), Ok(1000));
+    world.turn(&server, |turn| {
+        while let Some(other) = turn.open_stream(Bidirectional) {
+            turn.stop(other, 1 << 40);
+        }
+    });
+    assert!(world.run_until(RTT + 50 * MS, |world| has_left(world, stream, accepted)), "they left late");
 }

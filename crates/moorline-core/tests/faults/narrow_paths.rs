@@ -67,7 +67,6 @@ fn a_new_address_whose_path_carries_only_small_packets_is_given_up_long_before_a
 
 /// The packet with HANDSHAKE_DONE also holds tickets and IDs, and no stream is stuck.
 #[test]
-#[should_panic(expected = "it hangs")]
 fn a_path_that_narrows_just_before_the_handshake_is_confirmed_ends_or_confirms_it() {
     let mut world = World::pair(|_| {});
     let client = world.dial();
@@ -76,4 +75,39 @@ fn a_path_that_narrows_just_before_the_handshake_is_confirmed_ends_or_confirms_i
     world.lose(move |datagram| datagram.from == gateway && datagram.bytes.len() > 200);
     let is_settled = world.run_until(300 * SECOND, |_| client.log().confirmed || client.error().is_some());
     assert!(is_settled, "it hangs");
+}
+
+/// The server has nothing else to send, and new IDs share every packet with the frame.
+#[test]
+fn a_limit_that_new_ids_keep_off_a_narrow_path_ends_the_connection() {
+    for is_credit in [false, true] {
+        let (mut world, client, server) = World::connected(|config| match is_credit {
+            true => config.transport.connection_window = 1000,
+            false => config.transport.unidirectional_streams = 1,
+        });
+        let is_limit = |frame: Frame<'_>| matches!(frame, Frame::MaxData(_) | Frame::MaxStreams { .. });
+        let gateway = world[SERVER].address;
+        world.lose(move |it| it.from == gateway && (it.bytes.len() > 100 || it.has(is_limit)));
+        server.connection.move_to(0).unwrap();
+        server.connection.move_to(1).unwrap();
+        world.upload(&client, 1000);
+        world.run_for(SECOND);
+        world.lose(move |it| it.from == gateway && it.bytes.len() > 100);
+        world.run_for(100 * SECOND);
+        assert_eq!(server.failure(), Some(Code::NO_VIABLE_PATH));
+    }
+}
+
+#[test]
+fn an_outage_just_before_the_handshake_is_confirmed_is_not_taken_for_a_narrow_path() {
+    let mut world = World::pair(|config| config.transport.idle_timeout = Duration::from_secs(120));
+    let client = world.dial();
+    world.expect(SECOND, |_| client.log().established);
+    let gateway = world[SERVER].address;
+    world.lose(move |datagram| datagram.from == gateway);
+    world.run_for(100 * SECOND);
+    world.heal();
+    world.run_for(300 * SECOND);
+    assert_eq!(client.error(), None);
+    assert!(client.log().confirmed);
 }

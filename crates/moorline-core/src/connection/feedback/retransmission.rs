@@ -4,7 +4,7 @@ use crate::connection::datagrams::Datagrams;
 use crate::connection::handshake::{CryptoStream, Handshake, PostHandshake, ServerFrames};
 use crate::connection::ids::ConnectionIds;
 use crate::connection::recovery::{Recovery, SentFrame, SentPacket, Space};
-use crate::connection::streams::Streams;
+use crate::connection::streams::{Awaited, Streams};
 use crate::wire::Level;
 use crate::{DatagramOutcome, Instant};
 
@@ -76,7 +76,11 @@ impl Retransmission<'_> {
             SentFrame::RetireId(sequence) => self.ids.peer.on_retirement_acked_or_lost(sequence, acked),
             SentFrame::HandshakeDone => {
                 if let Some(frames) = self.server_frames_mut() {
+                    let is_news = frames.client_may_lack_done();
                     frames.on_done_acked_or_lost(acked);
+                    if is_news {
+                        self.streams.note_awaited(Awaited::HandshakeDone, acked);
+                    }
                 }
             }
             SentFrame::NewToken => {
@@ -87,15 +91,13 @@ impl Retransmission<'_> {
             SentFrame::AckFrequency(sequence) => self.recovery.ack_frequency.on_acked_or_lost(sequence, acked),
             SentFrame::Stop(stream) => streams.on_stop_acked_or_lost(stream, acked),
             SentFrame::Datagram(id) if acked => self.datagrams.report(id, DatagramOutcome::Acknowledged),
-            SentFrame::MaxData if !acked => streams.on_max_data_lost(),
+            SentFrame::MaxData => streams.on_max_data_acked_or_lost(acked),
             SentFrame::MaxStreamData(stream) if !acked => streams.on_max_stream_data_lost(stream),
-            SentFrame::MaxStreams(direction) if !acked => streams.on_max_streams_lost(direction),
+            SentFrame::MaxStreams(direction) => streams.on_max_streams_acked_or_lost(direction, acked),
             SentFrame::DataBlocked if !acked => streams.on_data_blocked_lost(),
             SentFrame::StreamDataBlocked(stream) if !acked => streams.on_stream_data_blocked_lost(stream),
             SentFrame::StreamsBlocked(direction) if !acked => streams.on_streams_blocked_lost(direction),
-            SentFrame::MaxData
-            | SentFrame::MaxStreamData(_)
-            | SentFrame::MaxStreams(_)
+            SentFrame::MaxStreamData(_)
             | SentFrame::DataBlocked
             | SentFrame::StreamDataBlocked(_)
             | SentFrame::StreamsBlocked(_)

@@ -1,6 +1,6 @@
 //! Rule 3: which bytes are accepted, and what becomes of those that are not.
 
-use super::allowance::Ceiling;
+use super::allowance::{Ceiling, headers_of};
 use super::feed::Feed;
 use super::priority::{Retry, Sharing};
 use super::send::{SendHalf, Size};
@@ -33,6 +33,12 @@ pub(super) fn credit_kept_back(window: u64) -> u16 {
 }
 
 impl Streams {
+    /// What the frames that wait will take of the window, apart from their data. For tiny sends that is most of it.
+    #[inline]
+    pub fn headers_waiting(&self) -> u64 {
+        headers_of(self.send_queue.runs() + self.allowance.sends_queued() + self.table.count(Interest::Control))
+    }
+
     #[inline]
     pub(super) fn ceiling(&self, room: Room) -> Ceiling {
         let (unsent, lost) = (self.totals.unsent, self.lost());
@@ -232,6 +238,7 @@ impl Streams {
             self.has_discarded = true;
         }
         self.allowance.refund(len - accepted);
+        self.allowance.on_send_applied();
     }
 
     fn append(&mut self, position: usize, source: &Source<'_>, accepted: u64) {

@@ -5,6 +5,16 @@ use crate::sync::AtomicU64;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+/// A STREAM frame's type, ID, offset and length seldom take more, nor does a frame that controls a stream.
+const FRAME_HEADER_LEN: u64 = 10;
+/// The share of the window that is kept for packets' headers covers this many frames' too.
+const FRAMES_COVERED: u64 = 8;
+
+/// The room that so many `frames` need beside their data.
+pub(super) fn headers_of(frames: u64) -> u64 {
+    frames.saturating_sub(FRAMES_COVERED) * FRAME_HEADER_LEN
+}
+
 /// How many bytes may have been accepted in all, over the connection's life.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Ceiling {
@@ -77,6 +87,8 @@ pub(super) struct Offer {
     lowest_priority: std::sync::atomic::AtomicI32,
     share: std::sync::atomic::AtomicU32,
     claimant_share: std::sync::atomic::AtomicU32,
+    /// Sends that have reserved bytes, and that the owner has yet to see. Each may need a frame.
+    sends_queued: std::sync::atomic::AtomicU32,
 }
 
 impl Offer {
@@ -89,9 +101,15 @@ impl Offer {
             Size::Bulk => self.kept_from_bulk.load(Relaxed) + claimed(self.claim.load(Relaxed)),
         };
         let held = if size == Size::Message { &self.held_from_messages } else { &self.held }.load(Relaxed);
-        let share = |available: u64| wanted.min(available.saturating_sub(kept_back + held).max(available.min(turn)));
+        let headers = headers_of(self.sends_queued.load(Relaxed).into());
+        let share = |available: u64| {
+            let available = available.saturating_sub(headers);
+            wanted.min(available.saturating_sub(kept_back + held).max(available.min(turn)))
+        };
         let reserve = |available| Some(share(available)).filter(|&share| share > 0).map(|share| available - share);
-        self.available.fetch_update(Relaxed, Relaxed, reserve).map_or(0, share)
+        let Ok(available) = self.available.fetch_update(Relaxed, Relaxed, reserve) else { return 0 };
+        self.sends_queued.fetch_add(1, Relaxed);
+        share(available)
     }
 
     pub fn lowest_priority(&self) -> i32 {
@@ -136,6 +154,7 @@ impl Allowance {
                 lowest_priority: 0.into(),
                 share: u32::MAX.into(),
                 claimant_share: u32::MAX.into(),
+                sends_queued: 0.into(),
             })
         };
         self.offer.get_or_insert_with(new).clone()
@@ -148,6 +167,18 @@ impl Allowance {
     /// Bytes accepted or reserved.
     pub fn taken(&self) -> u64 {
         self.granted - self.offer.as_ref().map_or(0, |offer| offer.available.load(Relaxed))
+    }
+
+    #[inline]
+    pub fn sends_queued(&self) -> u64 {
+        self.offer.as_ref().map_or(0, |offer| offer.sends_queued.load(Relaxed).into())
+    }
+
+    /// Follows each send for which [`Offer::take`] gave anything.
+    pub fn on_send_applied(&self) {
+        if let Some(offer) = &self.offer {
+            offer.sends_queued.fetch_sub(1, Relaxed);
+        }
     }
 
     /// Withdraws what is on offer.

@@ -2,7 +2,7 @@
 
 use super::admission::credit_kept_back;
 use super::receive::Stop;
-use super::stuck::Ending;
+use super::stuck::{Awaited, Ending};
 use super::table::Interest;
 use super::{Arrival, DIRECTIONS, SMALL_WRITE_MAX, Stream, Streams};
 use crate::connection::recovery::{Delivery, FrameSink, SentFrame};
@@ -313,16 +313,18 @@ impl Streams {
         });
     }
 
-    pub fn on_max_data_lost(&mut self) {
-        self.credit.owes_limit = true;
+    pub fn on_max_data_acked_or_lost(&mut self, acked: bool) {
+        self.note_awaited(Awaited::MaxData, acked);
+        self.credit.owes_limit |= !acked;
     }
 
     pub fn on_max_stream_data_lost(&mut self, id: StreamId) {
         self.update(id, |stream| stream.receive.repeat_limit());
     }
 
-    pub fn on_max_streams_lost(&mut self, direction: Direction) {
-        self.theirs[direction as usize].owes_limit = true;
+    pub fn on_max_streams_acked_or_lost(&mut self, direction: Direction, acked: bool) {
+        self.note_awaited(Awaited::MaxStreams(direction), acked);
+        self.theirs[direction as usize].owes_limit |= !acked;
     }
 
     pub fn on_data_blocked_lost(&mut self) {

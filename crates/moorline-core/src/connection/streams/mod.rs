@@ -45,6 +45,7 @@ pub(crate) use link::{Blueprint, Link, WriterHold};
 pub(crate) use priority::Retry;
 pub(crate) use receive::{Arrival, Growth, over_budget};
 pub(crate) use send_buffer::{SendBuffer, Source};
+pub(crate) use stuck::Awaited;
 
 use super::recovery::Delivery;
 use crate::prefetch::Reach;

@@ -32,6 +32,11 @@ impl SendQueue {
         self.runs.is_empty()
     }
 
+    /// Each needs a frame of its own.
+    pub fn runs(&self) -> u64 {
+        self.runs.len() as u64
+    }
+
     pub fn total(&self) -> u64 {
         self.runs.iter().map(|run| run.value() as u64).sum()
     }

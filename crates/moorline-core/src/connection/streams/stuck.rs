@@ -1,15 +1,16 @@
-//! A stream whose oldest bytes are sent again and again, and never arrive. So may FINs, resets and stops, if they are many.
+//! A stream whose oldest bytes are sent again and again, and never arrive. So may FINs, resets and stops, if they are many, and
+//! any frame that shares its packets with others.
 
 use super::Streams;
 use super::send::SendHalf;
 use crate::connection::silence::ACKS_OF_NARROW_PATH;
 use crate::wire::DATAGRAM_SIZE_MIN;
-use crate::{Instant, StreamId};
+use crate::{Direction, Instant, StreamId};
 
 /// Fewer losses may be bad luck.
 const LOSSES_MIN: u8 = 16;
-/// Endings whose losses pause for so long are not being sent again.
-const ENDINGS_PAUSE_MAX_MS: u32 = 20_000;
+/// Frames whose losses pause for so long are not being sent again.
+const LOSSES_PAUSE_MAX_MS: u32 = 20_000;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Ending {
@@ -17,23 +18,40 @@ pub(super) enum Ending {
     Stop,
 }
 
+/// A frame about the whole connection that the peer may be waiting for. Each loss has it sent again.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Awaited {
+    HandshakeDone,
+    MaxData,
+    MaxStreams(Direction),
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Lost {
-    /// The oldest bytes, by their offset.
-    Bytes(u64),
+    /// A stream's oldest bytes, by their offset.
+    Bytes(StreamId, u64),
     /// The losses of all endings count with it, until the peer has any or this one is needless.
-    Ending(Ending),
+    Ending(StreamId, Ending),
+    Frame(Awaited),
 }
 
 impl Lost {
     fn is_ending(self) -> bool {
-        matches!(self, Self::Ending(_))
+        matches!(self, Self::Ending(..))
+    }
+
+    /// A higher one is watched in place of a lower.
+    fn rank(self) -> u8 {
+        match self {
+            Self::Frame(_) => 0,
+            Self::Ending(..) => 1,
+            Self::Bytes(..) => 2,
+        }
     }
 }
 
-/// One stream that has had a loss is watched at a time, until the peer has more of it.
+/// One stream or frame that has had a loss is watched at a time, until the peer has more of it.
 pub(super) struct Stuck {
-    pub stream: StreamId,
     lost: Lost,
     since_ms: u32,
     last_loss_ms: u32,
@@ -43,8 +61,8 @@ pub(super) struct Stuck {
 }
 
 impl Stuck {
-    pub fn has_moved(&self, send: &SendHalf) -> bool {
-        matches!(self.lost, Lost::Bytes(offset) if send.held() == 0 || acknowledged(send) != offset)
+    pub fn has_moved(&self, id: StreamId, send: &SendHalf) -> bool {
+        matches!(self.lost, Lost::Bytes(stream, offset) if stream == id && (send.held() == 0 || acknowledged(send) != offset))
     }
 }
 
@@ -59,7 +77,7 @@ impl Streams {
         let stream = &self.table.streams()[position];
         let offset = acknowledged(&stream.send);
         if offset < stream.send.sent() && stream.send.held() > 0 {
-            self.count_loss(stream.id, Lost::Bytes(offset));
+            self.count_loss(Lost::Bytes(stream.id, offset));
         }
     }
 
@@ -69,7 +87,16 @@ impl Streams {
         if acked && self.priorities.stuck().is_some_and(|stuck| stuck.lost.is_ending()) {
             self.priorities.end_stuck();
         } else if !acked && self.is_needed(stream, ending) {
-            self.count_loss(stream, Lost::Ending(ending));
+            self.count_loss(Lost::Ending(stream, ending));
+        }
+    }
+
+    /// The same for a frame of the connection's. Tickets or IDs can make each of its packets too large.
+    pub fn note_awaited(&mut self, frame: Awaited, acked: bool) {
+        if !acked {
+            self.count_loss(Lost::Frame(frame));
+        } else if self.priorities.stuck().is_some_and(|stuck| stuck.lost == Lost::Frame(frame)) {
+            self.priorities.end_stuck();
         }
     }
 
@@ -83,20 +110,21 @@ impl Streams {
 
     /// No ACK need ever come for an ending that is not sent again, so the lack of one says nothing of the path.
     fn has_lapsed(&self, stuck: &Stuck) -> bool {
-        let Lost::Ending(ending) = stuck.lost else { return false };
-        !self.is_needed(stuck.stream, ending)
-            || self.growth.now_ms.wrapping_sub(stuck.last_loss_ms) > ENDINGS_PAUSE_MAX_MS
+        let has_paused = self.growth.now_ms.wrapping_sub(stuck.last_loss_ms) > LOSSES_PAUSE_MAX_MS;
+        match stuck.lost {
+            Lost::Bytes(..) => false,
+            Lost::Ending(stream, ending) => has_paused || !self.is_needed(stream, ending),
+            Lost::Frame(_) => has_paused,
+        }
     }
 
-    /// Lost bytes take the place of lost endings.
     #[cold]
-    fn count_loss(&mut self, stream: StreamId, lost: Lost) {
+    fn count_loss(&mut self, lost: Lost) {
         let has_lapsed = self.priorities.stuck().is_some_and(|stuck| self.has_lapsed(stuck));
         let (now_ms, watched) = (self.growth.now_ms, self.priorities.stuck_mut());
-        watched.take_if(|it| has_lapsed || (it.lost.is_ending() && !lost.is_ending()));
-        let stuck =
-            watched.get_or_insert(Stuck { stream, lost, since_ms: now_ms, last_loss_ms: now_ms, losses: 0, acks: 0 });
-        if stuck.lost.is_ending() == lost.is_ending() {
+        watched.take_if(|it| has_lapsed || it.lost.rank() < lost.rank());
+        let stuck = watched.get_or_insert(Stuck { lost, since_ms: now_ms, last_loss_ms: now_ms, losses: 0, acks: 0 });
+        if stuck.lost.rank() == lost.rank() {
             (stuck.losses, stuck.last_loss_ms) = (stuck.losses.saturating_add(1), now_ms);
         }
     }

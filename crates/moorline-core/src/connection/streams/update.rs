@@ -131,7 +131,7 @@ impl Streams {
     #[inline(never)]
     fn account_turn(&mut self, position: usize, before: &SendAccount) -> Option<Size> {
         let Stream { id, send, .. } = &self.table.streams()[position];
-        if self.priorities.stuck().is_some_and(|stuck| stuck.stream == *id && stuck.has_moved(send)) {
+        if self.priorities.stuck().is_some_and(|stuck| stuck.has_moved(*id, send)) {
             self.priorities.end_stuck();
         }
         self.priorities.set_late(*id, send.priority(), send.is_catching_up());
