@@ -20,4 +20,6 @@ kernel could change.
 **Test.** `hints_that_a_dead_server_still_has_locked_are_replayed`, which was expected to fail, and
 `a_locked_file_is_a_dead_servers_only_in_the_same_network_stack`.
 
+These tests froze nothing, and a real freeze [still lost the hints](bug-disks-1-frozen-restart.md).
+
 **Cost.** Two reads of `/proc` at a start.

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use moorline::rustls::KeyLog;
 use parking_lot::Mutex;
 use std::io::{self, IsTerminal};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, OnceLock, Weak, mpsc};
 use tracing_appender::non_blocking::{ErrorCounter, NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
@@ -39,7 +39,8 @@ impl Arguments {
     /// With `queued`, no thread waits for the reader, and dropping the result flushes the queue.
     pub fn start(self, queued: bool) -> Option<WorkerGuard> {
         let queue = || NonBlockingBuilder::default().buffered_lines_limit(UNWRITTEN_LINES_MAX).finish(io::stderr());
-        let (queue, flusher) = queued.then(queue).unzip();
+        // The queue's thread shares the descriptors of the one that starts it.
+        let (queue, flusher) = queued.then(|| without_descriptors(queue).unwrap_or_else(queue)).unzip();
         queue.iter().for_each(|queue| _ = DROPPED.set(queue.error_counter()));
         let writer = queue.map_or_else(|| BoxMakeWriter::new(io::stderr), BoxMakeWriter::new);
         let lines = tracing_subscriber::fmt::layer().with_writer(writer);
@@ -50,6 +51,13 @@ impl Arguments {
         tracing_subscriber::registry().with(lines).with(self.log).init();
         flusher
     }
+}
+
+/// A thread that writes to a frozen disk outlives even SIGKILL, so it must hold no socket. `None` if none can start.
+fn without_descriptors<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Option<T> {
+    let (done, result) = mpsc::channel();
+    moorline_io::spawn_without_descriptors("log", move || _ = done.send(work())).ok()?;
+    result.recv().ok()
 }
 
 /// How many lines have found the queue full.

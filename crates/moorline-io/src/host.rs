@@ -63,7 +63,10 @@ pub fn default_state_dir() -> PathBuf {
 #[cfg(unix)]
 pub fn make_private_dir(path: &Path) -> io::Result<()> {
     use std::os::unix::fs::{DirBuilderExt, MetadataExt};
-    std::fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    // On a frozen filesystem `mkdir` waits even if the directory is there.
+    if !path.is_dir() {
+        std::fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    }
     // The link's owner matters too: in a shared parent, anyone could have planted it.
     let (link, target) = (path.symlink_metadata()?, path.metadata()?);
     let user = rustix::process::geteuid().as_raw();

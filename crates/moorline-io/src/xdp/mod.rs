@@ -11,6 +11,7 @@
 
 mod frame;
 mod monitor;
+mod remains;
 mod ring;
 mod routes;
 mod socket;

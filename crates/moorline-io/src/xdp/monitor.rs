@@ -1,5 +1,6 @@
 //! The thread that follows the kernel's routes, and opens and replaces the rings, so that no worker waits for either.
 
+use super::remains;
 use super::routes::{Device, Routes};
 use super::socket::{NO_LOCKED_MEMORY, Queue, Refusal, XdpSocket};
 use crate::linux::netlink;
@@ -66,7 +67,8 @@ pub(super) struct Monitor {
 
 impl Monitor {
     /// Fails unless the device that reaches the most addresses has a ring. For a server that is taking over, it
-    /// fails only without the right to one, and the rings wait for [`Self::take_queues`].
+    /// fails only without the right to one, and the rings wait for [`Self::take_queues`]. So they wait for a
+    /// dead process that may still have the queues.
     pub fn start(address: SocketAddr, workers: usize, is_taking_over: bool) -> io::Result<Self> {
         let (notifications, routes) = (netlink::subscribe()?, Routes::read(address)?);
         let device = routes.devices.first().ok_or_else(|| {
@@ -75,9 +77,11 @@ impl Monitor {
                 "AF_XDP needs an Ethernet device that is up, and has a route from this address",
             )
         })?;
-        let queues = match is_taking_over {
-            true => XdpSocket::check_rights(device).map(|()| HashMap::new())?,
-            false => HashMap::from([(device.index, open_queues(device, workers, RELEASE_WAIT)?)]),
+        let is_held = |error: &io::Error| matches!(error.kind(), io::ErrorKind::ResourceBusy | NO_LOCKED_MEMORY);
+        let queues = match (!is_taking_over).then(|| open_queues(device, workers, RELEASE_WAIT)) {
+            Some(Ok(queues)) => HashMap::from([(device.index, queues)]),
+            Some(Err(error)) if !(is_held(&error) && remains::are_here()) => return Err(error),
+            _ => XdpSocket::check_rights(device).map(|()| HashMap::new())?,
         };
         let released = eventfd(u32::from(!is_taking_over), EventfdFlags::CLOEXEC)?;
         let stop = eventfd(0, EventfdFlags::CLOEXEC)?;

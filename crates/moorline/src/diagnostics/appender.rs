@@ -37,10 +37,12 @@ pub(super) struct Appender {
 }
 
 impl Appender {
-    pub fn start(name: &str) -> io::Result<Self> {
+    /// Fails if `prepare` does within [`PATIENCE`]. A disk that takes longer holds up only the records.
+    pub fn start(name: &str, prepare: impl FnOnce() -> io::Result<()> + Send + 'static) -> io::Result<Self> {
         let (queue, (wake, wakes)) = (Arc::<Mutex<Queue>>::default(), sync_channel(1));
-        let shared = queue.clone();
+        let (shared, (answer, prepared)) = (queue.clone(), channel());
         let thread = DiskThread::spawn(name, move |failure| {
+            answer.send(prepare()).ok();
             for () in wakes {
                 let mut queue = lock(&shared);
                 let (batch, flushes) = (mem::take(&mut queue.batch), mem::take(&mut queue.flushes));
@@ -54,6 +56,10 @@ impl Appender {
                 thread::sleep(GATHER);
             }
         })?;
+        match prepared.recv_timeout(PATIENCE) {
+            Ok(result) => result?,
+            Err(_) => tracing::warn!("the {name}'s disk does not answer, so its records wait"),
+        }
         Ok(Self { queue, wake, thread })
     }
 
@@ -113,7 +119,7 @@ mod tests {
         // Opening a FIFO that has no reader never returns.
         let path: Arc<Path> = directory.path().join("fifo").into();
         mkfifoat(CWD, &*path, Mode::RWXU).unwrap();
-        let (appender, mebibyte) = (Appender::start("test").unwrap(), vec![0; 1 << 20]);
+        let (appender, mebibyte) = (Appender::start("test", || Ok(())).unwrap(), vec![0; 1 << 20]);
         let taken = (0..100).filter(|_| appender.append(&path, &mebibyte)).count();
         // One batch is with the thread, and one in the queue.
         assert!((16..=32).contains(&taken), "{taken}");

@@ -12,9 +12,10 @@ use std::{fmt, io};
 /// for the disk. Secrets are left out, with a warning, while the disk is 16 MiB behind, and after 1 GiB.
 pub fn key_log(path: impl AsRef<Path>) -> io::Result<Arc<dyn KeyLog>> {
     let path: Arc<Path> = std::path::absolute(path)?.into();
-    appender::open(&path)?;
+    let theirs = path.clone();
+    let appender = Appender::start("key-log", move || appender::open(&theirs).map(drop))?;
     tracing::warn!("writing TLS secrets to {}: whoever reads it can read the traffic", path.display());
-    Ok(Arc::new(File { path, appender: Appender::start("key-log")? }))
+    Ok(Arc::new(File { path, appender }))
 }
 
 struct File {

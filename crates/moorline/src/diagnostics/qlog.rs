@@ -23,8 +23,9 @@ use std::{fs, mem};
 /// Traces into `directory`, which is made if need be.
 pub(crate) fn taps(directory: &Path) -> Result<Arc<dyn TapFactory>, ConfigError> {
     let start = || {
-        fs::create_dir_all(directory)?;
-        io::Result::Ok(Directory { path: std::path::absolute(directory)?, appender: Appender::start("qlog")?.into() })
+        let path = std::path::absolute(directory)?;
+        let theirs = path.clone();
+        io::Result::Ok(Directory { path, appender: Appender::start("qlog", || fs::create_dir_all(theirs))?.into() })
     };
     let name = directory.display();
     let taps = start().map_err(|error| ConfigError(format!("cannot use the qlog directory {name}: {error}").into()))?;
