@@ -14,7 +14,7 @@ Each is from a model that tested the fixes between `42a71ac` and `bebc26a`. None
 | Sockets | valgrind reports uninitialised bytes in `sendmmsg`, which it traces to `Generations::judge_rate`. It may be a false alarm from ring. |
 | Closes | With 2 to 4% loss, a few peers of a close that was `Ok` got a timeout and no code. Under memory pressure, one graceful close had its echo stopped with code 1. |
 | Drains | `Listener::drain` aborts handshakes in flight, which the gateway's drain lets finish. Vanished phones held a drain for 21 to 23 s. |
-| Deploys | A roll-back took 25 s on a path without loss, as if a close had been missed. A phone that was cut off as its handshake ended was reset 10 s later. A `systemctl stop` during a reload leaves the unit failed. |
+| Deploys | A roll-back took 25 s on a path without loss, as if a close had been missed. A phone that was cut off as its handshake ended was reset 10 s later. |
 | Groups | An eager member at a round trip of 600 ms, in a room of 300 to 500 KB/s, is reset within 5 s, as on `ddf82da`. |
 | Turns | Beside 600 writers that cancel, writers that are 10 ms late got a quarter fewer bytes after `a55a47a`. Under overload a download waited 3.2 s after `2c97dfb`, and 2.1 s before. |
 | Paths | Phones with cuts and changes of port sometimes waited 2.4 to 5.5 s on a clear path. |

@@ -3,8 +3,9 @@
 //! systemd waits for a main process to stop only if that is its own child when it is named. So the command starts a
 //! go-between, which starts the gateway and ends, and the gateway waits until it is an orphan.
 
-use super::tell_systemd;
+use super::{Arguments, tell_systemd};
 use anyhow::{Context, Result, bail};
+use rustix::fs::{Stat, fstat, stat};
 use rustix::process::{Pid, Signal, kill_process};
 use sd_notify::NotifyState;
 use std::io::{self, BufRead, BufReader, Write};
@@ -77,6 +78,19 @@ pub fn go_between() -> Result<ExitCode> {
 /// Returns once the go-between has ended.
 pub fn await_adoption() {
     io::copy(&mut io::stdin(), &mut io::sink()).ok();
+}
+
+/// The gateway's standard input is the pipe that [`await_adoption`] has emptied, and would pass for an empty file.
+pub fn refuse_files_on_input(Arguments { cert, key, secret_file, gateways, .. }: &Arguments) -> Result<()> {
+    let identity = |file: rustix::io::Result<Stat>| file.ok().map(|it| (it.st_dev, it.st_ino));
+    let Some(input) = identity(fstat(io::stdin())) else { return Ok(()) };
+    match [cert, key].into_iter().chain(secret_file).chain(gateways).find(|path| identity(stat(*path)) == Some(input)) {
+        Some(path) => bail!(
+            "{} is standard input, which --detach does not pass on. Name a file, or another descriptor such as /dev/fd/3",
+            path.display()
+        ),
+        None => Ok(()),
+    }
 }
 
 /// Tells the command that started this gateway, if it still waits.

@@ -55,7 +55,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     }
     if arguments.detached {
         detach::await_adoption();
-        return serve(arguments).inspect_err(|_| detach::report_failure());
+        let checked = detach::refuse_files_on_input(&arguments);
+        return checked.and_then(|()| serve(arguments)).inspect_err(|_| detach::report_failure());
     }
     serve(arguments)
 }

@@ -2,6 +2,7 @@
 
 mod chains;
 mod connect;
+mod detached_input;
 mod input;
 mod keys;
 mod last_words;
