@@ -147,8 +147,15 @@ impl Connection {
         Ok(())
     }
 
+    /// An ACK or a reset may have made stops needless since our last ACK, even in the packet at hand.
+    fn make_room_for_stop(&mut self, stream: StreamId) {
+        let is_closing = !self.is_open();
+        self.space.received.make_room_for_stop(stream, |&other| self.streams.warning(other, is_closing).is_some());
+    }
+
     #[cold]
     fn warn_of(&mut self, now: Instant, stream: StreamId) {
+        self.make_room_for_stop(stream);
         match self.streams.warning(stream, !self.is_open()) {
             Some(Warning::Stop { .. }) => self.space.received.warn_by_stop(now, stream),
             _ => self.space.received.warn(stream),
@@ -161,6 +168,7 @@ impl Connection {
         let is_starved =
             matches!(self.lifecycle.flushing(), Some((_, Manner::Graceful))) && self.streams.awaits_reader();
         let is_stopped = is_starved && may_complete && self.streams.stop_if_harmless(stream, self.config.dropped_code);
+        self.make_room_for_stop(stream);
         let has_room = self.space.received.may_warn(stream);
         if (is_stopped && has_room && self.streams.peer_heeds_warnings) || (is_starved && !may_complete) {
             return self.warn_of(now, stream);

@@ -1,6 +1,7 @@
 //! Data for a reader that has gone, by a close, a drop or a stop. Its sender is never told that it was delivered, and
 //! is never made to give up what is still on its way in the other direction.
 
+mod further_streams;
 mod many_stops;
 mod peers;
 mod withheld_fins;

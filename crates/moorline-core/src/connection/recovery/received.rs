@@ -168,6 +168,13 @@ impl ReceivedPackets {
         self.rare.as_ref().is_some_and(|rare| rare.withheld.warned.contains(&stream))
     }
 
+    /// If the stream lacks a place for its stop, frees those of the stops that are no longer needed.
+    pub fn make_room_for_stop(&mut self, stream: StreamId, is_needed: impl FnMut(&StreamId) -> bool) {
+        if !self.may_warn(stream) {
+            self.rare.get_or_insert_default().withheld.stops.stopping.retain(is_needed);
+        }
+    }
+
     /// Whether the stream can have a stop ahead of each ACK, and leave room for that.
     pub fn may_warn(&self, stream: StreamId) -> bool {
         let stopping = self.rare.as_ref().map_or(&[][..], |rare| &rare.withheld.stops.stopping);

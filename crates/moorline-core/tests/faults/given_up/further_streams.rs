@@ -1,0 +1,63 @@
+//! The streams past the 56 whose stops go ahead of each ACK.
+
+use super::*;
+
+#[test]
+fn a_place_ahead_of_the_acks_is_free_as_soon_as_its_stop_is_needless() {
+    for resets in [true, false] {
+        let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
+        let data = |index, offset| Frame::Stream { stream: client_stream(index), offset, data: b"a", fin: false };
+        world[raw].send(&Vec::from_iter((0..57).map(|index| data(index, 0))));
+        world.quieten();
+        world[raw].acks = false;
+        world.turn(&server, |turn| (0..57).for_each(|index| turn.stop(client_stream(index), 5)));
+        world[raw].send(&Vec::from_iter((0..56).map(|index| data(index, 1))));
+        world.run_for(RTT + 25 * MS);
+
+        world.wire.clear();
+        let reset = Frame::ResetStream { stream: client_stream(0), code: 5, final_size: 2 };
+        world[raw].send(&[if resets { reset } else { Frame::Ping }, data(56, 1)]);
+        world.run_for(RTT + 25 * MS);
+        let last = world.wire.iter().flat_map(|it| &it.packets).find(|it| it.frames().any(is_data)).unwrap().number;
+        let covers = |frame: Frame<'_>| matches!(frame, Frame::Ack(ack) if ack.ranges().any(|it| it.contains(&last)));
+        let stops_it =
+            |frame: Frame<'_>| matches!(frame, Frame::StopSending { stream, .. } if stream == client_stream(56));
+        let acks = Vec::from_iter(world.sent_by(SERVER).filter(|datagram| datagram.has(covers)));
+        assert_eq!(!acks.is_empty(), resets);
+        assert!(acks.iter().all(|datagram| datagram.has(stops_it)));
+    }
+}
+
+/// Whether a message that was accepted behind a full window keeps its deadline on a clean path, when the peer has just
+/// stopped the streams that filled it.
+fn leaves_in_time_beside_stops(count: usize) -> bool {
+    let mut world = World::new();
+    world.one_way = 100 * MS;
+    let mut world = world.with_pair(|config| config.transport.datagram_size_max = 1200);
+    let (client, server) = world.connect();
+    let open = move |turn: &mut Turn<'_>| Vec::from_iter((0..=count).map(|_| turn.open_stream(Bidirectional).unwrap()));
+    let mut stopped = world.turn(&server, open);
+    stopped.iter().for_each(|&stream| server.connection.post(stream, pattern(1).into()).unwrap());
+    world.run_for(SECOND);
+    let (live, last) = (stopped.pop().unwrap(), stopped[count - 1]);
+
+    stopped.iter().for_each(|&stream| server.connection.post(stream, pattern(1).into()).unwrap());
+    world.fill_window(&server, last);
+    assert_eq!(world.turn(&server, move |turn| turn.send(live, &[0; 1200])), Ok(1200));
+    assert_eq!(world.turn(&server, move |turn| turn.send(live, &[0; 1000])), Ok(1000));
+    let deadline = world.now + 2 * world.one_way + 50 * MS;
+    world.turn(&client, move |turn| stopped.into_iter().for_each(|stream| turn.stop(stream, 5)));
+    let is_last = |frame: Frame<'_>| matches!(frame, Frame::Stream { stream, offset, data, .. } if stream == live && offset + data.len() as u64 == 2201);
+    world.run_until(deadline - world.now, |world| world.sent_by(SERVER).any(|datagram| datagram.has(is_last)))
+}
+
+#[test]
+fn accepted_bytes_leave_in_time_beside_56_stopped_streams() {
+    assert!(leaves_in_time_beside_stops(56));
+}
+
+#[test]
+#[should_panic(expected = "they left late")]
+fn accepted_bytes_leave_in_time_beside_57_stopped_streams() {
+    assert!(leaves_in_time_beside_stops(57), "they left late");
+}
