@@ -192,14 +192,8 @@ No sweep of 250,000 has passed on the code as it is. "Just before" means a tree 
 | One of 600 rooms that were held to a busy scene | P5 needless end | A member took 930 KB/s of a room's 1,000, which is all that its own window allows. That reset is as documented, and the rule assumes that every reader can keep up. |
 | 4040036561, with the fix for tiny sends | P1 deadline | [Hundreds of stops go ahead of accepted bytes](bug-seeds-11-headers-of-tiny-sends.md). |
 | 3205072332 at `85a09fb` | P5 livelock | With an idle timeout of 7 hours, several connections probe dead or long paths for 6,000 s, and pass the cap on events by 3%. We read only the trace's end. It has no test. |
-A second reader found two excuses in `check/stops.rs` and `check/packets.rs` looser than the promise.
 
-- **`is_crowded` excuses every stopped stream, not only those beyond 56.** It still does. An attempt excused a stream only if, at each arrival of its data, 56 others had had data
-  and awaited their stop's ACK. Of 786 seeds, nearly all with mass stops, two then broke `P5 late ACK`: 48075 ("server 1 still withholds packet 10, after its stop's ACK")
-  and 67871 ("client 3 has not acknowledged packet 13"). Both pass without it. Neither was traced, so the fault may be the attempt's or the transport's.
-- **`may_withhold_ack` forgot copies of a stop that were sent before trouble or declared lost, so it could outlive the stop's ACK.** Copies that went ahead of an ACK now count
-  until an ACK passes them, as they do in the transport, and 498 such seeds passed. Other copies are still forgotten: the transport may have given their packets up,
-  and no tap shows when a probe does. For those the excuse can still outlive the stop's ACK.
+A second reader found excuses in `check/stops.rs` and `check/packets.rs` looser than the promise. They are [narrower now](bug-stale-1-places-of-needless-stops.md).
 
 ### Earlier sweeps
 

@@ -182,6 +182,10 @@ pub(super) struct Flow {
     pub has_stop_left: bool,
     /// The reader has had an ACK of any copy of its stop.
     pub is_stop_acknowledged: bool,
+    /// The first packet whose data its reader may have discarded while the stop awaited its ACK.
+    pub discarded_from: Option<u64>,
+    /// The packet with which it surely became one of the 56 whose stops go ahead of each ACK.
+    pub placed_by: Option<u64>,
     /// When a stop first left that its sender is not to hear of yet.
     pub early_stop_at: Option<Instant>,
     /// When its FIN was first left unacknowledged for a dropped reader, and when a repeat first came after the limit.

@@ -56,16 +56,18 @@ pub(super) struct Wire {
     /// Its packets that a closing peer took and left unacknowledged, and when it last gave one of those up.
     refused: BTreeSet<u64>,
     pub last_refusal_at: Instant,
-    /// When the last 1-RTT packet came, its number, and the streams of which it held data.
-    at_hand: (Instant, u64, Vec<StreamId>),
+    /// When the last 1-RTT packet came, its number, and the streams of which it held data, with where that ended.
+    at_hand: (Instant, u64, Vec<(StreamId, u64)>),
     /// The packets that it may have left unacknowledged for the sake of a stop.
     withheld: BTreeSet<u64>,
     last_withheld: Option<(Instant, u64)>,
     /// Those of them that no ACK has covered, and the streams that they still wait for.
     unreleased: BTreeMap<u64, Vec<StreamId>>,
-    /// The stops that it has sent and has no ACK of, by packet, and when each left. One that it has declared lost may be
-    /// forgotten. Those ahead of an ACK have no time: it keeps them, lost or not, until an ACK passes them.
+    /// The stops that it has sent and has no ACK of, by packet, and when each left. One that it has declared lost counts
+    /// as sent before any trouble. Those ahead of an ACK have no time: it keeps them, lost or not, until an ACK passes them.
     stops: Vec<(u64, StreamId, Option<Instant>)>,
+    /// The streams whose stop was acknowledged in a packet that it may have given up, and when.
+    stops_in_doubt: BTreeMap<StreamId, Instant>,
     /// When the first ack-eliciting packet left, of those since the last receipt.
     pub unanswered_since: Option<Instant>,
     /// One of those packets retired an ID.
@@ -120,6 +122,7 @@ impl Wire {
             last_withheld: None,
             unreleased: BTreeMap::new(),
             stops: Vec::new(),
+            stops_in_doubt: BTreeMap::new(),
             unanswered_since: None,
             has_retired_unanswered: false,
             undecrypted: BTreeMap::new(),
@@ -164,7 +167,7 @@ impl Wire {
     }
 
     pub fn has_at_hand(&self, now: Instant, stream: StreamId) -> bool {
-        self.at_hand.0 == now && self.at_hand.2.contains(&stream)
+        self.at_hand.0 == now && self.at_hand.2.iter().any(|it| it.0 == stream)
     }
 
     /// Whether a packet that its peer refused still takes room in its window.
@@ -228,7 +231,8 @@ impl Checker {
                 }
                 if *level == Level::OneRtt {
                     self.wires[tap].resends.on_lost(*number);
-                    self.wires[tap].stops.retain(|it| it.0 != *number || it.2.is_none());
+                    let stops = self.wires[tap].stops.iter_mut().filter(|it| it.0 == *number);
+                    stops.flat_map(|it| &mut it.2).for_each(|sent_at| *sent_at = Instant::default());
                 }
             }
             TapEvent::Closed(error) => {
@@ -399,18 +403,24 @@ impl Checker {
                 self.disturb(end, Fate::Jostled);
             }
         }
-        let streams =
-            frames(packet).filter_map(|it| if let Frame::Stream { stream, .. } = it { Some(stream) } else { None });
+        self.settle_stops_in_doubt(tap, end);
+        let streams = frames(packet).filter_map(|frame| match frame {
+            Frame::Stream { stream, offset, data, .. } => Some((stream, offset + data.len() as u64)),
+            _ => None,
+        });
         self.wires[tap].at_hand = (self.now, packet.number, streams.collect());
         let is_withheld = self.note_if_withheld(end);
         // ACKs stop short of a packet that waits for a stop's ACK, for a probe timeout at most.
         let wire = &self.wires[tap];
         let timeout = if wire.longest_rtt == 0 { super::INITIAL_PTO } else { 5 * wire.longest_rtt };
-        let is_hidden = wire.last_withheld.is_some_and(|(at, number)| {
-            number >= wire.acknowledged_until && self.now <= at + timeout + wire.longest_ack_delay + SLACK
-        });
-        if is_hidden && !is_withheld {
-            self.note_withheld_behind(tap, end, packet.number);
+        let hides = |&(_, number): &(Instant, u64)| number >= wire.acknowledged_until && self.has_other_stack(end);
+        let hidden_until =
+            wire.last_withheld.filter(hides).map(|(at, _)| at + timeout + wire.longest_ack_delay + SLACK);
+        // A round trip more while a dropped reader holds its stop.
+        let hidden_for =
+            hidden_until.filter(|&until| self.now <= until).map(|until| until - self.now + wire.longest_rtt);
+        if hidden_for.is_some() && !is_withheld {
+            self.note_unacknowledged(end, packet.number);
         }
         let (wire, number) = (&mut self.wires[tap], packet.number);
         // A connection that has ended looks only for a close, and keeps no record.
@@ -419,7 +429,7 @@ impl Checker {
         let is_owed = !is_awaited && !is_withheld && frames(packet).any(|frame| frame.is_ack_eliciting());
         if wire.is_confirmed && !wire.is_validating() && is_owed {
             wire.awaited_acknowledgement = number + 1;
-            let within = wire.max_ack_delay + ACK_SLACK;
+            let within = hidden_for.unwrap_or(0) + wire.max_ack_delay + ACK_SLACK;
             self.expect(end, within, Deadline::Acknowledges(number));
         }
         // Datagrams that reach different partitions can pass each other, and the sender cannot tell that from loss.
@@ -444,8 +454,8 @@ impl Checker {
     /// Whether `reader` may leave the packet at hand unacknowledged. A handler can stop a stream in the middle of one.
     pub(super) fn note_if_withheld(&mut self, reader: End) -> bool {
         let Some(tap) = self.party(reader).tap else { return false };
-        let (at, number, mut streams) = self.wires[tap].at_hand.clone();
-        streams.retain(|&stream| at == self.now && self.may_withhold_ack(reader, stream));
+        let (at, number, data) = self.wires[tap].at_hand.clone();
+        let streams = if at == self.now { self.withheld_for(reader, number, &data) } else { Vec::new() };
         let is_withheld = !streams.is_empty();
         if is_withheld {
             self.wires[tap].unreleased.insert(number, streams);
@@ -456,22 +466,49 @@ impl Checker {
 
     /// The excuse for a stream's packets ends with its stop's ACK.
     fn on_stops_acknowledged(&mut self, tap: usize, reader: End, ack: &Ack<'_>) {
-        // A probe may have given up an earlier one, which no tap shows.
         let troubled_until = self.troubled_until(reader);
-        self.wires[tap].stops.retain(|&(.., sent_at)| sent_at.is_none_or(|it| it > troubled_until));
-        let is_covered = |(number, ..): &(u64, StreamId, _)| ack.ranges().any(|range| range.contains(number));
-        while let Some((_, stream, _)) = self.wires[tap].stops.iter().copied().find(is_covered) {
-            self.flow(reader.peer(), stream).is_stop_acknowledged = true;
-            let (wire, mut free) = (&mut self.wires[tap], Vec::new());
-            wire.stops.retain(|it| it.1 != stream);
-            for (&number, streams) in wire.unreleased.iter_mut().filter(|(_, streams)| streams.contains(&stream)) {
-                streams.retain(|&it| it != stream);
-                free.extend(streams.is_empty().then_some(number));
+        let is_covered = |(number, ..): &mut (u64, StreamId, _)| ack.ranges().any(|range| range.contains(number));
+        for (_, stream, sent_at) in Vec::from_iter(self.wires[tap].stops.extract_if(.., is_covered)) {
+            // A probe may have given the packet up, which no tap shows.
+            if sent_at.is_some_and(|it| it <= troubled_until) {
+                self.wires[tap].stops_in_doubt.entry(stream).or_insert(self.now);
+            } else {
+                self.end_excuse(tap, reader, stream);
             }
-            let within = wire.max_ack_delay + ACK_SLACK;
-            free.into_iter().for_each(|number| self.expect(reader, within, Deadline::Releases(number)));
         }
         self.wires[tap].stops.retain(|&(number, _, sent_at)| sent_at.is_some() || number > ack.largest);
+    }
+
+    /// A reader that had given a stop's packet up sends the stop again. One that has had time to, and has no copy on
+    /// its way, has taken the ACK.
+    fn settle_stops_in_doubt(&mut self, tap: usize, reader: End) {
+        let (wire, troubled_until) = (&self.wires[tap], self.troubled_until(reader));
+        if wire.stops_in_doubt.is_empty() || !wire.has_recovered_from(troubled_until) || wire.awaits_refused() {
+            return;
+        }
+        let calm_since = troubled_until.max(wire.last_refusal_at);
+        let is_on_its_way =
+            |stream| wire.stops.iter().any(|it| it.1 == stream && it.2.is_none_or(|at| at > troubled_until));
+        let is_settled = |&(&stream, &acked_at): &(&StreamId, &Instant)| {
+            self.now > calm_since.max(acked_at) + wire.round_trip() + SLACK && !is_on_its_way(stream)
+        };
+        for stream in Vec::from_iter(wire.stops_in_doubt.iter().filter(is_settled).map(|it| *it.0)) {
+            self.reach("a stop whose ACK came after trouble");
+            self.end_excuse(tap, reader, stream);
+        }
+    }
+
+    fn end_excuse(&mut self, tap: usize, reader: End, stream: StreamId) {
+        self.flow(reader.peer(), stream).is_stop_acknowledged = true;
+        let (wire, mut free) = (&mut self.wires[tap], Vec::new());
+        wire.stops.retain(|it| it.1 != stream);
+        wire.stops_in_doubt.remove(&stream);
+        for (&number, streams) in wire.unreleased.iter_mut().filter(|(_, streams)| streams.contains(&stream)) {
+            streams.retain(|&it| it != stream);
+            free.extend(streams.is_empty().then_some(number));
+        }
+        let within = wire.max_ack_delay + ACK_SLACK;
+        free.into_iter().for_each(|number| self.expect(reader, within, Deadline::Releases(number)));
     }
 
     pub(super) fn judge_release(&mut self, reader: End, since: Instant, number: u64) -> Verdict {
@@ -488,11 +525,11 @@ impl Checker {
 
     fn note_withheld(&mut self, tap: usize, reader: End, number: u64) {
         self.wires[tap].last_withheld = Some((self.now, number));
-        self.note_withheld_behind(tap, reader, number);
+        self.wires[tap].withheld.insert(number);
+        self.note_unacknowledged(reader, number);
     }
 
-    fn note_withheld_behind(&mut self, tap: usize, reader: End, number: u64) {
-        self.wires[tap].withheld.insert(number);
+    fn note_unacknowledged(&mut self, reader: End, number: u64) {
         if let Some(sender) = self.wires.iter_mut().rfind(|wire| wire.end == Some(reader.peer())) {
             sender.refused.insert(number);
             // Until it is released, it takes room in the window as a lost one does.

@@ -25,7 +25,7 @@ impl Checker {
         self.has_other_stack(sender) || !self.party(sender.peer()).close_codes.is_empty()
     }
 
-    fn has_other_stack(&self, sender: End) -> bool {
+    pub(super) fn has_other_stack(&self, sender: End) -> bool {
         self.terms.of(sender).imitate_other_stack || self.terms.of(sender.peer()).imitate_other_stack
     }
 
@@ -94,28 +94,50 @@ impl Checker {
             && code == self.terms.of(reader).dropped_code
     }
 
-    /// Whether the reader may leave this stream's packets unacknowledged, since they could complete it before another
-    /// stack has its stop, or since more stops await their ACK than go ahead of one.
-    pub(super) fn may_withhold_ack(&mut self, reader: End, stream: StreamId) -> bool {
+    /// The streams for whose sake the reader may leave the packet at hand unacknowledged, of those that it has data for
+    /// up to these offsets. It is asked again if a handler stops a stream in the middle of the packet.
+    pub(super) fn withheld_for(&mut self, reader: End, number: u64, data: &[(StreamId, u64)]) -> Vec<StreamId> {
+        for &(stream, _) in data {
+            let flow = self.flow(reader.peer(), stream);
+            flow.discarded_from.take_if(|it| *it == number);
+            flow.placed_by.take_if(|it| *it == number);
+        }
+        let is_withheld = |&&(stream, end): &&(StreamId, u64)| {
+            self.is_crowded_out(reader, number, stream, end) || self.may_withhold_fin(reader, stream)
+        };
+        data.iter().filter(is_withheld).map(|it| it.0).collect()
+    }
+
+    /// Whether it is a further stream, past the 56 that have had data while their stops await their ACK.
+    fn is_crowded_out(&mut self, reader: End, number: u64, stream: StreamId, end: u64) -> bool {
+        let is_open = self.party(reader).is_open();
+        let may_complete = self.may_withhold_fin(reader, stream);
         let flow = self.flow(reader.peer(), stream);
-        let has_fin = flow.arrivals.has_fin;
-        if !flow.awaits_stop() {
+        if !flow.awaits_stop() || flow.placed_by.is_some() {
             return false;
         }
-        let is_crowded = self.party(reader.peer()).flows.values().filter(|it| it.awaits_stop()).count() > STOPS_MAX;
+        flow.discarded_from.get_or_insert(number);
+        // A repeat needs no stop ahead of its ACK, and a notice may do for data whose stop is held back.
+        let needs_stop = flow.gone.is_some_and(|it| end > it.arrived && (flow.has_stop_left || !it.is_dropped));
+        let flows = self.party(reader.peer()).flows.values();
+        let is_crowded = flows.filter(|it| it.discarded_from.is_some() && it.awaits_stop()).count() > STOPS_MAX;
         if is_crowded {
             self.reach("more stops than go ahead of an ACK");
+        } else if needs_stop && is_open && !may_complete {
+            self.flow(reader.peer(), stream).placed_by = Some(number);
         }
-        is_crowded || (has_fin && self.has_other_stack(reader))
+        is_crowded
+    }
+
+    /// Whether the stream's packets could complete it before another stack has its stop.
+    fn may_withhold_fin(&mut self, reader: End, stream: StreamId) -> bool {
+        let flow = self.flow(reader.peer(), stream);
+        flow.arrivals.has_fin && flow.awaits_stop() && self.has_other_stack(reader)
     }
 
     /// A dropped reader's stop waits only until the first repeat after a second and four round trips.
     pub(super) fn judge_withholding(&mut self, reader: End, stream: StreamId, end: u64) -> Verdict {
-        let has_fin = self.flow(reader.peer(), stream).arrivals.has_fin;
-        let is_judged = has_fin
-            && self.has_other_stack(reader)
-            && self.may_withhold_ack(reader, stream)
-            && self.party(reader).is_open();
+        let is_judged = self.may_withhold_fin(reader, stream) && self.party(reader).is_open();
         let round_trip = self.wire(reader).map_or(0, |wire| wire.longest_rtt);
         let (now, troubled_until) = (self.now, self.troubled_until(reader));
         let flow = self.flow(reader.peer(), stream);
