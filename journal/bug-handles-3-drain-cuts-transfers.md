@@ -22,6 +22,6 @@ than a message's 1,200 bytes to send at once, or brings a frame [of 300 bytes](b
 **What stays.** A slow transfer in pieces no larger than a message is the same on the wire as ticks, and gets one second. Ticks of over 1,200 bytes hold their
 connection until the deadline.
 
-**Tests.** `moorline-core/tests/faults/drained_transfers.rs`.
+**Tests.** `moorline-core/tests/faults/drained_transfers.rs`. `a_slow_download_in_small_pieces_finishes` is expected to fail.
 
 **Cost.** A connection with ticks on a one-way stream is closed a second later. One whose application never reads what it was sent holds the drain to its deadline.

@@ -136,6 +136,20 @@ fn a_slow_download_that_never_waits_for_the_path_finishes() {
     assert_eq!(client.read_len(stream), 400_000, "the slow download was cut");
 }
 
+/// On the wire it is just what ticks are.
+#[test]
+#[should_panic(expected = "the slow download was cut")]
+fn a_slow_download_in_small_pieces_finishes() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = world.open(&server);
+    for index in 0..100 {
+        _ = server.connection.post(stream, pattern(1000).into());
+        world.run_for(50 * MS);
+        _ = (index == 10).then(|| drain(&mut world, 1000, 60));
+    }
+    assert_eq!(client.read_len(stream), 100_000, "the slow download was cut");
+}
+
 #[test]
 fn a_slow_upload_that_has_had_an_answer_finishes() {
     let (mut world, client, server) = World::connected(|_| {});

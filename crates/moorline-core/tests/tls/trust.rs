@@ -3,7 +3,7 @@
 use crate::authority::Subject;
 use crate::pair::{Identity, NAME, Pair, connect};
 use moorline_core::Code;
-use moorline_core::tls::{ClientTls, crypto_provider};
+use moorline_core::tls::{ClientTls, ServerTls, crypto_provider};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{
     ClientSessionMemoryCache, ClientSessionStore, ResolvesClientCert, Resumption, WebPkiServerVerifier,
@@ -241,11 +241,11 @@ fn dial_with_foreign_ticket(paddings: [usize; 2], needs_second_hello: bool) {
     let builder = rustls::ServerConfig::builder_with_provider(crypto_provider().into());
     let builder = builder.with_protocol_versions(&[&rustls::version::TLS13]).unwrap();
     let mut config =
-        builder.with_client_cert_verifier(verifier.clone()).with_single_cert(identity.chain(), identity.key()).unwrap();
+        builder.with_client_cert_verifier(verifier).with_single_cert(identity.chain(), identity.key()).unwrap();
     (config.alpn_protocols, config.ticketer) = (vec![b"moorline/1".into()], Arc::new(ForeignTickets));
     config.send_tls13_tickets = 1;
     let mut before = quic::ServerConnection::new(config.into(), quic::Version::V1, vec![]).unwrap();
-    let after = identity.server().client_verifier(verifier).resumption(true).build().unwrap();
+    let after = server_for(&identity, &phone);
 
     let (config, certificate, sessions) = renewing_client(&identity, paddings.map(|padding| (&phone, padding)));
     let name = NAME.try_into().unwrap();
@@ -284,20 +284,30 @@ fn a_ticket_that_does_not_open_leaves_room_for_a_chain_that_has_grown() {
     dial_with_foreign_ticket([7000, 18_000], true);
 }
 
+/// A server that takes only this client's certificate. All such look alike from outside, and open each other's tickets.
+fn server_for(identity: &Identity, trusted: &Identity) -> ServerTls {
+    let verifier = Arc::new(Switched::default());
+    verifier.1.set(trusted.chain().remove(0)).unwrap();
+    verifier.0.store(true, SeqCst);
+    let tls = identity.server().client_verifier(verifier).resumption(true).build().unwrap();
+    tls.with_ticket_keys(&moorline_core::keys::Keyring::single([1; 32]))
+}
+
+#[test]
+#[should_panic(expected = "it made a full handshake")]
+fn a_client_with_a_large_chain_resumes() {
+    let [identity, phone] = [NAME, "phone"].map(Identity::new);
+    let client = ClientTls::from_rustls_resuming(renewing_client(&identity, [(&phone, 12_000); 2]).0).unwrap();
+    let server = server_for(&identity, &phone);
+    connect(&client, &server).unwrap();
+    assert!(connect(&client, &server).unwrap().client_info().resumed, "it made a full handshake");
+}
+
 fn check_renewal(paddings: [usize; 2], second_hellos: &[bool]) {
     let [old_resumes, new_resumes] = paddings.map(|padding| padding <= 7000);
     for &needs_second_hello in second_hellos {
         let [identity, old, new] = [NAME, "old", "new"].map(Identity::new);
-        // Two verifiers that look alike from outside, of which each takes one of the certificates.
-        let server = |trusted: &Identity| {
-            let verifier = Arc::new(Switched::default());
-            verifier.1.set(trusted.chain().remove(0)).unwrap();
-            verifier.0.store(true, SeqCst);
-            let tls = identity.server().client_verifier(verifier).resumption(true).build().unwrap();
-            tls.with_ticket_keys(&moorline_core::keys::Keyring::single([1; 32]))
-        };
-        let (before, after) = (server(&old), server(&new));
-
+        let (before, after) = (server_for(&identity, &old), server_for(&identity, &new));
         let (config, certificate, sessions) = renewing_client(&identity, [(&old, paddings[0]), (&new, paddings[1])]);
         let client = ClientTls::from_rustls_resuming(config).unwrap();
         let dial = |server| {
