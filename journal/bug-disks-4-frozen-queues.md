@@ -15,5 +15,6 @@ Always starting without queues was rejected, since a live program that has them 
 **Test.** `the_queues_that_a_killed_gateway_keeps_on_a_frozen_disk_keep_no_other_from_starting`. With only disks-2 fixed it fails with that error.
 
 **What remains.** A restart in another PID namespace cannot see the dead process, and is refused as before. It starts without `--datapath xdp`.
+`nor_do_those_queues_keep_one_in_another_pid_namespace_from_starting` is expected to fail.
 
 **Cost.** The start takes the 1 s for which it always waited for a queue. An unrelated stuck process turns the refusal into a warning.

@@ -17,7 +17,7 @@ use rustix::process::Signal;
 use site::{Gateway, PATIENCE, Site, assert_echoes, block_on};
 use std::fs::{self, File};
 use std::net::{SocketAddr, UdpSocket};
-use std::process::{Child, Command};
+use std::process::{Child, Command, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -107,6 +107,26 @@ fn the_queues_that_a_killed_gateway_keeps_on_a_frozen_disk_keep_no_other_from_st
         disk.thaw();
         disk.latest().await_log("sending by AF_XDP");
     });
+}
+
+#[test]
+#[should_panic(expected = "it is refused")]
+fn nor_do_those_queues_keep_one_in_another_pid_namespace_from_starting() {
+    let (site, network, address) = (Site::new(), Network::new(1), "198.51.100.1:4433".parse().unwrap());
+    let mut disk = Disk::mount(site.path("state"));
+    let command = || site.gateway_command(address, "--datapath xdp");
+    let outcome = network.gateway.enter(|| {
+        let mut first = Logging::start(&site, command());
+        disk.freeze();
+        first.await_stuck_log();
+        first.child.kill().unwrap();
+        await_free(address);
+        let mut apart = Command::new("unshare");
+        apart.args(["--pid", "--mount-proc", "--kill-child"]).arg(command().get_program()).args(command().get_args());
+        apart.current_dir(site.path("")).stderr(Stdio::piped());
+        Gateway::spawn(apart).await_any_log(&["listening on", "other AF_XDP sockets have them all"])
+    });
+    assert_eq!(outcome, 0, "it is refused");
 }
 
 #[test]
