@@ -16,3 +16,9 @@ the task repeats the same bytes. Resetting in the pause would cost the stream ev
 
 **Cost.** With `carry_over`, an allocation for each `recv_to_end`. Version 1, and loops outside the library such as tokio's
 `write_all`, [came later](bug-k7-tokio-adapters.md).
+
+## From ddf82da
+
+A model that checked a cluster's record saw it five times in upgrades from ddf82da, which does not write what `recv_to_end` has gathered. Its record then shows bytes that were read, and nothing saved.
+A relay that follows its manual, acts on each `recv` and has nothing to save, leaves the same record. Failing such readers would end all of that program's streams at the upgrade, so the successor does not.
+For the same reason a test could only show the relay's record, and there is none.

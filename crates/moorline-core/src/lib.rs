@@ -39,7 +39,7 @@ pub use config::*;
 pub use connection::{DatagramOptions, DatagramOutcome, Dial};
 pub use endpoint::{
     Admission, ConnectionRef, Delivered, Endpoint, FailoverConfig, FailoverRef, Group, Handler, Member, Poster,
-    Service, StreamOpener, StreamWriter, Turn, WaitObserver,
+    Service, StreamOpener, StreamWriter, Turn,
 };
 pub use error::*;
 pub use hooks::*;

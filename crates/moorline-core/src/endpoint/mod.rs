@@ -35,7 +35,7 @@ use queue::{Cost, Queued};
 pub(crate) use retirement::Retirement;
 pub use turn::Turn;
 pub(crate) use usage::Usage;
-pub use writer::{Delivered, Poster, StreamWriter, WaitObserver};
+pub use writer::{Delivered, Poster, StreamWriter};
 
 use crate::config::require;
 use crate::connection::{Application, Connection};

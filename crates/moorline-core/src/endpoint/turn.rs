@@ -88,6 +88,12 @@ impl<'a> Turn<'a> {
         self.connection.reset(stream, code);
     }
 
+    /// [`Self::reset`] on a take-over's behalf, after which a close claims no delivery.
+    #[doc(hidden)]
+    pub fn cut(&mut self, stream: StreamId) {
+        self.connection.cut(stream);
+    }
+
     /// Discards what is unread and what is to come, and asks the peer to stop sending.
     pub fn stop(&mut self, stream: StreamId, code: u64) {
         self.connection.stop_stream(stream, code);
@@ -171,6 +177,12 @@ impl<'a> Turn<'a> {
     #[doc(hidden)]
     pub fn is_unfinished(&mut self, stream: StreamId) -> bool {
         self.connection.streams.is_open(stream)
+    }
+
+    /// Whether the peer has stopped the finished stream, and the application is to hear of that only later.
+    #[doc(hidden)]
+    pub fn has_early_stop(&self, stream: StreamId) -> bool {
+        self.connection.streams.has_early_stop(stream)
     }
 
     /// The endpoint's group with this name. See [`Endpoint::group`](crate::Endpoint::group).

@@ -6,7 +6,6 @@ use crate::{ConnectionRef, Gone, SendError, StreamId};
 use bytes::{Buf, Bytes};
 use std::fmt;
 use std::hash::{Hash, Hasher};
-use std::panic::{RefUnwindSafe, UnwindSafe};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -154,7 +153,7 @@ impl StreamWriter {
 
     /// [`Self::poll_ended`] as a future of its own, which can wait while the writer is in use or gone.
     pub fn delivered(&self) -> Delivered {
-        Delivered(Ok((self.link.clone(), None)), None)
+        Delivered(Ok((self.link.clone(), None)))
     }
 
     fn check_open(&self) -> Result<(), SendError> {
@@ -218,26 +217,12 @@ impl Drop for StreamWriter {
 /// neither stream nor connection open.
 #[derive(Debug)]
 #[must_use = "it does nothing unless it is awaited"]
-pub struct Delivered(Result<(Arc<Link>, Option<usize>), SendError>, Option<Box<dyn WaitObserver>>);
-
-/// Is told after each poll whether the future waits, and is dropped with it.
-#[doc(hidden)]
-pub trait WaitObserver: std::fmt::Debug + Send + Sync + UnwindSafe + RefUnwindSafe {
-    fn tell(&mut self, is_waiting: bool);
-}
-
-impl Delivered {
-    #[doc(hidden)]
-    pub fn observed_by(mut self, observer: impl WaitObserver + 'static) -> Self {
-        self.1 = Some(Box::new(observer));
-        self
-    }
-}
+pub struct Delivered(Result<(Arc<Link>, Option<usize>), SendError>);
 
 /// For a stream that had failed before it could be given a writer.
 impl From<SendError> for Delivered {
     fn from(error: SendError) -> Self {
-        Self(Err(error), None)
+        Self(Err(error))
     }
 }
 
@@ -246,9 +231,7 @@ impl Future for Delivered {
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         let (link, index) = self.0.as_mut().map_err(|error| error.clone())?;
-        let outcome = link.watch(index, context.waker());
-        self.1.iter_mut().for_each(|observer| observer.tell(outcome.is_pending()));
-        outcome
+        link.watch(index, context.waker())
     }
 }
 

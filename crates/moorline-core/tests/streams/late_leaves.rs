@@ -120,3 +120,28 @@ fn a_close_answers_for_a_member_that_is_given_back_after_its_stream_was_stopped(
         assert_eq!(is_confirmed, ending == Ending::Reset, "{ending:?}");
     }
 }
+
+/// The peer's stop is lost for a while, and crosses the member's last message or only its FIN.
+#[test]
+fn a_close_confirms_a_member_whose_stop_is_lost_only_if_its_reader_had_every_byte() {
+    for (has_last_message, outage) in [false, true].into_iter().flat_map(|it| [0, 5, 30, 300].map(|ms| (it, ms * MS))) {
+        let (mut world, client, server) = World::connected(|_| {});
+        let stream = world.open(&server);
+        let member = world.turn(&server, move |turn| turn.join(stream, &turn.group(1))).unwrap();
+        member.group().publish(b"first").unwrap();
+        world.quieten();
+        world.lose(|_| true);
+        world.turn(&client, move |turn| turn.stop(stream, 1));
+        world.run_for(outage);
+        if has_last_message {
+            member.group().publish(b"last").unwrap();
+        }
+        member.finish();
+        server.connection.close(0, "").unwrap();
+        world.heal();
+        world.expect(5 * SECOND, |_| server.error().is_some());
+        assert_eq!(client.read_len(stream), 5);
+        let is_confirmed = server.error() == Some(ConnectionError::Closed { delivered: true });
+        assert_eq!(is_confirmed, !has_last_message, "after {outage}");
+    }
+}

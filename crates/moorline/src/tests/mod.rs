@@ -13,6 +13,8 @@ mod socket_faults;
 #[cfg(target_os = "linux")]
 mod take_over;
 #[cfg(target_os = "linux")]
+mod take_over_endings;
+#[cfg(target_os = "linux")]
 mod take_over_handles;
 #[cfg(all(target_os = "linux", feature = "tokio"))]
 mod take_over_tokio_io;

@@ -52,7 +52,7 @@ impl Scene {
     }
 
     /// Stands between the two, and lowers the newest version in the successor's hello.
-    fn deploy_in_version_1(&mut self) -> Connection {
+    pub fn deploy_in_version_1(&mut self) -> Connection {
         let address = self.listeners[0].local_addr();
         let (old, stand_in) = (Line::dial(address).unwrap().unwrap(), LineListener::bind(address, 1 << 20).unwrap());
         let later = || std::time::Instant::now() + std::time::Duration::from_secs(60);

@@ -29,7 +29,13 @@ async fn a_handshake_that_finishes_during_a_drain_hears_its_code() {
     let client = Client::builder(identity.client().build().unwrap());
     let client = client.link(move |_| Box::new(DrainOnReply(endpoint.clone()))).bind(ANY_PORT).unwrap();
     let ending = match patiently(client.connect(listener.local_addr(), "localhost")).await {
-        Ok(connection) => patiently(connection.closed()).await.to_string(),
+        Ok(connection) => {
+            if let Ok(mut send) = connection.open_uni().await {
+                _ = send.send_last(&b"request"[..]).await;
+                assert!(patiently(send.delivered()).await.is_err(), "nobody can accept it");
+            }
+            patiently(connection.closed()).await.to_string()
+        }
         Err(error) => error.to_string(),
     };
     let expected = ConnectionError::PeerClosed { code: 42, reason: "the listener was stopped".into() };

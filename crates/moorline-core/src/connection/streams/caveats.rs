@@ -74,6 +74,10 @@ impl Streams {
         }
     }
 
+    pub fn has_early_stop(&self, id: StreamId) -> bool {
+        self.get(id).is_some_and(Stream::has_early_stop)
+    }
+
     /// A peer that holds a stop back watches our credit, so slow readers must show their progress as for an early stop.
     pub(super) fn plan_early_stops_check(&mut self) {
         let check_ms = Some(self.growth.now_ms.wrapping_add(CHECK_EVERY_MS));

@@ -114,6 +114,12 @@ impl Note {
         self.is_sending && !self.is_finished && if self.group.is_some() { self.holds_member } else { self.holds_sender }
     }
 
+    /// A stopped stream's member must not be given to a successor again, whose close would answer for it.
+    fn forget_stopped_member_if_gone(&mut self) {
+        let is_stopped = matches!(self.send_end.as_deref(), Some(Err(SendError::Stopped(_))));
+        self.group.take_if(|_| is_stopped && !self.holds_member && self.member.is_none());
+    }
+
     /// A stream that has ended still counts, since its task may not have acted on what it has read.
     fn is_in_use(&self) -> bool {
         self.holds_sender || self.holds_receiver || self.holds_member
@@ -145,7 +151,9 @@ impl Carried {
     pub fn on_sender_dropped(&self, stream: StreamId) {
         drop(self.update(stream, |note| {
             (note.holds_sender, note.is_sender_unsaved) = (false, false);
-            note.member.take()
+            let member = note.member.take();
+            note.forget_stopped_member_if_gone();
+            member
         }));
     }
 
@@ -178,7 +186,10 @@ impl Carried {
     }
 
     pub fn on_send_ended(&self, stream: StreamId, outcome: Result<(), SendError>) {
-        self.update(stream, |note| (note.is_sending, note.send_end) = (false, Some(Box::new(outcome.clone()))));
+        self.update(stream, |note| {
+            (note.is_sending, note.send_end) = (false, Some(Box::new(outcome.clone())));
+            note.forget_stopped_member_if_gone();
+        });
         let ending = lock(&self.notes).endings.remove(&stream);
         ending.into_iter().for_each(|end| end(outcome.clone()));
     }
@@ -256,7 +267,7 @@ impl Carried {
         for (stream, is_cut, reader) in streams.into_iter().filter(|it| it.1 || it.2.is_some()) {
             warn_of_cut(stream);
             if is_cut {
-                _ = hold.connection.reset(stream, code);
+                _ = hold.connection.run(move |turn| turn.cut(stream));
             }
             if let Some(inbox) = reader {
                 inbox.cut_off(ReadError::Reset(code));
@@ -349,7 +360,7 @@ impl Carried {
     pub fn restore(&self, shared: &Shared, turn: &mut Turn<'_>, record: &[u8]) -> Option<Inboxes> {
         self.restore_with(shared, &turn.handle(), turn.config().stream_window, None, record, |stream| {
             if stream.is_cut {
-                turn.reset(stream.id, turn.config().dropped_code);
+                turn.cut(stream.id);
             }
             if stream.is_read_cut && stream.is_reading && stream.inbox.end.is_none() {
                 turn.stop(stream.id, turn.config().dropped_code);
@@ -367,6 +378,9 @@ impl Carried {
                 // Version 1 does not say how a half has ended.
                 None => !stream.is_sending || matches!(writer, Err(SendError::Stopped(_))),
             };
+            if stream.is_sending && turn.has_early_stop(stream.id) {
+                writer = Err(SendError::NotOpen);
+            }
             let member = stream.group.map(|name| match &mut writer {
                 Ok(writer) => turn.rejoin_writer(writer, name),
                 // The close must learn of whatever this member is given from now on.
