@@ -23,6 +23,7 @@ looked stuck for 5 s, and failed the deploy. The wait now tells its saves apart.
 
 **Test.** Eleven tests in `src/tests/take_over_tokio_io.rs` failed before. Among them are `what_an_adapter_has_taken_of_a_confirmed_stream_is_not_lost_behind_an_open_answer` and the three after it, which deploy under load
 and count what is stored, and `a_close_that_crosses_a_freeze_confirms_no_record_…`. They replace the test that was expected to fail, which asked for those bytes to be read again, and two that demanded the excuses.
+The finder's three scripts then lost 0 of 200, 200 and 400.
 
 **Cost.** With `carry_over` and the traits, a deploy delays new reads by up to 1 s and the freeze, in each of up to six attempts. A task that stays unsaved, such as a subscription that never saves its header or a `copy` of a finished upload
 to a phone that does not read, makes deploys fail until it saves or ends. Such a server must be drained. That includes a program of ddf82da's that reads through a generic reader and saves only on its connection, or nothing. Its streams were failed before.

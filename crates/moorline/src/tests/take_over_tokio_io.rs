@@ -310,7 +310,10 @@ async fn a_close_that_crosses_a_freeze_confirms_no_record_that_a_task_has_yet_to
 #[should_panic(expected = "confirmed bytes did not pass")]
 async fn a_close_that_crosses_a_freeze_confirms_no_half_of_a_message_that_is_lost() {
     let half = async |recv: &mut RecvStream| _ = recv.read_exact(&mut [0; 4]).await;
-    assert!(!is_lost_beside_a_good_close(half).await, "confirmed bytes did not pass");
+    // On a busy host a freeze may be abandoned, and the next attempt then knows of the close.
+    for _ in 0..8 {
+        assert!(!is_lost_beside_a_good_close(half).await, "confirmed bytes did not pass");
+    }
 }
 
 /// At any moment some task is between its read and its record, so only the freeze can wait for all.
