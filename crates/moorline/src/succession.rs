@@ -33,6 +33,8 @@ pub(crate) struct UnsavedReader {
     pub stream: StreamId,
     /// Tells a reader that keeps saving from one that is stuck.
     pub saves: u32,
+    /// Its stream has ended by a FIN or a close.
+    pub is_confirmed: bool,
     /// What its task has taken would be lost, or unread bytes would.
     pub forbids_commit: bool,
 }

@@ -114,7 +114,7 @@ impl RecvStream {
             if !inbox.has_ended() {
                 let (unread, is_all) = turn.unread(stream);
                 inbox.fill(unread, is_all);
-                inbox.cut_off(ReadError::Reset(code));
+                inbox.keep_and_cut_off(code);
                 inbox.charge_unread(|unread| turn.charge(unread));
                 turn.stop(stream, code);
             }

@@ -4,7 +4,7 @@ use super::bequest::{Call, Estate};
 use super::messages::{self, Commit, END_OF_ROUND, HELLO, Hello, Offer, PASSING, READY, RECORDS, unfit};
 use super::pauser::Pauser;
 use super::pieces::{PIECE_LEN, Pieces};
-use super::settling::Settling;
+use super::settling::{HeldBack, Settling};
 use super::workers::Workers;
 use super::{patiently, trust};
 use crate::bind::WORKERS_MAX;
@@ -98,7 +98,7 @@ impl Predecessor {
         let (heritage, steering) = (self.endpoint.heritage(), self.endpoint.steering().among(hello.workers));
         trust::check(line, &hello.proofs, heritage.keyring())?;
         let attempt = Attempt { line, call, heritage, terms: Terms::new(steering, version) };
-        let outcome = self.offer(&attempt).and_then(|()| self.copy_ahead(&attempt)).and_then(|()| {
+        let outcome = self.offer(&attempt).and_then(|()| self.copy_ahead(&attempt)).and_then(|_held_back| {
             self.freeze(&attempt).map_err(|error| match error.kind() {
                 io::ErrorKind::TimedOut => io::Error::new(PASSING, format!("the freeze took too long: {error}")),
                 _ => error,
@@ -107,7 +107,6 @@ impl Predecessor {
         if outcome.is_err() {
             self.resume(&attempt.terms);
         }
-        self.settling().release_readers();
         self.pieces = Pieces::default();
         outcome
     }
@@ -143,7 +142,7 @@ impl Predecessor {
     }
 
     /// Copies every connection, and then those that have changed, for as long as they become fewer.
-    fn copy_ahead(&self, attempt: &Attempt<'_>) -> io::Result<()> {
+    fn copy_ahead(&self, attempt: &Attempt<'_>) -> io::Result<Option<HeldBack>> {
         let (line, terms) = (attempt.line, attempt.terms.clone());
         self.workers.tell_all(move |worker, _| worker.begin_copying(terms));
         // An empty round keeps the successor waiting.
@@ -170,13 +169,13 @@ impl Predecessor {
             thread::sleep(Duration::from_millis(2));
             self.copy_round(line).map(drop)
         };
-        self.settling().hold_readers_back(keep_copying)?;
+        let held_back = self.settling().hold_readers_back(keep_copying)?;
         let until = now() + HOLD_MAX;
         let hold = move |worker: &mut Worker, _: &mut dyn Io| worker.hold_handshakes(until + HOLD_MAX);
         while self.workers.ask_all(patiently(), hold)?.iter().any(|&unportable| unportable > 0) && now() < until {
             keep_copying()?;
         }
-        Ok(())
+        Ok(held_back)
     }
 
     fn settling(&self) -> Settling<'_> {

@@ -8,13 +8,16 @@ use crate::succession::{Annex, UnsavedReader};
 use moorline_io::SystemClock;
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::mpsc::{Sender, channel};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 /// How long the old process serves while it waits for those who would hold a freeze up.
 const BEFORE_FREEZE_MAX: Duration = Duration::from_secs(5);
-/// How long new readers are held back before the freeze. With that, their streams stay far from a stall (P5).
+/// How long the tasks under way have to save, while new readers are held back.
 const HOLD_BACK_MAX: Duration = Duration::from_secs(1);
+/// Those go on by then, even if the successor hangs. Any longer, and their streams would count as stalled (P5).
+const HELD_MAX: Duration = Duration::from_secs(2);
 /// It covers a mobile path's round trip, and leaves the last round the rest of the longest freeze.
 const IN_FREEZE_MAX: Duration = Duration::from_millis(300);
 /// For readers that forbid no commit. It lets a task run that the last datagrams have woken.
@@ -26,6 +29,30 @@ const UNSAVED: &str = "a task has read confirmed bytes through `AsyncRead`, and 
 const UNTOLD: &str =
     "a peer has yet to acknowledge a stream's stop, and the successor's release would confirm what is discarded";
 
+/// Holds new readers back. A thread of its own ends that in time, since the take-over's may be waiting for the successor.
+pub(super) struct HeldBack(Option<(Sender<()>, thread::JoinHandle<()>)>);
+
+impl HeldBack {
+    fn begin(annex: Arc<dyn Annex>) -> io::Result<Self> {
+        let ((end, ended), to_release) = (channel(), annex.clone());
+        annex.hold_readers_back(true);
+        let spawned = thread::Builder::new().name("hold".into()).spawn(move || {
+            _ = ended.recv_timeout(HELD_MAX);
+            to_release.hold_readers_back(false);
+        });
+        spawned.map(|thread| Self(Some((end, thread)))).inspect_err(|_| annex.hold_readers_back(false))
+    }
+}
+
+impl Drop for HeldBack {
+    fn drop(&mut self) {
+        if let Some((end, thread)) = self.0.take() {
+            drop(end);
+            _ = thread.join();
+        }
+    }
+}
+
 pub(super) struct Settling<'a> {
     pub workers: &'a Workers,
     pub annex: Option<Arc<dyn Annex>>,
@@ -33,8 +60,10 @@ pub(super) struct Settling<'a> {
 }
 
 impl Settling<'_> {
+    /// Those that are worth a long wait, or one in the freeze.
     fn unsaved_readers(&self) -> Vec<UnsavedReader> {
-        self.annex.as_ref().map(|annex| annex.unsaved_readers()).unwrap_or_default()
+        let all = self.annex.iter().flat_map(|annex| annex.unsaved_readers());
+        all.filter(|it| it.is_confirmed || it.forbids_commit).collect()
     }
 
     /// Before the freeze. On a busy server new readers keep coming, so those are left for [`Self::hold_readers_back`].
@@ -61,18 +90,14 @@ impl Settling<'_> {
     }
 
     /// Just before the freeze, which opens no ACKs: lets the tasks that are under way get to their `save`, and no others
-    /// begin until [`Self::release_readers`].
-    pub fn hold_readers_back(&self, wait: impl Fn() -> io::Result<()>) -> io::Result<()> {
-        self.annex.iter().for_each(|annex| annex.hold_readers_back(true));
-        let began = Instant::now();
-        while self.unsaved_readers().iter().any(|it| it.forbids_commit) && began.elapsed() < HOLD_BACK_MAX {
+    /// begin while the result is kept.
+    pub fn hold_readers_back(&self, wait: impl Fn() -> io::Result<()>) -> io::Result<Option<HeldBack>> {
+        let Some(annex) = &self.annex else { return Ok(None) };
+        let (began, held_back) = (Instant::now(), HeldBack::begin(annex.clone())?);
+        while !annex.unsaved_readers().is_empty() && began.elapsed() < HOLD_BACK_MAX {
             wait()?;
         }
-        Ok(())
-    }
-
-    pub fn release_readers(&self) {
-        self.annex.iter().for_each(|annex| annex.hold_readers_back(false));
+        Ok(Some(held_back))
     }
 
     /// In the freeze, before the pause: the tasks finish with what has come.

@@ -144,6 +144,15 @@ async fn a_save_on_the_open_answer_lets_a_take_over_pass_and_the_rest_stays_read
     assert_eq!(dropped.try_recv(), Poll::Ready(Err(ReadError::Reset(code()))));
 }
 
+#[tokio::test]
+async fn so_does_one_on_an_answer_that_has_been_finished_since() {
+    let (mut scene, connection) = Scene::new().await;
+    let (_answer, mut send, _recv) = confirmed(&scene, &connection).await;
+    send.save("ab");
+    finish_long_answer(&mut send);
+    assert_eq!(scene.deploy().try_accept_bi().unwrap().unwrap().0.saved(), "ab");
+}
+
 fn expect_refusal(scene: &Scene) {
     let error = try_listen(scene.listeners[0].local_addr(), Vec::new).expect_err("confirmed bytes were lost");
     assert!(error.to_string().contains("`save`"), "{error}");
@@ -237,12 +246,63 @@ async fn or_that_were_read_after_a_save_on_that_answer() {
 }
 
 #[tokio::test]
+async fn or_beside_a_save_on_that_answer_by_a_program_whose_readers_save_for_themselves() {
+    let (scene, connection) = Scene::new().await;
+    let (_answer, send, mut recv) = confirmed(&scene, &connection).await;
+    recv.save("ab");
+    recv.read_exact(&mut [0]).await.unwrap();
+    send.save("tick");
+    expect_refusal(&scene);
+}
+
+#[tokio::test]
+async fn or_of_an_unfinished_stream_whose_task_only_watches_for_a_reset() {
+    let (scene, connection) = Scene::new().await;
+    let [_phone, (_send, mut recv)] = stream(&scene, &connection, b"ab").await;
+    recv.read_exact(&mut [0; 2]).await.unwrap();
+    assert!(poll_once(&mut pin!(recv.received_reset())).is_pending());
+    expect_refusal(&scene);
+}
+
+#[tokio::test]
+async fn or_that_a_stop_has_kept_even_in_a_predecessor() {
+    let (mut scene, connection) = Scene::new().await;
+    let [(mut upload, _answer), (_send, mut recv)] = stream(&scene, &connection, b"ab").await;
+    recv.stop_and_keep(7);
+    assert_eq!(patiently(upload.delivered()).await, Err(SendError::Stopped(7)));
+    recv.read_exact(&mut [0]).await.unwrap();
+    expect_refusal(&scene);
+    recv.save("a");
+    let (_send, mut recv) = scene.deploy().try_accept_bi().unwrap().unwrap();
+    recv.read_exact(&mut [0]).await.unwrap();
+    expect_refusal(&scene);
+}
+
+/// Nothing shows that a read was cancelled, so its reader seems to wait for the peer.
+#[tokio::test]
+async fn a_reader_whose_last_read_was_cancelled_is_given_time_to_save() {
+    let (mut scene, connection) = Scene::new().await;
+    let [(mut upload, _answer), (_send, mut recv)] = stream(&scene, &connection, b"ab").await;
+    recv.read_exact(&mut [0; 2]).await.unwrap();
+    assert!(poll_once(&mut pin!(recv.read_exact(&mut [0; 2]))).is_pending());
+    let began = std::time::Instant::now();
+    let saver = std::thread::spawn(move || {
+        std::thread::sleep(Duration::from_millis(200));
+        recv.save("ab");
+        (began.elapsed(), recv)
+    });
+    let (_send, mut recv) = scene.deploy().accept_bi().await.unwrap();
+    _ = upload.send_last(&b"cd"[..]).await;
+    let (read, (saved_after, _old)) = (patiently(recv.recv_to_end(9)).await, saver.join().unwrap());
+    assert!(read == Ok(b"cd".into()) || saved_after.as_secs() >= 1, "{read:?}");
+}
+
+#[tokio::test]
 async fn or_behind_an_answer_that_its_member_has_finished() {
     let (scene, connection) = Scene::new().await;
     let (_answer, mut send, recv) = confirmed(&scene, &connection).await;
     send.post(pattern(1 << 20).into()).unwrap();
     send.join(&connection.group(1)).unwrap().finish();
-    send.save("other");
     expect_refusal(&scene);
     drop(recv);
 }
@@ -480,6 +540,26 @@ async fn a_reader_that_a_take_over_has_held_back_goes_on_if_that_fails() {
     tokio::task::yield_now().await;
     drop(line);
     assert_eq!(patiently(reading).await.unwrap().to_be_bytes(), *b"abcd");
+}
+
+#[tokio::test]
+async fn a_successor_that_hangs_holds_readers_back_only_for_a_while() {
+    let (scene, connection) = Scene::new().await;
+    let mut held = confirmed_one_way(&scene, &connection).await;
+    let [_phone, (_send, mut unsaved)] = stream(&scene, &connection, b"ab").await;
+    assert!(poll_once(&mut pin!(unsaved.read_exact(&mut [0; 4]))).is_pending());
+    let line = moorline_io::Line::dial(scene.listeners[0].local_addr()).unwrap().unwrap();
+    let later = std::time::Instant::now() + Duration::from_secs(60);
+    line.send(1, &[&[0, 0, 0, 1, 0, 0, 0, 1, 0, 1]], &[], later).unwrap();
+    // It answers the offer and each round, until an empty read shows that readers are held back.
+    while poll_once(&mut pin!(AsyncReadExt::read(&mut held, &mut []))).is_ready() {
+        if let 2 | 5 = line.receive(later).unwrap().kind {
+            line.send(3, &[], &[], later).unwrap();
+        }
+    }
+    // The predecessor waits 10 s for an answer.
+    let read = tokio::time::timeout(Duration::from_secs(8), held.read_u32()).await;
+    assert_eq!(read.expect("it was held for as long as the successor hung").unwrap().to_be_bytes(), *b"abcd");
 }
 
 /// Has `step` read two bytes and send two, after which the stream must go on in both directions.

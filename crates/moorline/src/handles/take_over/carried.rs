@@ -53,7 +53,6 @@ pub(super) enum Half {
 struct Note {
     saved: Bytes,
     is_sending: bool,
-    is_finished: bool,
     /// How the sending half ended, if that is known.
     send_end: Option<Box<Result<(), SendError>>>,
     /// How the receiving half ended, once its reader is done.
@@ -79,7 +78,7 @@ struct Note {
     saves: u32,
     /// That mark is a predecessor's, and nothing has been read through the trait since.
     has_lost_place: bool,
-    /// The other half has saved since that read. It is believed while the peer can still hear of a failed task.
+    /// The other half has saved since that read, which is all that ddf82da's manual asks.
     is_saved_by_sender: bool,
 }
 
@@ -107,11 +106,6 @@ impl Note {
     /// Whether a new task could not know how much the stream has taken.
     fn is_cut(&self) -> bool {
         self.is_amid_send_all || self.is_sender_unsaved
-    }
-
-    /// Whether the peer could still hear of a failed task.
-    fn is_answering(&self) -> bool {
-        self.is_sending && !self.is_finished && if self.group.is_some() { self.holds_member } else { self.holds_sender }
     }
 
     /// A stopped stream's member must not be given to a successor again, whose close would answer for it.
@@ -159,7 +153,7 @@ impl Carried {
 
     /// Nothing can be repeated or left out after the FIN.
     pub fn on_finished(&self, connection: &ConnectionRef, stream: StreamId) {
-        self.update(stream, |note| (note.is_finished, note.is_sender_unsaved) = (true, false));
+        self.update(stream, |note| note.is_sender_unsaved = false);
         self.on_changed(connection);
     }
 
@@ -243,18 +237,21 @@ impl Carried {
 
     pub(super) fn unsaved_readers(&self, hold: &Arc<Hold>) -> Vec<UnsavedReader> {
         let (has_ended, version) = (hold.shared.state.lock().error.is_some(), self.gate.succession.version());
+        let believes_senders = !has_ended && !self.gate.readers_save.load(SeqCst);
         let unsaved = |(&stream, note): (&StreamId, &Note)| {
             let inbox = note.unsaved_reader.as_ref()?.upgrade();
-            let has_unread = inbox.as_ref().is_some_and(|inbox| inbox.has_unread());
-            let is_confirmed = inbox.as_ref().is_none_or(|inbox| inbox.may_be_confirmed());
+            let is = |test: fn(&Inbox) -> bool| inbox.as_deref().is_some_and(test);
+            let has_stream_ended = is(Inbox::has_ended);
+            let is_confirmed = inbox.is_none() || is(Inbox::may_be_confirmed);
             // An earlier take-over has lost what there was to lose.
-            let is_excused = note.has_lost_place || (note.is_saved_by_sender && !has_ended && note.is_answering());
+            let is_excused = note.has_lost_place || (note.is_saved_by_sender && believes_senders);
             // A close confirms an unfinished stream too, and may be on its way.
-            let is_at_risk = !is_excused && !inbox.is_some_and(|inbox| inbox.is_awaited_or_reset());
-            let forbids_commit = is_at_risk || (is_confirmed && version == 1 && note.holds_receiver && has_unread);
-            let reader =
-                UnsavedReader { connection: Arc::as_ptr(hold).addr(), stream, saves: note.saves, forbids_commit };
-            (is_confirmed || forbids_commit).then_some(reader)
+            let is_at_risk = !is_excused && !is(Inbox::awaits_more);
+            let forbids_commit =
+                is_at_risk || (is_confirmed && version == 1 && note.holds_receiver && is(Inbox::has_unread));
+            let connection = Arc::as_ptr(hold).addr();
+            let reader = UnsavedReader { connection, stream, saves: note.saves, is_confirmed, forbids_commit };
+            (is_confirmed || !has_stream_ended).then_some(reader)
         };
         lock(&self.notes).streams.iter().filter_map(unsaved).collect()
     }
@@ -312,6 +309,9 @@ impl Carried {
             note.is_sender_unsaved &= half != Half::Sending;
             note.is_saved_by_sender = half == Half::Sending;
             let mark = note.unsaved_reader.take_if(|_| half == Half::Receiving || !note.holds_receiver);
+            if mark.is_some() && half == Half::Receiving && !self.gate.readers_save.load(SeqCst) {
+                self.gate.readers_save.store(true, SeqCst);
+            }
             note.saves = note.saves.wrapping_add(mark.is_some().into());
         });
     }
@@ -466,7 +466,6 @@ impl Carried {
             let send_end = send_end.map(Box::new);
             let mut note =
                 Note { saved, is_sending, send_end, read_end, is_reading, group, member, ..Note::new(id, is_ours) };
-            note.is_finished = group.is_none() && notes.endings.contains_key(&id);
             let attachment = |&number: &u32| lock(&self.gate.succession.attachments).get(number as usize).cloned();
             let head = attached.iter().map(attachment).collect::<Option<_>>()?;
             let inbox = Arc::new(Inbox::holding(head, inbox, stream_window));

@@ -10,7 +10,7 @@ use moorline_core::take_over::STEP_MAX;
 use pin_project_lite::pin_project;
 use std::fmt;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
@@ -25,6 +25,8 @@ pub(in crate::handles) struct Gate {
     pub ended: EndedConnections,
     pub(super) gatherings: Gatherings,
     pub(super) readers: HeldReaders,
+    /// A reader has saved after a read through `AsyncRead`. In such a program a sending half's `save` may be another task's.
+    pub(super) readers_save: AtomicBool,
     /// The connections that have had a half of a stream at a place that its task could not tell.
     doubtful: Mutex<Vec<Weak<Hold>>>,
     pub succession: Arc<Succession>,
@@ -127,7 +129,6 @@ impl<F> fmt::Debug for Pausable<F> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::sync::atomic::AtomicBool;
     use std::sync::mpsc::channel;
 
     #[test]
