@@ -15,4 +15,4 @@ shows that the socket works. The rest is as before: the client moves only if ano
 In the finder's script the connection now goes on after 8.5 s (one run).
 
 **Cost.** One store for each ACK, and a comparison in a client's timers. Not measured. A client whose uplink is out for over a quarter of the idle timeout sends a reachability probe each second, as in any outage.
-A client that only listens begins to count at its first PING, once the flow has paused, which [a slow tick does too late](bug-signals-3-listener-keeps-blocked-port.md). Probes' sockets close at the next ACK, and no longer at the next datagram.
+A client that only listens begins to count at its first PING, once the flow has paused or [a third of the idle timeout has passed](bug-signals-3-listener-keeps-blocked-port.md). Probes' sockets close at the next ACK, and no longer at the next datagram.

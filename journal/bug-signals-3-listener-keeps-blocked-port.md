@@ -14,8 +14,10 @@ With the port blocked both ways it went on after 9.8 s, and with a client that a
 **Cause,** by reading. The listener sends only ACKs. Each tick puts off its flow's deadline and its keep-alive, so nothing ack-eliciting leaves until the server's window is full, and it has no unacknowledged packet to count from.
 The server's idle timer runs from the start of the block. In callers-5's test the server sends one byte and a FIN, so the flow pauses at once.
 
-**Not fixed, and no fix was tried.** It was found too late to test a change to the transport.
-One might be to add a PING to an ACK when nothing of the client's has been acknowledged for some part of the idle timeout (RFC 9000 13.2.4). callers-5's rule would then count from that packet.
-It would cost every listener's server an ACK now and then, and has to be checked against quiet phones' packet counts and a take-over's record.
+**Fix.** A client that gets an ack-eliciting packet, and has sent none for a third of the idle timeout, adds a PING to its ACK (RFC 9000 13.2.4). callers-5's rule counts from that packet.
+It needs no state, so a take-over's record is unchanged. It applies without keep-alives too, and keeps no idle connection alive, since it only ever answers the server.
 
-**Test.** `a_listener_to_a_slow_tick_leaves_a_port_that_is_blocked_only_outbound`, at 500 ms, is expected to fail. Its twin at 16 ms passes.
+**Test.** `a_listener_to_a_slow_tick_leaves_a_port_that_is_blocked_only_outbound` failed before, and now covers ticks from 100 ms to 5 s. The finder's script was not run again.
+
+**Cost.** A listener asks for one ACK in 10 s, which is what an idle phone's keep-alives do. Idle phones are unchanged, since their keep-alives come first. `a_listener_asks_for_no_more_acks_than_an_idle_client` counts both.
+A listener whose uplink alone is out is now told of a silence, as a client that talks is, and so its failover can leave that server. Time not measured.

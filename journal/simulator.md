@@ -191,7 +191,8 @@ No sweep of 250,000 has passed on the code as it is. "Just before" means a tree 
 | 2200064748 at `7960d35`, 3027025 at `72eaa5c`, 3203067849 just before `4b9a34d` | P5 stall | These are not K90. A dropped reader holds its stop, the packets with another stack's FIN wait for it, and they fill that sender's window. Stops have changed since, and no scripted test was made from these seeds. |
 | One of 600 rooms that were held to a busy scene | P5 needless end | A member took 930 KB/s of a room's 1,000, which is all that its own window allows. That reset is as documented, and the rule assumes that every reader can keep up. |
 | 4040036561, with the fix for tiny sends | P1 deadline | [Hundreds of stops go ahead of accepted bytes](bug-seeds-11-headers-of-tiny-sends.md). |
-| 3205072332 at `85a09fb` | P5 livelock | With an idle timeout of 7 hours, several connections probe dead or long paths for 6,000 s, and pass the cap on events by 3%. We read only the trace's end. It has no test. |
+| 3205072332 at `85a09fb` | P5 livelock | [The budget's check wakes two workers every 10 ms for hours](bug-seeds-14-budget-polls-for-hours.md). The cap is unchanged. |
+| 4040185839 at `c590128` | P5 late ACK | In a mass of stops, a client left a packet unacknowledged that held 22 STREAM frames and 45 resets. It looks like [stale-1](bug-stale-1-places-of-needless-stops.md), but was not run with that fix alone. |
 
 A second reader found excuses in `check/stops.rs` and `check/packets.rs` looser than the promise. They are [narrower now](bug-stale-1-places-of-needless-stops.md).
 

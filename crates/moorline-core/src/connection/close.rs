@@ -109,6 +109,7 @@ impl Connection {
         if let Some((frame, manner)) = self.lifecycle.flushing() {
             return self.end_by_request(cx, frame.clone(), manner);
         }
+        self.watch_upload(cx.now);
         match self.lifecycle.check_requests(cx.now, || self.streams.requests((ANSWER_TIME / MILLISECOND) as u32)) {
             Some((Verdict::Close, frame)) => self.flush(cx, frame, Manner::Drain, micros(self.config.close_timeout)),
             // The peer is not served meanwhile, so a stream that is stuck must not hold the close up.

@@ -74,7 +74,7 @@ impl Connection {
             Frame::Stream { stream, offset, data, fin } => {
                 self.open_implied(cx, stream, peer)?;
                 if self.lifecycle.is_winding_down() && self.streams.brings_bulk(stream, data.len()) {
-                    self.lifecycle.on_bulk(cx.now);
+                    self.lifecycle.on_bulk_received(cx.now);
                 }
                 match self.streams.on_data(stream, offset, data, fin, !self.is_open())? {
                     Arrival::Direct(data, fin) => {

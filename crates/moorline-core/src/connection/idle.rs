@@ -165,6 +165,12 @@ impl Idle {
         (self.last_received + interval).max(last_eliciting + interval.max(spacing))
     }
 
+    /// Whether a client has sent nothing but ACKs for as long as it may rest between keep-alives.
+    #[inline]
+    pub fn has_only_listened(&self, context: IdleContext<'_>, last_eliciting: Instant) -> bool {
+        context.side == Side::Client && last_eliciting + self.timeout(context) / 3 <= self.last_received
+    }
+
     /// When a client's application is to be told that the server is silent. One that talks and acknowledges nothing is.
     #[inline]
     pub fn telling_deadline(

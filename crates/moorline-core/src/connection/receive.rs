@@ -259,6 +259,9 @@ impl Connection {
         let content = self.receive_frames(cx, frames, origin)?;
 
         self.tell_heard(cx);
+        if self.lifecycle.is_winding_down() {
+            self.on_heard_in_drain(cx.now, missing > 0);
+        }
         if was_silent && !self.has_ended() {
             self.retransmission().probe_returned_path(cx.now);
         }
@@ -274,6 +277,9 @@ impl Connection {
             // A peer that has backed off through an outage may wait for seconds, unless it sees its loss. An ACK of a
             // bare ACK needs a PING beside it (RFC 9000 13.2.1). A busy worker may have dropped those packets itself.
             self.owes_ping |= missing >= OUTAGE_PACKETS_MIN && !content.ack_eliciting && cx.has_time_to_spare;
+            // Only an ACK shows a listener that its own arrive (RFC 9000 13.2.4).
+            self.owes_ping |= content.ack_eliciting
+                && self.idle.has_only_listened(self.idle_context(), self.space.sent.last_eliciting);
         }
         if level != Level::OneRtt && self.side == Side::Server && !self.has_ended() {
             if level == Level::Initial && content.ack_eliciting {

@@ -217,11 +217,28 @@ fn a_listener_to_a_fast_tick_leaves_a_port_that_is_blocked_only_outbound() {
     listen_on_a_port_that_only_hears(16 * MS);
 }
 
-/// A known issue: it sends only ACKs, so it has nothing unacknowledged to count from.
+/// The server's window never fills, so the flow never pauses.
 #[test]
-#[should_panic(expected = "the server gave up after 0 rebinds")]
 fn a_listener_to_a_slow_tick_leaves_a_port_that_is_blocked_only_outbound() {
-    listen_on_a_port_that_only_hears(500 * MS);
+    [100, 200, 500, 1000, 5000].into_iter().for_each(|ms| listen_on_a_port_that_only_hears(ms * MS));
+}
+
+/// RFC 9000 13.2.4. Without any tick, those are its keep-alives.
+#[test]
+fn a_listener_asks_for_no_more_acks_than_an_idle_client() {
+    for interval in [None, Some(100 * MS), Some(SECOND), Some(7 * SECOND)] {
+        let (mut world, _, server) = World::connected(|_| {});
+        let down = world.open(&server);
+        world.run_for(5 * SECOND);
+        world.wire.clear();
+        let began = world.now;
+        while world.now - began < 100 * SECOND {
+            interval.inspect(|_| server.connection.post(down, vec![0].into()).unwrap());
+            world.run_for(interval.unwrap_or(SECOND));
+        }
+        let asked = world.sent_by(CLIENT).filter(|it| it.has(|frame| frame.is_ack_eliciting())).count();
+        assert!((5..=10).contains(&asked), "{asked} at {interval:?}");
+    }
 }
 
 #[test]

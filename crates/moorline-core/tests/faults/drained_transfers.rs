@@ -315,9 +315,88 @@ fn a_slow_upload_survives_either_a_drain_or_a_short_outage() {
     assert_eq!(cut_by_outage(500 * MS, false), []);
 }
 
-/// A second in which nothing arrives is taken for the upload's end.
+/// The sender has backed off, so more than a second passes in which nothing arrives.
 #[test]
-#[should_panic(expected = "the drain cut it")]
 fn a_slow_upload_survives_a_short_outage_during_a_drain() {
     assert_eq!(cut_by_outage(500 * MS, true), [], "the drain cut it");
+}
+
+/// An upload of 2,000 bytes every 100 ms, which a drain has found under way. Its server has written nothing.
+fn drained_upload(seconds: u64) -> (World, App, App, StreamId) {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = world.open(&client);
+    for index in 0..5 {
+        client.connection.post(stream, vec![0; 2000].into()).unwrap();
+        world.run_for(100 * MS);
+        _ = (index == 1).then(|| drain(&mut world, 1000, seconds));
+    }
+    (world, client, server, stream)
+}
+
+#[test]
+fn an_upload_survives_an_outage_of_seconds_in_either_direction_during_a_drain() {
+    for (is_up_out, is_down_out) in [(true, true), (true, false), (false, true)] {
+        for outage_ms in [700, 1100, 2500, 6000] {
+            let (mut world, client, server, stream) = drained_upload(60);
+            let phone = world[CLIENT].address;
+            world.lose(move |it| if it.from == phone { is_up_out } else { is_down_out });
+            world.write(&client, stream, vec![0; 50_000], true);
+            world.run_for(outage_ms * MS);
+            world.heal();
+            let is_whole = world.run_until(3 * SECOND, |_| server.read_len(stream) == 60_000);
+            assert!(is_whole, "the drain cut it: {outage_ms} ms, up {is_up_out}, down {is_down_out}");
+            world.expect(SECOND, |_| is_told(&client));
+        }
+    }
+}
+
+#[test]
+fn an_upload_that_has_paused_on_a_path_that_works_holds_the_close_for_only_a_second() {
+    let (mut world, client, ..) = drained_upload(60);
+    world.expect(1100 * MS, |_| is_told(&client));
+}
+
+#[test]
+fn a_phone_that_vanishes_during_its_upload_holds_a_drain_until_the_deadline_or_the_idle_timeout() {
+    for (deadline, seconds) in [(5, 5), (600, 31)] {
+        let (mut world, ..) = drained_upload(deadline);
+        world.lose(|_| true);
+        world.expect(seconds * SECOND, |world| world[SERVER].count(Metric::Connections) == 0);
+    }
+}
+
+/// Only the server's ACKs are lost, and the phone's queue hides that. Its window is full of packets that have arrived.
+#[test]
+fn a_slow_upload_survives_the_loss_of_its_acks_during_a_drain() {
+    let is_cut = |after_ms: &u64| {
+        let (mut world, client, server, stream) = conversation();
+        let (phone, out_from) = (world[CLIENT].address, world.now.0 + after_ms * MS);
+        let mut link = Bottleneck::new(12_000, 12_000);
+        world.set_link(move |it| match it.from == phone {
+            true => link.enter(it.sent, it.bytes.len()).map_or(Fate::Lose, Fate::Delay),
+            false if (out_from..out_from + 3 * SECOND).contains(&it.sent.0) => Fate::Lose,
+            false => Fate::Pass,
+        });
+        world.write(&client, stream, pattern(96_000), true);
+        world.run_for(2 * SECOND);
+        drain(&mut world, 1000, 60);
+        !world.run_until(50 * SECOND, |_| server.read_len(stream) == 96_007)
+    };
+    assert_eq!(Vec::from_iter((0..20).map(|index| 2500 + index * 110).filter(is_cut)), []);
+}
+
+/// A known issue: no piece has come during the drain, so the phone is not asked.
+#[test]
+#[should_panic(expected = "the drain cut it")]
+fn an_upload_survives_an_outage_that_begins_just_before_a_drain() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = world.upload(&client, 200_000);
+    world.expect(SECOND, |_| server.read_len(stream) > 0);
+    world.run_for(MS);
+    world.lose(|_| true);
+    world.run_for(100 * MS);
+    drain(&mut world, 1000, 60);
+    world.run_for(2 * SECOND);
+    world.heal();
+    assert!(world.run_until(10 * SECOND, |_| server.read_len(stream) == 200_000), "the drain cut it");
 }

@@ -139,11 +139,18 @@ impl Lifecycle {
         Some((winding.0.check(now, requests, moved), winding.1.clone()))
     }
 
-    /// A piece of a stream that is too large for a message has been accepted, or has come.
+    /// A piece of a stream that is too large for a message has been accepted.
     #[inline]
     pub fn on_bulk(&mut self, now: Instant) {
         if let Some(Phase::WindingDown(winding)) = self.0.as_deref_mut() {
             winding.0.on_bulk(now);
+        }
+    }
+
+    /// Such a piece has come.
+    pub fn on_bulk_received(&mut self, now: Instant) {
+        if let Some(Phase::WindingDown(winding)) = self.0.as_deref_mut() {
+            winding.0.on_bulk_received(now);
         }
     }
 

@@ -12,6 +12,20 @@ pub(in crate::connection) const ANSWER_TIME: Micros = SECOND;
 const CHECK_INTERVAL: Micros = 100 * MILLISECOND;
 /// More than this in one [`ANSWER_TIME`] is a transfer, however small its pieces. A match's messages are far less.
 const TRANSFER_MIN: u64 = 32 << 10;
+/// How long an upload's sender has to go on once it has answered, beside two round trips.
+const RESUMING_TIME: Micros = 300 * MILLISECOND;
+/// The same if it has lost packets, beside three (P5).
+const RECOVERY_TIME: Micros = 2 * SECOND;
+
+/// An outage looks like an upload's end. So a sender that pauses is asked for an ACK, and served until it has given one.
+#[derive(Clone, Copy)]
+enum Upload {
+    None,
+    Moving { ask_at: Instant },
+    Asked { packet: u64 },
+    Recovering { ask_at: Instant },
+    Answered { until: Instant },
+}
 
 pub(super) struct WindDown {
     began: Instant,
@@ -21,6 +35,7 @@ pub(super) struct WindDown {
     counting_from: Option<(Instant, u64)>,
     /// A writer wants no admission while it reads its source, so one look says little.
     transfer_seen_at: Option<Instant>,
+    upload: Upload,
 }
 
 pub(in crate::connection) enum Verdict {
@@ -32,11 +47,23 @@ pub(in crate::connection) enum Verdict {
 
 impl WindDown {
     pub fn new(now: Instant, deadline: Instant) -> Self {
-        Self { began: now, deadline, next_check: now, counting_from: None, transfer_seen_at: None }
+        Self {
+            began: now,
+            deadline,
+            next_check: now,
+            counting_from: None,
+            transfer_seen_at: None,
+            upload: Upload::None,
+        }
     }
 
     pub fn on_bulk(&mut self, now: Instant) {
         self.transfer_seen_at = Some(now);
+    }
+
+    pub fn on_bulk_received(&mut self, now: Instant) {
+        self.on_bulk(now);
+        self.upload = Upload::Moving { ask_at: now + (ANSWER_TIME - RESUMING_TIME) };
     }
 
     fn is_transferring(&mut self, now: Instant, requests: Requests, moved: u64) -> bool {
@@ -53,6 +80,8 @@ impl WindDown {
 
     /// `moved` is the weighted count of the stream bytes that have been sent and read.
     pub fn check(&mut self, now: Instant, requests: Requests, moved: u64) -> Verdict {
+        let is_awaited = !matches!(self.upload, Upload::None | Upload::Moving { .. });
+        let requests = if is_awaited { requests.max(Requests::UnderWay) } else { requests };
         let is_transferring = self.is_transferring(now, requests, moved);
         let serves_until = match requests {
             Requests::None => now,
@@ -69,6 +98,37 @@ impl WindDown {
 }
 
 impl Connection {
+    /// Comes before each check.
+    pub(in crate::connection) fn watch_upload(&mut self, now: Instant) {
+        let Some(Phase::WindingDown(winding)) = self.lifecycle.0.as_deref_mut() else { return };
+        let upload = &mut winding.0.upload;
+        match *upload {
+            Upload::Moving { ask_at } if now >= ask_at && !self.streams.may_bring_more_bulk() => *upload = Upload::None,
+            Upload::Moving { ask_at } | Upload::Recovering { ask_at } if now >= ask_at => {
+                *upload = Upload::Asked { packet: self.space.sent.next_number() };
+                // As a probe it repeats the last ACK, whose loss may be what holds the sender up.
+                self.space.sent.probes = self.space.sent.probes.max(self.recovery.window_is_open().into());
+                self.owes_ping = true;
+            }
+            Upload::Answered { until } if now >= until => *upload = Upload::None,
+            _ => {}
+        }
+    }
+
+    /// Follows each packet's frames during a drain. Only an ACK shows that the path works both ways.
+    #[cold]
+    pub(in crate::connection) fn on_heard_in_drain(&mut self, now: Instant, follows_gap: bool) {
+        let Some(Phase::WindingDown(winding)) = self.lifecycle.0.as_deref_mut() else { return };
+        let rtt = self.recovery.rtt.smoothed();
+        winding.0.upload = match winding.0.upload {
+            Upload::Asked { .. } if follows_gap => Upload::Recovering { ask_at: now + RECOVERY_TIME + 3 * rtt },
+            Upload::Asked { packet } if self.space.sent.largest_acked() >= Some(packet) => {
+                Upload::Answered { until: now + RESUMING_TIME + 2 * rtt }
+            }
+            other => other,
+        };
+    }
+
     /// A second drain has brought the first one's deadline forward.
     pub fn serve_only_until(&mut self, deadline: Instant) {
         if let Some(Phase::WindingDown(winding)) = self.lifecycle.0.as_deref_mut() {
@@ -78,4 +138,4 @@ impl Connection {
     }
 }
 
-saved!(WindDown { began, deadline, next_check } afresh { counting_from: None, transfer_seen_at: None });
+saved!(WindDown { began, deadline, next_check } afresh { counting_from: None, transfer_seen_at: None, upload: Upload::None });

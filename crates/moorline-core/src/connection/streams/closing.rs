@@ -132,6 +132,13 @@ impl Streams {
         len >= PIECE_MIN && self.fetch(id).is_some() && !self.carries_messages(id)
     }
 
+    /// Whether the peer has left any stream unfinished that could be an upload.
+    pub fn may_bring_more_bulk(&self) -> bool {
+        self.table.streams().iter().any(|Stream { id, receive, .. }| {
+            receive.highest() > 0 && receive.is_reading() && !receive.size_is_final() && !self.carries_messages(*id)
+        })
+    }
+
     /// An upload counts as under way until it has paused for `pause_ms`. Also gives the bytes moved so far, of which
     /// those sent count an eighth, since a match brings a phone far more than it takes from it.
     pub fn requests(&self, pause_ms: u32) -> (Requests, u64) {
