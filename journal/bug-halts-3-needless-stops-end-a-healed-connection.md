@@ -9,7 +9,7 @@ carried ticks for 18 s. Then the client failed with "only small packets arrive",
 was sent again. The watch lapsed 20 s after the last loss, but the verdict came 30 s after the first.
 
 **Fix.** The watch names one ending, and holds only while that one is still needed. The loss of a needless FIN, reset or stop does not count.
-If other endings are still being lost, the next loss begins a new watch. A shorter lapse, not tried, would only have moved the length of outage that shows it.
+If other endings are still being lost, the next loss began a new watch, which was [watches-9](bug-watches-9-resets-put-off-the-verdict.md). A shorter lapse, not tried, would only have moved the length of outage that shows it.
 
 **Test.** `stops_that_became_needless_in_an_outage_…`, in `moorline-core/tests/faults/given_up/many_stops.rs`, fails without it.
 A first version passed without the fix: its server sent ticks throughout the outage, and the stops were sent again after it, so the resets seem not to have arrived.

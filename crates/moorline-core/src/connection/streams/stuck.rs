@@ -11,6 +11,8 @@ use crate::{Direction, Instant, StreamId};
 const LOSSES_MIN: u8 = 16;
 /// Frames whose losses pause for so long are not being sent again.
 const LOSSES_PAUSE_MAX_MS: u32 = 20_000;
+/// Two probes' time. An ending that is lost this soon after a needless one carries its watch on.
+const SUCCESSION_MS: u32 = 3_000;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Ending {
@@ -30,7 +32,7 @@ pub(crate) enum Awaited {
 enum Lost {
     /// A stream's oldest bytes, by their offset.
     Bytes(StreamId, u64),
-    /// The losses of all endings count with it, until the peer has any or this one is needless.
+    /// The losses of all endings count with it, until the peer has any. It lapses while this one is needless.
     Ending(StreamId, Ending),
     Frame(Awaited),
 }
@@ -61,6 +63,10 @@ pub(super) struct Stuck {
 }
 
 impl Stuck {
+    fn is_succeeded_by(&self, lost: Lost, now_ms: u32) -> bool {
+        self.lost.is_ending() && lost.is_ending() && now_ms.wrapping_sub(self.last_loss_ms) <= SUCCESSION_MS
+    }
+
     pub fn has_moved(&self, id: StreamId, send: &SendHalf) -> bool {
         matches!(self.lost, Lost::Bytes(stream, offset) if stream == id && (send.held() == 0 || acknowledged(send) != offset))
     }
@@ -122,7 +128,10 @@ impl Streams {
     fn count_loss(&mut self, lost: Lost) {
         let has_lapsed = self.priorities.stuck().is_some_and(|stuck| self.has_lapsed(stuck));
         let (now_ms, watched) = (self.growth.now_ms, self.priorities.stuck_mut());
-        watched.take_if(|it| has_lapsed || it.lost.rank() < lost.rank());
+        match watched {
+            Some(it) if has_lapsed && it.is_succeeded_by(lost, now_ms) => it.lost = lost,
+            _ => _ = watched.take_if(|it| has_lapsed || it.lost.rank() < lost.rank()),
+        }
         let stuck = watched.get_or_insert(Stuck { lost, since_ms: now_ms, last_loss_ms: now_ms, losses: 0, acks: 0 });
         if stuck.lost.rank() == lost.rank() {
             (stuck.losses, stuck.last_loss_ms) = (stuck.losses.saturating_add(1), now_ms);
@@ -134,6 +143,8 @@ impl Streams {
     pub fn on_packets_acked(&mut self, sizes: impl Iterator<Item = u16>) {
         match self.priorities.stuck().and_then(|_| sizes.max()) {
             Some(size) if usize::from(size) >= DATAGRAM_SIZE_MIN => self.priorities.end_stuck(),
+            // The path may have healed, and the next ending must not inherit these.
+            Some(_) if self.priorities.stuck().is_some_and(|stuck| self.has_lapsed(stuck)) => {}
             Some(_) => self.priorities.stuck_mut().iter_mut().for_each(|it| it.acks = it.acks.saturating_add(1)),
             None => {}
         }

@@ -118,3 +118,57 @@ fn stops_that_became_needless_in_an_outage_do_not_end_the_healed_connection() {
     assert_eq!(client.error(), None);
     world.expect_working(&client, &server);
 }
+
+/// One of the two halves holds the stop that is watched, which its reset makes needless.
+#[test]
+fn a_path_that_is_too_narrow_for_its_stops_ends_in_time_although_the_peer_resets_some_streams() {
+    for half in 0..2 {
+        let (mut world, client, server) =
+            World::connected(|config| config.transport.idle_timeout = Duration::from_secs(15));
+        let streams = [(); 120].map(|()| shared_stream(&mut world, &client));
+        let (ticks, phone) = (world.open(&server), world[CLIENT].address);
+        world.quieten();
+        world.recording = false;
+        world.lose(move |it| it.from == phone && it.bytes.len() > 200);
+        world.turn(&client, move |turn| streams.into_iter().for_each(|stream| turn.stop(stream, CODE)));
+        for tick in 0..330 {
+            if tick == 200 {
+                let reset = streams.into_iter().skip(half).step_by(2);
+                world.turn(&server, move |turn| reset.for_each(|stream| turn.reset(stream, CODE)));
+            }
+            _ = server.connection.post(ticks, vec![0].into());
+            world.run_for(100 * MS);
+        }
+        assert_eq!(client.failure(), Some(Code::NO_VIABLE_PATH), "half {half}");
+    }
+}
+
+/// The outage's stops are needless, and the healed path loses one more, early or late.
+#[test]
+fn a_lost_stop_on_a_healed_path_does_not_answer_for_those_of_the_outage() {
+    for (idle_s, outage_s, ticks_before) in [(15, 12, 1), (15, 12, 150), (15, 12, 1850), (600, 100, 150)] {
+        let (mut world, client, server) =
+            World::connected(|config| config.transport.idle_timeout = Duration::from_secs(idle_s));
+        let [last, streams @ ..] = [(); 21].map(|()| shared_stream(&mut world, &client));
+        let phone = world[CLIENT].address;
+        world.run_for(5 * SECOND);
+        world.expect_working(&client, &server);
+        world.quieten();
+        world.lose(|_| true);
+        world.turn(&client, move |turn| streams.into_iter().for_each(|stream| turn.stop(stream, CODE)));
+        world.run_for(outage_s * SECOND);
+        world.lose(move |datagram| datagram.from == phone);
+        world.turn(&server, move |turn| streams.into_iter().for_each(|stream| turn.reset(stream, CODE)));
+        world.run_for(500 * MS);
+        world.lose(|datagram| datagram.bytes.len() > 1472);
+        for tick in 0..2500 {
+            if tick == ticks_before {
+                world.treat(1, Fate::Lose, |it| it.has(|frame| matches!(frame, Frame::StopSending { .. })));
+                world.turn(&client, move |turn| turn.stop(last, CODE));
+            }
+            _ = client.connection.run(|turn| turn.ping());
+            world.run_for(10 * MS);
+        }
+        assert_eq!(client.error(), None, "{outage_s} s, then {ticks_before} ticks");
+    }
+}
