@@ -15,7 +15,8 @@ A writer takes the queued sends' headers off what is on offer. They come off the
 **Test.** `hundreds_of_streams_that_each_send_…` and `hundreds_of_writers_that_each_send_…` in `faults/deadlines.rs` failed before.
 
 **Cost.** Two atomic additions for each send from another thread, and a count over one word for each 64 streams whenever the room is read. Not measured.
-A lone writer's tiny sends share a frame but are charged until the worker has seen them, so it is refused sooner: after some 1,500 sends of one byte in a first window.
+A lone writer's tiny sends share a frame but are charged until the worker has seen them, so it is refused sooner: by arithmetic, after some 1,500 sends of one byte in a first window.
 
 **Still open.** Stops, resets and FINs cannot be refused, and go ahead of all data. Those that come *after* an acceptance can still take its window: in seed 4040036561, 236 stops took 2,600 bytes of 3,724.
+In 4141197555 it was 204 resets that answered the peer's stops. Those two failed among 7,000 seeds with masses, which stand for some 700,000 of all kinds. Before the fix, 2 of 2,000 had missed the deadline.
 A fix would have stops wait behind data, and every change to when stops leave has brought new bugs, so none was tried. `accepted_bytes_keep_the_deadline_although_…` is expected to fail.

@@ -13,5 +13,6 @@ ACKs do not count while the watched ending is needless, or those of a healed pat
 
 **Test.** In `faults/given_up/many_stops.rs`, `a_path_that_is_too_narrow_for_its_stops_ends_in_time_…` failed before. `a_lost_stop_on_a_healed_path_…` guards the other side, and passed before too.
 A first version reset the oldest streams and passed without the fix, since there the watch named one of the last packet.
+The finder's program now has its error after 30.0 s, in two runs with a reset every 20 s and in one with a reset every 5.
 
 **Cost.** A lookup of one stream for each ACK while an ending is watched. Not measured.
