@@ -10,6 +10,8 @@ use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::{Layer, layer::SubscriberExt, util::SubscriberInitExt};
 
+/// The name of the thread that writes the queue.
+pub const THREAD: &str = "log-writer";
 const DEFAULT_FILTER: &str = "info";
 /// Past this, queued log lines are dropped.
 const UNWRITTEN_LINES_MAX: usize = 8192;
@@ -38,7 +40,12 @@ enum Format {
 impl Arguments {
     /// With `queued`, no thread waits for the reader, and dropping the result flushes the queue.
     pub fn start(self, queued: bool) -> Option<WorkerGuard> {
-        let queue = || NonBlockingBuilder::default().buffered_lines_limit(UNWRITTEN_LINES_MAX).finish(io::stderr());
+        let queue = || {
+            NonBlockingBuilder::default()
+                .thread_name(THREAD)
+                .buffered_lines_limit(UNWRITTEN_LINES_MAX)
+                .finish(io::stderr())
+        };
         // The queue's thread shares the descriptors of the one that starts it.
         let (queue, flusher) = queued.then(|| without_descriptors(queue).unwrap_or_else(queue)).unzip();
         queue.iter().for_each(|queue| _ = DROPPED.set(queue.error_counter()));

@@ -20,6 +20,7 @@ pub use arguments::Arguments;
 
 use anyhow::{Context, Result, anyhow};
 use moorline::{BindError, ConnectionRef, HandedOver, Metric, Server, StreamId, files};
+use procfs::process::{Process, Stat, Task};
 use reload::Reloader;
 use rustix::process::Pid;
 use sd_notify::NotifyState;
@@ -38,6 +39,7 @@ const LINGER: Duration = Duration::from_secs(1);
 /// Memory that has been free for the allocator's own delay is then given back.
 const PURGE_EVERY: Duration = Duration::from_secs(2);
 const LOWEST_PRIORITY: i32 = 19;
+const CONTROL_THREAD: &str = "control";
 
 /// A stream of some phone, as other threads reach it.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -68,8 +70,11 @@ fn serve(mut arguments: Arguments) -> Result<ExitCode> {
         register_conditional_shutdown(signal, 1, stops_at_once.clone()).context("cannot catch signals")?;
     }
     crate::ALLOCATOR.start().context("cannot start the thread that faults memory in")?;
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(1).thread_name("control").enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(1)
+        .thread_name(CONTROL_THREAD)
+        .enable_all()
+        .build()?;
     let _context = runtime.enter();
     // Before anyone can see the gateway running, since an uncaught SIGHUP would end it.
     let (handed_over, successor) = watch::channel(None);
@@ -148,19 +153,29 @@ async fn return_free_memory() {
 /// waits, and then gives way. Meanwhile it answers the scrapes that it had accepted, and passes reloads on.
 async fn leave(server: Server, reloader: &Reloader<'_>, mut hangup: Signal) -> ExitCode {
     reloader.pass_on_if_newer_than_successor();
-    for thread in procfs::process::Process::myself().and_then(|process| process.tasks()).into_iter().flatten().flatten()
-    {
-        rustix::process::setpriority_process(Pid::from_raw(thread.tid), LOWEST_PRIORITY).ok();
-    }
+    // On a busy host a thread of the lowest priority can miss this second, and lose a reload or the log's last lines.
+    let is_still_needed = |thread: &Task| {
+        let has_name = |stat: Stat| [CONTROL_THREAD, crate::logging::THREAD].contains(&&*stat.comm);
+        thread.tid == thread.pid || thread.stat().is_ok_and(has_name)
+    };
+    give_way(|thread| !is_still_needed(thread));
     let pass_on = async {
         while hangup.recv().await.is_some() {
             reloader.pass_on();
         }
     };
     tokio::time::timeout(LINGER, pass_on).await.ok();
+    give_way(|thread| thread.tid == thread.pid);
     // The kernel frees it all at once.
     std::mem::forget(server);
     ExitCode::SUCCESS
+}
+
+fn give_way(is_chosen: impl Fn(&Task) -> bool) {
+    let threads = Process::myself().and_then(|process| process.tasks()).into_iter().flatten().flatten();
+    for thread in threads.filter(is_chosen) {
+        rustix::process::setpriority_process(Pid::from_raw(thread.tid), LOWEST_PRIORITY).ok();
+    }
 }
 
 fn start(

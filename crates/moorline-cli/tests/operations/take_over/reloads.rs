@@ -147,3 +147,28 @@ fn a_reload_that_is_sent_to_a_gateway_that_has_handed_over_reaches_its_successor
     }
     panic!("no reload was passed on");
 }
+
+/// On a busy host they would sleep through its last second.
+#[test]
+fn a_gateway_that_has_handed_over_keeps_the_priority_of_its_signals_and_its_log() {
+    let site = Site::new();
+    let mut old = site.gateway("");
+    let niceness = |gateway: &Gateway, name: &str| {
+        let threads = procfs::process::Process::new(gateway.pid().as_raw_nonzero().get()).ok()?.tasks().ok()?;
+        threads.flatten().flat_map(|thread| thread.stat()).find(|stat| stat.comm == name).map(|stat| stat.nice)
+    };
+    let kept = |gateway: &Gateway| ["control", "log-writer"].map(|name| niceness(gateway, name));
+    let usual = kept(&old);
+    // This test may itself sleep through that second.
+    for _ in 0..10 {
+        let new = Gateway::start(successor(&site, old.address, ""));
+        while niceness(&old, "ticker").is_some_and(|it| it < 19) {
+            thread::sleep(Duration::from_millis(1));
+        }
+        if let leaving @ [Some(_), Some(_)] = kept(&old) {
+            return assert_eq!(leaving, usual);
+        }
+        old = new;
+    }
+    panic!("no gateway was seen leaving");
+}
