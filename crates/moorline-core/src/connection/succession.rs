@@ -4,6 +4,7 @@ use super::ids::IdInUse;
 use super::{Connection, Context, Key};
 use crate::keys::{IdContents, Steering};
 use crate::wire::LOCAL_ID_LEN;
+use crate::{Code, ConnectionError, TransportError};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 impl Connection {
@@ -16,9 +17,11 @@ impl Connection {
         is_saved
     }
 
-    pub fn restore_application(&mut self, cx: &mut Context, saved: &[u8]) {
+    /// Returns whether it has a handler.
+    pub fn restore_application(&mut self, cx: &mut Context, saved: &[u8]) -> bool {
         let host = cx.host.clone();
         self.handler = self.guarded(cx, |connection, cx| host.restore(connection, cx, saved)).flatten();
+        self.handler.is_some()
     }
 
     /// Follows the commit, since a copy must have no outside effect.
@@ -29,6 +32,19 @@ impl Connection {
 
     pub fn lacks_application(&self) -> bool {
         self.established && self.handler.is_none() && !self.has_ended()
+    }
+
+    /// Its successor has no handler for it, so this one has its last offer. Only the successor may tell the peer.
+    pub fn tell_replaced(&mut self, cx: &mut Context) {
+        // Its trace goes on in the successor.
+        self.tap = None;
+        self.enter(cx);
+        self.end_silently(cx, ConnectionError::Failed(Self::replaced()));
+        self.tell_end(cx);
+    }
+
+    pub fn replaced() -> TransportError {
+        Code::NO_ERROR.because("the server was replaced")
     }
 
     /// Where a successor that steers so should have it.

@@ -42,7 +42,8 @@ pub trait Service: Send + Sync + 'static {
     /// In a take-over's old process, once the workers have stopped. Stop whatever posts or publishes from other threads,
     /// and return a few bytes for the successor's [`on_taken_over`](Self::on_taken_over). Every peer waits meanwhile.
     ///
-    /// A connection that is given anything after this is closed by the successor.
+    /// A connection that is given anything after this is closed by the successor. Handlers that do not pass have their
+    /// last calls after this, so they must not wait for what it has stopped.
     fn pause(&self) -> Vec<u8> {
         Vec::new()
     }
@@ -51,7 +52,7 @@ pub trait Service: Send + Sync + 'static {
     fn resume(&self) {}
 
     /// In a take-over's new process: makes a connection's handler from what [`Handler::save`] wrote. With `None`, the
-    /// default, the connection is closed.
+    /// default, the connection is closed, and the old process's handler is offered its unread bytes.
     ///
     /// The connection is still the old process's, so this must have no outside effect, and must send nothing. If the
     /// connection changes or the take-over fails, the handler is dropped without a call, and another may be made.
@@ -147,7 +148,7 @@ pub trait Handler: Application + Send + 'static {
     fn on_turn_end(&mut self, connection: &Turn<'_>) {}
 
     /// For a take-over: appends what [`Service::restore`] needs to go on, and returns true. By default it returns
-    /// false, and the successor closes the connection.
+    /// false. The successor then closes the connection, and this handler is offered its unread bytes and told of the end.
     ///
     /// It is called again only after the handler has had a turn, so the bytes must not depend on anything that changes
     /// between turns. Streams, their unread and unsent bytes, and the timer pass by themselves.

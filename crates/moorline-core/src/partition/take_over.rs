@@ -7,7 +7,7 @@ use crate::connection::{Connection, Key, OwnedDatagram};
 use crate::snapshot::chunks::{Chunks, Exported};
 use crate::take_over::record::{self, Kind};
 use crate::take_over::{Terms, Unfit};
-use crate::{Code, Endpoint, Group, Metric, Outbox, Refused};
+use crate::{Endpoint, Group, Metric, Outbox, Refused};
 use bytes::{Buf, BufMut};
 use smallvec::SmallVec;
 use std::collections::{BTreeSet, VecDeque};
@@ -27,6 +27,8 @@ pub(super) struct Export {
     round: VecDeque<Position>,
     /// From version 2.
     chunks: Option<Exported>,
+    /// Slots whose last record had nothing of a handler.
+    unsaved: BTreeSet<u32>,
 }
 
 impl Export {
@@ -50,6 +52,8 @@ impl Export {
 pub(super) struct Import {
     /// Slots whose connection no handler has claimed, or is void.
     to_close: BTreeSet<u32>,
+    /// Slots whose handler was saved, and has not been restored.
+    pub declined: BTreeSet<u32>,
     pub chunks: Option<Chunks>,
 }
 
@@ -60,6 +64,7 @@ impl Partition {
             telling: Telling::default(),
             round: VecDeque::new(),
             chunks: (terms.version > 1).then(Exported::default),
+            unsaved: BTreeSet::new(),
             terms,
         });
     }
@@ -102,6 +107,9 @@ impl Partition {
                     out.put_u16(stated);
                     if record::put_bytes(out, |out| connection.save_application(out)) {
                         out[flags] |= IS_SAVED;
+                        export.unsaved.remove(&key.slot);
+                    } else {
+                        export.unsaved.insert(key.slot);
                     }
                     Exported::during(&mut export.chunks, || connection.save(out))
                 });
@@ -193,6 +201,7 @@ impl Partition {
                 continue;
             }
             self.import.to_close.remove(&key.slot);
+            self.import.declined.remove(&key.slot);
             self.connections.discard(&mut self.cx, key.slot);
             if kind == Kind::Connection {
                 self.restore(key, body)?;
@@ -214,8 +223,8 @@ impl Partition {
         let chunks = self.import.chunks.get_or_insert_default();
         let mut connection = chunks.during(|| Connection::load(cx, key, tls, body)).map_err(|_| Unfit::Unreadable)?;
         self.endpoint.directory().adopt(key, cx.partition, flags & IS_CLOSED != 0);
-        if flags & IS_SAVED != 0 {
-            connection.restore_application(cx, saved);
+        if flags & IS_SAVED != 0 && !connection.restore_application(cx, saved) {
+            self.import.declined.insert(key.slot);
         }
         // What would have had them offered again, such as a group's room, may not have passed.
         connection.streams.offer_unread_again();
@@ -236,8 +245,16 @@ impl Partition {
             self.for_all(Connection::resume_tap);
         }
         for slot in std::mem::take(&mut self.import).to_close {
-            let error = Code::NO_ERROR.because("the server was replaced");
-            self.connections.with(&mut self.cx, slot, |connection, cx| connection.fail(cx, error));
+            self.connections.with(&mut self.cx, slot, |connection, cx| connection.fail(cx, Connection::replaced()));
+        }
+    }
+
+    /// After the commit: ends the connections that have no handler in the successor, since nobody there could read what
+    /// they have acknowledged (P1). Any sooner, a take-over that failed would have cost them.
+    pub(super) fn end_left_behind(&mut self, declined: &[u32]) {
+        let unsaved = self.export.as_mut().map(|export| std::mem::take(&mut export.unsaved)).unwrap_or_default();
+        for &slot in unsaved.iter().chain(declined) {
+            self.connections.discard_after(&mut self.cx, slot, Connection::tell_replaced);
         }
     }
 

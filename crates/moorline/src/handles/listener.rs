@@ -66,7 +66,8 @@ impl ListenerOptions {
     }
 
     /// Carries connections through a [take-over](ServerBuilder::take_over), if both processes ask for it. Otherwise the
-    /// successor closes them. The application's tasks must be [pausable](Listener::pausable).
+    /// successor closes them, and the old tasks go on, so that they can read what had arrived. The application's tasks must
+    /// be [pausable](Listener::pausable).
     ///
     /// The successor accepts each connection that was still held, even if it has ended, and then each of the peer's
     /// streams of which a half was held. Reads and

@@ -1,6 +1,6 @@
 //! The new workers' part: import the records, and serve from the commit.
 
-use super::messages::{self, ATTACHMENT, COMMIT, END_OF_ROUND, RECORDS, unfit};
+use super::messages::{self, ATTACHMENT, COMMIT, Declined, END_OF_ROUND, RECORDS, unfit};
 use super::patiently;
 use super::pieces::{Pieces, wipe};
 use super::workers::Workers;
@@ -114,6 +114,11 @@ impl Import {
     pub fn last(&mut self, records: &[u8]) -> io::Result<()> {
         self.sorter.sort(records, &mut self.shares).map_err(unfit)?;
         self.give(0)
+    }
+
+    pub fn declined(&self) -> io::Result<Declined> {
+        let slots = self.workers.ask_all(patiently(), |worker, _| worker.declined())?.concat();
+        Ok(Declined { tasks: self.succession.annex().is_none(), slots })
     }
 
     pub fn commit(&mut self, frozen_at: moorline_core::Instant, sockets: Vec<WorkerSockets>, server: &Server) {

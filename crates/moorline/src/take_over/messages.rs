@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | new | 1, hello | the lowest and highest version that it reads (4 each), its workers (2), and from version 2 its proofs of secrets as *bytes* (32 each) |
 //! | old | 2, offer | the version that it will write (4), and as *bytes*: the heritage, the name of its hints' file, and for each TCP listener the address asked for and the one bound, as text. From version 2: the Unix time in microseconds at which its clock began (8), and as *bytes* each retired secret's config ID (1) and the end of its grace (8). |
-//! | new | 3, ready | |
+//! | new | 3, ready | Nothing, unless it answers message 6. Then: whether it does without the records of the handles (1), and as *bytes* the slots (4 each) whose handlers it has not restored. |
 //! | old | 4, records | whole records, as the core writes them |
 //! | old | 5, end of a round | whether it was the freeze's (1). The answer is *ready*, once all is imported. |
 //! | old | 6, commit | when it froze (8), the application's *bytes*, and the last records. With it go the line's listener, the TCP listeners and the port's sockets. |
@@ -66,7 +66,11 @@ pub(super) fn receive(line: &Line, deadline: Instant) -> io::Result<Message> {
 
 /// If the other process has hung up, the error is the cause that it gave before.
 pub(super) fn send_ready(line: &Line, deadline: Instant) -> io::Result<()> {
-    line.send(READY, &[], &[], deadline).or_else(|_| {
+    send_ready_with(line, &[], deadline)
+}
+
+pub(super) fn send_ready_with(line: &Line, body: &[u8], deadline: Instant) -> io::Result<()> {
+    line.send(READY, &[body], &[], deadline).or_else(|_| {
         loop {
             receive(line, Instant::now())?;
         }
@@ -210,6 +214,28 @@ impl<'a> Commit<'a> {
     pub fn read(mut from: &'a [u8]) -> Result<Self, Unfit> {
         let (frozen_at, application) = (moorline_core::Instant(from.try_get_u64()?), take_bytes(&mut from)?);
         Ok(Self { frozen_at, application, records: from })
+    }
+}
+
+/// What the successor will not go on with, and so leaves to the old application.
+#[derive(Default)]
+pub(super) struct Declined {
+    /// It does not carry the handles over, so no task of its own takes the place of a paused one.
+    pub tasks: bool,
+    pub slots: Vec<u32>,
+}
+
+impl Declined {
+    pub fn write(&self) -> Vec<u8> {
+        let mut out = vec![self.tasks.into()];
+        put_bytes(&mut out, |out| self.slots.iter().for_each(|&slot| out.put_u32(slot)));
+        out
+    }
+
+    pub fn read(mut from: &[u8]) -> Self {
+        let tasks = from.try_get_u8() == Ok(1);
+        let slots = take_bytes(&mut from).unwrap_or_default().as_chunks().0;
+        Self { tasks, slots: slots.iter().copied().map(u32::from_be_bytes).collect() }
     }
 }
 

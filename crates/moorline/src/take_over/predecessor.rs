@@ -1,7 +1,7 @@
 //! The old process's part: copy while serving, freeze, and commit or go on.
 
 use super::bequest::{Call, Estate};
-use super::messages::{self, Commit, END_OF_ROUND, HELLO, Hello, Offer, PASSING, READY, RECORDS, unfit};
+use super::messages::{self, Commit, Declined, END_OF_ROUND, HELLO, Hello, Offer, PASSING, READY, RECORDS, unfit};
 use super::pauser::Pauser;
 use super::pieces::{PIECE_LEN, Pieces};
 use super::settling::{HeldBack, Settling};
@@ -262,12 +262,19 @@ impl Predecessor {
         self.endpoint.set_sealed(true);
         self.estate.port.steer(&attempt.terms.steering)?;
         let spools = self.collect(deadline, |worker, io, records| worker.copy_spool(io, records))?;
-        self.commit(attempt, &Commit::head(frozen_at, &saved), spools.iter().map(|(_, it)| &it[..]), deadline)?;
-        self.pauser.commit();
+        let declined =
+            self.commit(attempt, &Commit::head(frozen_at, &saved), spools.iter().map(|(_, it)| &it[..]), deadline)?;
         let (connections, freeze) = (self.endpoint.connections(), began.elapsed());
         tracing::info!(connections, changed, ?freeze, "handed over");
-        self.workers.ask_all(patiently(), |worker, _| worker.leave()).ok();
+        self.leave(declined);
         Ok(())
+    }
+
+    /// What the successor does not go on with ends here, where its acknowledged bytes can still be read (P1).
+    fn leave(&mut self, Declined { tasks, slots }: Declined) {
+        let slots = Arc::<[u32]>::from(slots);
+        self.workers.ask_all(patiently(), move |worker, _| worker.hand_over(now(), &slots)).ok();
+        if tasks && self.succession.annex().is_some() { self.pauser.resume() } else { self.pauser.commit() }
     }
 
     fn apply_queues(&self, passes_max: usize, deadline: Deadline) -> io::Result<()> {
@@ -286,7 +293,7 @@ impl Predecessor {
         head: &'a [u8],
         records: impl Iterator<Item = &'a [u8]>,
         deadline: Deadline,
-    ) -> io::Result<()> {
+    ) -> io::Result<Declined> {
         let mut descriptors = vec![self.estate.listener.as_fd()];
         descriptors.extend(self.tcp_listeners.iter().map(|(_, listener)| listener.as_fd()));
         descriptors.extend(self.estate.port.sockets_for(attempt.terms.steering.partitions()));
@@ -294,13 +301,13 @@ impl Predecessor {
         let line = attempt.line;
         line.send(messages::COMMIT, &body, &descriptors, deadline.next())?;
         if attempt.terms.version == 1 {
-            return Ok(());
+            return Ok(Declined::default());
         }
-        messages::expect(line, READY, Instant::now() + STEP_MAX)?;
+        let declined = Declined::read(&messages::expect(line, READY, Instant::now() + STEP_MAX)?.body);
         let _undisturbed = lock(attempt.call);
         line.send(messages::GO, &[], &[], Instant::now() + STEP_MAX)?;
         // Only the application's `on_taken_over` is left, which cannot be tried twice.
-        messages::await_taken(line, Instant::now() + HOOK_MAX)
+        messages::await_taken(line, Instant::now() + HOOK_MAX).map(|()| declined)
     }
 
     fn resume(&mut self, terms: &Terms) {

@@ -137,7 +137,9 @@ fn attempt(
     let Commit { frozen_at, application, records } = Commit::read(&body).map_err(unfit).map_err(failed)?;
     import.last(records).map_err(failed).or_else(decline)?;
     if can_decline {
-        messages::send_ready(line, patiently())
+        import
+            .declined()
+            .and_then(|declined| messages::send_ready_with(line, &declined.write(), patiently()))
             .and_then(|()| messages::expect(line, GO, patiently()))
             .map_err(failed)?;
     }

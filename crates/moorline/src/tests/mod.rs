@@ -16,6 +16,8 @@ mod take_over;
 mod take_over_endings;
 #[cfg(target_os = "linux")]
 mod take_over_handles;
+#[cfg(target_os = "linux")]
+mod take_over_left_behind;
 #[cfg(all(target_os = "linux", feature = "tokio"))]
 mod take_over_tokio_io;
 mod traffic;

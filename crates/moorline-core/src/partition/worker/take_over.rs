@@ -168,6 +168,11 @@ impl Worker {
         self.partition.import(records, &mut self.standstill.get_or_insert_default().spool)
     }
 
+    /// The slots of the copies whose saved handlers were not restored, for the predecessor's [`Self::hand_over`].
+    pub fn declined(&self) -> Vec<u32> {
+        self.partition.import.declined.iter().copied().collect()
+    }
+
     /// Serves the connections from now on. The predecessor last read a datagram at `frozen_at`.
     pub fn commit(&mut self, io: &dyn Datapath, clock: &mut dyn Clock, frozen_at: Instant) {
         let now = clock.now();
@@ -181,7 +186,15 @@ impl Worker {
         self.thaw(now);
     }
 
-    /// Ends an old worker after the commit, or a new one for want of it. It never sends again, and dropping it tells
+    /// Ends an old worker after the commit. A handler that saved nothing, or that the successor has
+    /// [declined](Self::declined), gets its unread bytes and its connection's end. Then the worker [leaves](Self::leave).
+    pub fn hand_over(&mut self, now: Instant, declined: &[u32]) {
+        self.partition.advance_to(now);
+        self.partition.end_left_behind(declined);
+        self.leave();
+    }
+
+    /// Ends a new worker for want of the commit. It never sends again, and dropping it tells
     /// no peer and no handler.
     pub fn leave(&mut self) {
         self.partition.disown();

@@ -1,6 +1,7 @@
 //! Rule 9: either process is killed or paused at every step of a take-over, amid loss, moves, rotation and key updates.
 
 mod gateway;
+mod left_behind;
 mod phones;
 mod roll_back;
 mod steps;

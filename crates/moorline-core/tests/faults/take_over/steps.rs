@@ -170,7 +170,13 @@ impl<'a> TakeOver<'a> {
 
         self.is_committed = true;
         self.step()?;
-        self.on_all(self.old, |worker, _, _| worker.leave());
+        // Version 1 has no answer to its commit.
+        let declined = if self.terms.version > 1 {
+            self.on_all(self.new, |worker, _, _| worker.declined()).concat()
+        } else {
+            Vec::new()
+        };
+        self.on_all(self.old, |worker, _, clock| worker.hand_over(clock.now(), &declined));
         self.step()?;
         self.scene.world[self.new].endpoint.begin_accepting();
         let unread = self.scene.world[self.old].take_unread();

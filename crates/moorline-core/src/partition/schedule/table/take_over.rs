@@ -147,7 +147,13 @@ impl ConnectionTable {
 
     /// Forgets a copy of a predecessor's connection. Its handler is dropped without a call, and what that queues is too.
     pub fn discard(&mut self, cx: &mut Context, slot: u32) {
+        self.discard_after(cx, slot, |_, _| {});
+    }
+
+    /// The same after a last use, which is not the guard's since it must file and release nothing.
+    pub fn discard_after(&mut self, cx: &mut Context, slot: u32, last: impl FnOnce(&mut Connection, &mut Context)) {
         let Some((mut connection, _)) = self.position(slot).and_then(|at| self.take_out(cx, at)) else { return };
+        _ = catch_unwind(AssertUnwindSafe(|| last(&mut connection, cx)));
         // Its restart hint is the other process's too.
         connection.leave_tables(cx);
         let abandoned = cx.endpoint().directory().forget(connection.key);

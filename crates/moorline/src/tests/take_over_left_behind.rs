@@ -1,0 +1,47 @@
+//! What the old application can still read of the connections that its successor does not go on with.
+
+use super::loopback::{patiently, pattern};
+use super::support::*;
+use crate::*;
+use std::net::SocketAddr;
+use tokio::sync::oneshot;
+
+fn listen(address: SocketAddr, carries_over: bool) -> Listener {
+    let options = ListenerOptions::default();
+    let options = if carries_over { options.carry_over(Vec::new) } else { options };
+    server().take_over(true).hand_over(|_| {}).listen_with(address, options).unwrap()
+}
+
+#[tokio::test]
+async fn old_tasks_read_to_the_end_unless_both_processes_carry_over() {
+    for (old, new) in [(true, false), (false, true), (false, false)] {
+        let (listener, client) = (listen(ANY_PORT, old), client().bind(ANY_PORT).unwrap());
+        let phone = client.connect(listener.local_addr(), "localhost").await.unwrap();
+        let (connection, (deployed, is_deployed)) = (listener.accept().await.unwrap(), oneshot::channel());
+        let task = tokio::spawn(listener.pausable(async move {
+            is_deployed.await.unwrap();
+            (connection.accept_uni().await.unwrap().recv_to_end(usize::MAX).await, connection.closed().await)
+        }));
+        let mut send = phone.open_uni().await.unwrap();
+        send.send_last(&pattern(20_000)[..]).await.unwrap();
+        patiently(send.delivered()).await.unwrap();
+
+        let _successor = listen(listener.local_addr(), new);
+        deployed.send(()).unwrap();
+        let (read, end) = patiently(task).await.unwrap();
+        assert!(read.unwrap() == pattern(20_000));
+        assert_eq!(end, ConnectionError::Failed(Code::NO_ERROR.because("the server was replaced")));
+    }
+}
+
+#[tokio::test]
+async fn old_tasks_stay_paused_if_both_processes_carry_over() {
+    let (listener, (deployed, is_deployed)) = (listen(ANY_PORT, true), oneshot::channel());
+    assert_eq!(listener.try_accept(), Ok(None));
+    let task = tokio::spawn(listener.pausable(is_deployed));
+    let _successor = listen(listener.local_addr(), true);
+    deployed.send(()).unwrap();
+    drop(listener);
+    tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    assert!(!task.is_finished());
+}
