@@ -88,6 +88,9 @@ pub enum ConnectionError {
     Closed {
         /// Whether the peer had acknowledged every accepted byte and FIN, but for streams that this end's application
         /// had reset beforehand. A stream that the peer stopped needs no FIN.
+        ///
+        /// A drain answers for what was published before its close began. If a group's member had not left by then, a
+        /// later close of the application's own makes this false.
         delivered: bool,
     },
     /// The peer's application closed it.

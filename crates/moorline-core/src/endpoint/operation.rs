@@ -77,11 +77,12 @@ pub(crate) enum Operation {
 
 impl Operation {
     /// Whether a close that drops it can no longer claim that all was delivered.
-    fn holds_stream_data(&self) -> bool {
+    fn holds_stream_data(&self, has_cut_member: bool) -> bool {
         match self {
-            Self::Join(_, subscription) | Self::Rejoin(_, subscription) | Self::Supply(subscription) => {
-                subscription.is_ending()
-            }
+            Self::Close(..) | Self::Abort(..) => has_cut_member,
+            // Its member has been given out, and would take messages and a FIN in silence.
+            Self::Join(..) => true,
+            Self::Rejoin(_, subscription) | Self::Supply(subscription) => subscription.is_ending(),
             _ => self.posts_to().is_some() || matches!(self, Self::Finish(_) | Self::Send { fin: true, .. }),
         }
     }
@@ -124,6 +125,7 @@ impl Endpoint {
         &self,
         key: Key,
         error: &ConnectionError,
+        has_cut_member: bool,
         metrics: &Metrics,
     ) -> (bool, impl Sized + use<>) {
         let abandoned = self.directory().close(key);
@@ -132,7 +134,7 @@ impl Endpoint {
             abandoned.iter().filter(|it| matches!(it, Operation::Datagram(_))).count() as u64,
         );
         abandoned.iter().for_each(|operation| operation.fail(error));
-        (abandoned.iter().any(Operation::holds_stream_data), abandoned)
+        (abandoned.iter().any(|it| it.holds_stream_data(has_cut_member)), abandoned)
     }
 }
 
@@ -173,7 +175,7 @@ impl Connection {
                 if let Err(SendError::Connection(error)) = self.check_open() {
                     operation.fail(&error);
                 }
-                if operation.holds_stream_data() {
+                if operation.holds_stream_data(self.has_cut_member()) {
                     self.on_data_forgone();
                 }
             }

@@ -5,6 +5,7 @@ mod harness;
 
 mod abandoned_waits;
 mod busy_readers;
+mod drained_members;
 mod frames_apart;
 mod group_endings;
 mod group_lag;

@@ -185,6 +185,7 @@ impl Handler for Bridge {
             turn.offer_datagram(data, options);
         }
         self.publish(turn);
+        self.shared.state.lock().has_cut_member = turn.has_cut_member();
         self.end(error);
     }
 

@@ -188,14 +188,18 @@ impl Connection {
     ///
     /// The close begins at once, whether or not the result is awaited. `Ok` means that the peer
     /// acknowledged every accepted byte and FIN. If the peer closes first, the result is
-    /// [`ConnectionError::PeerClosed`], and [`SendStream::delivered`] has each stream's fate.
+    /// [`ConnectionError::PeerClosed`], and [`SendStream::delivered`] has each stream's fate. If a drain closes
+    /// first while a group's member has not left, it is an error too, since that member has got nothing since.
     pub fn close(&self, code: u64, reason: &str) -> impl Future<Output = Result<(), ConnectionError>> + use<> {
         self.state().is_closing = true;
         _ = self.hold.connection.close(code, reason);
         let shared = self.hold.shared.clone();
         async move {
             match shared.ended().await {
-                ConnectionError::Closed { delivered: true } => Ok(()),
+                ConnectionError::Closed { delivered } if !delivered || shared.state.lock().has_cut_member => {
+                    Err(ConnectionError::Closed { delivered: false })
+                }
+                ConnectionError::Closed { .. } => Ok(()),
                 other => Err(other),
             }
         }

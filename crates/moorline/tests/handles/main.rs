@@ -5,6 +5,7 @@ mod backends;
 mod connections;
 mod datagrams;
 mod drain_codes;
+mod drained_members;
 mod dropped_readers;
 mod endings;
 mod failover;

@@ -30,6 +30,7 @@ pub(super) struct Drain {
 fn cut_off(connection: &mut Connection, cx: &mut Context, code: u64) {
     if connection.is_open() {
         connection.abort(cx, code, REASON);
+        connection.on_drained();
     }
 }
 
