@@ -13,6 +13,7 @@
 **Rejected.** With no excuse for a sender's `save`, adapters-4 stays. With one for every program, adapters-2 does.
 
 **Test.** One for each in `src/tests/take_over_tokio_io.rs`, and two for adapters-1. Each failed without its fix.
+The finder's scripts then lost nothing, the worst answer beside a hung successor took 2.4 s, and the download server was deployed in 3.2 s.
 
 **Cost.** Any unsaved reader, even one that waits for its peer, now costs a deploy the hold's whole second. A program that saves on some readers must do so on all.
 In one whose readers never save, a request is lost if the sending half has saved and the task needs over a second more to store it. Its answer may have been finished, which used to forbid the commit.

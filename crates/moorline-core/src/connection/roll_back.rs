@@ -50,13 +50,19 @@ impl Connection {
         }
     }
 
-    /// Takes from a copy of a datagram only which stops have arrived. The rest is for whoever serves after the freeze.
+    /// Takes from a copy of a datagram only which stops have arrived, or are needless. The rest is for whoever serves after the freeze.
     pub fn note_stops_acked(&mut self, now: Instant, packet: &mut [u8]) {
         let Some(keys) = self.keys.as_mut().filter(|_| self.established) else { return };
         let (expected, key_timeout) = (self.space.received.expected(), self.recovery.key_timeout());
         let Ok(Some(opened)) = keys.open(packet, SHORT_NUMBER_OFFSET, expected, now, key_timeout) else { return };
         let mut reader = Reader::new(&packet[opened.payload]);
         while let Ok(frame) = Frame::parse(&mut reader) {
+            // A peer that has closed acknowledges nothing more, and no later ACK can mislead it.
+            if matches!(frame, Frame::TransportClose { .. } | Frame::ApplicationClose { .. }) {
+                for stream in Vec::from_iter(self.untold_streams()) {
+                    self.streams.on_stop_acked_or_lost(stream, true);
+                }
+            }
             let Frame::Ack(ack) = frame else { continue };
             let acked = self.space.sent.iter().filter(|sent| ack.ranges().any(|range| range.contains(&sent.number)));
             for frame in acked.flat_map(|sent| sent.frames.iter()) {

@@ -707,6 +707,49 @@ async fn a_roll_back_waits_for_a_far_phone_that_has_a_new_stop_in_every_freeze()
     assert_eq!(poll_once(&mut pin!(uploads[5].delivered())), Poll::Ready(Err(SendError::Stopped(7))));
 }
 
+#[tokio::test]
+async fn a_roll_back_does_not_wait_for_a_phone_whose_close_has_crossed_its_stop() {
+    let pairs = Arc::new(std::sync::Mutex::new(Vec::<(RecvStream, Connection)>::new()));
+    let in_pause = pairs.clone();
+    let stop_and_close_one = move || {
+        if let Some((recv, phone)) = in_pause.lock().unwrap().pop() {
+            recv.stop(7);
+            phone.abort(0, "");
+            pollster::block_on(phone.closed());
+        }
+        Vec::new()
+    };
+    let listener = try_listen(support::ANY_PORT, stop_and_close_one).unwrap();
+    let (client, mut held) = (support::client().own_threads(true).bind(support::ANY_PORT).unwrap(), Vec::new());
+    for _ in 0..6 {
+        let phone = client.connect(listener.local_addr(), "localhost").await.unwrap();
+        let (mut upload, connection) = (phone.open_uni().await.unwrap(), listener.accept().await.unwrap());
+        upload.send_all(b"half").await.unwrap();
+        let recv = patiently(connection.accept_uni()).await.unwrap();
+        pairs.lock().unwrap().push((recv, phone));
+        held.push((upload, connection));
+    }
+    roll_back(&listener).unwrap();
+}
+
+/// `copy` can never save, and the phone may close at any moment with what it has been told is delivered.
+#[tokio::test]
+#[should_panic(expected = "the echo forbade the take-over")]
+async fn a_take_over_passes_beside_a_copy_that_is_behind() {
+    let (scene, connection) = Scene::new().await;
+    let (mut upload, _answer) = scene.phone.open_bi().await.unwrap();
+    upload.post(pattern(8 << 20).into()).unwrap();
+    let (mut send, mut recv) = patiently(connection.accept_bi()).await.unwrap();
+    tokio::spawn(connection.pausable(async move { tokio::io::copy(&mut recv, &mut send).await }));
+    let has_waited = |blocked: Option<Blocked>| {
+        blocked.is_some_and(|it| it.reason == BlockReason::StreamCredit && it.duration.as_secs() >= 1)
+    };
+    super::loopback::until(async || has_waited(upload.blocked().await.unwrap())).await;
+    let address = scene.listeners[0].local_addr();
+    let new = tokio::task::spawn_blocking(move || try_listen(address, Vec::new).map(drop)).await.unwrap();
+    new.expect("the echo forbade the take-over");
+}
+
 /// The phone must hear of the stop before the commit, which can still fail.
 #[tokio::test]
 #[should_panic(expected = "the reader was failed for nothing")]
