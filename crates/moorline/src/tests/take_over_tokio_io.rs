@@ -732,6 +732,17 @@ async fn a_roll_back_does_not_wait_for_a_phone_whose_close_has_crossed_its_stop(
     roll_back(&listener).unwrap();
 }
 
+/// The sender's `save` could as well be another task's, while the reader's task has yet to store what it has read.
+#[tokio::test]
+#[should_panic(expected = "another stream's save forbade the take-over")]
+async fn a_save_on_the_answer_counts_although_another_streams_reader_has_saved() {
+    let (scene, connection) = Scene::new().await;
+    confirmed(&scene, &connection).await.2.save("ab");
+    let (_answer, send, _recv) = confirmed(&scene, &connection).await;
+    send.save("ab");
+    try_listen(scene.listeners[0].local_addr(), Vec::new).expect("another stream's save forbade the take-over");
+}
+
 /// `copy` can never save, and the phone may close at any moment with what it has been told is delivered.
 #[tokio::test]
 #[should_panic(expected = "the echo forbade the take-over")]
