@@ -32,6 +32,8 @@ pub(super) struct Store {
     own: Option<(PathBuf, File)>,
     /// How this process left its file.
     stamp: Option<Stamp>,
+    /// What the file of erased secrets should say.
+    erased: String,
 }
 
 impl Store {
@@ -39,7 +41,16 @@ impl Store {
         let started = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
         let local_prefix = network.map(|network| format!("{prefix}{network}_"));
         let own_name = format!("{}{started}{EXTENSION}", local_prefix.as_ref().unwrap_or(&prefix));
-        Self { directory, prefix, local_prefix, own_name, inherited: Vec::new(), own: None, stamp: None }
+        Self {
+            directory,
+            prefix,
+            local_prefix,
+            own_name,
+            inherited: Vec::new(),
+            own: None,
+            stamp: None,
+            erased: String::new(),
+        }
     }
 
     /// Goes on with a predecessor's file, once that has let go of it.
@@ -94,7 +105,8 @@ impl Store {
     }
 
     /// With no text there is no file.
-    pub fn write_erased(&self, text: &str) -> io::Result<()> {
+    pub fn write_erased(&mut self, text: &str) -> io::Result<()> {
+        self.erased = text.into();
         let path = self.erased_path();
         if text.is_empty() {
             return if path.is_file() { fs::remove_file(path) } else { Ok(()) };
@@ -111,9 +123,15 @@ impl Store {
         written
     }
 
+    pub fn check(&mut self) -> io::Result<()> {
+        self.check_hints()?;
+        let is_lost = !self.erased.is_empty() && self.read_erased() != self.erased;
+        if is_lost { self.write_erased(&self.erased.clone()) } else { Ok(()) }
+    }
+
     /// Puts the file back if it has been deleted or replaced, as by a cleaner or from a backup. It is still open, so
     /// nothing is lost unless it was overwritten in place.
-    pub fn check(&mut self) -> io::Result<()> {
+    fn check_hints(&mut self) -> io::Result<()> {
         let Some((path, file)) = &self.own else { return Ok(()) };
         let ours = stamp(file.metadata()?)?;
         if self.stamp.replace(ours).is_some_and(|left| left != ours) {

@@ -108,3 +108,16 @@ fn a_successor_records_an_erasure_that_its_predecessor_did_not() {
     drop((old, new));
     assert!(!restart_holds_old(state.path(), address));
 }
+
+#[test]
+fn a_record_of_erasure_that_is_deleted_or_replaced_is_put_back() {
+    let state = tempfile::tempdir().unwrap();
+    let _server = after_erasure(state.path(), 65, |it| it);
+    let text = || record_of_erasure(state.path()).and_then(|path| fs::read(path).ok()).unwrap_or_default();
+    eventually(|| !text().is_empty());
+    let (path, written) = (record_of_erasure(state.path()).unwrap(), text());
+    fs::remove_file(&path).unwrap();
+    eventually(|| text() == written);
+    fs::write(&path, "older").unwrap();
+    eventually(|| text() == written);
+}
