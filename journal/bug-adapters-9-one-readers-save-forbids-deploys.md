@@ -1,6 +1,6 @@
 # adapters-9: once one reader has saved, streams that save on their sender forbid deploys (open)
 
-**Found by** a model that tested [the mended excuses](bug-adapters-1-to-5-the-hold-and-its-excuses.md).
+**Found by** a model that tested [the mended excuses](bug-adapters-2-ticks-excuse-a-reader.md).
 
 **How it showed.** A download server that saves on its sender could be deployed, until one request of another kind saved on its reader. Then the deploy failed after 20 s. Nothing was lost.
 

@@ -28,7 +28,7 @@ The finder's three scripts then lost 0 of 200, 200 and 400.
 **Cost.** With `carry_over` and the traits, a deploy delays new reads by up to 1 s and the freeze, in each of up to six attempts. A task that stays unsaved, such as a subscription that never saves its header or a `copy` of a finished upload
 to a phone that does not read, makes deploys fail until it saves or ends. Such a server must be drained. That includes a program of ddf82da's that reads through a generic reader and saves only on its connection, or nothing. Its streams were failed before.
 
-The excuse and the hold [were mended after a test](bug-adapters-1-to-5-the-hold-and-its-excuses.md).
+The excuse and the hold were mended after a test: see [adapters-1](bug-adapters-1-stale-waker.md) and the four after it.
 
 ## What is left
 

@@ -24,8 +24,9 @@ use bytes::Bytes;
 use std::sync::Arc;
 
 impl Listener {
-    /// Wraps a task's future so that a take-over stops it only at an `await`. It goes on if the take-over fails, and
-    /// otherwise is never polled again. Without [`carry_over`](crate::ListenerOptions::carry_over) this changes nothing.
+    /// Wraps a task's future so that a take-over stops it only at an `await`. It goes on if the take-over fails, or
+    /// if the successor carries nothing over. Otherwise it is never polled again.
+    /// Without [`carry_over`](crate::ListenerOptions::carry_over) this changes nothing.
     ///
     /// Wrap everything that reads, sends, publishes or saves. At each `await`, the saved bytes must say how to go on from
     /// what has been read and sent so far, so await only calls that are cancel-safe. A take-over holds up every peer
