@@ -19,6 +19,9 @@ had not seen that this keeps the memory short. A bound in time would only put th
 once it has strikes failed `a_full_room_is_copied_before_the_freeze_…`, whose listener then never got its bytes. The excused part probably has to pass with the strikes.
 `a_slow_member_that_comes_with_strikes_…` is expected to fail.
 
+**Later attempts, which were not ready in time.** bounds-3 has a second cause: a thaw counts as a stall, which takes some 39 strikes off. Passing the member's own lag, and not
+inspecting for 0.3 s after a thaw, passed its tests. The eager member is also reset with 60% held. Letting members with a strike share another sixteenth of the budget passed its test and room 1189.
+
 **Wrong guess.** We first took the steady 14.5 KB in each round trip for a window that Keel failed to grow.
 
 **Rejected.** Lifting the share for a member that holds its room up. That spends the memory which is short.

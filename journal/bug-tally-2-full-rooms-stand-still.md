@@ -11,8 +11,10 @@ against 4.8.
 three quarters. A longer log then wakes no publisher until its slowest member has drained it, at the worker's pace, and that
 member is excused as delayed by us. Members at the head get nothing meanwhile.
 
-**Fix.** None was tried. A log above its bound could admit a share of what it frees.
+**Fix.** None is in. We tried letting a log above its bound take in half of what it frees, paid as each publisher is woken, with shorter messages passing
+a long one. On the real gateway the longest wait went from 14 to 37 s in five runs to 9 to 38 s in ten, eight of them under 20. A relay's message is a whole
+window, and the room waits while the log earns it. That was not ready in time.
 
-**Test.** None yet.
+**Test.** `a_room_goes_on_while_its_log_shrinks_…` is expected to fail.
 
 **Cost.** None.

@@ -9,6 +9,7 @@ mod drained_members;
 mod frames_apart;
 mod group_endings;
 mod group_lag;
+mod group_room;
 mod groups;
 mod late_leaves;
 mod memory;

@@ -4,6 +4,7 @@ mod gateway;
 mod left_behind;
 mod phones;
 mod roll_back;
+mod rooms;
 mod steps;
 mod what_passes;
 

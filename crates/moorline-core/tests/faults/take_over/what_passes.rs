@@ -74,7 +74,7 @@ impl Scene {
     }
 
     /// Returns how many bytes were copied in the freeze.
-    fn deploy(&mut self) -> usize {
+    pub fn deploy(&mut self) -> usize {
         assert_eq!(TakeOver::new(self, None).run().0, Ok(()));
         self.copied_in_freeze
     }
