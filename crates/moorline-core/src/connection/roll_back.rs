@@ -1,7 +1,8 @@
 //! Stops that the peer has yet to acknowledge, in a take-over of version 1.
 //!
 //! That release acknowledges what it discards with no warning, and sends no stop once it has the FIN. No record can make it
-//! do otherwise and keep the connection. So a connection passes to it only once the peer knows of every stream that is discarded.
+//! do otherwise and keep the connection. So a connection passes to it only once the peer knows of every stream that is discarded,
+//! or has closed.
 
 use super::next::Plan;
 use super::receive::SHORT_NUMBER_OFFSET;
@@ -50,20 +51,19 @@ impl Connection {
         }
     }
 
-    /// Takes from a copy of a datagram only which stops have arrived, or are needless. The rest is for whoever serves after the freeze.
-    pub fn note_stops_acked(&mut self, now: Instant, packet: &mut [u8]) {
-        let Some(keys) = self.keys.as_mut().filter(|_| self.established) else { return };
+    /// Takes from a copy of a datagram only which stops have arrived. The rest is for whoever serves after the freeze.
+    /// Returns whether the peer has closed. It then takes no ACK any more (RFC 9000 10.2), so nothing can be confirmed to it.
+    pub fn note_answer(&mut self, now: Instant, packet: &mut [u8]) -> bool {
+        let Some(keys) = self.keys.as_mut().filter(|_| self.established) else { return false };
         let (expected, key_timeout) = (self.space.received.expected(), self.recovery.key_timeout());
-        let Ok(Some(opened)) = keys.open(packet, SHORT_NUMBER_OFFSET, expected, now, key_timeout) else { return };
+        let Ok(Some(opened)) = keys.open(packet, SHORT_NUMBER_OFFSET, expected, now, key_timeout) else { return false };
         let mut reader = Reader::new(&packet[opened.payload]);
         while let Ok(frame) = Frame::parse(&mut reader) {
-            // A peer that has closed acknowledges nothing more, and no later ACK can mislead it.
-            if matches!(frame, Frame::TransportClose { .. } | Frame::ApplicationClose { .. }) {
-                for stream in Vec::from_iter(self.untold_streams()) {
-                    self.streams.on_stop_acked_or_lost(stream, true);
-                }
-            }
-            let Frame::Ack(ack) = frame else { continue };
+            let ack = match frame {
+                Frame::Ack(ack) => ack,
+                Frame::TransportClose { .. } | Frame::ApplicationClose { .. } => return true,
+                _ => continue,
+            };
             let acked = self.space.sent.iter().filter(|sent| ack.ranges().any(|range| range.contains(&sent.number)));
             for frame in acked.flat_map(|sent| sent.frames.iter()) {
                 if let SentFrame::Stop(stream) = *frame {
@@ -71,5 +71,6 @@ impl Connection {
                 }
             }
         }
+        false
     }
 }

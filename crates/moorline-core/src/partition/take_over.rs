@@ -97,7 +97,7 @@ impl Partition {
             copied += 1;
             let next = export.round.pop_front().and_then(|position| connections.take_for_copy(position));
             let Some((connection, stated)) = next else { continue };
-            export.telling.has_missed_one |= export.terms.version == 1 && connection.leaves_peer_untold();
+            export.telling.has_missed_one |= export.terms.version == 1 && export.telling.awaits(connection);
             let (key, start) = (connection.key, out.len());
             let saved =
                 record::put(out, Kind::Connection, connection.partition_under(cx, &export.terms.steering), |out| {

@@ -4,7 +4,7 @@ use super::Scene;
 use super::steps::{Failure, TakeOver};
 use crate::harness::*;
 use moorline_core::take_over::Terms;
-use moorline_core::{Handler, SendError, Service, Turn};
+use moorline_core::{ConnectionError, Handler, SendError, Service, Turn};
 use std::sync::Arc;
 
 const STREAM: StreamId = StreamId(0);
@@ -126,4 +126,40 @@ fn a_roll_back_passes_beside_a_phone_that_hears_no_stop() {
     assert_eq!(phone.error(), None);
     assert_ne!(phone.send_end(STREAM), Some(Ok(())));
     assert_eq!(outcome, Ok(()), "the roll-back was refused");
+}
+
+/// The phone's close is on its way when the freeze begins, and no stop ever reaches it.
+fn roll_back_across_a_close(scene: &mut Scene, phone: &App) -> Result<(), Failure> {
+    scene.rounds = 0;
+    scene.world.write(phone, STREAM, vec![STOP], false);
+    scene.world.run_for(RTT);
+    scene.world.write(phone, STREAM, pattern(100), true);
+    scene.world.turn(phone, |turn| turn.abort(9, ""));
+    TakeOver::new(scene, None).run().0
+}
+
+#[test]
+fn a_roll_back_passes_beside_a_phone_whose_close_has_crossed_a_stop() {
+    for seed in 0..6 {
+        let (mut scene, phone) = scene(seed);
+        scene.world.lose(|datagram| datagram.frames().any(is_stop));
+        assert_eq!(roll_back_across_a_close(&mut scene, &phone), Ok(()));
+        scene.world.heal();
+        scene.world.run_for(SECOND);
+        assert_eq!(phone.error(), Some(ConnectionError::Closed { delivered: false }));
+        assert_ne!(phone.send_end(STREAM), Some(Ok(())));
+        scene.check_packet_numbers();
+    }
+}
+
+#[test]
+fn a_close_excuses_no_other_phone_from_hearing_its_stop() {
+    for seed in 0..6 {
+        let (mut scene, phone) = scene(seed);
+        let other = scene.guest_for(b"-", |_| {});
+        scene.world.quieten();
+        scene.world.lose(|datagram| datagram.frames().any(is_stop));
+        scene.world.write(&other, STREAM, vec![STOP], false);
+        assert_eq!(roll_back_across_a_close(&mut scene, &phone), Err(Failure::Abandoned));
+    }
 }
