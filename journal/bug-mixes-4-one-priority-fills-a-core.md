@@ -27,6 +27,9 @@ whole line several times, so the work grows with the square of the streams.
 Their shares were not measured on the real server. One scripted race of 991 streams took 0.58 s at priority 0 and 0.99 s at 1, harness included. The transport's first function in
 a profile of both was `Ceiling::for_waiting`, which tests a waiting stream for its turn. That points at the first two rows.
 
-**No fix was tried.** It was found after the last change to the transport. Keeping the waiting streams by priority would remove most of these reads.
+**Tried.** Comparing a stream's rank before asking whether it may go keeps the order of turns. In one profile of a scripted race of 1,501 streams it saved about 28% of the extra work, and the growth stayed square. It was not kept.
 
-**No test**, since only CPU time shows it, and tests are not timed.
+**Not tried.** Keeping the waiting streams by priority is not enough: below the connection's highest priority the turn goes to the longest wait, so they would have to be kept in that order too, through every change of a stream.
+Taking the first at the cursor, as among equals, would change the order of turns.
+
+**Test.** `a_turn_reads_few_streams_although_one_has_another_priority` counts the waiting streams that are read, and is expected to fail: 6,004 for each turn among 1,500. Its twin, with equal priorities, reads under 50.

@@ -2,7 +2,7 @@
 
 **Found by** a model that tested the fixes to turns, as a poller of higher priority that waited seconds. The rest came from a matrix that was written before any fix, since each
 earlier fix here had brought a regression. `moorline-core/tests/streams/mixes.rs` plays 14 kinds of stream at 3 priorities beside 13 crowds on 4 paths, for 5 s each.
-Run its `print_every_mix` before and after any change to the turns.
+Until `c590128` it had `print_every_mix`, which printed every mix for comparing two versions of the turns. It asserted nothing, and was removed.
 
 | How it showed | Cause | Fix |
 |---|---|---|

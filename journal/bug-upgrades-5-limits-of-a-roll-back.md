@@ -7,4 +7,7 @@ And after a roll-back by `systemctl reload`, the next `systemctl stop` told 0 of
 
 **Cause.** Both are in `ddf82da`'s own code. It refuses a connection whose slot is beyond its limit, and a slot is part of the connection's IDs. Its `--detach` has [operator-1](bug-operator-1-stop-after-reload.md).
 
-**Not fixed,** and no change was tried. The operations manual now lists both. There is no test.
+**Not fixed,** and no change was tried. The operations manual now lists both.
+
+**Tests.** The cases `ddf82da-limit`, `ddf82da-detach` and `ddf82da-reload` of `testbed/known` build that release and show each fault, the last being [the lost reload](bug-upgrades-1-reload-after-the-hand-over.md).
+With this release in its place, none shows. The second has no systemd: it shows only the cause, that the main process is named while it is the command's child.

@@ -105,6 +105,35 @@ fn a_server_recognises_its_clients_reset() {
     assert_eq!(server.error(), Some(ConnectionError::Reset));
 }
 
+/// Whether a worker that is slowed so many times heeds a reset within 50 ms, if that comes just after a ClientHello.
+fn heeds_reset_in_time(slowdown: u64, has_newcomer: bool) -> bool {
+    let mut world = World::new();
+    let server = world.add_server(|setup| setup.partitions = 1);
+    world.add_client(|_| {});
+    let (raw, app) = world.connect_raw(|_| {});
+    world.issue_ids(raw, &[(1, 1)]);
+    world.quieten();
+    (world[server].costs, world[server].slowdown) = (moorline_sim::world::Costs::GATEWAY, slowdown);
+    if has_newcomer {
+        world.dial();
+        world.expect(SECOND, |world| world[server].count(Metric::Connections) == 2);
+    }
+    let token = world[raw].reset_token(1);
+    send_reset(&mut world, raw, &[0x41; 20], token);
+    world.run_until(50 * MS, |_| app.error() == Some(ConnectionError::Reset))
+}
+
+#[test]
+fn a_slowed_worker_heeds_a_reset_in_time_unless_a_handshakes_step_takes_longer() {
+    assert!(heeds_reset_in_time(100, true) && heeds_reset_in_time(400, false));
+}
+
+#[test]
+#[should_panic(expected = "the reset waited")]
+fn a_reset_does_not_wait_for_a_slowed_workers_handshake() {
+    assert!(heeds_reset_in_time(400, true), "the reset waited");
+}
+
 fn send_reset(world: &mut World, raw: RawId, noise: &[u8], token: ResetToken) {
     world.deliver(Datagram::new(world[raw].address, world[raw].remote, [noise, &token.0].concat()));
 }

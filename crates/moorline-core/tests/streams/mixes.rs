@@ -76,25 +76,3 @@ fn a_poller_of_large_pieces_moves_beside_abandoned_sends() {
     let got = play((PATHS[3], CROWDS[9], (Ticks(65_536, 100), -1)))[0];
     assert!(got.longest_wait_ms < 3000, "it starves: {got:?}");
 }
-
-/// A line for each mix, to compare before and after a change to the turns. The one stream has its bytes, longest wait,
-/// backlog and whether it was reset. Each part of the crowd has its least bytes, longest wait, most bytes and sum.
-#[test]
-#[ignore = "it takes minutes, and only prints"]
-fn print_every_mix() {
-    let print = |mix @ (path, crowd, probe): Mix| {
-        let got = play(mix);
-        let (Got { bytes, longest_wait_ms, behind_max, is_reset }, mut rest) = (got[0], &got[1..]);
-        let mut line = format!("{path:?}|{crowd:?}|{probe:?}|{bytes} {longest_wait_ms} {behind_max} {is_reset}");
-        for &(count, _) in crowd {
-            let alike = rest.split_off(..count).unwrap();
-            let (bytes, wait) = (|| alike.iter().map(|it| it.bytes), alike.iter().map(|it| it.longest_wait_ms).max());
-            let [least, most] = [bytes().min(), bytes().max()].map(Option::unwrap);
-            line += &format!("|{least} {} {most} {}", wait.unwrap(), bytes().sum::<usize>());
-        }
-        println!("{line}");
-    };
-    std::thread::scope(|scope| {
-        (0..6).for_each(|first| _ = scope.spawn(move || mixes().skip(first).step_by(6).for_each(print)))
-    });
-}

@@ -369,3 +369,50 @@ impl Priorities {
 pub(super) fn neglect(stream: &Stream, now_ms: u32) -> u32 {
     if stream.send.unsent() > 0 { 0 } else { now_ms.wrapping_sub(stream.waiting_since).saturating_add(1) }
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::connection::streams::table::READS;
+    use crate::connection::streams::{Growth, Post, Room, Source, Streams};
+    use crate::wire::TransportParameters;
+    use crate::{Direction, Side, TransportConfig};
+
+    /// How many of 1,500 waiting downloads are read for each turn, beside one idle stream of this priority.
+    fn reads_per_turn(priority: i32) -> u64 {
+        let mut streams = Streams::new(Side::Server, &TransportConfig::default());
+        streams.set_peer_limits(&TransportParameters {
+            initial_max_data: 1 << 30,
+            initial_max_streams_uni: 2000,
+            initial_max_stream_data_uni: 1 << 30,
+            ..TransportParameters::default()
+        });
+        streams.enter(Growth::default(), None);
+        let tick = streams.open(Direction::Unidirectional).unwrap();
+        streams.set_priority(tick, priority);
+        let room = |free| Room { free, beyond: 0, bulk: u64::MAX, in_flight: 50_000, to_prompt: 0 };
+        let post = Post { source: Source::Borrowed(&[0; 30_000]), is_counted: false };
+        for _ in 0..1500 {
+            let id = streams.open(Direction::Unidirectional).unwrap();
+            streams.post(id, &post, room(0), u64::MAX).unwrap();
+        }
+        let (before, mut turns, mut parts) = (READS.get(), 0, 0);
+        while streams.admit(room(1 << 20), false, &mut parts).is_some() {
+            turns += 1;
+        }
+        assert!(turns > 100, "only {turns} turns");
+        (READS.get() - before) / turns
+    }
+
+    #[test]
+    fn a_turn_among_equals_reads_few_of_them() {
+        let reads = reads_per_turn(0);
+        assert!(reads < 50, "each turn read {reads}");
+    }
+
+    #[test]
+    #[should_panic(expected = "each turn read")]
+    fn a_turn_reads_few_streams_although_one_has_another_priority() {
+        let reads = reads_per_turn(1);
+        assert!(reads < 50, "each turn read {reads}");
+    }
+}

@@ -60,6 +60,12 @@ impl Cursor {
     }
 }
 
+#[cfg(test)]
+thread_local! {
+    /// How many positions [`Table::filed_under`] has given.
+    pub(super) static READS: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
+}
+
 #[derive(Default)]
 pub(super) struct Table {
     /// For each 64 positions, a bit set for each interest.
@@ -167,6 +173,8 @@ impl Table {
                 bits.take_while(|&word| word != 0).map(move |word| block * 64 + word.trailing_zeros() as usize)
             })
         };
+        #[cfg(test)]
+        let at_or_after = move |from| at_or_after(from).inspect(|_| READS.set(READS.get() + 1));
         at_or_after(from).chain(at_or_after(0).take_while(move |&position| position < from))
     }
 

@@ -94,6 +94,19 @@ fn a_drain_repeats_its_close_through_an_outage_and_ends_once_it_is_answered() {
     }
 }
 
+/// The process has ended by then, so nothing is left to tell it.
+#[test]
+#[should_panic(expected = "it never heard the code")]
+fn a_phone_that_is_out_of_reach_until_a_drains_deadline_hears_the_code() {
+    let (mut world, client, _) = World::connected(|_| {});
+    world.lose(|_| true);
+    world[SERVER].endpoint.drain(1000, Duration::from_secs(3), 7);
+    world.expect(4 * SECOND, |world| world[SERVER].count(Metric::Connections) == 0);
+    world.heal();
+    world.expect(40 * SECOND, |_| client.error().is_some());
+    assert!(has_heard(&client, 7), "it never heard the code");
+}
+
 #[test]
 fn a_client_whose_server_is_drained_in_mid_handshake_hears_the_code_although_a_datagram_is_lost() {
     let mut world = World::pair(|_| {});
