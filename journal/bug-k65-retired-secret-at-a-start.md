@@ -24,6 +24,7 @@ forwarded packet. It opens no ticket or address token, and proves no successor. 
 Rust moves values by copying, so no code can promise that a stack holds no copy. Each holder on the heap is zeroed.
 
 **Tests.** `moorline/src/tests/retired_secrets.rs`. Two of them failed without the fix, and `a_stale_record_of_erasure_costs_no_phone_its_reset` without the look at the hints.
+A real gateway held one secret after a kill and after a stop, where `c590128` held two.
 `a_secret_whose_grace_is_over_stays_forgotten_after_a_restart_without_hints` is expected to fail.
 
 **Cost.** One file of up to 54 bytes, which an orderly stop leaves behind while the keyring lists an erased secret.

@@ -23,5 +23,7 @@
 | Packets behind a withheld one, between any two ends | Only towards another stack |
 | Those packets for good | They are owed an ACK once the one ahead can no longer be hidden. |
 
+With these and the fix, seeds 0 to 115,000 passed, and so did the 1,980 with mass stops below 200,000, and 3,000 more that were all given mass stops.
+
 An earlier attempt had failed two seeds. **67871 was the rule's fault.** It gave stream 273 a place for the very bytes on which the handler stopped it, which were read and not discarded. Put back, that mistake fails the seed again.
 **48075** passes with and without it, and with and without the fix above, so it could not be traced. The attempt itself was not kept.

@@ -109,6 +109,9 @@ fn a_reload_during_a_take_over_is_passed_on_where_proc_has_no_uptime() {
 fn a_reload_after_the_successor_has_read_its_files_is_passed_on_and_not_confirmed() {
     let (site, passed_on) = (Site::new(), PassedOn::catch());
     let (old, is_signalled) = (site.gateway(""), AtomicBool::new(false));
+    // Beforehand, since the old one waits only 2 s for the message that the relay holds.
+    fs::copy(site.path("keyring"), site.path("rolled")).unwrap();
+    site.succeed("keys roll rolled");
     // A busy machine may abandon a freeze.
     while !is_signalled.load(SeqCst) {
         let (ends, new) = (stand_before(&old), Mutex::new(Gateway::spawn(successor(&site, old.address, ""))));
@@ -116,7 +119,7 @@ fn a_reload_after_the_successor_has_read_its_files_is_passed_on_and_not_confirme
         relay(ends, |_, message| {
             if message.kind == TAKEN {
                 new.lock().unwrap().await_serving();
-                site.succeed("keys roll keyring");
+                fs::rename(site.path("rolled"), site.path("keyring")).unwrap();
                 kill_process(pid, Signal::HUP).unwrap();
                 is_signalled.store(true, SeqCst);
                 thread::sleep(Duration::from_millis(200));
