@@ -187,9 +187,8 @@ No sweep of 250,000 has passed on the code as it is. "Just before" means a tree 
 
 | Seed | Rule | What is known |
 |---|---|---|
-| Rooms 1189 at `85a09fb`, and 1600000876 at `151a6c0` | P5 needless end | An eager member is reset for the pace of its share of memory. [The fix was undone](bug-seeds-7-readers-reset.md). Room 1189 has the same scene, and was not traced. |
 | 2200064748 at `7960d35`, 3027025 at `72eaa5c`, 3203067849 just before `4b9a34d` | P5 stall | These are not K90. A dropped reader holds its stop, the packets with another stack's FIN wait for it, and they fill that sender's window. Stops have changed since, and no scripted test was made from these seeds. |
-| One of 600 rooms that were held to a busy scene | P5 needless end | A member took 930 KB/s of a room's 1,000, which is all that its own window allows. That reset is as documented, and the rule assumes that every reader can keep up. |
+| One of 600 rooms that were held to a busy scene, and room 1978 since the reserve | P5 needless end | A member took 930 KB/s of a room's 1,000, which is all that its own window allows. That reset is as documented, and the rule assumes that every reader can keep up. |
 | 4040036561 and 4141197555, on trees with the fix for tiny sends that were then rebased | P1 deadline | [Hundreds of stops or resets go ahead of accepted bytes](bug-seeds-11-headers-of-tiny-sends.md). |
 | 3205072332 at `85a09fb` | P5 livelock | [The budget's check wakes two workers every 10 ms for hours](bug-seeds-14-budget-polls-for-hours.md). The cap is unchanged. |
 | 4040185839 at `c590128` | P5 late ACK | In a mass of stops, a client left a packet unacknowledged that held 22 STREAM frames and 45 resets. It looks like [stale-1](bug-stale-1-places-of-needless-stops.md), but was not run with that fix alone. |

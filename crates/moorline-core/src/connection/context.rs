@@ -46,6 +46,8 @@ pub(crate) struct Context {
     pub windows_may_grow: bool,
     /// Each sender's share of the memory budget, while that is under pressure.
     pub send_max_kib: Option<std::num::NonZeroU16>,
+    /// The least that is then left to a connection that draws on the reserve for groups' members.
+    pub reserve_kib: std::num::NonZeroU16,
     pub has_time_to_spare: bool,
     /// So many connections wait that the turn at hand has less than a slice for its handler.
     pub is_turn_short: bool,

@@ -112,13 +112,14 @@ impl Connection {
         self.streams.keeps_buffers = self.is_busy();
         // What is not yet offered takes memory, and a close must not pass it.
         self.streams.offers_pieces = cx.is_turn_short && cx.windows_may_grow && self.lifecycle.is_undisturbed();
+        self.streams.draws_on_reserve &= cx.send_max_kib.is_some();
         self.streams.enter(
             Growth {
                 window_max: if cx.windows_may_grow { self.config.window_ceiling(cx.config.memory_budget) } else { 0 },
                 within_ms: (2 * self.recovery.rtt.smoothed() / MILLISECOND) as u32 + 2,
                 now_ms: (cx.now.0 / MILLISECOND) as u32,
             },
-            cx.send_max_kib,
+            cx.send_max_kib.map(|kib| if self.streams.draws_on_reserve { kib.max(cx.reserve_kib) } else { kib }),
         );
     }
 

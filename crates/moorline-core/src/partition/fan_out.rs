@@ -34,6 +34,8 @@ pub(super) struct FanOut {
     watched: VecDeque<(Instant, Group, SlowMembers)>,
     /// How many parts of the endpoint's groups the auditor has passed.
     audited: u64,
+    /// When the last freeze of a take-over ended.
+    pub thawed_at: Option<Instant>,
 }
 
 impl FanOut {
@@ -110,6 +112,10 @@ impl Partition {
     pub(super) fn inspect_members(&self, group: &Group) {
         // What piled up in a stall is first looked at two reviews later.
         let has_stalled = self.cx.now - self.cx.resumed_at <= 3 * GROUP_REVIEW_EVERY;
+        // Without a finding a member is not blamed, nor forgiven. Deploys may follow each other within its 9 s.
+        if has_stalled && self.fan_out.thawed_at == Some(self.cx.resumed_at) {
+            return;
+        }
         let scheduler = &self.connections.scheduler;
         let wait = Class::ALL.into_iter().map(|class| scheduler.wait(class)).fold(scheduler.socket_wait, u64::max);
         group.inspect(self.cx.partition, |key, stream| {

@@ -111,6 +111,7 @@ impl Partition {
                 last_peers: Default::default(),
                 windows_may_grow: true,
                 send_max_kib: None,
+                reserve_kib: std::num::NonZeroU16::MIN,
                 has_time_to_spare: true,
                 is_turn_short: false,
                 silent_servers: Vec::new(),

@@ -82,7 +82,7 @@ fn a_member_that_has_left_is_reset_for_later_messages_only_once_they_fill_the_lo
 }
 
 /// A member behind a link of its own.
-fn join_far(world: &mut World, group: &Group, one_way: Micros, bytes_per_s: u64) -> Phone {
+pub fn join_far(world: &mut World, group: &Group, one_way: Micros, bytes_per_s: u64) -> Phone {
     let host = world.add_client(|_| {});
     let (address, mut link) = (world[host].address, Bottleneck::new(bytes_per_s, bytes_per_s as usize / 10));
     world.set_link(move |datagram| match datagram.to == address {
@@ -245,7 +245,6 @@ fn a_small_group_waits_for_a_members_credit_for_under_two_seconds() {
 
 /// Its share of the memory lets 16 KiB be in flight to it, which is less than the room says in its round trip.
 #[test]
-#[should_panic(expected = "the eager member was reset")]
 fn an_eager_member_on_a_long_path_is_not_reset_for_the_pace_that_our_budget_sets() {
     let (mut world, group, phones) = room(4, |config| config.memory_budget = 100 << 20);
     let far = join_far(&mut world, &group, 50 * MS, 10_000_000);
@@ -289,4 +288,36 @@ fn a_far_member_does_not_hold_its_room_back_for_good_while_memory_is_short() {
         *read = phones[0].read_len();
     }
     assert!(witnessed[2] - witnessed[1] > 5_000_000, "{witnessed:?}");
+}
+
+/// A room says 500 KB a second for 20 s, which is 50 KB or more in each round trip of one member.
+fn keeps_up(budget: u64, percent_held: u64, one_way: Micros) {
+    let (mut world, group, phones) = room(2, |config| config.memory_budget = budget);
+    let far = join_far(&mut world, &group, one_way, 10_000_000);
+    far.server.connection.move_to(0).unwrap();
+    let _charge = world.turn(&phones[0].server, move |turn| turn.charge((budget / 100 * percent_held) as usize));
+    let mut published = 0;
+    for beat in 1..=4000 {
+        while published < beat * 2500 && group.publish(&[0; 2500]).is_ok() {
+            published += 2500;
+        }
+        world.run_for(5 * MS);
+        assert!(held(&world) as u64 <= budget / 16 * 15);
+    }
+    assert_eq!(far.server.send_end(far.stream), None, "the eager member was reset with {percent_held}% held");
+    assert_eq!(published, 4000 * 2500, "it held its room up");
+    world.expect(2 * SECOND, |_| far.read_len() == published);
+}
+
+#[test]
+fn a_far_member_keeps_up_with_its_room_although_charges_leave_senders_nothing() {
+    for percent_held in [60, 70, 80, 90] {
+        [50 * MS, 100 * MS].into_iter().for_each(|one_way| keeps_up(100 << 20, percent_held, one_way));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the eager member was reset")]
+fn an_eager_member_is_not_reset_once_the_reserve_is_spent() {
+    keeps_up(1 << 20, 60, 100 * MS);
 }

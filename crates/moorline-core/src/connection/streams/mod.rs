@@ -86,6 +86,8 @@ pub(crate) struct Streams {
     /// The time, and what follows from it. The connection sets it before each use.
     pub growth: Growth,
     pub keeps_buffers: bool,
+    /// Since memory became short, a group's member has been blamed for a pace that its share of that may have set.
+    pub draws_on_reserve: bool,
     /// The turn at hand is short, so what arrives is stored, and offered a piece at a time.
     pub offers_pieces: bool,
     /// Whether bytes that were accepted have been thrown away, other than by their sender's own reset.
@@ -150,6 +152,7 @@ impl Streams {
             learned_window: 0,
             credit_kept_back: 0,
             send_max_kib: None,
+            draws_on_reserve: false,
             growth: Growth::default(),
             keeps_buffers: false,
             offers_pieces: false,

@@ -94,7 +94,7 @@ impl Group {
     }
 
     fn poll_append(&self, sender: Option<Index>, context: &Context<'_>, message: &[u8]) -> Poll<()> {
-        self.append(sender, message, Some(Publisher::Task(context.waker()))).map_or(Poll::Pending, Poll::Ready)
+        self.append(sender, message, Some(Publisher::Task(context.waker(), sender))).map_or(Poll::Pending, Poll::Ready)
     }
 
     fn append(&self, sender: Option<Index>, message: &[u8], publisher: Option<Publisher<'_>>) -> Result<(), Full> {
@@ -107,7 +107,7 @@ impl Group {
             }
             let has_turn = publisher.is_some_and(|publisher| roster.takes_turn(publisher, message.len()));
             let is_full = !has_turn && roster.log.len() >= LOG_LEN_MIN && roster.log.len() >= self.limits().log_max;
-            if roster.is_saved || (is_full && !LastCall::admits(message.len())) {
+            if roster.is_saved || (is_full && !roster.pays_for(message.len()) && !LastCall::admits(message.len())) {
                 publisher.into_iter().for_each(|publisher| roster.await_room(publisher, message.len()));
                 roster.watch(effects);
                 return Err(Full);
@@ -140,6 +140,8 @@ impl Group {
         }
         // Their line is cold memory, and reviews wake any that are left in it by the time the log is short.
         if roster.log.len() < len && len >= LOG_LEN_MIN {
+            let freed = len - roster.log.len();
+            roster.earn(freed, self.limits().log_max);
             self.wake_publishers(&mut roster, &mut effects);
         }
         debug_assert!(roster.is_watched() || !roster.has_waiting_publishers(), "nothing would wake them");
@@ -153,7 +155,7 @@ impl Group {
     #[inline]
     fn wake_publishers(&self, roster: &mut Roster, effects: &mut Effects) {
         if roster.has_waiting_publishers() && !roster.is_saved {
-            roster.wake_publishers(self.limits().log_max.saturating_sub(roster.log.len()), effects);
+            roster.wake_publishers(self.limits().log_max, effects);
         }
     }
 
@@ -204,8 +206,9 @@ impl Group {
         self.change(|roster, effects| {
             let limits = self.limits();
             roster.locate_blocked(|connection| self.0.endpoint.directory().owner(connection));
-            slow_members.review(roster, limits, effects);
+            let is_blamed = slow_members.review(roster, limits, effects);
             roster.lapse_promises(effects);
+            roster.review_earnings(limits.log_max, is_blamed);
             self.wake_publishers(roster, effects);
             let is_backed_up =
                 roster.log.len() > limits.bound_if_stopped || roster.has_waiting_publishers() || roster.expects_tasks();

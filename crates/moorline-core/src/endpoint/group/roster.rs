@@ -51,6 +51,8 @@ struct Rare {
     out_of_credit_at: Option<u64>,
     /// What its partition has found since the last review.
     finding: Option<Finding>,
+    /// The part of its lag that the last review found to be its own doing, which a successor's first one goes on from.
+    own_lag: u64,
     /// Its partition has been asked to look at once.
     is_suspected: bool,
     /// Its handle was dropped or reset.
@@ -91,6 +93,14 @@ impl Entry {
         let rare = self.rare.as_mut()?;
         rare.is_suspected = false;
         rare.finding.take()
+    }
+
+    pub fn note_own_lag(&mut self, own_lag: u64) {
+        self.rare.get_or_insert_default().own_lag = own_lag;
+    }
+
+    pub fn take_own_lag(&mut self) -> u64 {
+        self.rare.as_mut().map_or(0, |rare| std::mem::take(&mut rare.own_lag))
     }
 
     /// Returns whether that is new.
@@ -331,7 +341,7 @@ impl Roster {
         entry.rare.take_if(|rare| {
             to = rare.own.skip(to);
             rare.out_of_credit_at = None;
-            rare.own.len() == 0 && rare.end.is_none() && rare.finding.is_none()
+            rare.own.len() == 0 && rare.end.is_none() && rare.finding.is_none() && rare.own_lag == 0
         });
         entry.cursor = Some(to);
         self.log.move_cursor(from, to);

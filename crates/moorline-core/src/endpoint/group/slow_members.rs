@@ -13,6 +13,8 @@ use std::collections::BTreeMap;
 pub(crate) const REVIEW_EVERY: Micros = 100 * MILLISECOND;
 /// A review gives one strike to a member that its path holds back, which so has 9 s. Our own bursts can cause loss.
 pub(super) const STRIKES_MAX: u8 = 90;
+/// On a busy worker any member may have this many for a moment.
+const STRAY_STRIKES: u8 = 6;
 /// One that gives no credit has 3 s.
 const STRIKES_WITHOUT_CREDIT: u8 = 3;
 /// One that would soon fill the log, and so slow the publishers, has 0.3 s.
@@ -103,6 +105,10 @@ impl Record {
     }
 
     fn judge(&mut self, seen: &Sighting, bound: u64) {
+        // Version 1 of the take-over passes only the strikes, which say that it was past its bound.
+        if self.behind == 0 && self.strikes > 0 {
+            self.behind = bound + 1;
+        }
         let was_asked_about = std::mem::replace(&mut self.was_blocked, seen.is_blocked);
         let Finding { inspection, eager_pace, will_wait, .. } = match seen.finding {
             Some(finding) if seen.is_blocked || finding.inspection != Inspection::Heard => finding,
@@ -173,13 +179,15 @@ pub(crate) struct SlowMembers(Vec<(Index, Record)>);
 
 impl SlowMembers {
     /// Resets members that stay blocked more than the bound behind the others, or behind the head without moving.
-    pub(super) fn review(&mut self, roster: &mut Roster, limits: Limits, effects: &mut Effects) {
+    /// Returns whether one that keeps the log full is on its way to that.
+    pub(super) fn review(&mut self, roster: &mut Roster, limits: Limits, effects: &mut Effects) -> bool {
+        let mut is_blamed = false;
         let (head, leaders) = (roster.log.head(), Leaders::of(roster, limits.bound));
         let mut before = std::mem::take(&mut self.0).into_iter().peekable();
         for index in 0..roster.entries.len() as Index {
             let entry = roster.entry(index);
             let (name, finding) = ((entry.connection, entry.stream), entry.take_finding());
-            let strikes = std::mem::take(&mut entry.strikes);
+            let (strikes, own_lag) = (std::mem::take(&mut entry.strikes), entry.take_own_lag());
             let last = before.next_if(|(at, _)| *at == index).map(|(_, it)| it).filter(|it| it.name == name);
             let Some((cursor, behind)) = entry.cursor.zip(lag_to_judge(entry, head, limits)) else { continue };
             let seen = Sighting {
@@ -191,18 +199,21 @@ impl SlowMembers {
                 has_credit: entry.out_of_credit_at().is_none(),
                 finding,
             };
-            let mut record = last.unwrap_or_else(|| Record { strikes, ..Record::new(name, cursor) });
+            let mut record = last.unwrap_or_else(|| Record { strikes, behind: own_lag, ..Record::new(name, cursor) });
             record.judge(&seen, limits.bound);
             if record.strikes >= STRIKES_MAX {
                 roster.cut_off(index, effects);
                 continue;
             }
             entry.strikes = record.strikes;
+            entry.note_own_lag(seen.trails_by.min(record.behind - record.excused));
+            is_blamed |= seen.keeps_log_full && record.strikes > strikes.max(STRAY_STRIKES);
             if seen.is_blocked {
                 effects.ask_to_inspect(entry.partition);
             }
             self.0.push((index, record));
         }
+        is_blamed
     }
 }
 
@@ -314,7 +325,6 @@ mod tests {
 
     /// A successor's first review can find it waiting for its turn.
     #[test]
-    #[should_panic(expected = "its strikes ran down")]
     fn a_slow_member_that_comes_with_strikes_is_not_excused_its_old_lag() {
         let seen = |review: u64| Sighting {
             cursor: review * 5_000,

@@ -85,7 +85,11 @@ impl Subscription {
                     Found::Bytes(_) | Found::Nothing => Next::Park,
                 };
                 match next {
-                    Next::Block => roster.block(index, partition, connection.streams.has_credit(stream)),
+                    Next::Block => {
+                        let has_credit = connection.streams.has_credit(stream);
+                        connection.streams.draws_on_reserve |= has_credit && roster.entry(index).strikes > 0;
+                        roster.block(index, partition, has_credit)
+                    }
                     Next::Park => roster.park(index, partition, effects),
                     Next::Send | Next::End { .. } | Next::Overflow | Next::Fail => {}
                 }

@@ -22,6 +22,9 @@ const WATCH_AFTER_PRESSURE: Micros = 5 * REVIEW_EVERY;
 const SEARCHED_PER_CHECK_MIN: usize = 4096;
 /// A connection that holds less has no chunk to share.
 const SHARER_MIN: u64 = 2 << 10;
+/// Charges can cut the senders' shares to the floor, which on a long path is less than a room says. So this part of the
+/// budget is for the members that would be reset for that.
+const RESERVE_DIVISOR: u64 = 16;
 
 #[derive(Default)]
 pub(super) struct Budget {
@@ -39,6 +42,8 @@ struct Watch {
     holders: Vec<u32>,
     /// The same for those that may hold a chunk, however few bytes that is for each.
     sharers: Vec<u32>,
+    /// How many of the holders draw on the reserve.
+    on_reserve: usize,
     /// The search that is under way.
     found: Vec<u32>,
     cursor: u32,
@@ -51,6 +56,10 @@ struct Watch {
     slow_peers: SlowPeers,
     /// Whether the last check found the endpoint past [`Mark::EvictStopped`].
     evicts_stopped: bool,
+}
+
+fn in_kib(share: u64) -> NonZeroU16 {
+    NonZeroU16::new((share.max(FLOOR) >> 10).try_into().unwrap_or(u16::MAX)).unwrap_or(NonZeroU16::MIN)
 }
 
 impl Partition {
@@ -104,6 +113,7 @@ impl Partition {
         }
         self.cx.windows_may_grow = self.excess_over(Mark::Pressure) == 0;
         self.cx.send_max_kib = (!self.cx.windows_may_grow).then(|| self.senders_share(watch.holders.len()));
+        self.cx.reserve_kib = self.reserve_share(watch.on_reserve);
         if is_review {
             watch.next_review = self.cx.now + REVIEW_EVERY;
             self.review(&mut watch);
@@ -150,7 +160,9 @@ impl Partition {
             let Some(slot) = self.connections.advance(&mut watch.cursor) else {
                 watch.sharers = std::mem::take(&mut watch.found);
                 let is_holder = |&slot: &u32| self.connections.get(slot).is_some_and(|it| it.held() > FLOOR);
-                return watch.holders = watch.sharers.iter().copied().filter(is_holder).collect();
+                watch.holders = watch.sharers.iter().copied().filter(is_holder).collect();
+                let holders = watch.holders.iter().filter_map(|&slot| self.connections.get(slot));
+                return watch.on_reserve = holders.filter(|it| it.streams.draws_on_reserve).count();
             };
             watch.found.extend(self.connections.get(slot).filter(|it| it.held() >= SHARER_MIN).map(|_| slot));
         }
@@ -161,7 +173,14 @@ impl Partition {
         let elsewhere = self.endpoint.held().saturating_sub(self.held_here());
         let share = self.share(Mark::Senders).max(self.level(Mark::Senders).saturating_sub(elsewhere));
         let each = share / holders.max(1) as u64 * (self.cx.usage().held.get() / self.held_here().max(1)).max(1);
-        NonZeroU16::new((each.max(FLOOR) >> 10).try_into().unwrap_or(u16::MAX)).unwrap_or(NonZeroU16::MIN)
+        in_kib(each)
+    }
+
+    /// The reserve shrinks before it could have anybody evicted who has not stopped reading.
+    fn reserve_share(&self, holders: usize) -> NonZeroU16 {
+        let left = self.level(Mark::EvictHalfMessages).saturating_sub(self.endpoint.held());
+        let reserve = left.min(self.endpoint.config().memory_budget / RESERVE_DIVISOR);
+        in_kib(reserve / self.endpoint.partitions() as u64 / holders.max(1) as u64)
     }
 
     fn review(&mut self, watch: &mut Watch) {

@@ -212,6 +212,7 @@ impl Worker {
         (self.now, self.stage, self.rest) = (now, Stage::Receive, None);
         self.partition.advance_to(now);
         self.partition.cx.resumed_at = now;
+        self.partition.fan_out.thawed_at = Some(now);
         self.partition.expect_rush();
         self.partition.set_socket_wait(self.socket_wait());
         for batch in spool.chunks_mut(BATCH) {

@@ -70,7 +70,6 @@ fn windows<const LEN: u32>(setup: &mut EndpointSetup) {
 
 /// A round of turns takes two seconds, and a server lasts for half of one.
 #[test]
-#[should_panic(expected = "the turns were uneven")]
 fn the_publishers_of_a_full_room_get_in_by_turns_however_often_its_server_is_replaced() {
     const SPEAKERS: u8 = 8;
     let mut unfair = Vec::new();
@@ -92,10 +91,10 @@ fn the_publishers_of_a_full_room_get_in_by_turns_however_often_its_server_is_rep
         let (least, most) = (*counts.iter().min().unwrap(), *counts.iter().max().unwrap());
         unfair.extend((least < 3 || most > least + 2).then_some((case, counts)));
     }
-    assert_eq!(unfair, [], "the turns were uneven");
+    assert_eq!(unfair, []);
 }
 
-/// It is past its bound after 3 s, and then has 9.
+/// It is past its bound after 3 s, and then has 9, in which the 0.3 s after each deploy do not count.
 fn is_slow_member_reset(version: u32, beats_per_deploy: u32) -> bool {
     let mut scene = Scene::bare(0, Arc::new(Relay::default()), |setup| setup.config.shuffle_per_s = 0);
     (scene.version, scene.piece_len, scene.world.recording) = (version, 128 << 10, false);
@@ -118,8 +117,13 @@ fn is_slow_member_reset(version: u32, beats_per_deploy: u32) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "it was not reset")]
 fn a_member_on_a_slow_path_is_reset_although_its_server_is_replaced_every_second() {
     let cases = [(2, 40), (2, 20), (2, 10), (1, 20)];
-    assert_eq!(cases.map(|(version, beats)| is_slow_member_reset(version, beats)), [true; 4], "it was not reset");
+    assert_eq!(cases.map(|(version, beats)| is_slow_member_reset(version, beats)), [true; 4]);
+}
+
+#[test]
+#[should_panic(expected = "it was not reset")]
+fn a_member_on_a_slow_path_is_reset_although_servers_last_only_a_third_of_a_second() {
+    assert!(is_slow_member_reset(2, 3), "it was not reset");
 }

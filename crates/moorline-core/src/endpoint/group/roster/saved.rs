@@ -18,7 +18,10 @@ use std::ops::Range;
 
 const ENDS: u8 = 1;
 const ENDS_WITH_FIN: u8 = 2;
+/// Such members are saved in the order of their line.
 const AWAITS_ROOM: u8 = 4;
+/// From version 2, as all of its flags: it gets no messages, and has only a place in the line.
+const ONLY_AWAITS_ROOM: u8 = AWAITS_ROOM | ENDS_WITH_FIN;
 /// The other flags are a third of the member's strikes, which an earlier release ignores.
 const STRIKES_SHIFT: u8 = 3;
 const STRIKES_UNIT: u8 = 3;
@@ -32,6 +35,7 @@ struct Owed {
     flags: u8,
     end: u64,
     own: Vec<Range<u64>>,
+    own_lag: u64,
 }
 
 /// A group's log, and the members that are not simply at its head.
@@ -59,11 +63,13 @@ impl<'a> Backlog<'a> {
             let name = (take_key(&mut from)?, StreamId(from.try_get_u64()?));
             let (cursor, flags, end) = (from.try_get_u64()?, from.try_get_u8()?, from.try_get_u64()?);
             let offsets = take_bytes(&mut from)?.as_chunks().0.iter().map(|&offset| u64::from_be_bytes(offset));
-            let own = Vec::from_iter(offsets).as_chunks().0.iter().map(|&[start, end]| start..end).collect::<Vec<_>>();
+            let offsets = Vec::from_iter(offsets);
+            let (own, last) = offsets.as_chunks();
+            let (own, own_lag) = (Vec::from_iter(own.iter().map(|&[start, end]| start..end)), last.iter().sum());
             if own.iter().map(|own| own.end).chain([cursor, end]).any(|offset| offset > len as u64) {
                 return Err(Unfit::Unreadable);
             }
-            members.push(Owed { name, cursor, flags, end, own });
+            members.push(Owed { name, cursor, flags, end, own, own_lag });
         }
         Ok(Self { log, pieces, members })
     }
@@ -103,26 +109,39 @@ impl Roster {
         } else {
             put_bytes(out, |out| self.pieces(start).for_each(|piece| out.put_slice(piece.source().as_slice())));
         }
-        for entry @ &Entry { connection, stream, cursor, awaits_room, .. } in &self.entries {
-            let Some(cursor) = cursor.filter(|&at| at < head || entry.end().is_some() || awaits_room) else { continue };
+        let mut unsaved = vec![true; self.entries.len()];
+        let in_line = self.members_in_line().map(|index| (index as usize, true));
+        for (index, awaits_room) in in_line.chain((0..self.entries.len()).map(|index| (index, false))) {
+            let entry @ &Entry { connection, stream, cursor, .. } = &self.entries[index];
+            let is_needed = match cursor {
+                Some(cursor) => cursor < head || entry.end().is_some() || awaits_room,
+                // Version 1 would take it for a member that has left.
+                None => awaits_room && has_references(),
+            };
+            if !(std::mem::take(&mut unsaved[index]) && is_needed) {
+                continue;
+            }
             let flag = |flag, holds| if holds { flag } else { 0 };
             let (end, fin) = entry.end().unwrap_or((head, false));
             put_key(out, connection);
             out.put_u64(stream.0);
-            out.put_u64(cursor - start);
+            out.put_u64(cursor.unwrap_or(head) - start);
             let flags = flag(ENDS, entry.end().is_some()) | flag(ENDS_WITH_FIN, fin) | flag(AWAITS_ROOM, awaits_room);
             // Rounding up makes good the review that a take-over skips. The last strike is for a review to give.
             let strikes = entry.strikes.div_ceil(STRIKES_UNIT).min((STRIKES_MAX - 1) / STRIKES_UNIT);
-            out.put_u8(flags | strikes << STRIKES_SHIFT);
+            out.put_u8(cursor.map_or(ONLY_AWAITS_ROOM, |_| flags | strikes << STRIKES_SHIFT));
             out.put_u64(end.saturating_sub(start));
             let own = entry.rare.iter().flat_map(|rare| &rare.own).flat_map(|own| [own.start, own.end]);
-            put_bytes(out, |out| own.for_each(|offset| out.put_u64(offset - start)));
+            let own_lag = entry.rare.as_ref().map(|rare| rare.own_lag).filter(|&lag| lag > 0 && has_references());
+            put_bytes(out, |out| own.map(|offset| offset - start).chain(own_lag).for_each(|it| out.put_u64(it)));
         }
     }
 
     /// Nothing has been published here yet. Returns the members that no handler has brought back, as one that has left.
     /// They get what they were owed, and their subscriptions are the caller's to deliver.
-    pub fn restore(&mut self, backlog: Backlog<'_>, effects: &mut Effects) -> Vec<(Key, StreamId, Index)> {
+    pub fn restore(&mut self, mut backlog: Backlog<'_>, effects: &mut Effects) -> Vec<(Key, StreamId, Index)> {
+        self.restore_line(&backlog.members, effects);
+        backlog.members.retain(|owed| owed.flags != ONLY_AWAITS_ROOM);
         let entries = self.entries.iter().zip(0..).filter(|(entry, _)| entry.cursor.is_some());
         let mut at_head: HashMap<_, Index> =
             entries.map(|(entry, at)| ((entry.connection, entry.stream), at)).collect();
@@ -147,21 +166,28 @@ impl Roster {
         }
         let head = self.log.head();
         at_head.into_values().for_each(|index| self.set_cursor(index, head));
-        for (index, Owed { name, cursor, flags, end, own }) in members {
+        for (index, Owed { cursor, flags, end, own, own_lag, .. }) in members {
             self.set_cursor(index, start + cursor);
             let rare = self.entry(index).rare.get_or_insert_default();
             rare.own = own.into_iter().map(|own| start + own.start..start + own.end).collect();
+            rare.own_lag = own_lag;
             rare.end = (flags & ENDS != 0).then_some((start + end, flags & ENDS_WITH_FIN != 0));
             if let strikes @ 1.. = flags >> STRIKES_SHIFT {
                 self.entry(index).strikes = strikes * STRIKES_UNIT;
                 self.watch(effects);
             }
-            if flags & AWAITS_ROOM != 0 {
-                effects.rare().resumed.push(name);
-            }
             self.activate(index, effects);
         }
         unclaimed
+    }
+
+    fn restore_line(&mut self, members: &[Owed], effects: &mut Effects) {
+        let mut in_line = members.iter().filter(|owed| owed.flags & AWAITS_ROOM != 0).peekable();
+        if in_line.peek().is_some() {
+            let entries = self.entries.iter().zip(0..).filter(|(entry, _)| entry.has_handle);
+            let places: HashMap<_, Index> = entries.map(|(entry, at)| ((entry.connection, entry.stream), at)).collect();
+            in_line.filter_map(|owed| places.get(&owed.name)).for_each(|&index| self.restore_to_line(index, effects));
+        }
     }
 
     fn set_cursor(&mut self, index: Index, to: u64) {
