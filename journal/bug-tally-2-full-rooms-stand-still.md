@@ -20,6 +20,7 @@ collects strikes, since it would need twice as long to catch up.
 - Charging a publisher when it came. On an overloaded worker that takes many reviews, each of which offered the same room to the next. The log then owed
   up to 490 KiB, and the real gateway's rooms waited 33 s against 28 before.
 - Strict order. All waited while the log saved up for one window of 128 or 256 KiB: 9 s against 36 in one pair of runs, but 66 against 37 in the next.
+- Letting tasks pass too. One that polls again has several places, with old lengths, and eight of them got 2 to 10 turns. So tasks keep strict order.
 - Having the gateway relay in pieces of 8 KiB gave 18 s beside that 9, in one run, and was not kept.
 
 **Test.** `streams/group_room.rs`. Three of its tests failed before. The one for a blamed member failed with that rule taken out.

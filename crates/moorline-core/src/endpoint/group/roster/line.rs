@@ -4,7 +4,7 @@
 //!
 //! A log's bound falls when memory gets short, and a busy worker may need minutes to get down to it. So a log above its
 //! bound takes in half of what it frees: it shrinks, and its room does not stand still. Half of that is kept for the
-//! first in line, and shorter messages may pass with the rest.
+//! first in line, and relays' shorter messages may pass with the rest.
 
 use super::{Effects, Index, Roster};
 use crate::endpoint::group::log::SEGMENT_LEN;
@@ -163,7 +163,10 @@ impl Roster {
                 Waiter::Task(.., len) => *len,
                 Waiter::Member(index) => lens.get(index).copied().unwrap_or(LEN_IF_UNKNOWN),
             };
-            let is_paid = room == 0 && pay(earned, len, if place == 0 { 0 } else { *kept });
+            // Only a member's length is kept up to date. A task has a place for each time that it has polled.
+            let may_pass = matches!(next, Waiter::Member(index) if lens.contains_key(index));
+            let is_paid =
+                room == 0 && if place == 0 { pay(earned, len, 0) } else { may_pass && pay(earned, len, *kept) };
             let Some(waiter) = (is_paid || *promised < room).then(|| waiting.remove(place)).flatten() else {
                 if room > 0 || earned.is_none_or(|earned| earned <= *kept as i64) {
                     return;
