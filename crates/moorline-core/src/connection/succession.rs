@@ -36,6 +36,10 @@ impl Connection {
 
     /// Its successor has no handler for it, so this one has its last offer. Only the successor may tell the peer.
     pub fn tell_replaced(&mut self, cx: &mut Context) {
+        // A handshake has no handler yet, and goes on in the successor.
+        if self.handler.is_none() {
+            return;
+        }
         // Its trace goes on in the successor.
         self.tap = None;
         self.enter(cx);

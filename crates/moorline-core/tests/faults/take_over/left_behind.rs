@@ -1,7 +1,7 @@
 //! A connection whose handler does not pass has its last offer in the old process.
 
-use super::Scene;
 use super::steps::{Fault, Process, TakeOver};
+use super::{RTT, Scene};
 use crate::harness::*;
 use moorline_core::{Code, Handler, Service, Turn};
 use std::sync::{Arc, Mutex};
@@ -27,6 +27,10 @@ struct Store {
 impl Service for Store {
     fn accept(&self, _: &mut Turn<'_>) -> Box<dyn Handler> {
         Box::new(self.clone())
+    }
+
+    fn on_handshake_failed(&self, _: std::net::SocketAddr, error: &ConnectionError) {
+        self.seen.lock().unwrap().1.push(error.clone());
     }
 
     fn restore(&self, turn: &mut Turn<'_>, _: &[u8]) -> Option<Box<dyn Handler>> {
@@ -114,5 +118,23 @@ fn a_take_over_that_is_abandoned_ends_no_handler_that_saves_nothing() {
         }
         scene.world.run_for(SECOND);
         assert_eq!((app.error(), store.seen.lock().unwrap().1.len()), (None, 0));
+    }
+}
+
+#[test]
+fn a_handshake_that_passes_is_no_failure_in_the_old_process() {
+    for version in [1, 2] {
+        let store = Store { passing: Passing::Restored, seen: Arc::default() };
+        let mut scene = Scene::bare(0, Arc::new(store.clone()), |_| {});
+        scene.version = version;
+        let (host, gateway) = (scene.world.add_client(|_| {}), scene.world[scene.gateway].address);
+        let tls = scene.world.credentials.client().build().unwrap();
+        let app = scene.world.dial_with(host, gateway, tls);
+        scene.world.run_for(3 * RTT / 4);
+        // The client's Finished is lost, so the server's handshake lasts.
+        scene.world.treat(4, Fate::Lose, move |it| it.to == gateway);
+        assert_eq!(TakeOver::new(&mut scene, None).run().0, Ok(()));
+        scene.world.expect(5 * SECOND, |_| app.log().confirmed);
+        assert_eq!(store.seen.lock().unwrap().1, []);
     }
 }
