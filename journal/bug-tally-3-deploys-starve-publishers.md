@@ -10,7 +10,7 @@ connections' turns, so with deploys closer than a round of the line, some seldom
 get no messages were not in the record at all.
 
 **Fix.** Members are saved in the order of the line, and a successor puts them back in it. A task takes the place of the member for which it publishes.
-Readers of version 1 never relied on the order. Only version 2 has the members that get no messages. A task that publishes through the `Group` has no
+Readers of version 1 never relied on the order. A task that publishes through the `Group` has no
 name, and goes to the back. So does what the log had earned: it begins again.
 
 **Test.** `the_publishers_of_a_full_room_get_in_by_turns_…` in `faults/take_over/rooms.rs`. Eight speakers had 1 to 9 turns before, and have 4 to 6.

@@ -13,7 +13,7 @@
 //! | 7, scoped datagram | From version 2: the IPv6 scope of the peer's address (4), and the fields of a datagram |
 //!
 //! From version 2 a group's log may instead be `ffffffff` and *bytes* that refer to chunks. Members that wait to publish
-//! come first, in their order. From version 2 that includes those that get no messages, and a member's own messages may
+//! come first, in their order. That includes those that get no messages. From version 2 a member's own messages may
 //! be followed by the part of its lag that is its own doing (8).
 //!
 //! A key is a slot (4) and a tag (8).

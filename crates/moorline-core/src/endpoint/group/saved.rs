@@ -1,4 +1,4 @@
-//! Groups in a take-over. Only one that owes a member something has a record.
+//! Groups in a take-over. Only one that owes a member messages or a turn has a record.
 
 use super::roster::Backlog;
 use super::{Group, Subscription};
@@ -14,7 +14,7 @@ impl Group {
     pub(crate) fn save(&self, out: &mut Vec<u8>) {
         let mut roster = lock(&self.0.roster);
         roster.is_saved = true;
-        if roster.log.len() > 0 {
+        if roster.log.len() > 0 || roster.members_in_line().next().is_some() {
             record::put(out, Kind::Group, 0, |out| {
                 out.put_u64(self.0.name);
                 roster.save(out);

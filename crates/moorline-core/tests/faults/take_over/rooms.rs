@@ -73,7 +73,9 @@ fn windows<const LEN: u32>(setup: &mut EndpointSetup) {
 fn the_publishers_of_a_full_room_get_in_by_turns_however_often_its_server_is_replaced() {
     const SPEAKERS: u8 = 8;
     let mut unfair = Vec::new();
-    for case @ (version, waits_as_task, stopped) in [(1, false, 0), (2, false, 0), (2, true, 0), (2, false, 4)] {
+    for case @ (version, waits_as_task, stopped) in
+        [(1, false, 0), (1, false, 4), (2, false, 0), (2, true, 0), (2, false, 4)]
+    {
         let relay = Relay { waits_as_task, ..Relay::default() };
         let mut scene = Scene::bare(0, Arc::new(relay.clone()), windows::<32_000>);
         (scene.version, scene.piece_len, scene.world.recording) = (version, 1 << 20, false);

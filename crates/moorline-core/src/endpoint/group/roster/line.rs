@@ -88,7 +88,7 @@ impl Roster {
     }
 
     /// The members that have a turn coming, in order. One may be named more than once.
-    pub(super) fn members_in_line(&self) -> impl Iterator<Item = Index> {
+    pub fn members_in_line(&self) -> impl Iterator<Item = Index> {
         let woken = self.entries.iter().zip(0..).filter(|(entry, _)| entry.was_woken).map(|(_, index)| index);
         let others = self.crowd.iter().flat_map(|crowd| {
             let waiting = crowd.line.waiting.iter().map(|waiter| match *waiter {

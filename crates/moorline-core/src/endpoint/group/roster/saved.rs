@@ -113,11 +113,7 @@ impl Roster {
         let in_line = self.members_in_line().map(|index| (index as usize, true));
         for (index, awaits_room) in in_line.chain((0..self.entries.len()).map(|index| (index, false))) {
             let entry @ &Entry { connection, stream, cursor, .. } = &self.entries[index];
-            let is_needed = match cursor {
-                Some(cursor) => cursor < head || entry.end().is_some() || awaits_room,
-                // Version 1 would take it for a member that has left.
-                None => awaits_room && has_references(),
-            };
+            let is_needed = awaits_room || cursor.is_some_and(|cursor| cursor < head || entry.end().is_some());
             if !(std::mem::take(&mut unsaved[index]) && is_needed) {
                 continue;
             }
@@ -129,7 +125,9 @@ impl Roster {
             let flags = flag(ENDS, entry.end().is_some()) | flag(ENDS_WITH_FIN, fin) | flag(AWAITS_ROOM, awaits_room);
             // Rounding up makes good the review that a take-over skips. The last strike is for a review to give.
             let strikes = entry.strikes.div_ceil(STRIKES_UNIT).min((STRIKES_MAX - 1) / STRIKES_UNIT);
-            out.put_u8(cursor.map_or(ONLY_AWAITS_ROOM, |_| flags | strikes << STRIKES_SHIFT));
+            // ddf82da offers unread bytes again only to those in its record. To it this one is owed nothing.
+            let without_cursor = if has_references() { ONLY_AWAITS_ROOM } else { AWAITS_ROOM };
+            out.put_u8(cursor.map_or(without_cursor, |_| flags | strikes << STRIKES_SHIFT));
             out.put_u64(end.saturating_sub(start));
             let own = entry.rare.iter().flat_map(|rare| &rare.own).flat_map(|own| [own.start, own.end]);
             let own_lag = entry.rare.as_ref().map(|rare| rare.own_lag).filter(|&lag| lag > 0 && has_references());
