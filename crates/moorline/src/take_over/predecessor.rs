@@ -273,7 +273,10 @@ impl Predecessor {
     /// What the successor does not go on with ends here, where its acknowledged bytes can still be read (P1).
     fn leave(&mut self, Declined { tasks, slots }: Declined) {
         let slots = Arc::<[u32]>::from(slots);
-        self.workers.ask_all(patiently(), move |worker, _| worker.hand_over(now(), &slots)).ok();
+        // The application may exit as soon as it hears of the successor, who serves already. So this has no deadline.
+        self.workers.await_all(&self.workers.tell_all(move |worker, _| worker.hand_over(now(), &slots)), || {
+            tracing::warn!("the successor serves, and this server still waits for its handlers' last calls");
+        });
         if tasks && self.succession.annex().is_some() { self.pauser.resume() } else { self.pauser.commit() }
     }
 

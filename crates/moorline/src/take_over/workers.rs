@@ -1,5 +1,6 @@
 //! Has a server's workers do a take-over's steps, each on its own thread and between its rounds.
 
+use super::patiently;
 use crate::Server;
 use crate::driver::Signals;
 use crate::succession::Succession;
@@ -55,6 +56,19 @@ impl Workers {
     ) -> io::Result<Vec<R>> {
         let answers = self.tell_all(job);
         (0..self.len()).map(|_| self.next(&answers, deadline)).collect()
+    }
+
+    /// Waits until no answer can come any more, or the server is being dropped. Calls `complain` now and then.
+    pub fn await_all(&self, answers: &Receiver<()>, complain: impl Fn()) {
+        let mut complain_at = patiently();
+        while answers.recv_timeout(LOOK_UP_EVERY) != Err(RecvTimeoutError::Disconnected)
+            && !self.succession.is_withdrawn()
+        {
+            if Instant::now() >= complain_at {
+                complain();
+                complain_at = patiently();
+            }
+        }
     }
 
     /// It gives up once the server is being dropped, since the thread that does so may be the one that runs the workers.

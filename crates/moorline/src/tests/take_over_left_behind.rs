@@ -4,6 +4,9 @@ use super::loopback::{patiently, pattern};
 use super::support::*;
 use crate::*;
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
 use tokio::sync::oneshot;
 
 fn listen(address: SocketAddr, carries_over: bool) -> Listener {
@@ -44,4 +47,31 @@ async fn old_tasks_stay_paused_if_both_processes_carry_over() {
     drop(listener);
     tokio::time::sleep(std::time::Duration::from_millis(100)).await;
     assert!(!task.is_finished());
+}
+
+/// Saves nothing, and is slow over its end, as in a write to a store.
+struct SlowToEnd(Arc<AtomicBool>);
+
+impl Handler for SlowToEnd {
+    fn on_data(&mut self, connection: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> usize {
+        Echo.on_data(connection, stream, data, fin)
+    }
+
+    fn on_closed(&mut self, _: &mut Turn<'_>, _: &ConnectionError) {
+        std::thread::sleep(Duration::from_secs(11));
+        self.0.store(true, SeqCst);
+    }
+}
+
+#[test]
+fn the_hand_over_is_reported_only_after_the_last_calls_however_long_they_take() {
+    let (has_ended, (report, reported)) = (Arc::new(AtomicBool::new(false)), std::sync::mpsc::channel());
+    let seen = has_ended.clone();
+    let old = server().hand_over(move |_| _ = report.send(seen.load(SeqCst)));
+    let old = old.serve(ANY_PORT, move |_: &mut Turn<'_>| SlowToEnd(has_ended.clone())).unwrap();
+    let client = client().bind(ANY_PORT).unwrap();
+    let phone = Phone::connect(&client, old.local_addr());
+    phone.expect_echo(1);
+    let _new = server().take_over(true).serve(old.local_addr(), echo).unwrap();
+    assert_eq!(reported.recv_timeout(Duration::from_secs(120)), Ok(true), "a last call was still owed");
 }
