@@ -2,11 +2,20 @@
 
 use super::receive::{Situation, Stop};
 use super::{Growth, SMALL_WRITE_MAX, SendHalf, Stream, Streams};
+use crate::connection::lifecycle::ANSWER_TIME;
 use crate::connection::recovery::Warning;
-use crate::{ConnectionError, Direction, EarlyRepeat, SendError, StreamId};
+use crate::{ConnectionError, Direction, EarlyRepeat, MILLISECOND, SendError, StreamId};
 
 /// A sender on a slow link fills no packet, since each ACK frees so little. A match's inputs are smaller still.
 const PIECE_MIN: usize = 300;
+
+impl Stream {
+    /// For how long a drain must still see it after its last use, which it cannot once the stream is compacted.
+    pub(super) fn pause_in_transfer_ms(&self) -> u32 {
+        let has_had_piece = self.receive.highest().max(self.send.written()) >= PIECE_MIN as u64;
+        if has_had_piece { (ANSWER_TIME / MILLISECOND) as u32 } else { 0 }
+    }
+}
 
 /// How far the peer's requests have got. The transport cannot see messages, so it goes by the streams' states.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

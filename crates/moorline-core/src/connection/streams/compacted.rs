@@ -110,7 +110,8 @@ impl Streams {
         self.table.retain(|stream| {
             let patience_ms =
                 if stream.was_compacted { idle_ms.saturating_mul(PATIENCE_AFTER_RETURN) } else { idle_ms };
-            let is_idle = self.growth.now_ms.wrapping_sub(stream.waiting_since) >= patience_ms;
+            let is_idle =
+                self.growth.now_ms.wrapping_sub(stream.waiting_since) >= patience_ms.max(stream.pause_in_transfer_ms());
             let Some(compacted) = is_idle.then(|| CompactStream::of(stream)).flatten() else { return true };
             self.read_elsewhere += stream.receive.consumed();
             added.push(compacted);
