@@ -102,3 +102,10 @@ fn the_program_replays_a_seed_as_the_library_does_and_refuses_an_empty_range() {
     assert!(String::from_utf8(run(["--seeds", "3..8"]).stdout).unwrap().contains("5 passed and 0 failed"));
     assert_eq!(run(["--seeds", "8..3"]).status.code(), Some(2));
 }
+
+/// A known issue. A change to the transport or the simulator can make this seed another run, without mending it.
+#[test]
+#[should_panic(expected = "still withholds packet 7, after its stop's ACK")]
+fn a_withheld_packet_is_acknowledged_in_time_although_its_phones_port_changes_twice() {
+    run_and_pass(vec![3_300_070_118]);
+}
