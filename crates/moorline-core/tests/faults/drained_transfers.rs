@@ -400,3 +400,25 @@ fn an_upload_survives_an_outage_that_begins_just_before_a_drain() {
     world.heal();
     assert!(world.run_until(10 * SECOND, |_| server.read_len(stream) == 200_000), "the drain cut it");
 }
+
+/// Whether an upload of 100 KB/s, on a stream with early repeats, outlasts a drain with an outage 2 s into it.
+fn fast_upload_of_messages_finishes(outage: Micros) -> bool {
+    let (mut world, client, server, stream) = conversation();
+    world.turn(&server, move |turn| turn.set_early_repeat(stream, EarlyRepeat::WhenOverdue));
+    let out_from = world.now.0 + 2400 * MS;
+    world.lose(move |it| (out_from..out_from + outage).contains(&it.sent.0));
+    for index in 0..30 {
+        _ = client.connection.post(stream, pattern(20_000).into());
+        world.run_for(200 * MS);
+        _ = (index == 1).then(|| drain(&mut world, 1000, 60));
+    }
+    world.run_until(10 * SECOND, |_| server.read_len(stream) == 600_007)
+}
+
+/// A known issue: only large pieces of other streams have a phone asked, and a rate lapses after a second.
+#[test]
+#[should_panic(expected = "the drain cut it")]
+fn an_upload_that_is_a_transfer_only_by_its_rate_survives_an_outage() {
+    assert!(fast_upload_of_messages_finishes(0));
+    assert!(fast_upload_of_messages_finishes(2 * SECOND), "the drain cut it");
+}

@@ -126,3 +126,31 @@ fn a_worker_sleeps_while_a_dead_phones_bytes_are_more_than_its_share_of_the_budg
     assert!(server.error().is_none() && world[SERVER].count(Metric::HeldBytes) > 16 << 10);
     assert!(rounds < 200, "it polls: {rounds} rounds");
 }
+
+/// Whether a client is told within 200 s that its way up has narrowed. It may give its request up after every 10 s.
+fn is_told_of_narrow_way_up(retries: bool) -> bool {
+    let (mut world, client, _) = World::connected(|config| config.transport.idle_timeout = Duration::from_secs(15));
+    world.recording = false;
+    let phone = world[CLIENT].address;
+    world.lose(move |datagram| datagram.from == phone && datagram.bytes.len() > 200);
+    let mut stream = world.upload(&client, 600);
+    for _ in 0..20 {
+        if world.run_until(10 * SECOND, |_| client.error().is_some()) {
+            assert_eq!(client.failure(), Some(Code::NO_VIABLE_PATH));
+            return true;
+        }
+        if retries {
+            client.connection.reset(stream, 0).unwrap();
+            stream = world.upload(&client, 600);
+        }
+    }
+    false
+}
+
+/// A known issue: each reset ends the watch of the stuck stream.
+#[test]
+#[should_panic(expected = "the retries hid the narrow path")]
+fn a_client_that_resets_and_retries_its_requests_is_told_of_a_narrow_path() {
+    assert!(is_told_of_narrow_way_up(false));
+    assert!(is_told_of_narrow_way_up(true), "the retries hid the narrow path");
+}

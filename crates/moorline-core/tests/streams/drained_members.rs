@@ -84,3 +84,37 @@ fn a_close_does_not_confirm_a_member_whose_join_was_still_queued() {
     world.quieten();
     assert_eq!(server.error(), UNDELIVERED);
 }
+
+/// The connection's end, if a member whose peer has stopped it is sent a result, and then closed.
+fn end_of_stopped_member(is_drained: bool) -> Option<ConnectionError> {
+    let (mut world, group, phones) = room(1, |_| {});
+    let Phone { client, server, stream, .. } = &phones[0];
+    group.publish(b"start").unwrap();
+    world.quieten();
+    client.connection.stop(*stream, 7).unwrap();
+    world.quieten();
+    if is_drained {
+        // The flush waits for an acknowledgement.
+        let gateway = world[SERVER].address;
+        world.lose(move |datagram| datagram.to == gateway);
+        world.upload(server, 10);
+        world[SERVER].endpoint.drain(5_000, Duration::from_secs(20), 0);
+        while !world.turn(server, |turn| turn.is_closing()) {
+            world.run_for(10 * MS);
+        }
+    }
+    group.publish(b"result").unwrap();
+    world.run_for(MS);
+    world.turn(server, |turn| turn.close(0, ""));
+    world.heal();
+    world.expect(10 * SECOND, |_| client.error().is_some() && server.error().is_some());
+    assert_eq!(client.read(*stream).data, b"start");
+    server.error()
+}
+
+#[test]
+#[should_panic(expected = "the result was confirmed")]
+fn a_close_that_comes_in_a_drains_flush_does_not_confirm_a_member_that_was_stopped() {
+    assert_eq!(end_of_stopped_member(false), UNDELIVERED);
+    assert!(end_of_stopped_member(true) != DELIVERED, "the result was confirmed");
+}

@@ -654,6 +654,34 @@ async fn the_predecessor_fails_such_a_stream_for_a_successor_of_version_1() {
 }
 
 #[tokio::test]
+async fn unread_bytes_stay_readable_after_a_roll_back_has_failed_their_stream() {
+    let (scene, connection) = Scene::new().await;
+    let [(mut upload, mut answer), (mut send, mut recv)] = stream(&scene, &connection, b"abcd").await;
+    recv.read_exact(&mut [0; 2]).await.unwrap();
+    send.save("ab");
+    send.write_all(b"xy").await.unwrap();
+
+    let line = roll_back(&scene.listeners[0]).unwrap();
+    assert_eq!(poll_once(&mut pin!(upload.delivered())), Poll::Ready(Err(SendError::Stopped(code()))));
+    drop(line);
+    assert_eq!(patiently(recv.recv()).await, Ok(Some("cd".into())));
+    assert_eq!(patiently(recv.recv()).await, Err(ReadError::Reset(code())));
+    assert_eq!(patiently(answer.received_reset()).await, Ok(Some(code())));
+}
+
+#[tokio::test]
+async fn a_roll_back_is_refused_beside_an_unsaved_reader_that_does_not_wait_for_more() {
+    let (scene, connection) = Scene::new().await;
+    let [(mut upload, _answer), (mut send, mut recv)] = stream(&scene, &connection, b"abcd").await;
+    exchange(&mut send, &mut recv).await;
+
+    let refusal = roll_back(&scene.listeners[0]).map(drop).unwrap_err();
+    assert!(refusal.contains("`save`"), "{refusal}");
+    upload.send_last(&b"ef"[..]).await.unwrap();
+    assert_eq!(patiently(recv.recv_to_end(9)).await.unwrap(), b"cdef");
+}
+
+#[tokio::test]
 async fn a_roll_back_fails_rather_than_lose_unread_bytes_and_then_fails_no_reader() {
     let (scene, connection) = Scene::new().await;
     let (_answer, send, mut recv) = confirmed(&scene, &connection).await;
@@ -771,4 +799,15 @@ async fn a_roll_back_that_is_abandoned_costs_no_stream() {
     drop(roll_back(&scene.listeners[0]).unwrap());
     _ = upload.send_last(&b"cd"[..]).await;
     assert_eq!(patiently(recv.recv_to_end(9)).await, Ok(b"cd".into()), "the reader was failed for nothing");
+}
+
+/// The reader's task is still storing what it has read, however long the take-over waits. The `save` is another task's.
+#[tokio::test]
+#[should_panic(expected = "confirmed bytes were lost")]
+async fn a_save_on_a_finished_answer_does_not_excuse_a_reader_that_is_still_storing() {
+    let (scene, connection) = Scene::new().await;
+    let (_answer, mut send, _storing) = confirmed(&scene, &connection).await;
+    send.save("tick");
+    finish_long_answer(&mut send);
+    expect_refusal(&scene);
 }

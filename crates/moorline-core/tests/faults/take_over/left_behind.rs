@@ -3,7 +3,8 @@
 use super::steps::{Fault, Process, TakeOver};
 use super::{RTT, Scene};
 use crate::harness::*;
-use moorline_core::{Code, Handler, Service, Turn};
+use moorline_core::{Code, Group, Handler, Member, Service, Turn};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
 const LEN: usize = 20_000;
@@ -137,4 +138,73 @@ fn a_handshake_that_passes_is_no_failure_in_the_old_process() {
         scene.world.expect(5 * SECOND, |_| app.log().confirmed);
         assert_eq!(store.seen.lock().unwrap().1, []);
     }
+}
+
+/// One room, whose first connection listens and passes. Later ones relay only when they end, and do not pass.
+#[derive(Clone, Default)]
+struct Relay {
+    has_listener: Arc<AtomicBool>,
+    /// How many bytes were offered to the group.
+    relayed: Arc<AtomicUsize>,
+}
+
+struct Listener(Option<Member>);
+
+impl Handler for Listener {
+    fn on_data(&mut self, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], _: bool) -> usize {
+        self.0.get_or_insert_with(|| turn.join(stream, &turn.group(1)).unwrap());
+        data.len()
+    }
+
+    fn save(&self, _: &mut Vec<u8>) -> bool {
+        true
+    }
+}
+
+struct Speaker(Group, Arc<AtomicUsize>);
+
+impl Handler for Speaker {
+    fn on_data(&mut self, turn: &mut Turn<'_>, _: StreamId, data: &[u8], _: bool) -> usize {
+        if !turn.is_closing() {
+            return 0;
+        }
+        self.1.fetch_max(data.len(), SeqCst);
+        self.0.publish(data).map_or(0, |()| data.len())
+    }
+}
+
+impl Service for Relay {
+    fn accept(&self, turn: &mut Turn<'_>) -> Box<dyn Handler> {
+        match self.has_listener.swap(true, SeqCst) {
+            false => Box::new(Listener(None)),
+            true => Box::new(Speaker(turn.group(1), self.relayed.clone())),
+        }
+    }
+
+    fn restore(&self, turn: &mut Turn<'_>, _: &[u8]) -> Option<Box<dyn Handler>> {
+        Some(Box::new(Listener(Some(turn.rejoin(StreamId(0), 1)))))
+    }
+}
+
+/// What the listener hears of a confirmed message, if `end` then ends its speaker's connection.
+fn heard_after(end: fn(&mut Scene, &App)) -> Vec<u8> {
+    let relay = Relay::default();
+    let mut scene = Scene::bare(0, Arc::new(relay.clone()), |_| {});
+    let [listener, speaker] = [&b"join"[..], b""].map(|role| scene.guest_for(role, |_| {}));
+    scene.world.write(&speaker, StreamId(0), &b"last"[..], true);
+    scene.world.expect(SECOND, |_| speaker.send_end(StreamId(0)) == Some(Ok(())));
+    end(&mut scene, &speaker);
+    scene.world.run_for(SECOND);
+    assert_eq!(relay.relayed.load(SeqCst), 4);
+    // It is still a member.
+    scene.world[scene.gateway].endpoint.group(1).publish(b".").unwrap();
+    scene.world.run_for(SECOND);
+    listener.read(StreamId(0)).data.strip_suffix(b".").unwrap().into()
+}
+
+#[test]
+#[should_panic(expected = "the group refused them")]
+fn a_group_takes_the_last_bytes_of_a_relay_that_does_not_pass() {
+    assert_eq!(heard_after(|_, speaker| speaker.connection.close(0, "").unwrap()), b"last");
+    assert!(heard_after(|scene, _| _ = scene.deploy()) == b"last", "the group refused them");
 }
