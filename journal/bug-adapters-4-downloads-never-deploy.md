@@ -11,3 +11,4 @@
 **Test.** `so_does_one_on_an_answer_that_has_been_finished_since` failed before. The finder's deploy then took 3.2 s.
 
 **Cost.** In such a program a request is lost if the sending half has saved and the task needs over a second more to store it. Its answer may have been finished, which used to forbid the commit.
+`a_save_on_a_finished_answer_does_not_excuse_a_reader_that_is_still_storing` is expected to fail. It makes the same calls as the test above, so both cannot pass.

@@ -24,4 +24,4 @@ handlers' last calls before it reports the hand-over. None of this was measured.
 ## What is left
 
 ddf82da neither makes that offer nor answers a commit. Groups have been saved by the time of the offer, so they refuse a relay that does not pass,
-which matters only where their other members do.
+which matters only where their other members do. `a_group_takes_the_last_bytes_of_a_relay_that_does_not_pass` is expected to fail.

@@ -191,7 +191,7 @@ No sweep of 250,000 has passed on the code as it is. "Just before" means a tree 
 | One of 600 rooms that were held to a busy scene, and room 1978 since the reserve | P5 needless end | A member took 930 KB/s of a room's 1,000, which is all that its own window allows. That reset is as documented, and the rule assumes that every reader can keep up. |
 | 4040036561 and 4141197555, on trees with the fix for tiny sends that were then rebased | P1 deadline | [Hundreds of stops or resets go ahead of accepted bytes](bug-seeds-11-headers-of-tiny-sends.md). |
 | 3205072332 at `85a09fb` | P5 livelock | [The budget's check wakes two workers every 10 ms for hours](bug-seeds-14-budget-polls-for-hours.md). The cap is unchanged. |
-| 3300070118 at `c590128` and `e344626` | P5 late ACK | A server withheld a packet behind a stop. The phone's port changed twice, and its next packet brought an ACK and the stream's reset. The server then sent nothing for over 25 ms. No cause was established, and no fix tried. The seed is a test that is expected to fail. |
+| 3300070118 at `c590128` and `e344626` | P5 late ACK | A server withheld a packet behind a stop. The phone's port changed twice, and its next packet brought an ACK and the stream's reset. The server then sent nothing until that ACK's deadline. No cause was established, and no fix tried. The seed is a test that is expected to fail. |
 | 4040185839 at `c590128` | P5 late ACK | In a mass of stops, a client left a packet unacknowledged that held 22 STREAM frames and 45 resets. It looks like [stale-1](bug-stale-1-places-of-needless-stops.md), but was not run with that fix alone. |
 
 A second reader found excuses in `check/stops.rs` and `check/packets.rs` looser than the promise. They are [narrower now](bug-stale-1-places-of-needless-stops.md).
