@@ -188,7 +188,7 @@ No sweep of 250,000 has passed on the code as it is. "Just before" means a tree 
 | Seed | Rule | What is known |
 |---|---|---|
 | 2200064748 at `7960d35`, 3027025 at `72eaa5c`, 3203067849 just before `4b9a34d` | P5 stall | These are not K90. A dropped reader holds its stop, the packets with another stack's FIN wait for it, and they fill that sender's window. Stops have changed since, and no scripted test was made from these seeds. |
-| One of 600 rooms that were held to a busy scene, and room 1978 since the reserve | P5 needless end | A member took 930 KB/s of a room's 1,000, which is all that its own window allows. That reset is as documented, and the rule assumes that every reader can keep up. |
+| One of 600 rooms that were held to a busy scene, and room 1978 at `bbc00ca` | P5 needless end | A member took 930 KB/s of a room's 1,000, which is all that its own window allows. That reset is as documented, and the rule assumes that every reader can keep up. Room 1978 passed with the reserve, and has failed since later changes to the line of publishers. Its member was out of credit at 950 KB/s, and nearly always found waiting for nothing here. |
 | 4040036561 and 4141197555, on trees with the fix for tiny sends that were then rebased | P1 deadline | [Hundreds of stops or resets go ahead of accepted bytes](bug-seeds-11-headers-of-tiny-sends.md). |
 | 3205072332 at `85a09fb` | P5 livelock | [The budget's check wakes two workers every 10 ms for hours](bug-seeds-14-budget-polls-for-hours.md). The cap is unchanged. |
 | 3300070118 at `c590128` and `e344626` | P5 late ACK | A server withheld a packet behind a stop. The phone's port changed twice, and its next packet brought an ACK and the stream's reset. The server then sent nothing until that ACK's deadline. No cause was established, and no fix tried. The seed is a test that is expected to fail. |
