@@ -49,6 +49,38 @@ async fn old_tasks_stay_paused_if_both_processes_carry_over() {
     assert!(!task.is_finished());
 }
 
+/// A task that reads a last line once its connection has ended, by a deploy or by the phone's close, and publishes it.
+async fn relay_after_the_end(deploys: bool) -> tokio::task::JoinHandle<()> {
+    let (listener, client) = (listen(ANY_PORT, false), client().bind(ANY_PORT).unwrap());
+    let phone = client.connect(listener.local_addr(), "localhost").await.unwrap();
+    let connection = listener.accept().await.unwrap();
+    let (group, mut send) = (connection.group(7), phone.open_uni().await.unwrap());
+    send.send_last(&b"last"[..]).await.unwrap();
+    patiently(send.delivered()).await.unwrap();
+    let successor = deploys.then(|| listen(listener.local_addr(), false));
+    if !deploys {
+        patiently(phone.close(0, "")).await.unwrap();
+    }
+    patiently(connection.closed()).await;
+    let line = patiently(connection.accept_uni()).await.unwrap().recv_to_end(9).await.unwrap();
+    tokio::spawn(async move {
+        let _servers = (listener, successor);
+        group.publish_waiting(&line).await;
+    })
+}
+
+#[tokio::test]
+async fn a_relays_task_ends_after_its_phone_has_closed() {
+    patiently(relay_after_the_end(false).await).await.unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "it still waits to publish")]
+async fn a_relays_old_task_ends_after_a_hand_over() {
+    let task = relay_after_the_end(true).await;
+    tokio::time::timeout(Duration::from_secs(3), task).await.expect("it still waits to publish").unwrap();
+}
+
 /// Saves nothing, and is slow over its end, as in a write to a store.
 struct SlowToEnd(Arc<AtomicBool>);
 

@@ -771,6 +771,29 @@ async fn a_save_on_the_answer_counts_although_another_streams_reader_has_saved()
     try_listen(scene.listeners[0].local_addr(), Vec::new).expect("another stream's save forbade the take-over");
 }
 
+/// Whether a take-over commits while a request is yet to be stored, in a program whose readers save and whose ticks do too.
+async fn commits_beside_a_tick(holds_reader: bool) -> bool {
+    let (scene, connection) = Scene::new().await;
+    confirmed(&scene, &connection).await.2.save("ab");
+    let (_answer, send, recv) = confirmed(&scene, &connection).await;
+    let _recv = holds_reader.then_some(recv);
+    send.save("tick");
+    let outcome = try_listen(scene.listeners[0].local_addr(), Vec::new);
+    outcome.inspect_err(|error| assert!(error.to_string().contains("`save`"), "{error}")).is_ok()
+}
+
+#[tokio::test]
+async fn a_ticks_save_does_not_excuse_a_reader_that_is_held() {
+    assert!(!commits_beside_a_tick(true).await);
+}
+
+/// A task that has read its request, dropped the reader and saved on the answer makes the same calls.
+#[tokio::test]
+#[should_panic(expected = "confirmed bytes were lost")]
+async fn a_ticks_save_does_not_excuse_a_reader_that_was_dropped() {
+    assert!(!commits_beside_a_tick(false).await, "confirmed bytes were lost");
+}
+
 /// `copy` can never save, and the phone may close at any moment with what it has been told is delivered.
 #[tokio::test]
 #[should_panic(expected = "the echo forbade the take-over")]

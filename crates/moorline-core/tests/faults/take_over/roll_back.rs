@@ -163,3 +163,33 @@ fn a_close_excuses_no_other_phone_from_hearing_its_stop() {
         assert_eq!(roll_back_across_a_close(&mut scene, &phone), Err(Failure::Abandoned));
     }
 }
+
+/// Nothing is lost. The phone closes while the stop is on its way, and its close arrives in the freeze.
+fn roll_back_beside_a_brief_phone(awaits_confirmation: bool) -> Result<(), Failure> {
+    let mut scene = Scene::bare(0, Arc::new(Refuser), |_| {});
+    (scene.version, scene.rounds) = (1, 0);
+    let (host, gateway) = (scene.world.add_client(|_| {}), scene.world[scene.gateway].address);
+    let tls = scene.world.credentials.client().build().unwrap();
+    let phone = scene.world.dial_with(host, gateway, tls);
+    scene.world.run_for(if awaits_confirmation { 4 * RTT } else { RTT + RTT / 8 });
+    assert_eq!(scene.world.turn(&phone, |turn| turn.open_stream(Bidirectional).unwrap()), STREAM);
+    scene.world.write(&phone, STREAM, vec![STOP], false);
+    scene.world.run_for(3 * RTT / 4);
+    assert!(scene.world.frames().any(is_stop));
+    assert_eq!(phone.log().confirmed, awaits_confirmation);
+    assert_eq!(phone.send_end(STREAM), None);
+    scene.world.turn(&phone, |turn| turn.abort(9, ""));
+    TakeOver::new(&mut scene, None).run().0
+}
+
+#[test]
+fn a_roll_back_passes_beside_a_phone_that_closes_just_after_its_handshake() {
+    assert_eq!(roll_back_beside_a_brief_phone(true), Ok(()));
+}
+
+/// Until HANDSHAKE_DONE, its close comes behind a Handshake packet (RFC 9000 10.2.3).
+#[test]
+#[should_panic(expected = "the early close was not seen")]
+fn a_roll_back_passes_beside_a_phone_that_closes_in_its_first_round_trip() {
+    assert_eq!(roll_back_beside_a_brief_phone(false), Ok(()), "the early close was not seen");
+}
