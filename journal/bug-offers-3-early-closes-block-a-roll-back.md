@@ -9,6 +9,7 @@
 `Partition::short_packet`, which takes only datagrams that begin with a short header. A graceful close waits for the confirmation, and is seen.
 
 **Fix.** None, since it was found after the last change to the product. `short_packet` would have to skip long-header packets by their lengths, and decode the ID of the 1-RTT packet behind them.
+With three lines that do so the test below passed, as did the other scripted roll-backs. They were not run against `ddf82da`.
 
 **Test.** `a_roll_back_passes_beside_a_phone_that_closes_in_its_first_round_trip` is expected to fail. `…_that_closes_just_after_its_handshake` is the same scene with a phone
 that waits for the confirmation, and passes.
