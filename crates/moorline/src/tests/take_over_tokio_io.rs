@@ -794,6 +794,20 @@ async fn a_ticks_save_does_not_excuse_a_reader_that_was_dropped() {
     assert!(!commits_beside_a_tick(false).await, "confirmed bytes were lost");
 }
 
+#[tokio::test]
+async fn the_task_of_a_dropped_reader_is_given_time_although_a_tick_has_saved() {
+    for drops_first in [true, false] {
+        let (mut scene, connection) = Scene::new().await;
+        let (_answer, send, recv) = confirmed(&scene, &connection).await;
+        let held = (!drops_first).then_some(recv);
+        send.save("tick");
+        drop(held);
+        let began = std::time::Instant::now();
+        assert_eq!(scene.deploy().try_accept_bi().unwrap().unwrap().0.saved(), "tick");
+        assert!(began.elapsed().as_secs() >= 1, "its task had no time to store the request");
+    }
+}
+
 /// `copy` can never save, and the phone may close at any moment with what it has been told is delivered.
 #[tokio::test]
 #[should_panic(expected = "the echo forbade the take-over")]
