@@ -562,6 +562,28 @@ async fn a_successor_that_hangs_holds_readers_back_only_for_a_while() {
     assert_eq!(read.expect("it was held for as long as the successor hung").unwrap().to_be_bytes(), *b"abcd");
 }
 
+#[tokio::test]
+#[should_panic(expected = "another stream's reads were held")]
+async fn one_unsaved_reader_does_not_hold_up_the_others_in_a_take_over() {
+    let (scene, connection) = Scene::new().await;
+    let mut other = confirmed_one_way(&scene, &connection).await;
+    let [_phone, (_send, mut unsaved)] = stream(&scene, &connection, b"ab").await;
+    assert!(poll_once(&mut pin!(unsaved.read_exact(&mut [0; 4]))).is_pending());
+    let (address, mut last_read) = (scene.listeners[0].local_addr(), std::time::Instant::now());
+    let new = tokio::task::spawn_blocking(move || try_listen(address, Vec::new).map(drop));
+    loop {
+        let is_over = new.is_finished();
+        let is_ready = !is_over && poll_once(&mut pin!(AsyncReadExt::read(&mut other, &mut []))).is_ready();
+        assert!(last_read.elapsed() < Duration::from_millis(500), "another stream's reads were held");
+        if is_over {
+            break;
+        } else if is_ready {
+            last_read = std::time::Instant::now();
+        }
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+}
+
 /// Has `step` read two bytes and send two, after which the stream must go on in both directions.
 async fn goes_on(step: impl AsyncFnOnce(&mut SendStream, &mut RecvStream)) {
     let (mut scene, connection) = Scene::new().await;
@@ -792,20 +814,6 @@ async fn a_ticks_save_does_not_excuse_a_reader_that_is_held() {
 #[should_panic(expected = "confirmed bytes were lost")]
 async fn a_ticks_save_does_not_excuse_a_reader_that_was_dropped() {
     assert!(!commits_beside_a_tick(false).await, "confirmed bytes were lost");
-}
-
-#[tokio::test]
-async fn the_task_of_a_dropped_reader_is_given_time_although_a_tick_has_saved() {
-    for drops_first in [true, false] {
-        let (mut scene, connection) = Scene::new().await;
-        let (_answer, send, recv) = confirmed(&scene, &connection).await;
-        let held = (!drops_first).then_some(recv);
-        send.save("tick");
-        drop(held);
-        let began = std::time::Instant::now();
-        assert_eq!(scene.deploy().try_accept_bi().unwrap().unwrap().0.saved(), "tick");
-        assert!(began.elapsed().as_secs() >= 1, "its task had no time to store the request");
-    }
 }
 
 /// `copy` can never save, and the phone may close at any moment with what it has been told is delivered.

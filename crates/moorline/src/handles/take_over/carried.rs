@@ -80,8 +80,6 @@ struct Note {
     has_lost_place: bool,
     /// The other half has saved since that read, which is all that ddf82da's manual asks.
     is_saved_by_sender: bool,
-    /// Such a `save` has cleared the mark of a dropped reader. It may have been another task's.
-    is_vouched_for: bool,
 }
 
 impl Note {
@@ -162,7 +160,7 @@ impl Carried {
     pub fn on_receiver_dropped(&self, stream: StreamId) {
         self.update(stream, |note| {
             note.holds_receiver = false;
-            note.is_vouched_for = note.unsaved_reader.take_if(|_| note.is_saved_by_sender).is_some();
+            note.unsaved_reader.take_if(|_| note.is_saved_by_sender);
         });
     }
 
@@ -241,12 +239,6 @@ impl Carried {
         let (has_ended, version) = (hold.shared.state.lock().error.is_some(), self.gate.succession.version());
         let believes_senders = !has_ended && !self.gate.readers_save.load(SeqCst);
         let unsaved = |(&stream, note): (&StreamId, &Note)| {
-            let connection = Arc::as_ptr(hold).addr();
-            if note.is_vouched_for {
-                // Its task gets the hold's second, and forbids nothing.
-                let saves = note.saves;
-                return Some(UnsavedReader { connection, stream, saves, is_confirmed: false, forbids_commit: false });
-            }
             let inbox = note.unsaved_reader.as_ref()?.upgrade();
             let is = |test: fn(&Inbox) -> bool| inbox.as_deref().is_some_and(test);
             let has_stream_ended = is(Inbox::has_ended);
@@ -257,6 +249,7 @@ impl Carried {
             let is_at_risk = !is_excused && !is(Inbox::awaits_more);
             let forbids_commit =
                 is_at_risk || (is_confirmed && version == 1 && note.holds_receiver && is(Inbox::has_unread));
+            let connection = Arc::as_ptr(hold).addr();
             let reader = UnsavedReader { connection, stream, saves: note.saves, is_confirmed, forbids_commit };
             (is_confirmed || !has_stream_ended).then_some(reader)
         };
@@ -319,7 +312,6 @@ impl Carried {
             if mark.is_some() && half == Half::Receiving && !self.gate.readers_save.load(SeqCst) {
                 self.gate.readers_save.store(true, SeqCst);
             }
-            note.is_vouched_for |= mark.is_some() && half == Half::Sending;
             note.saves = note.saves.wrapping_add(mark.is_some().into());
         });
     }
