@@ -39,6 +39,19 @@ So the 11% did not repeat, and the handshake's cost did. And after the next:
 
 Here each new run of `harbor.toml` cost more than each old one, nearly all of it in user time.
 
+After the last fixes, four times each:
+
+| | `ddf82da` | `3b2b77a` | medians |
+|---|---|---|---|
+| `harbor.toml`: µs of CPU a message | 10.66, 9.71, 10.04, 10.34 | 10.96, 10.51, 10.29, 11.09 | +5% |
+| Its median delay, ms | 1.07, 0.99, 1.01, 1.04 | 1.10, 1.05, 1.03, 1.12 | +5% |
+| Its p99 delay, ms | 2.02, 1.93, 1.95, 1.96 | 2.01, 1.97, 1.97, 2.00 | +2% |
+| Its bytes a phone | 3,903, 3,818, 3,818, 3,818 | 3,903, 3,860, 3,860, 3,903 | +2% |
+| `handshakes.toml`: µs a visit | 290, 291, 282, 298 | 312, 298, 310, 314 | +7% |
+| `bulk.toml`: cores | 0.86, 0.82, 0.77, 0.85 | 0.83, 0.88, 0.89, 0.97 | +6% |
+
+Each new run of `harbor.toml` and of `handshakes.toml` cost more than the old run before it. The ranges of `harbor.toml` and `bulk.toml` overlap.
+
 No fix was timed by itself. Not measured: the async handles, whose lent worker is now watched every 15 ms, AF_XDP, guided builds, and the client's size.
 
 ## Deploys across the fixes
