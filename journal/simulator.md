@@ -183,7 +183,8 @@ The transport's faults are in [deadlines](bug-seeds-6-deadline-beside-repairs.md
 
 ### Still open
 
-No sweep of 250,000 has passed on the code as it is. "Just before" means a tree that was then rebased, where a seed may be another run.
+No sweep of 250,000 has passed on the code as it is. The last, of seeds 3,400,000,000 to 3,400,249,999 at `3b2b77a`, passed 249,998.
+Its two failures end the table. Each is a test that is expected to fail, and no fix was tried. "Just before" means a tree that was then rebased, where a seed may be another run.
 
 | Seed | Rule | What is known |
 |---|---|---|
@@ -191,8 +192,10 @@ No sweep of 250,000 has passed on the code as it is. "Just before" means a tree 
 | One of 600 rooms that were held to a busy scene, and room 1978 at `bbc00ca` | P5 needless end | A member took 930 KB/s of a room's 1,000, which is all that its own window allows. That reset is as documented, and the rule assumes that every reader can keep up. Room 1978 passed with the reserve, and has failed since later changes to the line of publishers. Its member was out of credit at 950 KB/s, and nearly always found waiting for nothing here. |
 | 4040036561 and 4141197555, on trees with the fix for tiny sends that were then rebased | P1 deadline | [Hundreds of stops or resets go ahead of accepted bytes](bug-seeds-11-headers-of-tiny-sends.md). |
 | 3205072332 at `85a09fb` | P5 livelock | [The budget's check wakes two workers every 10 ms for hours](bug-seeds-14-budget-polls-for-hours.md). The cap is unchanged. |
-| 3300070118 at `c590128` and `e344626` | P5 late ACK | A server withheld a packet behind a stop. The phone's port changed twice, and its next packet brought an ACK and the stream's reset. The server then sent nothing until that ACK's deadline. No cause was established, and no fix tried. The seed is a test that is expected to fail. |
+| 3300070118 at `c590128` and `e344626` | P5 late ACK | A server withheld a packet behind a stop. The phone's port changed twice, and its next packet brought an ACK and the stream's reset. The server then sent nothing until that ACK's deadline. At `3b2b77a` it fails too, while the server's challenge of the new port is unanswered. The rule for ordinary ACKs sets no deadline during a validation, and this one does. No cause was established, and no fix tried. The seed is a test that is expected to fail. |
 | 4040185839 at `c590128` | P5 late ACK | In a mass of stops, a client left a packet unacknowledged that held 22 STREAM frames and 45 resets. It looks like [stale-1](bug-stale-1-places-of-needless-stops.md), but was not run with that fix alone. |
+| 3400082078 at `3b2b77a` | P5 late ACK | Probably the rule's fault. In a mass of stops, with another stack imitated, a server read packet 69, with a stopped stream's FIN, and then 59 to 64, with 127 STREAM frames each. Its ACKs ended at 68, even after 71 had come. ACKs may stop short of a withheld packet for a probe timeout, and the round trip was 318 ms. But the rule's `last_withheld` keeps the last to arrive, not the highest, and an ACK of 68 has passed that one. This is from the trace and from reading: no changed rule was run. |
+| 3400183812 at `3b2b77a` | P5 stall | It looks like a new fault of the transport. A client with posts waiting on many streams sent 2,041 bytes in each round trip of 0.23 ms, in a window of 12,000. It asked for thinned ACKs, of up to 250 ms. Its next two packets asked for no ACK and got none, and it sent nothing in the 160 ms or more until the run failed. That resembles [81075342](#a-claims-stall-and-two-faults-of-the-checker). What held it to 2,041 bytes, and why no half packet went to ask for the ACK, was not traced. |
 
 A second reader found excuses in `check/stops.rs` and `check/packets.rs` looser than the promise. They are [narrower now](bug-stale-1-places-of-needless-stops.md).
 
@@ -373,8 +376,8 @@ probe timeout, a thin stream's repeat and a change of path each warrant some byt
 `crates/moorline-sim/planted/run.sh` applies each patch to a scratch copy and runs seeds from 0 until one fails. CI checks
 that each still applies. The tables are from just after `07165aa`, when all 57 were caught. The counts move with any change to the transport.
 
-**At `246278f`, 74 of 76 were caught,** with rooms up to 1,100, since room 1189 fails with nothing planted. The slowest took 9,572 seeds. Two survived 20,000:
-all of a small connection window kept back for messages, and another stack's FIN refused past its limit. With both planted, three scripted tests fail: two of
+**At `3b2b77a`, 75 of 77 were caught,** with rooms up to 1,900. The slowest took 9,572 seeds. The same two survived as at `246278f`, where 74 of 76 were caught:
+all of a small connection window kept back for messages, and another stack's FIN refused past its limit. With both planted there, three scripted tests fail: two of
 small connection windows in `faults/progress.rs`, and `another_stacks_early_answer_is_refused_for_about_a_second_…`. Why the seeds miss them was not traced.
 
 | Planted bug | Seeds to catch it | Caught by |
