@@ -11,3 +11,4 @@
 **Test.** `the_hand_over_is_reported_only_after_the_last_calls_however_long_they_take` failed before. The finder's script then lost 0 of 3,198.
 
 **Cost.** A last call that never returns, as one that waits for a thread that `pause` has stopped, now keeps the callback from coming. So does a hosted driver that is no longer stepped.
+Meanwhile [a crashed successor cannot be restarted](bug-lasts-2-stuck-last-call-blocks-a-restart.md).

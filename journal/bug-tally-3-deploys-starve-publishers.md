@@ -17,3 +17,5 @@ name, and goes to the back. So does what the log had earned: it begins again.
 The finder's script was not at hand, and our load of real processes did not show the bug.
 
 **Cost.** A byte for each member while its group is saved.
+
+**What is left.** `tasks_that_publish_through_the_group_keep_their_places_in_line` is expected to fail. Its eight speakers get 3 to 9 turns, and are within two of each other without deploys.

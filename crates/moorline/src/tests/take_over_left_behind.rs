@@ -4,8 +4,8 @@ use super::loopback::{patiently, pattern};
 use super::support::*;
 use crate::*;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 use tokio::sync::oneshot;
 
@@ -97,7 +97,7 @@ impl Handler for SlowToEnd {
 
 #[test]
 fn the_hand_over_is_reported_only_after_the_last_calls_however_long_they_take() {
-    let (has_ended, (report, reported)) = (Arc::new(AtomicBool::new(false)), std::sync::mpsc::channel());
+    let (has_ended, (report, reported)) = (Arc::new(AtomicBool::new(false)), mpsc::channel());
     let seen = has_ended.clone();
     let old = server().hand_over(move |_| _ = report.send(seen.load(SeqCst)));
     let old = old.serve(ANY_PORT, move |_: &mut Turn<'_>| SlowToEnd(has_ended.clone())).unwrap();
@@ -106,4 +106,40 @@ fn the_hand_over_is_reported_only_after_the_last_calls_however_long_they_take() 
     phone.expect_echo(1);
     let _new = server().take_over(true).serve(old.local_addr(), echo).unwrap();
     assert_eq!(reported.recv_timeout(Duration::from_secs(120)), Ok(true), "a last call was still owed");
+}
+
+/// Saves nothing, and its last call lasts until the sender is dropped, as a write to a store that hangs.
+struct StuckAtEnd(Arc<Mutex<mpsc::Receiver<()>>>);
+
+impl Handler for StuckAtEnd {
+    fn on_data(&mut self, connection: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> usize {
+        Echo.on_data(connection, stream, data, fin)
+    }
+
+    fn on_closed(&mut self, _: &mut Turn<'_>, _: &ConnectionError) {
+        _ = self.0.lock().unwrap().recv();
+    }
+}
+
+/// The old server keeps its hand-over listener open, and accepts nobody on it.
+#[test]
+#[should_panic(expected = "the restart waits for a server that has handed over")]
+fn a_successor_can_be_restarted_while_its_predecessors_last_call_hangs() {
+    let (release, released) = mpsc::channel();
+    let released = Arc::new(Mutex::new(released));
+    let old = server().hand_over(|_| {}).serve(ANY_PORT, move |_: &mut Turn<'_>| StuckAtEnd(released.clone())).unwrap();
+    // Declared after the server, so that a panic ends the call before the server's drop waits for it.
+    let (release, address) = (release, old.local_addr());
+    let client = client().bind(ANY_PORT).unwrap();
+    let phone = Phone::connect(&client, address);
+    phone.expect_echo(1);
+    drop(server().take_over(true).serve(address, echo).unwrap());
+
+    let (report, reported) = mpsc::channel();
+    let restart = std::thread::spawn(move || _ = report.send(server().take_over(true).serve(address, echo).map(drop)));
+    let outcome = reported.recv_timeout(Duration::from_secs(3));
+    drop(release);
+    drop(old);
+    restart.join().unwrap();
+    outcome.expect("the restart waits for a server that has handed over").unwrap();
 }

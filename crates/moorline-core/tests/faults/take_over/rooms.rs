@@ -15,6 +15,7 @@ const ROOM: StreamId = StreamId(0);
 struct Relay {
     turns: Arc<Mutex<Vec<u8>>>,
     waits_as_task: bool,
+    through_group: bool,
 }
 
 struct Guest {
@@ -49,6 +50,9 @@ impl Handler for Guest {
             return 1;
         };
         let is_published = match self.relay.waits_as_task {
+            true if self.relay.through_group => {
+                member.group().poll_publish(&mut Context::from_waker(&self.waker), data).is_ready()
+            }
             true => member.poll_publish(&mut Context::from_waker(&self.waker), data).is_ready(),
             false => member.publish(data).is_ok(),
         };
@@ -68,32 +72,46 @@ fn windows<const LEN: u32>(setup: &mut EndpointSetup) {
     setup.config.transport.backlog_max = 4 << 20;
 }
 
-/// A round of turns takes two seconds, and a server lasts for half of one.
+/// Each speaker's count of turns, if they are unfair. A round of turns takes two seconds, and a server lasts for half of one.
+fn unfair_turns(relay: Relay, version: u32, stopped: usize, deploys: bool) -> Option<Vec<usize>> {
+    const SPEAKERS: u8 = 8;
+    let mut scene = Scene::bare(0, Arc::new(relay.clone()), windows::<32_000>);
+    (scene.version, scene.piece_len, scene.world.recording) = (version, 1 << 20, false);
+    let speakers = Vec::from_iter((0..SPEAKERS).map(|_| scene.guest_for(b"R", windows::<2_500>)));
+    speakers[..stopped].iter().for_each(|app| scene.world.turn(app, |turn| turn.stop(ROOM, 0)));
+    scene.world.run_for(2 * RTT);
+    scene.world[scene.gateway].endpoint.group(0).publish(&vec![0; (16 << 20) + 50_000]).unwrap();
+    (0..).zip(&speakers).for_each(|(number, app)| scene.world.write(app, ROOM, vec![number; 1 << 20], false));
+    for _ in 0..24 {
+        scene.world.run_for(500 * MS);
+        if deploys {
+            scene.deploy();
+        }
+    }
+    let turns = relay.turns.lock().unwrap();
+    let counts = Vec::from_iter((0..SPEAKERS).map(|number| turns.iter().filter(|&&it| it == number).count()));
+    let (least, most) = (*counts.iter().min().unwrap(), *counts.iter().max().unwrap());
+    (least < 3 || most > least + 2).then_some(counts)
+}
+
 #[test]
 fn the_publishers_of_a_full_room_get_in_by_turns_however_often_its_server_is_replaced() {
-    const SPEAKERS: u8 = 8;
     let mut unfair = Vec::new();
     for case @ (version, waits_as_task, stopped) in
         [(1, false, 0), (1, false, 4), (2, false, 0), (2, true, 0), (2, false, 4)]
     {
         let relay = Relay { waits_as_task, ..Relay::default() };
-        let mut scene = Scene::bare(0, Arc::new(relay.clone()), windows::<32_000>);
-        (scene.version, scene.piece_len, scene.world.recording) = (version, 1 << 20, false);
-        let speakers = Vec::from_iter((0..SPEAKERS).map(|_| scene.guest_for(b"R", windows::<2_500>)));
-        speakers[..stopped].iter().for_each(|app| scene.world.turn(app, |turn| turn.stop(ROOM, 0)));
-        scene.world.run_for(2 * RTT);
-        scene.world[scene.gateway].endpoint.group(0).publish(&vec![0; (16 << 20) + 50_000]).unwrap();
-        (0..).zip(&speakers).for_each(|(number, app)| scene.world.write(app, ROOM, vec![number; 1 << 20], false));
-        for _ in 0..24 {
-            scene.world.run_for(500 * MS);
-            scene.deploy();
-        }
-        let turns = relay.turns.lock().unwrap();
-        let counts = Vec::from_iter((0..SPEAKERS).map(|number| turns.iter().filter(|&&it| it == number).count()));
-        let (least, most) = (*counts.iter().min().unwrap(), *counts.iter().max().unwrap());
-        unfair.extend((least < 3 || most > least + 2).then_some((case, counts)));
+        unfair.extend(unfair_turns(relay, version, stopped, true).map(|counts| (case, counts)));
     }
     assert_eq!(unfair, []);
+}
+
+#[test]
+#[should_panic(expected = "they lost their places")]
+fn tasks_that_publish_through_the_group_keep_their_places_in_line() {
+    let relay = || Relay { waits_as_task: true, through_group: true, ..Relay::default() };
+    assert_eq!(unfair_turns(relay(), 2, 0, false), None, "it is unfair without deploys");
+    assert_eq!(unfair_turns(relay(), 2, 0, true), None, "they lost their places");
 }
 
 /// It is past its bound after 3 s, and then has 9, in which the 0.3 s after each deploy do not count.
