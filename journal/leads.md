@@ -1,6 +1,6 @@
 # Leads that testers had no time for
 
-Each is from a model that tested the fixes between `42a71ac` and `bebc26a`. None was repeated or traced.
+Each is from a model that tested the fixes between `42a71ac` and `3b2b77a`. None was repeated or traced.
 
 | Part | Lead |
 |---|---|
@@ -19,8 +19,14 @@ Each is from a model that tested the fixes between `42a71ac` and `bebc26a`. None
 | Turns | Beside 600 writers that cancel, writers that are 10 ms late got a quarter fewer bytes after `a55a47a`. Under overload a download waited 3.2 s after `2c97dfb`, and 2.1 s before. |
 | Paths | Phones with cuts and changes of port sometimes waited 2.4 to 5.5 s on a clear path. |
 | Turns | In connection windows of 2 to 4 KiB a download of higher priority gets 60 to 78%. Abandoned sends waited 8.4 s in one mix after `213fdef`, and 4.9 s before. |
+| Paths | On a clean 40 ms path and a noisy host, a post of 41 KB once took 2.3 s. Single sends on lossy paths waited 2.3 to 3.8 s. |
+| Groups | With a deploy each second and memory short, a vanished member froze its room for 10.8 s, against 0.8 s without. `ddf82da` reset 29 of 30 eager members just after one overloaded roll-back. |
+| Deploys | For 1 s after one, kept scrape connections read `moorline_connections 0`. Hints that a frozen disk missed stay missing for up to 10 s. After freezes of 2 s, servers reported 12 handshake timeouts although no dial failed. |
+| Deploys | Between deploys to and from `ddf82da`, 8 closes confirmed bytes that were sent after the reader had left. `ddf82da` sent them in the six that were traced, which is a known issue. |
+| Deploys | After one that adds `--gateways`, older phones' full-size IPv6 packets overflow the envelope for a while. Whether a listener's readers have ever saved does not pass to its successor. |
+| Disks | A failing `--detach` did not return within 10 s while its log was frozen. With every file frozen, a stop takes about 6 s. |
 
-Nobody has tried address tokens across releases, whose code has not changed since `ddf82da`, or a frozen disk under a take-over.
+The last testers did not run the h3 adapter, C#, the systemd unit, or take-overs with hosted drivers.
 
 ## Closes and drains that were followed up
 
