@@ -24,6 +24,8 @@ Each is from a model that tested the fixes between `42a71ac` and `3b2b77a`. None
 | Deploys | For 1 s after one, kept scrape connections read `moorline_connections 0`. Hints that a frozen disk missed stay missing for up to 10 s. After freezes of 2 s, servers reported 12 handshake timeouts although no dial failed. |
 | Deploys | Between deploys to and from `ddf82da`, 8 closes confirmed bytes that were sent after the reader had left. `ddf82da` sent them in the six that were traced, which is a known issue. |
 | Deploys | After one that adds `--gateways`, older phones' full-size IPv6 packets overflow the envelope for a while. Whether a listener's readers have ever saved does not pass to its successor. |
+| Deploys | With `AsyncRead` and `save`, deploys logged 709 warnings that a stream fails, yet no phone saw one fail, and the record lost nothing. A successor may be unable to write hints until the old process's last calls end. |
+| Paths | About 100 waits of quinn phones passed their bound with no outage before them, mostly on lossy paths. |
 | Disks | A failing `--detach` did not return within 10 s while its log was frozen. With every file frozen, a stop takes about 6 s. |
 
 The last testers did not run the h3 adapter, C#, the systemd unit, or take-overs with hosted drivers.
