@@ -20,7 +20,7 @@ Each is from a model that tested the fixes between `42a71ac` and `3b2b77a`. None
 | Paths | Phones with cuts and changes of port sometimes waited 2.4 to 5.5 s on a clear path. |
 | Turns | In connection windows of 2 to 4 KiB a download of higher priority gets 60 to 78%. Abandoned sends waited 8.4 s in one mix after `213fdef`, and 4.9 s before. |
 | Paths | On a clean 40 ms path and a noisy host, a post of 41 KB once took 2.3 s. Single sends on lossy paths waited 2.3 to 3.8 s. |
-| Groups | With a deploy each second and memory short, a vanished member froze its room for 10.8 s, against 0.8 s without. `ddf82da` reset 29 of 30 eager members just after one overloaded roll-back. |
+| Groups | With a deploy each second and memory short, a vanished member froze its room for 10.8 s, against 0.8 s without. `ddf82da` reset 29 of 30 eager members just after one overloaded roll-back, and for another tester 21 of 80 in two runs of three. |
 | Deploys | For 1 s after one, kept scrape connections read `moorline_connections 0`. Hints that a frozen disk missed stay missing for up to 10 s. After freezes of 2 s, servers reported 12 handshake timeouts although no dial failed. |
 | Deploys | Between deploys to and from `ddf82da`, 8 closes confirmed bytes that were sent after the reader had left. `ddf82da` sent them in the six that were traced, which is a known issue. |
 | Deploys | After one that adds `--gateways`, older phones' full-size IPv6 packets overflow the envelope for a while. Whether a listener's readers have ever saved does not pass to its successor. |
