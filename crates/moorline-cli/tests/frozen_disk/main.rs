@@ -59,7 +59,7 @@ impl Logging {
         let process = procfs::process::Process::new(self.child.id() as i32).unwrap();
         until("the log is stuck", || {
             let mut threads = process.tasks().unwrap().flatten().flat_map(|thread| thread.stat());
-            threads.any(|thread| thread.comm.starts_with("tracing") && thread.state == 'D')
+            threads.any(|thread| thread.comm == "log-writer" && thread.state == 'D')
         });
     }
 }
