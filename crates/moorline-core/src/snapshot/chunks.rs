@@ -1,4 +1,4 @@
-//! Bytes that several holders share pass once, and stay shared (from version 2).
+//! Bytes that several holders share pass once, and stay shared.
 //!
 //! The old process names a chunk by its address and length, and keeps it meanwhile, so that no other can get that name.
 //! A holder's record has only references. So a chunk that was copied ahead also costs the freeze nothing.
@@ -46,9 +46,12 @@ pub(crate) struct Exported {
 }
 
 impl Exported {
-    /// Whatever `save` saves has references, unless `exported` is `None`.
-    pub fn during<R>(exported: &mut Option<Self>, save: impl FnOnce() -> R) -> R {
-        lend(&EXPORTED, exported, save)
+    /// Whatever `save` saves has references.
+    pub fn during<R>(&mut self, save: impl FnOnce() -> R) -> R {
+        let mut loan = Some(std::mem::take(self));
+        let saved = lend(&EXPORTED, &mut loan, save);
+        *self = loan.unwrap_or_default();
+        saved
     }
 
     /// Names those parts of `bytes` that have no name yet, and tells each part's name, and its offset and length there.
@@ -141,14 +144,14 @@ mod tests {
     fn slices_that_overlap_in_any_way_pass_whole_and_each_byte_passes_once() {
         let mut rng = StdRng::seed_from_u64(0);
         let (all, mut exported, chunks) =
-            (Bytes::from_iter((0..5000).map(|_| rng.random())), Some(Exported::default()), Chunks::default());
+            (Bytes::from_iter((0..5000).map(|_| rng.random())), Exported::default(), Chunks::default());
         let mut passed = 0;
         for _ in 0..200 {
             let start = rng.random_range(0..4700);
             let (slice, mut saved, mut loaded) = (all.slice(start..start + rng.random_range(0..300)), vec![], vec![]);
             let pieces = [Source::Shared(&slice), Source::Borrowed(b"own")];
-            Exported::during(&mut exported, || save_pieces(pieces.into_iter(), &mut saved));
-            for chunk in exported.as_mut().unwrap().unwritten.drain(..) {
+            exported.during(|| save_pieces(pieces.into_iter(), &mut saved));
+            for chunk in exported.unwritten.drain(..) {
                 chunks.insert(chunk.as_ptr().addr() as u64, &chunk);
                 passed += chunk.len();
             }

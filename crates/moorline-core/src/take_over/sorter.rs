@@ -24,35 +24,13 @@ pub struct Sorter {
     held: BTreeMap<u32, Vec<u8>>,
     groups: Vec<Vec<u8>>,
     chunks: Chunks,
-    version: u32,
-    is_finished: bool,
-}
-
-impl Endpoint {
-    /// Version 1 copies shared bytes for each holder. A successor that is then past its budget would reset healthy streams.
-    #[doc(hidden)]
-    pub fn check_room_for_copies(&self, version: u32) -> Result<(), Unfit> {
-        let budget = self.config().memory_budget;
-        let cause = "one of the two releases copies the bytes that connections share, and they pass the memory budget";
-        // Groups' logs are not multiplied, and a server of version 1 can be past its budget with them alone.
-        let excused = self.charged().saturating_sub(budget / 2);
-        let fits = version > 1 || self.held_by_each().saturating_sub(excused) <= budget;
-        fits.then_some(()).ok_or_else(|| Unfit::Setting(format!("{cause} of {budget} bytes")))
-    }
 }
 
 impl Sorter {
     /// For an endpoint that has a [`Heritage`](super::Heritage).
     pub fn new(endpoint: Endpoint, version: u32) -> Self {
-        Self {
-            endpoint,
-            slots: Vec::new(),
-            held: BTreeMap::new(),
-            groups: Vec::new(),
-            chunks: Chunks::default(),
-            version,
-            is_finished: false,
-        }
+        debug_assert!(crate::snapshot::VERSIONS.contains(&version));
+        Self { endpoint, slots: Vec::new(), held: BTreeMap::new(), groups: Vec::new(), chunks: Chunks::default() }
     }
 
     /// What the workers' records refer to.
@@ -63,10 +41,6 @@ impl Sorter {
     /// Takes whole records, in the order of their writing. Appends to each worker's share what it must
     /// [import](crate::driver::Worker::import).
     pub fn sort(&mut self, mut records: &[u8], shares: &mut [Vec<u8>]) -> Result<(), Unfit> {
-        // Before memory runs out, and no longer once the commit is all that is left.
-        if !self.is_finished {
-            self.endpoint.check_room_for_copies(self.version)?;
-        }
         while !records.is_empty() {
             let mut record = record::take(&mut records)?;
             match record.kind {
@@ -129,8 +103,6 @@ impl Sorter {
     pub fn finish(&mut self) -> Result<usize, Unfit> {
         debug_assert!(self.held.is_empty());
         self.chunks.during(|| self.groups.drain(..).try_for_each(|group| self.endpoint.restore_group(&group)))?;
-        self.endpoint.check_room_for_copies(self.version)?;
-        self.is_finished = true;
         let used = self.slots.iter().rposition(|slot| slot.tag != 0).map_or(0, |last| last + 1);
         let free = Vec::from_iter((0..used as u32).rev().filter(|&slot| self.slots[slot as usize].tag == 0));
         let connections = used - free.len();

@@ -105,10 +105,6 @@ impl Record {
     }
 
     fn judge(&mut self, seen: &Sighting, bound: u64) {
-        // Version 1 of the take-over passes only the strikes, which say that it was past its bound.
-        if self.behind == 0 && self.strikes > 0 {
-            self.behind = bound + 1;
-        }
         let was_asked_about = std::mem::replace(&mut self.was_blocked, seen.is_blocked);
         let Finding { inspection, eager_pace, will_wait, .. } = match seen.finding {
             Some(finding) if seen.is_blocked || finding.inspection != Inspection::Heard => finding,

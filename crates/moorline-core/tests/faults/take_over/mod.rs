@@ -3,7 +3,6 @@
 mod gateway;
 mod left_behind;
 mod phones;
-mod roll_back;
 mod rooms;
 mod steps;
 mod what_passes;
@@ -12,6 +11,7 @@ use crate::harness::*;
 use moorline_core::Service;
 use moorline_core::driver::EndpointSetup;
 use moorline_core::keys::Keyring;
+use moorline_core::snapshot::{VERSION, VERSIONS};
 use moorline_core::take_over::Terms;
 use phones::Phone;
 use rand::rngs::StdRng;
@@ -52,7 +52,7 @@ impl Scene {
             gateway: SERVER,
             phones: Vec::new(),
             rounds: [1, 2, 5][seed as usize % 3],
-            version: 2,
+            version: VERSION,
             piece_len: 3_000,
             service,
             configure,
@@ -160,7 +160,7 @@ fn play(seed: u64, version: u32, step: usize, fault: Fault) -> bool {
 
 fn at_every_step(fault: Fault) {
     let seeds = std::env::var("TAKE_OVER_SEEDS").map_or(3, |count| count.parse().unwrap());
-    for (seed, version) in (0..seeds).flat_map(|seed| [(seed, 1), (seed, 2)]) {
+    for (seed, version) in (0..seeds).flat_map(|seed| VERSIONS.map(move |version| (seed, version))) {
         let steps = (0..).take_while(|&step| play(seed, version, step, fault)).count();
         assert!(steps > 12, "only {steps} steps");
     }
@@ -207,7 +207,7 @@ fn a_successor_can_give_up_while_it_has_the_copy_of_a_closed_connection() {
 fn a_publisher_on_another_thread_waits_once_its_group_is_saved_and_goes_on_if_the_take_over_fails() {
     let Scene { mut world, gateway, phones, .. } = Scene::new(0);
     let (room, workers) = (world[gateway].endpoint.group(0), world[gateway].partitions().count());
-    let terms = Terms::new(world[gateway].endpoint.steering(), 2);
+    let terms = Terms::new(world[gateway].endpoint.steering(), VERSION);
     for index in 0..workers {
         world.on_worker(gateway, index, |worker, io, clock| {
             worker.begin_copying(terms.clone());

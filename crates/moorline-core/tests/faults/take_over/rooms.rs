@@ -3,6 +3,7 @@
 use super::Scene;
 use crate::harness::*;
 use moorline_core::driver::EndpointSetup;
+use moorline_core::snapshot::VERSION;
 use moorline_core::{ConnectionRef, Handler, Member, ReadError, Service, Turn};
 use moorline_sim::world::Bottleneck;
 use std::sync::{Arc, Mutex};
@@ -98,7 +99,7 @@ fn unfair_turns(relay: Relay, version: u32, stopped: usize, deploys: bool) -> Op
 fn the_publishers_of_a_full_room_get_in_by_turns_however_often_its_server_is_replaced() {
     let mut unfair = Vec::new();
     for case @ (version, waits_as_task, stopped) in
-        [(1, false, 0), (1, false, 4), (2, false, 0), (2, true, 0), (2, false, 4)]
+        [(2, false, 4), (VERSION, false, 0), (VERSION, true, 0), (VERSION, false, 4)]
     {
         let relay = Relay { waits_as_task, ..Relay::default() };
         unfair.extend(unfair_turns(relay, version, stopped, true).map(|counts| (case, counts)));
@@ -110,8 +111,8 @@ fn the_publishers_of_a_full_room_get_in_by_turns_however_often_its_server_is_rep
 #[should_panic(expected = "they lost their places")]
 fn tasks_that_publish_through_the_group_keep_their_places_in_line() {
     let relay = || Relay { waits_as_task: true, through_group: true, ..Relay::default() };
-    assert_eq!(unfair_turns(relay(), 2, 0, false), None, "it is unfair without deploys");
-    assert_eq!(unfair_turns(relay(), 2, 0, true), None, "they lost their places");
+    assert_eq!(unfair_turns(relay(), VERSION, 0, false), None, "it is unfair without deploys");
+    assert_eq!(unfair_turns(relay(), VERSION, 0, true), None, "they lost their places");
 }
 
 /// It is past its bound after 3 s, and then has 9, in which the 0.3 s after each deploy do not count.
@@ -138,12 +139,12 @@ fn is_slow_member_reset(version: u32, beats_per_deploy: u32) -> bool {
 
 #[test]
 fn a_member_on_a_slow_path_is_reset_although_its_server_is_replaced_every_second() {
-    let cases = [(2, 40), (2, 20), (2, 10), (1, 20)];
+    let cases = [(VERSION, 40), (VERSION, 20), (VERSION, 10), (2, 20)];
     assert_eq!(cases.map(|(version, beats)| is_slow_member_reset(version, beats)), [true; 4]);
 }
 
 #[test]
 #[should_panic(expected = "it was not reset")]
 fn a_member_on_a_slow_path_is_reset_although_servers_last_only_a_third_of_a_second() {
-    assert!(is_slow_member_reset(2, 3), "it was not reset");
+    assert!(is_slow_member_reset(VERSION, 3), "it was not reset");
 }

@@ -6,6 +6,7 @@ use crate::harness::*;
 use bytes::Bytes;
 use moorline_core::driver::EndpointSetup;
 use moorline_core::keys::{Keyring, Secret, Stage};
+use moorline_core::snapshot::{VERSION, VERSIONS};
 use moorline_core::take_over::Terms;
 use moorline_core::{Admission, Handler, Member, ReadError, Service, Turn};
 use std::net::SocketAddr;
@@ -148,7 +149,6 @@ fn bytes_that_many_connections_send_stay_one_copy() {
         app
     });
     for _ in 0..3 {
-        assert!(scene.world[scene.gateway].endpoint.check_room_for_copies(1).is_err());
         scene.deploy();
         scene.world.run_for(500 * MS);
     }
@@ -183,13 +183,13 @@ fn full_room(version: u32, len: usize) -> (Scene, App) {
 #[test]
 fn a_full_room_is_copied_before_the_freeze_and_its_waiting_publisher_goes_on() {
     const LEN: usize = 30_000 * MESSAGE_LEN;
-    for version in [1, 2] {
+    for version in VERSIONS {
         let (mut scene, listener) = full_room(version, LEN);
         let copied = scene.deploy();
         scene.world.resume(&listener, StreamId(0));
         scene.world.expect(120 * SECOND, |_| listener.read_len(StreamId(0)) == LEN);
         assert!(listener.read(StreamId(0)).data == pattern(LEN));
-        assert_eq!(copied < 1 << 20, version == 2, "{copied} bytes in the freeze");
+        assert!(copied < 1 << 20, "{copied} bytes in the freeze");
     }
 }
 
@@ -232,7 +232,8 @@ fn no_group_refuses_a_worker_that_has_resumed_however_late_another_is() {
     for is_saved_late in [false, true] {
         let Scene { mut world, gateway, .. } = Scene::bare(0, Arc::new(Relay::default()), |setup| setup.partitions = 2);
         let endpoint = world[gateway].endpoint.clone();
-        let (terms, rooms) = (Terms::new(endpoint.steering(), 2), Vec::from_iter((0..20).map(|it| endpoint.group(it))));
+        let (terms, rooms) =
+            (Terms::new(endpoint.steering(), VERSION), Vec::from_iter((0..20).map(|it| endpoint.group(it))));
         let save = |world: &mut World, index| {
             world.on_worker(gateway, index, |worker, io, clock| {
                 worker.begin_copying(terms.clone());
@@ -278,15 +279,15 @@ fn a_secret_whose_grace_is_over_stays_forgotten_after_a_restart_without_hints() 
 }
 
 #[test]
-fn logs_that_are_past_the_budget_already_keep_no_take_over_of_version_1_from_passing() {
-    let (mut scene, _listener) = full_room(1, 30_000 * MESSAGE_LEN);
+fn logs_that_are_past_the_budget_already_keep_no_take_over_from_passing() {
+    let (mut scene, _listener) = full_room(VERSION, 30_000 * MESSAGE_LEN);
     scene.configure = |setup| setup.config.memory_budget = 8 << 20;
     scene.deploy();
 }
 
 #[test]
 fn a_member_that_holds_its_room_up_is_reset_however_often_its_server_is_replaced() {
-    for version in [1, 2] {
+    for version in VERSIONS {
         let (mut scene, listener) = full_room(version, 30_000 * MESSAGE_LEN);
         for _ in 0..6 {
             scene.deploy();

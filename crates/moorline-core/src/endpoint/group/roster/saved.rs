@@ -7,7 +7,7 @@ use crate::endpoint::Key;
 use crate::endpoint::group::Group;
 use crate::endpoint::group::log::{Piece, SEGMENT_LEN};
 use crate::endpoint::group::slow_members::STRIKES_MAX;
-use crate::snapshot::chunks::{Exported, has_references, load_pieces, save_pieces};
+use crate::snapshot::chunks::{Exported, load_pieces, save_pieces};
 use crate::sync::lock;
 use crate::take_over::Unfit;
 use crate::take_over::record::{put_bytes, put_key, take_bytes, take_key};
@@ -20,9 +20,9 @@ const ENDS: u8 = 1;
 const ENDS_WITH_FIN: u8 = 2;
 /// Such members are saved in the order of their line.
 const AWAITS_ROOM: u8 = 4;
-/// From version 2, as all of its flags: it gets no messages, and has only a place in the line.
+/// As all of its flags: it gets no messages, and has only a place in the line.
 const ONLY_AWAITS_ROOM: u8 = AWAITS_ROOM | ENDS_WITH_FIN;
-/// The other flags are a third of the member's strikes, which an earlier release ignores.
+/// The other flags are a third of the member's strikes.
 const STRIKES_SHIFT: u8 = 3;
 const STRIKES_UNIT: u8 = 3;
 /// In place of the log's length.
@@ -41,7 +41,7 @@ struct Owed {
 /// A group's log, and the members that are not simply at its head.
 pub(in crate::endpoint::group) struct Backlog<'a> {
     log: &'a [u8],
-    /// The log instead, from version 2.
+    /// The log instead.
     pieces: Vec<Bytes>,
     members: Vec<Owed>,
 }
@@ -101,7 +101,7 @@ impl Roster {
     pub fn save(&self, out: &mut Vec<u8>) {
         let head = self.log.head();
         let mut start = self.entries.iter().filter_map(|entry| entry.cursor).min().unwrap_or(head);
-        if self.log.len() >= SEGMENT_LEN as u64 && has_references() {
+        if self.log.len() >= SEGMENT_LEN as u64 {
             // From a segment's start, so that the successor's segments can be these.
             start = head - self.log.len();
             out.put_slice(&IN_PIECES);
@@ -125,12 +125,10 @@ impl Roster {
             let flags = flag(ENDS, entry.end().is_some()) | flag(ENDS_WITH_FIN, fin) | flag(AWAITS_ROOM, awaits_room);
             // Rounding up makes good the review that a take-over skips. The last strike is for a review to give.
             let strikes = entry.strikes.div_ceil(STRIKES_UNIT).min((STRIKES_MAX - 1) / STRIKES_UNIT);
-            // ddf82da offers unread bytes again only to those in its record. To it this one is owed nothing.
-            let without_cursor = if has_references() { ONLY_AWAITS_ROOM } else { AWAITS_ROOM };
-            out.put_u8(cursor.map_or(without_cursor, |_| flags | strikes << STRIKES_SHIFT));
+            out.put_u8(cursor.map_or(ONLY_AWAITS_ROOM, |_| flags | strikes << STRIKES_SHIFT));
             out.put_u64(end.saturating_sub(start));
             let own = entry.rare.iter().flat_map(|rare| &rare.own).flat_map(|own| [own.start, own.end]);
-            let own_lag = entry.rare.as_ref().map(|rare| rare.own_lag).filter(|&lag| lag > 0 && has_references());
+            let own_lag = entry.rare.as_ref().map(|rare| rare.own_lag).filter(|&lag| lag > 0);
             put_bytes(out, |out| own.map(|offset| offset - start).chain(own_lag).for_each(|it| out.put_u64(it)));
         }
     }
