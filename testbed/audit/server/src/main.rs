@@ -94,7 +94,7 @@ async fn accept(listener: &Listener, log: Log, unrecorded: Option<Log>) {
     let gateway: &Gateway = Box::leak(Box::new(Gateway::start(listener.endpoint().clone())));
     while let Ok(connection) = listener.accept().await {
         match number_of(&connection).map(|number| log.connection(number)).or(unrecorded) {
-            Some(log) => tokio::spawn(listener.pausable(recorded::attend(connection, log))),
+            Some(log) => tokio::spawn(recorded::attend(connection, log)),
             None => tokio::spawn(async move {
                 while let Ok((send, recv)) = connection.accept_bi().await {
                     gateway.spawn(send, recv);
@@ -121,7 +121,7 @@ async fn main() -> anyhow::Result<()> {
     let (log, replaced) = (Log::create(&flags.record)?, Arc::new(Notify::new()));
     let unrecorded = flags.carry_over.then(Log::discard).transpose()?;
     let listener: &Listener = Box::leak(Box::new(listen(&flags, replaced.clone())?));
-    tokio::spawn(listener.pausable(accept(listener, log, unrecorded)));
+    tokio::spawn(accept(listener, log, unrecorded));
     let port = TcpSocket::new_v4()?;
     // A predecessor may still have it.
     port.set_reuseport(true)?;

@@ -14,6 +14,8 @@ pub enum Stage {
 #[derive(Default)]
 pub struct Progress {
     pub stage: Stage,
+    /// The receiving half's end is in the record.
+    pub has_read_all: bool,
     /// Ticks or downloads that have been offered.
     pub offered: u64,
     /// When the header was whole, in Unix time.
@@ -24,7 +26,7 @@ pub struct Progress {
 
 impl Progress {
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = vec![self.stage as u8, self.header.len() as u8];
+        let mut bytes = vec![self.stage as u8, self.has_read_all.into(), self.header.len() as u8];
         bytes.put_u64(self.offered);
         bytes.put_u64(self.began_ns);
         [&bytes[..], &self.header, &self.unsent].concat()
@@ -33,7 +35,8 @@ impl Progress {
     pub fn decode(mut bytes: Bytes) -> Self {
         let Ok(stage) = bytes.try_get_u8() else { return Self::default() };
         let stage = [Stage::Serving, Stage::Finished, Stage::Noted][usize::from(stage)];
+        let has_read_all = bytes.get_u8() != 0;
         let (length, offered, began_ns) = (bytes.get_u8(), bytes.get_u64(), bytes.get_u64());
-        Self { stage, offered, began_ns, header: bytes.split_to(length.into()).into(), unsent: bytes }
+        Self { stage, has_read_all, offered, began_ns, header: bytes.split_to(length.into()).into(), unsent: bytes }
     }
 }

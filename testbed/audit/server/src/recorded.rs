@@ -1,5 +1,5 @@
 //! Harbor's echo, tick and download streams and three more kinds, with every call and result noted.
-//! Each stream's progress is saved at every `await`, so that a successor can go on with it.
+//! Each stream is parked with its progress at every wait, so that a successor can go on with it.
 //!
 //! | first byte | what it does |
 //! |---|---|
@@ -10,7 +10,8 @@
 use crate::progress::{Progress, Stage};
 use audit_record::{Log, json, unix_time};
 use bytes::{Buf, Bytes};
-use moorline::{Connection, ConnectionError, ReadError, RecvStream, SendError, SendStream};
+use moorline::{Connection, ConnectionError, Moved, Park, Parked, ReadError, RecvStream, SendError, SendStream};
+use std::task::Poll;
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -18,19 +19,22 @@ pub const DROPPED_CODE: u64 = 13;
 pub const SINK_DELAY: Duration = Duration::from_millis(200);
 const CLOSE_CODE: u64 = 7;
 
+type Halves = (SendStream, RecvStream);
+
 pub async fn attend(connection: Connection, log: Log) {
+    let Ok(stay) = connection.stay().await else { return };
     if connection.saved().is_empty() {
         log.mark("up");
         connection.save("up");
     }
+    drop(stay);
     while let Ok((send, recv)) = connection.accept_bi().await {
-        let stream_log = log.stream(send.id().0);
-        let writer = Writer { progress: Progress::decode(send.saved()), send, log: stream_log };
-        let reader = Reader { recv, log: stream_log, ended: false };
-        tokio::spawn(connection.pausable(serve(connection.clone(), log, writer, reader)));
+        let (progress, stream_log) = (Progress::decode(send.saved()), log.stream(send.id().0));
+        tokio::spawn(serve(connection.clone(), log, Stream { halves: Some((send, recv)), log: stream_log, progress }));
     }
     let error = connection.closed().await;
     let (how, code) = match error {
+        _ if error == Moved.into() => return,
         ConnectionError::Closed { delivered: true } => ("closed_delivered", None),
         ConnectionError::Closed { delivered: false } => ("closed", None),
         ConnectionError::PeerClosed { code, .. } => ("peer_closed", Some(code)),
@@ -41,68 +45,85 @@ pub async fn attend(connection: Connection, log: Log) {
     log.note("end", json!({"how": how, "code": code, "text": error.to_string()}));
 }
 
-async fn serve(connection: Connection, log: Log, mut writer: Writer, mut reader: Reader) {
-    let Some(header) = read_header(&mut writer, &mut reader).await else { return writer.abandon() };
-    let stage = writer.progress.stage;
-    let outcome = if stage == Stage::Serving { answer(&header, &mut writer, &mut reader).await } else { Ok(()) };
-    // What has arrived is still read, whatever became of the other half.
-    let read_rest = async { _ = reader.drain().await };
-    let conclude = async {
-        match outcome {
-            _ if stage == Stage::Noted => {}
-            Err(Failure::Send(error)) => writer.end(Err(error)),
-            Ok(()) if header[0] != b'X' => {
-                let mut finished = Ok(());
-                if stage == Stage::Serving {
-                    writer.reach(Stage::Finished);
-                    if header[0] != b'C' || header[8] % 2 == 0 {
-                        writer.log.mark("finish");
-                        finished = writer.send.finish();
-                    }
-                    if header[0] == b'C' {
-                        log.note("close", json!({"code": CLOSE_CODE}));
-                        drop(connection.close(CLOSE_CODE, ""));
-                    }
-                }
-                let outcome = if finished.is_ok() { writer.send.delivered().await } else { finished };
-                writer.end(outcome);
+async fn serve(connection: Connection, log: Log, mut stream: Stream) -> Result<(), Moved> {
+    if stream.progress.stage == Stage::Serving {
+        match answer(&mut stream).await {
+            Ok(()) if stream.progress.header[0] != b'X' => finish(&connection, log, &mut stream),
+            Err(Failure::Moved) => return Err(Moved),
+            Err(Failure::Send(error)) => stream.end(Err(error)),
+            // Its reader has come to the end, so nothing is left but to drop both halves.
+            Ok(()) | Err(Failure::Read) => {
+                stream.log.outcome("send_end", "reset", Some(DROPPED_CODE));
+                return Ok(());
             }
-            _ => writer.abandon(),
         }
-    };
-    tokio::join!(read_rest, conclude);
+    }
+    // What has arrived is still read, whatever became of the other half.
+    while stream.progress.stage != Stage::Noted || !stream.progress.has_read_all {
+        let (delivery, is_noted) = (stream.halves().0.delivery(), stream.progress.stage == Stage::Noted);
+        let has_read_all = stream.progress.has_read_all;
+        let mut parked = stream.park();
+        let outcome = tokio::select! {
+            () = parked.readable(1), if !has_read_all => None,
+            outcome = delivery, if !is_noted => Some(outcome),
+        };
+        stream.resume(parked).await?;
+        match outcome {
+            Some(outcome) => stream.end(outcome),
+            None => _ = stream.read(),
+        }
+    }
+    Ok(())
 }
 
-async fn read_header(writer: &mut Writer, reader: &mut Reader) -> Option<Vec<u8>> {
-    while writer.progress.header.len() < header_length(writer.progress.header.first()) {
-        let data = reader.next().await.ok()??;
-        let header = &mut writer.progress.header;
+fn finish(connection: &Connection, log: Log, stream: &mut Stream) {
+    let (is_closing, mut finished) = (stream.progress.header[0] == b'C', Ok(()));
+    stream.progress.stage = Stage::Finished;
+    if !is_closing || stream.progress.header[8].is_multiple_of(2) {
+        stream.log.mark("finish");
+        finished = stream.halves().0.finish();
+    }
+    if is_closing {
+        log.note("close", json!({"code": CLOSE_CODE}));
+        drop(connection.close(CLOSE_CODE, ""));
+    }
+    if finished.is_err() {
+        stream.end(finished);
+    }
+}
+
+async fn read_header(stream: &mut Stream) -> Result<Vec<u8>, Failure> {
+    while stream.progress.header.len() < header_length(stream.progress.header.first()) {
+        let data = stream.next().await?.ok_or(Failure::Read)?;
+        let header = &mut stream.progress.header;
         header.extend(data);
         let rest = header.split_off(header_length(header.first()).min(header.len()));
-        writer.progress.began_ns = unix_time().as_nanos() as u64;
-        if writer.progress.header.first() == Some(&b'E') {
-            writer.offer(rest.into());
+        stream.progress.began_ns = unix_time().as_nanos() as u64;
+        if stream.progress.header.first() == Some(&b'E') {
+            stream.offer(rest.into());
         }
-        writer.save();
     }
-    Some(writer.progress.header.clone())
+    Ok(stream.progress.header.clone())
 }
 
-async fn answer(header: &[u8], writer: &mut Writer, reader: &mut Reader) -> Result<(), Failure> {
+async fn answer(stream: &mut Stream) -> Result<(), Failure> {
     let number = |bytes: &[u8]| bytes.iter().fold(0, |value, &byte| value << 8 | u64::from(byte));
-    writer.flush().await?;
+    let header = read_header(stream).await?;
+    stream.flush().await?;
     match header[0] {
-        b'E' => echo(writer, reader).await,
-        b'T' => ticks(writer, reader, number(&header[1..5]), number(&header[5..])).await,
+        b'E' => echo(stream).await,
+        b'T' => ticks(stream, number(&header[1..5]), number(&header[5..])).await,
         b'S' => {
+            let parked = stream.park();
             sleep(SINK_DELAY).await;
-            reader.drain().await
+            stream.resume(parked).await?;
+            stream.drain().await
         }
-        _ if writer.progress.offered > 0 => Ok(()),
+        _ if stream.progress.offered > 0 => Ok(()),
         _ => {
-            reader.drain().await?;
-            writer.progress.offered = 1;
-            writer.send(pattern(number(&header[1..])).into()).await
+            stream.drain().await?;
+            stream.progress.offered = 1;
+            stream.send(pattern(number(&header[1..])).into()).await
         }
     }
 }
@@ -119,48 +140,66 @@ fn pattern(length: u64) -> Vec<u8> {
     (0..length).map(|index| (index % 251) as u8).collect()
 }
 
-async fn echo(writer: &mut Writer, reader: &mut Reader) -> Result<(), Failure> {
-    while let Some(data) = reader.next().await? {
-        writer.send(data).await?;
+async fn echo(stream: &mut Stream) -> Result<(), Failure> {
+    while let Some(data) = stream.next().await? {
+        stream.send(data).await?;
     }
     Ok(())
 }
 
-async fn ticks(writer: &mut Writer, reader: &mut Reader, period_ms: u64, size: u64) -> Result<(), Failure> {
+async fn ticks(stream: &mut Stream, period_ms: u64, size: u64) -> Result<(), Failure> {
     loop {
-        let sequence = writer.progress.offered;
-        let due = Duration::from_nanos(writer.progress.began_ns) + Duration::from_millis(sequence * period_ms);
-        if sequence > 0
-            && let Ok(ended) = tokio::time::timeout(due.saturating_sub(unix_time()), reader.drain()).await
-        {
-            return ended;
+        let sequence = stream.progress.offered;
+        let due = Duration::from_nanos(stream.progress.began_ns) + Duration::from_millis(sequence * period_ms);
+        if sequence > 0 {
+            let mut parked = stream.park();
+            let is_readable = tokio::time::timeout(due.saturating_sub(unix_time()), parked.readable(1)).await.is_ok();
+            stream.resume(parked).await?;
+            if is_readable {
+                match stream.read()? {
+                    Some(_) => continue,
+                    None => return Ok(()),
+                }
+            }
         }
-        writer.send.try_send(&[]).map_err(Failure::Send)?;
+        stream.halves().0.try_send(&[]).map_err(Failure::Send)?;
         let stamp = unix_time().as_nanos() as u64;
-        writer.progress.offered += 1;
-        writer.send([&sequence.to_be_bytes()[..], &stamp.to_be_bytes(), &pattern(size - 16)].concat().into()).await?;
+        stream.progress.offered += 1;
+        stream.send([&sequence.to_be_bytes()[..], &stamp.to_be_bytes(), &pattern(size - 16)].concat().into()).await?;
     }
 }
 
 enum Failure {
     Read,
     Send(SendError),
+    Moved,
 }
 
-struct Writer {
-    send: SendStream,
+impl From<Moved> for Failure {
+    fn from(_: Moved) -> Self {
+        Self::Moved
+    }
+}
+
+struct Stream {
+    /// `None` while they are parked.
+    halves: Option<Halves>,
     log: Log,
     progress: Progress,
 }
 
-impl Writer {
-    fn save(&mut self) {
-        self.send.save(self.progress.encode());
+impl Stream {
+    fn halves(&mut self) -> &mut Halves {
+        self.halves.as_mut().expect("they were resumed")
     }
 
-    fn reach(&mut self, stage: Stage) {
-        self.progress.stage = stage;
-        self.save();
+    fn park(&mut self) -> Parked<Halves> {
+        self.halves.take().expect("they were resumed").park(self.progress.encode())
+    }
+
+    async fn resume(&mut self, parked: Parked<Halves>) -> Result<(), Moved> {
+        self.halves = Some(parked.resume().await?);
+        Ok(())
     }
 
     fn offer(&mut self, data: Bytes) {
@@ -170,15 +209,19 @@ impl Writer {
     }
 
     async fn flush(&mut self) -> Result<(), Failure> {
-        loop {
-            self.save();
-            if self.progress.unsent.is_empty() {
-                return Ok(());
+        while !self.progress.unsent.is_empty() {
+            let unsent = self.progress.unsent.clone();
+            let taken = self.halves().0.try_send(&unsent).map_err(Failure::Send)?;
+            if taken > 0 {
+                self.log.note("sent", json!({"n": taken}));
+                self.progress.unsent.advance(taken);
+            } else {
+                let mut parked = self.park();
+                parked.writable(unsent.len()).await;
+                self.resume(parked).await?;
             }
-            let taken = self.send.send(&self.progress.unsent).await.map_err(Failure::Send)?;
-            self.log.note("sent", json!({"n": taken}));
-            self.progress.unsent.advance(taken);
         }
+        Ok(())
     }
 
     async fn send(&mut self, data: Bytes) -> Result<(), Failure> {
@@ -186,13 +229,8 @@ impl Writer {
         self.flush().await
     }
 
-    fn abandon(mut self) {
-        self.reach(Stage::Noted);
-        self.log.outcome("send_end", "reset", Some(DROPPED_CODE));
-    }
-
-    fn end(mut self, outcome: Result<(), SendError>) {
-        self.reach(Stage::Noted);
+    fn end(&mut self, outcome: Result<(), SendError>) {
+        self.progress.stage = Stage::Noted;
         match outcome {
             Ok(()) => self.log.outcome("send_end", "delivered", None),
             Err(SendError::Stopped(code)) => self.log.outcome("send_end", "stopped", Some(code)),
@@ -200,18 +238,11 @@ impl Writer {
             Err(other) => self.log.outcome("send_end", &format!("{other:?}"), None),
         }
     }
-}
 
-struct Reader {
-    recv: RecvStream,
-    log: Log,
-    ended: bool,
-}
-
-impl Reader {
-    async fn next(&mut self) -> Result<Option<Bytes>, Failure> {
-        let result = self.recv.recv().await;
-        self.ended = !matches!(result, Ok(Some(_)));
+    /// Call it once the stream is readable.
+    fn read(&mut self) -> Result<Option<Bytes>, Failure> {
+        let Poll::Ready(result) = self.halves().1.try_recv() else { panic!("a readable stream had nothing") };
+        self.progress.has_read_all = !matches!(result, Ok(Some(_)));
         match &result {
             Ok(Some(data)) => self.log.checksum("got", data),
             Ok(None) => self.log.outcome("recv_end", "fin", None),
@@ -222,8 +253,15 @@ impl Reader {
         result.map_err(|_| Failure::Read)
     }
 
+    async fn next(&mut self) -> Result<Option<Bytes>, Failure> {
+        let mut parked = self.park();
+        parked.readable(1).await;
+        self.resume(parked).await?;
+        self.read()
+    }
+
     async fn drain(&mut self) -> Result<(), Failure> {
-        while !self.ended {
+        while !self.progress.has_read_all {
             self.next().await?;
         }
         Ok(())
