@@ -1,6 +1,7 @@
 //! A path that silently narrows.
 
 use crate::harness::*;
+use moorline_core::CongestionControl;
 
 /// Fault: MTU black hole (RFC 9000 14.3, RFC 8899 4.3).
 #[test]
@@ -66,4 +67,30 @@ fn a_probe_for_a_larger_size_takes_no_room_that_repairs_need() {
         let [without, with] = [1200, 1472].map(|size| time_to_arrive(size, len, lost));
         assert!(with < without + RTT / 2, "{with} µs and not {without}, with {lost} packets of {len} bytes lost");
     }
+}
+
+/// A packet starts only where a whole datagram fits, so a window below one would admit a byte in each round trip.
+#[test]
+fn a_window_that_was_cut_holds_two_datagrams_once_their_size_has_grown() {
+    let (mut world, client, server) = World::connected(|config| {
+        (config.transport.datagram_size_max, config.transport.congestion_control) = (9000, CongestionControl::Cubic);
+    });
+    let (from, mut count) = (world[SERVER].address, 0);
+    world.set_link(move |datagram| {
+        count += usize::from(datagram.from == from);
+        if datagram.from == from && (4..=8).contains(&count) { Fate::Lose } else { Fate::Pass }
+    });
+    for len in [6000, 1000, 1000, 1000, 1000, 1000, 1000] {
+        world.upload(&server, len);
+        world.run_for(RTT / 2);
+    }
+    world.run_for(5 * RTT);
+    let before = world.stats(&server);
+    assert!(before.congestion_window < 12_000 && before.datagram_size == 1200, "{before:?}");
+
+    let stream = world.upload(&server, 100);
+    world.expect_whole(SECOND, &client, stream, 100);
+    world.run_for(5 * RTT);
+    let after = world.stats(&server);
+    assert!(after.congestion_window >= 18_000 && after.datagram_size == 9000, "{after:?}");
 }
