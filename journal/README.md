@@ -10,7 +10,7 @@ commit. The current ones are in [docs/](../docs/performance.md).
 | CPU | [The baseline](baseline.md), [a message](cost-of-a-message.md), [where a backlog waits](where-the-backlog-waits.md), [a byte of bulk](cost-of-a-byte.md), [a handshake](handshake-cost.md), [socket calls](socket-edge.md), [AF_XDP](af-xdp.md), [the tail](the-tail.md), [our own time](our-own-time.md), [packet keys](packet-keys.md) |
 | Measurements | [Capacity](capacity.md), [figures of earlier code](earlier-figures.md) |
 | Starting points | [The prototypes](prototypes.md) |
-| The loop | [One loop, and its sockets](one-loop.md), [one scheduler](scheduler.md), [our own lateness](our-own-lateness.md), [allowances that fit](allowances.md), [paced turns](bug-K24-K26-K27-stalls-past-capacity.md), [a connection in parts](connection-parts.md) |
+| The loop | [One loop, and its sockets](one-loop.md), [one scheduler](scheduler.md), [our own lateness](our-own-lateness.md), [allowances that fit](allowances.md), [paced turns](bugs/K24-K26-K27-stalls-past-capacity.md), [a connection in parts](connection-parts.md) |
 | Memory | [The budget, and what a phone costs](memory.md), [a light client](light-client.md), [shared tables, and what a peer can reach](strangers.md) |
 | Protocol | [ACKs and repeats](acks-and-repeats.md), [progress after an outage](progress.md), [congestion control](congestion.md), [moves, shedding and the MUSTs](conformance.md), [scarce IDs](scarce-ids.md), [drains, timeouts and pauses](endings.md), [what a close confirms](closing.md), [discarded data](discarded-data.md), [a dead machine](failover.md), [resumption](resumption.md), [secrets and trust](secrets-and-trust.md), [restart hints](restart-hints.md), [disks](disks.md), [a stop during a reload](stop-during-a-reload.md) |
 | API | [Feeds, priorities and queues](feeds.md), [streams' turns](turns.md), [broadcast groups](groups.md), [the async handles](async-handles.md), [take-over on the handles](take-over-on-handles.md), [beside quinn](beside-quinn.md), [a worker as a task](worker-as-a-task.md), [where a window starts](windows.md), [datagrams](datagrams.md), [the C interface](c-interface.md) |

@@ -75,7 +75,7 @@ Swept members used to count as rising, because as heavy flows they [were reset](
 3. **A writer on another thread moves in every second turn**, since it is woken in one and fills the next. Waking it as a turn ends changed the mean longest
    wait from 2.9 s to 2.8 over 14 cases, well within their scatter, and was not kept. Nor was opening the newest datagram in a turn that is cut short (3.9 s).
 
-[Paced turns](bug-K24-K26-K27-stalls-past-capacity.md) have since built that smaller offer, and the test with a cut is back at 6.4 times.
+[Paced turns](bugs/K24-K26-K27-stalls-past-capacity.md) have since built that smaller offer, and the test with a cut is back at 6.4 times.
 
 ## Tick-hogs, side by side
 

@@ -344,7 +344,7 @@ Five of the simulator's patches were each given one `--quick` run with 96 phones
 | `token-under-wrong-key` | Missed. Probably no such ID was in use at the one kill. |
 | `close-claims-delivery` | Missed. Probably no recorded close had bytes still undelivered. |
 
-The last two [are caught now](bug-K102-checks-that-missed-their-faults.md).
+The last two [are caught now](bugs/K102-checks-that-missed-their-faults.md).
 
 ## The detour and the longer probation, at `470da7e`
 

@@ -12,7 +12,7 @@ another thread uses, a second copy of a cipher library in the same program, and 
 |---|---|---|
 | What it stands on | A `Handler` of its own, or the async handles | The handles. A handler would have needed its own inbox, credit and accounting: the handles written again. |
 | Handles | Pointers, or numbers in a table | Numbers with a generation (`slotmap`), under one lock. A stale or twice-freed pointer cannot be detected, and a phone has no contention. |
-| Events | Callbacks, or a queue | A queue. Each handle has a waker that puts its number there, and `poll` asks that handle what happened. So no executor runs, and only SEND_FAILED comes for a handle that was freed. A parent's last event [follows its children's](bug-clients-1-closed-before-readable.md). |
+| Events | Callbacks, or a queue | A queue. Each handle has a waker that puts its number there, and `poll` asks that handle what happened. So no executor runs, and only SEND_FAILED comes for a handle that was freed. A parent's last event [follows its children's](bugs/clients-1-closed-before-readable.md). |
 | Received bytes | Lent, or copied | Copied into the host's buffer. A loan needs a rule for its end, and C# would have to wrap it. |
 | Structures | Versioned functions, or a size field | A size field, with zero as every default. |
 

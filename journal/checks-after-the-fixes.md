@@ -72,4 +72,4 @@ The record had kills, pauses, drains, deploys, cuts and changes of address, with
 | Everything concludes; deploys and drains | 874,798 | 0 |
 
 The 16 were relayed late, after the member had left a room that was full. A second checker, which goes by order, found none of 125,277 confirmed
-messages lost in such runs. Runs past a worker's capacity had 567 stalls, and showed [tally-2](bug-tally-2-full-rooms-stand-still.md).
+messages lost in such runs. Runs past a worker's capacity had 567 stalls, and showed [tally-2](bugs/tally-2-full-rooms-stand-still.md).

@@ -10,7 +10,7 @@ counted as delivered: after a dropped writer, a backlog's overflow, an eviction 
 rule left out the same streams, and so agreed.
 
 The connection now remembers that it has discarded accepted bytes. Only the sender's own reset before the close is excused.
-A stream that the peer stopped counts if bytes were unacknowledged, and [since a later fault](bug-handles-2-close-without-fin.md) if only its FIN was.
+A stream that the peer stopped counts if bytes were unacknowledged, and [since a later fault](bugs/handles-2-close-without-fin.md) if only its FIN was.
 Bytes that were queued for a stream which had failed meanwhile count too.
 
 | A reset after `close` | Outcome |
@@ -29,7 +29,7 @@ After `close(403)`, a peer that stopped acknowledging had ten more seconds of se
 | Stop every stream at the close | Not built. An ACK can still overtake the STOP_SENDING, and HTTP/3 takes a stopped control stream for an error. |
 | Leave packets with new data unacknowledged | Alone it deadlocks two ends that close at once, and a peer whose window fills cannot send the credit that our backlog needs. |
 | That, and stop a stream that still sends a round trip after the close | On loopback a held ACK takes longer, so a drained echo's writer got `Stopped` in place of the drain's code. |
-| The same after three probe timeouts, and half a second at least | Released. An ordinary close is over by then, but one that an outage held up [lost data](bug-record-2-close-stops-streams.md). [Replaced](discarded-data.md). |
+| The same after three probe timeouts, and half a second at least | Released. An ordinary close is over by then, but one that an outage held up [lost data](bugs/record-2-close-stops-streams.md). [Replaced](discarded-data.md). |
 
 Other frames in a refused packet stay unacknowledged too. A server that kept moving between workers while both ends closed had its client
 retire IDs faster than that was acknowledged, until the client gave up with CONNECTION_ID_LIMIT_ERROR (seed 109764). Repeating the ACK
@@ -49,7 +49,7 @@ The transport sees no messages, so it goes by streams:
 | has brought bytes in the last second, and has had no answer at all | likewise, as an upload |
 | is in use both ways | for one second, since a match never falls quiet |
 
-[Transfers and unread bytes](bug-handles-3-drain-cuts-transfers.md) were added later.
+[Transfers and unread bytes](bugs/handles-3-drain-cuts-transfers.md) were added later.
 
 Patience is what is left of seven eighths of the drain once the last connection's turn has come, so it is at least an eighth. It is the
 same for every connection: those that use it up are closed at the drain's rate too, and not together at the deadline. They then

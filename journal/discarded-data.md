@@ -10,7 +10,7 @@ After a stop, a dropped reader or a close, the peer's data keeps coming. Three t
 |---|---|
 | Refuse it, and stop the stream after 500 ms | The release. It broke 2 in every close that an outage held up. |
 | Count those 500 ms from the last progress | Not built. A slow reader, or an uplink that is cut one way, looks the same as a deadlock. |
-| Acknowledge all but the packet with the stream's highest byte | Built, and taken out within the hour. It keeps all three on paper, but that packet is a loss to the peer's congestion control, again and again, with whatever shares it. [Six bugs](bug-closes-1-to-6-withheld-acks.md). |
+| Acknowledge all but the packet with the stream's highest byte | Built, and taken out within the hour. It keeps all three on paper, but that packet is a loss to the peer's congestion control, again and again, with whatever shares it. [Six bugs](bugs/closes-1-to-6-withheld-acks.md). |
 | Acknowledge it, with a warning ahead of each ACK in the same packet | Kept. Frames are applied in order, so no ACK overtakes the news. |
 
 The warning is the STOP_SENDING itself, where one may go. Otherwise it is a **notice**: MAX_STREAM_DATA with a limit of 0, which every stack must
@@ -23,7 +23,7 @@ release say by a transport parameter that they **heed warnings**. Such a peer is
 waiting itself.
 
 The caveat is a MAX_DATA of 0. The sender's application hears of the stop once the stream's other half has arrived, or has lain unread for 2 s. A second
-caveat, for a closing end, [was undone](bug-K90-closing-peer-refuses.md).
+caveat, for a closing end, [was undone](bugs/K90-closing-peer-refuses.md).
 
 | The reader | New bytes | The FIN | From any other stack |
 |---|---|---|---|
@@ -54,10 +54,10 @@ small requests and dropped their readers cut a quinn phone's upload to a fiftiet
 
 | Sender | What it says | Why our end cannot mend it |
 |---|---|---|
-| ddf82da, in the second and fourth rows | `close` was `Ok` 5 times of 5, where this release's was an error | It says so as soon as the bytes are acknowledged. A stop ahead of that makes its gateway [give up our half](bug-record-2-close-stops-streams.md). Refusing them [livelocks an echo](bug-closes-1-to-6-withheld-acks.md). |
+| ddf82da, in the second and fourth rows | `close` was `Ok` 5 times of 5, where this release's was an error | It says so as soon as the bytes are acknowledged. A stop ahead of that makes its gateway [give up our half](bugs/record-2-close-stops-streams.md). Refusing them [livelocks an echo](bugs/closes-1-to-6-withheld-acks.md). |
 | quinn, if `stopped()` is first called after the FIN's ACK | `None` | It sends no reset for a stream that it has finished, and forgets the stream at that ACK. Without the ACK it repeats the FIN for as long as the stream is held, and each repeat is a loss. |
 
-At most [56 stops](bug-callers-1-many-stops-deadlock-acks.md) go ahead of an ACK. A [slow reader](bug-cuts-9-slow-readers-count-as-paused.md) is not a paused one.
+At most [56 stops](bugs/callers-1-many-stops-deadlock-acks.md) go ahead of an ACK. A [slow reader](bugs/cuts-9-slow-readers-count-as-paused.md) is not a paused one.
 
 A stop that has gone ahead of a FIN's ACK stays a stop. At first a later `finish` turned it back into a notice, and seed 7844 had a false confirmation.
 Three seeds in seven play one end or both as another stack, so that the simulator still reaches the last column.
@@ -76,5 +76,5 @@ cures on real processes, one run each.
 | Nor is the stream's size known | `Ok`. The repeat brings the size before the stop gets through. |
 | Also that the stream was evicted, so that a FIN ends the connection | An error, and the connection is lost |
 
-That is ddf82da's own fault with any lost stop ([K2](bug-K2-close-crosses-stop.md)), and it returns with that release. The third cure was not kept: a take-over back must
-keep every connection, and each FIN that was crossing a stop would cost one. What worked was [not to commit until the peer knows](bug-cuts-8-roll-back-confirms-discarded-bytes.md).
+That is ddf82da's own fault with any lost stop ([K2](bugs/K2-close-crosses-stop.md)), and it returns with that release. The third cure was not kept: a take-over back must
+keep every connection, and each FIN that was crossing a stop would cost one. What worked was [not to commit until the peer knows](bugs/cuts-8-roll-back-confirms-discarded-bytes.md).

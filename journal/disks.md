@@ -38,7 +38,7 @@ and after SIGTERM.
 ## What remains
 
 The killed process stays in the process list until the disk thaws, so a supervisor that waits for it is held up by its own stop
-timeout. Its stuck thread also keeps the lock on its hint file, which [no longer matters](bug-k52-locked-hints.md).
+timeout. Its stuck thread also keeps the lock on its hint file, which [no longer matters](bugs/k52-locked-hints.md).
 
 ## qlog
 

@@ -42,8 +42,8 @@ and tried the dead address first.
   more at the same address, and `Draining` is not.
 - After a round in which nobody answers, the phone was probably in a tunnel. It starts again at its first address.
 - The generator's own phones changed their socket in mid-dial, which a handshake cannot survive. That looked like a slow failover.
-- A candidate [confirmed data](bug-leads-1-standby-confirms-data.md) that was then thrown away, and so did
-  [a connection that nobody had taken](bug-handles-7-failover-drops-untaken.md). Nothing is now acknowledged that no application can read.
+- A candidate [confirmed data](bugs/leads-1-standby-confirms-data.md) that was then thrown away, and so did
+  [a connection that nobody had taken](bugs/handles-7-failover-drops-untaken.md). Nothing is now acknowledged that no application can read.
 
 ## On separate machines
 

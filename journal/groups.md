@@ -65,7 +65,7 @@ also judges at each message.
 ## What a close promises
 
 A close answers for all that was published before it. At first it could not, since a connection does not know its parked
-subscriptions. It now [looks them up](bug-overload-11-K4-close-passes-group.md).
+subscriptions. It now [looks them up](bugs/overload-11-K4-close-passes-group.md).
 
 ## Checks
 

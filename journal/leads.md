@@ -4,7 +4,7 @@ Each is from a model that tested the fixes between `42a71ac` and `3b2b77a`. None
 
 | Part | Lead |
 |---|---|
-| Take-over | With a 24 MB budget and slow members, relays on the handles were 7 s late, and 19 s with a deploy every 0.3 s. [Members' strikes](bug-deploys-9-strikes-restart.md) did restart at each. Those of whole connections, under memory pressure, still do. |
+| Take-over | With a 24 MB budget and slow members, relays on the handles were 7 s late, and 19 s with a deploy every 0.3 s. [Members' strikes](bugs/deploys-9-strikes-restart.md) did restart at each. Those of whole connections, under memory pressure, still do. |
 | Take-over | One quinn phone, cut after its Finished amid deploys, had no echo for 9 s and no reset after a restart. That run's faults raced each other. |
 | Overload | Overloaded rooms run about 60 s behind even with ample memory, and their FINs can take over 45 s. Four members were reset under memory pressure. |
 | Restarts | With phones that lagged by seconds, 160 to 1,737 of 50,000 good handshakes ended by a reset, probably evicted after 3 s. With more CPU none did. |
@@ -34,9 +34,9 @@ The last testers did not run the h3 adapter, C#, the systemd unit, or take-overs
 
 | Lead | What became of it |
 |---|---|
-| A close that crosses a freeze is `Ok` for an unsaved, unfinished stream | Real. [Fixed](bug-watches-1-2-6-unsaved-bytes-forbid-a-commit.md), but for a reader that waits for more. |
-| So is one whose bytes come as `harbor_async` stops a slow member | Real, and [fixed](bug-stop-of-a-slow-member-drops-messages.md). |
+| A close that crosses a freeze is `Ok` for an unsaved, unfinished stream | Real. [Fixed](bugs/watches-1-2-6-unsaved-bytes-forbid-a-commit.md), but for a reader that waits for more. |
+| So is one whose bytes come as `harbor_async` stops a slow member | Real, and [fixed](bugs/stop-of-a-slow-member-drops-messages.md). |
 | With cuts, closes after `Member::finish` confirm a stopped member | A lost stop gives that, but only for a FIN alone, to a reader that had every byte. One more message makes the close fail: `a_close_confirms_a_member_whose_stop_is_lost_…`. The tester's own run was not repeated. It stays, since a reader that takes a known length and leaves would fail its sender at random. The promise now says so. |
 | `Listener::drain` aborts handshakes in flight | True, and ddf82da's rustdoc says so. `accept` has given `Stopped` by then, so nobody could serve them. The client gets the drain's code, and nothing is confirmed: `a_handshake_that_finishes_during_a_drain_hears_its_code`. To wait for them, `accept` would hang on each vanished phone. |
-| A stopped member comes back after a take-over | Real in two ways, and [fixed](bug-members-4-stopped-member-comes-back.md). |
+| A stopped member comes back after a take-over | Real in two ways, and [fixed](bugs/members-4-stopped-member-comes-back.md). |
 | `join!` around a `recv_to_end` that has returned gives a successor an empty request | By reading, true. The task has the bytes and awaits with no `save`, as it can after any `recv`, and the library cannot see that. |

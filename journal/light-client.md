@@ -24,7 +24,7 @@ woke after ten minutes slept out the rest of its timeout, up to a keep-alive of 
 
 | Option | Outcome |
 |---|---|
-| Cap every sleep | It wakes an idle phone for nothing. Taken later, at 1 s, only [where there is no such timer](bug-k60-suspend-elsewhere.md). |
+| Cap every sleep | It wakes an idle phone for nothing. Taken later, at 1 s, only [where there is no such timer](bugs/k60-suspend-elsewhere.md). |
 | A timerfd on the wall clock with `TFD_TIMER_CANCEL_ON_SET`, never re-armed | Not built. Linux cancels it at a resume, but the manual does not say so. |
 | Time every wait by a timerfd on `CLOCK_BOOTTIME` | **Chosen**, for Linux and Android. One more system call for each sleep. |
 

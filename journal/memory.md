@@ -43,7 +43,7 @@ The age rule stays, because it acts at once and the other needs a second of watc
 - **Most of a message on each stream**, sent to a handler that leaves it unread until the rest comes, looks like an
   application that has paused. But a paused reader soon has a full window or the stream's end, and those are exempt. The
   rest are stopped only after 5 s, and only while newcomers are being refused. That hit paused applications
-  whose peers had fallen silent, so [they now stay](bug-K3-unread-bytes-evicted.md). A peer can still [reconnect](bug-K63-reconnecting-peer.md).
+  whose peers had fallen silent, so [they now stay](bugs/K3-unread-bytes-evicted.md). A peer can still [reconnect](bugs/K63-reconnecting-peer.md).
 
 Unread bytes of an ended connection cannot be evicted, since they were acknowledged. They are charged to the endpoint,
 and come off what live connections may hold.

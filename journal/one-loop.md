@@ -69,7 +69,7 @@ free by binding it alone, so the lock only closed the gap between that socket an
 | Keep the first socket, and set `SO_REUSEPORT` after the bind | socket(7) says to set it before. |
 | **Bind the group, and then look in `/proc/net/udp` for other members** | Chosen. Of two that start together, the one that looks later sees the other. Both may refuse, and never both go on. |
 
-That table proved to be [no snapshot](bug-leads-5-sockets-come-and-go.md), and sock_diag is asked in its place.
+That table proved to be [no snapshot](bugs/leads-5-sockets-come-and-go.md), and sock_diag is asked in its place.
 
 ## Pinning
 

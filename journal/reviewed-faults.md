@@ -57,7 +57,7 @@ the fix. Where a fault had several parts, one part was put back.
 
 - **The plants for A4 and A6 do not fail those tests.** Each fix has several parts, and the plants take out only some. Seeds and crowds catch them.
 - **A21's scripted crowd of 500 phones passes with its plant.** Only the test above and the seeded crowds see that fault.
-- All three [fail with their plants now](bug-K102-checks-that-missed-their-faults.md).
+- All three [fail with their plants now](bugs/K102-checks-that-missed-their-faults.md).
 
 ## What is not cured
 
@@ -76,7 +76,7 @@ random packet in 40. Such an ID cannot be authenticated, so only numbers can tel
 | Warn above a rate | A flood of junk passes any rate. |
 | **Warn when such IDs lead all other unreadable ones by 8** | Kept. It takes one byte, and 100,000 random packets drew no warning. A larger flood of junk can hide it, but not the counter. |
 
-The first option [has since replaced it](bug-K14-wrong-reports.md).
+The first option [has since replaced it](bugs/K14-wrong-reports.md).
 
 ## Two suspicions
 

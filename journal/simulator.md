@@ -135,10 +135,10 @@ There, 15 of the 250,000 seeds from 1,400,000,000 failed. Short numbers below ar
 | Seeds | Rule | Fault of the transport |
 |---|---|---|
 | 12842, 51885, 138200, 236450, 1500043587 | P5 stall | The turn of a writer that did not come kept all of a window of one byte, or so much of a larger one that the peer gave no credit. Fixed in `87a3142`. |
-| 39016, 53016, 111013, 700031078 | P5 waste, P5 progress | [Needless repeats](bug-seeds-1-needless-repeats.md). |
-| 76205, and five livelocks | P5 needless end, P5 livelock | [Narrow paths](bug-seeds-2-narrow-paths.md). |
-| 5018216 | P3 decrypt | [Reordered packets behind a stop](bug-seeds-3-reordered-behind-a-stop.md). |
-| 1900077798 | P1 false confirmation | [A leave after a stop](bug-seeds-5-leave-after-stop.md). |
+| 39016, 53016, 111013, 700031078 | P5 waste, P5 progress | [Needless repeats](bugs/seeds-1-needless-repeats.md). |
+| 76205, and five livelocks | P5 needless end, P5 livelock | [Narrow paths](bugs/seeds-2-narrow-paths.md). |
+| 5018216 | P3 decrypt | [Reordered packets behind a stop](bugs/seeds-3-reordered-behind-a-stop.md). |
+| 1900077798 | P1 false confirmation | [A leave after a stop](bugs/seeds-5-leave-after-stop.md). |
 | 700100766 | P1 deadline | Keel lowered its window from 28,850 to 4,416 bytes under accepted bytes, with no loss. That is K71's first cause, which has its fix and test. |
 | 1282741013 | P2 owed reset | A server that had just drained kept its resets from a predecessor's phone. Fixed in `014645f`, and now tested in `owed_resets.rs`. |
 
@@ -155,7 +155,7 @@ There, 15 of the 250,000 seeds from 1,400,000,000 failed. Short numbers below ar
 | 1500146659 | P5 waste | A visible change of route from a server that could only challenge its client's new address. | Its return after a second counts. |
 | Room 1600002890 | P5 starved | A turn to publish for a member whose stream the gateway had stopped. | It no longer waits. |
 
-[The older excuses](bug-K88-K97-simulators-excuses.md) were taken out one by one, and two rules became stricter.
+[The older excuses](bugs/K88-K97-simulators-excuses.md) were taken out one by one, and two rules became stricter.
 
 ### The last sweeps
 
@@ -169,9 +169,9 @@ There, 15 of the 250,000 seeds from 1,400,000,000 failed. Short numbers below ar
 | `85a09fb` | 3,205,000,000 | 3 of 250,000 |
 | `39e014a`, with the second fix for small connection windows | 3,206,000,000 | 3 of 60,000, all by `P1 deadline` on a few bytes of one of hundreds of streams, and not traced |
 
-The transport's faults are in [deadlines](bug-seeds-6-deadline-beside-repairs.md), [readers that were reset](bug-seeds-7-readers-reset.md), [a narrow new path](bug-seeds-8-narrow-new-path.md),
-[an audit between steps](bug-seeds-9-audit-between-steps.md), [a small connection window](bug-seeds-10-small-connection-window.md), [tiny sends](bug-seeds-11-headers-of-tiny-sends.md),
-[a narrow path before confirmation](bug-seeds-12-narrow-before-confirmation.md) and [a timer after the timeout](bug-seeds-13-timer-after-the-timeout.md). These were the rules':
+The transport's faults are in [deadlines](bugs/seeds-6-deadline-beside-repairs.md), [readers that were reset](bugs/seeds-7-readers-reset.md), [a narrow new path](bugs/seeds-8-narrow-new-path.md),
+[an audit between steps](bugs/seeds-9-audit-between-steps.md), [a small connection window](bugs/seeds-10-small-connection-window.md), [tiny sends](bugs/seeds-11-headers-of-tiny-sends.md),
+[a narrow path before confirmation](bugs/seeds-12-narrow-before-confirmation.md) and [a timer after the timeout](bugs/seeds-13-timer-after-the-timeout.md). These were the rules':
 
 | Seed | Rule | It demanded | Now |
 |---|---|---|---|
@@ -190,14 +190,14 @@ Its two failures end the table. Each is a test that is expected to fail, and no 
 |---|---|---|
 | 2200064748 at `7960d35`, 3027025 at `72eaa5c`, 3203067849 just before `4b9a34d` | P5 stall | These are not K90. A dropped reader holds its stop, the packets with another stack's FIN wait for it, and they fill that sender's window. Stops have changed since, and no scripted test was made from these seeds. |
 | One of 600 rooms that were held to a busy scene, and room 1978 at `bbc00ca` | P5 needless end | A member took 930 KB/s of a room's 1,000, which is all that its own window allows. That reset is as documented, and the rule assumes that every reader can keep up. Room 1978 passed with the reserve, and has failed since later changes to the line of publishers. Its member was out of credit at 950 KB/s, and nearly always found waiting for nothing here. |
-| 4040036561 and 4141197555, on trees with the fix for tiny sends that were then rebased | P1 deadline | [Hundreds of stops or resets go ahead of accepted bytes](bug-seeds-11-headers-of-tiny-sends.md). |
-| 3205072332 at `85a09fb` | P5 livelock | [The budget's check wakes two workers every 10 ms for hours](bug-seeds-14-budget-polls-for-hours.md). The cap is unchanged. |
+| 4040036561 and 4141197555, on trees with the fix for tiny sends that were then rebased | P1 deadline | [Hundreds of stops or resets go ahead of accepted bytes](bugs/seeds-11-headers-of-tiny-sends.md). |
+| 3205072332 at `85a09fb` | P5 livelock | [The budget's check wakes two workers every 10 ms for hours](bugs/seeds-14-budget-polls-for-hours.md). The cap is unchanged. |
 | 3300070118 at `c590128` and `e344626` | P5 late ACK | A server withheld a packet behind a stop. The phone's port changed twice, and its next packet brought an ACK and the stream's reset. The server then sent nothing until that ACK's deadline. At `3b2b77a` it fails too, while the server's challenge of the new port is unanswered. The rule for ordinary ACKs sets no deadline during a validation, and this one does. No cause was established, and no fix tried. The seed is a test that is expected to fail. |
-| 4040185839 at `c590128` | P5 late ACK | In a mass of stops, a client left a packet unacknowledged that held 22 STREAM frames and 45 resets. It looks like [stale-1](bug-stale-1-places-of-needless-stops.md), but was not run with that fix alone. |
+| 4040185839 at `c590128` | P5 late ACK | In a mass of stops, a client left a packet unacknowledged that held 22 STREAM frames and 45 resets. It looks like [stale-1](bugs/stale-1-places-of-needless-stops.md), but was not run with that fix alone. |
 | 3400082078 at `3b2b77a` | P5 late ACK | Probably the rule's fault. In a mass of stops, with another stack imitated, a server read packet 69, with a stopped stream's FIN, and then 59 to 64, with 127 STREAM frames each. Its ACKs ended at 68, even after 71 had come. ACKs may stop short of a withheld packet for a probe timeout, and the round trip was 318 ms. But the rule's `last_withheld` keeps the last to arrive, not the highest, and an ACK of 68 has passed that one. This is from the trace and from reading: no changed rule was run. |
 | 3400183812 at `3b2b77a` | P5 stall | It looks like a new fault of the transport. A client with posts waiting on many streams sent 2,041 bytes in each round trip of 0.23 ms, in a window of 12,000. It asked for thinned ACKs, of up to 250 ms. Its next two packets asked for no ACK and got none, and it sent nothing in the 160 ms or more until the run failed. That resembles [81075342](#a-claims-stall-and-two-faults-of-the-checker). What held it to 2,041 bytes, and why no half packet went to ask for the ACK, was not traced. |
 
-A second reader found excuses in `check/stops.rs` and `check/packets.rs` looser than the promise. They are [narrower now](bug-stale-1-places-of-needless-stops.md).
+A second reader found excuses in `check/stops.rs` and `check/packets.rs` looser than the promise. They are [narrower now](bugs/stale-1-places-of-needless-stops.md).
 
 ### Earlier sweeps
 

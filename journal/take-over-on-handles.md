@@ -57,5 +57,5 @@ not built: what they then publish or count would be lost.
 ## Left
 
 - A restored connection that has ended does not count against the memory budget.
-- A take-over in the middle of a loop outside the library, such as [tokio's `write_all`](bug-k7-tokio-adapters.md), costs that stream.
+- A take-over in the middle of a loop outside the library, such as [tokio's `write_all`](bugs/k7-tokio-adapters.md), costs that stream.
 - The successor starts a task for every stream at once, and messages wait for that. It was not timed at Harbor's load.

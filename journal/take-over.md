@@ -45,7 +45,7 @@ One owner is still the rule. The old process resumes after *go* only on evidence
 line's end, or its own shutting of the line after 10 s. It says so on the line before it resumes, and leaves if it cannot. A
 successor whose *taken* cannot be sent serves only if no such word comes, since its predecessor is then dead.
 
-The first form had no *go*, and gave the answer to the sockets the hook's 10 s ([what that did](bug-around-the-commit.md)).
+The first form had no *go*, and gave the answer to the sockets the hook's 10 s ([what that did](bugs/around-the-commit.md)).
 
 Ten take-overs among this version and the release with version 1, in all four pairings and with 2 to 4 workers, kept all of 8,000
 phones of `deploy.toml`, with freezes of 8 to 30 ms and a worst message of 69 ms. The host's load average was over 60 on 32 cores.

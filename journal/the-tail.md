@@ -8,7 +8,7 @@ mimalloc asks for huge pages, and the first touch of each stalls a worker for ab
 ## Faulting ahead
 
 `moorline-heap` wraps the allocator. When a block first reaches the upper half of a huge page, a thread faults the
-next one in. In the runs below it had the lowest priority, which [was a mistake](bug-record-1-freeze-without-bound.md).
+next one in. In the runs below it had the lowest priority, which [was a mistake](bugs/record-1-freeze-without-bound.md).
 
 | option | verdict |
 |---|---|

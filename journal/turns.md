@@ -21,7 +21,7 @@ order, or an echo in the packet that brought the ACK. The order repeated from AC
 - A turn lapses 100 ms after its stream was woken, or 2 ms after its last use. That takes a timer, which [feeds](feeds.md) had avoided.
   An unused turn is then parked until 1.1 s, as a poller's is from the start. Parked turns keep at most a third of the window together.
   A writer that comes later still may take up to 2,400 bytes of the room for messages, so a wake-up gives something on any executor.
-  When more goes unused than that, [turns wait only 2 ms for a while](bug-core-3-4-absent-writers.md).
+  When more goes unused than that, [turns wait only 2 ms for a while](bugs/core-3-4-absent-writers.md).
 - A bulk send joins the line if a stream waits that it does not outrank. So does a `try_send` that is cut short.
 - Once 8,400 bytes have gone ahead of the line, the stream that has waited longest has 1,200 of the messages' room, but not during one of Keel's dips.
 - A stream that comes straight back from its turn with more than a message's worth waits as bulk, however small its pieces.
@@ -48,7 +48,7 @@ Two equal downloads now differ by at most 1.5 times in that test, whichever way 
 A download beside 20 loops that each try 1,000-byte messages every millisecond got 14 KB where they got about 100 KB each. It moved at least
 every 0.6 s. Those loops have their turns and the messages' room as well.
 
-A tester then found [five more faults](bug-turns-2-3-4-6-7-more-starvation.md), and a matrix of mixes [three more](bug-mixes-messages-starve-siblings.md).
+A tester then found [five more faults](bugs/turns-2-3-4-6-7-more-starvation.md), and a matrix of mixes [three more](bugs/mixes-messages-starve-siblings.md).
 
 ## Cost
 

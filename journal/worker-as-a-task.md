@@ -33,7 +33,7 @@ call the same `step`. The thread takes the driver back when:
 
 | Sign | Why |
 |---|---|
-| The task has not been polled for a watch period | The runtime is blocked or gone, or the worker is idle. The period is 15 ms. It once doubled to 250, [which left messages late](bug-handles-5-blocked-runtime.md). |
+| The task has not been polled for a watch period | The runtime is blocked or gone, or the worker is idle. The period is 15 ms. It once doubled to 250, [which left messages late](bugs/handles-5-blocked-runtime.md). |
 | The task waits 2 ms for its turns, on average | The runtime is saturated, and ACKs would be late. |
 | The worker asks to pause, or a socket is full | It has a crowd, where batching pays and a hop does not matter. |
 
