@@ -20,5 +20,5 @@ commit. The current ones are in [docs/](../docs/performance.md).
 
 Each `bug-ID-*.md` is one bug that an independent tester showed at `ddf82da` or in a fix: who found it, how it showed, its cause, the fix, its test
 and its cost. Every tester was a model, and an ID names the part that it tested. `K` marks what the journal or the manual had admitted before.
-[What the fixes cost together](cost-of-the-fixes.md) is measured apart, and [the checks were repeated](checks-after-the-fixes.md). Those that are still open are [in the README](../README.md#known-issues),
+[What the fixes cost together](cost-of-the-fixes.md) is measured apart, and [the checks were repeated](checks-after-the-fixes.md). Those that are still open are [in the README](../docs/known-issues.md),
 and [the testers' leads](leads.md) are listed too.

@@ -1,4 +1,4 @@
-//! Shows those of the README's known issues that take real processes and real clocks. `run` builds and starts it.
+//! Shows those known issues that take real processes and real clocks. `run` builds and starts it.
 
 mod bad_paths;
 mod ddf82da;
