@@ -62,6 +62,7 @@ where
 fn all_news(connection: &moorline::Connection) -> SelectAll<BoxStream<'static, News>> {
     stream::select_all([
         silences(connection),
+        drain_notice(connection.clone()),
         repeat(connection, |it| async move {
             it.accept_bi().await.map(|(send, recv)| News::Accepted((Some(send), Some(recv))))
         }),
@@ -72,6 +73,11 @@ fn all_news(connection: &moorline::Connection) -> SelectAll<BoxStream<'static, N
             |it| async move { it.datagram_outcome().await.map(|(id, outcome)| News::Outcome(id, outcome)) },
         ),
     ])
+}
+
+fn drain_notice(connection: moorline::Connection) -> BoxStream<'static, News> {
+    let news = |left: std::time::Duration| News::Other(EventKind::Draining, left.as_millis() as u64);
+    stream::once(async move { connection.draining().await.map(news).ok() }).filter_map(ready).boxed()
 }
 
 /// Silent and heard, in turn.

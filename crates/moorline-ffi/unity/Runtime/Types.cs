@@ -45,6 +45,7 @@ namespace Moorline
         Heard = 11,
         FailoverEnded = 12,
         SendFailed = 13,
+        Draining = 14,
     }
 
     [StructLayout(LayoutKind.Sequential)]

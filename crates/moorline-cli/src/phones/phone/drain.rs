@@ -47,10 +47,7 @@ impl Phone {
             (Standing::Paid | Standing::Playing, Some(limit)) if self.reads() && self.is_confirmed() => {
                 self.mark_drained();
                 self.standing = Standing::Parting;
-                for index in 0..self.streams.len() {
-                    self.streams[index].finish();
-                    self.write(connection, index);
-                }
+                self.finish_streams(connection);
                 now + limit
             }
             (_, Some(_)) => return self.close(connection),

@@ -73,6 +73,8 @@ pub struct Phone {
     is_dial_timed: bool,
     /// Its failover is dialling, from an address that must then stay. A real phone's socket would take that dial along.
     is_dialling_next: bool,
+    /// Its gateway is draining, so it finishes its streams and starts nothing more.
+    is_leaving: bool,
     stage: Stage,
     standing: drain::Standing,
     rng: Rng,
@@ -104,6 +106,7 @@ impl Phone {
             gateway: part.gateway,
             is_dial_timed: true,
             is_dialling_next: false,
+            is_leaving: false,
             stage: Stage::Handshaking,
             standing: drain::Standing::Playing,
             rng,
@@ -348,7 +351,14 @@ impl Handler for Phone {
     }
 
     fn on_heard(&mut self, _: &mut Turn<'_>) {
-        self.is_dialling_next = false;
+        self.is_dialling_next = self.is_leaving && self.world.setting.failover;
+    }
+
+    /// The gateway closes the connection once these have been answered, and the phone then dials again.
+    fn on_draining(&mut self, connection: &mut Turn<'_>) {
+        self.count(connection, Group::Activity, "drain_notices");
+        (self.is_leaving, self.is_dialling_next) = (true, self.world.setting.failover);
+        self.finish_streams(connection);
     }
 
     fn on_data(&mut self, connection: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> usize {

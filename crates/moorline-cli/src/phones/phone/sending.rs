@@ -92,7 +92,7 @@ impl Phone {
     /// The one message of a source with no rate.
     pub(super) fn send_only_message(&mut self, connection: &mut Turn<'_>, source: usize) {
         let now = connection.now().0;
-        if self.spec(source).rate() == 0.0 && self.speaks(source) && now < self.world.cutoff() {
+        if self.spec(source).rate() == 0.0 && self.speaks(source) && now < self.world.cutoff() && !self.is_leaving {
             self.send(connection, source, now);
         }
     }
@@ -102,7 +102,7 @@ impl Phone {
         for source in 0..self.part.population.streams.len() {
             while let Some(at) = Some(self.due[source]).filter(|&at| at <= now + EARLY) {
                 let spec = self.spec(source);
-                if at >= self.world.cutoff() {
+                if at >= self.world.cutoff() || self.is_leaving {
                     self.due[source] = NEVER;
                 } else if spec.lasting() && self.reads() && self.stream_of(source).is_none() {
                     self.start_source(connection, source);
@@ -168,6 +168,14 @@ impl Phone {
         });
         self.places.push(Place { id: None, source: source as u16 });
         self.streams.len() - 1
+    }
+
+    /// What waits to be written goes first.
+    pub(super) fn finish_streams(&mut self, connection: &mut Turn<'_>) {
+        for index in 0..self.streams.len() {
+            self.streams[index].finish();
+            self.write(connection, index);
+        }
     }
 
     pub(super) fn write(&mut self, connection: &mut Turn<'_>, index: usize) {

@@ -16,6 +16,8 @@ enum Signal {
     Limit { wait: Micros, limit: Micros },
     /// To a candidate: the list has been set anew.
     Review,
+    /// To a candidate: the draining connection that it waits behind has fallen silent.
+    Contend,
     /// To a silent connection: a candidate is established, so ask once more.
     Probe,
     /// To a silent connection: that candidate has waited long enough.
@@ -89,12 +91,14 @@ impl Member {
                 (Some(Signal::Review), &mut Role::Dialling(start)) if turn.now() < start => {
                     self.redial_if_outdated(turn, start - turn.now());
                 }
+                (Some(Signal::Contend), Role::Standby(_)) => return self.contend(turn),
                 (Some(Signal::Succeed), Role::Standby(_)) => return self.claim(turn),
                 _ => {}
             },
             (Event::Closed(_), Role::Overdue) => self.on_dial_failed(turn, &ConnectionError::HandshakeTimedOut),
             (Event::Closed(error), _) => self.on_dial_failed(turn, error),
             (Event::Confirmed, Role::Standby(held)) => held.push(Event::Confirmed),
+            (Event::Draining, Role::Standby(held)) => held.push(Event::Draining),
             (Event::Silent, Role::Standby(held)) => held.push(Event::Silent),
             (Event::Heard, Role::Standby(held)) => held.retain(|event| !matches!(event, Event::Silent)),
             (Event::StreamOpened(stream), Role::Standby(held)) => {
@@ -124,10 +128,18 @@ impl Member {
 
     fn stand_by(&mut self, turn: &mut Turn<'_>) -> bool {
         self.role = Role::Standby(vec![Event::Established]);
+        turn.set_timer(None);
+        self.contend(turn)
+    }
+
+    /// Returns whether it is to be taken up at once.
+    fn contend(&mut self, turn: &mut Turn<'_>) -> bool {
         if let Some(current) = &self.failover.state().current {
-            signal(&current.connection, Signal::Probe);
-            // A connection whose network has changed needs one round trip to try the new one, and another for its answer.
-            turn.set_timer(Some(turn.now() + 2 * current.rtt.max(micros(turn.stats().rtt)) + ANSWER_SLACK));
+            if current.is_silent {
+                signal(&current.connection, Signal::Probe);
+                // A connection whose network has changed needs one round trip to try the new one, and another for its answer.
+                turn.set_timer(Some(turn.now() + 2 * current.rtt.max(micros(turn.stats().rtt)) + ANSWER_SLACK));
+            }
             return false;
         }
         self.claim(turn)
@@ -144,7 +156,7 @@ impl Member {
         } else if let Some(current) = &state.current {
             signal(&current.connection, Signal::Yield(turn.handle()));
         } else {
-            state.current = state.candidate.take().map(|connection| Current { connection, rtt: 0, has_yielded: false });
+            state.current = state.candidate.take().map(Current::new);
             state.order.on_taken_up(self.address);
             return true;
         }
@@ -152,7 +164,7 @@ impl Member {
     }
 
     fn on_dial_failed(&mut self, turn: &Turn<'_>, error: &ConnectionError) {
-        self.role = Role::Overdue;
+        let has_stood_by = matches!(std::mem::replace(&mut self.role, Role::Overdue), Role::Standby(_));
         if Self::state_as_candidate(&self.failover, turn).is_some() {
             self.failover.0.service.on_handshake_failed(self.address, error);
         }
@@ -162,6 +174,10 @@ impl Member {
         self.role = Role::Ended;
         let Some(mut state) = Self::state_as_candidate(&self.failover, turn) else { return };
         state.candidate = None;
+        // A server may not keep a connection that says nothing for the length of a drain. The next is dialled at its end.
+        if has_stood_by && state.current.as_ref().is_some_and(|current| current.is_draining && !current.is_silent) {
+            return;
+        }
         if is_final { self.failover.finish(state, error) } else { self.dial_after_failure(state, error) }
     }
 
@@ -195,18 +211,27 @@ impl Member {
             // The application has had enough, although its close cannot get through.
             Signal::Probe | Signal::Yield(_) if !connection.is_open() => self.failover.stop(),
             Signal::Probe => Turn::new(connection, cx).probe_silent_peer(),
-            Signal::Yield(to) if self.failover.state().candidate.as_ref() == Some(to) => {
-                self.failover.state().current.iter_mut().for_each(|current| current.has_yielded = true);
+            Signal::Yield(to) if self.yields_to(to) => {
                 connection.give_up(cx, self.failover.0.config.replaced_code, "another server has answered instead");
             }
             _ => {}
         }
     }
 
+    /// Not if it has been heard since the candidate asked.
+    fn yields_to(&self, candidate: &ConnectionRef) -> bool {
+        let state = &mut *self.failover.state();
+        let is_wanted = state.candidate.as_ref() == Some(candidate);
+        let loser = state.current.as_mut().filter(|current| is_wanted && current.is_silent);
+        loser.map(|current| current.has_yielded = true).is_some()
+    }
+
     fn on_silent(&self, turn: &Turn<'_>, since: Instant) {
         let mut state = self.failover.state();
-        state.current.iter_mut().for_each(|current| current.rtt = micros(turn.stats().rtt));
-        if !turn.is_closing() && state.candidate.is_none() {
+        state.current.iter_mut().for_each(|it| (it.rtt, it.is_silent) = (micros(turn.stats().rtt), true));
+        if let Some(candidate) = &state.candidate {
+            signal(candidate, Signal::Contend);
+        } else if !turn.is_closing() {
             let wait = state.order.on_lost(turn.now() - since);
             self.failover.dial(state, wait);
         }
@@ -214,8 +239,20 @@ impl Member {
 
     fn on_heard(&self) {
         let mut state = self.failover.state();
-        self.failover.dismiss(state.candidate.take());
+        state.current.iter_mut().for_each(|current| current.is_silent = false);
+        if !state.current.as_ref().is_some_and(|current| current.is_draining) {
+            self.failover.dismiss(state.candidate.take());
+        }
         state.order.on_heard();
+    }
+
+    fn on_drain_notice(&self, turn: &Turn<'_>, since: Instant) {
+        let mut state = self.failover.state();
+        state.current.iter_mut().for_each(|it| (it.rtt, it.is_draining) = (micros(turn.stats().rtt), true));
+        if state.candidate.is_none() {
+            let wait = state.order.on_drain_notice(turn.now() - since);
+            self.failover.dial(state, wait);
+        }
     }
 
     fn note_close(&mut self, connection: &Connection) {
@@ -273,6 +310,8 @@ impl Application for Member {
         match &event {
             Event::Silent => self.on_silent(&Turn::new(connection, cx), since),
             Event::Heard => self.on_heard(),
+            // This endpoint's own drain is no reason to dial.
+            Event::Draining if !connection.is_winding_down() => self.on_drain_notice(&Turn::new(connection, cx), since),
             Event::Closed(error) => ending = Some(*error),
             _ => {}
         }

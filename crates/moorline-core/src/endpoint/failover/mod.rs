@@ -3,6 +3,8 @@
 //! A dead server and a tunnel look alike. So the silent connection is given up only for a *candidate* that is
 //! established, and only if it does not answer a probe within about a round trip of that. `order` says whom to dial and
 //! when, and `member` stands between each connection and the application. Every timer belongs to one of those connections.
+//!
+//! A server's notice of its drain has the next dialled too. That candidate stands by until the drained connection ends.
 
 mod member;
 mod order;
@@ -90,11 +92,21 @@ struct Current {
     /// As it was when the connection fell silent.
     rtt: Micros,
     has_yielded: bool,
+    is_silent: bool,
+    /// Its server has given notice.
+    is_draining: bool,
+}
+
+impl Current {
+    fn new(connection: ConnectionRef) -> Self {
+        Self { connection, rtt: 0, has_yielded: false, is_silent: false, is_draining: false }
+    }
 }
 
 impl Endpoint {
     /// Connects to the first of `dials` that works, and goes on to the next whenever that one falls silent, drains or
-    /// fails. A silent connection is kept unless another server answers while it does not.
+    /// fails. A silent connection is kept unless another server answers while it does not. One whose server drains is
+    /// kept until that closes it, and the next is made ready meanwhile.
     ///
     /// [`Service::accept`] makes the handler of each connection that is taken up, after the last one's `on_closed`.
     /// Nothing is sent again on the new one, and what its server sends is acknowledged only once it has been taken up.

@@ -108,6 +108,12 @@ impl Order {
         self.draw_wait()
     }
 
+    /// The same for a server's notice of its drain. The server paces those, so only a short-lived connection waits.
+    pub fn on_drain_notice(&mut self, age: Micros) -> Micros {
+        let wait = self.on_lost(age);
+        if age >= LASTING { 0 } else { wait }
+    }
+
     /// The silence was not the server's fault, so it adds nothing to the next wait.
     pub fn on_heard(&mut self) {
         self.backoff = self.backoff_min;

@@ -1,0 +1,99 @@
+//! A drain as one connection meets it: who is told, and when the close begins. The partition sets the pace.
+
+use super::lifecycle::{CloseFrame, Manner, WindDown};
+use super::streams::Unfinished;
+use super::{Connection, Context, Event};
+use crate::{Code, Instant, MILLISECOND, Micros, Side, TransportError, micros};
+
+impl Connection {
+    /// Whether a drain has yet to reach this connection. A server's handshake may finish first, because the client may
+    /// be established already and have sent data.
+    pub fn awaits_drain(&self) -> bool {
+        self.is_open() && !self.is_winding_down() && !self.is_being_accepted()
+    }
+
+    /// Whether this end's drain has reached it, and its close has yet to begin.
+    pub fn is_winding_down(&self) -> bool {
+        self.lifecycle.winding_down().is_some()
+    }
+
+    /// The same, and its time is not up.
+    pub fn is_served_by_drain(&self, now: Instant) -> bool {
+        self.lifecycle.winding_down().is_some_and(|winding| !winding.is_due(now))
+    }
+
+    /// Tells both ends that its streams have until `promised`, and closes once they have ended, or at `deadline`.
+    pub fn wind_down(&mut self, cx: &mut Context, code: u64, reason: &str, promised: Instant, deadline: Instant) {
+        // An operation that was queued may have closed it since the drain chose it.
+        if self.awaits_drain() {
+            let is_news = self.drain_time_left(cx.now).is_none();
+            let winding =
+                WindDown::new(cx.now, promised, deadline, self.side == Side::Server && self.peer_knows_drains);
+            self.lifecycle.wind_down(winding, CloseFrame::application(code, reason));
+            if is_news && self.established {
+                self.notify(cx, Event::Draining);
+            }
+        }
+    }
+
+    /// Its turn in the drain's last round has come, or a second drain has brought the first one's times forward.
+    pub fn hasten_drain(&mut self, promised: Instant, deadline: Instant) {
+        self.lifecycle.winding_down_mut().into_iter().for_each(|winding| winding.hasten(promised, deadline));
+    }
+
+    /// Of this end's drain or the server's, whichever ends first.
+    pub fn drain_time_left(&self, now: Instant) -> Option<Micros> {
+        let servers = self.client_state().and_then(|client| client.server_drains_until.as_deref());
+        let own = self.lifecycle.winding_down().map(|winding| winding.time_left(now));
+        servers.map(|&until| until.max(now) - now).into_iter().chain(own).min()
+    }
+
+    #[cold]
+    pub(super) fn on_drain_notice(&mut self, cx: &mut Context, time_left_ms: u64) -> Result<(), TransportError> {
+        if !self.peer_knows_drains {
+            return Err(Code::FRAME_ENCODING_ERROR.because("DRAINING was not negotiated"));
+        }
+        let is_news = self.is_open() && self.drain_time_left(cx.now).is_none();
+        // The first to arrive stands, so a repeat changes nothing.
+        let until = cx.now + time_left_ms.saturating_mul(MILLISECOND);
+        self.client_state_mut().into_iter().for_each(|it| _ = it.server_drains_until.get_or_insert(Box::new(until)));
+        if is_news {
+            self.notify(cx, Event::Draining);
+        }
+        Ok(())
+    }
+
+    /// When a connection that has not ended next takes a step towards that.
+    #[inline]
+    pub(super) fn close_deadline(&self) -> Instant {
+        match self.lifecycle.winding_down() {
+            Some(winding) => winding.closes_at(self.streams.unfinished()),
+            None => self.lifecycle.flush_deadline(),
+        }
+    }
+
+    pub(super) fn end_wind_down(&mut self, cx: &Context) {
+        let Some(frame) = self.lifecycle.drain_frame().cloned() else { return };
+        let limit = match self.streams.unfinished() {
+            // The peer is not served meanwhile, so a stream that is stuck must not hold the close up.
+            Unfinished::Awaited => self.closing_period(),
+            Unfinished::None | Unfinished::OnlyLasting => micros(self.config.close_timeout),
+        };
+        self.fix_members_verdict(cx);
+        self.flush(cx, frame, Manner::Drain, limit);
+    }
+
+    /// The drain's deadline has come. A close that has begun keeps its own code.
+    pub fn cut_off(&mut self, cx: &mut Context, code: u64, reason: &str) {
+        if self.is_open() {
+            self.fix_members_verdict(cx);
+            self.abort(cx, code, reason);
+        }
+    }
+
+    /// The application did not choose the moment of a drain's close, and neither a group's `publish` nor a member's
+    /// `finish` can refuse. So a member that has not left spoils the verdict now, whatever is called later.
+    fn fix_members_verdict(&mut self, cx: &Context) {
+        self.streams.has_discarded |= cx.host.has_member(self.key);
+    }
+}

@@ -1,0 +1,41 @@
+//! What the application has said about a stream, in the one byte that a compacted stream can spare.
+
+use crate::EarlyRepeat;
+use crate::snapshot::{Saved, load};
+
+const LASTING: u8 = 0x80;
+
+/// Below [`LASTING`] is one more than the stream's own choice of early repeats, or 0 for the connection's.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Marks(u8);
+
+impl Marks {
+    pub fn is_lasting(self) -> bool {
+        self.0 & LASTING != 0
+    }
+
+    pub fn set_lasting(&mut self, is_lasting: bool) {
+        self.0 = self.0 & !LASTING | if is_lasting { LASTING } else { 0 };
+    }
+
+    /// `None` if the stream has made no choice.
+    pub fn early_repeat(self) -> Option<EarlyRepeat> {
+        let choices = [EarlyRepeat::Never, EarlyRepeat::WhenOverdue, EarlyRepeat::Eager];
+        choices.into_iter().find(|&choice| choice as u8 + 1 == self.0 & !LASTING)
+    }
+
+    pub fn set_early_repeat(&mut self, choice: EarlyRepeat) {
+        self.0 = self.0 & LASTING | (choice as u8 + 1);
+    }
+}
+
+/// Version 2 has no place for [`LASTING`].
+impl Saved for Marks {
+    fn save(&self, out: &mut Vec<u8>) {
+        (self.0 & !LASTING).save(out);
+    }
+
+    fn load(from: &mut crate::wire::Reader<'_>) -> Option<Self> {
+        load(from).map(Self)
+    }
+}
