@@ -103,6 +103,9 @@ enum MoorlineEventKind
   // The peer has stopped `stream`, or it has overflowed, so what it took may not all arrive. `status` says which, and
   // `value` is the peer's code. It also comes for a stream that was finished and freed.
   MOORLINE_EVENT_KIND_SEND_FAILED = 13,
+  // The server is draining. Finish the connection's streams within `value` ms, and begin no new work. The server
+  // then closes it, and may do so in a second if only a match's streams are left.
+  MOORLINE_EVENT_KIND_DRAINING = 14,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L

@@ -404,3 +404,20 @@ fn a_hosted_client_runs_on_a_small_thread_and_on_a_fiber() {
         .unwrap();
     corosensei::on_stack(corosensei::stack::DefaultStack::new(32 << 10).unwrap(), play);
 }
+
+#[test]
+fn a_drain_is_told_once_and_closes_the_connection_when_its_streams_have_ended() {
+    let scene = Scene::new();
+    let (client, mut stream) = (new_client(&scene.config()), 0);
+    let (connection, peer) = scene.connect(client);
+    assert_eq!(unsafe { moorline_stream_open(connection, false, &mut stream) }, Status::Ok);
+    assert_eq!(unsafe { moorline_stream_post(stream, b"ahoy".as_ptr(), 4) }, Status::Ok);
+    let mut upload = block_on(peer.accept_uni()).unwrap();
+    scene.listener.endpoint().drain(1000, std::time::Duration::from_secs(3600), 7);
+    assert!((3_000_000..3_600_000).contains(&wait_for(client, EventKind::Draining).value));
+    assert!(block_on(peer.draining()).unwrap().as_secs() > 3000);
+    assert_eq!(moorline_stream_finish(stream), Status::Ok);
+    assert_eq!(block_on(upload.recv_to_end(4)).unwrap(), b"ahoy"[..]);
+    let closed = wait_for(client, EventKind::Closed);
+    assert_eq!((closed.status, closed.value), (Status::PeerClosed, 7));
+}

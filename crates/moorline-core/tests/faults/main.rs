@@ -14,6 +14,7 @@ mod crowding;
 mod datagram_floods;
 mod deadlines;
 mod deaf_peers;
+mod drain_notice;
 mod drained_newcomers;
 mod drained_requests;
 mod drained_transfers;

@@ -39,7 +39,7 @@ pub fn examples() -> Vec<(&'static str, Frame<'static>, &'static str)> {
         ("1d 05 02 6869", Frame::ApplicationClose { code: 5, reason: b"hi" }, "N"),
         ("1e", Frame::HandshakeDone, ""),
         ("1f", Frame::ImmediateAck, ""),
-        ("8d4f4f44 4064", Frame::Draining { time_left_ms: 100 }, ""),
+        ("c00000004d4f4f44 4064", Frame::Draining { time_left_ms: 100 }, ""),
         ("31 02 6869", Frame::Datagram(b"hi"), ""),
         ("40af 01 02 03 04", Frame::AckFrequency { sequence: 1, threshold: 2, max_ack_delay_us: 3, reordering: 4 }, ""),
     ]

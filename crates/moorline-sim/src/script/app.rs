@@ -6,6 +6,7 @@ use std::any::Any;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 /// Bytes in which a hole, a repeat or a swap shows.
 pub fn pattern(len: usize) -> Vec<u8> {
@@ -37,6 +38,8 @@ pub struct Log {
     /// When each timer fired, and on which partition.
     pub timers: Vec<(Instant, usize)>,
     pub messages: Vec<u32>,
+    /// When it was told of a drain, and the time that was left.
+    pub drain_notices: Vec<(Instant, Duration)>,
     pub closed: Option<(Instant, ConnectionError)>,
     /// What is left to send on each stream, and whether a FIN follows.
     pub unsent: BTreeMap<StreamId, (Bytes, bool)>,
@@ -157,6 +160,10 @@ impl Handler for Recorder {
 
     fn on_path_changed(&mut self, _: &mut Turn<'_>, route: Route) {
         self.log().paths.push(route);
+    }
+
+    fn on_draining(&mut self, turn: &mut Turn<'_>) {
+        self.log().drain_notices.push((turn.now(), turn.draining().expect("it has just been told")));
     }
 
     fn on_timer(&mut self, turn: &mut Turn<'_>) {

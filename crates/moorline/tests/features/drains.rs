@@ -1,4 +1,4 @@
-//! `Server::drain` returns only once no connection is left.
+//! A drain on real sockets: who hears of it, and when it returns.
 
 use crate::support::*;
 use moorline::{Client, ConnectionError, Handler, Server, StreamId, Turn};
@@ -32,4 +32,33 @@ async fn a_drain_waits_for_a_connection_that_is_between_two_workers() {
     let draining = tokio::task::spawn_blocking(move || server.drain_with_code(1000, Duration::from_secs(3), 7));
     patiently(draining).await.unwrap();
     assert!(matches!(patiently(connection.closed()).await, ConnectionError::PeerClosed { code: 7, .. }));
+}
+
+#[tokio::test]
+async fn both_ends_hear_of_a_drain_which_waits_for_an_upload_and_not_for_lasting_streams() {
+    let identity = Identity::named("localhost");
+    let listener = Server::builder(identity.server().build().unwrap()).workers(1).listen(ANY_PORT).unwrap();
+    let client = Client::builder(identity.client().build().unwrap()).bind(ANY_PORT).unwrap();
+    let phone = patiently(client.connect(listener.local_addr(), "localhost")).await.unwrap();
+    let served = patiently(listener.accept()).await.unwrap();
+    let (mut inputs, mut upload) = (phone.open_uni().await.unwrap(), phone.open_uni().await.unwrap());
+    for stream in [&mut inputs, &mut upload] {
+        stream.send_all(b"begun").await.unwrap();
+    }
+    let (unread_inputs, mut uploaded) = (served.accept_uni().await.unwrap(), served.accept_uni().await.unwrap());
+    let ticks = served.open_uni().await.unwrap();
+    unread_inputs.set_lasting(true);
+    ticks.set_lasting(true);
+    let finishing = async {
+        for end in [&phone, &served] {
+            assert!(end.draining().await.unwrap() > Duration::from_secs(3000));
+        }
+        tokio::time::sleep(Duration::from_millis(1500)).await;
+        upload.send_last(&b" and done"[..]).await.unwrap();
+        assert_eq!(uploaded.recv_to_end(100).await.unwrap(), b"begun and done"[..]);
+    };
+    // `uploaded` is still held when the drain returns.
+    patiently(async { tokio::join!(listener.drain_with_code(1000, Duration::from_secs(3600), 7), finishing) }).await;
+    assert!(matches!(patiently(phone.closed()).await, ConnectionError::PeerClosed { code: 7, .. }));
+    assert_eq!((upload.delivered().await, phone.draining().await.is_ok()), (Ok(()), true));
 }

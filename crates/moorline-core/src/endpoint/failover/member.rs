@@ -16,8 +16,6 @@ enum Signal {
     Limit { wait: Micros, limit: Micros },
     /// To a candidate: the list has been set anew.
     Review,
-    /// To a candidate: the draining connection that it waits behind has fallen silent.
-    Contend,
     /// To a silent connection: a candidate is established, so ask once more.
     Probe,
     /// To a silent connection: that candidate has waited long enough.
@@ -91,7 +89,6 @@ impl Member {
                 (Some(Signal::Review), &mut Role::Dialling(start)) if turn.now() < start => {
                     self.redial_if_outdated(turn, start - turn.now());
                 }
-                (Some(Signal::Contend), Role::Standby(_)) => return self.contend(turn),
                 (Some(Signal::Succeed), Role::Standby(_)) => return self.claim(turn),
                 _ => {}
             },
@@ -129,11 +126,6 @@ impl Member {
     fn stand_by(&mut self, turn: &mut Turn<'_>) -> bool {
         self.role = Role::Standby(vec![Event::Established]);
         turn.set_timer(None);
-        self.contend(turn)
-    }
-
-    /// Returns whether it is to be taken up at once.
-    fn contend(&mut self, turn: &mut Turn<'_>) -> bool {
         if let Some(current) = &self.failover.state().current {
             if current.is_silent {
                 signal(&current.connection, Signal::Probe);
@@ -229,9 +221,9 @@ impl Member {
     fn on_silent(&self, turn: &Turn<'_>, since: Instant) {
         let mut state = self.failover.state();
         state.current.iter_mut().for_each(|it| (it.rtt, it.is_silent) = (micros(turn.stats().rtt), true));
-        if let Some(candidate) = &state.candidate {
-            signal(candidate, Signal::Contend);
-        } else if !turn.is_closing() {
+        if !turn.is_closing() {
+            // One that a drain's notice has made ready may be in the same tunnel. Only a new handshake rules that out.
+            self.failover.dismiss(state.candidate.take());
             let wait = state.order.on_lost(turn.now() - since);
             self.failover.dial(state, wait);
         }

@@ -94,17 +94,23 @@ fn a_drain_repeats_its_close_through_an_outage_and_ends_once_it_is_answered() {
     }
 }
 
-/// The process has ended by then, so nothing is left to tell it.
+/// Whether it is back in time or the process has ended, its connection ends explicitly and nothing is falsely confirmed.
 #[test]
-#[should_panic(expected = "it never heard the code")]
-fn a_phone_that_is_out_of_reach_until_a_drains_deadline_hears_the_code() {
-    let (mut world, client, _) = World::connected(|_| {});
-    world.lose(|_| true);
-    world[SERVER].endpoint.drain(1000, Duration::from_secs(3), 7);
-    world.expect(4 * SECOND, |world| world[SERVER].count(Metric::Connections) == 0);
-    world.heal();
-    world.expect(40 * SECOND, |_| client.error().is_some());
-    assert!(has_heard(&client, 7), "it never heard the code");
+fn a_phone_that_is_out_of_reach_in_a_drain_hears_the_code_if_a_copy_reaches_it_and_else_a_reset_or_a_timeout() {
+    for outage_ms in (0..=4000).step_by(100) {
+        let (mut world, client, server) = World::connected(|_| {});
+        world.lose(|_| true);
+        let (up, down) = (world.upload(&client, 100), world.upload(&server, 100));
+        world[SERVER].endpoint.drain(1000, Duration::from_secs(3), 7);
+        world.run_for(outage_ms * MS);
+        world.heal();
+        world.expect(41 * SECOND - outage_ms * MS, |_| client.error().is_some() && server.error().is_some());
+        let is_lost = matches!(client.error(), Some(ConnectionError::Reset | ConnectionError::TimedOut));
+        assert!(has_heard(&client, 7) || (is_lost && outage_ms >= 3000), "{outage_ms} ms: {:?}", client.error());
+        assert!(client.send_end(up) != Some(Ok(())) || server.read(up).data == pattern(100));
+        let is_confirmed = server.error() == Some(ConnectionError::Closed { delivered: true });
+        assert!(!is_confirmed || client.read(down).data == pattern(100));
+    }
 }
 
 #[test]

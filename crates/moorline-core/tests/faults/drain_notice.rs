@@ -1,0 +1,212 @@
+//! Both ends are told of a drain, and what they are told is kept.
+
+use crate::harness::*;
+use moorline_core::EarlyRepeat;
+use std::time::Duration;
+
+const CODE: u64 = 7;
+
+fn is_closed(client: &App) -> bool {
+    matches!(client.error(), Some(ConnectionError::PeerClosed { code: CODE, .. }))
+}
+
+fn drain(world: &mut World, per_second: u32, seconds: u64) {
+    world[SERVER].endpoint.drain(per_second, Duration::from_secs(seconds), CODE);
+}
+
+fn is_notice(frame: Frame<'_>) -> bool {
+    matches!(frame, Frame::Draining { .. })
+}
+
+fn unfinished(world: &mut World, client: &App) -> StreamId {
+    let stream = world.open(client);
+    world.write(client, stream, pattern(10), false);
+    world.quieten();
+    stream
+}
+
+/// When its application was told that its time would be up.
+fn promised(app: &App) -> Instant {
+    let [(told, left)] = app.log().drain_notices[..] else { panic!("it was not told just once") };
+    told + left
+}
+
+fn phones(count: usize) -> (World, Vec<(App, App, StreamId)>) {
+    let mut world = World::new();
+    world.add_server(|setup| setup.partitions = 1);
+    world.add_client(|_| {});
+    let mut connect = || {
+        let (client, server) = world.connect();
+        let stream = unfinished(&mut world, &client);
+        (client, server, stream)
+    };
+    let phones = (0..count).map(|_| connect()).collect();
+    (world, phones)
+}
+
+#[test]
+fn both_ends_are_told_once_and_the_close_follows_the_last_fin_at_once() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let (stream, began) = (unfinished(&mut world, &client), world.now);
+    assert_eq!(world.turn(&server, |turn| turn.draining()), None);
+    drain(&mut world, 1000, 25);
+    world.run_for(20 * SECOND);
+    assert_eq!(promised(&server) - began, 24_800 * MS);
+    assert!(promised(&client).0.abs_diff(promised(&server).0) <= RTT);
+    assert_eq!(world.turn(&server, |turn| turn.draining()), Some(Duration::from_millis(4800)));
+    client.connection.finish(stream).unwrap();
+    world.expect(RTT + 2 * MS, |_| is_closed(&client));
+    assert_eq!((client.send_end(stream), server.read_end(stream)), (Some(Ok(())), Some(Ok(()))));
+}
+
+#[test]
+fn a_lost_notice_is_sent_again_with_the_time_that_is_left_then_until_it_is_acknowledged() {
+    let (mut world, client, server) = World::connected(|_| {});
+    unfinished(&mut world, &client);
+    world.treat(6, Fate::Lose, |datagram| datagram.has(is_notice));
+    drain(&mut world, 1000, 25);
+    world.run_for(5 * SECOND);
+    assert!(client.log().drain_notices[0].0 - server.log().drain_notices[0].0 > 5 * RTT);
+    assert!(promised(&client).0.abs_diff(promised(&server).0) <= RTT);
+    let copies = world.frames().filter(|&frame| is_notice(frame)).count();
+    world.run_for(15 * SECOND);
+    assert_eq!(world.frames().filter(|&frame| is_notice(frame)).count(), copies);
+}
+
+#[test]
+fn a_notice_that_comes_twice_is_told_once() {
+    let (mut world, raw, client) = World::with_raw_server(|_| {}, |setup| setup.parameters.knows_drains = 1);
+    for time_left_ms in [(1 << 62) - 1, 0] {
+        world[raw].send(&[Frame::Draining { time_left_ms }]);
+        world.quieten();
+    }
+    assert!(promised(&client) - world.now > 86_400 * SECOND && client.error().is_none());
+}
+
+#[test]
+fn a_phone_that_has_not_negotiated_the_notice_is_sent_none_and_is_served_all_the_same() {
+    for knows_drains in [0, 1] {
+        let (mut world, raw, server) = World::with_raw_client(|_| {}, |it| it.parameters.knows_drains = knows_drains);
+        world[raw].send(&[Frame::Stream { stream: client_stream(0), offset: 0, data: b"ab", fin: false }]);
+        world.quieten();
+        drain(&mut world, 1000, 10);
+        world.run_for(9700 * MS);
+        assert_eq!(world[raw].has_received(is_notice), knows_drains == 1);
+        assert!(promised(&server) > world.now && server.error().is_none());
+    }
+}
+
+#[test]
+fn a_notice_that_was_not_negotiated_or_comes_from_a_client_is_an_error() {
+    let notice = [Frame::Draining { time_left_ms: 1000 }];
+    let (mut world, raw, client) = World::with_raw_server(|_| {}, |_| {});
+    world[raw].send(&notice);
+    world.quieten();
+    assert_eq!((client.failure(), client.log().drain_notices.len()), (Some(Code::FRAME_ENCODING_ERROR), 0));
+
+    let (mut world, raw, server) = World::with_raw_client(|_| {}, |setup| setup.parameters.knows_drains = 1);
+    world[raw].send(&notice);
+    world.quieten();
+    assert_eq!((server.failure(), server.log().drain_notices.len()), (Some(Code::PROTOCOL_VIOLATION), 0));
+}
+
+#[test]
+fn a_client_that_drains_tells_only_its_own_application() {
+    let (mut world, client, server) = World::connected(|_| {});
+    unfinished(&mut world, &client);
+    world[CLIENT].endpoint.drain(1000, Duration::from_secs(5), CODE);
+    world.run_for(SECOND);
+    assert_eq!((client.log().drain_notices.len(), server.log().drain_notices.len()), (1, 0));
+    assert!(!world.frames().any(is_notice));
+}
+
+#[test]
+fn a_finished_download_is_served_through_an_outage_that_outlasts_the_close_timeout() {
+    let (mut world, client, server) =
+        World::connected(|config| config.transport.close_timeout = Duration::from_secs(2));
+    world.lose(|_| true);
+    let stream = world.upload(&server, 1000);
+    drain(&mut world, 1000, 25);
+    world.run_for(8 * SECOND);
+    world.heal();
+    world.expect_whole(5 * SECOND, &client, stream, 1000);
+}
+
+#[test]
+fn only_the_applications_word_makes_a_stream_lasting_and_it_can_be_taken_back() {
+    let is_cut = |mark: fn(&mut moorline_core::Turn<'_>, StreamId)| {
+        let (mut world, client, server) = World::connected(|_| {});
+        let stream = world.open(&server);
+        world.turn(&server, move |turn| mark(turn, stream));
+        // The stream is compacted meanwhile.
+        world.run_for(25 * SECOND);
+        drain(&mut world, 1000, 25);
+        world.run_for(SECOND - MS);
+        assert_eq!(server.error(), None);
+        world.run_for(RTT + 20 * MS);
+        is_closed(&client)
+    };
+    assert!(!is_cut(|turn, stream| turn.set_early_repeat(stream, EarlyRepeat::Eager)));
+    assert!(!is_cut(|turn, stream| std::mem::forget(turn.join(stream, &turn.group(1)).unwrap())));
+    assert!(!is_cut(|turn, stream| [true, false].into_iter().for_each(|it| turn.set_lasting(stream, it))));
+    assert!(is_cut(|turn, stream| {
+        turn.set_lasting(stream, true);
+        turn.set_early_repeat(stream, EarlyRepeat::Never);
+    }));
+}
+
+#[test]
+fn phones_are_told_at_the_drains_rate_and_none_is_cut_before_the_time_that_it_was_told() {
+    for (per_second, first_close) in [(5, 16_000 * MS), (1, 10 * SECOND)] {
+        let (mut world, phones) = phones(20);
+        let began = world.now;
+        drain(&mut world, per_second, 20);
+        world.run_for(2100 * MS);
+        let told = phones.iter().filter(|phone| !phone.0.log().drain_notices.is_empty()).count();
+        assert_eq!(told, if per_second == 5 { 10 } else { 2 });
+        world.expect(18 * SECOND, |_| phones.iter().all(|phone| is_closed(&phone.0)));
+        let mut closes = Vec::from_iter(phones.iter().map(|phone| phone.1.log().closed.clone().unwrap().0));
+        assert!(phones.iter().zip(&closes).all(|(phone, &closed)| closed >= promised(&phone.1)));
+        closes.sort();
+        assert!((closes[0] - began).abs_diff(first_close) < 50 * MS, "{}", closes[0] - began);
+        assert!(closes.windows(2).all(|pair| pair[1] - pair[0] > 150 * MS), "they are not paced: {closes:?}");
+    }
+}
+
+#[test]
+fn the_last_transfers_have_until_the_deadline_if_the_others_leave_in_the_last_round() {
+    let (mut world, phones) = phones(20);
+    drain(&mut world, 2, 20);
+    world.run_for(11 * SECOND);
+    let (left, staying) = phones.split_at(18);
+    left.iter().for_each(|(client, _, stream)| _ = client.connection.finish(*stream));
+    world.run_for(8200 * MS);
+    assert!(left.iter().all(|phone| is_closed(&phone.0)) && staying.iter().all(|phone| phone.1.error().is_none()));
+}
+
+#[test]
+fn a_connection_that_moves_in_a_drain_is_told_once_and_keeps_its_time() {
+    let (mut world, client, server) = World::connected(|_| {});
+    unfinished(&mut world, &client);
+    world.treat(1, Fate::Lose, |datagram| datagram.has(is_notice));
+    drain(&mut world, 1000, 5);
+    for step in 0..470 {
+        server.connection.move_to(step % 2).unwrap();
+        world.run_for(10 * MS);
+    }
+    assert!(promised(&client).0.abs_diff(promised(&server).0) <= RTT && server.error().is_none());
+    world.expect(300 * MS, |_| is_closed(&client));
+}
+
+/// Nothing tells it from a phone in a tunnel, so it is given all the time that one could use, and no more.
+#[test]
+fn a_vanished_phone_in_a_match_holds_a_drain_for_a_flush_and_the_repeats_of_its_close() {
+    let (mut world, _, server) = World::connected(|config| config.transport.close_timeout = Duration::from_secs(2));
+    let stream = world.open(&server);
+    world.turn(&server, move |turn| turn.set_lasting(stream, true));
+    world.lose(|_| true);
+    world.write(&server, stream, pattern(10), false);
+    drain(&mut world, 1000, 25);
+    world.expect(5100 * MS, |world| world[SERVER].count(Metric::Connections) == 0);
+    assert_eq!(server.error(), Some(ConnectionError::Closed { delivered: false }));
+}
