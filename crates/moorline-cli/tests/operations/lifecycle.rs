@@ -129,6 +129,43 @@ fn ticks_that_are_larger_than_a_packet_do_not_hold_a_drain() {
 }
 
 #[test]
+fn a_drain_waits_for_an_echo_that_pauses_and_not_for_the_fin_of_a_download_that_has_arrived() {
+    let site = Site::new();
+    let (mut gateway, client) = (site.gateway("--drain-timeout 1h"), site.client());
+    block_on(async {
+        let connection = gateway.connect(&client).await;
+        let mut download = open(&connection, &[b"D", &1000u64.to_be_bytes()]).await;
+        assert_eq!(download.1.recv_to_end(1000).await.unwrap().len(), 1000);
+        let (mut send, mut recv) = open(&connection, &[b"E", b"a"]).await;
+        recv.recv().await.unwrap();
+        gateway.signal(Signal::TERM);
+        connection.draining().await.unwrap();
+        tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
+        send.send_last(&b"b"[..]).await.unwrap();
+        assert_eq!(recv.recv_to_end(1).await.unwrap(), b"b"[..]);
+        assert!(matches!(connection.closed().await, ConnectionError::PeerClosed { code: 0, .. }));
+    });
+    assert!(gateway.await_exit().success());
+}
+
+#[test]
+fn our_phones_finish_their_streams_when_they_are_told_of_a_drain() {
+    let site = Site::new();
+    let streams = r#"{ kind = "echo", hz = 10, bytes = [24, 500] }, { kind = "echo", hz = 0, bytes = [24, 500] }"#;
+    site.write("workload.toml", format!("phones = 8\nduration_s = 600\n[[population]]\nstreams = [{streams}]"));
+    let mut gateway = site.gateway("--drain-timeout 1h");
+    // It is killed when it is dropped.
+    let _phones = Gateway::spawn(site.command(&format!("phones workload.toml --connect {}", gateway.address)));
+    block_on(async {
+        while gateway.metric("connections") < 8 {
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+    });
+    gateway.signal(Signal::TERM);
+    assert!(gateway.await_exit().success());
+}
+
+#[test]
 fn a_second_sigterm_ends_a_drain_at_once_and_still_tells_every_phone() {
     let site = Site::new();
     let (mut gateway, client) = (site.gateway("--drain-per-s 1 --drain-timeout 1h"), site.client());
@@ -157,7 +194,7 @@ fn a_second_sigterm_ends_a_drain_at_once_and_still_tells_every_phone() {
 #[test]
 fn a_drain_ends_a_busy_echo_with_its_connection_and_not_with_a_reset() {
     let site = Site::new();
-    let (gateway, client) = (site.gateway(""), site.client());
+    let (gateway, client) = (site.gateway("--drain-timeout 2s"), site.client());
     block_on(async {
         let connection = gateway.connect(&client).await;
         let (mut send, mut recv) = open(&connection, &[b"E"]).await;

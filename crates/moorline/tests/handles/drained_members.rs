@@ -11,6 +11,7 @@ async fn a_close_after_a_drain_answers_only_for_a_member_that_had_left() {
         let ends = Ends::new();
         let (client, server) = ends.connect().await;
         let (mut send, group) = (server.open_uni().await.unwrap(), server.group(1));
+        send.set_lasting(true);
         let mut member = Some(send.join(&group).unwrap());
         member.take_if(|_| has_left).into_iter().for_each(Member::finish);
         server.exporter().await.unwrap();
