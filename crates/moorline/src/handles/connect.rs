@@ -64,7 +64,7 @@ pub struct Connecting(Connection);
 impl Connecting {
     fn start(dial: impl FnOnce(Bridge) -> Result<ConnectionRef, DialError>) -> Result<Self, DialError> {
         let shared = Arc::new(Shared::default());
-        Ok(Self(Connection::new(dial(Bridge::new(shared.clone()))?, shared)))
+        Ok(Self(Connection::new(dial(Bridge::new(shared.clone()))?, shared, None)))
     }
 
     /// The connection if it is established, or why the handshake failed. `None` means neither yet.
@@ -79,9 +79,10 @@ impl Future for Connecting {
     type Output = Result<Connection, ConnectionError>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let shared = self.0.hold.shared.clone();
-        let outcome = self.0.poll(Topic::Established, context, |state| state.item_or_error(shared.established.get()));
-        outcome.map_ok(|_| self.0.clone())
+        let outcome = self.0.poll(Topic::Established, context, |hold, state| {
+            state.item_or_error(hold.shared.established.get().map(drop))
+        });
+        outcome.map_ok(|()| self.0.clone())
     }
 }
 

@@ -130,7 +130,7 @@ impl Service for Outcomes {
         if state.has_ended || state.untaken.len() == UNTAKEN_MAX {
             turn.abort(0, "");
         } else {
-            state.untaken.push_back(Connection::new(turn.handle(), shared));
+            state.untaken.push_back(Connection::new(turn.handle(), shared, None));
             state.last_failure = None;
             state.wake(Topic::Connection);
         }

@@ -19,7 +19,8 @@ impl SendStream {
     /// A member does not keep the connection open, so keep this handle, or another. [`Self::delivered`] still reports the
     /// outcome, which is [`SendError::Overflow`] if the reader fell behind.
     ///
-    /// After a take-over, joining the same group again gives back the stream's place, with no message lost.
+    /// A member keeps its connection from moving, unless it is [parked](crate::Park) with this half. After a take-over,
+    /// joining the same group again gives back the stream's place, with no message lost.
     pub fn join(&mut self, group: &Group) -> Result<Member, SendError> {
         let (id, name) = (self.id(), group.name());
         let member = match self.hold.carried().and_then(|carried| carried.take_member(id, name)) {
@@ -27,22 +28,21 @@ impl SendStream {
             None => self.writer()?.join(group)?,
         };
         let Some(carried) = self.hold.carried() else { return Ok(member) };
-        carried.on_joined(id, name);
-        carried.on_changed(&self.hold.connection);
+        let grip = self.hold.grip(&mut self.hold.shared.state.lock());
+        carried.on_joined(id, name, grip);
         Ok(member.accompanied_by(HeldMember(Arc::downgrade(&self.hold), id)))
     }
 }
 
-/// Tells a take-over's notes when the application has given its member up.
+/// Tells the gate when the application has given its member up.
 struct HeldMember(Weak<Hold>, StreamId);
 
 impl Drop for HeldMember {
     fn drop(&mut self) {
         if let Some(hold) = self.0.upgrade()
-            && let Some(carried) = hold.carried()
+            && let Some(grip) = hold.carried().and_then(|carried| carried.on_member_dropped(self.1))
         {
-            carried.on_member_dropped(self.1);
-            carried.on_changed(&hold.connection);
+            hold.let_go(&mut hold.shared.state.lock(), grip);
         }
     }
 }

@@ -6,7 +6,6 @@ use super::pieces::{Pieces, wipe};
 use super::workers::Workers;
 use crate::Server;
 use crate::succession::Succession;
-use crate::sync::lock;
 use moorline_core::take_over::{Sorter, Unfit};
 use moorline_io::{Line, Message, SystemClock, WorkerSockets, now};
 use std::io;
@@ -38,7 +37,6 @@ impl Import {
     /// The workers must have taken no step yet.
     pub fn new(server: &Server, version: u32) -> Self {
         let (workers, sorter) = (Workers::of(server), Sorter::new(server.endpoint().clone(), version));
-        lock(&server.succession.attachments).clear();
         let chunks = sorter.chunks();
         workers.tell_all(|worker, _| worker.await_commit(now(), chunks));
         let pieces = Pieces::default();
@@ -70,8 +68,7 @@ impl Import {
                     sorted.map_err(unfit)?;
                     self.give(SHARES_AHEAD * self.workers.len())?;
                 }
-                ATTACHMENT if self.succession.annex().is_none() => {}
-                ATTACHMENT => lock(&self.succession.attachments).push(message.body.into()),
+                ATTACHMENT => {}
                 END_OF_ROUND => {
                     let is_last = message.body.first() == Some(&1);
                     self.end_round(is_last)?;

@@ -82,7 +82,7 @@ fn listen(flags: &Flags, replaced: Arc<Notify>) -> anyhow::Result<Listener> {
         return Ok(server.listen(flags.listen)?);
     }
     let server = server.take_over(flags.take_over).hand_over(move |_| replaced.notify_one());
-    Ok(server.listen_with(flags.listen, ListenerOptions::default().carry_over(Vec::new))?)
+    Ok(server.listen_with(flags.listen, ListenerOptions::default().carry_over(()))?)
 }
 
 /// The number in a server name such as `c17.audit.test`.

@@ -25,7 +25,7 @@ pub async fn attend(connection: Connection, log: Log) {
     let Ok(stay) = connection.stay().await else { return };
     if connection.saved().is_empty() {
         log.mark("up");
-        connection.save("up");
+        stay.save("up");
     }
     drop(stay);
     while let Ok((send, recv)) = connection.accept_bi().await {
@@ -34,7 +34,7 @@ pub async fn attend(connection: Connection, log: Log) {
     }
     let error = connection.closed().await;
     let (how, code) = match error {
-        _ if error == Moved.into() => return,
+        ConnectionError::Moved => return,
         ConnectionError::Closed { delivered: true } => ("closed_delivered", None),
         ConnectionError::Closed { delivered: false } => ("closed", None),
         ConnectionError::PeerClosed { code, .. } => ("peer_closed", Some(code)),
@@ -216,9 +216,7 @@ impl Stream {
                 self.log.note("sent", json!({"n": taken}));
                 self.progress.unsent.advance(taken);
             } else {
-                let mut parked = self.park();
-                parked.writable(unsent.len()).await;
-                self.resume(parked).await?;
+                self.halves = Some(self.park().when_writable(unsent.len()).await?);
             }
         }
         Ok(())
@@ -254,9 +252,7 @@ impl Stream {
     }
 
     async fn next(&mut self) -> Result<Option<Bytes>, Failure> {
-        let mut parked = self.park();
-        parked.readable(1).await;
-        self.resume(parked).await?;
+        self.halves = Some(self.park().when_readable(1).await?);
         self.read()
     }
 
