@@ -22,6 +22,7 @@ fn a_fixed_set_of_seeds_keeps_every_promise_and_reaches_the_rare_events() {
         "judged: a reset owed after a restart",
         "judged: stream bytes sent again",
         "judged: a dropped reader's stop",
+        "a stream was read to nowhere",
         "empty send",
         "FIN alone",
         "asked for fewer ACKs",
@@ -108,25 +109,4 @@ fn the_program_replays_a_seed_as_the_library_does_and_refuses_an_empty_range() {
     assert_eq!(String::from_utf8(replay.stdout).unwrap(), run_seed(7, true).trace + "seed 7 passed\n");
     assert!(String::from_utf8(run(["--seeds", "3..8"]).stdout).unwrap().contains("5 passed and 0 failed"));
     assert_eq!(run(["--seeds", "8..3"]).status.code(), Some(2));
-}
-
-/// A known issue. A change to the transport or the simulator can make this seed another run, without mending it.
-#[test]
-#[should_panic(expected = "still withholds packet 7, after its stop's ACK")]
-fn a_withheld_packet_is_acknowledged_in_time_although_its_phones_port_changes_twice() {
-    run_and_pass(vec![3_300_070_118]);
-}
-
-/// A known issue, and probably the rule's fault. This seed too can become another run.
-#[test]
-#[should_panic(expected = "P5 late ACK: server 2 has not acknowledged packet 71")]
-fn a_packet_behind_reordered_ones_that_wait_for_stops_is_acknowledged_in_time() {
-    run_and_pass(vec![3_400_082_078]);
-}
-
-/// A known issue. This seed too can become another run.
-#[test]
-#[should_panic(expected = "P5 stall: client 1 has sent nothing since Instant(1408317) of stream 68")]
-fn a_sender_of_two_packets_a_round_trip_does_not_stall_once_acks_are_thinned() {
-    run_and_pass(vec![3_400_183_812]);
 }

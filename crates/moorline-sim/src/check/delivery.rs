@@ -18,6 +18,7 @@ impl Checker {
         flow.read_at = now;
         let (offset, after) = (flow.read, flow.read + data.len() as u64);
         demand!(flow.read_end.is_none(), "P1 once", "{reader} read from stream {stream} after its end");
+        demand!(!flow.is_read_to_nowhere, "P1 once", "{reader} was offered stream {stream}, which it had discarded");
         demand!(after <= flow.accepted, "P1 once", "{reader} read more from stream {stream} than was sent: {flow:?}");
         demand!(after <= limit, "P1 closing", "{reader} was given bytes of stream {stream} that came after its close");
         let is_intact = is_stream_content(reader.peer(), stream, offset, data);
@@ -158,6 +159,7 @@ impl Checker {
             for (stream, flow) in &self.party(sender).flows {
                 let (bytes, fin) = flow.confirmed;
                 let was_read = match flow.stop_codes.is_empty() {
+                    _ if flow.is_read_to_nowhere => flow.arrivals.until >= bytes && (!fin || flow.arrivals.has_fin),
                     true => flow.read >= bytes && (!fin || flow.read_end == Some(ReadEnd::Fin)),
                     false => flow.had_arrived_when_reader_went(),
                 };

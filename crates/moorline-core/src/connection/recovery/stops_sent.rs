@@ -1,4 +1,4 @@
-//! Which packets had which stops ahead of their ACK. Most of them are not in flight, and leave no other record.
+//! Which packets had which stops, or notices, ahead of their ACK. Most of them are not in flight, and leave no other record.
 
 use crate::StreamId;
 use crate::snapshot::saved;

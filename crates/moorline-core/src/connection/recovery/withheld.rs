@@ -9,17 +9,37 @@ use crate::{Ecn, Instant, StreamId};
 
 /// An older one is never acknowledged, which to the peer is a loss. Nor is one taken that so many have passed (P3).
 const PACKETS_MAX: usize = 64;
-/// The peer repeats the data of any stream that finds no room.
-const NOTICES_MAX: usize = 16;
 
 /// What tells the peer that a stream's data is discarded.
 pub(crate) enum Warning {
-    /// A MAX_STREAM_DATA of 0, which other stacks ignore (RFC 9000 4.1).
+    /// A MAX_STREAM_DATA of 0. Only for a peer that heeds warnings, whose close then confirms nothing.
     Notice,
     Stop {
         caveat: Option<Frame<'static>>,
         code: u64,
     },
+}
+
+/// The streams that a packet's warnings name.
+#[derive(Default)]
+pub(crate) struct Written {
+    pub(super) stops: Vec<StreamId>,
+    pub(super) notice: Option<StreamId>,
+}
+
+impl Written {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.stops.is_empty() && self.notice.is_none()
+    }
+}
+
+/// What must happen to the stops of a packet's streams before the packet is acknowledged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Until {
+    #[default]
+    StopIsSent,
+    StopIsAcked,
 }
 
 #[derive(Debug)]
@@ -30,6 +50,7 @@ pub(super) struct Packet {
     pub policy: AckPolicy,
     /// Those for whose sake it waits.
     pub streams: Vec<StreamId>,
+    pub until: Until,
     /// Until then ACKs stop short of it, so that the peer does not take it for lost.
     pub hidden_until: Instant,
     /// The ECN counts of such an ACK. If they ran ahead of it, the next would fail the peer's validation.
@@ -42,11 +63,16 @@ pub(super) struct Withheld {
     forgotten_below: u64,
     /// The streams for which the packet at hand must wait.
     pub at_hand: Vec<StreamId>,
+    pub at_hand_until: Until,
     pub at_hand_hidden_until: Instant,
-    pub notices: Vec<StreamId>,
+    /// Packets that a close refused have held it up, so it refuses no more.
+    pub has_given_way: bool,
     /// The streams whose discarded data has been acknowledged, while the peer may not know of that.
     pub warned: Vec<StreamId>,
     pub stops: Stops,
+    /// Only so that the record keeps the bytes of version 2.
+    notices: Vec<StreamId>,
+    pub notices_sent: StopsSent,
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -82,10 +108,17 @@ impl Withheld {
         self.packets.iter_mut().for_each(|packet| packet.hidden_until = Instant::default());
     }
 
-    pub fn owe_notice(&mut self, stream: StreamId) {
-        if self.notices.len() < NOTICES_MAX && !self.notices.contains(&stream) {
-            self.notices.push(stream);
-        }
+    pub fn streams(&self) -> Vec<StreamId> {
+        let mut streams = Vec::from_iter(self.packets.iter().flat_map(|packet| &packet.streams).copied());
+        streams.sort_unstable();
+        streams.dedup();
+        streams
+    }
+
+    /// Takes out the packets that waited only for stops to be sent, if those now go ahead of every ACK.
+    pub fn release_behind_stops(&mut self) -> Vec<Packet> {
+        let has_stops = |packet: &Packet| packet.streams.iter().all(|stream| self.stops.stopping.contains(stream));
+        self.packets.extract_if(.., |packet| packet.until == Until::StopIsSent && has_stops(packet)).collect()
     }
 
     /// Takes out the packets that waited only for streams that are now `free`.
@@ -97,13 +130,15 @@ impl Withheld {
     pub fn is_unused(&self) -> bool {
         self.packets.is_empty()
             && self.forgotten_below == 0
-            && [&self.at_hand, &self.notices, &self.warned].iter().all(|it| it.is_empty())
+            && !self.has_given_way
+            && self.at_hand.is_empty()
+            && self.warned.is_empty()
     }
 }
 
-saved!(Packet { number, arrived, ecn, policy, streams } afresh { hidden_until: Instant::default(), counts: EcnCounts::default() });
+saved!(Packet { number, arrived, ecn, policy, streams } afresh { until: Until::StopIsAcked, hidden_until: Instant::default(), counts: EcnCounts::default() });
 saved!(Stops { stopping, sent });
-saved!(Withheld { packets, forgotten_below, notices, warned } appended { stops: Stops::default() } afresh { at_hand: Vec::new(), at_hand_hidden_until: Instant::default() });
+saved!(Withheld { packets, forgotten_below, notices, warned } appended { stops: Stops::default() } afresh { notices_sent: StopsSent::default(), has_given_way: false, at_hand_until: Until::StopIsSent, at_hand: Vec::new(), at_hand_hidden_until: Instant::default() });
 
 #[cfg(test)]
 mod tests {
@@ -116,8 +151,17 @@ mod tests {
         for number in (0..60).chain((61..180).step_by(2)).chain((60..180).step_by(2)) {
             assert!(!withheld.may_contain(number), "{number}");
             let (arrived, policy) = (Instant::default(), AckPolicy::AT_ONCE);
-            let (ecn, counts) = (Ecn::NotEct, EcnCounts::default());
-            withheld.push(Packet { number, arrived, ecn, policy, streams: vec![], hidden_until: arrived, counts });
+            let (ecn, until, counts) = (Ecn::NotEct, Until::StopIsAcked, EcnCounts::default());
+            withheld.push(Packet {
+                number,
+                arrived,
+                ecn,
+                policy,
+                streams: vec![],
+                until,
+                hidden_until: arrived,
+                counts,
+            });
         }
         assert!((0..180).all(|number| withheld.may_contain(number)));
     }

@@ -52,12 +52,8 @@ fn leaves_in_time_beside_stops(count: usize) -> bool {
 }
 
 #[test]
-fn accepted_bytes_leave_in_time_beside_56_stopped_streams() {
-    assert!(leaves_in_time_beside_stops(56));
-}
-
-#[test]
-#[should_panic(expected = "they left late")]
-fn accepted_bytes_leave_in_time_beside_57_stopped_streams() {
-    assert!(leaves_in_time_beside_stops(57), "they left late");
+fn accepted_bytes_leave_in_time_beside_56_57_or_100_stopped_streams() {
+    for count in [56, 57, 100] {
+        assert!(leaves_in_time_beside_stops(count), "they left late beside {count}");
+    }
 }

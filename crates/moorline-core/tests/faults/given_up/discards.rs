@@ -1,0 +1,56 @@
+//! A read to nowhere stops nobody.
+
+use super::*;
+
+#[test]
+fn a_discarded_answer_is_confirmed_and_a_reader_that_pauses_is_never_stopped() {
+    for (is_other_stack, closes) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut world, client, server) = World::connected(|config| {
+            (config.transport.imitate_other_stack, config.transport.backlog_max) = (is_other_stack, 1 << 22);
+        });
+        let stream = shared_stream(&mut world, &client);
+        server.log().paused = true;
+        post_rest(&client, stream, 200_000);
+        world.turn(&client, move |turn| turn.discard(stream));
+        _ = closes.then(|| client.connection.close(0, ""));
+        world.write(&server, stream, pattern(3_000_000), true);
+        // A window that stayed as it began would take two seconds.
+        world.expect(SECOND, |_| server.send_end(stream).is_some());
+        world.run_for(4 * SECOND);
+        world.resume(&server, stream);
+        world.expect_whole(SECOND, &server, stream, 200_000);
+        world.quieten();
+        assert_eq!([&client, &server].map(|app| app.send_end(stream)), [Some(Ok(())), Some(Ok(()))]);
+        assert_eq!((client.read_len(stream), client.error()), (0, closed(true).filter(|_| closes)));
+        assert!(!world.frames().any(is_stop));
+    }
+}
+
+#[test]
+fn a_discard_frees_what_was_unread_and_the_stream_at_its_end_and_passes_through_a_snapshot() {
+    let (mut world, client, server) = World::connected(|_| {});
+    server.log().paused = true;
+    let stream = world.upload(&client, 200_000);
+    world.quieten();
+    assert!(world.stats(&server).held_bytes > 0);
+    world.turn(&server, move |turn| turn.discard(stream));
+    assert_eq!(world.stats(&server).held_bytes, 0);
+    let (now, partition) = (world.now, server.connection.partition().unwrap());
+    assert_eq!(world[SERVER].partition(partition).reload_all(now).len(), 1);
+    world.expect(SECOND, |_| client.send_end(stream) == Some(Ok(())));
+    assert_eq!((world.stats(&server).open_streams, server.read_len(stream)), (0, 0));
+}
+
+#[test]
+fn a_discarded_stream_can_still_be_stopped_but_not_by_a_dropped_reader() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = shared_stream(&mut world, &client);
+    world.turn(&server, move |turn| (turn.discard(stream), turn.drop_reader(stream)));
+    world.write(&client, stream, pattern(100), false);
+    world.quieten();
+    assert_eq!(client.send_end(stream), None);
+    world.turn(&server, move |turn| turn.stop(stream, 5));
+    world.write(&client, stream, pattern(100), true);
+    world.quieten();
+    assert_eq!(client.send_end(stream), Some(Err(SendError::Stopped(5))));
+}

@@ -1,0 +1,290 @@
+//! Nothing that an end waits for depends on an ACK that it withholds, and a private meaning needs the peer's consent.
+
+use super::*;
+use moorline_core::wire::{Level, Writer, write_ack};
+use std::collections::BTreeSet;
+
+fn covers(number: u64) -> impl Fn(Frame<'_>) -> bool + Copy {
+    move |frame| matches!(frame, Frame::Ack(ack) if ack.ranges().any(|range| range.contains(&number)))
+}
+
+fn is_notice(frame: Frame<'_>) -> bool {
+    matches!(frame, Frame::MaxStreamData { limit: 0, .. })
+}
+
+/// Unlike an upload's, all of its bytes are owed by a close.
+fn post_whole(world: &mut World, app: &App, len: usize) -> StreamId {
+    let stream = world.open(app);
+    app.connection.post(stream, pattern(len).into()).and(app.connection.finish(stream)).unwrap();
+    stream
+}
+
+/// Uploads as quinn does: while its window is full it sends no ACK either, but for probes that back off. Unlike quinn, it
+/// ignores a stop.
+struct Uploader {
+    raw: RawId,
+    stream: StreamId,
+    offset: u64,
+    in_flight: BTreeSet<u64>,
+    seen: usize,
+    idle: u64,
+    probe_timeout: u64,
+}
+
+impl Uploader {
+    const WINDOW: usize = 8;
+    const PROBE_TIMEOUT: u64 = 4 * RTT;
+
+    fn new(world: &mut World, raw: RawId, stream: StreamId) -> Self {
+        world[raw].acks = false;
+        let (in_flight, probe_timeout) = (BTreeSet::new(), Self::PROBE_TIMEOUT);
+        Self { raw, stream, offset: 0, in_flight, seen: 0, idle: 0, probe_timeout }
+    }
+
+    fn run_until(&mut self, world: &mut World, limit: u64, is_done: impl Fn() -> bool) {
+        let deadline = world.now + limit;
+        while world.now < deadline && !is_done() {
+            self.take_acks(&world[self.raw]);
+            let is_probe = self.idle >= self.probe_timeout;
+            self.probe_timeout <<= u32::from(is_probe);
+            if is_probe || self.in_flight.len() < Self::WINDOW {
+                self.send(&mut world[self.raw]);
+            }
+            world.run_for(MS);
+            self.idle += MS;
+        }
+    }
+
+    fn take_acks(&mut self, raw: &RawPeer) {
+        for frame in raw.received[self.seen..].iter().flat_map(Datagram::frames) {
+            if let Frame::Ack(ack) = frame
+                && self.in_flight.iter().any(|&number| covers(number)(frame))
+            {
+                self.in_flight.retain(|&number| number > ack.largest);
+                self.probe_timeout = Self::PROBE_TIMEOUT;
+            }
+        }
+        self.seen = raw.received.len();
+    }
+
+    fn send(&mut self, raw: &mut RawPeer) {
+        let packets = raw.received.iter().flat_map(|it| &it.packets).filter(|it| it.level == Level::OneRtt);
+        let numbers = Vec::from_iter(BTreeSet::from_iter(packets.map(|it| it.number)));
+        let ranges = numbers.chunk_by(|a, b| a + 1 == *b).rev().map(|run| run[0]..run[run.len() - 1] + 1);
+        let mut payload = vec![0; 1000];
+        let mut writer = Writer::new(&mut payload);
+        assert!(write_ack(&mut writer, Vec::from_iter(ranges).into_iter(), 0, None));
+        assert!(Frame::Stream { stream: self.stream, offset: self.offset, data: b"a", fin: false }.write(&mut writer));
+        let len = writer.position();
+        self.in_flight.insert(*raw.next_number());
+        raw.send_payload(Level::OneRtt, &payload[..len]);
+        (self.offset, self.idle) = (self.offset + 1, 0);
+    }
+}
+
+#[test]
+fn a_close_delivers_to_another_stack_that_sends_no_ack_while_its_window_is_full() {
+    const LEN: usize = 1_000_000;
+    for direction in [Unidirectional, Bidirectional] {
+        let (mut world, raw, server) = World::with_raw_client(|it| it.transport.backlog_max = 1 << 20, |_| {});
+        let upload = StreamId::new(Side::Client, direction, 0);
+        let mut phone = Uploader::new(&mut world, raw, upload);
+        phone.run_until(&mut world, 10 * RTT, || false);
+        let farewell = if direction == Bidirectional { upload } else { world.open(&server) };
+        server.connection.post(farewell, pattern(LEN).into()).and(server.connection.finish(farewell)).unwrap();
+        let first_discarded = *world[raw].next_number();
+        server.connection.close(0, "").unwrap();
+        phone.run_until(&mut world, 2 * SECOND, || server.error().is_some());
+        assert_eq!((server.error(), world[raw].stream_len(farewell)), (closed(true), LEN as u64));
+        let told = world[raw].frames().position(is_stop).unwrap();
+        assert!(!world[raw].frames().take(told).any(covers(first_discarded)), "acknowledged ahead of the stop");
+        assert!(!world[raw].has_received(is_notice));
+    }
+}
+
+#[test]
+fn a_close_that_is_not_held_up_neither_stops_another_stack_nor_acknowledges_what_it_discards() {
+    let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
+    let data = |offset| Frame::Stream { stream: client_stream(0), offset, data: b"a", fin: false };
+    world[raw].send(&[data(0)]);
+    world.quieten();
+    post_whole(&mut world, &server, 100_000);
+    server.connection.close(0, "").unwrap();
+    let discarded = *world[raw].next_number();
+    world[raw].send(&[data(1)]);
+    world.expect(SECOND, |_| server.error() == closed(true));
+    world.quieten();
+    assert!(!world[raw].has_received(|frame| is_stop(frame) || is_notice(frame) || covers(discarded)(frame)));
+}
+
+#[test]
+fn a_close_that_gives_way_acknowledges_a_fin_only_once_its_stop_has_been() {
+    let (mut world, raw, server) = World::with_raw_client(|it| it.transport.dropped_code = 9, |_| {});
+    let data = |index, fin| Frame::Stream { stream: client_stream(index), offset: 0, data: b"a", fin };
+    world[raw].acks = false;
+    post_whole(&mut world, &server, 10);
+    server.connection.close(0, "").unwrap();
+    let first = *world[raw].next_number();
+    world[raw].send(&[data(0, false)]);
+    world[raw].send(&[data(1, true)]);
+    world.run_for(SECOND);
+    assert_eq!([first, first + 1].map(|number| world[raw].has_received(covers(number))), [true, false]);
+    for stream in [0, 1].map(client_stream) {
+        assert!(world[raw].has_received(|frame| frame == Frame::StopSending { stream, code: 9 }));
+    }
+    world[raw].acknowledge(Level::OneRtt);
+    world.expect(2 * RTT, |world| world[raw].has_received(covers(first + 1)));
+}
+
+#[test]
+fn a_close_gives_back_the_streams_that_it_has_had_reset() {
+    let (mut world, raw, server) = World::with_raw_client(
+        |it| it.transport.unidirectional_streams = 1,
+        |it| it.parameters.initial_max_stream_data_uni = 1,
+    );
+    post_whole(&mut world, &server, 10);
+    server.connection.close(0, "").unwrap();
+    world[raw].send(&[Frame::Stream { stream: client_stream(0), offset: 0, data: b"a", fin: false }]);
+    world.expect(2 * RTT, |world| world[raw].has_received(is_stop));
+    world[raw].send(&[Frame::ResetStream { stream: client_stream(0), code: 0, final_size: 1 }]);
+    world.expect(2 * RTT, |world| world[raw].has_received(|frame| matches!(frame, Frame::MaxStreams { limit: 2, .. })));
+}
+
+#[test]
+fn a_close_that_waits_for_credit_takes_early_answers_without_a_loss_and_tells_of_their_stops_last() {
+    const LEN: usize = 100_000;
+    let (mut world, client, server) = World::connected(|_| {});
+    let streams = [(); 20].map(|()| shared_stream(&mut world, &client));
+    server.log().paused = true;
+    streams.iter().for_each(|&stream| post_rest(&client, stream, LEN));
+    client.connection.close(0, "").unwrap();
+    world.run_for(SECOND);
+    streams.iter().for_each(|&stream| world.write(&server, stream, pattern(2000), true));
+    world.run_for(SECOND);
+    let stats = world.stats(&server);
+    assert_eq!((stats.packets_lost, stats.bytes_in_flight), (0, 0));
+    assert!(streams.iter().all(|&stream| server.send_end(stream).is_none()));
+    streams.iter().for_each(|&stream| world.resume(&server, stream));
+    world.expect(3 * SECOND, |_| client.error() == closed(true) && server.error().is_some());
+    assert!(streams.iter().all(|&it| server.read_len(it) == LEN && server.send_end(it) != Some(Ok(()))));
+}
+
+#[test]
+fn a_close_keeps_the_code_of_its_stop_while_the_reader_takes_what_had_come() {
+    let (mut world, client, server) = World::connected(|it| it.transport.dropped_code = 9);
+    server.log().paused = true;
+    let stream = world.open(&client);
+    world.write(&client, stream, pattern(10), false);
+    world.quieten();
+    let address = world[SERVER].address;
+    world.lose(move |datagram| datagram.from == address);
+    post_whole(&mut world, &server, 10);
+    server.connection.close(0, "").unwrap();
+    client.connection.finish(stream).unwrap();
+    world.run_for(RTT);
+    world.resume(&server, stream);
+    world.heal();
+    world.expect(SECOND, |_| client.error().is_some());
+    assert_eq!(client.send_end(stream), Some(Err(SendError::Stopped(9))));
+}
+
+/// RFC 9000 4.1.
+#[test]
+fn another_stacks_limit_of_0_is_ignored() {
+    let (mut world, raw, client) = World::with_raw_server(|_| {}, |it| it.parameters.initial_max_stream_data_uni = 0);
+    let stream = post_whole(&mut world, &client, 5000);
+    client.connection.close(0, "").unwrap();
+    for limit in [0, 5000] {
+        world.run_for(5 * RTT);
+        world[raw].send(&[Frame::MaxStreamData { stream, limit }]);
+    }
+    world.expect(SECOND, |_| client.error().is_some());
+    assert_eq!((client.error(), world[raw].stream_len(stream)), (closed(true), 5000));
+}
+
+/// RFC 9000 13.2.1.
+#[test]
+fn two_ends_that_warn_each_other_go_quiet_and_still_confirm_nothing() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let streams = [&client, &server].map(|app| shared_stream(&mut world, app));
+    for (app, stream) in [&client, &server].into_iter().zip(streams) {
+        app.log().paused = true;
+        post_rest(app, stream, 100_000);
+        app.connection.run(move |turn| turn.drop_reader(stream)).unwrap();
+    }
+    world.run_for(10 * RTT);
+    world.write(&server, streams[0], pattern(10), false);
+    world.write(&client, streams[1], pattern(10), false);
+    world.run_for(SECOND);
+    assert!([CLIENT, SERVER].iter().all(|&host| world.sent_by(host).any(|it| it.has(is_notice))));
+    world.wire.clear();
+    world.run_for(5 * SECOND);
+    assert!(world.wire.len() <= 2, "{} datagrams are more than a keep-alive and its ACK", world.wire.len());
+    world.resume(&server, streams[0]);
+    client.connection.close(0, "").unwrap();
+    world.expect(SECOND, |_| client.error().is_some());
+    assert_eq!(client.error(), closed(false));
+}
+
+#[test]
+fn a_notice_goes_ahead_of_every_ack_until_one_of_them_has_been_acknowledged() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = shared_stream(&mut world, &client);
+    server.log().paused = true;
+    post_rest(&client, stream, 200_000);
+    world.turn(&client, move |turn| turn.drop_reader(stream));
+    world.quieten();
+    world.treat(3, Fate::Lose, |datagram| datagram.has(is_notice));
+    world.write(&server, stream, pattern(10), false);
+    server.connection.close(0, "").unwrap();
+    world.expect(3 * SECOND, |_| server.error().is_some());
+    assert_eq!(server.error(), closed(false));
+}
+
+/// The FIN's packet has overtaken one of its stream, which a path with ECN cannot hide.
+#[test]
+fn packets_behind_a_withheld_fin_are_acknowledged_within_a_probe_timeout_although_an_earlier_one_comes_late() {
+    let (mut world, raw, server) = World::with_raw_client(|it| it.transport.ecn = true, |_| {});
+    let data = |offset, fin| Frame::Stream { stream: client_stream(0), offset, data: b"a", fin };
+    world[raw].send(&[data(0, false)]);
+    world.quieten();
+    world[raw].acks = false;
+    world.turn(&server, |turn| turn.stop(client_stream(0), 5));
+    let first = *world[raw].next_number();
+    [data(1, false), Frame::Ping, data(2, true), Frame::Ping].iter().for_each(|&frame| world[raw].send(&[frame]));
+    world[raw].outbox.iter_mut().for_each(|datagram| datagram.ecn = moorline_core::Ecn::Ect0);
+    world[raw].outbox.rotate_left(1);
+    let acknowledged = |world: &World| [0, 1, 2, 3].map(|index| world[raw].has_received(covers(first + index)));
+    world.run_for(RTT + 25 * MS);
+    assert_eq!(acknowledged(&world), [false, true, false, false]);
+    world.run_for(4 * RTT);
+    assert_eq!(acknowledged(&world), [false, true, false, true]);
+    world[raw].acknowledge(Level::OneRtt);
+    world.expect(RTT + 25 * MS, |world| acknowledged(world) == [true; 4]);
+}
+
+/// Three times two small packets do not pay for an ACK beside the challenges (RFC 9000 8).
+#[test]
+fn a_fin_whose_stop_is_acknowledged_from_a_new_address_is_acknowledged_once_that_is_validated() {
+    let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
+    let data = |offset, fin| Frame::Stream { stream: client_stream(0), offset, data: b"a", fin };
+    world[raw].send(&[data(0, false)]);
+    world.quieten();
+    (world[raw].acks, world[raw].answers_challenges) = (false, false);
+    world.turn(&server, |turn| turn.stop(client_stream(0), 5));
+    let fin = *world[raw].next_number();
+    world[raw].send(&[data(1, true)]);
+    world.run_for(RTT + MS);
+    let address = world.new_address();
+    world[raw].move_to(address);
+    world[raw].send(&[Frame::Ping]);
+    world.run_for(MS);
+    world[raw].acknowledge(Level::OneRtt);
+    world.run_for(RTT + 25 * MS);
+    assert!(!world[raw].has_received(covers(fin)), "the limit left room, so this shows nothing");
+    let challenges = world[raw].received.iter().filter(|it| it.to == address).flat_map(Datagram::frames);
+    let token =
+        challenges.filter_map(|it| if let Frame::PathChallenge(token) = it { Some(token) } else { None }).last();
+    world[raw].send(&[Frame::PathResponse(token.unwrap())]);
+    world.expect(RTT + MS, |world| world[raw].has_received(covers(fin)));
+}
