@@ -86,6 +86,7 @@ metrics! {
     EndedByError "connections_ended_total{cause=\"error\"}" "Established connections that our transport ended with an error.",
     EndedByReset "connections_ended_total{cause=\"reset\"}" "Established connections ended by a stateless reset.",
     EndedByTimeout "connections_ended_total{cause=\"timeout\"}" "Established connections that timed out.",
+    EndedUndelivered "connections_ended_undelivered_total" "Connections that ended before their peers had acknowledged all that their streams had accepted.",
     ResetsSent "stateless_resets_sent_total" "Stateless resets sent.",
     ResetsLimited "stateless_resets_limited_total" "Stateless resets withheld by the rate limit.",
     HintFailures "restart_hint_failures_total" "Times that restart hints could not be read or written.",

@@ -4,6 +4,7 @@ use crate::bind::{BindError, Settings, shared_builder_methods};
 use crate::driver::{Driver, Signals};
 use crate::link::{Link, Linked};
 use crate::sys;
+use crate::take_over::Dialler;
 use crate::worker_pool::WorkerPool;
 use moorline_core::driver::Worker;
 use moorline_core::tls::ClientTls;
@@ -122,7 +123,8 @@ impl ClientBuilder {
             Driver::new(Worker::new(partition, sys::now()).with_auto_rebind(self.auto_rebind), io, signals.clone())
         });
         let drivers = drivers.collect();
-        Ok((Client { pool: WorkerPool::new(endpoint, signals, taps), bindings, tls: self.tls }, drivers))
+        let _dialler = Dialler::enlist(&endpoint, &signals);
+        Ok((Client { pool: WorkerPool::new(endpoint, signals, taps), bindings, tls: self.tls, _dialler }, drivers))
     }
 }
 
@@ -133,6 +135,7 @@ pub struct Client {
     pub(crate) pool: WorkerPool,
     bindings: Arc<Bindings>,
     tls: ClientTls,
+    _dialler: Arc<Dialler>,
 }
 
 impl Client {

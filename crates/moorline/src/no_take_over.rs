@@ -1,7 +1,8 @@
 //! Stands in for `take_over/` where a server has no port to pass, and so never reaches any of this.
 
-use crate::server::OnHandedOver;
-use crate::{BindError, Server, ServerBuilder, Service};
+use crate::driver::Signals;
+use crate::server::Hooks;
+use crate::{BindError, Endpoint, Server, ServerBuilder, Service};
 use moorline_io::{Io, SocketOptions};
 use std::io;
 use std::net::SocketAddr;
@@ -18,8 +19,16 @@ impl Estate {
 pub(crate) struct Bequest;
 
 impl Bequest {
-    pub fn offer(estate: Estate, _: &Server, _: Arc<dyn Service>, _: OnHandedOver) -> io::Result<Box<Self>> {
+    pub fn offer(estate: Estate, _: &Server, _: Arc<dyn Service>, _: Hooks) -> io::Result<Box<Self>> {
         match estate {}
+    }
+}
+
+pub(crate) struct Dialler;
+
+impl Dialler {
+    pub fn enlist(_: &Endpoint, _: &[Arc<Signals>]) -> Arc<Self> {
+        Arc::new(Self)
     }
 }
 

@@ -1,13 +1,15 @@
 //! The operators' port: the metrics page, and the checks of liveness and readiness.
 
-use super::Settings;
+use super::{Settings, Standing};
 use crate::logging;
-use axum::http::{StatusCode, header::CONTENT_TYPE};
+use axum::http::StatusCode;
+use axum::http::header::{CONNECTION, CONTENT_TYPE};
+use axum::response::{IntoResponse, Redirect};
 use axum::routing::get;
 use axum::serve::Listener;
 use hyper::server::conn::http1;
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
-use moorline::{Endpoint, HandedOver, Health, files};
+use moorline::{Endpoint, Health, files};
 use prometheus_client::encoding::prometheus_text;
 use prometheus_client::metrics::{
     counter::{ConstCounter, Counter},
@@ -21,7 +23,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 /// Under the 1 s for which Kubernetes waits, so that the answer names the cause.
@@ -92,13 +93,13 @@ impl Report {
 pub struct Scrapes {
     pub address: SocketAddr,
     listener: Option<TcpListener>,
-    successor: watch::Receiver<Option<HandedOver>>,
+    standing: Standing,
 }
 
 impl Scrapes {
-    pub fn new(listener: std::net::TcpListener, successor: watch::Receiver<Option<HandedOver>>) -> io::Result<Self> {
+    pub fn new(listener: std::net::TcpListener, standing: Standing) -> io::Result<Self> {
         listener.set_nonblocking(true)?;
-        Ok(Self { address: listener.local_addr()?, listener: Some(TcpListener::from_std(listener)?), successor })
+        Ok(Self { address: listener.local_addr()?, listener: Some(TcpListener::from_std(listener)?), standing })
     }
 }
 
@@ -110,7 +111,7 @@ impl Listener for Scrapes {
         if let Some(listener) = &mut self.listener {
             tokio::select! {
                 biased;
-                _ = self.successor.wait_for(Option::is_some) => {}
+                () = self.standing.replaced() => {}
                 accepted = Listener::accept(listener) => return accepted,
             }
         }
@@ -124,7 +125,15 @@ impl Listener for Scrapes {
 }
 
 pub async fn serve(mut listener: Scrapes, endpoint: Endpoint, health: Health, report: Arc<Report>) {
-    let page = get(async move || ([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], report.page(&endpoint)));
+    let standing = listener.standing.clone();
+    let page = get(async move || {
+        let page = report.page(&endpoint);
+        // Asked afterwards, since the connections may have left while the page was written. A new TCP connection reaches the successor.
+        if standing.is_replaced().await {
+            return ([(CONNECTION, "close")], Redirect::temporary("/metrics")).into_response();
+        }
+        ([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], page).into_response()
+    });
     let for_readiness = health.clone();
     let readiness = get(async move || verdict(for_readiness.is_ready(), "draining\n"));
     let liveness = get(async move || {

@@ -10,6 +10,8 @@ pub(crate) mod record;
 mod sorter;
 mod terms;
 
+pub use crate::endpoint::LatePublications;
+pub use crate::partition::worker::Owed;
 pub use crate::snapshot::chunks::Chunks;
 pub use ended::{Ended, Portable};
 pub use heritage::Heritage;

@@ -147,6 +147,15 @@ impl Line {
         outcome
     }
 
+    /// Calls the listener that has this [name](Self::name), in whichever process has it now. `None` if none has.
+    pub fn dial_again(name: &[u8]) -> io::Result<Option<Self>> {
+        let socket = unix_socket()?;
+        match rustix::net::connect(&socket, &SocketAddrUnix::new_abstract_name(name)?) {
+            Err(Errno::CONNREFUSED) => Ok(None),
+            outcome => outcome.map_err(io::Error::from).and_then(|()| Self::checked(socket, name.into())).map(Some),
+        }
+    }
+
     fn checked(socket: OwnedFd, name: Vec<u8>) -> io::Result<Self> {
         // Not rustix's call, which has no room for the 0 of a process in another PID namespace.
         let [peer_pid, theirs, _group] =

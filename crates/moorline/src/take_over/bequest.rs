@@ -1,11 +1,14 @@
-//! The thread on which a running server waits for a successor.
+//! The thread on which a running server answers the line: a successor, or an earlier process with something late.
 
+use super::departure::Departure;
+use super::messages::{self, AMENDMENT, HELLO, PUBLICATIONS, unfit};
 use super::predecessor::Predecessor;
-use super::{messages, patiently};
-use crate::server::OnHandedOver;
+use super::{late, patiently, unparker};
+use crate::server::Hooks;
 use crate::succession::Succession;
 use crate::sync::lock;
-use crate::{HandedOver, Server, Service};
+use crate::{Server, Service};
+use moorline_core::take_over::Unfit;
 use moorline_io::{Io, Line, LineListener, Port, SocketOptions};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
@@ -33,10 +36,12 @@ impl Estate {
     }
 }
 
-/// Its lock is held from the commit to the answer, so that the line is not hung up between them.
+/// Its lock is held from the commit until the workers have been told the outcome, so that the server is not dropped between.
 pub(super) enum Call {
     Awaited,
     On(Arc<Line>),
+    /// A successor serves.
+    Over,
     Withdrawn,
 }
 
@@ -47,47 +52,42 @@ pub(crate) struct Bequest {
     /// Once it is opened.
     succession: Option<Arc<Succession>>,
     /// Until then.
-    opening: Option<Sender<(Predecessor, OnHandedOver)>>,
+    opening: Option<Sender<(Predecessor, Hooks)>>,
     thread: Option<JoinHandle<()>>,
 }
 
 impl Bequest {
-    pub fn offer(
-        estate: Estate,
-        server: &Server,
-        service: Arc<dyn Service>,
-        on_handed_over: OnHandedOver,
-    ) -> io::Result<Box<Self>> {
-        Ok(Self::prepare(server)?.open(Predecessor::new(estate, server, service)?, on_handed_over))
+    pub fn offer(estate: Estate, server: &Server, service: Arc<dyn Service>, hooks: Hooks) -> io::Result<Box<Self>> {
+        Ok(Self::prepare(server)?.open(Predecessor::new(estate, server, service, true)?, hooks))
     }
 
     /// Its thread answers nobody until [`Self::open`], which cannot fail.
     pub(super) fn prepare(server: &Server) -> io::Result<Self> {
         let leave_hints = server.hints.as_ref().map(|hints| hints.leaver());
         let (call, (stop, stopped)) = (Arc::new(Mutex::new(Call::Awaited)), UnixStream::pair()?);
-        let (shared, (opening, opened)) = (call.clone(), channel::<(Predecessor, OnHandedOver)>());
+        let (shared, (opening, opened)) = (call.clone(), channel::<(Predecessor, Hooks)>());
         let thread = thread::Builder::new().name("hand-over".into()).spawn(move || {
-            let Ok((mut predecessor, on_handed_over)) = opened.recv() else { return };
-            let Some(successor) = await_successor(&mut predecessor, &shared, &stopped) else { return };
+            let Ok((mut predecessor, hooks)) = opened.recv() else { return };
+            let Some(departure) = await_successor(&mut predecessor, &shared, &stopped) else { return };
+            // Its sockets would keep a successor that has crashed from starting again.
             drop(predecessor);
-            leave_hints.into_iter().for_each(|leave| leave());
-            on_handed_over(successor);
+            departure.run(hooks, || leave_hints.into_iter().for_each(|leave| leave()));
         })?;
         Ok(Self { call, stop, succession: None, opening: Some(opening), thread: Some(thread) })
     }
 
-    pub(super) fn open(mut self, predecessor: Predecessor, on_handed_over: OnHandedOver) -> Box<Self> {
+    pub(super) fn open(mut self, predecessor: Predecessor, hooks: Hooks) -> Box<Self> {
         self.succession = Some(predecessor.succession.clone());
         if let Some(opening) = self.opening.take() {
-            opening.send((predecessor, on_handed_over)).ok();
+            opening.send((predecessor, hooks)).ok();
         }
         Box::new(self)
     }
 }
 
 /// `None` once the server is dropped.
-fn await_successor(predecessor: &mut Predecessor, call: &Mutex<Call>, stopped: &UnixStream) -> Option<HandedOver> {
-    let mut quiet_until = Instant::now();
+fn await_successor(predecessor: &mut Predecessor, call: &Mutex<Call>, stopped: &UnixStream) -> Option<Departure> {
+    let (mut quiet_until, waker) = (Instant::now(), unparker());
     loop {
         let outcome = predecessor.estate.listener.accept(stopped.as_fd()).transpose()?.map(Arc::new);
         // A rest after each would let any user keep the backlog full.
@@ -109,11 +109,16 @@ fn await_successor(predecessor: &mut Predecessor, call: &Mutex<Call>, stopped: &
             (_, Err(_)) => {}
         }
         let outcome = outcome.and_then(|line| {
-            predecessor.hand_over(&line, call).inspect_err(|error| messages::give_up(&line, error))?;
-            Ok(HandedOver { pid: Some(line.peer_pid()).filter(|&pid| pid != 0) })
+            let outcome = messages::receive(&line, patiently()).and_then(|first| match first.kind {
+                HELLO => predecessor.hand_over(&line, &first.body, call).map(Some),
+                PUBLICATIONS | AMENDMENT => late::answer(predecessor, &line, &first, &waker).map(|()| None),
+                _ => Err(unfit(Unfit::Unreadable)),
+            });
+            outcome.inspect_err(|error| messages::give_up(&line, error))
         });
         match outcome {
-            Ok(successor) => return Some(successor),
+            Ok(None) => continue,
+            Ok(departure) => return departure,
             Err(error) => tracing::warn!("a take-over has failed, and this server serves on: {error}"),
         }
         thread::sleep(AFTER_FAILED_CALL);
@@ -122,15 +127,19 @@ fn await_successor(predecessor: &mut Predecessor, call: &Mutex<Call>, stopped: &
 
 impl Drop for Bequest {
     fn drop(&mut self) {
-        if let Call::On(line) = std::mem::replace(&mut *lock(&self.call), Call::Withdrawn) {
+        let call = std::mem::replace(&mut *lock(&self.call), Call::Withdrawn);
+        if let Call::On(line) = &call {
             line.hang_up();
         }
         self.succession.iter().for_each(|succession| succession.withdraw());
         self.opening = None;
         self.stop.shutdown(std::net::Shutdown::Both).ok();
-        // The application may drop its server when it hears of the successor.
-        if let Some(thread) = self.thread.take().filter(|it| it.thread().id() != thread::current().id()) {
-            thread.join().ok();
+        match (call, &self.succession, self.thread.take()) {
+            // It goes on for as long as the application's tasks do.
+            (Call::Over, Some(succession), thread) => *lock(&succession.departure) = thread,
+            // The service may drop its server in `amend`.
+            (_, _, Some(thread)) if thread.thread().id() != thread::current().id() => _ = thread.join(),
+            _ => {}
         }
     }
 }

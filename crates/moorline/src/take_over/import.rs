@@ -5,11 +5,9 @@ use super::patiently;
 use super::pieces::{Pieces, wipe};
 use super::workers::Workers;
 use crate::Server;
-use crate::succession::Succession;
 use moorline_core::take_over::{Sorter, Unfit};
 use moorline_io::{Line, Message, SystemClock, WorkerSockets, now};
 use std::io;
-use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 
 /// Beyond this many shares for each worker, the line is left unread, which slows the copying.
@@ -29,7 +27,6 @@ pub(super) struct Import {
     /// Shares that have been given out, and not yet imported.
     pending: usize,
     pub connections: usize,
-    succession: Arc<Succession>,
     is_committed: bool,
 }
 
@@ -41,17 +38,7 @@ impl Import {
         workers.tell_all(|worker, _| worker.await_commit(now(), chunks));
         let pieces = Pieces::default();
         let shares = (0..workers.len()).map(|_| pieces.take()).collect();
-        Self {
-            workers,
-            sorter,
-            shares,
-            pieces,
-            outcomes: channel(),
-            pending: 0,
-            connections: 0,
-            succession: server.succession.clone(),
-            is_committed: false,
-        }
+        Self { workers, sorter, shares, pieces, outcomes: channel(), pending: 0, connections: 0, is_committed: false }
     }
 
     pub fn until_commit(&mut self, line: &Line, before_commit: impl FnOnce()) -> io::Result<Message> {
@@ -114,8 +101,7 @@ impl Import {
     }
 
     pub fn declined(&self) -> io::Result<Declined> {
-        let slots = self.workers.ask_all(patiently(), |worker, _| worker.declined())?.concat();
-        Ok(Declined { tasks: self.succession.annex().is_none(), slots })
+        Ok(Declined(self.workers.ask_all(patiently(), |worker, _| worker.declined())?.concat()))
     }
 
     pub fn commit(&mut self, frozen_at: moorline_core::Instant, sockets: Vec<WorkerSockets>, server: &Server) {

@@ -1,14 +1,16 @@
 //! Has a server's workers do a take-over's steps, each on its own thread and between its rounds.
 
-use super::patiently;
 use crate::Server;
 use crate::driver::Signals;
 use crate::succession::Succession;
-use moorline_core::driver::Worker;
+use moorline_core::driver::{Datapath, Interest, SocketId, Worker};
+use moorline_core::{Incoming, Transmit};
 use moorline_io::Io;
 use std::io;
+use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::task::Waker;
 use std::time::{Duration, Instant};
 
 const LOOK_UP_EVERY: Duration = Duration::from_millis(10);
@@ -35,7 +37,7 @@ impl Workers {
         job: impl FnOnce(&mut Worker, &mut dyn Io) -> R + Send + 'static,
     ) {
         let answers = answers.clone();
-        self.signals[worker].give(Box::new(move |worker, io| _ = answers.send(job(worker, io))));
+        self.signals[worker].give(Box::new(move |worker, io| _ = answers.send(job(worker, &mut **io))));
     }
 
     /// Does not wait. Each worker does its jobs in the order of their giving.
@@ -58,17 +60,19 @@ impl Workers {
         (0..self.len()).map(|_| self.next(&answers, deadline)).collect()
     }
 
-    /// Waits until no answer can come any more, or the server is being dropped. Calls `complain` now and then.
-    pub fn await_all(&self, answers: &Receiver<()>, complain: impl Fn()) {
-        let mut complain_at = patiently();
-        while answers.recv_timeout(LOOK_UP_EVERY) != Err(RecvTimeoutError::Disconnected)
-            && !self.succession.is_withdrawn()
-        {
-            if Instant::now() >= complain_at {
-                complain();
-                complain_at = patiently();
-            }
+    /// Has each close its sockets and then do its last job, which may never end. The receiver is disconnected once all
+    /// are done.
+    pub fn dismiss(&self, job: impl FnOnce(&mut Worker) + Clone + Send + 'static) -> Receiver<()> {
+        let (sender, done) = channel();
+        for signals in &self.signals {
+            let (sender, job) = (sender.clone(), job.clone());
+            signals.give(Box::new(move |worker, io| {
+                *io = Box::new(Closed);
+                job(worker);
+                drop(sender);
+            }));
         }
+        done
     }
 
     /// It gives up once the server is being dropped, since the thread that does so may be the one that runs the workers.
@@ -81,5 +85,32 @@ impl Workers {
                 Err(_) => return Err(io::Error::new(io::ErrorKind::TimedOut, "a worker did not answer in time")),
             }
         }
+    }
+}
+
+/// The datapath of a worker that has handed over, and so neither sends nor waits again.
+struct Closed;
+
+impl Datapath for Closed {
+    fn receive(&mut self, _: SocketId, _: &mut dyn FnMut(&mut [Incoming<'_>])) -> io::Result<bool> {
+        Ok(false)
+    }
+
+    fn send(&mut self, _: SocketId, _: &[Transmit<'_>]) -> io::Result<usize> {
+        Err(io::ErrorKind::NotConnected.into())
+    }
+}
+
+impl Io for Closed {
+    fn wait(&mut self, _: &[Interest], _: Option<Duration>) -> io::Result<()> {
+        Err(io::ErrorKind::NotConnected.into())
+    }
+
+    fn waker(&self) -> Waker {
+        Waker::noop().clone()
+    }
+
+    fn descriptor(&self, _: SocketId) -> Option<BorrowedFd<'_>> {
+        None
     }
 }

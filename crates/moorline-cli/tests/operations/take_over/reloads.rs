@@ -4,38 +4,14 @@ use crate::site::{Gateway, PATIENCE, Site, assert_echoes, block_on};
 use crate::take_over::successor;
 use crate::take_over_faults::{relay, stand_before};
 use rustix::process::{Signal, kill_process};
-use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Arc, Mutex, MutexGuard, Once, PoisonError};
+use std::sync::{Arc, Mutex, Once};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 const HELLO: u8 = 1;
 const END_OF_ROUND: u8 = 5;
 const TAKEN: u8 = 9;
-
-/// A gateway takes the relay for its successor, so this process gets the SIGHUP that is passed on. One test has it at a time.
-struct PassedOn {
-    has_come: Arc<AtomicBool>,
-    _turn: MutexGuard<'static, ()>,
-}
-
-impl PassedOn {
-    fn catch() -> Self {
-        static TURN: Mutex<()> = Mutex::new(());
-        let caught = Self { has_come: Arc::default(), _turn: TURN.lock().unwrap_or_else(PoisonError::into_inner) };
-        signal_hook::flag::register(signal_hook::consts::SIGHUP, caught.has_come.clone()).unwrap();
-        caught
-    }
-
-    fn assert_comes(&self) {
-        let deadline = Instant::now() + PATIENCE;
-        while !self.has_come.load(SeqCst) {
-            assert!(Instant::now() < deadline, "the reload was not passed on");
-            thread::sleep(Duration::from_millis(10));
-        }
-    }
-}
 
 fn secrets(gateway: &Gateway) -> Vec<String> {
     let page = gateway.page();
@@ -48,7 +24,7 @@ fn secrets(gateway: &Gateway) -> Vec<String> {
 #[test]
 fn a_reload_before_the_offer_or_during_the_copying_outlasts_the_take_over() {
     for (kind, rolls) in [(HELLO, true), (END_OF_ROUND, true), (END_OF_ROUND, false)] {
-        let (site, _passed_on) = (Site::new(), PassedOn::catch());
+        let site = Site::new();
         let old = site.gateway("");
         let (ends, mut new) = (stand_before(&old), Gateway::spawn(successor(&site, old.address, "")));
         let (pid, once) = (old.pid(), Once::new());
@@ -70,44 +46,15 @@ fn a_reload_before_the_offer_or_during_the_copying_outlasts_the_take_over() {
         let (mut old, reloaded) = old.into_inner().unwrap();
         assert!(old.await_exit().success());
         assert_eq!(secrets(&new), reloaded);
-        // A successor of ddf82da needs this, since it reads its files only at its start.
-        old.await_log("the reload is passed on");
         block_on(async { assert_echoes(&new.connect(&site.client()).await).await });
     }
 }
 
-/// As under systemd's `ProcSubset=pid`.
-#[test]
-fn a_reload_during_a_take_over_is_passed_on_where_proc_has_no_uptime() {
-    let without_uptime = || {
-        let mut unshare = Command::new("unshare");
-        unshare.args(["--mount", "sh", "-c", r#"mount -t proc -o subset=pid proc /proc && exec "$@""#, "-"]);
-        unshare.stderr(Stdio::piped());
-        unshare
-    };
-    if !without_uptime().arg("true").output().is_ok_and(|output| output.status.success()) {
-        return eprintln!("/proc cannot be mounted here");
-    }
-    let (site, passed_on) = (Site::new(), PassedOn::catch());
-    let (gateway, mut command) = (site.gateway_command("127.0.0.1:0".parse().unwrap(), ""), without_uptime());
-    command.arg(gateway.get_program()).args(gateway.get_args()).current_dir(gateway.get_current_dir().unwrap());
-    let old = Gateway::start(command);
-    let (ends, mut new) = (stand_before(&old), Gateway::spawn(successor(&site, old.address, "")));
-    let (old, once) = (Mutex::new(old), Once::new());
-    relay(ends, |_, _| {
-        once.call_once(|| {
-            let old = old.lock().unwrap();
-            old.signal(Signal::HUP);
-            old.await_log("reloaded");
-        });
-    });
-    new.await_serving();
-    passed_on.assert_comes();
-}
-
 #[test]
 fn a_reload_after_the_successor_has_read_its_files_is_passed_on_and_not_confirmed() {
-    let (site, passed_on) = (Site::new(), PassedOn::catch());
+    // The gateway takes the relay for its successor, so this process gets the SIGHUP that is passed on.
+    let (site, has_come) = (Site::new(), Arc::new(AtomicBool::new(false)));
+    signal_hook::flag::register(signal_hook::consts::SIGHUP, has_come.clone()).unwrap();
     let (old, is_signalled) = (site.gateway(""), AtomicBool::new(false));
     // Beforehand, since the old one waits only 2 s for the message that the relay holds.
     fs::copy(site.path("keyring"), site.path("rolled")).unwrap();
@@ -127,7 +74,11 @@ fn a_reload_after_the_successor_has_read_its_files_is_passed_on_and_not_confirme
         });
     }
     assert_eq!(old.await_any_log(&["reloaded", "the reload is passed on"]), 1);
-    passed_on.assert_comes();
+    let deadline = Instant::now() + PATIENCE;
+    while !has_come.load(SeqCst) {
+        assert!(Instant::now() < deadline, "the reload was not passed on");
+        thread::sleep(Duration::from_millis(10));
+    }
 }
 
 #[test]

@@ -1,0 +1,163 @@
+//! The old process from its commit until it may exit.
+//!
+//! No wait here has a deadline, since each is for bytes that were confirmed to somebody. None holds up a peer or a
+//! successor either: this process has let go of the address.
+
+use super::dials::Dials;
+use super::messages::{AMENDMENT, PUBLICATIONS};
+use super::predecessor::Predecessor;
+use super::{late, patiently, unparker, versions};
+use crate::server::Hooks;
+use crate::succession::Succession;
+use crate::{HandedOver, Service};
+use moorline_core::Endpoint;
+use moorline_core::take_over::LatePublications;
+use moorline_io::Line;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, TryRecvError};
+use std::time::Duration;
+use std::{io, thread};
+
+const LOOK_EVERY: Duration = Duration::from_millis(5);
+
+pub(super) struct Departure {
+    endpoint: Endpoint,
+    service: Arc<dyn Service>,
+    succession: Arc<Succession>,
+    pid: Option<u32>,
+    /// The name of the line's listener, unless the successor is 0.1.0, which takes nothing late.
+    listener: Option<Vec<u8>>,
+    dials: Dials,
+    last_calls: Receiver<()>,
+    /// How many late publications the successor has confirmed.
+    published: usize,
+}
+
+impl Departure {
+    /// On the thread that will run it. `dismiss` has the workers make their last calls, and hangs up once they have.
+    pub fn begin(old: &Predecessor, line: &Line, version: u32, dismiss: impl FnOnce() -> Receiver<()>) -> Self {
+        let listener = (!versions::is_previous(version)).then(|| line.name().to_vec());
+        let (publications, dials) = (old.endpoint.keep_late_publications(unparker()), Dials::at_commit());
+        if listener.is_none() {
+            publications.close();
+        }
+        Self {
+            endpoint: old.endpoint.clone(),
+            service: old.service.clone(),
+            succession: old.succession.clone(),
+            pid: Some(line.peer_pid()).filter(|&pid| pid != 0),
+            listener,
+            dials,
+            last_calls: dismiss(),
+            published: 0,
+        }
+    }
+
+    /// Returns once the server has been dropped too.
+    pub fn run(mut self, Hooks { on_replaced, on_handed_over }: Hooks, leave_hints: impl FnOnce()) {
+        let pid = self.pid;
+        on_replaced.into_iter().for_each(|hook| _ = catch_unwind(AssertUnwindSafe(|| hook(pid))));
+        leave_hints();
+        self.await_application();
+        let is_complete = self.deliver();
+        on_handed_over
+            .into_iter()
+            .for_each(|hook| _ = catch_unwind(AssertUnwindSafe(|| hook(HandedOver { pid, is_complete }))));
+
+        // A program that stays may publish on, from tasks that hold no stream.
+        while !self.succession.is_withdrawn() {
+            self.send_publications();
+            if self.publications().waiting() == 0 { thread::park() } else { thread::sleep(LOOK_EVERY) }
+        }
+        self.flush_publications();
+        self.publications().close();
+    }
+
+    fn await_application(&mut self) {
+        self.wait_for("its handlers' last calls", |this| this.last_calls.try_recv() == Err(TryRecvError::Disconnected));
+        if let Some(annex) = self.succession.annex() {
+            self.endpoint.stop_accepting();
+            self.wait_for("its tasks to accept and let go of the streams that stayed here", |_| {
+                annex.left_behind() == 0
+            });
+        }
+    }
+
+    /// Returns whether everything has arrived.
+    fn deliver(&mut self) -> bool {
+        let mut debts = self.dials.debts();
+        let amended = self.send_amendment();
+        if let Err(error) = &amended {
+            tracing::error!("the application's changes since the freeze may be lost: {error}");
+        }
+        self.flush_publications();
+        self.wait_for("the connections that it has dialled to deliver their bytes", |_| debts.are_settled());
+        let connections = self.dials.failures();
+        if connections > 0 {
+            tracing::error!(connections, "dialled connections ended after the hand-over with bytes unacknowledged");
+        }
+        amended.is_ok() && self.publications().lost() == 0 && connections == 0
+    }
+
+    fn send_amendment(&mut self) -> io::Result<()> {
+        let amendment = catch_unwind(AssertUnwindSafe(|| self.service.amendment()));
+        let amendment = amendment.map_err(|_| io::Error::other("it panicked as it saved them"))?;
+        let mut outcome = Ok(1);
+        if !amendment.is_empty() {
+            self.wait_for("the successor to take its amendment", |this| {
+                outcome = this.send(AMENDMENT, &amendment);
+                !matches!(outcome, Ok(0))
+            });
+        }
+        outcome.map(drop)
+    }
+
+    /// Those that wait now. A task that publishes for ever is not waited for.
+    fn flush_publications(&mut self) {
+        let all = self.published + self.publications().waiting();
+        self.wait_for("room in the successor's groups", |this| {
+            this.published >= all || this.publications().waiting() == 0
+        });
+    }
+
+    fn send_publications(&mut self) {
+        let mut written = Vec::new();
+        self.publications().write(&mut written);
+        if written.is_empty() {
+            return;
+        }
+        match self.send(PUBLICATIONS, &written) {
+            Ok(count) => {
+                self.publications().confirm(count);
+                self.published += count;
+            }
+            Err(error) => {
+                tracing::warn!("late publications cannot be sent: {error}");
+                self.publications().close();
+            }
+        }
+    }
+
+    fn send(&self, kind: u8, items: &[u8]) -> io::Result<usize> {
+        let listener = self.listener.as_ref().ok_or_else(|| io::Error::other("the successor is Moorline 0.1.0"))?;
+        late::send(listener, &self.endpoint, kind, items)
+    }
+
+    fn publications(&self) -> &LatePublications {
+        self.endpoint.late_publications().expect("they are kept from the commit on")
+    }
+
+    /// Sends publications meanwhile, since whatever is awaited may itself wait to publish.
+    fn wait_for(&mut self, what: &str, mut has_come: impl FnMut(&Self) -> bool) {
+        let mut complain_at = patiently();
+        while !has_come(self) {
+            self.send_publications();
+            thread::park_timeout(LOOK_EVERY);
+            if std::time::Instant::now() >= complain_at {
+                tracing::warn!("the successor serves, and this process still waits for {what}");
+                complain_at = patiently();
+            }
+        }
+    }
+}
