@@ -14,21 +14,17 @@ const ALPN: &[u8] = b"harbor/1";
 const FLAGS: &str = "--no-pin --no-restart-hints --log info";
 
 pub fn moorline(words: &str) -> Command {
-    command("moorline", words)
-}
-
-fn command(program: &str, words: &str) -> Command {
-    let mut command = Command::new(program);
+    let mut command = Command::new("moorline");
     command.args(words.split_whitespace()).stdout(Stdio::piped()).stderr(Stdio::null()).kill_on_drop(true);
     command
 }
 
-pub fn log_of(process: &mut Child) -> Result<Lines<BufReader<ChildStderr>>> {
+fn log_of(process: &mut Child) -> Result<Lines<BufReader<ChildStderr>>> {
     Ok(BufReader::new(process.stderr.take().context("no log")?).lines())
 }
 
 /// The next line that has any of these texts.
-pub async fn await_line(log: &mut Lines<BufReader<ChildStderr>>, texts: &[&str]) -> Result<String> {
+async fn await_line(log: &mut Lines<BufReader<ChildStderr>>, texts: &[&str]) -> Result<String> {
     loop {
         let line = log.next_line().await?.with_context(|| format!("the gateway never logged {texts:?}"))?;
         if texts.iter().any(|text| line.contains(text)) {
@@ -45,24 +41,13 @@ pub struct Gateway {
 
 impl Gateway {
     pub async fn start(workers: usize) -> Result<Self> {
-        Self::start_program("moorline", workers).await
-    }
-
-    pub async fn start_program(program: &str, workers: usize) -> Result<Self> {
         let directory = tempfile::tempdir()?;
         moorline("cert").current_dir(&directory).output().await.context("cannot run `moorline`")?;
         let words = format!("gateway --listen 127.0.0.1:0 --workers {workers} {FLAGS}");
-        let mut process = command(program, &words).current_dir(&directory).stderr(Stdio::piped()).spawn()?;
+        let mut process = moorline(&words).current_dir(&directory).stderr(Stdio::piped()).spawn()?;
         let line = await_line(&mut log_of(&mut process)?, &["listening on "]).await?;
         let address = line.split(' ').find_map(|word| word.parse().ok()).context("it named no address")?;
         Ok(Self { address, process, directory })
-    }
-
-    pub fn successor(&self, program: &str, flags: &str) -> Command {
-        let words = format!("gateway --listen {} --take-over --workers 1 {FLAGS} {flags}", self.address);
-        let mut command = command(program, &words);
-        command.current_dir(&self.directory).stderr(Stdio::piped());
-        command
     }
 
     pub fn path(&self, name: &str) -> PathBuf {

@@ -1,7 +1,6 @@
 //! Shows those known issues that take real processes and real clocks. `run` builds and starts it.
 
 mod bad_paths;
-mod ddf82da;
 mod gateway;
 mod overload;
 mod proxy;
@@ -47,12 +46,6 @@ enum Case {
     Deploy,
     /// One gateway of eight is killed under its matches
     PartedMatches,
-    /// A roll-back's limit of connections is below an earlier peak
-    Ddf82daLimit,
-    /// A roll-back is started as by `systemctl reload`
-    Ddf82daDetach,
-    /// The old process of an upgrade gets a late SIGHUP
-    Ddf82daReload,
 }
 
 struct Finding {
@@ -64,7 +57,6 @@ impl Case {
     async fn play(self, is_control: bool) -> Result<Finding> {
         let phones = |count| if is_control { 100 } else { count };
         let path = |scene: fn() -> Scene| bad_paths::judge(if is_control { Scene::calm } else { scene });
-        let release = || if is_control { Ok("moorline".into()) } else { ddf82da::program() };
         match self {
             Self::FirstDataCut => path(Scene::first_data_cut).await,
             Self::HeldFinished => path(Scene::held_finished).await,
@@ -78,9 +70,6 @@ impl Case {
             Self::Bystanders => overload::bystanders(phones(12_000)).await,
             Self::Deploy => overload::deploy(phones(50_000)).await,
             Self::PartedMatches => overload::parted_matches(phones(5_000)).await,
-            Self::Ddf82daLimit => ddf82da::limit_below_peak(&release()?).await,
-            Self::Ddf82daDetach => ddf82da::alien_main_process(&release()?).await,
-            Self::Ddf82daReload => ddf82da::late_reload(&release()?).await,
         }
     }
 }

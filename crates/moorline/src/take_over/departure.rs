@@ -65,12 +65,12 @@ impl Departure {
             .into_iter()
             .for_each(|hook| _ = catch_unwind(AssertUnwindSafe(|| hook(HandedOver { pid, is_complete }))));
 
-        // A program that stays may publish on, from tasks that hold no stream.
+        // A program that stays may send on, from tasks that hold no stream.
         while !self.succession.is_withdrawn() {
             self.send_publications();
             if self.publications().waiting() == 0 { thread::park() } else { thread::sleep(LOOK_EVERY) }
         }
-        self.flush_publications();
+        self.flush();
         self.publications().close();
     }
 
@@ -86,13 +86,11 @@ impl Departure {
 
     /// Returns whether everything has arrived.
     fn deliver(&mut self) -> bool {
-        let mut debts = self.dials.debts();
         let amended = self.send_amendment();
         if let Err(error) = &amended {
             tracing::error!("the application's changes since the freeze may be lost: {error}");
         }
-        self.flush_publications();
-        self.wait_for("the connections that it has dialled to deliver their bytes", |_| debts.are_settled());
+        self.flush();
         let connections = self.dials.failures();
         if connections > 0 {
             tracing::error!(connections, "dialled connections ended after the hand-over with bytes unacknowledged");
@@ -113,12 +111,13 @@ impl Departure {
         outcome.map(drop)
     }
 
-    /// Those that wait now. A task that publishes for ever is not waited for.
-    fn flush_publications(&mut self) {
-        let all = self.published + self.publications().waiting();
+    /// What has been published or sent until now. A task that does so for ever is not waited for.
+    fn flush(&mut self) {
+        let (all, mut debts) = (self.published + self.publications().waiting(), self.dials.debts());
         self.wait_for("room in the successor's groups", |this| {
             this.published >= all || this.publications().waiting() == 0
         });
+        self.wait_for("the connections that it has dialled to deliver their bytes", |_| debts.are_settled());
     }
 
     fn send_publications(&mut self) {

@@ -1,0 +1,202 @@
+//! What an old server publishes or changes after its hand-over reaches whichever server has the address by then.
+
+use super::loopback::{patiently, poll_once};
+use super::support::*;
+use crate::*;
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, mpsc};
+use std::time::Duration;
+
+const ROOM: u64 = 7;
+/// A phone's first byte, if its handler is not to pass. It is then a relay that keeps its bytes until its last call.
+const STAYS: u8 = 0;
+const PASSES: u8 = 1;
+
+/// Each phone's first stream is a member of one room, whose place any thread can reach.
+#[derive(Clone, Default)]
+struct Chat {
+    members: Arc<Mutex<Vec<Member>>>,
+    /// The bytes of last calls, here and in predecessors.
+    relayed: Arc<AtomicUsize>,
+    /// Last calls wait while a test holds it.
+    gate: Arc<Mutex<()>>,
+}
+
+struct Talker {
+    chat: Chat,
+    passes: bool,
+}
+
+impl Handler for Talker {
+    fn on_data(&mut self, connection: &mut Turn<'_>, stream: StreamId, data: &[u8], _: bool) -> usize {
+        if data == [PASSES] {
+            self.passes = true;
+            connection.post(stream, b"!").unwrap();
+            self.chat.members.lock().unwrap().push(connection.join(stream, &connection.group(ROOM)).unwrap());
+        }
+        self.passes.into()
+    }
+
+    fn save(&self, _: &mut Vec<u8>) -> bool {
+        self.passes
+    }
+
+    fn on_closed(&mut self, connection: &mut Turn<'_>, _: &ConnectionError) {
+        if let [STAYS, words @ ..] = &connection.unread(StreamId(0)).0.to_vec()[..] {
+            drop(self.chat.gate.lock());
+            _ = connection.group(ROOM).publish(words);
+            self.chat.relayed.fetch_add(words.len(), SeqCst);
+        }
+    }
+}
+
+impl Service for Chat {
+    fn accept(&self, _: &mut Turn<'_>) -> Box<dyn Handler> {
+        Box::new(Talker { chat: self.clone(), passes: false })
+    }
+
+    fn restore(&self, connection: &mut Turn<'_>, _: &[u8]) -> Option<Box<dyn Handler>> {
+        Some(Box::new(Restored(connection.rejoin(StreamId(0), ROOM))))
+    }
+
+    fn amendment(&self) -> Vec<u8> {
+        vec![0; self.relayed.load(SeqCst)]
+    }
+
+    fn amend(&self, amendment: &[u8]) {
+        self.relayed.fetch_add(amendment.len(), SeqCst);
+    }
+}
+
+struct Restored(#[expect(dead_code, reason = "it is kept for its place")] Member);
+
+impl Handler for Restored {
+    fn on_data(&mut self, _: &mut Turn<'_>, _: StreamId, data: &[u8], _: bool) -> usize {
+        data.len()
+    }
+
+    fn save(&self, _: &mut Vec<u8>) -> bool {
+        true
+    }
+}
+
+struct Process {
+    chat: Chat,
+    server: Server,
+    handed_over: mpsc::Receiver<HandedOver>,
+}
+
+impl Process {
+    fn start(address: SocketAddr) -> Self {
+        let (chat, (report, handed_over)) = (Chat::default(), mpsc::channel());
+        let builder = server().take_over(true).hand_over(move |outcome| _ = report.send(outcome));
+        Self { server: builder.serve(address, chat.clone()).unwrap(), chat, handed_over }
+    }
+
+    fn replace(&self) -> Self {
+        Self::start(self.server.local_addr())
+    }
+
+    fn await_hand_over(&self) -> HandedOver {
+        self.handed_over.recv_timeout(Duration::from_secs(60)).unwrap()
+    }
+
+    async fn join(&self, client: &Client) -> (Connection, SendStream, RecvStream) {
+        let phone = client.connect(self.server.local_addr(), "localhost").await.unwrap();
+        let (mut send, mut recv) = phone.open_bi().await.unwrap();
+        send.send_all(&[PASSES]).await.unwrap();
+        patiently(recv.read_u8()).await.unwrap();
+        (phone, send, recv)
+    }
+
+    /// A phone whose words are confirmed, and wait for its handler's last call.
+    async fn say_last(&self, client: &Client, words: &[u8]) -> (Connection, RecvStream) {
+        let phone = client.connect(self.server.local_addr(), "localhost").await.unwrap();
+        let (mut send, recv) = phone.open_bi().await.unwrap();
+        send.send_last(&[&[STAYS], words].concat()[..]).await.unwrap();
+        patiently(send.delivered()).await.unwrap();
+        (phone, recv)
+    }
+}
+
+async fn hear(recv: &mut RecvStream, len: usize) -> Vec<u8> {
+    let mut heard = Vec::new();
+    while heard.len() < len {
+        heard.extend(patiently(recv.recv()).await.unwrap().unwrap());
+    }
+    heard
+}
+
+#[tokio::test]
+async fn a_member_that_has_passed_does_not_hear_what_it_publishes_late() {
+    let (old, client) = (Process::start(ANY_PORT), client().bind(ANY_PORT).unwrap());
+    let (mut speaker, mut other) = (old.join(&client).await, old.join(&client).await);
+    let new = old.replace();
+    old.await_hand_over();
+    old.chat.members.lock().unwrap()[0].publish(b"mine").unwrap();
+    assert_eq!(hear(&mut other.2, 4).await, b"mine");
+    new.server.endpoint().group(ROOM).publish(b"next").unwrap();
+    assert_eq!(hear(&mut speaker.2, 4).await, b"next");
+}
+
+#[tokio::test]
+#[expect(clippy::await_holding_lock, reason = "it holds up a worker, and no task")]
+async fn a_last_call_reaches_a_later_successor_and_holds_up_none_between() {
+    let (first, client) = (Process::start(ANY_PORT), client().bind(ANY_PORT).unwrap());
+    let (mut member, _relay) = (first.join(&client).await, first.say_last(&client, b"last").await);
+    let gate = first.chat.gate.lock().unwrap();
+    let second = first.replace();
+    let third = second.replace();
+    second.await_hand_over();
+    drop(second);
+    assert!(first.handed_over.try_recv().is_err());
+    drop(gate);
+    first.await_hand_over();
+    assert_eq!(third.chat.relayed.load(SeqCst), 4, "the amendment had not arrived");
+    drop(first.server);
+    assert_eq!(hear(&mut member.2, 4).await, b"last");
+}
+
+#[tokio::test]
+#[expect(clippy::await_holding_lock, reason = "it holds up a worker, and no task")]
+async fn a_hand_over_says_so_if_the_successor_has_ended_before_it_had_everything() {
+    let (old, client) = (Process::start(ANY_PORT), client().bind(ANY_PORT).unwrap());
+    let _phones = (old.join(&client).await, old.say_last(&client, b"last").await);
+    let gate = old.chat.gate.lock().unwrap();
+    drop(old.replace());
+    drop(gate);
+    assert!(!old.await_hand_over().is_complete);
+    let group = old.server.endpoint().group(ROOM);
+    assert_eq!(group.publish(b"more"), Err(Full));
+    patiently(group.publish_waiting(b"more")).await;
+}
+
+#[tokio::test]
+async fn late_publishers_wait_for_room_in_the_successors_group_and_lose_nothing() {
+    // So the member is not reset for being behind, and the log is full at twice as much.
+    const BOUND: usize = 12 << 20;
+    let start = |address| {
+        let config = configured(|config| config.transport.backlog_max = BOUND as u32);
+        server().config(config).take_over(true).hand_over(|_| {}).serve(address, Chat::default()).unwrap()
+    };
+    let (old, client) = (start(ANY_PORT), client().bind(ANY_PORT).unwrap());
+    let old = Process { chat: Chat::default(), server: old, handed_over: mpsc::channel().1 };
+    let mut member = old.join(&client).await;
+    // Its worker sends nothing, so no reader is blamed.
+    let (new, (release, released)) = (start(old.server.local_addr()), mpsc::channel::<()>());
+    new.pool.signals()[0].give(Box::new(move |_, _| _ = released.recv()));
+
+    let (group, message) = (old.server.endpoint().group(ROOM), |number: usize| vec![number as u8; 1 << 16]);
+    let mut published = 0;
+    while tokio::time::timeout(Duration::from_secs(1), group.publish_waiting(&message(published))).await.is_ok() {
+        published += 1;
+        assert!(published << 16 < 3 * BOUND, "nothing slowed the publisher");
+    }
+    let last = message(published);
+    let mut waiting = std::pin::pin!(group.publish_waiting(&last));
+    assert!(poll_once(&mut waiting).is_pending() && group.publish(b"more") == Err(Full));
+    drop(release);
+    let (_, heard) = tokio::join!(patiently(waiting), hear(&mut member.2, (published + 1) << 16));
+    assert!(heard == Vec::from_iter((0..=published).flat_map(message)));
+}
