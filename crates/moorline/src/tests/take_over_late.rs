@@ -141,7 +141,6 @@ async fn a_member_that_has_passed_does_not_hear_what_it_publishes_late() {
 }
 
 #[tokio::test]
-#[expect(clippy::await_holding_lock, reason = "it holds up a worker, and no task")]
 async fn a_last_call_reaches_a_later_successor_and_holds_up_none_between() {
     let (first, client) = (Process::start(ANY_PORT), client().bind(ANY_PORT).unwrap());
     let (mut member, _relay) = (first.join(&client).await, first.say_last(&client, b"last").await);
@@ -159,7 +158,6 @@ async fn a_last_call_reaches_a_later_successor_and_holds_up_none_between() {
 }
 
 #[tokio::test]
-#[expect(clippy::await_holding_lock, reason = "it holds up a worker, and no task")]
 async fn a_hand_over_says_so_if_the_successor_has_ended_before_it_had_everything() {
     let (old, client) = (Process::start(ANY_PORT), client().bind(ANY_PORT).unwrap());
     let _phones = (old.join(&client).await, old.say_last(&client, b"last").await);
