@@ -61,6 +61,8 @@ impl Departure {
         leave_hints();
         self.await_application();
         let is_complete = self.deliver();
+        // Not sooner, since a program on the handles may exit when its `accept` ends.
+        self.succession.annex().inspect(|_| self.endpoint.stop_accepting());
         on_handed_over
             .into_iter()
             .for_each(|hook| _ = catch_unwind(AssertUnwindSafe(|| hook(HandedOver { pid, is_complete }))));
@@ -77,7 +79,6 @@ impl Departure {
     fn await_application(&mut self) {
         self.wait_for("its handlers' last calls", |this| this.last_calls.try_recv() == Err(TryRecvError::Disconnected));
         if let Some(annex) = self.succession.annex() {
-            self.endpoint.stop_accepting();
             self.wait_for("its tasks to accept and let go of the streams that stayed here", |_| {
                 annex.left_behind() == 0
             });

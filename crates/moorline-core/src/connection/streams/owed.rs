@@ -6,20 +6,20 @@ use crate::StreamId;
 
 /// Each stream that was undelivered, and the offset that must be acknowledged. One that had ended, or whose bytes were
 /// in a group's log, has none: it must owe nothing at all.
-pub(crate) struct Marks(Vec<(StreamId, Option<u64>)>);
+pub(crate) struct Offsets(Vec<(StreamId, Option<u64>)>);
 
 impl Streams {
-    pub fn marks(&self) -> Marks {
+    pub fn offsets(&self) -> Offsets {
         let undelivered = self.table.streams().iter().filter(|stream| stream.send.is_undelivered());
-        Marks(Vec::from_iter(undelivered.map(|stream| {
+        Offsets(Vec::from_iter(undelivered.map(|stream| {
             let has_offset = !stream.send.is_finishing() && stream.send.feed != Feed::Group;
             (stream.id, has_offset.then(|| stream.send.written()))
         })))
     }
 
-    /// Whether each stream has been acknowledged as far as its mark, or has been reset.
-    pub fn has_reached(&self, marks: &Marks) -> bool {
-        marks.0.iter().all(|&(id, offset)| {
+    /// Whether each stream has been acknowledged as far as its offset, or has been reset.
+    pub fn has_reached(&self, offsets: &Offsets) -> bool {
+        offsets.0.iter().all(|&(id, offset)| {
             self.table.position(id).map(|at| &self.table.streams()[at].send).is_none_or(|send| {
                 !send.is_undelivered() || offset.is_some_and(|offset| send.written() - send.held() >= offset)
             })
