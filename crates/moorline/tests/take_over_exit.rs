@@ -13,6 +13,7 @@ use std::net::SocketAddr;
 use std::process::{Child, ChildStdout, Command, Stdio, exit};
 use std::time::Duration;
 use support::{ANY_PORT, handlers, patiently, pattern};
+use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -167,4 +168,55 @@ async fn a_stream_that_is_never_idle_does_not_keep_the_process() {
         }
     });
     assert!(deploy.assert_stored().await.contains("complete: true"));
+}
+
+/// It is slow at each step, and begins only once it has been replaced.
+async fn attend(listener: &Listener, is_replaced: oneshot::Receiver<()>, backend: &Connection) {
+    println!("\nlistening {}", listener.local_addr());
+    is_replaced.await.unwrap();
+    sleep(SLOW).await;
+    let connection = listener.accept().await.unwrap();
+    sleep(SLOW).await;
+    let mut recv = connection.accept_uni().await.unwrap();
+    let record = recv.recv_to_end(RECORD_LEN).await.unwrap();
+    sleep(SLOW).await;
+    store(backend.open_uni().await.unwrap(), &record);
+}
+
+#[tokio::test]
+async fn a_task_accepts_reads_and_stores_what_had_been_confirmed() {
+    if let Some(old) = Old::from_environment().await {
+        let (replaced, is_replaced) = oneshot::channel();
+        let listener = old.builder.on_replaced(|_| _ = replaced.send(())).listen(ANY_PORT).unwrap();
+        attend(&listener, is_replaced, &old.backend).await;
+        return std::future::pending().await;
+    }
+    let printed = Deploy::of("a_task_accepts_reads_and_stores_what_had_been_confirmed").await.assert_stored().await;
+    assert!(printed.contains("complete: true"), "{printed}");
+}
+
+#[tokio::test]
+async fn a_program_that_drops_its_listener_and_exits_loses_nothing_either() {
+    if let Some(old) = Old::from_environment().await {
+        let (replaced, is_replaced) = oneshot::channel();
+        let builder = old.builder.hand_over(|_| {}).on_replaced(|_| _ = replaced.send(()));
+        let listener = builder.listen(ANY_PORT).unwrap();
+        attend(&listener, is_replaced, &old.backend).await;
+        drop(listener);
+        exit(0);
+    }
+    Deploy::of("a_program_that_drops_its_listener_and_exits_loses_nothing_either").await.assert_stored().await;
+}
+
+#[tokio::test]
+async fn nor_does_one_that_exits_when_accept_ends() {
+    if let Some(old) = Old::from_environment().await {
+        let (replaced, is_replaced) = oneshot::channel();
+        let builder = old.builder.hand_over(|_| {}).on_replaced(|_| _ = replaced.send(()));
+        let listener = builder.listen(ANY_PORT).unwrap();
+        attend(&listener, is_replaced, &old.backend).await;
+        listener.accept().await.unwrap_err();
+        exit(0);
+    }
+    Deploy::of("nor_does_one_that_exits_when_accept_ends").await.assert_stored().await;
 }

@@ -16,10 +16,11 @@ use moorline_io::Line;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, TryRecvError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
-const LOOK_EVERY: Duration = Duration::from_millis(5);
+/// A look at the tasks visits every connection, and the successor needs the CPU.
+const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 pub(super) struct Departure {
     endpoint: Endpoint,
@@ -152,9 +153,12 @@ impl Departure {
     fn wait_for(&mut self, what: &str, mut has_come: impl FnMut(&Self) -> bool) {
         let mut complain_at = patiently();
         while !has_come(self) {
-            self.send_publications();
-            thread::park_timeout(LOOK_EVERY);
-            if std::time::Instant::now() >= complain_at {
+            let look_at = Instant::now() + LOOK_EVERY;
+            while let Some(left) = look_at.checked_duration_since(Instant::now()) {
+                self.send_publications();
+                thread::park_timeout(left);
+            }
+            if Instant::now() >= complain_at {
                 tracing::warn!("the successor serves, and this process still waits for {what}");
                 complain_at = patiently();
             }

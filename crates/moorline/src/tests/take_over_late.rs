@@ -198,3 +198,41 @@ async fn late_publishers_wait_for_room_in_the_successors_group_and_lose_nothing(
     let (_, heard) = tokio::join!(patiently(waiting), hear(&mut member.2, (published + 1) << 16));
     assert!(heard == Vec::from_iter((0..=published).flat_map(message)));
 }
+
+#[derive(Default)]
+struct Total(AtomicUsize);
+
+impl SharedState for Total {
+    fn save(&self) -> Vec<u8> {
+        vec![self.0.load(SeqCst) as u8]
+    }
+
+    fn amend(&self, before: &[u8], after: &[u8]) {
+        self.0.fetch_add((after[0] - before[0]).into(), SeqCst);
+    }
+}
+
+#[tokio::test]
+async fn what_a_task_that_stayed_adds_to_the_shared_state_is_added_to_the_successors() {
+    let listen = |address, total: &Arc<Total>| {
+        let options = ListenerOptions::default().carry_over(total.clone());
+        server().take_over(true).hand_over(|_| {}).listen_with(address, options).unwrap()
+    };
+    let (before, after) = (Arc::new(Total(1.into())), Arc::<Total>::default());
+    let (old, client) = (listen(ANY_PORT, &before), client().bind(ANY_PORT).unwrap());
+    let phone = client.connect(old.local_addr(), "localhost").await.unwrap();
+    let connection = old.accept().await.unwrap();
+    phone.open_uni().await.unwrap().send_last(&[10][..]).await.unwrap();
+    patiently(phone.close(0, "")).await.unwrap();
+
+    let new = listen(old.local_addr(), &after);
+    let mut report = connection.accept_uni().await.unwrap();
+    before.0.fetch_add(report.read_u8().await.unwrap().into(), SeqCst);
+    drop(report);
+    // An amendment that did not wait for this would be overwritten.
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    after.0.store(usize::from(new.saved().unwrap()[0]) + 100, SeqCst);
+    assert!(new.try_accept().unwrap().is_none());
+    patiently(old.accept()).await.unwrap_err();
+    assert_eq!(after.0.load(SeqCst), 111);
+}

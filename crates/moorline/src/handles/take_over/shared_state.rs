@@ -12,6 +12,8 @@ pub trait SharedState: Send + Sync + 'static {
 
     /// Tasks that stayed in a predecessor have changed its state after the hand-over: [`Self::save`] gave `before`, and
     /// now gives `after`. Apply the difference to this state, which has moved on from `before` meanwhile.
+    ///
+    /// So a task whose connection has moved must leave the state as it is. The successor's task goes on with its work.
     fn amend(&self, before: &[u8], after: &[u8]);
 }
 
