@@ -2,7 +2,7 @@
 
 use super::Operation;
 use crate::connection::Blueprint;
-use crate::{ConnectionRef, Direction, Side, StreamId, StreamWriter, Turn};
+use crate::{ConnectionRef, Direction, Framing, Side, StreamId, StreamWriter, Turn};
 
 /// Opens a connection's streams from any thread. Get it from [`Turn::opener`].
 ///
@@ -13,6 +13,7 @@ pub struct StreamOpener {
     connection: ConnectionRef,
     blueprint: Blueprint,
     dropped_code: u64,
+    framing: Option<&'static Framing>,
     next: [u64; 2],
     available: [u32; 2],
     /// The connection has been told that somebody waits for the present limit to rise.
@@ -29,6 +30,7 @@ impl StreamOpener {
             connection,
             blueprint,
             dropped_code,
+            framing: turn.config().framing,
             next,
             available: [0; 2],
             is_waiting: [false; 2],
@@ -63,7 +65,12 @@ impl StreamOpener {
             (StreamId::new(self.side, direction, self.next[index]), self.blueprint.link(direction));
         self.connection.push(Operation::Open(stream, hold)).ok()?;
         (self.next[index], self.available[index]) = (self.next[index] + 1, available);
-        Some(StreamWriter::new(self.connection.clone(), stream, link, self.dropped_code))
+        let mut writer = StreamWriter::new(self.connection.clone(), stream, link, self.dropped_code);
+        if let Some(framing) = self.framing {
+            // The writer's next call gives the same error.
+            _ = writer.begin_with(framing.stream_prefixes[index]);
+        }
+        Some(writer)
     }
 
     /// If none is available, tells the peer so, once for each limit.

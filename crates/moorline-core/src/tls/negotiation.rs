@@ -289,6 +289,7 @@ impl Negotiation {
             server_name,
             certificates: self.tls.peer_certificates().map(|chain| self.checks.verified_part(chain)),
             resumed,
+            request: None,
         })
     }
 

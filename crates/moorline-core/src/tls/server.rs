@@ -87,6 +87,15 @@ impl ServerTls {
         self.expiry
     }
 
+    /// The same settings with further application protocols, which are the least preferred.
+    pub(crate) fn with_protocols(mut self, names: impl Iterator<Item = &'static [u8]>) -> Self {
+        for name in names {
+            Arc::make_mut(&mut self.config).alpn_protocols.push(name.into());
+            self.protocols = Protocols(self.protocols.0.iter().cloned().chain([name.into()]).collect());
+        }
+        self
+    }
+
     pub(super) fn opening_no_tickets(&self) -> Self {
         let mut config = ServerConfig::clone(&self.config);
         config.ticketer = Arc::new(IssuingOnly(config.ticketer));

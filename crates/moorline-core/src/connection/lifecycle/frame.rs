@@ -11,8 +11,8 @@ const REASON_LEN_MAX: usize = 256;
 #[derive(Clone)]
 pub(in crate::connection) struct CloseFrame {
     pub is_applications: bool,
-    code: u64,
-    reason: Box<str>,
+    pub code: u64,
+    pub reason: Box<str>,
 }
 
 impl CloseFrame {

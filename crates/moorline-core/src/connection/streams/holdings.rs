@@ -90,7 +90,7 @@ impl Streams {
 
     /// Ends the half that holds the most for that reason, with an error at both ends. Returns false if the connection
     /// must end instead, since the application could read some of the bytes, and only that leaves them readable.
-    pub fn evict_largest(&mut self, why: Held, code: u64) -> bool {
+    pub fn evict_largest(&mut self, why: Held, code: u64, spared: &[StreamId]) -> bool {
         let halves = self.table.streams().iter().flat_map(|stream| match (why, stream.held(why, self.growth.now_ms)) {
             // The application decides what becomes of the requests that it can no longer answer.
             (Held::ForReader | Held::WithoutCredit { .. }, (send, receive)) => {
@@ -98,6 +98,7 @@ impl Streams {
             }
             (_, (send, receive)) => [(receive, false, stream.id), (send, true, stream.id)],
         });
+        let halves = halves.filter(|&(_, is_sending, id)| !(is_sending && spared.contains(&id)));
         let Some((1.., is_sending, id)) = halves.max() else { return true };
         if is_sending {
             return self.reset(id, code, SendError::Overflow);

@@ -1,0 +1,96 @@
+//! What a layer, such as WebTransport, adds to all that its application sends.
+//!
+//! A layer's handler can take its own bytes out of what arrives. What leaves comes from handlers, writers, groups and the
+//! transport itself, so that is changed here, where all of them meet.
+
+use super::lifecycle::{CloseFrame, Farewell};
+use super::recovery::Warning;
+use super::{Connection, Context};
+use crate::wire::{Frame, Writer};
+use crate::{ConnectionError, Instant, StreamId, TransportConfig};
+use std::sync::Arc;
+
+/// How a [`Layer`](crate::Layer) wraps what the application sends.
+#[derive(Debug)]
+pub struct Framing {
+    /// The first bytes of each stream that this end opens, by [`Direction`](crate::Direction).
+    pub stream_prefixes: [&'static [u8]; 2],
+    /// The first bytes of each datagram.
+    pub datagram_prefix: &'static [u8],
+    /// What stands on the wire for the code of a reset, a stop or a close.
+    pub code_to_wire: fn(u64) -> u64,
+    /// The reverse.
+    pub code_from_wire: fn(u64) -> u64,
+    /// Streams that are never the application's. Memory pressure does not reset them, nor does a close stop them.
+    pub control_streams: &'static [StreamId],
+    /// Where the peer hears of a close, if the layer has begun to send there. The peer answers by ending its own half.
+    pub farewell_stream: StreamId,
+    /// That stream's last bytes, from a close's code and reason.
+    pub farewell: fn(u64, &str) -> Vec<u8>,
+}
+
+impl Framing {
+    /// [`Frame::write`] for a frame that has the application's code or datagram.
+    pub(super) fn write(&self, frame: Frame<'_>, writer: &mut Writer<'_>) -> bool {
+        let to_wire = self.code_to_wire;
+        match frame {
+            Frame::ResetStream { stream, code, final_size } => {
+                Frame::ResetStream { stream, code: to_wire(code), final_size }.write(writer)
+            }
+            Frame::StopSending { stream, code } => Frame::StopSending { stream, code: to_wire(code) }.write(writer),
+            Frame::Datagram(data) => Frame::Datagram(&[self.datagram_prefix, data].concat()).write(writer),
+            _ => frame.write(writer),
+        }
+    }
+}
+
+impl Warning {
+    pub(super) fn framed(mut self, framing: Option<&Framing>) -> Self {
+        if let (Self::Stop { code, .. }, Some(framing)) = (&mut self, framing) {
+            *code = (framing.code_to_wire)(*code);
+        }
+        self
+    }
+}
+
+impl Connection {
+    /// It is kept with the settings, which connections share, so that one without a layer pays no byte for it.
+    pub fn set_framing(&mut self, cx: &mut Context, framing: &'static Framing) {
+        let framed = || Arc::new(TransportConfig { framing: Some(framing), ..TransportConfig::clone(&self.config) });
+        let shared = Arc::ptr_eq(&self.config, &cx.transport).then(|| cx.framed_transport.get_or_insert_with(framed));
+        let is_alike = |config: &&mut Arc<TransportConfig>| config.framing.is_some_and(|it| std::ptr::eq(it, framing));
+        self.config = shared.filter(is_alike).map_or_else(framed, |config| config.clone());
+    }
+
+    pub(super) fn control_streams(&self) -> &'static [StreamId] {
+        self.config.framing.map_or(&[], |framing| framing.control_streams)
+    }
+
+    pub(super) fn code_from_wire(&self, code: u64) -> u64 {
+        self.config.framing.map_or(code, |framing| (framing.code_from_wire)(code))
+    }
+
+    /// Gives the application's close its code on the wire, and returns what must go ahead of it.
+    pub(super) fn frame_close(&mut self, frame: &mut CloseFrame) -> Option<Farewell> {
+        let framing = self.config.framing.filter(|_| frame.is_applications && !self.has_ended())?;
+        let last = (framing.farewell)(frame.code, &frame.reason);
+        frame.code = (framing.code_to_wire)(frame.code);
+        let (offset, mut data) = self.streams.unacknowledged(framing.farewell_stream)?;
+        (offset > 0 || !data.is_empty()).then(|| {
+            data.extend(last);
+            Farewell { stream: framing.farewell_stream, offset, data }
+        })
+    }
+
+    /// A layer's notice names no time. Returns whether it is news, which it is not where a DRAINING frame comes too.
+    pub fn note_peers_drain(&mut self, now: Instant) -> bool {
+        let is_news = !self.peer_knows_drains && self.is_open() && self.drain_time_left(now).is_none();
+        self.client_state_mut().filter(|_| is_news).map(|it| it.server_drains_until = Some(Box::new(now))).is_some()
+    }
+
+    /// The layer has ended: its peer has closed it, or broken its rules. The application hears `error`.
+    pub fn end_for_layer(&mut self, cx: &mut Context, error: ConnectionError, code: u64, reason: &str) {
+        let code = self.config.framing.map_or(code, |framing| (framing.code_to_wire)(code));
+        self.end(cx, error, Some(CloseFrame::application(code, reason)));
+    }
+}

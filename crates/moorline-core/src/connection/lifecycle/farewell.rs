@@ -1,0 +1,44 @@
+//! A close that the peer must hear on a stream, before the CONNECTION_CLOSE.
+//!
+//! The connection has ended for its application, like any other. Only what the closing state repeats is different.
+
+use super::Lifecycle;
+use crate::connection::recovery::FrameSink;
+use crate::wire::Frame;
+use crate::{Instant, Micros, SECOND, StreamId};
+
+/// How long the peer has to answer. The last copy has the CONNECTION_CLOSE too.
+const PATIENCE: Micros = SECOND;
+
+/// All of a stream that the peer may lack, up to its end.
+pub(in crate::connection) struct Farewell {
+    pub stream: StreamId,
+    pub offset: u64,
+    pub data: Vec<u8>,
+}
+
+impl Farewell {
+    /// Returns whether it fitted.
+    pub(super) fn write(&self, sink: &mut FrameSink<'_>) -> bool {
+        Frame::Stream { stream: self.stream, offset: self.offset, data: &self.data, fin: true }.write(&mut sink.writer)
+    }
+}
+
+impl Lifecycle {
+    pub fn bid_farewell(&mut self, farewell: Farewell) {
+        self.repeat_close_unasked(PATIENCE);
+        if let Some(ended) = self.ended_mut() {
+            ended.farewell = Some(farewell);
+        }
+    }
+
+    /// The peer has ended its half of a stream. If that answers the farewell, the CONNECTION_CLOSE follows after the closing
+    /// period. Chromium answers before it has told the page, and would report a lost connection if it came at once.
+    pub fn on_stream_ended(&mut self, stream: StreamId, closing_period: Micros, now: Instant) {
+        if let Some(ended) = self.ended_mut()
+            && ended.farewell.as_ref().is_some_and(|farewell| farewell.stream == stream)
+        {
+            ended.until = ended.until.min(now + closing_period);
+        }
+    }
+}

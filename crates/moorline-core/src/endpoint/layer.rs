@@ -1,0 +1,77 @@
+//! A protocol between the transport and the application, chosen by ALPN.
+
+use super::{Endpoint, Handler, Service, Turn};
+use crate::connection::{Connection, Framing, Post, Source};
+use crate::{ConfigError, ConnectionError, StreamId, TransportConfig};
+use bytes::Bytes;
+use std::sync::Arc;
+
+/// Serves the connections that agree on one more application protocol, and passes their streams and datagrams on to the
+/// server's [`Service`]. `moorline-web` has the one for WebTransport. Its methods may change in any release.
+pub trait Layer: Send + Sync + 'static {
+    /// The protocol's name. The server accepts it after those of its TLS settings.
+    #[doc(hidden)]
+    fn alpn(&self) -> &'static [u8];
+
+    /// Refuses settings with which it cannot work.
+    #[doc(hidden)]
+    fn check(&self, config: &TransportConfig) -> Result<(), ConfigError>;
+
+    /// Takes the place of [`Service::accept`].
+    #[doc(hidden)]
+    fn accept(&self, connection: &mut Turn<'_>, service: &Arc<dyn Service>) -> Box<dyn Handler>;
+
+    /// Takes the place of [`Service::restore`].
+    #[doc(hidden)]
+    fn restore(&self, connection: &mut Turn<'_>, service: &Arc<dyn Service>, saved: &[u8]) -> Option<Box<dyn Handler>>;
+}
+
+pub(super) fn protocols_of(layers: &[Arc<dyn Layer>]) -> impl Iterator<Item = &'static [u8]> {
+    layers.iter().map(|layer| layer.alpn())
+}
+
+impl Endpoint {
+    pub(crate) fn layer_of(&self, connection: &Connection) -> Option<&dyn Layer> {
+        let agreed = connection.peer.as_ref()?.alpn.as_deref()?;
+        self.0.layers.iter().find(|layer| layer.alpn() == agreed).map(|layer| &**layer)
+    }
+}
+
+/// What only a layer's handler calls.
+#[doc(hidden)]
+impl Turn<'_> {
+    /// Applies to streams that are opened from now on. A take-over does not carry it.
+    pub fn set_framing(&mut self, framing: &'static Framing) {
+        self.connection.set_framing(self.cx, framing);
+    }
+
+    /// Keeps the peer's request where handlers and handles can read it. A take-over does not carry it.
+    pub fn set_request(&mut self, request: Bytes) {
+        if let Some(peer) = &mut self.connection.peer {
+            Arc::make_mut(peer).request = Some(request);
+        }
+    }
+
+    /// The layer has taken bytes that the application never sees, and so cannot return the credit for.
+    pub fn on_prefix_taken(&mut self, stream: StreamId, len: usize) {
+        self.connection.streams.return_credit_if_deferred(stream, len);
+    }
+
+    /// The peer has told the layer that it drains. Returns whether the application is to hear of that.
+    pub fn note_peers_drain(&mut self) -> bool {
+        self.connection.note_peers_drain(self.cx.now)
+    }
+
+    /// Ends the connection at once. The application hears `error`, and the peer `code` and `reason`.
+    pub fn end_with(&mut self, error: ConnectionError, code: u64, reason: &str) {
+        self.connection.end_for_layer(self.cx, error, code, reason);
+    }
+
+    pub(super) fn post_prefix(&mut self, stream: StreamId) {
+        if let Some(framing) = self.config().framing {
+            let source = Source::Borrowed(framing.stream_prefixes[stream.direction() as usize]);
+            let posted = self.connection.post(self.cx, stream, &Post { source, is_counted: false });
+            debug_assert!(posted.is_ok(), "a new stream takes one message");
+        }
+    }
+}
