@@ -99,7 +99,7 @@ impl App {
     }
 }
 
-pub(super) struct Recorder(pub Arc<Mutex<Log>>);
+pub struct Recorder(pub(super) Arc<Mutex<Log>>);
 
 impl Recorder {
     fn log(&self) -> MutexGuard<'_, Log> {

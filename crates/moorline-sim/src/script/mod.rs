@@ -11,7 +11,7 @@ mod stage;
 mod world;
 
 pub use crate::world::{Costs, Datagram, HostId, MS, Packet, RawId, RawPeer, RawSetup, SECOND};
-pub use app::{Acceptor, App, Log, Reading, pattern};
+pub use app::{Acceptor, App, Log, Reading, Recorder, pattern};
 pub use credentials::{Credentials, NAME};
 pub use host::Host;
 pub use link::Fate;

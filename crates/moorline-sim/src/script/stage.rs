@@ -5,7 +5,7 @@ use super::*;
 use moorline_core::driver::EndpointSetup;
 use moorline_core::keys::{Identity, Keyring};
 use moorline_core::tls::ClientTls;
-use moorline_core::{Dial, EndpointConfig, Stats, Turn};
+use moorline_core::{Dial, EndpointConfig, Handler, Stats, Turn};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::{Arc, mpsc};
 
@@ -97,8 +97,13 @@ impl World {
     }
 
     pub fn dial_with(&mut self, client: HostId, server: SocketAddr, tls: ClientTls) -> App {
+        self.dial_through(client, Dial::new(tls, server, NAME), |recorder| recorder)
+    }
+
+    /// Dials with a handler of the test's own around the usual one.
+    pub fn dial_through<H: Handler>(&mut self, client: HostId, dial: Dial, wrap: impl FnOnce(Recorder) -> H) -> App {
         let log = Arc::default();
-        let connection = self[client].endpoint.dial(Dial::new(tls, server, NAME), Box::new(Recorder(Arc::clone(&log))));
+        let connection = self[client].endpoint.dial(dial, Box::new(wrap(Recorder(Arc::clone(&log)))));
         App { connection: connection.unwrap(), log }
     }
 
@@ -166,6 +171,10 @@ impl World {
         let (address, mut setup) = (self.new_address(), RawSetup::default());
         script(&mut setup);
         let peer = RawPeer::client(address, server, setup, &self.client_tls());
+        self.add_peer(peer)
+    }
+
+    pub fn add_peer(&mut self, peer: RawPeer) -> RawId {
         self.world.peers.push(peer);
         RawId(self.world.peers.len() - 1)
     }

@@ -1,0 +1,83 @@
+//! A server's session in a take-over: its own state as one record, and then what its application has saved.
+//!
+//! The next release must read this. It may append fields to the record, and this one skips them.
+
+use super::incoming::Role;
+use super::{Session, Stage};
+use crate::control::Settings;
+use crate::framing::FRAMING;
+use crate::prefix::Prefix;
+use crate::records::{Records, put_varint, record};
+use bytes::Bytes;
+use moorline_core::wire::Reader;
+use moorline_core::{Service, StreamId, Turn};
+
+// The record's type.
+const OPENING: u64 = 0;
+const OPEN: u64 = 1;
+
+impl Role {
+    fn to_fields(self) -> [u64; 4] {
+        match self {
+            Self::Unknown(Prefix { value, left, has_type }) => [0, value.into(), left.into(), has_type.into()],
+            Self::Early => [1, 0, 0, 0],
+            Self::Control => [2, 0, 0, 0],
+            Self::Qpack => [3, 0, 0, 0],
+        }
+    }
+
+    fn load(from: &mut Reader<'_>) -> Option<Self> {
+        let (kind, value, left) = (from.varint()?, from.varint()?.try_into().ok()?, from.varint()?.try_into().ok()?);
+        let prefix = Prefix { value, left, has_type: from.varint()? != 0 };
+        [Self::Unknown(prefix), Self::Early, Self::Control, Self::Qpack].get(usize::try_from(kind).ok()?).copied()
+    }
+}
+
+impl Session {
+    pub(super) fn save_with_application(&self, out: &mut Vec<u8>) -> bool {
+        let Self { stage, roles, control, request_stream, request } = self;
+        let mut own = Vec::new();
+        for bytes in [&request[..], &request_stream.partial] {
+            put_varint(&mut own, bytes.len() as u64);
+            own.extend(bytes);
+        }
+        let places = [control.frames, request_stream.frames, request_stream.capsules].map(|it| [it.kind, it.left]);
+        let settings = [control.settings.is_some(), control.settings.is_some_and(|it| it.has_datagrams)];
+        let fields = places.into_iter().flatten().chain(settings.map(u64::from)).chain([roles.0.len() as u64]);
+        let roles = roles.0.iter().flat_map(|(stream, role)| [stream.0].into_iter().chain(role.to_fields()));
+        fields.chain(roles).for_each(|field| put_varint(&mut own, field));
+        out.extend(record(if matches!(stage, Stage::Open(_)) { OPEN } else { OPENING }, &own));
+        match stage {
+            Stage::Opening(opening) => opening.can_be_saved(),
+            Stage::Open(application) => {
+                // It may expect to begin with nothing, as on a native connection.
+                let mut saved = Vec::new();
+                let is_saved = application.save(&mut saved);
+                out.append(&mut saved);
+                is_saved
+            }
+        }
+    }
+
+    pub fn restore(mut self, turn: &mut Turn<'_>, service: &dyn Service, saved: &[u8]) -> Option<Self> {
+        turn.set_framing(&FRAMING);
+        let saved = &mut Reader::new(saved);
+        let (stage, from) =
+            (saved.varint().filter(|&stage| stage <= OPEN)?, &mut Reader::new(saved.varint_prefixed()?));
+        self.request = Bytes::copy_from_slice(from.varint_prefixed()?);
+        self.request_stream.partial = from.varint_prefixed()?.into();
+        for place in [&mut self.control.frames, &mut self.request_stream.frames, &mut self.request_stream.capsules] {
+            *place = Records { kind: from.varint()?, left: from.varint()? };
+        }
+        let (has_settings, has_datagrams) = (from.varint()? != 0, from.varint()? != 0);
+        self.control.settings = has_settings.then_some(Settings { has_datagrams, takes_sessions: false });
+        for _ in 0..from.varint()? {
+            self.roles.set(StreamId(from.varint()?), Role::load(from)?);
+        }
+        if stage == OPEN {
+            turn.set_request(self.request.clone());
+            self.stage = Stage::Open(service.restore(turn, saved.rest())?);
+        }
+        Some(self)
+    }
+}

@@ -1,0 +1,141 @@
+//! Sessions in a take-over.
+
+use crate::faults::{churn, spoil_link};
+use crate::scene::*;
+use moorline_core::take_over::{Sorter, Terms};
+use moorline_core::{Handler, Service, Turn};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+/// Echoes bidirectional streams, and answers a datagram with the request's path.
+struct Echo;
+
+impl Service for Echo {
+    fn accept(&self, _: &mut Turn<'_>) -> Box<dyn Handler> {
+        Box::new(Echo)
+    }
+
+    fn restore(&self, _: &mut Turn<'_>, saved: &[u8]) -> Option<Box<dyn Handler>> {
+        assert_eq!(saved, b"echo");
+        Some(Box::new(Echo))
+    }
+}
+
+impl Handler for Echo {
+    fn on_data(&mut self, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> usize {
+        let taken = turn.send(stream, data).unwrap();
+        if fin && taken == data.len() {
+            turn.finish(stream).unwrap();
+        }
+        taken
+    }
+
+    fn on_datagram(&mut self, turn: &mut Turn<'_>, _: &[u8]) {
+        turn.send_datagram(moorline_web::request(turn.peer().unwrap()).unwrap().uri().path().as_bytes()).unwrap();
+    }
+
+    fn save(&self, out: &mut Vec<u8>) -> bool {
+        *out = b"echo".into();
+        true
+    }
+}
+
+fn echoing(setup: &mut EndpointSetup) {
+    churn(setup);
+    setup.server.as_mut().unwrap().1 = Arc::new(Echo);
+}
+
+/// A take-over in which no time passes. The core's own tests put faults between its steps.
+fn deploy(world: &mut World, old: HostId, configure: fn(&mut EndpointSetup)) -> HostId {
+    let (heritage, version) = (world[old].endpoint.heritage(), moorline_core::snapshot::VERSION);
+    let new = world.add_server(|setup| {
+        configure(setup);
+        heritage.pass_to(setup, None).unwrap();
+    });
+    let (mut sorter, mut records) = (Sorter::new(world[new].endpoint.clone(), version), Vec::new());
+    let (terms, frozen_at) = (Terms::new(world[new].endpoint.steering(), version), world.now);
+    for index in 0..2 {
+        world.on_worker(new, index, |worker, _, clock| worker.await_commit(clock.now(), sorter.chunks()));
+        world.on_worker(old, index, |worker, io, clock| {
+            worker.begin_copying(terms.clone());
+            worker.freeze(io, clock);
+        });
+    }
+    for index in 0..2 {
+        world.on_worker(old, index, |worker, _, clock| {
+            while worker.apply_queues(clock.now()) {}
+            worker.begin_last_round(&mut records);
+            while worker.copy(usize::MAX, &mut records) {}
+        });
+    }
+    let mut shares = vec![Vec::new(); 2];
+    sorter
+        .sort(&records, &mut shares)
+        .and_then(|()| sorter.release(&mut shares))
+        .and_then(|()| sorter.finish())
+        .unwrap();
+    (0..2).for_each(|index| world.on_worker(old, index, |worker, _, clock| worker.hand_over(clock.now(), &[])));
+    world.kill(old);
+    world[new].endpoint.begin_accepting();
+    let unused = world.new_address();
+    world[new].address = std::mem::replace(&mut world[old].address, unused);
+    for (index, share) in shares.iter().enumerate() {
+        world.on_worker(new, index, |worker, _, clock| worker.import(clock.now(), share).unwrap());
+    }
+    (0..2).for_each(|index| world.on_worker(new, index, |worker, io, clock| worker.commit(io, clock, frozen_at)));
+    new
+}
+
+#[test]
+fn sessions_go_on_through_deploys_at_any_moment() {
+    for seed in 0..40 {
+        let (mut world, rng) = (world_with(echoing), &mut StdRng::seed_from_u64(seed));
+        spoil_link(&mut world, seed);
+        let (browser, mut server, mut streams) = (dial(&mut world, URL), SERVER, Vec::new());
+        for _ in 0..20 {
+            world.run_for(rng.random_range(0..2 * RTT));
+            server = deploy(&mut world, server, echoing);
+            if browser.log().established {
+                let (stream, len) = (
+                    world.turn(&browser, |turn| turn.open_stream(Bidirectional)).unwrap(),
+                    rng.random_range(0..50_000),
+                );
+                world.write(&browser, stream, pattern(len), true);
+                streams.push((stream, len));
+            }
+        }
+        streams.into_iter().for_each(|(stream, len)| world.expect_whole(30 * SECOND, &browser, stream, len));
+        world.heal();
+        world.expect(10 * SECOND, |_| browser.log().established);
+        browser.connection.send_datagram("path?".into()).unwrap();
+        world.expect(SECOND, |_| browser.log().datagrams == [b"/game"]);
+    }
+}
+
+#[test]
+fn a_deploy_may_come_between_any_two_bytes() {
+    let mut world = world_with(echoing);
+    let (raw, mut server) = (add_raw(&mut world, SERVER, |_| {}), SERVER);
+    let request = [CONNECT, b"\0\x04\x17\x02xx"].concat();
+    let close = b"\0\x04\x68\x43\x04\0\0\x03\0\0\x09";
+    for (stream, start, bytes) in
+        [(2, 0, GREETING), (0, 0, &request), (4, 0, b"\x40\x41\0echo"), (0, request.len(), close)]
+    {
+        for (offset, &byte) in (start..).zip(bytes) {
+            assert_eq!(close_code(&world[raw]), None);
+            server = deploy(&mut world, server, echoing);
+            send(&mut world, raw, stream, offset, &[byte], false);
+        }
+    }
+    assert_eq!((received(&world[raw], 4), close_code(&world[raw])), (b"echo".into(), Some(0x100)));
+}
+
+#[test]
+fn a_successor_without_the_layer_closes_the_session() {
+    let mut world = world_with(echoing);
+    let browser = dial(&mut world, URL);
+    world.quieten();
+    deploy(&mut world, SERVER, |setup| setup.server.as_mut().unwrap().1 = Arc::new(Echo));
+    world.quieten();
+    assert_eq!(browser.peer_failure(), Some(Code::NO_ERROR));
+}

@@ -1,0 +1,114 @@
+//! Closes and drains, both ways.
+
+use crate::scene::*;
+
+/// A DATA frame with a CLOSE_WEBTRANSPORT_SESSION capsule.
+const FAREWELL: &[u8] = b"\0\x0a\x68\x43\x07\0\0\0\x09bye";
+/// Status 200.
+const RESPONSE: &[u8] = b"\x01\x03\0\0\xd9";
+
+#[test]
+fn a_close_delivers_all_and_then_its_code_from_either_end() {
+    for server_closes in [true, false] {
+        let (mut world, browser, server) = connected();
+        let (closer, other) = if server_closes { (server, browser) } else { (browser, server) };
+        world.treat_at_random(0.1, Fate::Lose);
+        let stream = world.open(&closer);
+        world.turn(&closer, move |turn| {
+            turn.post(stream, &pattern(200_000)).and_then(|()| turn.finish(stream)).unwrap();
+            turn.close(9, "bye");
+        });
+        world.expect_whole(10 * SECOND, &other, stream, 200_000);
+        world.expect(10 * SECOND, |_| other.error().is_some());
+        assert_eq!(
+            (closer.error(), other.error()),
+            (Some(ConnectionError::Closed { delivered: true }), peer_closed(9, "bye"))
+        );
+    }
+}
+
+#[test]
+fn the_capsule_is_repeated_and_the_connections_close_waits_for_the_answer() {
+    let (mut world, raw, server) = raw_session(|_| {});
+    world.treat(2, Fate::Lose, |datagram| datagram.frames().any(is_fin));
+    world.turn(&server, |turn| turn.abort(9, "bye"));
+    assert!(server.error().is_some(), "the application does not wait");
+    world.run_for(400 * MS);
+    assert_eq!((received(&world[raw], 0), close_code(&world[raw])), ([RESPONSE, FAREWELL].concat(), None));
+    send(&mut world, raw, 0, CONNECT.len(), &[], true);
+    assert_eq!(close_code(&world[raw]), None, "Chromium would report a lost connection");
+    world.run_for(350 * MS);
+    assert_eq!(close_code(&world[raw]), Some(FIRST_CODE + 9));
+}
+
+#[test]
+fn an_unanswered_capsule_holds_the_connection_for_a_second() {
+    let (mut world, raw, server) = raw_session(|_| {});
+    world.turn(&server, |turn| turn.close(9, "bye"));
+    world.run_for(SECOND + 2 * RTT);
+    assert_eq!((close_code(&world[raw]), world[SERVER].endpoint.connections()), (Some(FIRST_CODE + 9), 0));
+}
+
+#[test]
+fn the_capsule_brings_a_response_that_was_lost() {
+    let mut world = world_with(with_layer);
+    world.lose(|datagram| datagram.frames().any(|frame| matches!(frame, Frame::Stream { data: RESPONSE, .. })));
+    let browser = dial(&mut world, URL);
+    world.expect(SECOND, |world| !world[SERVER].accepted().is_empty());
+    world[SERVER].accepted()[0].connection.abort(1 << 40, "bye").unwrap();
+    world.quieten();
+    assert_eq!(browser.error(), peer_closed(u32::MAX.into(), "bye"));
+}
+
+#[test]
+fn a_browser_closes_by_a_capsule_a_fin_a_reset_or_its_connection() {
+    let (stream, offset) = (StreamId(0), CONNECT.len() as u64);
+    // An unknown frame and an unknown capsule, and then the close in two DATA frames.
+    let data = b"\x21\x01x\0\x07\x17\x02xx\x68\x43\x07\0\x07\0\0\0\x09bye";
+    for (frame, error) in [
+        (Frame::Stream { stream, offset, data, fin: false }, peer_closed(9, "bye")),
+        (Frame::Stream { stream, offset, data: &[], fin: true }, peer_closed(0, "")),
+        (Frame::ResetStream { stream, code: 0x10c, final_size: offset }, peer_closed(HTTP3_CODE | 0x10c, "")),
+        (Frame::ApplicationClose { code: 0x100, reason: b"" }, peer_closed(0, "")),
+    ] {
+        let (mut world, raw, server) = raw_session(|_| {});
+        let mut writer = world.turn(&server, |turn| turn.opener().unwrap()).open(Unidirectional).unwrap();
+        world[raw].send(&[frame]);
+        world.quieten();
+        assert_eq!(server.error(), error);
+        assert_eq!(writer.finish().err(), error.map(SendError::Connection));
+    }
+}
+
+#[test]
+fn a_drain_tells_the_browser_and_waits_only_for_the_applications_streams() {
+    let (mut world, raw, server) = raw_session(|_| {});
+    // As Chromium's QPACK streams are, the first is only implied.
+    send(&mut world, raw, 10, 0, &[0x03], false);
+    send(&mut world, raw, 14, 0, b"\x40\x54\0half", false);
+    world[SERVER].endpoint.drain(1000, Duration::from_secs(30), 9);
+    world.run_for(5 * SECOND);
+    assert_eq!((received(&world[raw], 0), server.error()), ([RESPONSE, b"\0\x05\x80\0\x78\xae\0"].concat(), None));
+    send(&mut world, raw, 14, 7, b"", true);
+    world.quieten();
+    assert_eq!(server.error(), Some(ConnectionError::Closed { delivered: true }));
+    assert!(received(&world[raw], 0).ends_with(b"\0\0\0\x09the server is draining"));
+    send(&mut world, raw, 0, CONNECT.len(), &[], true);
+    world.expect(SECOND, |world| world[SERVER].endpoint.connections() == 0);
+}
+
+#[test]
+fn a_client_hears_of_a_drain_once_with_or_without_our_own_frame() {
+    for imitate_other_stack in [false, true] {
+        let mut world = world_with(|setup| {
+            with_layer(setup);
+            setup.config.transport.imitate_other_stack = imitate_other_stack;
+        });
+        let browser = dial(&mut world, URL);
+        world.quieten();
+        world[SERVER].endpoint.drain(1000, Duration::from_secs(30), 9);
+        world.run_for(2 * SECOND);
+        assert_eq!([&browser, &world[SERVER].accepted()[0]].map(|end| end.log().drain_notices.len()), [1; 2]);
+        assert_eq!(browser.error(), peer_closed(9, "the server is draining"));
+    }
+}

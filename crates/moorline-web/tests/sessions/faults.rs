@@ -1,0 +1,79 @@
+//! The promises for seeded sessions, through loss, reordering, key updates, moves and changes of address.
+
+use crate::scene::*;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+pub fn churn(setup: &mut EndpointSetup) {
+    with_layer(setup);
+    setup.config.shuffle_per_s = 20;
+    setup.config.rotate_reset_key_every = Duration::from_secs(1);
+    setup.config.transport.update_keys_every_packets = 1000;
+}
+
+pub fn spoil_link(world: &mut World, seed: u64) {
+    let mut rng = StdRng::seed_from_u64(!seed);
+    world.recording = false;
+    world.set_link(move |_| match rng.random_range(0..20) {
+        0 => Fate::Lose,
+        1 => Fate::Delay(rng.random_range(0..3 * RTT)),
+        _ => Fate::Pass,
+    });
+}
+
+fn play(seed: u64) {
+    let (mut world, rng) = (world_with(churn), &mut StdRng::seed_from_u64(seed));
+    spoil_link(&mut world, seed);
+    let browser = dial(&mut world, URL);
+    world.expect(10 * SECOND, |world| !world[SERVER].accepted().is_empty());
+    let (ends, mut streams) = ([browser, world[SERVER].accepted()[0].clone()], Vec::new());
+    let mut changes = 0;
+    for _ in 0..60 {
+        let from = if ends[0].log().established { rng.random_range(0..2) } else { 1 };
+        let (direction, len) =
+            ([Bidirectional, Unidirectional][rng.random_range(0..2)], (1 << rng.random_range(0..17)) - 1);
+        let stream = world.turn(&ends[from], move |turn| turn.open_stream(direction)).unwrap();
+        let reset = rng.random_ratio(1, 5).then(|| u64::from(rng.random::<u32>()));
+        world.write(&ends[from], stream, pattern(len), reset.is_none());
+        world.run_for(rng.random_range(0..2) * rng.random_range(0..RTT));
+        reset.into_iter().for_each(|code| ends[from].connection.reset(stream, code).unwrap());
+        streams.push((from, stream, len, reset));
+        match rng.random_range(0..30) {
+            // Any connection can run out of IDs on networks that go before their first answer: docs/known-issues.md.
+            0 if ends[0].log().confirmed && ends[1].log().paths.len() == changes => {
+                world.rebind_client();
+                changes += 1;
+            }
+            1..4 => world.turn(&ends[from], |turn| turn.update_keys()),
+            _ => {}
+        }
+    }
+    for &(from, stream, len, reset) in &streams {
+        let (writer, reader) = (&ends[from], &ends[1 - from]);
+        let has_ended =
+            world.run_until(30 * SECOND, |_| reader.read_end(stream).is_some() && writer.send_end(stream).is_some());
+        assert!(has_ended, "seed {seed}, stream {stream} of {len} bytes: {:?}", reader.error());
+        let Reading { data, end } = reader.read(stream);
+        assert!(if reset.is_some() { pattern(len).starts_with(&data) } else { data == pattern(len) }, "seed {seed}");
+        assert_eq!(end, Some(reset.map(ReadError::Reset).map_or(Ok(()), Err)), "seed {seed}");
+        assert_eq!(writer.send_end(stream), Some(reset.map(SendError::Reset).map_or(Ok(()), Err)), "seed {seed}");
+    }
+    assert_eq!(ends.iter().map(|end| end.log().opened.len()).sum::<usize>(), streams.len(), "seed {seed}");
+    let closer = rng.random_range(0..2);
+    ends[closer].connection.close(seed, "over").unwrap();
+    world.expect(30 * SECOND, |world| [SERVER, CLIENT].iter().all(|&host| world[host].endpoint.connections() == 0));
+    assert_eq!(ends[1 - closer].error(), peer_closed(seed, "over"));
+}
+
+#[test]
+fn every_stream_arrives_whole_or_fails_at_both_ends() {
+    (0..200).for_each(play);
+}
+
+#[test]
+fn a_restarted_server_resets_the_session() {
+    let (mut world, browser, _) = connected();
+    world.restart_server(with_layer);
+    world.upload(&browser, 100);
+    world.expect(SECOND, |_| browser.error() == Some(ConnectionError::Reset));
+}

@@ -1,0 +1,93 @@
+# WebTransport: where the layer meets the transport
+
+## The problem
+
+A game's web build could not reach a Moorline server. A throw-away handler of 26 lines had echoed a stream to Chromium, so
+the transport was ready. But that handler was its own application. The aim was one application for phones and browsers,
+and an application has many ways to send: `Turn`, a writer or an opener on another thread, a group's log, the handles. The
+transport also resets and stops streams by itself: on overflow, for a dropped handle, under memory pressure, in a close.
+WebTransport wants a prefix on each new stream and each datagram, other error codes, and a close on a stream.
+
+## Options
+
+These were compared by reading the code. Only the last was built.
+
+| | Why not |
+|---|---|
+| A second set of handles, as `h3-webtransport` has over `testbed/h3` | Handlers and groups would not work, so the gateway could not use it. |
+| A wrapping handler with a wrapped `Turn` | `Turn` is a struct, and writers, openers and `ConnectionRef` go round it. Every application would become generic. |
+| Map codes where they enter: `reset`, `stop`, `dropped_code`, `overflow_code` | There are about a dozen entrances, and each new rule about closes adds one. |
+| HTTP/3 in the core | Every phone's library would link it. |
+| **A wrapping handler for what arrives, and a table of constants for what leaves** | Chosen. |
+
+All that arrives passes one handler, so a wrapper can hide it. All that leaves passes `FrameSink`, or the warnings ahead of
+an ACK, so two places map every code and prefix every datagram. Streams are opened in two places, and the prefix is an
+ordinary post there, covered by credit and congestion control like any byte.
+
+**One session a connection** makes the table constant. Only the first request can be the session, so its ID is 0. Pooling
+would need the draft's own flow control, and a connection that is several connections to the application. Browsers do not
+pool unless the page asks.
+
+**Where the table lives.** A pointer in `Connection` costs 8 bytes for each phone. `PeerInfo` is a cold line for each packet.
+`TransportConfig` is behind an `Arc` that every turn reads already, so it is a private field there, and a partition's sessions
+share one copy. A native connection pays one load for each packet that has frames, and a branch for each reset, stop,
+datagram and new stream of its own.
+
+## The close
+
+The code and reason go in a capsule on the request's stream, and the CONNECTION_CLOSE must not overtake it.
+
+1. *A further phase of the flush*: write the capsule once all is delivered, and wait for its ACK. A browser answers by
+   stopping every stream, or by closing first. Both would change what `close` reports, and `abort` could not wait at all.
+   Not built.
+2. *The capsule and the CONNECTION_CLOSE in one packet.* A stack that parses HTTP/3 after the whole packet never reads the
+   capsule. It is what a shutdown sends, since that cannot wait.
+3. **The closing state repeats the capsule in place of the CONNECTION_CLOSE.** The connection has ended for the application
+   exactly as a native one has, so closes, aborts and drains keep their verdicts. The packet has all of the stream that is
+   unacknowledged, so a lost response comes with it.
+
+My wrong guess: that the CONNECTION_CLOSE could follow the browser's FIN at once, as the draft suggests. On loopback Chromium
+148 then reported "Connection lost" in place of the code. Its library sends the FIN before it tells its owner
+(`WebTransportHttp3::OnCloseReceived`). With a wait of three PTOs after the FIN it has passed every run.
+
+## Announcing streams
+
+A native connection announces streams in order. I first meant to announce a stream once its prefix had been read, and to
+keep the order. But a unidirectional stream may be HTTP/3's own and have no byte for a long time, which would hold all later
+ones up. So bidirectional streams are announced at once, and one that turns out to be a second request fails like any reset
+stream. Unidirectional ones are announced with their prefix. The prefix is read a byte at a time into four bytes of state,
+since a part of it that was left unread would show in `Turn::unread`.
+
+The draft stops early streams past a limit. One that has arrived whole gets no STOP_SENDING, and its sender would count it
+as delivered. So the 17th ends the connection. No browser sends any before its session is ready.
+
+## The library
+
+| | |
+|---|---|
+| `h3` 0.0.9 | Chosen for QPACK and for checking headers. It limits the decoded size. It has no QUIC, but brings tokio's `sync`. |
+| `wtransport-proto` 0.7.2 | No limit on the decoded size, repeated headers are lost in a map, and its integer decoder's shift has no bound. |
+| `web-transport-proto` 0.8.1 | Its QPACK is private, and it needs `url` and tokio's I/O. |
+
+Frames and capsules have one small reader of our own. A session must pass to another process between any two bytes, and must
+skip unknown frames of any length without holding them. That reader's state is two numbers.
+
+## Dialects
+
+Read in the draft's repository (17), Google's quiche (`http_constants.h`) and neqo.
+
+| Setting | Draft | Sent | Why |
+|---|---|---|---|
+| 0x2b603742 | 02 | yes | Chromium 148 and Firefox 140 both connect. |
+| 0xc671706a | 07 | yes | quiche knows it, and it needs no reliable reset. |
+| 0x14e9cd29, 0x2c7cf000, 0x20b8933b | 13 and later | no | They require RESET_STREAM_AT. Safari is reported to need the first. |
+
+## What the browsers showed
+
+- Firefox opens a second connection that never sends a request. It ends at `handshake_timeout`. The test's relay served one
+  client, followed that connection, and made a change of port look like a 15 s stall of ours.
+- Firefox 140 fails both halves of a stream on a STOP_SENDING, shows a failed read no code, cuts codes to 8 bits, and sent no
+  stop for a cancelled reader.
+- The seeded sessions first changed address at random, and seed 25 did so four times in 60 ms and timed out. Native connections
+  do the same (173 of 400 seeds with eight such changes, at 5% loss): it is the known shortage of IDs on networks that go
+  before their first answer. The test now waits for each change to be validated.
