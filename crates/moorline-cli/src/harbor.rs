@@ -5,6 +5,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 /// The application protocol's name in the TLS handshake.
 pub const ALPN: &str = "harbor/1";
+/// The path of its WebTransport sessions.
+pub const PATH: &str = "/harbor";
 /// The stream reset code for a room member or tick reader that fell too far behind.
 pub const CODE_TOO_SLOW: u64 = 1;
 /// The stream reset code for a header that is unknown, cut short or out of range.
