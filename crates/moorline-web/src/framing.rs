@@ -14,12 +14,13 @@ pub static FRAMING: Framing = Framing {
     datagram_prefix: &[0],
     code_to_wire: codes::to_wire,
     code_from_wire: codes::from_wire,
-    is_control: |stream| [REQUEST, control_stream(stream.initiator())].contains(&stream),
+    // Each end's first unidirectional stream.
+    control_streams: &[REQUEST, StreamId(2), StreamId(3)],
     farewell_stream: REQUEST,
     farewell: request_stream::close,
 };
 
-/// The control stream of an end that is ours. Another stack's may be any of its unidirectional streams.
+/// The control stream of an end that is ours. Another stack's first may be QPACK's, but is never a session's.
 pub fn control_stream(side: Side) -> StreamId {
     StreamId::new(side, Direction::Unidirectional, 0)
 }

@@ -4,6 +4,7 @@ use super::opening::TOO_EARLY;
 use super::{Session, Stage, fail};
 use crate::codes::{self, HTTP3_CODE, Violation};
 use crate::control::SETTINGS_LEN_MAX;
+use crate::framing::FRAMING;
 use crate::prefix::{Prefix, Purpose};
 use crate::records::HEAD_LEN_MAX;
 use moorline_core::{Direction, ReadError, Side, StreamId, Turn};
@@ -20,11 +21,9 @@ pub(super) enum Role {
     /// The application's, once the session is accepted. Its bytes stay unread until then.
     Early,
     Control,
-    /// With no table, nothing on it matters.
-    Qpack,
 }
 
-/// Sorted by stream. A browser's three streams of HTTP/3 stay, and any other leaves with its prefix.
+/// Sorted by stream. The control stream stays, and any other leaves with its prefix.
 #[derive(Default)]
 pub(super) struct Roles(pub SmallVec<[(StreamId, Role); 4]>);
 
@@ -111,8 +110,6 @@ impl Session {
                 self.tell(turn, move |application, turn| _ = application.on_data(turn, stream, &[], true));
             }
             (Some(Role::Control), _) => self.read_control(turn, data, fin)?,
-            (Some(Role::Qpack), _) if fin => return Err(CLOSED_CONTROL),
-            (Some(Role::Qpack), _) => *data = &[],
             (Some(Role::Early | Role::Unknown(_)) | None, _) => {}
         }
         if prefix_len > 0 {
@@ -121,7 +118,7 @@ impl Session {
         Ok(())
     }
 
-    /// Returns false if it has turned the stream away.
+    /// Returns false if nobody reads the rest.
     fn read_prefix(
         &mut self,
         turn: &mut Turn<'_>,
@@ -130,42 +127,58 @@ impl Session {
         data: &mut &[u8],
         fin: bool,
     ) -> Result<bool, Violation> {
-        let (direction, is_open) = (stream.direction(), matches!(self.stage, Stage::Open(_)));
-        let has_room = || turn.side() == Side::Client || self.roles.count(Role::Early) < EARLY_STREAMS_MAX;
-        let verdict = match prefix.read(direction, data) {
-            None if !fin => Ok(Some(Role::Unknown(prefix))),
-            Some(Purpose::Session) if is_open => Ok(None),
-            Some(Purpose::Session) if has_room() => Ok(Some(Role::Early)),
-            // To stop it would not do: one that has arrived whole would count as delivered (P1).
-            Some(Purpose::Session) => return Err(TOO_EARLY),
-            Some(Purpose::Control) if self.roles.count(Role::Control) == 0 => Ok(Some(Role::Control)),
-            Some(Purpose::Qpack) if self.roles.count(Role::Qpack) < 2 => Ok(Some(Role::Qpack)),
-            Some(Purpose::Control | Purpose::Qpack) => {
-                return Err(Violation(codes::STREAM_CREATION_ERROR, "a second control or QPACK stream"));
+        match prefix.read(stream.direction(), data) {
+            None if !fin => self.roles.set(stream, Role::Unknown(prefix)),
+            Some(Purpose::Session) => self.adopt(turn, stream)?,
+            Some(Purpose::Control) if self.roles.count(Role::Control) > 0 => {
+                return Err(Violation(codes::STREAM_CREATION_ERROR, "a second control stream"));
             }
-            _ if direction == Direction::Bidirectional => Err(codes::REQUEST_REJECTED),
-            _ => Err(codes::STREAM_CREATION_ERROR),
-        };
-        match verdict {
-            Ok(Some(role)) => self.roles.set(stream, role),
-            Ok(None) => _ = self.roles.remove(stream),
-            Err(code) => self.reject(turn, stream, code),
+            Some(Purpose::Control) => {
+                self.roles.set(stream, Role::Control);
+                turn.reserve_window(stream, HEAD_LEN_MAX + SETTINGS_LEN_MAX);
+            }
+            // With no table nothing on it matters, but it must never be stopped (RFC 9204 4.2).
+            Some(Purpose::Qpack) => {
+                self.roles.remove(stream);
+                turn.discard(stream);
+                return Ok(false);
+            }
+            Some(Purpose::Other) | None => {
+                self.reject(turn, stream);
+                return Ok(false);
+            }
         }
-        match verdict {
-            Ok(None | Some(Role::Early)) if direction == Direction::Unidirectional => self.announce(turn, stream),
-            Ok(Some(Role::Control)) => turn.reserve_window(stream, HEAD_LEN_MAX + SETTINGS_LEN_MAX),
-            _ => {}
-        }
-        Ok(verdict.is_ok())
+        Ok(true)
     }
 
-    fn reject(&mut self, turn: &mut Turn<'_>, stream: StreamId, code: u64) {
-        self.roles.remove(stream);
-        turn.stop(stream, code);
-        if stream.direction() == Direction::Bidirectional {
-            turn.reset(stream, code);
-            self.tell(turn, move |application, turn| application.on_read_failed(turn, stream, ReadError::Reset(code)));
+    /// The stream is the application's.
+    fn adopt(&mut self, turn: &mut Turn<'_>, stream: StreamId) -> Result<(), Violation> {
+        match self.stage {
+            _ if FRAMING.control_streams.contains(&stream) => {
+                return Err(Violation(codes::STREAM_CREATION_ERROR, "a session's stream ahead of the control stream"));
+            }
+            Stage::Open(_) => _ = self.roles.remove(stream),
+            // To stop it would not do: one that has arrived whole would count as delivered (P1).
+            _ if turn.side() == Side::Server && self.roles.count(Role::Early) == EARLY_STREAMS_MAX => {
+                return Err(TOO_EARLY);
+            }
+            Stage::Opening(_) => self.roles.set(stream, Role::Early),
         }
+        if stream.direction() == Direction::Unidirectional {
+            self.announce(turn, stream);
+        }
+        Ok(())
+    }
+
+    fn reject(&mut self, turn: &mut Turn<'_>, stream: StreamId) {
+        self.roles.remove(stream);
+        if stream.direction() == Direction::Unidirectional {
+            return turn.stop(stream, codes::STREAM_CREATION_ERROR);
+        }
+        turn.stop(stream, codes::REQUEST_REJECTED);
+        turn.reset(stream, codes::REQUEST_REJECTED);
+        let error = ReadError::Reset(codes::REQUEST_REJECTED);
+        self.tell(turn, move |application, turn| application.on_read_failed(turn, stream, error));
     }
 
     fn read_control(&mut self, turn: &mut Turn<'_>, data: &mut &[u8], fin: bool) -> Result<(), Violation> {
@@ -181,7 +194,7 @@ impl Session {
 
     pub(super) fn on_stream_failed(&mut self, turn: &mut Turn<'_>, stream: StreamId, error: ReadError) {
         match (self.roles.remove(stream), stream.direction(), &error) {
-            (Some(Role::Control | Role::Qpack), ..) => return fail(turn, CLOSED_CONTROL),
+            (Some(Role::Control), ..) => return fail(turn, CLOSED_CONTROL),
             // Its prefix has not come, but only an application gives such a code.
             (
                 Some(Role::Unknown(_)),

@@ -22,14 +22,13 @@ impl Role {
             Self::Unknown(Prefix { value, left, has_type }) => [0, value.into(), left.into(), has_type.into()],
             Self::Early => [1, 0, 0, 0],
             Self::Control => [2, 0, 0, 0],
-            Self::Qpack => [3, 0, 0, 0],
         }
     }
 
     fn load(from: &mut Reader<'_>) -> Option<Self> {
         let (kind, value, left) = (from.varint()?, from.varint()?.try_into().ok()?, from.varint()?.try_into().ok()?);
         let prefix = Prefix { value, left, has_type: from.varint()? != 0 };
-        [Self::Unknown(prefix), Self::Early, Self::Control, Self::Qpack].get(usize::try_from(kind).ok()?).copied()
+        [Self::Unknown(prefix), Self::Early, Self::Control].get(usize::try_from(kind).ok()?).copied()
     }
 }
 

@@ -112,3 +112,21 @@ fn a_client_hears_of_a_drain_once_with_or_without_our_own_frame() {
         assert_eq!(browser.error(), peer_closed(9, "the server is draining"));
     }
 }
+
+#[test]
+fn a_close_that_is_held_up_stops_only_the_applications_streams() {
+    let (mut world, raw, server) = raw_session(|setup| setup.parameters.initial_max_stream_data_bidi_local = 100);
+    send(&mut world, raw, 6, 0, &[0x02], false);
+    send(&mut world, raw, 4, 0, b"\x40\x41\0", false);
+    world.turn(&server, |turn| {
+        turn.post(StreamId(4), &[0; 1000]).unwrap();
+        turn.close(9, "bye");
+    });
+    for (stream, offset) in [(0, CONNECT.len()), (2, GREETING.len()), (6, 1), (4, 3)] {
+        send(&mut world, raw, stream, offset, b"\x21\0", false);
+    }
+    world.run_for(SECOND);
+    let is_stopped =
+        |id| world[raw].has_received(|frame| matches!(frame, Frame::StopSending { stream, .. } if stream.0 == id));
+    assert_eq!([0, 2, 6, 4].map(is_stopped), [false, false, false, true]);
+}
