@@ -7,6 +7,7 @@
 //!   judge what they saw against the five promises.
 //! - [`run_crowd`] overloads one gateway with hundreds of phones, and judges their delays.
 //! - [`run_room`] plays one group whose members publish, stall and move, and judges each of them.
+//! - [`run_cluster`] puts a [`cluster`] of gateways through faults, and judges who is in and their links.
 
 #![forbid(unsafe_code)]
 #![warn(missing_docs)]
@@ -15,6 +16,7 @@ mod addresses;
 mod app;
 mod check;
 mod choice;
+pub mod cluster;
 mod crowd;
 pub mod grid;
 mod panics;
@@ -24,6 +26,7 @@ pub mod script;
 pub mod world;
 
 pub use check::Violation;
+pub use cluster::run_cluster;
 pub use crowd::run_crowd;
 pub use room::run_room;
 pub use run::{Report, run_seed};

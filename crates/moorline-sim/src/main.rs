@@ -1,7 +1,7 @@
 //! `moorline-sim`: runs seeds, and replays one with its trace.
 
 use clap::{ArgGroup, Parser};
-use moorline_sim::{Report, run_crowd, run_room, run_seed};
+use moorline_sim::{Report, run_cluster, run_crowd, run_room, run_seed};
 use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::io::{self, Write};
@@ -27,6 +27,9 @@ struct Arguments {
     /// Plays rooms: one group whose members publish, stall and move
     #[arg(long, conflicts_with = "crowd")]
     room: bool,
+    /// Plays clusters: gateways that are killed, paused and cut off, and the links between them
+    #[arg(long, conflicts_with_all = ["crowd", "room"])]
+    cluster: bool,
     /// Starts no more seeds once this many have failed
     #[arg(long, value_name = "N", default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
     failures_max: u32,
@@ -46,6 +49,7 @@ fn main() -> ExitCode {
     let run: Run = match arguments {
         Arguments { crowd: true, .. } => |seed, _| run_crowd(seed),
         Arguments { room: true, .. } => |seed, _| run_room(seed),
+        Arguments { cluster: true, .. } => |seed, _| run_cluster(seed),
         _ => run_seed,
     };
     let passed = match (arguments.seed, arguments.seeds) {

@@ -1,0 +1,166 @@
+//! A gateway's beat to a judge, and the judge's answer.
+//!
+//! A later release may append fields to either, or to an entry, and may add kinds of message. This one skips them.
+
+use super::{Peer, Term};
+use crate::Instant;
+use crate::wire::Reader;
+use bytes::BufMut;
+use std::net::{IpAddr, SocketAddr};
+
+const BEAT: u8 = 1;
+const ANSWER: u8 = 2;
+
+/// So many entries with IPv6 addresses leave an answer under 1,200 bytes.
+pub(super) const PAGE: usize = 30;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Message {
+    Beat(Beat),
+    Answer(Answer),
+}
+
+/// A judge's process, and a reading of its clock. A beat that returns a recent one is no replay.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Stamp {
+    pub incarnation: u64,
+    pub at: Instant,
+}
+
+/// What a judge's roll says of one gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Entry {
+    pub peer: Peer,
+    pub address: SocketAddr,
+    pub is_enrolled: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Beat {
+    /// What the sender asks to have on the roll. The answer goes to this address, which is signed, unlike the source.
+    pub entry: Entry,
+    /// By the sender's clock. It rises with each beat to one judge.
+    pub sent_at: Instant,
+    pub stamp: Stamp,
+    /// How much of the roll of that stamp's judge is in the sender's view.
+    pub version: u64,
+    /// A digest of the sender's judges.
+    pub bench: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Verdict {
+    /// The beat may be a replay, and has had no effect.
+    Stale,
+    /// More of the roll follows the next beat.
+    Partial,
+    /// The roll is complete, and there is no lease.
+    Heard,
+    Leased,
+}
+
+const VERDICTS: [Verdict; 4] = [Verdict::Stale, Verdict::Partial, Verdict::Heard, Verdict::Leased];
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Answer {
+    pub judge: u16,
+    pub stamp: Stamp,
+    /// The beat's term and time.
+    pub term: Term,
+    pub sent_at: Instant,
+    pub verdict: Verdict,
+    /// The entries that bring a roll from the first version, or any later one, to the second.
+    pub versions: (u64, u64),
+    pub entries: Vec<Entry>,
+}
+
+impl Message {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut out = Vec::with_capacity(96);
+        match self {
+            Self::Beat(beat) => {
+                out.put_u8(BEAT);
+                put_entry(&mut out, &beat.entry);
+                put_stamp(&mut out, beat.stamp);
+                out.put_u64(beat.sent_at.0);
+                out.put_u64(beat.version);
+                out.put_u32(beat.bench);
+            }
+            Self::Answer(answer) => {
+                out.put_u8(ANSWER);
+                out.put_u16(answer.judge);
+                put_stamp(&mut out, answer.stamp);
+                put_term(&mut out, answer.term);
+                out.put_u64(answer.sent_at.0);
+                out.put_u8(answer.verdict as u8);
+                out.put_u64(answer.versions.0);
+                out.put_u64(answer.versions.1);
+                out.put_u8(answer.entries.len() as u8);
+                answer.entries.iter().for_each(|entry| put_entry(&mut out, entry));
+            }
+        }
+        out
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let from = &mut Reader::new(bytes);
+        match from.u8()? {
+            BEAT => Some(Self::Beat(Beat {
+                entry: entry(from)?,
+                stamp: stamp(from)?,
+                sent_at: Instant(from.u64()?),
+                version: from.u64()?,
+                bench: from.u32()?,
+            })),
+            ANSWER => Some(Self::Answer(Answer {
+                judge: from.u16()?,
+                stamp: stamp(from)?,
+                term: term(from)?,
+                sent_at: Instant(from.u64()?),
+                verdict: *VERDICTS.get(usize::from(from.u8()?))?,
+                versions: (from.u64()?, from.u64()?),
+                entries: (0..from.u8()?).map(|_| entry(from)).collect::<Option<_>>()?,
+            })),
+            _ => None,
+        }
+    }
+}
+
+fn put_stamp(out: &mut Vec<u8>, stamp: Stamp) {
+    out.put_u64(stamp.incarnation);
+    out.put_u64(stamp.at.0);
+}
+
+fn stamp(from: &mut Reader<'_>) -> Option<Stamp> {
+    Some(Stamp { incarnation: from.u64()?, at: Instant(from.u64()?) })
+}
+
+fn put_term(out: &mut Vec<u8>, term: Term) {
+    out.put_u64(term.incarnation);
+    out.put_u32(term.count);
+}
+
+fn term(from: &mut Reader<'_>) -> Option<Term> {
+    Some(Term { incarnation: from.u64()?, count: from.u32()? })
+}
+
+fn put_entry(out: &mut Vec<u8>, entry: &Entry) {
+    let start = out.len();
+    out.put_u8(0);
+    out.put_u16(entry.peer.gateway);
+    put_term(out, entry.peer.term);
+    out.put_u8(u8::from(entry.is_enrolled) | u8::from(entry.address.is_ipv6()) << 1);
+    match entry.address.ip() {
+        IpAddr::V4(ip) => out.put_slice(&ip.octets()),
+        IpAddr::V6(ip) => out.put_slice(&ip.octets()),
+    }
+    out.put_u16(entry.address.port());
+    out[start] = (out.len() - start - 1) as u8;
+}
+
+fn entry(from: &mut Reader<'_>) -> Option<Entry> {
+    let from = &mut Reader::new(from.u8_prefixed()?);
+    let (peer, flags) = (Peer { gateway: from.u16()?, term: term(from)? }, from.u8()?);
+    let ip = if flags & 2 == 0 { IpAddr::from(from.array::<4>()?) } else { from.array::<16>()?.into() };
+    Some(Entry { peer, address: SocketAddr::new(ip, from.u16()?), is_enrolled: flags & 1 != 0 })
+}

@@ -1,0 +1,161 @@
+//! One partition's work for the whole gateway: it sends and answers beats, and publishes who is in.
+
+use super::beat::{Beat, Message};
+use super::judge::Judge;
+use super::standing::Standing;
+use super::{Cluster, Event, HOLD, Peer, View, lock};
+use crate::connection::Context;
+use crate::driver::{Clock, canonical};
+use crate::{Ecn, Instant, Metric, Outbox};
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+pub(super) struct Clerk {
+    cluster: Cluster,
+    standing: Standing,
+    /// `None` before the first step, which in a take-over follows the commit.
+    judge: Option<Judge>,
+    list: Arc<HashMap<u16, SocketAddr>>,
+    enrolled: Vec<Peer>,
+    view: Option<Arc<View>>,
+    /// Until when a beat from a gateway with other judges is remembered.
+    lists_differ_until: Instant,
+    deadline: Instant,
+}
+
+impl Clerk {
+    pub fn new(cluster: Cluster) -> Self {
+        Self {
+            standing: Standing::new(cluster.0.gateway, cluster.0.incarnation),
+            cluster,
+            judge: None,
+            list: Arc::default(),
+            enrolled: Vec::new(),
+            view: None,
+            lists_differ_until: Instant::default(),
+            deadline: Instant::default(),
+        }
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.deadline
+    }
+
+    /// Ends its term for good, and tells the judges with the next step.
+    pub fn retire(&mut self) {
+        self.standing.retire();
+        self.deadline = Instant::default();
+    }
+
+    pub fn step(&mut self, cx: &Context, clock: &mut dyn Clock, out: &mut Outbox) {
+        let messages = std::mem::take(&mut *lock(&self.cluster.0.inbox));
+        let is_new_list = !Arc::ptr_eq(&self.list, &cx.siblings);
+        if messages.is_empty() && cx.now < self.deadline && !is_new_list {
+            return;
+        }
+        // Read after the messages have arrived, since this thread may have been paused in between.
+        let now = clock.now();
+        if is_new_list {
+            self.list = cx.siblings.clone();
+            self.standing.set_list(now, &self.list);
+        }
+        self.own_judge(now);
+        self.cluster.follow_keys(&cx.keys);
+        self.standing.review(now);
+        for message in messages {
+            match message {
+                Message::Beat(beat) => self.judge(cx, now, &beat, out),
+                Message::Answer(answer) => self.standing.on_answer(answer),
+            }
+        }
+        self.publish(cx, now);
+        let mut has_judged_itself = false;
+        for (judge, address, beat) in self.standing.take_beats(now, || clock.unix_us()) {
+            if judge == self.cluster.0.gateway {
+                let answer = self.own_judge(now).answer(now, &beat);
+                self.standing.on_answer(answer);
+                has_judged_itself = true;
+            } else {
+                send(cx, judge, address, &Message::Beat(beat), out);
+            }
+        }
+        if has_judged_itself {
+            self.publish(cx, now);
+        }
+        self.deadline = self.standing.deadline(now);
+    }
+
+    fn own_judge(&mut self, now: Instant) -> &mut Judge {
+        self.judge.get_or_insert_with(|| Judge::new(now, self.cluster.0.gateway, self.cluster.0.incarnation))
+    }
+
+    fn judge(&mut self, cx: &Context, now: Instant, beat: &Beat, out: &mut Outbox) {
+        let answer = self.own_judge(now).answer(now, beat);
+        if beat.bench != self.standing.bench_digest() && answer.verdict != super::beat::Verdict::Stale {
+            self.lists_differ_until = now + HOLD;
+        }
+        send(cx, beat.entry.peer.gateway, beat.entry.address, &Message::Answer(answer), out);
+    }
+
+    fn publish(&mut self, cx: &Context, now: Instant) {
+        self.standing.review(now);
+        let has_news = self.standing.take_news();
+        if has_news {
+            let enrolled = self.standing.enrolled();
+            self.enrolled = enrolled.keys().copied().collect();
+            self.cluster.follow_rolls(enrolled);
+        }
+        let (lease, last) = (self.standing.lease(), self.view.take());
+        self.view = lease.map(|(own, _)| match &last {
+            Some(last) if last.own == own && (!has_news || last.members == self.enrolled) => last.clone(),
+            _ => Arc::new(View { own, members: self.enrolled.clone() }),
+        });
+        *lock(&self.cluster.0.view) = self.view.clone().zip(lease.map(|(_, until)| until));
+        let (judges, leases) = self.standing.judges(now);
+        cx.metrics.set(Metric::ClusterJudges, judges as u64);
+        cx.metrics.set(Metric::ClusterLeases, leases as u64);
+        cx.metrics.set(Metric::ClusterListsDiffer, (now < self.lists_differ_until).into());
+        cx.metrics.set(Metric::ClusterLinks, self.cluster.links_up() as u64);
+        if last.as_ref().map(Arc::as_ptr) != self.view.as_ref().map(Arc::as_ptr) {
+            self.announce(cx, last.as_deref());
+        }
+    }
+
+    fn announce(&self, cx: &Context, last: Option<&View>) {
+        let view = self.view.as_deref();
+        cx.metrics.set(Metric::ClusterMembers, view.map_or(0, |view| view.gateways().count() as u64));
+        let same_term = last.filter(|last| view.is_some_and(|view| view.own == last.own));
+        if let (Some(last), None) = (last, same_term) {
+            cx.metrics.count(Metric::ClusterTermsEnded);
+            tracing::info!("this gateway is out of the cluster");
+            self.cluster.tell(&Event::Out(last.own.term));
+        }
+        let Some(view) = view else { return };
+        if same_term.is_none() {
+            tracing::info!(members = view.gateways().count(), "this gateway is in the cluster");
+            self.cluster.tell(&Event::In(view.own.term));
+        }
+        let before = same_term.map_or(&[][..], View::members);
+        let is_only_here =
+            |peer: &&Peer, other: &[Peer]| peer.gateway != view.own.gateway && other.binary_search(peer).is_err();
+        for &peer in before.iter().filter(|peer| is_only_here(peer, &view.members)) {
+            tracing::info!(gateway = peer.gateway, "a gateway is out of the cluster");
+            self.cluster.tell(&Event::Left(peer));
+        }
+        for &peer in view.members.iter().filter(|peer| is_only_here(peer, before)) {
+            self.cluster.tell(&Event::Joined(peer));
+        }
+    }
+}
+
+impl Drop for Clerk {
+    fn drop(&mut self) {
+        *lock(&self.cluster.0.view) = None;
+    }
+}
+
+fn send(cx: &Context, gateway: u16, address: SocketAddr, message: &Message, out: &mut Outbox) {
+    out.push(canonical(address).into(), Ecn::NotEct, &cx.keys.seal_beat(gateway, &message.encode()));
+    cx.metrics.count(Metric::ClusterBeatsSent);
+}

@@ -1,0 +1,140 @@
+//! The giving of leases. Any gateway judges whoever asks it to.
+//!
+//! A judge keeps one promise: of any two gateways that hold its leases, each has the other on its copy of the roll, and
+//! their numbers differ.
+
+use super::HOLD;
+use super::beat::{Answer, Beat, Entry, PAGE, Stamp, Verdict};
+use crate::Instant;
+use std::collections::BTreeMap;
+
+/// It outlives its enrolment, so that those who have yet to hear of that can be told.
+struct Line {
+    entry: Entry,
+    /// The roll's version when the entry last changed.
+    version: u64,
+    changed_at: Instant,
+    heard_at: Instant,
+    /// The last beat's.
+    sent_at: Instant,
+    has_version: u64,
+    is_leased: bool,
+}
+
+pub(super) struct Judge {
+    gateway: u16,
+    incarnation: u64,
+    /// A predecessor's leases are forgotten, so none is given until they must have run out.
+    leases_from: Instant,
+    roll: BTreeMap<u16, Line>,
+    version: u64,
+    /// Nobody is due to be struck off before this.
+    next_strike: Instant,
+}
+
+impl Judge {
+    pub fn new(now: Instant, gateway: u16, incarnation: u64) -> Self {
+        Self { gateway, incarnation, leases_from: now + HOLD, roll: BTreeMap::new(), version: 0, next_strike: now }
+    }
+
+    /// `now` must have been read after the beat arrived, or the lease could outlast its place on the roll.
+    pub fn answer(&mut self, now: Instant, beat: &Beat) -> Answer {
+        self.strike_off_silent(now);
+        let mut answer = Answer {
+            judge: self.gateway,
+            stamp: Stamp { incarnation: self.incarnation, at: now },
+            term: beat.entry.peer.term,
+            sent_at: beat.sent_at,
+            verdict: Verdict::Stale,
+            versions: (0, 0),
+            entries: Vec::new(),
+        };
+        if !self.is_fresh(now, beat) {
+            return answer;
+        }
+        let is_enrolled = self.note(now, beat);
+        (answer.entries, answer.versions) = self.changes_since(beat.version);
+        answer.verdict = match () {
+            () if answer.versions.1 < self.version => Verdict::Partial,
+            () if is_enrolled && self.lease(now, beat.entry.peer.gateway) => Verdict::Leased,
+            () => Verdict::Heard,
+        };
+        answer
+    }
+
+    fn strike_off_silent(&mut self, now: Instant) {
+        if now < self.next_strike {
+            return;
+        }
+        self.next_strike = now + HOLD;
+        for line in self.roll.values_mut().filter(|line| line.entry.is_enrolled) {
+            if now - line.heard_at >= HOLD {
+                self.version += 1;
+                (line.entry.is_enrolled, line.is_leased, line.version) = (false, false, self.version);
+            } else {
+                self.next_strike = self.next_strike.min(line.heard_at + HOLD);
+            }
+        }
+    }
+
+    /// A beat's stamp grows stale before its line can pass to another process, so no beat counts twice.
+    fn is_fresh(&self, now: Instant, beat: &Beat) -> bool {
+        let is_repeat = |line: &Line| line.is_of_sender(beat) && beat.sent_at <= line.sent_at;
+        beat.stamp.incarnation == self.incarnation
+            && now - beat.stamp.at < HOLD
+            && !self.roll.get(&beat.entry.peer.gateway).is_some_and(is_repeat)
+    }
+
+    /// Returns whether the sender is now on the roll. A process that asks for another term, or for none, has ended its
+    /// last one. Another process with that number waits until the first is off the roll.
+    fn note(&mut self, now: Instant, beat: &Beat) -> bool {
+        let Beat { entry, sent_at, version: has_version, .. } = *beat;
+        let line = self.roll.get_mut(&entry.peer.gateway);
+        let may_write = match &line {
+            Some(line) if line.is_of_sender(beat) => true,
+            Some(line) => entry.is_enrolled && !line.entry.is_enrolled,
+            None => entry.is_enrolled,
+        };
+        match line {
+            _ if !may_write => return false,
+            Some(line) if line.entry.peer == entry.peer && line.entry.is_enrolled == entry.is_enrolled => {
+                (line.heard_at, line.sent_at, line.has_version) = (now, sent_at, has_version);
+            }
+            _ => {
+                self.version += 1;
+                let version = self.version;
+                let line =
+                    Line { entry, version, changed_at: now, heard_at: now, sent_at, has_version, is_leased: false };
+                self.roll.insert(entry.peer.gateway, line);
+            }
+        }
+        entry.is_enrolled
+    }
+
+    /// A newcomer waits until each holder has said that it knows of it, or has had to renew its lease since.
+    fn lease(&mut self, now: Instant, gateway: u16) -> bool {
+        let line = &self.roll[&gateway];
+        let is_known = || self.roll.values().all(|other| !other.is_leased || other.has_version >= line.version);
+        let is_leased = line.is_leased || now >= self.leases_from && (now - line.changed_at >= HOLD || is_known());
+        self.roll.entry(gateway).and_modify(|line| line.is_leased = is_leased);
+        is_leased
+    }
+
+    /// The oldest page of them.
+    fn changes_since(&self, version: u64) -> (Vec<Entry>, (u64, u64)) {
+        if version >= self.version {
+            return (Vec::new(), (version, self.version));
+        }
+        let mut lines = Vec::from_iter(self.roll.values().filter(|line| line.version > version));
+        lines.sort_unstable_by_key(|line| line.version);
+        lines.truncate(PAGE);
+        let last = lines.last().map_or(self.version, |line| line.version);
+        (lines.iter().map(|line| line.entry).collect(), (version, last))
+    }
+}
+
+impl Line {
+    fn is_of_sender(&self, beat: &Beat) -> bool {
+        self.entry.peer.term.incarnation == beat.entry.peer.term.incarnation
+    }
+}

@@ -1,0 +1,215 @@
+//! Links as any thread sees them: finding or dialling one, and its channels.
+
+use super::link_handler::LinkHandler;
+use super::{Cluster, Peer, Term, lock};
+use crate::keys::FleetKeys;
+use crate::{ConnectionRef, Dial, MILLISECOND, Micros};
+use bytes::{BufMut, BytesMut};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+
+/// What may wait in a channel before it takes no more.
+pub(super) const QUEUED_MAX: usize = 256 << 10;
+/// Gateways are near each other, so a lost Initial need not cost a second.
+const INITIAL_RTT: Micros = 20 * MILLISECOND;
+
+/// Names a channel of every link. Channels do not wait for each other. A purpose whose messages change beyond what its
+/// last release can read takes a new number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Purpose(pub u8);
+
+impl Purpose {
+    /// The link's own.
+    pub(super) const PROOFS: Self = Self(0);
+}
+
+/// Why there is no link, or a link has not taken a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum LinkError {
+    /// [`Event::LinkUp`](super::Event::LinkUp) or [`Event::DialFailed`](super::Event::DialFailed) follows.
+    #[error("the link is being dialled")]
+    Dialling,
+    /// No judge that this gateway hears has that sibling on its roll.
+    #[error("that gateway is not in the cluster")]
+    NoSuchGateway,
+    /// [`Event::Writable`](super::Event::Writable) or [`Event::LinkDown`](super::Event::LinkDown) follows.
+    #[error("the channel is full")]
+    Full,
+    /// The link has ended, or this gateway has shut down.
+    #[error("the link is down")]
+    Down,
+    /// The sibling has no user with that purpose. It may run another release.
+    #[error("the sibling does not serve that purpose")]
+    Unserved,
+    /// It has over [`Link::MESSAGE_LEN_MAX`] bytes.
+    #[error("the message is too long")]
+    TooLong,
+}
+
+/// A connection to one process of a sibling, which has proved the keyring. Clones are the same link.
+#[derive(Clone)]
+pub struct Link(pub(super) Arc<LinkState>);
+
+pub(super) struct LinkState {
+    pub connection: ConnectionRef,
+    pub gateway: u16,
+    pub incarnation: u64,
+    pub served: Vec<Purpose>,
+    pub outgoing: Mutex<Outgoing>,
+}
+
+#[derive(Default)]
+pub(super) struct Outgoing {
+    pub queues: BTreeMap<Purpose, Queue>,
+    /// The handler has been told to look at the queues.
+    pub is_woken: bool,
+    pub is_down: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Queue {
+    pub bytes: BytesMut,
+    pub has_refused: bool,
+}
+
+impl Outgoing {
+    /// A channel's stream has its purpose, and then each message after its length.
+    pub fn push(&mut self, purpose: Purpose, message: &[u8]) -> Result<(), LinkError> {
+        let queue =
+            self.queues.entry(purpose).or_insert_with(|| Queue { bytes: [purpose.0][..].into(), has_refused: false });
+        if queue.bytes.len() >= QUEUED_MAX {
+            queue.has_refused = true;
+            return Err(LinkError::Full);
+        }
+        queue.bytes.put_u32(message.len() as u32);
+        queue.bytes.put_slice(message);
+        Ok(())
+    }
+}
+
+/// What another thread asks of a link's handler.
+pub(super) enum Request {
+    Send,
+    Resume(Purpose),
+    FollowKeys,
+}
+
+impl Link {
+    /// The longest message.
+    pub const MESSAGE_LEN_MAX: usize = 1 << 20;
+
+    /// The sibling's number.
+    pub fn gateway(&self) -> u16 {
+        self.0.gateway
+    }
+
+    /// Whether that is a term of the process at the other end. A link outlasts its sibling's terms, but not its process.
+    pub fn reaches(&self, term: Term) -> bool {
+        self.0.incarnation == term.incarnation
+    }
+
+    /// Queues a whole message. Those of one channel arrive once and in order, until the link goes down.
+    pub fn send(&self, purpose: Purpose, message: &[u8]) -> Result<(), LinkError> {
+        let mut outgoing = lock(&self.0.outgoing);
+        match () {
+            () if outgoing.is_down => return Err(LinkError::Down),
+            () if !self.0.served.contains(&purpose) => return Err(LinkError::Unserved),
+            () if message.len() > Self::MESSAGE_LEN_MAX => return Err(LinkError::TooLong),
+            () => outgoing.push(purpose, message)?,
+        }
+        if !std::mem::replace(&mut outgoing.is_woken, true) {
+            drop(outgoing);
+            self.ask(Request::Send);
+        }
+        Ok(())
+    }
+
+    /// Has the message that a channel's user left offered again.
+    pub fn resume(&self, purpose: Purpose) {
+        self.ask(Request::Resume(purpose));
+    }
+
+    /// Ends the link for all its users, without waiting for delivery.
+    pub fn abort(&self) {
+        _ = self.0.connection.abort(0, "the link was given up");
+    }
+
+    /// If the connection has ended, its handler says so.
+    fn ask(&self, request: Request) {
+        _ = self.0.connection.message(Box::new(request));
+    }
+}
+
+impl PartialEq for Link {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+impl Eq for Link {}
+
+impl fmt::Debug for Link {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Link").field(&self.0.gateway).finish()
+    }
+}
+
+/// All of a gateway's links.
+#[derive(Default)]
+pub(super) struct Links {
+    /// Oldest first. Two gateways that dial each other at once have two.
+    pub up: BTreeMap<u16, Vec<Link>>,
+    pub dialling: BTreeSet<u16>,
+    enrolled: BTreeMap<Peer, SocketAddr>,
+}
+
+impl Cluster {
+    /// The link to a sibling, which is the same until it goes down. If there is none, this dials one.
+    pub fn link(&self, gateway: u16) -> Result<Link, LinkError> {
+        let mut links = lock(&self.0.links);
+        if let Some(link) = links.up.get(&gateway).and_then(|up| up.first()) {
+            return Ok(link.clone());
+        }
+        let first = Peer { gateway, term: Term { incarnation: 0, count: 0 } };
+        let enrolled = links.enrolled.range(first..).next().filter(|(peer, _)| peer.gateway == gateway);
+        let (_, &address) = enrolled.filter(|_| gateway != self.0.gateway).ok_or(LinkError::NoSuchGateway)?;
+        if links.dialling.insert(gateway) {
+            let mut dial = Dial::new(self.0.link_tls.clone(), address, "link.invalid");
+            dial.initial_rtt = Some(INITIAL_RTT);
+            if self.0.link_endpoint.dial(dial, Box::new(LinkHandler::new(self.clone(), Some(gateway)))).is_err() {
+                links.dialling.remove(&gateway);
+                return Err(LinkError::Down);
+            }
+        }
+        Err(LinkError::Dialling)
+    }
+
+    pub(super) fn links_up(&self) -> usize {
+        lock(&self.0.links).up.len()
+    }
+
+    /// A link to a process that has been replaced ends now. One to a gateway that is only out may yet deliver.
+    pub(super) fn follow_rolls(&self, enrolled: BTreeMap<Peer, SocketAddr>) {
+        let mut links = lock(&self.0.links);
+        for peer in enrolled.keys().filter(|peer| !links.enrolled.contains_key(peer)) {
+            links
+                .up
+                .get(&peer.gateway)
+                .into_iter()
+                .flatten()
+                .filter(|link| !link.reaches(peer.term))
+                .for_each(Link::abort);
+        }
+        links.enrolled = enrolled;
+    }
+
+    pub(super) fn follow_keys(&self, keys: &Arc<FleetKeys>) {
+        let last = std::mem::replace(&mut *lock(&self.0.keys), keys.clone());
+        if !Arc::ptr_eq(&last, keys) {
+            lock(&self.0.links).up.values().flatten().for_each(|link| link.ask(Request::FollowKeys));
+        }
+    }
+}

@@ -1,0 +1,258 @@
+//! One link's connection: the proofs of the keyring, and a unidirectional stream for each channel and direction.
+
+use super::link::{LinkState, Outgoing, QUEUED_MAX, Request};
+use super::{Cluster, Event, Link, Purpose, lock};
+use crate::keys::{Signature, Signed};
+use crate::wire::Reader;
+use crate::{
+    ConnectionError, Direction, Handler, Instant, MILLISECOND, Micros, ReadError, SECOND, Side, StreamId, Turn,
+};
+use bytes::{Buf, BufMut};
+use std::any::Any;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+/// For the handshake, and then for the proof.
+pub(super) const DIAL_TIMEOUT: Micros = 2 * SECOND;
+/// A link's probes back off no further than this, so that it works as soon as a cut has healed.
+const PROBE_EVERY: Micros = 250 * MILLISECOND;
+const LENGTH_LEN: usize = size_of::<u32>();
+
+/// What each end sends first, and again under each new minting secret. A later release may append to the claim.
+///
+/// ```text
+/// signature of the sender's exporter value and the claim | claim: gateway, incarnation, count and purposes
+/// ```
+struct Proof {
+    config_id: u8,
+    gateway: u16,
+    incarnation: u64,
+    served: Vec<Purpose>,
+}
+
+pub(super) struct LinkHandler {
+    cluster: Cluster,
+    /// Whom this end dialled, until that dial has succeeded.
+    dialled: Option<u16>,
+    /// Once the sibling has proved the keyring, with the config ID of its latest proof.
+    link: Option<(Link, u8)>,
+    /// What the link will take over.
+    early: Mutex<Outgoing>,
+    /// The config ID of our latest proof.
+    proved_under: Option<u8>,
+    sending: BTreeMap<Purpose, StreamId>,
+    receiving: BTreeMap<Purpose, StreamId>,
+    is_probing: bool,
+}
+
+/// Each direction has its own, so a proof cannot be sent back.
+fn binding(connection: &Turn<'_>, prover: Side, claim: &[u8]) -> Vec<u8> {
+    let (mut value, exporter) = ([0; 32], connection.exporter().expect("the connection is established"));
+    let context: &[u8] = if prover == Side::Client { b"client" } else { b"server" };
+    exporter.export(&mut value, b"EXPORTER-moorline-link", context).expect("it is short");
+    [&value, claim].concat()
+}
+
+impl LinkHandler {
+    pub fn new(cluster: Cluster, dialled: Option<u16>) -> Self {
+        let (sending, receiving, early) = Default::default();
+        Self { cluster, dialled, link: None, early, proved_under: None, sending, receiving, is_probing: false }
+    }
+
+    fn outgoing(&self) -> &Mutex<Outgoing> {
+        self.link.as_ref().map_or(&self.early, |(link, _)| &link.0.outgoing)
+    }
+
+    /// Proves the minting secret, and ends a link whose sibling has proved only one that is forgotten.
+    fn follow_keys(&mut self, connection: &mut Turn<'_>) {
+        let keys = self.cluster.keys();
+        if self.link.as_ref().is_some_and(|&(_, config_id)| keys.stage(config_id).is_none()) {
+            return connection.abort(0, "the secret of the link's proof is no longer in the keyring");
+        }
+        if self.proved_under.replace(keys.minting_config()) == Some(keys.minting_config()) {
+            return;
+        }
+        let (mut claim, purposes) = (Vec::new(), Vec::from_iter(self.cluster.users().map(|user| user.purpose().0)));
+        claim.put_u16(self.cluster.0.gateway);
+        claim.put_u64(self.cluster.0.incarnation);
+        claim.put_u8(purposes.len() as u8);
+        claim.put_slice(&purposes);
+        let signature = keys.sign(Signed::LinkProof, &binding(connection, connection.side(), &claim));
+        _ = lock(self.outgoing()).push(Purpose::PROOFS, &[&signature[..], &claim].concat());
+        self.flush(connection);
+    }
+
+    fn check_proof(&self, connection: &Turn<'_>, message: &[u8]) -> Option<Proof> {
+        let (signature, claim): (&Signature, _) = message.split_first_chunk()?;
+        let signed = binding(connection, connection.side().peer(), claim);
+        let from =
+            &mut Reader::new(self.cluster.keys().verify(Signed::LinkProof, &signed, signature).then_some(claim)?);
+        let (gateway, incarnation) = (from.u16()?, from.u64()?);
+        let served = from.u8_prefixed()?.iter().copied().map(Purpose).collect();
+        Some(Proof { config_id: signature[0], gateway, incarnation, served })
+    }
+
+    fn on_proof(&mut self, connection: &mut Turn<'_>, message: &[u8]) {
+        let is_expected = |proof: &Proof| self.dialled.is_none_or(|dialled| dialled == proof.gateway);
+        let Some(Proof { config_id, gateway, incarnation, served }) =
+            self.check_proof(connection, message).filter(is_expected)
+        else {
+            return connection.abort(0, "the peer has not proved that it is the sibling");
+        };
+        if let Some((_, proved_under)) = &mut self.link {
+            return *proved_under = config_id;
+        }
+        let outgoing = std::mem::take(&mut self.early);
+        let link =
+            Link(Arc::new(LinkState { connection: connection.handle(), gateway, incarnation, served, outgoing }));
+        let mut links = lock(&self.cluster.0.links);
+        links.up.entry(gateway).or_default().push(link.clone());
+        self.dialled.take().map(|dialled| links.dialling.remove(&dialled));
+        drop(links);
+        self.link = Some((link.clone(), config_id));
+        self.probe_later(connection);
+        // The keys may have changed while the link was on no list.
+        self.follow_keys(connection);
+        self.receiving.values().for_each(|&stream| connection.resume_reading(stream));
+        self.cluster.tell(&Event::LinkUp(link));
+    }
+
+    /// Returns whether the message was taken.
+    fn deliver(&mut self, connection: &mut Turn<'_>, purpose: Purpose, message: &[u8]) -> bool {
+        match &self.link {
+            _ if purpose == Purpose::PROOFS => self.on_proof(connection, message),
+            Some((link, _)) => {
+                return self.cluster.user(purpose).is_some_and(|it| it.on_message(&self.cluster, link, message));
+            }
+            None => return false,
+        }
+        !connection.is_closing()
+    }
+
+    fn flush(&mut self, connection: &mut Turn<'_>) {
+        let mut outgoing = lock(self.link.as_ref().map_or(&self.early, |(link, _)| &link.0.outgoing));
+        let mut writable = Vec::new();
+        outgoing.is_woken = false;
+        for (&purpose, queue) in outgoing.queues.iter_mut().filter(|(_, queue)| !queue.bytes.is_empty()) {
+            let stream =
+                self.sending.get(&purpose).copied().or_else(|| connection.open_stream(Direction::Unidirectional));
+            let Some((stream, Ok(taken))) = stream.map(|stream| (stream, connection.send(stream, &queue.bytes))) else {
+                return connection.abort(0, "a channel has failed");
+            };
+            self.sending.insert(purpose, stream);
+            queue.bytes.advance(taken);
+            if queue.bytes.len() < QUEUED_MAX / 2 && std::mem::take(&mut queue.has_refused) {
+                writable.push(purpose);
+            }
+        }
+        drop(outgoing);
+        let Some((link, _)) = self.link.clone() else { return };
+        if !self.is_probing {
+            self.probe_later(connection);
+        }
+        for user in writable.into_iter().filter_map(|purpose| self.cluster.user(purpose)) {
+            user.on_event(&self.cluster, &Event::Writable(link.clone()));
+        }
+    }
+
+    fn probe_later(&mut self, connection: &mut Turn<'_>) {
+        self.is_probing = true;
+        connection.set_timer(Some(connection.now() + PROBE_EVERY));
+    }
+}
+
+impl Handler for LinkHandler {
+    fn on_established(&mut self, connection: &mut Turn<'_>) {
+        connection.set_timer(Some::<Instant>(connection.now() + DIAL_TIMEOUT));
+        self.follow_keys(connection);
+    }
+
+    fn on_data(&mut self, connection: &mut Turn<'_>, stream: StreamId, data: &[u8], _fin: bool) -> usize {
+        let mut rest = data;
+        let known = self.receiving.iter().find(|(_, known)| **known == stream).map(|(&purpose, _)| purpose);
+        let Some(purpose) = known.or_else(|| rest.split_off_first().copied().map(Purpose)) else { return 0 };
+        self.receiving.insert(purpose, stream);
+        while let Some((length, body)) = rest.split_first_chunk::<LENGTH_LEN>() {
+            let length = u32::from_be_bytes(*length) as usize;
+            if length > Link::MESSAGE_LEN_MAX {
+                connection.abort(0, "a message is too long");
+                break;
+            }
+            match body.split_at_checked(length) {
+                Some((message, later)) if self.deliver(connection, purpose, message) => rest = later,
+                Some(_) => break,
+                None => {
+                    connection.reserve_window(stream, LENGTH_LEN + length);
+                    break;
+                }
+            }
+        }
+        data.len() - rest.len()
+    }
+
+    fn on_read_failed(&mut self, connection: &mut Turn<'_>, _stream: StreamId, _error: ReadError) {
+        connection.abort(0, "a channel has failed");
+    }
+
+    fn on_send_ended(&mut self, connection: &mut Turn<'_>, _stream: StreamId, _outcome: Result<(), crate::SendError>) {
+        connection.abort(0, "a channel has failed");
+    }
+
+    fn on_writable(&mut self, connection: &mut Turn<'_>, _stream: StreamId) {
+        self.flush(connection);
+    }
+
+    fn on_message(&mut self, connection: &mut Turn<'_>, request: Box<dyn Any + Send>) {
+        match *request.downcast().expect("only a link has this connection") {
+            Request::Send => self.flush(connection),
+            Request::Resume(purpose) => {
+                self.receiving.get(&purpose).into_iter().for_each(|&it| connection.resume_reading(it))
+            }
+            Request::FollowKeys => self.follow_keys(connection),
+        }
+    }
+
+    fn on_timer(&mut self, connection: &mut Turn<'_>) {
+        self.is_probing = false;
+        if self.link.is_none() {
+            connection.abort(0, "the peer has not proved the keyring in time");
+        } else if connection.stats().bytes_in_flight > 0 {
+            if crate::micros(connection.since_heard()) >= PROBE_EVERY {
+                connection.probe_silent_peer();
+            }
+            self.probe_later(connection);
+        }
+    }
+
+    fn on_closed(&mut self, _connection: &mut Turn<'_>, error: &ConnectionError) {
+        let gateway = self.dialled.or(self.link.as_ref().map(|(link, _)| link.gateway()));
+        tracing::debug!(gateway, %error, "a link has ended");
+        self.end();
+    }
+}
+
+impl LinkHandler {
+    fn end(&mut self) {
+        if let Some(gateway) = self.dialled.take() {
+            lock(&self.cluster.0.links).dialling.remove(&gateway);
+            self.cluster.tell(&Event::DialFailed(gateway));
+        }
+        if let Some((link, _)) = self.link.take() {
+            *lock(&link.0.outgoing) = Outgoing { is_down: true, ..Outgoing::default() };
+            let mut links = lock(&self.cluster.0.links);
+            links.up.entry(link.gateway()).or_default().retain(|other| *other != link);
+            links.up.retain(|_, up| !up.is_empty());
+            drop(links);
+            self.cluster.tell(&Event::LinkDown(link));
+        }
+    }
+}
+
+/// After a user's panic there is no last call.
+impl Drop for LinkHandler {
+    fn drop(&mut self) {
+        if self.link.is_some() {
+            self.end();
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! Gateways that act as one (Rule 6): who is in, and the links between them.
+//!
+//! **The invariant.** At any instant, each gateway that is in has every other that is in among its [`View`]'s members,
+//! and no two of them have the same number. So at most one takes itself for a group's [home](View::home).
+//! journal/cluster-membership.md has the argument, and what it assumes of lists and clocks.
+//!
+//! A gateway is in while it has leases from a majority of its judges. `standing` asks for them, `judge` gives them, and
+//! `beat` has their messages. `clerk` runs both on one partition, and publishes the view.
+//!
+//! Links are the connections of a second, private endpoint, so no limit, drain or take-over of the players' reaches
+//! them. `link` is what any thread may do with one, `link_handler` serves it, and `part` drives that endpoint beside
+//! each of the players' partitions.
+
+mod beat;
+mod clerk;
+mod judge;
+mod link;
+mod link_handler;
+mod part;
+mod standing;
+mod view;
+
+pub use link::{Link, LinkError, Purpose};
+pub(crate) use part::Part;
+pub use view::{Peer, Term, View};
+
+use crate::keys::FleetKeys;
+use crate::tls::ClientTls;
+use crate::{Endpoint, Instant, MILLISECOND, Micros};
+use std::fmt;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+
+/// How often a gateway asks each of its judges for a lease. It sets the cost of an idle cluster.
+const BEAT: Micros = 300 * MILLISECOND;
+/// How long a lease lasts for its holder, from when it asked. A pause of this less one beat puts nobody out.
+const LEASE: Micros = 1200 * MILLISECOND;
+/// How long it lasts for its judge, from when that heard the request. The difference covers clocks whose rates differ
+/// by 8%. A lost machine is out within this and one beat.
+const HOLD: Micros = 1300 * MILLISECOND;
+
+/// What builds on the cluster, such as moves or groups. It is called on the workers' threads, so it must not block.
+pub trait ClusterUser: Send + Sync + 'static {
+    /// The channel that it has on every link.
+    fn purpose(&self) -> Purpose;
+
+    /// Changes of who is in come in order, on one thread. So do the events of one link, with its messages.
+    fn on_event(&self, cluster: &Cluster, event: &Event);
+
+    /// Returns whether it took the message. If not, the channel waits, which slows the sender, and the message is
+    /// offered again after [`Link::resume`] or when more arrive.
+    fn on_message(&self, cluster: &Cluster, link: &Link, message: &[u8]) -> bool;
+}
+
+/// What a [`ClusterUser`] hears of.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum Event {
+    /// This gateway is in. A [`Self::Joined`] follows for each other member.
+    In(Term),
+    /// This gateway is out, and what it held in that term is lost. Its view ends with no [`Self::Left`].
+    Out(Term),
+    /// A gateway has joined the view. It is not in before it has been in the view of each gateway that is.
+    Joined(Peer),
+    /// A gateway has left the view. It is out, and has lost what it held in that term.
+    Left(Peer),
+    /// Both ends may send on this link, whichever of them dialled it.
+    LinkUp(Link),
+    /// The link has ended. Each channel has delivered a gapless beginning of what it took, and nothing is sent again.
+    LinkDown(Link),
+    /// The dial that [`Cluster::link`] began to this gateway has failed.
+    DialFailed(u16),
+    /// This user's channel has room again, after [`LinkError::Full`].
+    Writable(Link),
+}
+
+/// A gateway's place in its cluster. Clones are the same one, and any thread may use them.
+#[derive(Clone)]
+pub struct Cluster(Arc<Shared>);
+
+struct Shared {
+    gateway: u16,
+    /// Tells this process from every other that has had the number.
+    incarnation: u64,
+    /// Weak, because a user may hold the endpoint, which holds this.
+    users: Vec<Weak<dyn ClusterUser>>,
+    /// The view, and when its leases run out.
+    view: Mutex<Option<(Arc<View>, Instant)>>,
+    /// Authentic beats and answers, which wait for the clerk.
+    inbox: Mutex<Vec<beat::Message>>,
+    keys: Mutex<Arc<FleetKeys>>,
+    links: Mutex<link::Links>,
+    link_endpoint: Endpoint,
+    link_tls: ClientTls,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Cluster {
+    /// This gateway's number.
+    pub fn gateway(&self) -> u16 {
+        self.0.gateway
+    }
+
+    /// Who is in, or `None` if this gateway is not. `now` must be a fresh reading of the workers' clock: a gateway that
+    /// has been paused is out before its [`Event::Out`] can say so.
+    pub fn view(&self, now: Instant) -> Option<Arc<View>> {
+        lock(&self.0.view).as_ref().filter(|(_, until)| now < *until).map(|(view, _)| view.clone())
+    }
+
+    fn users(&self) -> impl Iterator<Item = Arc<dyn ClusterUser>> {
+        self.0.users.iter().filter_map(Weak::upgrade)
+    }
+
+    fn user(&self, purpose: Purpose) -> Option<Arc<dyn ClusterUser>> {
+        self.users().find(|user| user.purpose() == purpose)
+    }
+
+    fn tell(&self, event: &Event) {
+        self.users().for_each(|user| user.on_event(self, event));
+    }
+
+    fn keys(&self) -> Arc<FleetKeys> {
+        lock(&self.0.keys).clone()
+    }
+}
+
+impl fmt::Debug for Cluster {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Cluster").field(&self.0.gateway).finish()
+    }
+}

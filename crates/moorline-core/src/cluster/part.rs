@@ -1,0 +1,203 @@
+//! One partition's share of the cluster: some of the links, and perhaps the clerk.
+
+use super::beat::Message;
+use super::clerk::Clerk;
+use super::link_handler::{DIAL_TIMEOUT, LinkHandler};
+use super::{Cluster, ClusterUser, Purpose, Shared, lock};
+use crate::config::require;
+use crate::connection::Context;
+use crate::driver::{Clock, EndpointSetup};
+use crate::endpoint::Mail;
+use crate::keys::{BEAT_PREFIX, Identity, Keyring, LINK_OVERHEAD};
+use crate::wire::{DATAGRAM_SIZE_MIN, Writer};
+use crate::{
+    Admission, ConfigError, Endpoint, EndpointConfig, Handler, Incoming, Instant, Metric, Outbox, Partition, Service,
+    Turn,
+};
+use rand::Rng;
+use rand::rngs::StdRng;
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, OnceLock};
+use std::task::Waker;
+use std::time::Duration;
+
+const ALPN: &str = "moorline-link/1";
+/// Several seconds of a large cluster's beats. Older ones are of no use.
+const INBOX_MAX: usize = 4096;
+/// What the players' metrics say of the links' endpoint.
+const PASSED_ON: [(Metric, Metric); 4] = [
+    (Metric::Panics, Metric::Panics),
+    (Metric::AuditRepairs, Metric::AuditRepairs),
+    (Metric::BytesSent, Metric::ClusterLinkBytesSent),
+    (Metric::HandshakesCompleted, Metric::ClusterLinkHandshakes),
+];
+
+pub(crate) struct Part {
+    /// Dropped first, so that the users hear of the links' ends.
+    links: Partition,
+    /// Its datagrams, before they are wrapped.
+    unwrapped: Outbox,
+    passed_on: [u64; PASSED_ON.len()],
+    clerk: Option<Clerk>,
+    clerks_partition: usize,
+    cluster: Cluster,
+    has_retired: bool,
+    _users: Vec<Arc<dyn ClusterUser>>,
+}
+
+#[derive(Default)]
+struct LinkService(OnceLock<Cluster>);
+
+impl Service for LinkService {
+    fn accept(&self, _connection: &mut Turn<'_>) -> Box<dyn Handler> {
+        Box::new(LinkHandler::new(self.0.get().expect("it is set before any step").clone(), None))
+    }
+
+    /// A recorded Initial then costs no TLS work, since its sender cannot sign the next one.
+    fn admit(&self, _remote: SocketAddr, _address_validated: bool) -> Admission {
+        Admission::Retry
+    }
+}
+
+fn link_config(players: &EndpointConfig) -> EndpointConfig {
+    let mut config = EndpointConfig { connections_max: 1 << 17, issue_address_tokens: false, ..Default::default() };
+    let transport = &mut config.transport;
+    transport.handshake_timeout = Duration::from_micros(DIAL_TIMEOUT);
+    (transport.bidirectional_streams, transport.unidirectional_streams) = (0, 1 << u8::BITS);
+    transport.stream_window = super::link::QUEUED_MAX as u32;
+    transport.datagram_size_max =
+        (players.transport.datagram_size_max - LINK_OVERHEAD as u16).max(DATAGRAM_SIZE_MIN as u16);
+    transport.accept_datagrams = false;
+    config
+}
+
+impl Part {
+    /// Makes the cluster of the players' `endpoint`, and a part for each of its partitions.
+    pub fn for_all(
+        endpoint: &Endpoint,
+        users: Vec<Arc<dyn ClusterUser>>,
+        wakers: Vec<Waker>,
+        rng: &mut StdRng,
+    ) -> Result<(Cluster, Vec<Self>), ConfigError> {
+        let (settings, purposes) = (endpoint.settings(), BTreeSet::from_iter(users.iter().map(|user| user.purpose())));
+        let is_numbered = matches!(settings.keys.identity(), Identity::Numbered(_));
+        require(is_numbered && settings.tls.is_some(), "only a server with a gateway number can be in a cluster")?;
+        let are_distinct = purposes.len() == users.len() && !purposes.contains(&Purpose::PROOFS);
+        require(are_distinct, "each user of a cluster needs a purpose of its own, from 1 to 255")?;
+        let ((server_tls, link_tls), service) = (crate::tls::anonymous(ALPN)?, Arc::new(LinkService::default()));
+        let mut setup = EndpointSetup::new(endpoint.partitions());
+        // Only this process reads its links' IDs, so they have a secret of their own, which never changes.
+        (setup.keyring, setup.seed, setup.wakers) = (Keyring::single(rng.random()), rng.random(), wakers);
+        (setup.config, setup.steering) = (link_config(endpoint.config()), Some(endpoint.steering()));
+        setup.server = Some((server_tls, service.clone()));
+        let (link_endpoint, partitions) = Endpoint::new(setup)?;
+        let cluster = Cluster(Arc::new(Shared {
+            gateway: settings.keys.gateway(),
+            incarnation: rng.random_range(1..=u64::MAX),
+            users: users.iter().map(Arc::downgrade).collect(),
+            view: Mutex::default(),
+            inbox: Mutex::default(),
+            keys: Mutex::new(settings.keys),
+            links: Mutex::default(),
+            link_endpoint,
+            link_tls,
+        }));
+        _ = service.0.set(cluster.clone());
+        let clerks_partition = endpoint.steering().partition_of_datagram(BEAT_PREFIX);
+        let part = |links: Partition| Self {
+            clerk: (links.index() == clerks_partition).then(|| Clerk::new(cluster.clone())),
+            links,
+            unwrapped: Outbox::default(),
+            passed_on: Default::default(),
+            clerks_partition,
+            cluster: cluster.clone(),
+            has_retired: false,
+            _users: users.clone(),
+        };
+        let parts = partitions.into_iter().map(part).collect();
+        Ok((cluster, parts))
+    }
+
+    /// Returns whether it has the form of a beat or an answer.
+    pub fn take_beat(&mut self, cx: &Context, datagram: &[u8]) -> bool {
+        if !datagram.starts_with(BEAT_PREFIX) {
+            return false;
+        }
+        let Some(message) = cx.keys.open_beat(datagram) else {
+            cx.metrics.count(Metric::ClusterForged);
+            return true;
+        };
+        let mut inbox = lock(&self.cluster.0.inbox);
+        if inbox.len() < INBOX_MAX {
+            inbox.extend(Message::decode(message));
+        }
+        drop(inbox);
+        if self.clerk.is_none() {
+            _ = self.links.endpoint().directory().send(self.clerks_partition, Mail::Reconfigured);
+        }
+        true
+    }
+
+    /// `wait` is how long it can have been in its socket.
+    pub fn receive_for_link(&mut self, cx: &Context, wait: crate::Micros, wrapped: &mut Incoming<'_>) {
+        let Some(bytes) = cx.keys.unwrap_link_datagram(wrapped.bytes) else {
+            return cx.metrics.count(Metric::ClusterForged);
+        };
+        self.links.set_unix_time(cx.now, cx.now.0);
+        self.links.set_socket_wait(wait);
+        let datagram = Incoming { bytes, route: wrapped.route, ecn: wrapped.ecn };
+        self.links.receive(cx.now, &mut [datagram], &mut self.unwrapped);
+    }
+
+    /// Does a bounded share of the links' work, ahead of the players', and all of the clerk's. `beats` is for datagrams
+    /// to machines that may be off.
+    pub fn step(&mut self, cx: &Context, clock: &mut dyn Clock, out: &mut Outbox, beats: &mut Outbox) {
+        if cx.endpoint().is_shut_down() && !std::mem::replace(&mut self.has_retired, true) {
+            self.clerk.iter_mut().for_each(Clerk::retire);
+            self.links.endpoint().shut_down();
+        }
+        // Before the clerk's look at its inbox, since this takes the mail that woke it.
+        self.links.set_socket_wait(0);
+        self.links.start_handshake(cx.now, &mut self.unwrapped);
+        self.links.run(cx.now, &mut self.unwrapped);
+        self.wrap(cx, out);
+        if let Some(clerk) = &mut self.clerk {
+            clerk.step(cx, clock, beats);
+        }
+        for ((theirs, ours), passed_on) in PASSED_ON.into_iter().zip(&mut self.passed_on) {
+            let count = self.links.metrics().get(theirs);
+            cx.metrics.add(ours, count - std::mem::replace(passed_on, count));
+        }
+    }
+
+    fn wrap(&mut self, cx: &Context, out: &mut Outbox) {
+        for transmit in self.unwrapped.transmits() {
+            out.end_gso_batch();
+            for datagram in transmit.datagrams() {
+                let mut writer = Writer::new(out.space(datagram.len() + LINK_OVERHEAD));
+                cx.keys.wrap_link_datagram(datagram, &mut writer);
+                let size = writer.position();
+                out.commit(transmit.route, transmit.ecn, size);
+            }
+            out.end_gso_batch();
+        }
+        self.unwrapped.clear();
+    }
+
+    pub fn deadline(&self) -> Instant {
+        if self.links.handshakes_waiting() > 0 || !self.unwrapped.is_empty() {
+            return Instant::default();
+        }
+        self.links.next_deadline().min(self.clerk.as_ref().map_or(Instant::NEVER, Clerk::deadline))
+    }
+
+    pub fn prepare_to_sleep(&mut self) -> bool {
+        self.links.prepare_to_sleep()
+    }
+
+    /// Whether the gateway has shut down, and its siblings have yet to be told.
+    pub fn owes_farewell(&self, cx: &Context) -> bool {
+        cx.endpoint().is_shut_down() && !self.has_retired
+    }
+}

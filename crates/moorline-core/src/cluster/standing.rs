@@ -1,0 +1,268 @@
+//! The asking for leases: whether this gateway is in, and whom its judges have on their rolls.
+
+use super::beat::{Answer, Beat, Entry, Stamp, Verdict};
+use super::{BEAT, HOLD, LEASE, Peer, Term};
+use crate::{Instant, MILLISECOND, Micros};
+use std::collections::{BTreeMap, HashMap};
+use std::net::SocketAddr;
+
+/// A gateway's judges are this many of the lowest numbers on its list. It is even, so that majorities still meet when
+/// one gateway more or less on a list replaces a judge.
+const JUDGES_MAX: usize = 8;
+/// The wait before an unanswered beat is repeated, and between the beats of a gateway that is entering.
+const REPEAT: Micros = 100 * MILLISECOND;
+/// Any judge that hears a gateway has given it a lease by then.
+const PATIENCE: Micros = 2 * HOLD;
+/// Gateways beat in this many bursts, by their wall clocks, so that a judge does not wake for each. One burst of 400
+/// would overflow a stock socket buffer.
+const BURSTS: u16 = 4;
+
+/// What one process of a judge has said.
+#[derive(Default)]
+struct Hearing {
+    stamp: Stamp,
+    version: u64,
+    roll: BTreeMap<u16, Entry>,
+    heard_until: Instant,
+    leased_until: Instant,
+    /// Whether its roll is among [`Standing::enrolled`].
+    counts: bool,
+}
+
+struct Seat {
+    address: SocketAddr,
+    current: Hearing,
+    /// Those of the judge's earlier processes, while their leases last.
+    former: Vec<Hearing>,
+    sent_at: Instant,
+    /// When the last beat that has had an answer was sent.
+    answered: Instant,
+    is_hurried: bool,
+}
+
+impl Seat {
+    fn new(address: SocketAddr) -> Self {
+        let (sent_at, answered) = Default::default();
+        Self { address, current: Hearing::default(), former: Vec::new(), sent_at, answered, is_hurried: true }
+    }
+
+    fn hearings(&self) -> impl Iterator<Item = &Hearing> {
+        self.former.iter().chain([&self.current])
+    }
+
+    fn hearings_mut(&mut self) -> impl Iterator<Item = &mut Hearing> {
+        self.former.iter_mut().chain([&mut self.current])
+    }
+
+    /// When it needs a beat besides the regular ones.
+    fn due(&self, phase: Phase) -> Instant {
+        let is_waiting = self.answered < self.sent_at || matches!(phase, Phase::Entering { .. });
+        match () {
+            () if self.is_hurried => self.sent_at + MILLISECOND,
+            () if is_waiting && self.current.counts => self.sent_at + REPEAT,
+            () => Instant::NEVER,
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// It asks for no place on a roll, or the groups that it would be home to could wait for ever.
+    Out,
+    Entering {
+        since: Instant,
+    },
+    In,
+    /// For good.
+    Retired,
+}
+
+pub(super) struct Standing {
+    own: Peer,
+    /// `None` until a list has had it.
+    address: Option<SocketAddr>,
+    phase: Phase,
+    bench: Vec<u16>,
+    /// The judges of the list before, who count until the new ones have given their leases, or until this time.
+    last_bench: Option<(Vec<u16>, Instant)>,
+    seats: BTreeMap<u16, Seat>,
+    next_beat: Instant,
+    has_news: bool,
+}
+
+impl Standing {
+    pub fn new(gateway: u16, incarnation: u64) -> Self {
+        Self {
+            own: Peer { gateway, term: Term { incarnation, count: 0 } },
+            address: None,
+            phase: Phase::Out,
+            bench: Vec::new(),
+            last_bench: None,
+            seats: BTreeMap::new(),
+            next_beat: Instant::default(),
+            has_news: false,
+        }
+    }
+
+    pub fn set_list(&mut self, now: Instant, list: &HashMap<u16, SocketAddr>) {
+        self.address = list.get(&self.own.gateway).copied().or(self.address);
+        let mut bench = Vec::from_iter(list.keys().copied());
+        bench.sort_unstable();
+        bench.truncate(JUDGES_MAX);
+        for judge in &bench {
+            self.seats.entry(*judge).or_insert_with(|| Seat::new(list[judge])).address = list[judge];
+        }
+        if bench != self.bench {
+            let last = std::mem::replace(&mut self.bench, bench);
+            self.last_bench.get_or_insert((last, now + PATIENCE));
+        }
+    }
+
+    /// Its term and when that would end, if it is in.
+    pub fn lease(&self) -> Option<(Peer, Instant)> {
+        let last = self.last_bench.as_ref().map(|(bench, until)| self.leased_until(bench).min(*until));
+        (self.phase == Phase::In).then(|| (self.own, self.leased_until(&self.bench).max(last.unwrap_or_default())))
+    }
+
+    fn leased_until(&self, bench: &[u16]) -> Instant {
+        self.majority_until(bench, |hearing| hearing.leased_until)
+    }
+
+    /// The time that more than half of the judges reach.
+    fn majority_until(&self, bench: &[u16], until: fn(&Hearing) -> Instant) -> Instant {
+        let mut times = [Instant::default(); JUDGES_MAX];
+        for (time, judge) in times.iter_mut().zip(bench) {
+            *time = self.seats[judge].hearings().map(until).max().unwrap_or_default();
+        }
+        times.sort_unstable_by(|one, other| other.cmp(one));
+        times[bench.len() / 2]
+    }
+
+    /// Call it before each batch of answers too, so that no late lease can cover a gap.
+    pub fn review(&mut self, now: Instant) {
+        let is_heard = now < self.majority_until(&self.bench, |hearing| hearing.heard_until);
+        let is_leased = now < self.leased_until(&self.bench);
+        match self.phase {
+            Phase::In if self.lease().is_some_and(|(_, until)| now >= until) => self.end_term(Phase::Out),
+            Phase::Entering { .. } if !is_heard => self.end_term(Phase::Out),
+            Phase::Out if is_heard => {
+                self.phase = Phase::Entering { since: now };
+                self.hurry();
+            }
+            // Where lists are far apart, a single judge may be all that this gateway shares with another.
+            Phase::Entering { since } if is_leased && (now - since >= PATIENCE || !self.is_kept_waiting(now)) => {
+                self.phase = Phase::In;
+            }
+            _ => {}
+        }
+        if self.last_bench.take_if(|(_, until)| is_leased || now >= *until || self.phase != Phase::In).is_some() {
+            self.seats.retain(|judge, _| self.bench.contains(judge));
+            self.has_news = true;
+        }
+        for seat in self.seats.values_mut() {
+            for hearing in seat.hearings_mut() {
+                let counts = now < hearing.heard_until;
+                self.has_news |= std::mem::replace(&mut hearing.counts, counts) != counts;
+            }
+            seat.former.retain(|hearing| hearing.counts);
+        }
+    }
+
+    fn is_kept_waiting(&self, now: Instant) -> bool {
+        self.seats.values().any(|seat| now < seat.current.heard_until && seat.current.leased_until <= now)
+    }
+
+    pub fn retire(&mut self) {
+        if self.phase != Phase::Retired {
+            self.end_term(Phase::Retired);
+        }
+    }
+
+    fn end_term(&mut self, next: Phase) {
+        (self.phase, self.own.term.count) = (next, self.own.term.count.wrapping_add(1));
+        self.seats.values_mut().flat_map(Seat::hearings_mut).for_each(|it| it.leased_until = Instant::default());
+        self.hurry();
+    }
+
+    fn hurry(&mut self) {
+        self.seats.values_mut().for_each(|seat| seat.is_hurried = true);
+    }
+
+    pub fn on_answer(&mut self, answer: Answer) {
+        let is_ours = answer.term.incarnation == self.own.term.incarnation;
+        let Some(seat) = self.seats.get_mut(&answer.judge).filter(|_| is_ours) else { return };
+        if answer.stamp.incarnation != seat.current.stamp.incarnation {
+            if answer.sent_at <= seat.answered {
+                return;
+            }
+            let successor = Hearing { stamp: answer.stamp, ..Hearing::default() };
+            seat.former.push(std::mem::replace(&mut seat.current, successor));
+        }
+        let is_first_to_last_beat = seat.answered < answer.sent_at && answer.sent_at == seat.sent_at;
+        seat.is_hurried |= is_first_to_last_beat && matches!(answer.verdict, Verdict::Stale | Verdict::Partial);
+        seat.answered = seat.answered.max(answer.sent_at);
+        let hearing = &mut seat.current;
+        hearing.stamp.at = hearing.stamp.at.max(answer.stamp.at);
+        if answer.verdict == Verdict::Stale || answer.versions.0 > hearing.version {
+            return;
+        }
+        if answer.versions.1 > hearing.version {
+            (hearing.version, self.has_news) = (answer.versions.1, true);
+            hearing.roll.extend(answer.entries.iter().map(|entry| (entry.peer.gateway, *entry)));
+        }
+        hearing.heard_until = hearing.heard_until.max(answer.sent_at + LEASE);
+        if answer.verdict == Verdict::Leased && answer.term == self.own.term {
+            hearing.leased_until = hearing.leased_until.max(answer.sent_at + LEASE);
+        }
+    }
+
+    /// Whether [`Self::enrolled`] may have changed since the last call.
+    pub fn take_news(&mut self) -> bool {
+        std::mem::take(&mut self.has_news)
+    }
+
+    /// Whoever is on the roll of any judge that it hears. So it takes a majority to put a gateway out.
+    pub fn enrolled(&self) -> BTreeMap<Peer, SocketAddr> {
+        let hearings = self.seats.values().flat_map(Seat::hearings).filter(|hearing| hearing.counts);
+        let entries = hearings.flat_map(|hearing| hearing.roll.values()).filter(|entry| entry.is_enrolled);
+        entries.map(|entry| (entry.peer, entry.address)).collect()
+    }
+
+    /// The beats that are due, each with its judge. They say what is in the view, so that must be published first.
+    pub fn take_beats(&mut self, now: Instant, unix_us: impl FnOnce() -> u64) -> Vec<(u16, SocketAddr, Beat)> {
+        let is_regular = now >= self.next_beat;
+        if is_regular {
+            let offset = Micros::from(self.own.gateway % BURSTS) * BEAT / Micros::from(BURSTS);
+            self.next_beat = now + (BEAT - unix_us().wrapping_add(offset) % BEAT);
+        }
+        let Some(address) = self.address else { return Vec::new() };
+        let is_enrolled = matches!(self.phase, Phase::Entering { .. } | Phase::In);
+        let (entry, bench, phase) = (Entry { peer: self.own, address, is_enrolled }, self.bench_digest(), self.phase);
+        let is_due = |seat: &Seat| {
+            now >= seat.due(phase) || now > seat.sent_at && (is_regular || phase == Phase::Retired && seat.is_hurried)
+        };
+        let beat = |(&judge, seat): (&u16, &mut Seat)| {
+            (seat.sent_at, seat.is_hurried) = (now, false);
+            let Hearing { stamp, version, .. } = seat.current;
+            (judge, seat.address, Beat { entry, sent_at: now, stamp, version, bench })
+        };
+        self.seats.iter_mut().filter(|(_, seat)| is_due(seat)).map(beat).collect()
+    }
+
+    pub fn deadline(&self, now: Instant) -> Instant {
+        let beats = self.seats.values().filter(|_| self.address.is_some()).map(|seat| seat.due(self.phase));
+        let silences = self.seats.values().flat_map(Seat::hearings).map(|hearing| hearing.heard_until);
+        let ends = silences.chain(self.lease().map(|(_, until)| until)).filter(|&end| end > now);
+        beats.chain(ends).fold(self.next_beat, Instant::min)
+    }
+
+    pub fn bench_digest(&self) -> u32 {
+        self.bench.iter().fold(0, |digest, &judge| digest.wrapping_mul(65_599).wrapping_add(u32::from(judge) + 1))
+    }
+
+    /// How many judges it has, and how many of them it holds leases from.
+    pub fn judges(&self, now: Instant) -> (usize, usize) {
+        let has_leased = |judge: &&u16| self.seats[judge].hearings().any(|hearing| now < hearing.leased_until);
+        (self.bench.len(), self.bench.iter().filter(has_leased).count())
+    }
+}

@@ -1,0 +1,56 @@
+//! Who is in, as one gateway sees it.
+
+/// One stay of a gateway in the cluster. A restart, a take-over or a lapse of its leases begins another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Term {
+    /// Random for each process, so a restart needs no disk and no wall clock.
+    pub(super) incarnation: u64,
+    pub(super) count: u32,
+}
+
+/// A gateway during one of its terms.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[non_exhaustive]
+pub struct Peer {
+    /// Its number.
+    pub gateway: u16,
+    /// Its term.
+    pub term: Term,
+}
+
+/// What a gateway that is in knows of the cluster.
+#[derive(Debug, PartialEq, Eq)]
+pub struct View {
+    pub(super) own: Peer,
+    pub(super) members: Vec<Peer>,
+}
+
+impl View {
+    /// This gateway, in its present term.
+    pub fn own(&self) -> Peer {
+        self.own
+    }
+
+    /// Every gateway that is in, by number, this one included. For a second or so it also has those that are about to
+    /// be in or have just gone out, so a number may appear with two terms.
+    pub fn members(&self) -> &[Peer] {
+        &self.members
+    }
+
+    /// The members' numbers, in order.
+    pub fn gateways(&self) -> impl Iterator<Item = u16> {
+        self.members.chunk_by(|one, next| one.gateway == next.gateway).map(|terms| terms[0].gateway)
+    }
+
+    /// The member that ranks first for a group's name. A change of members moves only the groups that it must.
+    pub fn home(&self, group: u64) -> u16 {
+        self.gateways().max_by_key(|&gateway| mix(mix(group) ^ u64::from(gateway))).unwrap_or(self.own.gateway)
+    }
+}
+
+/// SplitMix64's finalizer. It is a permutation, so no two gateways tie. Every release must rank alike.
+fn mix(value: u64) -> u64 {
+    let value = (value ^ value >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let value = (value ^ value >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ value >> 31
+}

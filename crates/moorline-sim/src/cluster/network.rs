@@ -1,0 +1,60 @@
+//! The network between a cluster's machines.
+
+use crate::world::{Datagram, HostId, MS, Network};
+use moorline_core::{Instant, Micros};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use std::collections::BTreeMap;
+
+/// Enough for several seconds of a cluster's datagrams.
+const RECORDED_MAX: usize = 4096;
+
+/// Its fields may be changed at any time.
+pub struct Wires {
+    /// By sender and receiver: how much later datagrams arrive, or `None` if they never do.
+    pub faults: BTreeMap<(HostId, HostId), Option<Micros>>,
+    /// The share of datagrams that are lost. As many arrive twice.
+    pub loss: f64,
+    /// The most by which a datagram's delay varies.
+    pub jitter: Micros,
+    /// Some of the datagrams that have arrived, for a stranger to send again.
+    pub recorded: Vec<Datagram>,
+    rng: StdRng,
+}
+
+impl Wires {
+    pub(super) fn new(seed: u64) -> Self {
+        Self { faults: BTreeMap::new(), loss: 0.0, jitter: 0, recorded: Vec::new(), rng: StdRng::seed_from_u64(seed) }
+    }
+
+    /// Drops what any of `from` sends to any of `to`.
+    pub fn cut_one_way(&mut self, from: &[HostId], to: &[HostId]) {
+        self.faults.extend(from.iter().flat_map(|&from| to.iter().map(move |&to| ((from, to), None))));
+    }
+
+    /// Drops what passes between the two sides.
+    pub fn cut(&mut self, one: &[HostId], other: &[HostId]) {
+        self.cut_one_way(one, other);
+        self.cut_one_way(other, one);
+    }
+}
+
+impl Network for Wires {
+    fn carry(&mut self, _now: Instant, datagram: Datagram, deliver: &mut dyn FnMut(Micros, Datagram)) {
+        let ends = HostId::owning(datagram.from.ip()).zip(datagram.receiver());
+        let Some(extra) = ends.and_then(|ends| self.faults.get(&ends).copied()).unwrap_or(Some(0)) else { return };
+        let copies = 1 + usize::from(self.rng.random_bool(self.loss)) - usize::from(self.rng.random_bool(self.loss));
+        for _ in 0..copies {
+            deliver(MS / 4 + extra + self.rng.random_range(0..=self.jitter), datagram.clone());
+        }
+    }
+
+    fn admit(&mut self, _now: Instant, datagram: &mut Datagram) -> bool {
+        match self.rng.random_range(0..RECORDED_MAX) {
+            _ if self.recorded.len() < RECORDED_MAX => self.recorded.push(datagram.clone()),
+            index if datagram.bytes.len() < 1400 => self.recorded[index] = datagram.clone(),
+            _ => {}
+        }
+        true
+    }
+}
