@@ -43,3 +43,18 @@ groups:
         expr: increase(moorline_restart_hint_failures_total[10m]) > 0
         labels: { severity: warning }
         annotations: { summary: "After a crash of {{ $labels.instance }}, quiet phones would be slow to learn of it." }
+      - alert: MoorlineOutOfCluster
+        expr: moorline_cluster_judges > 0 and moorline_cluster_members == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} hears no majority of its judges. See docs/cluster.md." }
+      - alert: MoorlineJudgesDown
+        expr: max(moorline_cluster_leases) < min(moorline_cluster_judges > 0)
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "A judge of the cluster is down. Start it, or take it off the list." }
+      - alert: MoorlineListsDiffer
+        expr: max(moorline_cluster_lists_differ) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "The gateways' lists name different judges. Give all the same list." }

@@ -69,6 +69,7 @@ pub fn draw(fleet: &[Watched<'_>], height: usize) -> Vec<String> {
         lines.extend(["".into(), "WORKER  PHONES   DELAY    LOAD".into()]);
         lines.extend((0..).map_while(|partition| worker_row(sample, partition)));
     }
+    lines.extend(cluster(fleet));
     lines.extend(events(fleet));
     lines.truncate(height);
     lines
@@ -101,6 +102,20 @@ fn worker_row(sample: &Sample, partition: usize) -> Option<String> {
         show(sample.of_partition(partition, Metric::QueueDelayMicros)?, Kind::Delay),
         show(load, Kind::Load),
     ))
+}
+
+/// A blank line and a summary, if any of the gateways is set up for a cluster.
+fn cluster(fleet: &[Watched<'_>]) -> Vec<String> {
+    let read = |gateway: &Watched<'_>, metric: Metric| gateway.read(metric.name(), Kind::Count).unwrap_or(0.0) as u64;
+    let clustered = Vec::from_iter(fleet.iter().filter(|gateway| read(gateway, Metric::ClusterJudges) > 0));
+    let all = |metric| clustered.iter().map(move |gateway| read(gateway, metric));
+    let out = all(Metric::ClusterMembers).filter(|&members| members == 0).count();
+    let summary = all(Metric::ClusterMembers).max().map(|members| {
+        let links: u64 = all(Metric::ClusterLinks).sum();
+        let lists = if all(Metric::ClusterListsDiffer).any(|it| it > 0) { ", and their lists differ" } else { "" };
+        format!("CLUSTER of {members}: {} of these in, {out} out, {links} links{lists}", clustered.len() - out)
+    });
+    summary.map(|summary| vec![String::new(), summary]).unwrap_or_default()
 }
 
 /// The counters that are moving, after any that should never have moved.

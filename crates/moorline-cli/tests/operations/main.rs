@@ -1,6 +1,7 @@
 //! The gateway and the operators' tools, run as processes on loopback.
 
 mod chains;
+mod cluster;
 mod connect;
 mod detached_input;
 mod input;

@@ -61,7 +61,6 @@ impl Clerk {
             self.standing.set_list(now, &self.list);
         }
         self.own_judge(now);
-        self.cluster.follow_keys(&cx.keys);
         self.standing.review(now);
         for message in messages {
             match message {

@@ -206,10 +206,8 @@ impl Cluster {
         links.enrolled = enrolled;
     }
 
-    pub(super) fn follow_keys(&self, keys: &Arc<FleetKeys>) {
-        let last = std::mem::replace(&mut *lock(&self.0.keys), keys.clone());
-        if !Arc::ptr_eq(&last, keys) {
-            lock(&self.0.links).up.values().flatten().for_each(|link| link.ask(Request::FollowKeys));
-        }
+    pub(crate) fn follow_keys(&self, keys: &Arc<FleetKeys>) {
+        *lock(&self.0.keys) = keys.clone();
+        lock(&self.0.links).up.values().flatten().for_each(|link| link.ask(Request::FollowKeys));
     }
 }

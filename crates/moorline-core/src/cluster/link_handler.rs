@@ -4,9 +4,7 @@ use super::link::{LinkState, Outgoing, QUEUED_MAX, Request};
 use super::{Cluster, Event, Link, Purpose, lock};
 use crate::keys::{Signature, Signed};
 use crate::wire::Reader;
-use crate::{
-    ConnectionError, Direction, Handler, Instant, MILLISECOND, Micros, ReadError, SECOND, Side, StreamId, Turn,
-};
+use crate::{ConnectionError, Direction, Handler, MILLISECOND, Micros, ReadError, SECOND, Side, StreamId, Turn};
 use bytes::{Buf, BufMut};
 use std::any::Any;
 use std::collections::BTreeMap;
@@ -16,6 +14,9 @@ use std::sync::{Arc, Mutex};
 pub(super) const DIAL_TIMEOUT: Micros = 2 * SECOND;
 /// A link's probes back off no further than this, so that it works as soon as a cut has healed.
 const PROBE_EVERY: Micros = 250 * MILLISECOND;
+/// So many in a row without an answer end a link, since no reset may come for one that its sibling has forgotten. They
+/// are counted, not timed, so that a pause of this end's ends nothing.
+const PROBES_MAX: u8 = 8;
 const LENGTH_LEN: usize = size_of::<u32>();
 
 /// What each end sends first, and again under each new minting secret. A later release may append to the claim.
@@ -43,6 +44,7 @@ pub(super) struct LinkHandler {
     sending: BTreeMap<Purpose, StreamId>,
     receiving: BTreeMap<Purpose, StreamId>,
     is_probing: bool,
+    unanswered: u8,
 }
 
 /// Each direction has its own, so a proof cannot be sent back.
@@ -56,7 +58,17 @@ fn binding(connection: &Turn<'_>, prover: Side, claim: &[u8]) -> Vec<u8> {
 impl LinkHandler {
     pub fn new(cluster: Cluster, dialled: Option<u16>) -> Self {
         let (sending, receiving, early) = Default::default();
-        Self { cluster, dialled, link: None, early, proved_under: None, sending, receiving, is_probing: false }
+        Self {
+            cluster,
+            dialled,
+            link: None,
+            early,
+            proved_under: None,
+            sending,
+            receiving,
+            is_probing: false,
+            unanswered: 0,
+        }
     }
 
     fn outgoing(&self) -> &Mutex<Outgoing> {
@@ -163,7 +175,7 @@ impl LinkHandler {
 
 impl Handler for LinkHandler {
     fn on_established(&mut self, connection: &mut Turn<'_>) {
-        connection.set_timer(Some::<Instant>(connection.now() + DIAL_TIMEOUT));
+        connection.set_timer(Some(connection.now() + DIAL_TIMEOUT));
         self.follow_keys(connection);
     }
 
@@ -214,10 +226,15 @@ impl Handler for LinkHandler {
 
     fn on_timer(&mut self, connection: &mut Turn<'_>) {
         self.is_probing = false;
+        let is_waiting = connection.stats().bytes_in_flight > 0;
+        let is_silent = is_waiting && crate::micros(connection.since_heard()) >= PROBE_EVERY;
+        self.unanswered = if is_silent { self.unanswered + 1 } else { 0 };
         if self.link.is_none() {
             connection.abort(0, "the peer has not proved the keyring in time");
-        } else if connection.stats().bytes_in_flight > 0 {
-            if crate::micros(connection.since_heard()) >= PROBE_EVERY {
+        } else if self.unanswered > PROBES_MAX {
+            connection.abort(0, "the sibling does not answer");
+        } else if is_waiting {
+            if is_silent {
                 connection.probe_silent_peer();
             }
             self.probe_later(connection);

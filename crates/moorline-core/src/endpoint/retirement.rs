@@ -55,6 +55,7 @@ impl Endpoint {
     /// Follows each change of the keys.
     pub(super) fn on_keys_changed(&self, settings: &mut Settings) {
         settings.update_retirements(self.partitions());
+        self.cluster().into_iter().for_each(|cluster| cluster.follow_keys(&settings.keys));
         self.hints().into_iter().for_each(|hints| hints.hold_secrets(settings.keys.keyring()));
     }
 

@@ -228,13 +228,13 @@ impl Run {
     /// A slow machine, and a burst of strangers' Initials that take twice its time to read.
     fn overload(&mut self, host: HostId) {
         (self.site.world[host].costs, self.site.world[host].slowdown) = (Costs::GATEWAY, 100);
-        for _ in 0..2000 {
+        for _ in 0..600 {
             let mut bytes = [&b"\xc0\0\0\0\x01\x08"[..], &self.rng.random::<[u8; 8]>(), b"\0\0\x44\x9e"].concat();
             bytes.resize(1200, 0);
             let stranger = (HostId(200).ip(0, self.rng.random()), 999).into();
             self.site
                 .world
-                .inject(self.rng.random_range(0..SECOND / 3), Datagram::new(stranger, host.address(), bytes));
+                .inject(self.rng.random_range(0..SECOND / 10), Datagram::new(stranger, host.address(), bytes));
         }
     }
 

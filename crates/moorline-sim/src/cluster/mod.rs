@@ -30,8 +30,8 @@ const STORM: Micros = 20 * SECOND;
 /// docs/cluster.md promises these.
 const IN_WITHIN: Micros = 5 * SECOND;
 const OUT_WITHIN: Micros = 1700 * MS;
-/// A dial that a fault has doomed must time out first.
-const LINKED_WITHIN: Micros = 3 * SECOND;
+/// Two links that the sibling has forgotten may have to go unanswered first.
+const LINKED_WITHIN: Micros = 5 * SECOND;
 /// The thousandths by which clocks' rates may differ.
 const HASTE_MAX: u64 = 80;
 
