@@ -164,3 +164,37 @@ fn entry(from: &mut Reader<'_>) -> Option<Entry> {
     let ip = if flags & 2 == 0 { IpAddr::from(from.array::<4>()?) } else { from.array::<16>()?.into() };
     Some(Entry { peer, address: SocketAddr::new(ip, from.u16()?), is_enrolled: flags & 1 != 0 })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn full_answer() -> Message {
+        let term = Term { incarnation: 1, count: 2 };
+        let entry = Entry { peer: Peer { gateway: 3, term }, address: "[::4]:5".parse().unwrap(), is_enrolled: true };
+        let (stamp, sent_at) = (Stamp { incarnation: 6, at: Instant(7) }, Instant(8));
+        let (verdict, versions, entries) = (Verdict::Partial, (9, 10), vec![entry; PAGE]);
+        Message::Answer(Answer { judge: 11, stamp, term, sent_at, verdict, versions, entries })
+    }
+
+    #[test]
+    fn a_full_answer_fits_any_path_and_no_part_of_it_is_taken_for_one() {
+        let keys = crate::keys::FleetKeys::new(&crate::keys::Keyring::random(), &crate::keys::Identity::Numbered(1));
+        let bytes = full_answer().encode();
+        assert!(keys.seal_beat(1, &bytes).len() <= crate::wire::DATAGRAM_SIZE_MIN);
+        assert_eq!(Message::decode(&bytes), Some(full_answer()));
+        assert!((0..bytes.len()).all(|len| Message::decode(&bytes[..len]).is_none()));
+    }
+
+    #[test]
+    fn a_beat_keeps_its_format_and_a_later_releases_additions_are_skipped() {
+        let beat = |entry_len, in_entry, at_end| {
+            let entry = format!("{entry_len}0003000000000000000100000002010a0000040005{in_entry}");
+            let rest = [6, 7, 8, 9].map(|word: u64| format!("{word:016x}")).concat();
+            hex::decode(format!("01{entry}{rest}0000000a{at_end}")).unwrap()
+        };
+        let ours = Message::decode(&beat("15", "", "")).unwrap();
+        assert_eq!(ours.encode(), beat("15", "", ""));
+        assert_eq!(Message::decode(&beat("17", "ffff", "ffffff")), Some(ours));
+    }
+}

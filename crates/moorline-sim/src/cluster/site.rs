@@ -144,9 +144,7 @@ impl Site {
         setup.config.retired_secret_grace = std::time::Duration::from_secs(3);
         adjust(&mut setup);
         (machine.couriers, machine.is_alive) = (couriers, true);
-        let lag = self.world[host].clock_lag;
-        self.world.restart(host, setup);
-        self.world[host].clock_lag = lag;
+        self.world.restart_with_clock_lag(host, setup, self.world[host].clock_lag);
         self.world[host].endpoint.set_siblings(machine.list.clone());
     }
 

@@ -101,13 +101,18 @@ impl Host {
     ///
     /// # Panics
     /// If the setup is invalid.
-    pub fn new(threads: &Threads, id: HostId, mut setup: EndpointSetup) -> Self {
+    pub fn new(threads: &Threads, id: HostId, setup: EndpointSetup) -> Self {
+        Self::with_clock_lag(threads, id, setup, 0)
+    }
+
+    pub(super) fn with_clock_lag(threads: &Threads, id: HostId, mut setup: EndpointSetup, clock_lag: Micros) -> Self {
         let (is_server, count, now) = (setup.server.is_some(), setup.partitions, threads.now());
         setup.wakers = (0..count).map(|worker| threads.waker(Thread::Worker(id, worker))).collect();
         let (endpoint, partitions) = Endpoint::new(setup).expect("the setup is valid");
         let mut stealing = SendStealing::among(count).filter(|_| is_server && count > 1);
         let start = |(index, partition)| {
-            let event_loop = driver::Worker::new(partition, now).with_send_stealing(stealing.next());
+            let event_loop =
+                driver::Worker::new(partition, Instant(now.0 - clock_lag)).with_send_stealing(stealing.next());
             Worker::new(event_loop, Sockets::new(is_server, index, count), now)
         };
         Self {
@@ -125,7 +130,7 @@ impl Host {
             datagram_size_max: usize::MAX,
             handshake_interval: 0,
             unix_origin_s: Self::UNIX_ORIGIN_S,
-            clock_lag: 0,
+            clock_lag,
             steer_to: None,
             rounds: 0,
             rebinds: 0,

@@ -102,10 +102,15 @@ impl World {
     }
 
     /// Kills a host's process if it is alive, and starts another. The host's fields are as for a new one.
-    pub fn restart(&mut self, host: HostId, mut setup: EndpointSetup) {
+    pub fn restart(&mut self, host: HostId, setup: EndpointSetup) {
+        self.restart_with_clock_lag(host, setup, 0);
+    }
+
+    /// The same, with a clock that reads behind the world's from the start.
+    pub fn restart_with_clock_lag(&mut self, host: HostId, mut setup: EndpointSetup, lag: Micros) {
         self.kill(host);
         setup.seed = self.rng.random();
-        self[host] = Host::new(&self.threads, host, setup);
+        self[host] = Host::with_clock_lag(&self.threads, host, setup, lag);
     }
 }
 

@@ -1,0 +1,188 @@
+//! Who is in.
+
+use crate::*;
+use moorline_core::Metric;
+
+fn terms_ended(site: &Site, hosts: &[HostId]) -> u64 {
+    hosts.iter().map(|&host| site.terms_ended(host)).sum()
+}
+
+#[test]
+fn a_pause_of_800_ms_puts_nobody_out_wherever_it_falls_between_beats() {
+    let (mut site, hosts) = cluster::<3>();
+    for host in hosts.into_iter().cycle().take(15) {
+        site.world[host].paused = true;
+        run(&mut site, 800 * MS);
+        site.world[host].paused = false;
+        run(&mut site, 420 * MS);
+    }
+    assert_eq!(terms_ended(&site, &hosts), 0);
+}
+
+#[test]
+fn a_paused_gateway_is_out_before_it_runs_again_and_comes_back_in_another_term() {
+    let (mut site, hosts @ [paused, others @ ..]) = cluster::<3>();
+    let before = site.view(paused).unwrap().own();
+    site.world[paused].paused = true;
+    within(&mut site, 1700 * MS, |site| site.are_the_cluster(&others));
+    assert_eq!((site.view(paused), events(&site, paused, "out")), (None, 0));
+
+    site.world[paused].paused = false;
+    within(&mut site, SECOND, |site| site.are_the_cluster(&hosts));
+    assert_ne!(site.view(paused).unwrap().own(), before);
+    assert_eq!((events(&site, paused, "out"), terms_ended(&site, &others)), (1, 0));
+}
+
+#[test]
+fn three_of_eight_judges_can_be_lost_at_once_and_a_fourth_leaves_nobody_in() {
+    let (mut site, hosts) = cluster::<12>();
+    hosts[..3].iter().for_each(|&host| site.kill(host));
+    within(&mut site, 1700 * MS, |site| site.are_the_cluster(&hosts[3..]));
+    assert_eq!(terms_ended(&site, &hosts[3..]), 0);
+
+    site.kill(hosts[3]);
+    run(&mut site, 1200 * MS);
+    assert!(hosts.iter().all(|&host| site.view(host).is_none()));
+
+    hosts[4..].iter().for_each(|&host| site.set_list(host, &hosts[1..]));
+    within(&mut site, 3 * SECOND, |site| site.are_the_cluster(&hosts[4..]));
+}
+
+#[test]
+fn a_gateway_that_is_no_judge_and_shuts_down_is_out_within_a_beat() {
+    let (mut site, hosts) = cluster::<9>();
+    site.world[hosts[8]].endpoint.shut_down();
+    within(&mut site, 350 * MS, |site| site.are_the_cluster(&hosts[..8]));
+}
+
+#[test]
+fn a_gateway_whose_siblings_are_all_off_is_out_and_still_accepts_and_serves() {
+    let (mut site, [alone, others @ ..]) = cluster::<8>();
+    others.into_iter().for_each(|host| site.kill(host));
+    // Datagrams for them fill a socket while they wait for ARP.
+    site.world[alone].dead_neighbours = others.map(|host| host.address().ip()).into();
+    for _ in 0..25 {
+        assert!(serves_a_new_player(&mut site, alone));
+        run(&mut site, 200 * MS);
+    }
+    assert_eq!(site.view(alone), None);
+}
+
+#[test]
+fn a_gateway_that_is_heard_but_hears_nobody_leaves_the_views() {
+    let (mut site, [deaf, others @ ..]) = cluster::<3>();
+    site.wires.borrow_mut().cut_one_way(&others, &[deaf]);
+    within(&mut site, 1700 * MS, |site| site.are_the_cluster(&others));
+}
+
+#[test]
+fn a_gateway_that_only_a_minority_hears_leaves_the_views_and_stays_out() {
+    let (mut site, [lonely, others @ ..]) = cluster::<5>();
+    site.wires.borrow_mut().cut(&[lonely], &others[1..]);
+    within(&mut site, 1700 * MS, |site| site.are_the_cluster(&others));
+    run(&mut site, 5 * SECOND);
+    assert_eq!(events(&site, others[0], "a sibling joined"), 4);
+}
+
+#[test]
+fn a_cut_between_two_gateways_puts_neither_out() {
+    let (mut site, hosts @ [one, other, _]) = cluster::<3>();
+    site.wires.borrow_mut().cut(&[one], &[other]);
+    run(&mut site, 5 * SECOND);
+    assert!(site.are_the_cluster(&hosts) && terms_ended(&site, &hosts) == 0);
+}
+
+#[test]
+fn a_restarted_judge_gives_no_lease_while_those_that_it_has_forgotten_may_last() {
+    let (mut site, [holder, judge, rival]) = cluster::<3>();
+    site.wires.borrow_mut().cut(&[rival], &[holder, judge]);
+    run(&mut site, 3 * SECOND);
+    site.wires.borrow_mut().faults.clear();
+    site.wires.borrow_mut().cut(&[holder], &[judge, rival]);
+    site.restart(judge, |_| {});
+    within(&mut site, 3 * SECOND, |site| site.are_the_cluster(&[judge, rival]));
+}
+
+#[test]
+fn a_newcomer_waits_for_the_lease_of_a_member_that_cannot_learn_of_it() {
+    let (mut site, [member, others @ .., newcomer]) = cluster::<5>();
+    site.wires.borrow_mut().cut(&[newcomer], &[&others[..], &[member]].concat());
+    run(&mut site, 3 * SECOND);
+    site.wires.borrow_mut().faults.clear();
+    site.world[member].paused = true;
+    within(&mut site, 2 * SECOND, |site| site.view(newcomer).is_some());
+}
+
+#[test]
+fn a_second_gateway_with_the_same_number_waits_until_the_first_is_out() {
+    let (mut site, [first, others @ ..]) = cluster::<4>();
+    let (twin, before) = (site.add(0), site.view(first));
+    site.set_list(twin, &[&others[..], &[twin]].concat());
+    run(&mut site, 6 * SECOND);
+    assert_eq!((site.view(twin), site.view(first)), (None, before));
+
+    site.kill(first);
+    within(&mut site, 4 * SECOND, |site| site.are_the_cluster(&[&others[..], &[twin]].concat()));
+}
+
+#[test]
+fn lists_that_are_one_judge_apart_leave_no_two_majorities() {
+    let (mut site, hosts) = cluster::<9>();
+    hosts[4..].iter().for_each(|&host| site.set_list(host, &hosts[1..]));
+    run(&mut site, 3 * SECOND);
+    for border in 1..9 {
+        site.wires.borrow_mut().faults.clear();
+        site.wires.borrow_mut().cut(&hosts[..border], &hosts[border..]);
+        run(&mut site, 5 * SECOND);
+        let has_member = |side: &[HostId]| side.iter().any(|&host| site.view(host).is_some());
+        assert!(has_member(&hosts[..border]) != has_member(&hosts[border..]), "at {border}");
+    }
+}
+
+#[test]
+fn three_gateways_become_nine_in_one_step_with_nobody_put_out() {
+    let (mut site, old) = cluster::<3>();
+    let all = Vec::from_iter(old.into_iter().chain((3..9).map(|number| site.add(number))));
+    all[3..].iter().for_each(|&host| site.set_list(host, &all));
+    within(&mut site, 3 * SECOND, |site| site.are_the_cluster(&all));
+    assert_eq!(site.world[old[0]].count(Metric::ClusterListsDiffer), 1);
+
+    old.into_iter().for_each(|host| site.set_list(host, &all));
+    run(&mut site, 4 * SECOND);
+    assert!(site.are_the_cluster(&all) && terms_ended(&site, &all) == 0);
+    assert_eq!(site.world[old[0]].count(Metric::ClusterListsDiffer), 0);
+}
+
+#[test]
+fn every_machine_is_replaced_in_turn_and_no_other_goes_out() {
+    let (mut site, hosts) = cluster::<3>();
+    for host in hosts {
+        site.restart(host, |_| {});
+        within(&mut site, 3 * SECOND, |site| site.are_the_cluster(&hosts));
+        run(&mut site, 300 * MS);
+    }
+    assert_eq!(hosts.map(|host| site.terms_ended(host)), [1; 3]);
+}
+
+#[test]
+fn a_roll_of_several_pages_reaches_everybody_and_only_judges_pay_for_the_clusters_size() {
+    let (mut site, hosts) = cluster::<70>();
+    let sent = |site: &Site| [0, 69].map(|index| site.world[hosts[index]].count(Metric::ClusterBeatsSent));
+    let before = sent(&site);
+    run(&mut site, 3 * SECOND);
+    assert_eq!([0, 1].map(|index| sent(&site)[index] - before[index]), [10 * (69 + 7), 10 * 8]);
+}
+
+#[test]
+fn homes_are_spread_evenly_and_only_a_lost_gateways_groups_change_theirs() {
+    let (mut site, hosts) = cluster::<4>();
+    let homes = |site: &Site| Vec::from_iter((0..4000).map(|group| site.view(hosts[0]).unwrap().home(group)));
+    let before = homes(&site);
+    assert!((0..4).all(|gateway| (900..1100).contains(&before.iter().filter(|&&it| it == gateway).count())));
+    // Gateways of two releases must agree.
+    assert_eq!(before[..12], [2, 2, 2, 0, 0, 0, 1, 0, 2, 1, 3, 3]);
+
+    site.kill(hosts[3]);
+    run(&mut site, 2 * SECOND);
+    assert!(before.iter().zip(homes(&site)).all(|(&before, after)| (before == after) == (before != 3)));
+}

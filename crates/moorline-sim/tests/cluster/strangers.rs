@@ -1,0 +1,73 @@
+//! Those who lack the keyring.
+
+use crate::*;
+use moorline_core::Metric;
+use moorline_core::keys::Keyring;
+
+/// Sends all that has been recorded again, over and over for some seconds.
+fn replay(site: &mut Site, recorded: &[moorline_sim::world::Datagram]) {
+    for round in 0..20 {
+        for (order, datagram) in (0..).zip(recorded) {
+            site.world.inject(round * 200 * MS + order * 100, datagram.clone());
+        }
+    }
+}
+
+#[test]
+fn a_gateway_with_another_keyring_is_no_member_and_gets_no_link() {
+    let (mut site, [one, other, stranger]) = cluster();
+    site.restart(stranger, |setup| setup.keyring = Keyring::single([9; 32]));
+    assert!(site.cluster(one).link(2).is_err());
+    run(&mut site, 5 * SECOND);
+    assert!(site.are_the_cluster(&[one, other]) && site.view(stranger).is_none());
+    assert_eq!((events(&site, one, "a dial failed"), site.world[stranger].count(Metric::ClusterLinkBytesSent)), (1, 0));
+    assert!(site.world[one].count(Metric::ClusterForged) > 0);
+}
+
+#[test]
+fn recorded_beats_keep_no_dead_gateway_in_and_bring_none_back_after_restarts() {
+    let (mut site, [dead, others @ ..]) = cluster::<3>();
+    let recorded = site.wires.borrow().recorded.clone();
+    site.kill(dead);
+    replay(&mut site, &recorded);
+    within(&mut site, 1700 * MS, |site| site.are_the_cluster(&others));
+
+    others.into_iter().for_each(|host| site.restart(host, |_| {}));
+    replay(&mut site, &recorded);
+    run(&mut site, 5 * SECOND);
+    assert!(site.are_the_cluster(&others));
+    assert_eq!(events(&site, others[0], "a sibling joined"), 1);
+}
+
+#[test]
+fn recorded_answers_keep_no_cut_off_gateway_in_nor_let_its_successor_in() {
+    let (mut site, [cut_off, others @ ..]) = cluster::<3>();
+    let recorded = site.wires.borrow().recorded.clone();
+    site.wires.borrow_mut().cut(&[cut_off], &others);
+    replay(&mut site, &recorded);
+    within(&mut site, 1200 * MS, |site| site.view(cut_off).is_none());
+
+    // After a reboot its clock reads as it did.
+    site.world[cut_off].clock_lag += 4 * SECOND;
+    site.restart(cut_off, |_| {});
+    replay(&mut site, &recorded);
+    run(&mut site, 5 * SECOND);
+    assert_eq!(events(&site, cut_off, "in"), 0);
+}
+
+#[test]
+fn a_recorded_dial_from_another_address_draws_nothing_but_small_answers() {
+    let (mut site, [from, to]) = cluster();
+    site.wires.borrow_mut().recorded.clear();
+    assert_linked(&mut site, from, to);
+    run(&mut site, SECOND);
+    let mut recorded = std::mem::take(&mut site.wires.borrow_mut().recorded);
+    recorded.retain(|datagram| datagram.to == to.address() && datagram.bytes.len() >= 1200);
+    recorded.iter_mut().for_each(|datagram| datagram.from.set_port(9));
+    replay(&mut site, &recorded);
+    run(&mut site, 5 * SECOND);
+    let answers =
+        Vec::from_iter(site.wires.borrow().recorded.iter().filter(|it| it.to.port() == 9).map(|it| it.bytes.len()));
+    assert!(!answers.is_empty() && answers.iter().all(|&len| len < 200), "{answers:?}");
+    assert_eq!(events(&site, to, "a link came up"), 1);
+}
