@@ -220,7 +220,7 @@ impl Run {
             {
                 *step += 1;
                 self.site.set_keyring(host, &keyring_at(*step));
-                *self.reached.entry("a forgotten secret").or_default() += u64::from(*step % 3 == 0);
+                *self.reached.entry("a forgotten secret").or_default() += u64::from(step.is_multiple_of(3));
             }
         }
     }
