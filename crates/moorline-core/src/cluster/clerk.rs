@@ -70,7 +70,7 @@ impl Clerk {
         }
         self.publish(cx, now);
         let mut has_judged_itself = false;
-        for (judge, address, beat) in self.standing.take_beats(now, || clock.unix_us()) {
+        for (judge, address, beat) in self.standing.take_beats(now, self.enrolled.len(), || clock.unix_us()) {
             if judge == self.cluster.0.gateway {
                 let answer = self.own_judge(now).answer(now, &beat);
                 self.standing.on_answer(answer);

@@ -30,8 +30,6 @@ use crate::{Endpoint, Instant, MILLISECOND, Micros};
 use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
-/// How often a gateway asks each of its judges for a lease. It sets the cost of an idle cluster.
-const BEAT: Micros = 300 * MILLISECOND;
 /// How long a lease lasts for its holder, from when it asked. A pause of this less one beat puts nobody out.
 const LEASE: Micros = 1200 * MILLISECOND;
 /// How long it lasts for its judge, from when that heard the request. The difference covers clocks whose rates differ

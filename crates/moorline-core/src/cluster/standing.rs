@@ -1,7 +1,7 @@
 //! The asking for leases: whether this gateway is in, and whom its judges have on their rolls.
 
 use super::beat::{Answer, Beat, Entry, Stamp, Verdict};
-use super::{BEAT, HOLD, LEASE, Peer, Term};
+use super::{HOLD, LEASE, Peer, Term};
 use crate::{Instant, MILLISECOND, Micros};
 use std::collections::{BTreeMap, HashMap};
 use std::net::SocketAddr;
@@ -16,6 +16,12 @@ const PATIENCE: Micros = 2 * HOLD;
 /// Gateways beat in this many bursts, by their wall clocks, so that a judge does not wake for each. One burst of 400
 /// would overflow a stock socket buffer.
 const BURSTS: u16 = 4;
+
+/// How often a gateway asks each of its judges for a lease. A judge spends 21 µs on a beat, most of it in the kernel's
+/// send, so a large cluster beats less often to keep that under 2% of a core.
+fn beat_interval(members: usize) -> Micros {
+    if members <= 200 { 300 * MILLISECOND } else { 500 * MILLISECOND }
+}
 
 /// What one process of a judge has said.
 #[derive(Default)]
@@ -229,11 +235,17 @@ impl Standing {
     }
 
     /// The beats that are due, each with its judge. They say what is in the view, so that must be published first.
-    pub fn take_beats(&mut self, now: Instant, unix_us: impl FnOnce() -> u64) -> Vec<(u16, SocketAddr, Beat)> {
+    pub fn take_beats(
+        &mut self,
+        now: Instant,
+        members: usize,
+        unix_us: impl FnOnce() -> u64,
+    ) -> Vec<(u16, SocketAddr, Beat)> {
         let is_regular = now >= self.next_beat;
         if is_regular {
-            let offset = Micros::from(self.own.gateway % BURSTS) * BEAT / Micros::from(BURSTS);
-            self.next_beat = now + (BEAT - unix_us().wrapping_add(offset) % BEAT);
+            let interval = beat_interval(members);
+            let offset = Micros::from(self.own.gateway % BURSTS) * interval / Micros::from(BURSTS);
+            self.next_beat = now + (interval - unix_us().wrapping_add(offset) % interval);
         }
         let Some(address) = self.address else { return Vec::new() };
         let is_enrolled = matches!(self.phase, Phase::Entering { .. } | Phase::In);
