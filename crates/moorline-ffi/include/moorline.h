@@ -284,6 +284,9 @@ MoorlineStatus moorline_stream_reset(MoorlineStream stream, uint64_t code);
 // Discards the rest of the receiving half, and asks the peer to stop sending.
 MoorlineStatus moorline_stream_stop(MoorlineStream stream, uint64_t code);
 
+// Reads the rest of the receiving half to nowhere. The peer is not stopped, and is told that all was delivered.
+MoorlineStatus moorline_stream_discard(MoorlineStream stream);
+
 // Streams of higher priority are admitted first, and none starves. The default is 0.
 MoorlineStatus moorline_stream_set_priority(MoorlineStream stream, int32_t priority);
 

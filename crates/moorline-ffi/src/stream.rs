@@ -190,6 +190,12 @@ pub extern "C" fn moorline_stream_stop(stream: Stream, code: u64) -> Status {
     call(|registry| registry.stream(stream)?.recv.take().ok_or(NO_HALF).map(|recv| recv.stop(code)))
 }
 
+/// Reads the rest of the receiving half to nowhere. The peer is not stopped, and is told that all was delivered.
+#[unsafe(no_mangle)]
+pub extern "C" fn moorline_stream_discard(stream: Stream) -> Status {
+    call(|registry| registry.stream(stream)?.recv.take().ok_or(NO_HALF).map(|recv| recv.discard()))
+}
+
 /// Streams of higher priority are admitted first, and none starves. The default is 0.
 #[unsafe(no_mangle)]
 pub extern "C" fn moorline_stream_set_priority(stream: Stream, priority: i32) -> Status {

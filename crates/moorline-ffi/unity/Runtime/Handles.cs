@@ -182,6 +182,9 @@ namespace Moorline
 
         public Status Stop(ulong code) => Check(moorline_stream_stop(Handle, code));
 
+        /// <summary>Reads the rest to nowhere. Unlike <see cref="Stop"/>, it lets the peer send on.</summary>
+        public Status Discard() => Check(moorline_stream_discard(Handle));
+
         public Status SetPriority(int priority) => Check(moorline_stream_set_priority(Handle, priority));
 
         /// <summary>A finished sending half is still delivered, and an unfinished one is reset.</summary>

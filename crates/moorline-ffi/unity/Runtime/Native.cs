@@ -38,6 +38,7 @@ namespace Moorline
         [DllImport(Name, CallingConvention = C)] public static extern Status moorline_stream_finish(ulong stream);
         [DllImport(Name, CallingConvention = C)] public static extern Status moorline_stream_reset(ulong stream, ulong code);
         [DllImport(Name, CallingConvention = C)] public static extern Status moorline_stream_stop(ulong stream, ulong code);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_stream_discard(ulong stream);
         [DllImport(Name, CallingConvention = C)] public static extern Status moorline_stream_set_priority(ulong stream, int priority);
         [DllImport(Name, CallingConvention = C)] public static extern Status moorline_stream_free(ulong stream);
 

@@ -289,33 +289,74 @@ async fn a_close_carries_its_code_and_reason_from_either_end() {
     }
 }
 
-/// What `stopped` says of bytes and a FIN that follow our stop.
-async fn outcome_after_a_stop(asks_late: bool) -> Option<u64> {
-    let peers = PLAIN.with_our_server();
+/// quinn's stream has been stopped with 5, and has then taken more bytes, before quinn has heard of that.
+async fn write_across_a_stop(peers: &Peers) -> (Connection, quinn::Connection, quinn::SendStream) {
     let (ours, theirs) = peers.connect().await;
     let mut send = theirs.open_uni().await.unwrap();
     send.write_all(b"head").await.unwrap();
     patiently(ours.accept_uni()).await.unwrap().stop(5);
-    // quinn runs on this thread, and so does not hear of the stop before it has finished the stream.
+    // quinn runs on this thread.
     pollster::block_on(ours.stats()).unwrap();
     pollster::block_on(send.write_all(b"discarded")).unwrap();
-    send.finish().unwrap();
-    if asks_late {
-        until(async || ours.stats().await.unwrap().open_streams == 0).await;
-        exchange(&ours, &theirs, 10).await;
-        exchange(&ours, &theirs, 10).await;
-    }
-    patiently(send.stopped()).await.unwrap().map(Into::into)
+    (ours, theirs, send)
 }
 
 #[tokio::test]
 async fn quinn_is_told_of_a_stop_that_crosses_its_fin() {
-    assert_eq!(outcome_after_a_stop(false).await, Some(5));
+    let peers = PLAIN.with_our_server();
+    let (_ours, _theirs, mut send) = write_across_a_stop(&peers).await;
+    send.finish().unwrap();
+    assert_eq!(patiently(send.stopped()).await, Ok(Some(5u32.into())));
 }
 
-/// quinn forgets a stream, and its stop, once all of it is acknowledged.
+/// quinn forgets a finished stream, and its stop, once all of it is acknowledged. So it must have had the stop by then.
 #[tokio::test]
-#[should_panic(expected = "it was confirmed")]
-async fn quinn_is_told_of_a_stop_that_crosses_its_fin_although_it_asks_late() {
-    assert_eq!(outcome_after_a_stop(true).await, Some(5), "it was confirmed");
+async fn quinn_is_told_of_a_stop_however_late_it_finishes_or_reads_what_it_asked_in_time() {
+    for finishes_first in [true, false] {
+        let peers = PLAIN.with_our_server();
+        let (ours, theirs, mut send) = write_across_a_stop(&peers).await;
+        _ = finishes_first.then(|| send.finish().unwrap());
+        let asked = tokio::spawn(send.stopped());
+        until(async || theirs.stats().frame_rx.stop_sending > 0).await;
+        exchange(&ours, &theirs, 10).await;
+        exchange(&ours, &theirs, 10).await;
+        if !finishes_first {
+            _ = send.finish();
+            exchange(&ours, &theirs, 10).await;
+            assert_eq!(patiently(send.stopped()).await, Ok(Some(5u32.into())));
+        }
+        assert_eq!(patiently(asked).await.unwrap(), Ok(Some(5u32.into())));
+    }
+}
+
+#[tokio::test]
+async fn quinn_is_not_stopped_by_a_discard_and_has_all_confirmed() {
+    for peers in PLAIN.both_roles() {
+        let (ours, theirs) = peers.connect().await;
+        let mut send = theirs.open_uni().await.unwrap();
+        send.write_all(b"head").await.unwrap();
+        patiently(ours.accept_uni()).await.unwrap().discard();
+        patiently(send.write_all(&pattern(1_000_000))).await.unwrap();
+        send.finish().unwrap();
+        assert_eq!(patiently(send.stopped()).await, Ok(None));
+        until(async || ours.stats().await.unwrap().open_streams == 0).await;
+        assert_eq!(theirs.stats().frame_rx.stop_sending, 0);
+    }
+}
+
+#[tokio::test]
+async fn a_close_delivers_a_megabyte_while_quinn_uploads() {
+    const LEN: usize = 1_000_000;
+    let peers = PLAIN.with_our_server();
+    let (ours, theirs) = peers.connect().await;
+    let mut upload = theirs.open_uni().await.unwrap();
+    tokio::spawn(async move { while upload.write_all(&[0; 16_000]).await.is_ok() {} });
+    let mut uploaded = patiently(ours.accept_uni()).await.unwrap();
+    patiently(uploaded.read(&mut [0; 100])).await.unwrap();
+    tokio::spawn(async move { while let Ok(Some(_)) = uploaded.recv().await {} });
+    let mut farewell = ours.open_uni().await.unwrap();
+    farewell.post(pattern(LEN).into()).and(farewell.finish()).unwrap();
+    let reads = async { theirs.accept_uni().await.unwrap().read_to_end(LEN).await };
+    let (outcome, read) = patiently(async { tokio::join!(ours.close(0, ""), reads) }).await;
+    assert_eq!((outcome, read.map(|bytes| bytes.len())), (Ok(()), Ok(LEN)));
 }

@@ -65,7 +65,7 @@ pub(super) struct Withheld {
     pub at_hand: Vec<StreamId>,
     pub at_hand_until: Until,
     pub at_hand_hidden_until: Instant,
-    /// Packets that a close refused have held it up, so it refuses no more.
+    /// A close has had a probe timeout while it refused packets, and now stops streams instead.
     pub has_given_way: bool,
     /// The streams whose discarded data has been acknowledged, while the peer may not know of that.
     pub warned: Vec<StreamId>,

@@ -43,14 +43,16 @@ fn a_discard_frees_what_was_unread_and_the_stream_at_its_end_and_passes_through_
 
 #[test]
 fn a_discarded_stream_can_still_be_stopped_but_not_by_a_dropped_reader() {
-    let (mut world, client, server) = World::connected(|_| {});
-    let stream = shared_stream(&mut world, &client);
-    world.turn(&server, move |turn| (turn.discard(stream), turn.drop_reader(stream)));
-    world.write(&client, stream, pattern(100), false);
-    world.quieten();
-    assert_eq!(client.send_end(stream), None);
-    world.turn(&server, move |turn| turn.stop(stream, 5));
-    world.write(&client, stream, pattern(100), true);
-    world.quieten();
-    assert_eq!(client.send_end(stream), Some(Err(SendError::Stopped(5))));
+    for is_other_stack in [false, true] {
+        let (mut world, client, server) = World::connected(|it| it.transport.imitate_other_stack = is_other_stack);
+        let stream = shared_stream(&mut world, &client);
+        world.turn(&server, move |turn| (turn.discard(stream), turn.drop_reader(stream)));
+        world.write(&client, stream, pattern(100), false);
+        world.quieten();
+        assert_eq!(client.send_end(stream), None);
+        world.turn(&server, move |turn| turn.stop(stream, 5));
+        world.write(&client, stream, pattern(100), true);
+        world.quieten();
+        assert_eq!(client.send_end(stream), Some(Err(SendError::Stopped(5))));
+    }
 }

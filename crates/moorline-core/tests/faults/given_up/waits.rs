@@ -85,7 +85,8 @@ impl Uploader {
 #[test]
 fn a_close_delivers_to_another_stack_that_sends_no_ack_while_its_window_is_full() {
     const LEN: usize = 1_000_000;
-    for direction in [Unidirectional, Bidirectional] {
+    // A stream whose own half is on its way is spared for a quarter of `close_timeout`.
+    for (direction, limit) in [(Unidirectional, 2 * SECOND), (Bidirectional, 5 * SECOND)] {
         let (mut world, raw, server) = World::with_raw_client(|it| it.transport.backlog_max = 1 << 20, |_| {});
         let upload = StreamId::new(Side::Client, direction, 0);
         let mut phone = Uploader::new(&mut world, raw, upload);
@@ -94,12 +95,27 @@ fn a_close_delivers_to_another_stack_that_sends_no_ack_while_its_window_is_full(
         server.connection.post(farewell, pattern(LEN).into()).and(server.connection.finish(farewell)).unwrap();
         let first_discarded = *world[raw].next_number();
         server.connection.close(0, "").unwrap();
-        phone.run_until(&mut world, 2 * SECOND, || server.error().is_some());
+        phone.run_until(&mut world, limit, || server.error().is_some());
         assert_eq!((server.error(), world[raw].stream_len(farewell)), (closed(true), LEN as u64));
         let told = world[raw].frames().position(is_stop).unwrap();
         assert!(!world[raw].frames().take(told).any(covers(first_discarded)), "acknowledged ahead of the stop");
         assert!(!world[raw].has_received(is_notice));
     }
+}
+
+/// An echo would give the rest up.
+#[test]
+fn a_close_stops_no_stream_of_such_a_peer_whose_own_half_its_probes_let_through_in_time() {
+    const LEN: usize = 50_000;
+    let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
+    let stream = StreamId::new(Side::Client, Bidirectional, 0);
+    let mut phone = Uploader::new(&mut world, raw, stream);
+    phone.run_until(&mut world, 10 * RTT, || false);
+    server.connection.post(stream, pattern(LEN).into()).and(server.connection.close(0, "")).unwrap();
+    phone.run_until(&mut world, 2 * SECOND, || server.error().is_some());
+    world.quieten();
+    assert_eq!((server.error(), world[raw].stream_len(stream)), (closed(true), LEN as u64));
+    assert!(!world[raw].has_received(is_stop));
 }
 
 #[test]
