@@ -177,6 +177,18 @@ fn a_finished_stream_that_overflows_says_so_even_if_it_was_freed() {
 }
 
 #[test]
+fn a_discarded_half_takes_more_than_its_window_and_is_confirmed() {
+    let scene = Scene::new();
+    let (connection, peer) = scene.connect(new_client(&scene.config()));
+    let stream = open(connection);
+    assert_eq!([(); 2].map(|()| moorline_stream_discard(stream)), [Status::Ok, Status::NotOpen]);
+    assert_eq!(moorline_stream_finish(stream), Status::Ok);
+    let (mut answer, _request) = block_on(peer.accept_bi()).unwrap();
+    answer.post(vec![0; 200_000].into()).and(answer.finish()).unwrap();
+    assert_eq!(block_on(answer.delivered()), Ok(()));
+}
+
+#[test]
 fn a_peers_stop_is_an_event_and_a_delivery_or_an_own_reset_is_none() {
     let scene = Scene::new();
     let client = new_client(&scene.config());
