@@ -1,7 +1,6 @@
 //! A drain as one connection meets it: who is told, and when the close begins. The partition sets the pace.
 
 use super::lifecycle::{CloseFrame, Manner, WindDown};
-use super::streams::Unfinished;
 use super::{Connection, Context, Event};
 use crate::{Code, Instant, MILLISECOND, Micros, Side, TransportError, micros};
 
@@ -67,18 +66,21 @@ impl Connection {
     #[inline]
     pub(super) fn close_deadline(&self) -> Instant {
         match self.lifecycle.winding_down() {
-            Some(winding) => winding.closes_at(self.streams.unfinished()),
+            Some(winding) => winding.next_step(&self.streams),
             None => self.lifecycle.flush_deadline(),
         }
     }
 
-    pub(super) fn end_wind_down(&mut self, cx: &Context) {
-        let Some(frame) = self.lifecycle.drain_frame().cloned() else { return };
-        let limit = match self.streams.unfinished() {
+    pub(super) fn advance_wind_down(&mut self, cx: &Context) {
+        let Some(winding) = self.lifecycle.winding_down_mut() else { return };
+        winding.awaited = self.streams.find_awaited();
+        let limit = match winding.awaited {
+            Some(_) if !winding.is_due(cx.now) => return,
             // The peer is not served meanwhile, so a stream that is stuck must not hold the close up.
-            Unfinished::Awaited => self.closing_period(),
-            Unfinished::None | Unfinished::OnlyLasting => micros(self.config.close_timeout),
+            Some(_) => self.closing_period(),
+            None => micros(self.config.close_timeout),
         };
+        let Some(frame) = self.lifecycle.drain_frame().cloned() else { return };
         self.fix_members_verdict(cx);
         self.flush(cx, frame, Manner::Drain, limit);
     }

@@ -210,3 +210,21 @@ fn a_vanished_phone_in_a_match_holds_a_drain_for_a_flush_and_the_repeats_of_its_
     world.expect(5100 * MS, |world| world[SERVER].count(Metric::Connections) == 0);
     assert_eq!(server.error(), Some(ConnectionError::Closed { delivered: false }));
 }
+
+#[test]
+fn the_close_waits_for_every_stream_until_each_has_ended_or_is_called_lasting() {
+    for order in [[0, 1, 2], [2, 1, 0], [1, 2, 0]] {
+        let (mut world, client, server) = World::connected(|_| {});
+        let streams = [(); 3].map(|()| unfinished(&mut world, &client));
+        drain(&mut world, 1000, 25);
+        for index in order {
+            world.run_for(3 * SECOND);
+            assert_eq!(server.error(), None);
+            match (index, streams[index]) {
+                (1, stream) => world.turn(&server, move |turn| turn.set_lasting(stream, true)),
+                (_, stream) => client.connection.finish(stream).unwrap(),
+            }
+        }
+        world.expect(RTT + 2 * MS, |_| is_closed(&client));
+    }
+}

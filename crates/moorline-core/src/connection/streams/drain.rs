@@ -1,16 +1,8 @@
 //! What a drain waits for. It goes by the streams' states and the application's word, and by nothing else.
 
+use super::marks::Marks;
 use super::{Stream, Streams};
 use crate::StreamId;
-
-/// Which of a connection's streams have yet to end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Unfinished {
-    None,
-    OnlyLasting,
-    /// At least one that the application has not called lasting.
-    Awaited,
-}
 
 impl Stream {
     /// Until both halves have ended, and the application has read all of it and heard the outcome.
@@ -24,16 +16,23 @@ impl Streams {
         self.update(id, |stream| stream.send.marks.set_lasting(is_lasting));
     }
 
-    pub fn unfinished(&self) -> Unfinished {
+    /// A stream that is over is never compacted.
+    fn unfinished(&self) -> impl Iterator<Item = (StreamId, Marks)> {
         let in_table = self.table.streams().iter().filter(|stream| stream.is_unfinished());
-        // A stream that is over is never compacted.
-        let mut marks = in_table.map(|stream| stream.send.marks).chain(self.compacted.marks()).peekable();
-        match marks.peek() {
-            None => Unfinished::None,
-            Some(_) => match marks.all(|marks| marks.is_lasting()) {
-                true => Unfinished::OnlyLasting,
-                false => Unfinished::Awaited,
-            },
-        }
+        in_table.map(|stream| (stream.id, stream.send.marks)).chain(self.compacted.marks())
+    }
+
+    pub fn has_unfinished(&self) -> bool {
+        self.unfinished().next().is_some()
+    }
+
+    /// The newest stream that is unfinished and not lasting. It is the likeliest to outlast the others.
+    pub fn find_awaited(&self) -> Option<StreamId> {
+        self.unfinished().filter(|(_, marks)| !marks.is_lasting()).map(|(id, _)| id).max()
+    }
+
+    pub fn is_awaited(&self, id: StreamId) -> bool {
+        let in_table = self.get(id).filter(|stream| stream.is_unfinished()).map(|stream| stream.send.marks);
+        in_table.or_else(|| self.compacted.marks_of(id)).is_some_and(|marks| !marks.is_lasting())
     }
 }
