@@ -39,6 +39,8 @@ The price: two ends that each send a last message and close within a round trip 
 
 ## A drain that cut requests off
 
+This is 0.1.0's drain. [Its guesses have since been replaced](drains.md).
+
 A drain was `close` at a rate. So a request that had been read could not be answered, and one unread stream kept the phone in
 that state for 10 s. Now the connection is served as usual until nothing is under way, and the flush that follows takes one round trip.
 The transport sees no messages, so it goes by streams:

@@ -16,7 +16,8 @@ rarely, for `close_timeout` or until its deadline. A phone that changes port mea
 deadline itself brings about has its three copies sent together.
 
 **Tests.** `a_quiet_phone_hears_a_drains_close_although_three_copies_are_lost` and `a_drain_repeats_its_close_through_an_outage_…` in
-`moorline-core/tests/faults/own_close/last_packet.rs`. `a_phone_that_is_out_of_reach_until_a_drains_deadline_hears_the_code` is expected to fail.
+`moorline-core/tests/faults/own_close/last_packet.rs`. A test that demanded the code after the process had ended was retired.
+`a_phone_that_is_out_of_reach_in_a_drain_hears_the_code_if_…` demands it after every outage that ends before the deadline, and a reset or a timeout after the others.
 
 **Cost.** One more packet from a client for each close. A phone that has vanished, or whose stack neither answers [nor resets](lines-1-match-holds-the-drain.md), gets some 15 copies and
 keeps a drain from ending for up to 10 s, within its deadline.

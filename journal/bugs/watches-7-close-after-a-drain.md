@@ -20,4 +20,4 @@ connection a loss, and `a_drain_resets_no_member_that_trails_its_group` asserts 
 **Cost.** A late close fails even if nothing was published meanwhile.
 
 **What is left.** `Member::finish` does not tell its connection that it came too late, so with no close after it `on_closed` still says `delivered: true`.
-A member whose peer has stopped its stream is not counted, since the stream has gone. Both need the group's roster, and each has a test in the core's `drained_members.rs` that is expected to fail.
+A member whose peer has stopped its stream is not counted, since the stream has gone. Both need the group's roster, and both have [since been fixed](drain-confirms-a-member.md).
