@@ -298,3 +298,27 @@ fn a_member_that_holds_its_room_up_is_reset_however_often_its_server_is_replaced
         assert!(matches!(listener.read_end(StreamId(0)), Some(Err(ReadError::Reset(_)))), "it was given more time");
     }
 }
+
+/// The phone counts itself established, and the gateway has yet to get its Finished.
+#[test]
+fn a_phone_that_is_cut_off_with_its_finished_is_served_after_deploys_or_told_if_its_handshake_has_expired() {
+    for (cut, is_served) in [(3 * SECOND, true), (12 * SECOND, false)] {
+        let mut scene = Scene::bare(0, Arc::new(Relay { gift: "gift".into() }), |_| {});
+        let (app, is_cut) = (scene.guest(|_| {}), std::rc::Rc::new(std::cell::Cell::new(false)));
+        let (gateway, cuts) = (scene.world[scene.gateway].address, is_cut.clone());
+        scene.world.treat(usize::MAX, Fate::Lose, move |it| cuts.get() && it.to == gateway);
+        // The Initial that answers the Retry has left.
+        scene.world.run_for(RTT + RTT / 4);
+        is_cut.set(true);
+        scene.world.expect(SECOND, |_| app.log().established);
+        scene.world.turn(&app, |turn| turn.open_stream(Bidirectional).map(|stream| turn.post(stream, b"G")));
+        for _ in 0..3 {
+            scene.deploy();
+            scene.world.run_for(cut / 3);
+        }
+        assert!(!app.log().confirmed);
+        is_cut.set(false);
+        scene.world.expect(30 * SECOND, |_| app.read_len(StreamId(0)) == 4 || app.error().is_some());
+        assert_eq!(app.error().is_none(), is_served, "{:?}", app.error());
+    }
+}
