@@ -79,4 +79,7 @@ A first version flushed the dials only before the callback. A program that lets 
 and exits still lost it. Dropping a server that has handed over now flushes once more. That wait is bounded at 10 s, and skipped while
 tasks hold streams, since the thread that drops may be the one that they need.
 
+`each_confirmed_record_is_stored_published_and_counted_once` has all of it at once: 20 deploys 300 ms apart, a store of 1.3 to 3.9 s, and
+processes that exit in the callback. Some 360 records each run reach the backend, the room and the shared count exactly once.
+
 What a dialled connection has *received* and the program has not read is not waited for. It is the program's own to read before it exits.

@@ -67,7 +67,8 @@ async fn watch(connection: Connection, count: Arc<Count>) -> anyhow::Result<()> 
     let member = send.join(&connection.group(7))?;
     let _parked = (send, recv, member).park("joined");
     let (mut send, _recv) = connection.accept_bi().await?;
-    Ok(send.send_last(&count.save()[..]).await?)
+    send.send_last(&count.save()[..]).await?;
+    Err(connection.closed().await.into())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
