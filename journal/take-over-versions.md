@@ -21,12 +21,9 @@ ddf82da was built once, and each program was given the other as its successor. B
 echoed on. The error was "the running server writes versions 1 to 1, and its successor reads 2 to 2. Only neighbouring releases take over
 from each other, so go by way of those between, or drain", or its mirror.
 
-LOAD
-
 ## What CI checks without those programs
 
 | claim | test |
 |---|---|
 | What 0.1.0 wrote is imported, its gateway's handlers included | `a_successor_imports_what_version_2_wrote`, on a recording |
 | What is written in version 2 carries live streams of every kind | `every_kind_of_stream_passes_in_the_version_of_0_1_0`, whose relay gives a successor 0.1.0's hello |
-| The refusals, each way | `tests/take_over_versions.rs`, which plays the other process |
