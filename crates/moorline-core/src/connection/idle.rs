@@ -228,4 +228,5 @@ impl Idle {
     }
 }
 
-saved!(Idle { last_received, restarted, timeout_ms, is_unanswered } afresh { suspicion_time: Instant::default(), is_silence_told: false, flow_acks: 0 });
+saved!(Idle => Idle { last_received, restarted, timeout_ms, is_unanswered }
+    afresh { suspicion_time: Instant::default(), is_silence_told: false, flow_acks: 0 });

@@ -3,39 +3,15 @@
 //! The old process names a chunk by its address and length, and keeps it meanwhile, so that no other can get that name.
 //! A holder's record has only references. So a chunk that was copied ahead also costs the freeze nothing.
 
-use super::{Saved, load, load_bytes, load_record, save_bytes, save_record};
+use super::schema::{Gathered, Piece};
+use super::{Loading, Saving};
 use crate::connection::Source;
-use crate::wire::Reader;
 use bytes::Bytes;
-use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::{Arc, PoisonError, RwLock};
-use std::thread::LocalKey;
 
 /// An address and a length.
 type Name = (u64, u64);
-
-const INLINE: u8 = 0;
-const REFERENCE: u8 = 1;
-
-thread_local! {
-    /// Holders lie deep in a connection, and every `Saved` above them would have to pass these on.
-    static EXPORTED: RefCell<Option<Exported>> = const { RefCell::new(None) };
-    static IMPORTED: RefCell<Option<Chunks>> = const { RefCell::new(None) };
-}
-
-/// Keeps `value` in `place` while `work` runs.
-fn lend<T, R>(place: &'static LocalKey<RefCell<Option<T>>>, value: &mut Option<T>, work: impl FnOnce() -> R) -> R {
-    struct Loan<'a, T: 'static>(&'static LocalKey<RefCell<Option<T>>>, &'a mut Option<T>);
-    impl<T> Drop for Loan<'_, T> {
-        fn drop(&mut self) {
-            *self.1 = self.0.take();
-        }
-    }
-    place.set(value.take());
-    let _loan = Loan(place, value);
-    work()
-}
 
 /// The chunks that an old worker has named. None overlaps another.
 #[derive(Default)]
@@ -46,14 +22,6 @@ pub(crate) struct Exported {
 }
 
 impl Exported {
-    /// Whatever `save` saves has references.
-    pub fn during<R>(&mut self, save: impl FnOnce() -> R) -> R {
-        let mut loan = Some(std::mem::take(self));
-        let saved = lend(&EXPORTED, &mut loan, save);
-        *self = loan.unwrap_or_default();
-        saved
-    }
-
     /// Names those parts of `bytes` that have no name yet, and tells each part's name, and its offset and length there.
     pub fn cover(&mut self, bytes: &Bytes, mut on_part: impl FnMut(Name, usize, usize)) {
         let start = bytes.as_ptr().addr();
@@ -74,70 +42,67 @@ impl Exported {
     }
 }
 
-pub(crate) fn has_references() -> bool {
-    EXPORTED.with_borrow(Option::is_some)
+impl Saving<'_> {
+    /// Shared bytes become references, if chunks pass at all.
+    pub fn pieces<'a>(&mut self, sources: impl Iterator<Item = Source<'a>>) -> Vec<Piece<'a>> {
+        let mut pieces = Vec::new();
+        for source in sources.filter(|source| !source.as_slice().is_empty()) {
+            let own: &[u8] = match (source, &mut self.chunks) {
+                (Source::Shared(bytes), Some(chunks)) => {
+                    chunks.cover(bytes, |(address, chunk_len), offset, len| {
+                        pieces.push(Piece::Shared { address, chunk_len, offset: offset as u64, len: len as u64 });
+                    });
+                    continue;
+                }
+                (Source::Shared(bytes), None) => bytes,
+                (Source::Borrowed(bytes), _) => bytes,
+            };
+            match pieces.last_mut() {
+                Some(Piece::Own { bytes }) => bytes.0.push(own),
+                _ => pieces.push(Piece::Own { bytes: Gathered([own].into()) }),
+            }
+        }
+        pieces
+    }
 }
 
-/// Saves a run of bytes, whose shared pieces become references. Call it only if [`has_references`].
-pub(crate) fn save_pieces<'a>(pieces: impl Iterator<Item = Source<'a>>, out: &mut Vec<u8>) {
-    EXPORTED.with_borrow_mut(|exported| {
-        save_record(out, |out| {
-            for piece in pieces {
-                if let (Source::Shared(bytes), Some(exported)) = (&piece, &mut *exported) {
-                    exported.cover(bytes, |name, offset, len| {
-                        out.push(REFERENCE);
-                        (name, (offset, len)).save(out);
-                    });
-                } else {
-                    out.push(INLINE);
-                    save_bytes(piece.as_slice(), out);
+impl Loading<'_> {
+    /// Shows the pieces' bytes in their order. `None` if a chunk is missing.
+    pub fn read_pieces(&self, pieces: &[Piece<'_>], mut on_bytes: impl FnMut(Source<'_>)) -> Option<()> {
+        for piece in pieces {
+            match *piece {
+                Piece::Own { ref bytes } => bytes.0.iter().for_each(|part| on_bytes(Source::Borrowed(part))),
+                Piece::Shared { address, chunk_len, offset, len } => {
+                    on_bytes(Source::Shared(&self.chunks?.part((address, chunk_len), offset, len)?));
                 }
+                Piece::Unknown => return None,
             }
-        });
-    });
+        }
+        Some(())
+    }
 }
 
 /// The chunks that a successor has been given. Clones share them.
 #[derive(Clone, Default)]
-pub struct Chunks(Arc<RwLock<HashMap<Name, Bytes>>>);
+pub(crate) struct Chunks(Arc<RwLock<HashMap<Name, Bytes>>>);
 
 impl Chunks {
     /// Several workers may send the same one.
-    pub(crate) fn insert(&self, address: u64, bytes: &[u8]) {
+    pub fn insert(&self, address: u64, bytes: &[u8]) {
         let (name, bytes) = ((address, bytes.len() as u64), Bytes::copy_from_slice(bytes));
         self.0.write().unwrap_or_else(PoisonError::into_inner).entry(name).or_insert(bytes);
     }
 
-    /// Whatever `load` loads may refer to these.
-    pub(crate) fn during<R>(&self, load: impl FnOnce() -> R) -> R {
-        lend(&IMPORTED, &mut Some(self.clone()), load)
-    }
-
-    fn part(&self, name: Name, offset: usize, len: usize) -> Option<Bytes> {
+    fn part(&self, name: Name, offset: u64, len: u64) -> Option<Bytes> {
         let (chunks, end) = (self.0.read().unwrap_or_else(PoisonError::into_inner), offset.checked_add(len)?);
-        chunks.get(&name).filter(|chunk| end <= chunk.len()).map(|chunk| chunk.slice(offset..end))
+        chunks.get(&name).filter(|_| end <= name.1).map(|chunk| chunk.slice(offset as usize..end as usize))
     }
-}
-
-/// Reads what [`save_pieces`] wrote.
-pub(crate) fn load_pieces(from: &mut Reader<'_>, mut on_piece: impl FnMut(Source<'_>)) -> Option<()> {
-    let from = &mut load_record(from)?;
-    while !from.is_empty() {
-        match from.u8()? {
-            INLINE => on_piece(Source::Borrowed(load_bytes(from)?)),
-            REFERENCE => {
-                let (name, (offset, len)) = load(from)?;
-                on_piece(Source::Shared(&IMPORTED.with_borrow(|chunks| chunks.as_ref()?.part(name, offset, len))?));
-            }
-            _ => return None,
-        }
-    }
-    Some(())
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Instant;
     use rand::{Rng, SeedableRng, rngs::StdRng};
 
     #[test]
@@ -148,14 +113,15 @@ mod tests {
         let mut passed = 0;
         for _ in 0..200 {
             let start = rng.random_range(0..4700);
-            let (slice, mut saved, mut loaded) = (all.slice(start..start + rng.random_range(0..300)), vec![], vec![]);
+            let (slice, mut loaded) = (all.slice(start..start + rng.random_range(0..300)), vec![]);
             let pieces = [Source::Shared(&slice), Source::Borrowed(b"own")];
-            exported.during(|| save_pieces(pieces.into_iter(), &mut saved));
+            let saved = Saving { chunks: Some(&mut exported), ..Saving::at(Instant(0)) }.pieces(pieces.into_iter());
             for chunk in exported.unwritten.drain(..) {
                 chunks.insert(chunk.as_ptr().addr() as u64, &chunk);
                 passed += chunk.len();
             }
-            chunks.during(|| load_pieces(&mut Reader::new(&saved), |it| loaded.extend_from_slice(it.as_slice())));
+            let loading = Loading { chunks: Some(&chunks), ..Loading::at(Instant(0)) };
+            loading.read_pieces(&saved, |it| loaded.extend_from_slice(it.as_slice())).unwrap();
             assert_eq!(loaded, [&slice[..], b"own"].concat());
         }
         assert!(passed <= all.len(), "{passed}");

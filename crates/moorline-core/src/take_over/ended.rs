@@ -1,13 +1,12 @@
 //! A connection that has ended, while its application on another thread still has something to read.
 
 use crate::endpoint::Key;
-use crate::snapshot::{Saved, load};
+use crate::snapshot::{Loading, Saved, Saving, Value, decode, schema};
 use crate::tls::PeerInfo;
-use crate::wire::Reader;
 use crate::{
     ConnectionError, ConnectionRef, DatagramOutcome, Endpoint, Group, Instant, Member, Route, SendError, StreamId,
 };
-use bytes::Bytes;
+use bytes::{Buf, BufMut, Bytes};
 use std::collections::VecDeque;
 
 /// All that is left of it, besides what its application saves.
@@ -27,27 +26,43 @@ pub trait Portable: Sized {
     fn take(from: &mut &[u8]) -> Option<Self>;
 }
 
+/// Moments count from the clock's beginning, so they pass only between processes of one machine.
 macro_rules! portable {
-    ($($type:ty),*) => {$(
+    ($($type:ty => $form:ty,)*) => {$(
         impl Portable for $type {
             fn put(&self, out: &mut Vec<u8>) {
-                super::put_bytes(out, |out| self.save(out));
+                let form: $form = self.save(&mut Saving::at(Instant(0)));
+                super::put_bytes(out, |out| form.write(out));
             }
 
             fn take(from: &mut &[u8]) -> Option<Self> {
-                load(&mut Reader::new(super::take_bytes(from).ok()?))
+                Saved::load(decode::<$form>(super::take_bytes(from).ok()?)?, &Loading::at(Instant(0)))
             }
         }
     )*};
 }
 
-portable!(
-    Option<Option<SendError>>,
-    Option<Instant>,
-    VecDeque<Route>,
-    VecDeque<Bytes>,
-    VecDeque<(u64, DatagramOutcome)>
-);
+portable! {
+    SendError => schema::SendError<'_>,
+    ConnectionError => schema::ConnectionError<'_>,
+    PeerInfo => schema::Peer<'_>,
+    Instant => schema::Time,
+    Route => schema::Route,
+    VecDeque<Route> => Vec<schema::Route>,
+    VecDeque<Bytes> => Vec<&[u8]>,
+    VecDeque<(u64, DatagramOutcome)> => Vec<schema::DatagramNews>,
+}
+
+impl<T: Portable> Portable for Option<T> {
+    fn put(&self, out: &mut Vec<u8>) {
+        out.put_u8(self.is_some().into());
+        self.iter().for_each(|value| value.put(out));
+    }
+
+    fn take(from: &mut &[u8]) -> Option<Self> {
+        if from.try_get_u8().ok()? == 0 { Some(None) } else { T::take(from).map(Some) }
+    }
+}
 
 /// It names no slot, so every operation gives [`Gone`](crate::Gone).
 const NOWHERE: Key = Key { slot: u32::MAX, tag: 0 };
@@ -55,15 +70,15 @@ const NOWHERE: Key = Key { slot: u32::MAX, tag: 0 };
 impl Ended {
     /// Appends it.
     pub fn write(&self, out: &mut Vec<u8>) {
-        self.peer.save(out);
-        self.route.save(out);
-        self.error.save(out);
+        self.peer.put(out);
+        self.route.put(out);
+        self.error.put(out);
     }
 
     /// `None` if the bytes are not from [`Self::write`].
-    pub fn read(saved: &[u8]) -> Option<Self> {
-        let from = &mut Reader::new(saved);
-        Some(Self { peer: load(from)?, route: load(from)?, error: load(from)? })
+    pub fn read(mut saved: &[u8]) -> Option<Self> {
+        let from = &mut saved;
+        Some(Self { peer: Portable::take(from)?, route: Portable::take(from)?, error: Portable::take(from)? })
     }
 
     /// A handle on it in the successor.

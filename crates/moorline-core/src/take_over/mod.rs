@@ -12,7 +12,6 @@ mod terms;
 
 pub use crate::endpoint::LatePublications;
 pub use crate::partition::worker::Owed;
-pub use crate::snapshot::chunks::Chunks;
 pub use ended::{Ended, Portable};
 pub use heritage::Heritage;
 pub use record::{put_bytes, take_bytes};

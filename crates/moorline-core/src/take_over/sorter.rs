@@ -4,7 +4,7 @@ use super::record::{self, Kind, Record};
 use super::{SLOTS, Unfit};
 use crate::Endpoint;
 use crate::connection::Key;
-use crate::snapshot::chunks::Chunks;
+use crate::snapshot::Writer;
 use bytes::Buf;
 use std::collections::BTreeMap;
 
@@ -23,19 +23,19 @@ pub struct Sorter {
     /// Records whose slot has changed partition, since its connection moved or another has taken it.
     held: BTreeMap<u32, Vec<u8>>,
     groups: Vec<Vec<u8>>,
-    chunks: Chunks,
+    writer: Writer,
 }
 
 impl Sorter {
     /// For an endpoint that has a [`Heritage`](super::Heritage).
     pub fn new(endpoint: Endpoint, version: u32) -> Self {
         debug_assert!(crate::snapshot::VERSIONS.contains(&version));
-        Self { endpoint, slots: Vec::new(), held: BTreeMap::new(), groups: Vec::new(), chunks: Chunks::default() }
+        Self { endpoint, slots: Vec::new(), held: BTreeMap::new(), groups: Vec::new(), writer: Writer::local(version) }
     }
 
-    /// What the workers' records refer to.
-    pub fn chunks(&self) -> Chunks {
-        self.chunks.clone()
+    /// What the workers need to read their records.
+    pub fn writer(&self) -> Writer {
+        self.writer.clone()
     }
 
     /// Takes whole records, in the order of their writing. Appends to each worker's share what it must
@@ -48,7 +48,7 @@ impl Sorter {
                 Kind::Connection | Kind::Gone | Kind::Void => self.sort_by_slot(&record, shares)?,
                 Kind::Datagram | Kind::ScopedDatagram => shares[record.partition].extend_from_slice(record.whole),
                 Kind::Group => self.groups.push(record.body.to_vec()),
-                Kind::Chunk => self.chunks.insert(record.body.try_get_u64()?, record.body),
+                Kind::Chunk => self.writer.chunks.insert(record.body.try_get_u64()?, record.body),
             }
         }
         Ok(())
@@ -102,7 +102,7 @@ impl Sorter {
     /// connections there are.
     pub fn finish(&mut self) -> Result<usize, Unfit> {
         debug_assert!(self.held.is_empty());
-        self.chunks.during(|| self.groups.drain(..).try_for_each(|group| self.endpoint.restore_group(&group)))?;
+        self.groups.drain(..).try_for_each(|group| self.endpoint.restore_group(&self.writer, &group))?;
         let used = self.slots.iter().rposition(|slot| slot.tag != 0).map_or(0, |last| last + 1);
         let free = Vec::from_iter((0..used as u32).rev().filter(|&slot| self.slots[slot as usize].tag == 0));
         let connections = used - free.len();

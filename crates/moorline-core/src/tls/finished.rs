@@ -79,4 +79,5 @@ impl AwaitingFinished {
     }
 }
 
-saved!(AwaitingFinished { expected, received, keys, tickets, peer } if |it| it.expected.len() >= it.received.len().max(HEADER_LEN));
+saved!(AwaitingFinished => AwaitingFinished<'a> { expected, received, keys, tickets, peer }
+    if |it| it.expected.len() >= it.received.len().max(HEADER_LEN));

@@ -34,8 +34,8 @@ impl Import {
     /// The workers must have taken no step yet.
     pub fn new(server: &Server, version: u32) -> Self {
         let (workers, sorter) = (Workers::of(server), Sorter::new(server.endpoint().clone(), version));
-        let chunks = sorter.chunks();
-        workers.tell_all(|worker, _| worker.await_commit(now(), chunks));
+        let writer = sorter.writer();
+        workers.tell_all(|worker, _| worker.await_commit(now(), writer));
         let pieces = Pieces::default();
         let shares = (0..workers.len()).map(|_| pieces.take()).collect();
         Self { workers, sorter, shares, pieces, outcomes: channel(), pending: 0, connections: 0, is_committed: false }

@@ -43,5 +43,5 @@ impl EarlyPackets {
     }
 }
 
-saved!(OwnedDatagram { bytes, route, ecn });
-saved!(EarlyPackets { packets, has_new_keys });
+saved!(OwnedDatagram => EarlyPacket<'a> { bytes, route, ecn });
+saved!(EarlyPackets => EarlyPackets<'a> { packets, has_new_keys });

@@ -53,4 +53,4 @@ impl HandshakeIds {
     }
 }
 
-saved!(HandshakeIds { local, peer, original, retry } afresh { token: Vec::new() });
+saved!(HandshakeIds => HandshakeIds<'a> { local, peer, original, retry } afresh { token: Vec::new() });

@@ -2,7 +2,7 @@
 
 use crate::TransportError;
 use crate::keys::OneRttKeys;
-use crate::snapshot::{Saved, load, save_list};
+use crate::snapshot::{Loading, Saved, Saving, schema};
 use crate::tls::{Output, ServerTls, Session, TlsJob, TlsStep};
 
 #[derive(Default)]
@@ -75,13 +75,14 @@ impl Tls {
     }
 }
 
-impl Saved for Tls {
-    fn save(&self, out: &mut Vec<u8>) {
-        let session = if let Place::Here(session) = &self.place { Some(session) } else { None };
-        save_list(session.into_iter(), out);
+impl<'a> Saved<'a, Option<schema::Tls<'a>>> for Tls {
+    fn save(&'a self, cx: &mut Saving<'_>) -> Option<schema::Tls<'a>> {
+        let Self { place, has_been_at_pool: _ } = self;
+        if let Place::Here(session) = place { Some(session.save(cx)) } else { None }
     }
 
-    fn load(from: &mut crate::wire::Reader<'_>) -> Option<Self> {
-        Some(Self { place: load::<Vec<_>>(from)?.pop().map_or(Place::Nowhere, Place::Here), has_been_at_pool: false })
+    fn load(form: Option<schema::Tls<'a>>, cx: &Loading<'_>) -> Option<Self> {
+        let session: Option<Session> = Saved::load(form, cx)?;
+        Some(Self { place: session.map_or(Place::Nowhere, Place::Here), has_been_at_pool: false })
     }
 }

@@ -52,5 +52,5 @@ impl ConnectionIds {
     }
 }
 
-saved!(IdInUse { config_id, epoch, counter });
-saved!(ConnectionIds { local, peer, in_use });
+saved!(IdInUse => IdInUse { config_id, epoch, counter });
+saved!(ConnectionIds => Ids<'a> { local, peer, in_use });

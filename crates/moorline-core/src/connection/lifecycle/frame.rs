@@ -38,4 +38,4 @@ impl CloseFrame {
     }
 }
 
-saved!(CloseFrame { is_applications, code, reason } if |it| it.reason.len() <= REASON_LEN_MAX);
+saved!(CloseFrame => CloseFrame<'a> { is_applications, code, reason } if |it| it.reason.len() <= REASON_LEN_MAX);

@@ -115,4 +115,4 @@ impl PathManager {
     }
 }
 
-saved!(PathId { route, sequence });
+saved!(PathId => PathId { route, sequence });

@@ -1,7 +1,7 @@
 //! Which packets had which stops, or notices, ahead of their ACK. Most of them are not in flight, and leave no other record.
 
 use crate::StreamId;
-use crate::snapshot::saved;
+use crate::snapshot::{Loading, Saved, Saving, saved, schema};
 use crate::wire::Ack;
 
 /// Past either of these, a stop waits for the ACK of an earlier copy or of its own packet.
@@ -46,4 +46,15 @@ impl StopsSent {
     }
 }
 
-saved!(StopsSent { packets, spans });
+impl Saved<'_, schema::StopSpan> for (StreamId, (u64, u64)) {
+    fn save(&self, _: &mut Saving<'_>) -> schema::StopSpan {
+        let (StreamId(stream), (first, last)) = *self;
+        schema::StopSpan { stream, first, last }
+    }
+
+    fn load(form: schema::StopSpan, cx: &Loading<'_>) -> Option<Self> {
+        Some((Saved::load(form.stream, cx)?, (form.first, form.last)))
+    }
+}
+
+saved!(StopsSent => StopsSent { packets, spans });

@@ -136,9 +136,13 @@ impl Withheld {
     }
 }
 
-saved!(Packet { number, arrived, ecn, policy, streams } afresh { until: Until::StopIsAcked, hidden_until: Instant::default(), counts: EcnCounts::default() });
-saved!(Stops { stopping, sent });
-saved!(Withheld { packets, forgotten_below, notices, warned } appended { stops: Stops::default() } afresh { notices_sent: StopsSent::default(), has_given_way: false, at_hand_until: Until::StopIsSent, at_hand: Vec::new(), at_hand_hidden_until: Instant::default() });
+saved!(Packet => WithheldPacket { number, arrived, ecn, policy, streams }
+    afresh { until: Until::StopIsAcked, hidden_until: Instant::default(), counts: EcnCounts::default() });
+saved!(Stops => Stops { stopping, sent });
+saved!(Withheld => Withheld { packets, forgotten_below, notices, warned, stops } afresh {
+    notices_sent: StopsSent::default(), has_given_way: false, at_hand_until: Until::StopIsSent, at_hand: Vec::new(),
+    at_hand_hidden_until: Instant::default(),
+});
 
 #[cfg(test)]
 mod tests {

@@ -1,7 +1,6 @@
 //! What the application has said about a stream, in the one byte that a compacted stream can spare.
 
 use crate::EarlyRepeat;
-use crate::snapshot::{Saved, load};
 
 const LASTING: u8 = 0x80;
 
@@ -26,16 +25,5 @@ impl Marks {
 
     pub fn set_early_repeat(&mut self, choice: EarlyRepeat) {
         self.0 = self.0 & LASTING | (choice as u8 + 1);
-    }
-}
-
-/// Version 2 has no place for [`LASTING`].
-impl Saved for Marks {
-    fn save(&self, out: &mut Vec<u8>) {
-        (self.0 & !LASTING).save(out);
-    }
-
-    fn load(from: &mut crate::wire::Reader<'_>) -> Option<Self> {
-        load(from).map(Self)
     }
 }

@@ -165,4 +165,4 @@ impl SendQueue {
     }
 }
 
-saved!(SendQueue { runs, passers, passing_left } if |it| usize::from(it.passers) <= it.runs.len());
+saved!(SendQueue => SendOrder { runs, passers, passing_left } if |it| usize::from(it.passers) <= it.runs.len());
