@@ -1,1 +1,140 @@
+//! The stored samples. Those of version 2 were written by 0.1.0 itself. Those of version 3 say the same, line by line.
 
+use super::encoding::{self, schema};
+use super::schema::{Connection, Few, Group, Time};
+use super::*;
+use crate::wire::Reader;
+
+/// Each line has a kind, the writer's clock and a record.
+fn samples(text: &str, kind: &str) -> Vec<(Instant, Vec<u8>)> {
+    let lines = text.lines().map(|line| Vec::from_iter(line.split(' '))).filter(|words| words[0].starts_with(kind));
+    lines.map(|words| (Instant(words[1].parse().unwrap()), hex::decode(words[2]).unwrap())).collect()
+}
+
+const OLD: &str = include_str!("../../tests/vectors/records-2.txt");
+const NEW: &str = include_str!("../../tests/vectors/records-3.txt");
+
+fn written(write: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
+    let mut out = Vec::new();
+    write(&mut out);
+    out
+}
+
+#[test]
+fn what_0_1_0_wrote_is_converted_back_to_the_same_bytes() {
+    for (now, bytes) in samples(OLD, "connection") {
+        let connection = version_2::read_connection(&bytes, now).unwrap();
+        assert!(written(|out| write_connection(2, &connection, out)) == bytes, "{connection:?}");
+    }
+    for (_, bytes) in samples(OLD, "group") {
+        let group = version_2::read_group(&bytes).unwrap();
+        assert!(written(|out| write_group(2, &group, out)) == bytes, "{group:?}");
+    }
+}
+
+/// If this fails, the format has changed. Stored samples are never written again: a new field gets a new one.
+#[test]
+fn version_3_has_not_changed() {
+    let (connections, groups) = (samples(NEW, "connection"), samples(NEW, "group"));
+    for ((now, old), (_, new)) in samples(OLD, "connection").iter().zip(&connections) {
+        assert_eq!(decode::<Connection<'_>>(new), Some(version_2::read_connection(old, *now).unwrap()));
+    }
+    for ((_, old), (_, new)) in samples(OLD, "group").iter().zip(&groups) {
+        assert_eq!(decode::<Group<'_>>(new), Some(version_2::read_group(old).unwrap()));
+    }
+    assert!(connections.iter().all(|(_, it)| written(|out| decode::<Connection<'_>>(it).unwrap().write(out)) == *it));
+    assert!(groups.iter().all(|(_, it)| written(|out| decode::<Group<'_>>(it).unwrap().write(out)) == *it));
+}
+
+#[test]
+fn the_samples_of_0_1_0_have_every_part_of_a_record() {
+    let (connections, groups) = (samples(OLD, "connection"), samples(OLD, "group"));
+    let connections = Vec::from_iter(connections.iter().map(|(now, it)| version_2::read_connection(it, *now)));
+    let all = format!("{connections:?} {:?}", Vec::from_iter(groups.iter().map(|(_, it)| version_2::read_group(it))));
+    let parts = [
+        "Hello {",
+        "AwaitingFinished {",
+        "EarlyPacket {",
+        "Confirmation {",
+        "WithheldPacket {",
+        "StopSpan {",
+        "StreamReset {",
+        "caveat: Some",
+        "stop: Dropped",
+        "stop: Urgent",
+        "is_dormant: true",
+        "Fragment {",
+        "Shared {",
+        "Datagram { data",
+        "Validation {",
+        "PathFrame {",
+        "PathId {",
+        "NewId { sequence",
+        "RetiringId {",
+        "Drain {",
+        "Flushing {",
+        "Ended {",
+        "Member {",
+        "awaits_room: true",
+        "cursor: None",
+    ];
+    assert_eq!(Vec::from_iter(parts.into_iter().filter(|part| !all.contains(part))), [""; 0]);
+}
+
+#[test]
+fn a_damaged_group_causes_no_panic() {
+    for (version, text) in [(2, OLD), (3, NEW)] {
+        for (_, group) in samples(text, "group") {
+            for (at, byte) in (0..group.len()).flat_map(|at| [0, 1, 0x7f, 0xff].map(|byte| (at, byte))) {
+                let (mut damaged, writer) = (group.clone(), Writer::local(version));
+                damaged[at] = byte;
+                if let Some(form) = writer.read_group(&damaged) {
+                    let bytes = written(|out| form.write(out));
+                    assert!(decode::<Group<'_>>(&bytes).is_some());
+                }
+            }
+        }
+    }
+}
+
+schema! {
+    message Earlier { 2 kept: u64, 5 kinds: Few<EarlierKind>, }
+    choice EarlierKind { 1 Known { 1 value: u64 }, }
+
+    message Later<'a> { 1 before: &'a [u8], 2 kept: u64, 3 between: Time, 5 kinds: Few<LaterKind>, 127 after: Vec<u64>, }
+    choice LaterKind { 1 Known { 1 value: u64, 2 more: bool }, 2 New { 1 value: u64 }, }
+}
+
+#[test]
+fn a_reader_skips_what_it_does_not_know_and_a_missing_field_has_its_default() {
+    let kinds = Few::from_iter([LaterKind::New { value: 1 }, LaterKind::Known { value: 2, more: true }]);
+    let later = Later { before: &[7; 20_000], kept: 300, between: Time(-5), kinds, after: vec![0, u64::MAX] };
+    let bytes = written(|out| later.write(out));
+    assert_eq!(decode(&bytes), Some(later));
+    let earlier: Earlier = decode(&bytes).unwrap();
+    assert_eq!((earlier.kept, &earlier.kinds[..]), (300, &[EarlierKind::Unknown, EarlierKind::Known { value: 2 }][..]));
+    let bytes = written(|out| Earlier { kept: 9, ..Earlier::default() }.write(out));
+    assert_eq!((&bytes[..], decode(&bytes)), (&[2, 4, 9][..], Some(Later { kept: 9, ..Later::default() })));
+}
+
+#[test]
+fn fields_that_are_repeated_out_of_order_or_of_the_wrong_kind_are_refused() {
+    for bytes in [&[4, 4, 9, 4, 9][..], &[4, 11, 0, 4, 9], &[4, 12, 1, 4, 9], &[2, 5, 0], &[2, 4, 9, 0], &[2, 13, 1]] {
+        assert_eq!(decode::<Earlier>(bytes), None, "{bytes:?}");
+    }
+}
+
+#[test]
+fn times_keep_their_distance_on_any_clock() {
+    let clocks = [0, 999, 5_000_000, (1 << 32) * 1000 - 1, 1 << 60].map(|it| Origin(Instant(it)));
+    for (from, to) in clocks.into_iter().flat_map(|from| clocks.map(|to| (from, to))) {
+        assert_eq!(to.instant(from.time(Instant::NEVER)), Instant::NEVER);
+        assert_eq!(to.instant(from.time(from.0 + 7)), to.0 + 7);
+        let age = from.0.0.min(3_000_000);
+        assert_eq!(to.instant(from.time(Instant(from.0.0 - age))).0, to.0.0.saturating_sub(age));
+        for age_ms in [0, 1, 40_000, u32::MAX / 2, 3_u32.wrapping_neg()] {
+            let stamp = |origin: Origin| ((origin.0.0 / 1000) as u32).wrapping_sub(age_ms);
+            assert_eq!(to.stamp(from.time_of_stamp(stamp(from))), stamp(to));
+        }
+    }
+}

@@ -55,7 +55,7 @@ fn deploy(world: &mut World, old: HostId, configure: fn(&mut EndpointSetup)) -> 
     let (mut sorter, mut records) = (Sorter::new(world[new].endpoint.clone(), version), Vec::new());
     let (terms, frozen_at) = (Terms::new(world[new].endpoint.steering(), version), world.now);
     for index in 0..2 {
-        world.on_worker(new, index, |worker, _, clock| worker.await_commit(clock.now(), sorter.chunks()));
+        world.on_worker(new, index, |worker, _, clock| worker.await_commit(clock.now(), sorter.writer()));
         world.on_worker(old, index, |worker, io, clock| {
             worker.begin_copying(terms.clone());
             worker.freeze(io, clock);

@@ -3,6 +3,7 @@
 mod gateway;
 mod left_behind;
 mod phones;
+mod records;
 mod rooms;
 mod steps;
 mod what_passes;
@@ -39,6 +40,10 @@ struct Scene {
     configure: fn(&mut EndpointSetup),
     /// A successor's own.
     keyring: Option<Keyring>,
+    /// How far a successor's clock is behind the world's, if it is not its predecessor's.
+    foreign_lag: Option<Micros>,
+    /// Changes the records on their way.
+    meddle: fn(&mut [u8]),
     /// In the last take-over.
     copied_in_freeze: usize,
 }
@@ -57,6 +62,8 @@ impl Scene {
             service,
             configure,
             keyring: None,
+            foreign_lag: None,
+            meddle: |_| {},
             copied_in_freeze: 0,
         };
         scene.gateway = scene.start_process(|_| {});
