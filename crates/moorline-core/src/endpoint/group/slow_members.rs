@@ -331,7 +331,8 @@ mod tests {
             has_credit: true,
             finding: (review > 0).then(|| Inspection::Heard.of_member(0, false)),
         };
-        let mut record = Record { strikes: 60, ..Record::new((Key { slot: 0, tag: 0 }, StreamId(0)), 0) };
+        let mut record =
+            Record { strikes: 60, behind: 600_000, ..Record::new((Key { slot: 0, tag: 0 }, StreamId(0)), 0) };
         (0..=40).for_each(|review| record.judge(&seen(review), 256 << 10));
         assert!(record.strikes >= STRIKES_MAX, "its strikes ran down to {}", record.strikes);
     }
