@@ -332,13 +332,19 @@ impl<'a> Value<'a> for &'a [u8] {
 }
 
 /// One run of bytes, which its writer holds in several parts.
-#[derive(Default, PartialEq)]
+#[derive(Default)]
 #[cfg_attr(test, derive(Debug))]
 pub(crate) struct Gathered<'a>(pub SmallVec<[&'a [u8]; 1]>);
 
 impl Gathered<'_> {
     pub fn len(&self) -> u64 {
         self.0.iter().map(|part| part.len() as u64).sum()
+    }
+}
+
+impl PartialEq for Gathered<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.iter().copied().flatten().eq(other.0.iter().copied().flatten())
     }
 }
 

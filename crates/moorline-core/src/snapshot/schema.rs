@@ -50,12 +50,12 @@ schema! {
 
     /// What the two ends have agreed on beyond RFC 9000.
     choice Extension {
-        /// We have promised to take datagrams (RFC 9221).
-        1 Datagrams,
         /// The peer takes ACK_FREQUENCY frames.
-        2 AckFrequency,
+        1 AckFrequency,
         /// The peer keeps a stop that comes ahead of an ACK, and understands notices and caveats.
-        3 Warnings,
+        2 Warnings,
+        /// We have promised to take datagrams (RFC 9221).
+        3 Datagrams,
     }
 
     /// Where a frame that must arrive stands.

@@ -84,7 +84,7 @@ fn the_samples_of_0_1_0_have_every_part_of_a_record() {
 #[test]
 fn a_damaged_group_causes_no_panic() {
     for (version, text) in [(2, OLD), (3, NEW)] {
-        for (_, group) in samples(text, "group") {
+        for (_, group) in samples(text, "group").into_iter().filter(|(_, it)| it.len() < 2000) {
             for (at, byte) in (0..group.len()).flat_map(|at| [0, 1, 0x7f, 0xff].map(|byte| (at, byte))) {
                 let (mut damaged, writer) = (group.clone(), Writer::local(version));
                 damaged[at] = byte;

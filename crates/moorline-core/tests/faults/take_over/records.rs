@@ -69,28 +69,36 @@ impl Scene {
     }
 }
 
+/// A server is replaced each second by one whose clock has the next of `readings`. Its phone has gone. Returns when the
+/// alarm rang, how long the answer had then been blocked, and when the connection timed out.
+fn times_under(readings: &[Micros]) -> [Micros; 3] {
+    let watch = Watch::default();
+    let mut scene = Scene::bare(0, Arc::new(watch.clone()), |setup| setup.config.shuffle_per_s = 0);
+    scene.world.run_for(HOUR);
+    let (_app, began) = (watched_phone(&mut scene), scene.world.now);
+    scene.world.run_for(3 * RTT);
+    scene.world.set_link(|_| Fate::Lose);
+    for &reading in readings {
+        scene.world.run_for(SECOND);
+        scene.deploy_to_clock_at(reading);
+    }
+    let has_timed_out = |_: &World| watch.0.lock().unwrap().last() == Some(&Seen::Closed(ConnectionError::TimedOut));
+    scene.world.expect(60 * SECOND, has_timed_out);
+    let seen = std::mem::take(&mut *watch.0.lock().unwrap());
+    let [.., Seen::Alarm(at, blocked), _] = seen[..] else { panic!("it saw {seen:?}") };
+    [at + scene.world[scene.gateway].clock_lag - began, blocked, scene.world.now - began]
+}
+
 #[test]
 fn timers_and_ages_go_on_under_a_clock_that_is_behind_or_ahead() {
-    for (first, second) in [(0, HOUR), (HOUR, 0), (HOUR / 2, 500 * MS)] {
-        let watch = Watch::default();
-        let mut scene = Scene::bare(0, Arc::new(watch.clone()), |setup| setup.config.shuffle_per_s = 0);
-        scene.world.run_for(HOUR);
-        let (_app, began) = (watched_phone(&mut scene), scene.world.now);
-        for reading in [first, second] {
-            scene.world.run_for(SECOND);
-            scene.deploy_to_clock_at(reading);
-        }
-        scene.world.set_link(|_| Fate::Lose);
-        scene.world.run_for(began + ALARM + 50 * MS - scene.world.now);
-        let alarm = watch.0.lock().unwrap().pop();
-        let Some(Seen::Alarm(at, blocked)) = alarm else { panic!("the last was {alarm:?}") };
-        assert!((at.0 - second).abs_diff(ALARM - 2 * SECOND) < 50 * MS, "it rang at {at:?}");
-        assert!(blocked.abs_diff(ALARM) < 50 * MS, "it was blocked for {blocked} µs");
-
-        scene.world.run_for(began + 29 * SECOND - scene.world.now);
-        assert_eq!(watch.0.lock().unwrap().last(), Some(&Seen::Restored));
-        scene.world.run_for(5 * SECOND);
-        assert_eq!(watch.0.lock().unwrap().last(), Some(&Seen::Closed(ConnectionError::TimedOut)));
+    let usual = times_under(&[]);
+    // A moment from before a clock began becomes its beginning, which puts the idle timeout off.
+    for (readings, put_off) in
+        [([HOUR / 2, HOUR], 0), ([HOUR, 10 * SECOND], 0), ([0, HOUR], SECOND), ([HOUR, 0], 2 * SECOND)]
+    {
+        let (times, slack) = (times_under(&readings), [0, 0, put_off]);
+        let is_on_time = |at: usize| (usual[at] - 20 * MS..usual[at] + slack[at] + 150 * MS).contains(&times[at]);
+        assert!((0..3).all(is_on_time), "{times:?} under {readings:?}, and usually {usual:?}");
     }
 }
 
