@@ -92,10 +92,13 @@ fn times_under(readings: &[Micros]) -> [Micros; 3] {
 #[test]
 fn timers_and_ages_go_on_under_a_clock_that_is_behind_or_ahead() {
     let usual = times_under(&[]);
-    // A moment from before a clock began becomes its beginning, which puts the idle timeout off.
-    for (readings, put_off) in
-        [([HOUR / 2, HOUR], 0), ([HOUR, 10 * SECOND], 0), ([0, HOUR], SECOND), ([HOUR, 0], 2 * SECOND)]
-    {
+    // A moment from before a clock began becomes its beginning, which puts the idle timeout off by its age.
+    for (readings, put_off) in [
+        ([HOUR / 2, HOUR], 0),
+        ([HOUR, 10 * SECOND], 0),
+        ([0, HOUR], SECOND + 3 * RTT),
+        ([HOUR, 0], 2 * SECOND + 3 * RTT),
+    ] {
         let (times, slack) = (times_under(&readings), [0, 0, put_off]);
         let is_on_time = |at: usize| (usual[at] - 20 * MS..usual[at] + slack[at] + 150 * MS).contains(&times[at]);
         assert!((0..3).all(is_on_time), "{times:?} under {readings:?}, and usually {usual:?}");
