@@ -1,0 +1,58 @@
+//! The server that `bench-deploys` replaces. A task for each stream numbers its messages and echoes them.
+
+use anyhow::Result;
+use bytes::Buf;
+use clap::Parser;
+use moorline::{Connection, Listener, ListenerOptions, Park, RecvStream, SendStream, Server, ServerTls};
+use std::io::Read;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use tokio::task::JoinSet;
+
+#[derive(Parser)]
+struct Flags {
+    listen: SocketAddr,
+    /// The certificate and its key.
+    pem: PathBuf,
+    /// Lets every task end after a hand-over, in place of exiting as soon as that is reported.
+    #[arg(long)]
+    joins: bool,
+}
+
+#[tokio::main(worker_threads = 2)]
+async fn main() -> Result<()> {
+    let Flags { listen, pem, joins } = Flags::parse();
+    // It ends with its parent, which holds the other end of this pipe.
+    std::thread::spawn(|| std::process::exit(std::io::stdin().read(&mut [0]).map_or(1, |_| 2)));
+    let pem = std::fs::read(pem)?;
+    let builder = Server::builder(ServerTls::from_pem(&pem, &pem)?.build()?).workers(2).own_threads(true);
+    let builder = builder.take_over(true).hand_over(move |_| _ = (!joins).then(|| std::process::exit(0)));
+    let listener = builder.listen_with(listen, ListenerOptions::default().carry_over(()))?;
+    println!("{}", listener.local_addr());
+    serve(&listener).await;
+    Ok(())
+}
+
+async fn serve(listener: &Listener) {
+    let mut tasks = JoinSet::new();
+    while let Ok(connection) = listener.accept().await {
+        tasks.spawn(attend(connection));
+    }
+    tasks.join_all().await;
+}
+
+async fn attend(connection: Connection) {
+    while let Ok((send, recv)) = connection.accept_bi().await {
+        tokio::spawn(number(send, recv));
+    }
+}
+
+async fn number(mut send: SendStream, mut recv: RecvStream) -> Result<()> {
+    let mut count = recv.saved().try_get_u64().unwrap_or(0);
+    loop {
+        (send, recv) = (send, recv).park(count.to_be_bytes()).when_readable(8).await?;
+        let message = recv.recv().await?.unwrap_or_default().try_get_u64()?;
+        count += 1;
+        send.post([count, message].map(u64::to_be_bytes).concat().into())?;
+    }
+}
