@@ -33,24 +33,22 @@ impl Store {
     }
 }
 
-/// `store` has its delay in milliseconds and its path. The process exits as soon as this returns.
-pub async fn serve(listener: Listener, store: &str, is_replaced: oneshot::Receiver<()>) -> Result<()> {
+/// `store` has its delay in milliseconds and its path. The process exits as soon as this returns, with whatever tasks are left.
+pub async fn serve(listener: Listener, store: &str) -> Result<()> {
     let (delay_ms, path) = store.split_once(' ').context("no path")?;
     let store = Arc::new(Store {
         file: File::options().append(true).open(path)?,
         delay: Duration::from_millis(delay_ms.parse()?),
     });
-    let mut tasks = JoinSet::new();
     while let Ok(connection) = listener.accept().await {
         let store = store.clone();
-        tasks.spawn(async move {
+        tokio::spawn(async move {
             while let Ok(recv) = connection.accept_uni().await {
                 _ = store_all(recv, &store).await;
             }
         });
     }
-    tasks.join_all().await;
-    Ok(is_replaced.await?)
+    Ok(())
 }
 
 async fn store_all(mut recv: RecvStream, store: &Store) -> Result<()> {

@@ -1,7 +1,7 @@
 //! Streams that the application has handed to the library while it waits.
 
 use super::Grip;
-use super::carried::Half;
+use super::states::Half;
 use crate::handles::shared::{Given, Hold, State};
 use crate::handles::watched::{Ticket, Topic};
 use crate::handles::{Connection, RecvStream, SendStream};
@@ -28,6 +28,18 @@ impl From<Moved> for ConnectionError {
 /// What can be parked: a half of a stream, or a tuple of both. A group's [`Member`] comes last in its sender's tuple.
 ///
 /// A connection passes to a successor only while every stream and member of it that the application has is parked.
+///
+/// It takes the stream by value, so no `read_exact`, `BufReader` or codec can still have bytes of it:
+///
+/// ```compile_fail,E0505
+/// # use moorline::{Park, RecvStream};
+/// # use tokio::io::{AsyncBufReadExt, BufReader};
+/// async fn lines(mut recv: RecvStream) {
+///     let mut reader = BufReader::new(&mut recv);
+///     let parked = recv.park([]);
+///     reader.read_line(&mut String::new()).await;
+/// }
+/// ```
 pub trait Park: sealed::Sealed {
     /// Hands it to the library, with all that a successor needs to go on. Each half gives `state` from `saved` there.
     ///
@@ -46,8 +58,13 @@ pub trait Park: sealed::Sealed {
             if let (Some(send), Some(member)) = (&parts.send, parts.member) {
                 assert!(carried.is_member(send.id(), member), "a member must be parked with the half that has joined");
             }
-            parts.send.iter().for_each(|send| carried.set_state(send.id(), Half::Sending, state.as_ref()));
-            parts.recv.iter().for_each(|recv| carried.set_state(recv.id(), Half::Receiving, state.as_ref()));
+            match (parts.send.as_ref().map(|it| it.id()), parts.recv.as_ref().map(|it| it.id())) {
+                (Some(send), Some(recv)) if send == recv => carried.set_both_states(send, state.as_ref()),
+                (send, recv) => {
+                    send.inspect(|&send| carried.set_state(send, Half::Sending, state.as_ref()));
+                    recv.inspect(|&recv| carried.set_state(recv, Half::Receiving, state.as_ref()));
+                }
+            }
         }
         let hold = parts.hold().clone();
         parts.regrip(&hold, &mut hold.shared.state.lock(), Hold::park);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 /// State that a listener's tasks share, and that a successor needs. Give `()` if there is none.
+#[diagnostic::on_unimplemented(note = "give `carry_over` a type that implements it, or `()` if tasks share no state")]
 pub trait SharedState: Send + Sync + 'static {
     /// The bytes for the successor's [`Listener::saved`](crate::Listener::saved).
     ///
