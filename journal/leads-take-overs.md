@@ -14,7 +14,7 @@ These are the rows of [the leads](leads.md) about deploys. Only the last column 
 | A roll-back took 25 s | That wait was version 1's, and is deleted. |
 | 8 closes confirmed discarded bytes between deploys to and from ddf82da | Those take-overs are refused. Two of the eight were never traced, and their run cannot be made again. |
 | 709 warnings that a stream fails; whether readers have ever saved does not pass; `join!` around `recv_to_end` | That code is deleted. A stream passes only while it is parked. |
-| Late relays, rooms frozen by a vanished member, hints that a frozen disk missed, envelopes that overflow after `--gateways` is added | Not repeated. Each is a delay, with no byte lost and no wrong answer. |
+| Late relays, rooms frozen by a vanished member, hints that a frozen disk missed, envelopes that overflow after `--gateways` is added | Not tried again. As reported, each is a delay, with no byte lost and no wrong answer. |
 
 **Found on the way.** A connection that a *server's* endpoint had dialled can have no record. If its handler saved, it was in neither list, and
 was dropped with no last call: its unread bytes were lost, and nobody told it that its own were. It now ends as "replaced":

@@ -21,9 +21,24 @@ ddf82da was built once, and each program was given the other as its successor. B
 echoed on. The error was "the running server writes versions 1 to 1, and its successor reads 2 to 2. Only neighbouring releases take over
 from each other, so go by way of those between, or drain", or its mirror.
 
+A gateway of 0.1.0 was then replaced six times, 5 s apart, by this release and by 0.1.0 in turn, with 3 and 2 workers in turn. Each load played
+`harbor.toml` at 10,000 phones for 36 s, with reset keys rotating every 7 s, key updates every 200 packets and 100 moves a second.
+
+| phones | messages | wrong, stalled, hung, closed or reset | handshakes that failed | freezes | worst delay |
+|---|---|---|---|---|---|
+| The referee, on quinn | 1,586,967 | 0 | 0 of 13,551 | 15 to 45 ms | 444 ms |
+| 0.1.0's `moorline phones` | 1,630,048 | 0 | 0 of 13,594 | 16 to 40 ms | 170 ms |
+| This release's | 1,629,761 | 0 | 0 of 13,492 | 13 to 44 ms | 141 ms |
+
+That is one run each, in the `quick` profile. The host's load was over 100 on 32 cores, and each generator marked its own timing as invalid,
+so the times say little. No connection had to be closed for going back: the drain's notice is only ever sent by the server, so 0.1.0 need not know it.
+One that does not fit is closed just before the freeze, while handshakes are held, so that its phone's next dial reaches the successor.
+
 ## What CI checks without those programs
 
 | claim | test |
 |---|---|
 | What 0.1.0 wrote is imported, its gateway's handlers included | `a_successor_imports_what_version_2_wrote`, on a recording |
 | What is written in version 2 carries live streams of every kind | `every_kind_of_stream_passes_in_the_version_of_0_1_0`, whose relay gives a successor 0.1.0's hello |
+| The offer and the gateway's handler bytes that we write are 0.1.0's | `the_offer_and_the_handlers_bytes_for_0_1_0_are_as_that_release_wrote_them`, against the same recording |
+| The refusals, each way | `src/tests/take_over_versions.rs`, which plays the other process |

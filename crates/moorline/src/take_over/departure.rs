@@ -38,7 +38,7 @@ pub(super) struct Departure {
 impl Departure {
     /// On the thread that will run it. `dismiss` has the workers make their last calls, and hangs up once they have.
     pub fn begin(old: &Predecessor, line: &Line, version: u32, dismiss: impl FnOnce() -> Receiver<()>) -> Self {
-        let listener = (!versions::is_previous(version)).then(|| line.name().to_vec());
+        let listener = (!versions::is_0_1_0(version)).then(|| line.name().to_vec());
         let (publications, dials) = (old.endpoint.keep_late_publications(unparker()), Dials::at_commit());
         if listener.is_none() {
             publications.close();

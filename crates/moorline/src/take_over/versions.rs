@@ -1,12 +1,9 @@
 //! Which releases take over from each other: this one and 0.1.0, in both directions, and only with handlers.
 
 use crate::succession::Succession;
-use moorline_core::snapshot;
+use moorline_core::snapshot::VERSIONS;
 use std::io;
 use std::ops::RangeInclusive;
-
-/// What this release reads and writes. The lowest is 0.1.0's newest.
-pub(super) const VERSIONS: RangeInclusive<u32> = 2..=snapshot::VERSION;
 
 /// Every release begins that refusal so.
 const NONE_IN_COMMON: &str = "the running server writes versions";
@@ -29,13 +26,13 @@ pub(super) fn advise(refusal: io::Error) -> io::Error {
 }
 
 /// Whether the other process is 0.1.0.
-pub(super) fn is_previous(version: u32) -> bool {
-    version < *VERSIONS.end()
+pub(super) fn is_0_1_0(version: u32) -> bool {
+    version == 2
 }
 
 /// 0.1.0 stops tasks where they are, so on the handles it can lose bytes that it has acknowledged.
 pub(super) fn check_way_in(version: u32, succession: &Succession) -> io::Result<()> {
     let cause = "a program on the async handles cannot take over from Moorline 0.1.0 or hand over to it. \
                  Drain the running server, and then start the other";
-    if is_previous(version) && succession.annex().is_some() { Err(io::Error::other(cause)) } else { Ok(()) }
+    if is_0_1_0(version) && succession.annex().is_some() { Err(io::Error::other(cause)) } else { Ok(()) }
 }
