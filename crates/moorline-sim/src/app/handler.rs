@@ -114,6 +114,10 @@ impl Handler for AppHandler {
         self.0.state().note(Call::DatagramReceived(Payload(data)));
     }
 
+    fn on_draining(&mut self, turn: &mut Turn<'_>) {
+        self.0.state().on_draining(turn);
+    }
+
     fn on_timer(&mut self, turn: &mut Turn<'_>) {
         let mut state = self.0.state();
         state.note(Call::TimerFired(state.threads.worked_until()));

@@ -3,6 +3,7 @@
 //! It never tries again on a hunch. A blocked call is repeated only after the wake-up that it was promised.
 
 mod actions;
+mod draining;
 mod handler;
 mod sending;
 
@@ -77,6 +78,7 @@ struct State {
     /// The streams that it waits to open, by direction.
     opens_wanted: [u32; 2],
     match_stream: Option<StreamId>,
+    drain_manner: draining::Manner,
     replies_left: u32,
     late_calls_left: u32,
     mail_sent: u64,
@@ -97,6 +99,7 @@ pub(crate) struct Surroundings {
 impl App {
     pub fn new(surroundings: Surroundings, end: End, rng: StdRng, partitions: usize) -> Self {
         let Surroundings { recorder, threads, habits, transports } = surroundings;
+        let drain_manner = draining::Manner::draw(&rng);
         Self(Arc::new_cyclic(|this| {
             Mutex::new(State {
                 this: this.clone(),
@@ -115,6 +118,7 @@ impl App {
                 readings: BTreeMap::new(),
                 opens_wanted: [0; 2],
                 match_stream: None,
+                drain_manner,
                 replies_left: 40,
                 late_calls_left: 3,
                 mail_sent: 0,
@@ -228,6 +232,7 @@ impl State {
     fn adopt(&mut self, turn: &mut Turn<'_>, stream: StreamId) {
         let (is_ours, is_two_way) =
             (stream.initiator() == self.end.side, stream.direction() == Direction::Bidirectional);
+        self.say_if_lasting(turn, stream);
         if !is_ours || is_two_way {
             self.readings.insert(stream, Reading::default());
         }

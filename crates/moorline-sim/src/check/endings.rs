@@ -1,8 +1,8 @@
 //! Every connection that fails or ends must have a cause of its own (P2, P4, P5).
 
-use super::ledger::{Flow, Life, ReadEnd};
+use super::ledger::{Flow, Life};
 use super::{Checker, DRAIN_CODE, End, HEAVY_WAIT_MAX, Intent, SLACK, Verdict, demand};
-use moorline_core::{Code, ConnectionError, Direction, Instant, Micros, Side, StreamId};
+use moorline_core::{Code, ConnectionError, Instant, Micros, Side};
 
 /// The first two probe timeouts, with no round trip measured (RFC 9002 6.2.2), and a third at the other end.
 const RETRY_TIME: Micros = 4 * crate::world::SECOND;
@@ -39,25 +39,6 @@ impl Checker {
         let received =
             self.party(end.peer()).flows.iter().map(|(&stream, flow)| (stream, flow.arrivals.highest())).collect();
         self.party_mut(end).received_at_close.get_or_insert(received);
-    }
-
-    /// A drain that has time gives a request, which the server has read to its end, a while for its answer.
-    fn judge_drained(&self, server: End) -> Verdict {
-        let Some(machine) = self.host_of(server).and_then(|host| self.machines.get(&host)) else { return Ok(()) };
-        let patience = (self.terms.of(server).close_timeout.as_micros() as Micros).min(machine.drain_span / 8);
-        let is_early = self.party(server).close_codes == [DRAIN_CODE] && self.now < machine.drain_began + patience / 2;
-        let is_unanswered = |stream: &StreamId| {
-            self.party(server).flows.get(stream).is_none_or(|it| !it.is_finished && !it.is_cancelled())
-        };
-        let mut requests = self.party(server.peer()).flows.iter().filter(|(stream, flow)| {
-            (stream.initiator(), stream.direction()) == (Side::Client, Direction::Bidirectional)
-                && flow.read_end == Some(ReadEnd::Fin)
-                && flow.read_at < machine.drain_began
-        });
-        let cut_short = requests
-            .find(|(stream, _)| is_early && machine.shut_down_at < machine.drain_began && is_unanswered(stream));
-        demand!(cut_short.is_none(), "P5 needless end", "{server} was drained at once, with a request under way");
-        Ok(())
     }
 
     pub(super) fn on_closed(&mut self, end: End, error: &ConnectionError) -> Verdict {

@@ -195,6 +195,13 @@ impl Mix {
         self.call_count = self.call_count.min(150);
     }
 
+    /// A third of the faults are drains, and many of the others lose packets.
+    pub fn drain_often(&mut self) {
+        let weight = self.faults.0.iter().map(|(_, weight)| weight).sum::<usize>().max(1);
+        self.faults.0.extend([(Fault::Drain, weight), (Fault::Storm, weight / 2), (Fault::SingleLoss, weight / 2)]);
+        self.fault_count = self.fault_count.max(6);
+    }
+
     /// The longest that the settings let a connection wait for a peer that has gone.
     pub fn longest_timeout(&self) -> Duration {
         let (gateway, phone) = (&self.config.transport, &self.phone_transport);

@@ -119,6 +119,9 @@ impl Run {
         if seed % 101 == 100 {
             mix.stop_in_masses();
         }
+        if seed % 23 == 22 {
+            mix.drain_often();
+        }
         let mut world = World::new(rng.random());
         let threads = world.threads().clone();
         let recorder = Recorder::new(threads.clone(), mix.terms(), is_traced);

@@ -2,7 +2,7 @@
 
 use super::fleet::credentials;
 use super::{Run, Step};
-use crate::check::PANICKING_ID;
+use crate::check::{HostEvent, PANICKING_ID};
 use crate::choice::pick;
 use crate::world::{Datagram, HostId, MS, RawId, RawPeer, RawSetup};
 use moorline_core::keys::LevelKeys;
@@ -26,6 +26,7 @@ impl Run {
     }
 
     pub(super) fn add_squatter(&mut self, gateway: HostId) {
+        self.note_host(gateway, HostEvent::Squatted);
         let tls =
             credentials(self.mix.certificate).client().post_quantum(false).build().expect("the settings are valid");
         let setup = RawSetup { original_id_len: 16, ..RawSetup::default() };
