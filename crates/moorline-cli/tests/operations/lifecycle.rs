@@ -149,6 +149,27 @@ fn a_drain_waits_for_an_echo_that_pauses_and_not_for_the_fin_of_a_download_that_
 }
 
 #[test]
+fn a_phone_that_has_been_taken_over_is_told_of_the_successors_drain() {
+    let site = Site::new();
+    let (mut old, client) = (site.gateway(""), site.client());
+    block_on(async {
+        let connection = old.connect(&client).await;
+        let mut ticks = open(&connection, &[b"T", &100u32.to_be_bytes(), &16u16.to_be_bytes()]).await;
+        let (mut send, mut recv) = open(&connection, &[b"E", b"a"]).await;
+        ticks.1.recv().await.and(recv.recv().await).unwrap();
+        let flags = "--drain-timeout 1h --shuffle-per-s 50";
+        let mut new = Gateway::start(crate::take_over::successor(&site, old.address, flags));
+        assert!(old.await_exit().success());
+        new.signal(Signal::TERM);
+        connection.draining().await.unwrap();
+        send.send_last(&b"b"[..]).await.unwrap();
+        assert_eq!(recv.recv_to_end(1).await.unwrap(), b"b"[..]);
+        assert!(matches!(connection.closed().await, ConnectionError::PeerClosed { code: 0, .. }));
+        assert!(new.await_exit().success());
+    });
+}
+
+#[test]
 fn our_phones_finish_their_streams_when_they_are_told_of_a_drain() {
     let site = Site::new();
     let streams = r#"{ kind = "echo", hz = 10, bytes = [24, 500] }, { kind = "echo", hz = 0, bytes = [24, 500] }"#;
