@@ -1,7 +1,7 @@
 //! A drain tells both ends, and keeps its word: only a lasting stream is cut before the time that was given.
 
 use super::deadlines::Deadline;
-use super::ledger::{Life, Machine};
+use super::ledger::{Flow, Life, Machine};
 use super::{Checker, DRAIN_CODE, End, SLACK, Verdict, demand};
 use crate::world::SECOND;
 use moorline_core::{Direction, Instant, Micros, Side, StreamId};
@@ -19,6 +19,14 @@ pub(super) struct Drained {
     streams: BTreeMap<StreamId, bool>,
     /// When it was told, and when it was told that its time would be up.
     told: Option<(Instant, Instant)>,
+}
+
+impl Flow {
+    /// A reader that discards is told of no end, so it goes by what has arrived.
+    fn is_still_read(&self) -> bool {
+        let has_ended = self.arrivals.has_reset || self.arrivals.has_fin && self.arrivals.until == self.accepted;
+        self.read_end.is_none() && !self.is_abandoned_by_reader() && !(self.is_read_to_nowhere && has_ended)
+    }
 }
 
 impl Checker {
@@ -42,8 +50,7 @@ impl Checker {
                 |sender: End| stream.direction() == Direction::Bidirectional || stream.initiator() == sender.side;
             let flow = |sender| self.party(sender).flows.get(stream);
             has_half(end) && flow(end).is_none_or(|it| !it.has_outcome)
-                || has_half(end.peer())
-                    && flow(end.peer()).is_none_or(|it| it.read_end.is_none() && !it.is_abandoned_by_reader())
+                || has_half(end.peer()) && flow(end.peer()).is_none_or(Flow::is_still_read)
         };
         let streams = self.party(end).drained.streams.iter().filter(|(_, lasts)| **lasts == is_lasting);
         streams.map(|(&stream, _)| stream).find(is_unfinished)
