@@ -118,3 +118,7 @@ a drain is not obeyed and not replaced, and the next is dialled when the old con
 
 Each application draws which streams are lasting, and whether it ignores the notice, finishes its streams, or takes back what it said. One seed in 23 has drains as a third of its
 faults: before that, 26 of 3,000 seeds told any phone. `check/drains.rs` has the rules. Its first false alarm was a connection that was closed early beside a stranger's, which no dial accounts for.
+
+Of 40,000 seeds that all drained often, one found a real fault, which is open. A reader that discards keeps no record of gaps, so its half ends with the FIN, and the drain
+closes before the sender has repaired a loss. The sender gets an error, for bytes that nobody wanted. The cure is for `discard` to keep the ranges that have come.
+`an_upload_that_is_discarded_has_time_to_repair_…` is expected to fail, and the rule leaves that case out.

@@ -228,3 +228,17 @@ fn the_close_waits_for_every_stream_until_each_has_ended_or_is_called_lasting() 
         world.expect(RTT + 2 * MS, |_| is_closed(&client));
     }
 }
+
+/// A known issue: a reader that discards keeps no record of gaps, so the FIN ends its half.
+#[test]
+#[should_panic(expected = "the drain cut it")]
+fn an_upload_that_is_discarded_has_time_to_repair_a_loss_ahead_of_its_fin() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = unfinished(&mut world, &client);
+    world.turn(&server, move |turn| turn.discard(stream));
+    drain(&mut world, 1000, 25);
+    world.treat(1, Fate::Lose, |datagram| datagram.has(|frame| matches!(frame, Frame::Stream { .. })));
+    world.write(&client, stream, pattern(3000), true);
+    world.expect(SECOND, |_| is_closed(&client));
+    assert!(client.send_end(stream) == Some(Ok(())), "the drain cut it");
+}
