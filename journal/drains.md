@@ -122,3 +122,9 @@ faults: before that, 26 of 3,000 seeds told any phone. `check/drains.rs` has the
 Of 40,000 seeds that all drained often, one found a real fault, which is open. A reader that discards keeps no record of gaps, so its half ends with the FIN, and the drain
 closes before the sender has repaired a loss. The sender gets an error, for bytes that nobody wanted. The cure is for `discard` to keep the ranges that have come.
 `an_upload_that_is_discarded_has_time_to_repair_…` is expected to fail, and the rule leaves that case out.
+
+| Planted bug | Seeds to catch it | Rule |
+|---|---|---|
+| Every stream is taken for a lasting one | 92 | drain cut |
+| No stream is | 1,012 | drain held |
+| A lost notice is not sent again | 2,343 | drain notice |
