@@ -24,7 +24,27 @@ pub(crate) trait Value<'a>: Default {
 
     fn is_default(&self) -> bool;
     fn write(&self, out: &mut Vec<u8>);
-    fn read(from: &mut Reader<'a>) -> Option<Self>;
+    /// Replaces a default. Messages are large, and returning them would copy each once for every level above it.
+    fn fill(&mut self, from: &mut Reader<'a>) -> Option<()>;
+
+    #[inline(always)]
+    fn read(from: &mut Reader<'a>) -> Option<Self> {
+        let mut value = Self::default();
+        value.fill(from).map(|()| value)
+    }
+
+    #[inline(always)]
+    fn write_field(&self, tag: u8, out: &mut Vec<u8>) {
+        if !self.is_default() {
+            self.write_after(tag << 1 | u8::from(Self::IS_BYTES), out);
+        }
+    }
+
+    #[inline(always)]
+    fn write_after(&self, key: u8, out: &mut Vec<u8>) {
+        out.push(key);
+        self.write(out);
+    }
 }
 
 /// Reads a value that fills `bytes`.
@@ -54,63 +74,66 @@ fn widen_length(out: &mut Vec<u8>, start: usize, len: usize) {
     }
 }
 
-#[inline]
-pub(super) fn write_field<'a, T: Value<'a>>(out: &mut Vec<u8>, tag: u8, value: &T) {
-    if !value.is_default() {
-        out.push(tag << 1 | u8::from(T::IS_BYTES));
-        value.write(out);
-    }
-}
-
 /// A message that is being read. Its fields must be asked for by rising tag.
 pub(super) struct Fields<'a> {
     from: Reader<'a>,
+    /// The last tag that was asked for.
+    passed: u8,
 }
 
 impl<'a> Fields<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn open(from: &mut Reader<'a>) -> Option<Self> {
-        Some(Self { from: Reader::new(Value::read(from)?) })
+        Some(Self { from: Reader::new(Value::read(from)?), passed: 0 })
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn variant(&mut self) -> Option<u64> {
         u64::read(&mut self.from)
     }
 
-    #[inline]
+    #[inline(always)]
+    pub fn fill<T: Value<'a>>(&mut self, tag: u8, value: &mut T) -> Option<()> {
+        self.skip_below(tag)?;
+        match self.from.rest() {
+            [key, rest @ ..] if *key == tag << 1 | u8::from(T::IS_BYTES) => {
+                self.from = Reader::new(rest);
+                value.fill(&mut self.from)
+            }
+            _ => Some(()),
+        }
+    }
+
+    #[inline(always)]
     pub fn take<T: Value<'a>>(&mut self, tag: u8) -> Option<T> {
-        if self.next_tag() < tag {
-            self.skip_below(tag)?;
-        }
-        if self.next_tag() > tag {
-            return Some(T::default());
-        }
-        let is_bytes = self.from.u8()? & 1 == 1;
-        let value = if is_bytes == T::IS_BYTES { T::read(&mut self.from) } else { None };
-        // A field that came out of order would otherwise be skipped.
-        value.filter(|_| self.next_tag() > tag)
+        let mut value = T::default();
+        self.fill(tag, &mut value).map(|()| value)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn finish(mut self) -> Option<()> {
-        if self.from.is_empty() { Some(()) } else { self.skip_below(u8::MAX) }
+        self.skip_below(u8::MAX)
     }
 
-    #[inline]
-    fn next_tag(&self) -> u8 {
-        self.from.rest().first().map_or(u8::MAX, |key| key >> 1)
-    }
-
-    #[cold]
-    fn skip_below(&mut self, end: u8) -> Option<()> {
-        while self.next_tag() < end {
-            let key = self.from.u8()?;
-            if key & 1 == 1 { <&[u8]>::read(&mut self.from).map(drop) } else { u64::read(&mut self.from).map(drop) }?;
-            (self.next_tag() > key >> 1).then_some(())?;
+    #[inline(always)]
+    fn skip_below(&mut self, tag: u8) -> Option<()> {
+        if self.from.rest().first().is_some_and(|key| key >> 1 < tag) {
+            self.from = skip(self.from.clone(), self.passed, tag)?;
         }
+        self.passed = tag;
         Some(())
     }
+}
+
+/// Skips the unknown fields between two tags. One at or below `passed` is out of order, or of the wrong kind.
+#[cold]
+fn skip(mut from: Reader<'_>, mut passed: u8, end: u8) -> Option<Reader<'_>> {
+    while from.rest().first().is_some_and(|key| key >> 1 < end) {
+        let key = from.u8().filter(|key| key >> 1 > passed)?;
+        passed = key >> 1;
+        if key & 1 == 1 { <&[u8]>::read(&mut from).map(drop) } else { u64::read(&mut from).map(drop) }?;
+    }
+    Some(from)
 }
 
 pub(super) const fn are_rising(tags: &[u8]) -> bool {
@@ -134,7 +157,7 @@ macro_rules! message {
         #[cfg_attr(test, derive(Debug))]
         pub(crate) struct $name $(<$life>)? { $($(#[$about])* pub $field: $type,)* }
 
-        const _: () = assert!(encoding::are_rising(&[$($tag),*]));
+        const _: () = assert!(encoding::are_rising(&[0, $($tag),*]));
 
         impl<'a> Value<'a> for $name $(<$life>)? {
             const IS_BYTES: bool = true;
@@ -145,14 +168,13 @@ macro_rules! message {
             }
 
             fn write(&self, out: &mut Vec<u8>) {
-                encoding::write_nested(out, |out| { $(encoding::write_field(out, $tag, &self.$field);)* });
+                encoding::write_nested(out, |out| { $(self.$field.write_field($tag, out);)* });
             }
 
-            fn read(from: &mut Reader<'a>) -> Option<Self> {
+            fn fill(&mut self, from: &mut Reader<'a>) -> Option<()> {
                 let mut fields = encoding::Fields::open(from)?;
-                $(let $field = fields.take($tag)?;)*
-                fields.finish()?;
-                Some(Self { $($field,)* })
+                $(fields.fill($tag, &mut self.$field)?;)*
+                fields.finish()
             }
         }
     };
@@ -181,8 +203,9 @@ macro_rules! numbered {
                 (*self as u64).write(out);
             }
 
-            fn read(from: &mut Reader<'_>) -> Option<Self> {
-                Self::numbered(u64::read(from)?)
+            #[inline]
+            fn fill(&mut self, from: &mut Reader<'_>) -> Option<()> {
+                Self::numbered(u64::read(from)?).map(|it| *self = it)
             }
         }
 
@@ -208,7 +231,7 @@ macro_rules! choice {
             $($(#[$about])* $variant $({ $($field: $type,)* })?,)*
         }
 
-        const _: () = assert!(encoding::are_rising(&[0, $($number),*]) $($(&& encoding::are_rising(&[$($tag),*]))?)*);
+        const _: () = assert!(encoding::are_rising(&[0, $($number),*]) $($(&& encoding::are_rising(&[0, $($tag),*]))?)*);
 
         impl<'a> Value<'a> for $name $(<$life>)? {
             const IS_BYTES: bool = true;
@@ -222,18 +245,18 @@ macro_rules! choice {
                     Self::Unknown => out.push(0),
                     $(Self::$variant $({ $($field,)* })? => {
                         out.push($number);
-                        $($(encoding::write_field(out, $tag, $field);)*)?
+                        $($($field.write_field($tag, out);)*)?
                     })*
                 });
             }
 
-            fn read(from: &mut Reader<'a>) -> Option<Self> {
+            fn fill(&mut self, from: &mut Reader<'a>) -> Option<()> {
                 let mut fields = encoding::Fields::open(from)?;
-                let choice = match fields.variant()? {
+                *self = match fields.variant()? {
                     $($number => Self::$variant $({ $($field: fields.take($tag)?,)* })?,)*
                     _ => Self::Unknown,
                 };
-                fields.finish().map(|()| choice)
+                fields.finish()
             }
         }
     };
@@ -248,28 +271,51 @@ impl Value<'_> for u64 {
         *self == 0
     }
 
-    #[inline]
+    #[inline(always)]
     fn write(&self, out: &mut Vec<u8>) {
-        let mut rest = *self;
-        while rest >= 0x80 {
-            out.push(rest as u8 | 0x80);
-            rest >>= 7;
-        }
-        out.push(rest as u8);
+        if *self < 0x80 { out.push(*self as u8) } else { write_long(*self, out) }
     }
 
-    #[inline]
-    fn read(from: &mut Reader<'_>) -> Option<Self> {
-        let mut value = 0;
-        for shift in (0..Self::BITS).step_by(7) {
-            let byte = from.u8()?;
-            value |= Self::from(byte & 0x7f) << shift;
-            if byte < 0x80 {
-                return Some(value);
-            }
+    #[inline(always)]
+    fn write_after(&self, key: u8, out: &mut Vec<u8>) {
+        if *self < 0x80 {
+            out.extend_from_slice(&[key, *self as u8]);
+        } else {
+            out.push(key);
+            write_long(*self, out);
         }
-        None
     }
+
+    #[inline(always)]
+    fn fill(&mut self, from: &mut Reader<'_>) -> Option<()> {
+        let (value, len) = match *from.rest() {
+            [a @ ..0x80, ..] => (a.into(), 1),
+            [a, b @ ..0x80, ..] => (Self::from(a & 0x7f) | Self::from(b) << 7, 2),
+            _ => read_long(from.rest())?,
+        };
+        *self = value;
+        from.bytes(len).map(drop)
+    }
+}
+
+fn write_long(mut rest: u64, out: &mut Vec<u8>) {
+    while rest >= 0x80 {
+        out.push(rest as u8 | 0x80);
+        rest >>= 7;
+    }
+    out.push(rest as u8);
+}
+
+/// Also returns its length.
+fn read_long(bytes: &[u8]) -> Option<(u64, usize)> {
+    let mut value = 0;
+    for (index, &byte) in bytes.iter().take(10).enumerate() {
+        value |= u64::from(byte & 0x7f) << (7 * index);
+        if byte < 0x80 {
+            return Some((value, index + 1));
+        }
+    }
+    None
 }
 
 /// Writes types as another, through a conversion each way. The way back may refuse.
@@ -289,10 +335,16 @@ macro_rules! written_as {
                 <$form>::write(&$to, out);
             }
 
-            #[inline]
-            fn read(from: &mut Reader<'a>) -> Option<Self> {
+            #[inline(always)]
+            fn write_after(&self, key: u8, out: &mut Vec<u8>) {
+                let $it = self;
+                <$form>::write_after(&$to, key, out);
+            }
+
+            #[inline(always)]
+            fn fill(&mut self, from: &mut Reader<'a>) -> Option<()> {
                 let $it = <$form>::read(from)?;
-                $back
+                $back.map(|it| *self = it)
             }
         }
     )*};
@@ -324,10 +376,10 @@ impl<'a> Value<'a> for &'a [u8] {
         out.extend_from_slice(self);
     }
 
-    #[inline]
-    fn read(from: &mut Reader<'a>) -> Option<Self> {
+    #[inline(always)]
+    fn fill(&mut self, from: &mut Reader<'a>) -> Option<()> {
         let len = u64::read(from)?.try_into().ok()?;
-        from.bytes(len)
+        from.bytes(len).map(|it| *self = it)
     }
 }
 
@@ -360,8 +412,8 @@ impl<'a> Value<'a> for Gathered<'a> {
         self.0.iter().for_each(|part| out.extend_from_slice(part));
     }
 
-    fn read(from: &mut Reader<'a>) -> Option<Self> {
-        Some(Self([Value::read(from)?].into()))
+    fn fill(&mut self, from: &mut Reader<'a>) -> Option<()> {
+        Value::read(from).map(|bytes| self.0.push(bytes))
     }
 }
 
@@ -384,10 +436,10 @@ impl Value<'_> for Ip {
         });
     }
 
-    fn read(from: &mut Reader<'_>) -> Option<Self> {
+    fn fill(&mut self, from: &mut Reader<'_>) -> Option<()> {
         let octets = <&[u8]>::read(from)?;
         let ip = <[u8; 4]>::try_from(octets).map(IpAddr::from).or(<[u8; 16]>::try_from(octets).map(IpAddr::from));
-        (ip.is_ok() || octets.is_empty()).then_some(Self(ip.ok()))
+        (ip.is_ok() || octets.is_empty()).then(|| self.0 = ip.ok())
     }
 }
 
@@ -405,9 +457,9 @@ impl<'a, T: Value<'a>> Value<'a> for Option<T> {
         self.as_ref().expect("a default is not written").write(out);
     }
 
-    #[inline]
-    fn read(from: &mut Reader<'a>) -> Option<Self> {
-        T::read(from).map(Some)
+    #[inline(always)]
+    fn fill(&mut self, from: &mut Reader<'a>) -> Option<()> {
+        self.get_or_insert_default().fill(from)
     }
 }
 
@@ -422,8 +474,8 @@ impl<'a, T: Value<'a>> Value<'a> for Box<T> {
         (**self).write(out);
     }
 
-    fn read(from: &mut Reader<'a>) -> Option<Self> {
-        T::read(from).map(Self::new)
+    fn fill(&mut self, from: &mut Reader<'a>) -> Option<()> {
+        (**self).fill(from)
     }
 }
 
@@ -441,12 +493,13 @@ macro_rules! lists {
                 write_nested(out, |out| self.iter().for_each(|item| item.write(out)));
             }
 
-            fn read(from: &mut Reader<'a>) -> Option<Self> {
-                let (mut items, mut list) = (Reader::new(Value::read(from)?), Self::new());
-                while !items.is_empty() {
-                    list.push(T::read(&mut items)?);
-                }
-                Some(list)
+            fn fill(&mut self, from: &mut Reader<'a>) -> Option<()> {
+                let mut items = Reader::new(Value::read(from)?);
+                // Counted first, since growing would copy the large ones.
+                let mut ahead = items.clone();
+                let skip_one = || if T::IS_BYTES { <&[u8]>::read(&mut ahead).map(drop) } else { u64::read(&mut ahead).map(drop) };
+                self.resize_with(std::iter::from_fn(skip_one).count(), T::default);
+                self.iter_mut().try_for_each(|item| item.fill(&mut items)).filter(|()| items.is_empty())
             }
         }
     )*};
