@@ -32,7 +32,7 @@ pub(super) fn protocols_of(layers: &[Arc<dyn Layer>]) -> impl Iterator<Item = &'
 
 impl Endpoint {
     pub(crate) fn layer_of(&self, connection: &Connection) -> Option<&dyn Layer> {
-        let agreed = connection.peer.as_ref()?.alpn.as_deref()?;
+        let agreed = connection.agreed_protocol()?;
         self.0.layers.iter().find(|layer| layer.alpn() == agreed).map(|layer| &**layer)
     }
 }

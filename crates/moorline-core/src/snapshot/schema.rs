@@ -56,6 +56,8 @@ schema! {
         2 Warnings,
         /// We have promised to take datagrams (RFC 9221).
         3 Datagrams,
+        /// Its application protocol is a layer's, such as WebTransport's. A reader needs that layer too.
+        4 Layer,
     }
 
     /// Where a frame that must arrive stands.

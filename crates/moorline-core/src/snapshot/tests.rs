@@ -59,6 +59,7 @@ fn the_samples_of_0_1_0_have_every_part_of_a_record() {
         "WithheldPacket {",
         "StopSpan {",
         "StreamReset {",
+        "caveat: Some",
         "stop: Dropped",
         "stop: Urgent",
         "is_dormant: true",

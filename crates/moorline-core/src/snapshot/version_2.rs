@@ -22,7 +22,7 @@ use std::net::IpAddr;
 pub(super) fn knows(extension: &Extension) -> bool {
     match extension {
         Extension::Datagrams | Extension::AckFrequency | Extension::Warnings => true,
-        Extension::Unknown => false,
+        Extension::Layer | Extension::Unknown => false,
     }
 }
 

@@ -36,7 +36,7 @@ pub(super) struct AwaitingFinished {
     pub keys: OneRttKeys,
     /// 1-RTT CRYPTO data.
     tickets: Vec<u8>,
-    peer: PeerInfo,
+    pub peer: PeerInfo,
 }
 
 impl AwaitingFinished {

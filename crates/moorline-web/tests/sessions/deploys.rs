@@ -47,7 +47,11 @@ fn echoing(setup: &mut EndpointSetup) {
 
 /// A take-over in which no time passes. The core's own tests put faults between its steps.
 fn deploy(world: &mut World, old: HostId, configure: fn(&mut EndpointSetup)) -> HostId {
-    let (heritage, version) = (world[old].endpoint.heritage(), moorline_core::snapshot::VERSION);
+    deploy_in(moorline_core::snapshot::VERSION, world, old, configure)
+}
+
+fn deploy_in(version: u32, world: &mut World, old: HostId, configure: fn(&mut EndpointSetup)) -> HostId {
+    let heritage = world[old].endpoint.heritage();
     let new = world.add_server(|setup| {
         configure(setup);
         heritage.pass_to(setup, None).unwrap();
@@ -138,4 +142,23 @@ fn a_successor_without_the_layer_closes_the_session() {
     deploy(&mut world, SERVER, |setup| setup.server.as_mut().unwrap().1 = Arc::new(Echo));
     world.quieten();
     assert_eq!(browser.peer_failure(), Some(Code::NO_ERROR));
+}
+
+/// Version 2 is that of 0.1.0, which has no layers.
+#[test]
+fn a_successor_without_the_layer_never_serves_a_session_or_its_handshake() {
+    struct Nobody;
+    impl Service for Nobody {
+        fn accept(&self, _: &mut Turn<'_>) -> Box<dyn Handler> {
+            panic!("the service was given HTTP/3")
+        }
+    }
+    for (version, age) in moorline_core::snapshot::VERSIONS.flat_map(|it| [(it, RTT), (it, 5 * RTT)]) {
+        let mut world = world_with(echoing);
+        let browser = dial(&mut world, URL);
+        world.run_for(age);
+        deploy_in(version, &mut world, SERVER, |setup| setup.server.as_mut().unwrap().1 = Arc::new(Nobody));
+        world.quieten();
+        assert_eq!(browser.peer_failure(), Some(Code::NO_ERROR), "version {version}, after {age} µs");
+    }
 }

@@ -62,6 +62,10 @@ impl Tls {
         matches!(self.place, Place::AtPool(Some(_)))
     }
 
+    pub fn awaited_peer(&self) -> Option<&crate::tls::PeerInfo> {
+        if let Place::Here(session) = &self.place { session.awaited_peer() } else { None }
+    }
+
     pub fn is_portable(&self) -> bool {
         match &self.place {
             Place::Here(session) => session.is_portable(),
