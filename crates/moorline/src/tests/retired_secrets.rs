@@ -92,8 +92,9 @@ fn a_stale_record_of_erasure_costs_no_phone_its_reset() {
     files(state.path()).for_each(keep);
     drop(server);
 
-    let _restarted = builder(crashed.path(), Stage::Retired, HOUR).serve(address, echo).unwrap();
+    // After the restart a hint's reset could come first, and the phone could ask nothing.
     phones[0].ask(1);
+    let _restarted = builder(crashed.path(), Stage::Retired, HOUR).serve(address, echo).unwrap();
     assert_eq!(phones[0].ending(), ConnectionError::Reset);
 }
 
