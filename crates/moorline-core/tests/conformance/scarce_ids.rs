@@ -62,6 +62,19 @@ fn probing_reachability() -> (World, App, App) {
     (world, client, server)
 }
 
+/// On a path this short, three round trips leave no slack for a timer or a worker's pause.
+#[test]
+fn a_client_that_probes_reachability_moves_its_streams_in_time_although_the_path_returns_just_after_a_probe() {
+    let (mut world, client, server) = probing_reachability();
+    world.one_way = 50;
+    let stream = world.upload(&client, 800);
+    world.run_for(5 * SECOND);
+    let probes = world.sent_by(CLIENT).count();
+    world.expect(3 * SECOND, |world| world.sent_by(CLIENT).count() > probes);
+    world.heal();
+    world.expect(2 * SECOND, |_| server.read_len(stream) > 0);
+}
+
 #[test]
 fn a_client_that_closes_while_it_probes_reachability_says_so_under_a_new_id() {
     let (mut world, client, server) = probing_reachability();

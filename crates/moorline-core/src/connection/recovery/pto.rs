@@ -6,7 +6,7 @@ use crate::{Instant, MILLISECOND, Micros};
 
 /// While packets are unanswered, no longer passes without a probe. With a round trip to find a loss and one to repair
 /// it, streams then move within 2 s and three round trips of the path's return.
-const PROBE_INTERVAL_MAX: Micros = 1500 * MILLISECOND;
+pub(crate) const PROBE_INTERVAL_MAX: Micros = 1500 * MILLISECOND;
 /// What unanswered probes may add to the bytes in flight.
 const PROBE_BYTES_MAX: u64 = 64 << 10;
 
