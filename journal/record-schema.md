@@ -81,3 +81,9 @@ themselves are still the boot clock's.
 
 More samples found a panic that the old three had not reached: a sending half that is acknowledged beyond what it had accepted
 overflowed in `totals`. It is refused now.
+
+Then 11 million random changes of the samples, each of one to three bytes or huge numbers, were loaded and saved in both versions with
+overflow checks on. None panicked.
+
+Four faults were planted to see the tests fail, and each was caught: two tags swapped, stamps saved as bare milliseconds, an unknown
+extension ignored, and a handshake's protocol ignored.
