@@ -1,5 +1,7 @@
 # Data that nobody will read
 
+This is the design of 0.1.0. [Which ACKs are still withheld](withheld-acks.md) has what changed since.
+
 After a stop, a dropped reader or a close, the peer's data keeps coming. Three things must hold, and they pull against each other:
 
 1. Its sender is never told that it was delivered.

@@ -12,7 +12,6 @@ Each is from a model that tested the fixes between `42a71ac` and `3b2b77a`. None
 | Overload | In the fleet lab on 3 CPUs, 47 streams of moving phones stuck, probably for want of IDs. |
 | Handshakes | A replayed ClientHello may run the application's verifier. Asking the kernel for a neighbour may wait for its routing lock. |
 | Sockets | valgrind reports uninitialised bytes in `sendmmsg`, which it traces to `Generations::judge_rate`. It may be a false alarm from ring. |
-| Closes | With 2 to 4% loss, a few peers of a close that was `Ok` got a timeout and no code. Under memory pressure, one graceful close had its echo stopped with code 1. |
 | Deploys | A roll-back took 25 s on a path without loss, as if a close had been missed. A phone that was cut off as its handshake ended was reset 10 s later. |
 | Groups | An eager member at a round trip of 600 ms, in a room of 300 to 500 KB/s, is reset within 5 s, as on `ddf82da`. |
 | Turns | Beside 600 writers that cancel, writers that are 10 ms late got a quarter fewer bytes after `a55a47a`. Under overload a download waited 3.2 s after `2c97dfb`, and 2.1 s before. |
@@ -37,6 +36,8 @@ The last testers did not run the h3 adapter, C#, the systemd unit, or take-overs
 | So is one whose bytes come as `harbor_async` stops a slow member | Real, and [fixed](bugs/stop-of-a-slow-member-drops-messages.md). |
 | With cuts, closes after `Member::finish` confirm a stopped member | A lost stop gives that, but only for a FIN alone, to a reader that had every byte. One more message makes the close fail: `a_close_confirms_a_member_whose_stop_is_lost_…`. The tester's own run was not repeated. It stays, since a reader that takes a known length and leaves would fail its sender at random. The promise now says so. |
 | Vanished phones held a drain for 21 to 23 s | Repeated, at 21.1 s, and [traced](drains.md#vanished-phones): a second, a flush and the close's repeats. Nothing is lost, and no end can tell them from phones in tunnels. One with an open echo now holds it to the deadline. |
+| With 2 to 4% loss, a few peers of a close that was `Ok` got a timeout and no code | True, and a limit. Nothing acknowledges a close, and it is repeated only for a peer that speaks in the closing period. A quiet one that loses it has all the data, and then a true reset or timeout: `a_quiet_peer_that_loses_a_close_…`. |
+| Under memory pressure, a graceful close had its echo stopped with code 1 | Repeated by a script, and [fixed](bugs/acks-7-close-evicts-its-own-gap.md). |
 | `Listener::drain` aborts handshakes in flight | True, and ddf82da's rustdoc says so. `accept` has given `Stopped` by then, so nobody could serve them. The client gets the drain's code, and nothing is confirmed: `a_handshake_that_finishes_during_a_drain_hears_its_code`. To wait for them, `accept` would hang on each vanished phone. |
 | A stopped member comes back after a take-over | Real in two ways, and [fixed](bugs/members-4-stopped-member-comes-back.md). |
 | `join!` around a `recv_to_end` that has returned gives a successor an empty request | By reading, true. The task has the bytes and awaits with no `save`, as it can after any `recv`, and the library cannot see that. |

@@ -184,7 +184,7 @@ The transport's faults are in [deadlines](bugs/seeds-6-deadline-beside-repairs.m
 ### Still open
 
 No sweep of 250,000 has passed on the code as it is. The last, of seeds 3,400,000,000 to 3,400,249,999 at `3b2b77a`, passed 249,998.
-Its two failures end the table. Each is a test that is expected to fail, and no fix was tried. "Just before" means a tree that was then rebased, where a seed may be another run.
+Its two failures have since been traced, to [a rule](bugs/acks-5-two-rules-on-late-acks.md) and to [admission](bugs/acks-6-held-turns-swallow-the-prompt.md). "Just before" means a tree that was then rebased, where a seed may be another run.
 
 | Seed | Rule | What is known |
 |---|---|---|
@@ -192,10 +192,7 @@ Its two failures end the table. Each is a test that is expected to fail, and no 
 | One of 600 rooms that were held to a busy scene, and room 1978 at `bbc00ca` | P5 needless end | A member took 930 KB/s of a room's 1,000, which is all that its own window allows. That reset is as documented, and the rule assumes that every reader can keep up. Room 1978 passed with the reserve, and has failed since later changes to the line of publishers. Its member was out of credit at 950 KB/s, and nearly always found waiting for nothing here. |
 | 4040036561 and 4141197555, on trees with the fix for tiny sends that were then rebased | P1 deadline | [Hundreds of stops or resets go ahead of accepted bytes](bugs/seeds-11-headers-of-tiny-sends.md). |
 | 3205072332 at `85a09fb` | P5 livelock | [The budget's check wakes two workers every 10 ms for hours](bugs/seeds-14-budget-polls-for-hours.md). The cap is unchanged. |
-| 3300070118 at `c590128` and `e344626` | P5 late ACK | A server withheld a packet behind a stop. The phone's port changed twice, and its next packet brought an ACK and the stream's reset. The server then sent nothing until that ACK's deadline. At `3b2b77a` it fails too, while the server's challenge of the new port is unanswered. The rule for ordinary ACKs sets no deadline during a validation, and this one does. No cause was established, and no fix tried. The seed is a test that is expected to fail. |
 | 4040185839 at `c590128` | P5 late ACK | In a mass of stops, a client left a packet unacknowledged that held 22 STREAM frames and 45 resets. It looks like [stale-1](bugs/stale-1-places-of-needless-stops.md), but was not run with that fix alone. |
-| 3400082078 at `3b2b77a` | P5 late ACK | Probably the rule's fault. In a mass of stops, with another stack imitated, a server read packet 69, with a stopped stream's FIN, and then 59 to 64, with 127 STREAM frames each. Its ACKs ended at 68, even after 71 had come. ACKs may stop short of a withheld packet for a probe timeout, and the round trip was 318 ms. But the rule's `last_withheld` keeps the last to arrive, not the highest, and an ACK of 68 has passed that one. This is from the trace and from reading: no changed rule was run. |
-| 3400183812 at `3b2b77a` | P5 stall | It looks like a new fault of the transport. A client with posts waiting on many streams sent 2,041 bytes in each round trip of 0.23 ms, in a window of 12,000. It asked for thinned ACKs, of up to 250 ms. Its next two packets asked for no ACK and got none, and it sent nothing in the 160 ms or more until the run failed. That resembles [81075342](#a-claims-stall-and-two-faults-of-the-checker). What held it to 2,041 bytes, and why no half packet went to ask for the ACK, was not traced. |
 
 A second reader found excuses in `check/stops.rs` and `check/packets.rs` looser than the promise. They are [narrower now](bugs/stale-1-places-of-needless-stops.md).
 

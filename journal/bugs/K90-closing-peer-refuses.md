@@ -1,4 +1,6 @@
-# A closing peer breaks the send deadline (K90, open; cuts-2, cuts-4 and cuts-6)
+# A closing peer breaks the send deadline (K90; cuts-2, cuts-4 and cuts-6)
+
+This is as of 0.1.0. It has [since been mended](../withheld-acks.md#the-design) between Moorline ends.
 
 **Found by** the simulator, with seed 116004982. P1 was narrowed for it. Seed 1400142364 showed it again in a drain.
 

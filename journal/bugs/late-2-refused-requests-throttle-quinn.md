@@ -1,4 +1,6 @@
-# late-2: requests that are answered and dropped throttle a quinn phone (partly open)
+# late-2: requests that are answered and dropped throttle a quinn phone
+
+This is as of 0.1.0. [acks-2](acks-2-early-answers-slow-quinn.md) mended the rest.
 
 **Found by** a model that tested the latest fixes to streams, closes and take-overs.
 

@@ -304,3 +304,45 @@ fn a_fin_whose_stop_is_acknowledged_from_a_new_address_is_acknowledged_once_that
     world[raw].send(&[Frame::PathResponse(token.unwrap())]);
     world.expect(RTT + MS, |world| world[raw].has_received(covers(fin)));
 }
+
+/// The close discards the repair, so the gap is no fault of the peer's.
+#[test]
+fn a_close_under_memory_pressure_stops_no_stream_for_a_gap_that_it_keeps_open_itself() {
+    let (mut world, raw, server) = World::with_raw_client(
+        |it| it.memory_budget = 200_000,
+        |it| {
+            (it.parameters.heeds_warnings, it.parameters.initial_max_stream_data_uni) = (1, 1);
+        },
+    );
+    let data = |index, kb: u64| Frame::Stream {
+        stream: client_stream(index),
+        offset: kb * 1000,
+        data: &[0; 1000],
+        fin: false,
+    };
+    for (index, kb) in (0..5).flat_map(|index| (0..32).map(move |kb| (index, kb))).filter(|it| it.1 != 1) {
+        world[raw].send(&[data(index, kb)]);
+    }
+    world.run_for(RTT);
+    let stream = post_whole(&mut world, &server, 10);
+    server.connection.close(0, "").unwrap();
+    (0..5).for_each(|index| world[raw].send(&[data(index, 1)]));
+    world.run_for(5 * SECOND);
+    assert_eq!((world[raw].frames().find(|&frame| is_stop(frame)), server.error()), (None, None));
+    world[raw].send(&[Frame::MaxStreamData { stream, limit: 10 }]);
+    world.expect(SECOND, |_| server.error() == closed(true));
+    assert_eq!(server.read_len(client_stream(0)), 1000);
+}
+
+/// Nothing acknowledges a close, and its sender may be gone before the peer next speaks.
+#[test]
+fn a_quiet_peer_that_loses_a_close_keeps_all_that_was_delivered_and_gets_a_true_error() {
+    let (mut world, client, server) = World::connected(|_| {});
+    world.lose(|datagram| datagram.has(is_close));
+    let stream = post_whole(&mut world, &server, 5000);
+    server.connection.close(7, "").unwrap();
+    world.expect(SECOND, |_| server.error() == closed(true));
+    world.expect_whole(0, &client, stream, 5000);
+    world.expect(41 * SECOND, |_| client.error().is_some());
+    assert_eq!(client.error(), Some(ConnectionError::Reset));
+}
