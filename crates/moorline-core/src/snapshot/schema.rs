@@ -194,7 +194,7 @@ schema! {
     message Withheld {
         1 packets: Vec<WithheldPacket>,
         2 forgotten_below: u64,
-        /// Streams that are owed a notice.
+        /// Streams for whose refused packets 0.1.0 owed a notice. It is ignored, since their repeats draw another.
         3 notices: Vec<u64>,
         /// Streams whose discarded data has been acknowledged, while the peer may not know of that.
         4 warned: Vec<u64>,
