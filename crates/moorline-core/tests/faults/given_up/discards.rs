@@ -68,3 +68,34 @@ fn a_discarded_stream_can_still_be_stopped_but_not_by_a_dropped_reader() {
         assert_eq!(client.send_end(stream), Some(Err(SendError::Stopped(5))));
     }
 }
+
+/// Discards each stream at its first offer, and takes nothing.
+struct Discarder;
+
+impl Handler for Discarder {
+    fn on_data(&mut self, turn: &mut Turn<'_>, stream: StreamId, _: &[u8], _: bool) -> usize {
+        turn.discard(stream);
+        0
+    }
+}
+
+/// A drain waits for a stream that is open.
+#[test]
+fn a_stream_that_is_discarded_in_an_offer_stays_open_until_its_last_gap_is_repaired() {
+    for order in permutations(&[0, 1, 2, 3]) {
+        let mut world = World::pair(|_| {});
+        let raw = world.add_raw_server(|_| {});
+        let dial = Dial::new(world.client_tls(), world[raw].address, NAME);
+        let connection = world[CLIENT].endpoint.dial(dial, Box::new(Discarder)).unwrap();
+        world.quieten();
+        let (stream, open) = (StreamId::new(Side::Server, Unidirectional, 0), Arc::new(Mutex::new(Vec::new())));
+        for &offset in &order {
+            world[raw].send(&[Frame::Stream { stream, offset, data: b"a", fin: offset == 3 }]);
+            world.quieten();
+            let open = open.clone();
+            connection.run(move |turn| open.lock().unwrap().push(turn.stats().open_streams)).unwrap();
+            world.quieten();
+        }
+        assert_eq!(*open.lock().unwrap(), [1, 1, 1, 0], "{order:?}");
+    }
+}
