@@ -5,8 +5,8 @@
 
 use anyhow::{Result, bail};
 use moorline::{Connection, RecvStream, SendStream, Server, ServerTls};
-use moorline_web::WebTransport;
 use moorline_web::http::StatusCode;
+use moorline_web::{SessionRequest, WebTransport};
 use std::sync::Mutex;
 use tokio::io::{AsyncReadExt, copy};
 
@@ -49,7 +49,7 @@ async fn obey(connection: Connection, mut send: SendStream, mut recv: RecvStream
     let (order, code) = (recv.read_u8().await?, recv.read_u32().await?.into());
     match order {
         b'Q' => {
-            let Some(request) = moorline_web::request(connection.peer()) else { bail!("a native connection") };
+            let Some(request) = connection.request() else { bail!("a native connection") };
             let answer = format!("{} {}", request.uri(), request.headers()["origin"].to_str()?);
             send.send_last(answer.as_bytes()).await?;
         }

@@ -23,7 +23,7 @@ mod session;
 pub use client::session;
 pub use codes::HTTP3_CODE;
 pub use http;
-pub use server::{WebTransport, request};
+pub use server::{SessionRequest, WebTransport};
 
 /// HTTP/3's name in the TLS handshake. A server adds it by itself, and a client's TLS settings must have it.
 pub const ALPN: &str = "h3";

@@ -3,7 +3,6 @@
 use crate::messages;
 use crate::session::Session;
 use http::{Request, StatusCode};
-use moorline_core::tls::PeerInfo;
 use moorline_core::{ConfigError, Handler, Layer, Service, TransportConfig, Turn};
 use std::sync::Arc;
 
@@ -78,10 +77,20 @@ impl Layer for WebTransport {
     }
 }
 
-/// The request with which a browser opened its session, or `None` for a native connection. It is decoded on each call.
-///
-/// Both `Turn::peer` and `Connection::peer` give a `peer`.
-pub fn request(peer: &PeerInfo) -> Option<Request<()>> {
-    let section = peer.request.as_ref().filter(|_| peer.alpn.as_deref() == Some(crate::ALPN.as_bytes()))?;
-    messages::decode_request(section).ok()?
+/// Gives a handler's `Turn` and a `Connection` their session's request.
+pub trait SessionRequest {
+    /// The request with which a browser opened its session, or `None` for a native connection. It is decoded on each call.
+    fn request(&self) -> Option<Request<()>>;
+}
+
+impl SessionRequest for Turn<'_> {
+    fn request(&self) -> Option<Request<()>> {
+        messages::decode_request(self.layers_request()?).ok()?
+    }
+}
+
+impl SessionRequest for moorline::Connection {
+    fn request(&self) -> Option<Request<()>> {
+        messages::decode_request(self.layers_request()?).ok()?
+    }
 }

@@ -70,16 +70,17 @@ impl Connection {
         self.config.framing.map_or(code, |framing| (framing.code_from_wire)(code))
     }
 
-    /// Gives the application's close its code on the wire, and returns what must go ahead of it.
+    /// Gives the application's close its code on the wire, and returns what must go ahead of it. Nothing can
+    /// wait for credit now, so where that is short the reason is left out, and then the whole farewell.
     pub(super) fn frame_close(&mut self, frame: &mut CloseFrame) -> Option<Farewell> {
         let framing = self.config.framing.filter(|_| frame.is_applications && !self.has_ended())?;
-        let last = (framing.farewell)(frame.code, &frame.reason);
-        frame.code = (framing.code_to_wire)(frame.code);
-        let (offset, mut data) = self.streams.unacknowledged(framing.farewell_stream)?;
-        (offset > 0 || !data.is_empty()).then(|| {
-            data.extend(last);
-            Farewell { stream: framing.farewell_stream, offset, data }
-        })
+        let code = frame.code;
+        frame.code = (framing.code_to_wire)(code);
+        let (offset, mut data, credit) = self.streams.unacknowledged(framing.farewell_stream)?;
+        let has_begun = offset > 0 || !data.is_empty();
+        let mut choices = [&*frame.reason, ""].into_iter().map(|reason| (framing.farewell)(code, reason));
+        data.extend(choices.find(|last| has_begun && last.len() as u64 <= credit)?);
+        Some(Farewell { stream: framing.farewell_stream, offset, data })
     }
 
     /// A layer's notice names no time. Returns whether it is news, which it is not where a DRAINING frame comes too.

@@ -52,6 +52,10 @@ impl Turn<'_> {
         }
     }
 
+    pub fn layers_request(&self) -> Option<&Bytes> {
+        self.connection.peer.as_ref()?.request.as_ref()
+    }
+
     /// The layer has taken bytes that the application never sees, and so cannot return the credit for.
     pub fn on_prefix_taken(&mut self, stream: StreamId, len: usize) {
         self.connection.streams.return_credit_if_deferred(stream, len);

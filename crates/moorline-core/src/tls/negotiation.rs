@@ -289,7 +289,6 @@ impl Negotiation {
             server_name,
             certificates: self.tls.peer_certificates().map(|chain| self.checks.verified_part(chain)),
             resumed,
-            request: None,
         })
     }
 

@@ -9,7 +9,7 @@ fn a_native_connection_shares_the_port_and_has_no_prefixes() {
     let (phone, native) = world.connect();
     world.expect_working(&browser, &session);
     world.expect_working(&phone, &native);
-    assert!(world.turn(&native, |turn| moorline_web::request(turn.peer().unwrap()).is_none()));
+    assert!(world.turn(&native, |turn| turn.request().is_none()));
     let log = session.log();
     assert_eq!((log.opened.len(), log.read.len(), log.send_ended.len()), (1, 1, 1));
 }

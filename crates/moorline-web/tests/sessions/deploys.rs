@@ -31,7 +31,7 @@ impl Handler for Echo {
     }
 
     fn on_datagram(&mut self, turn: &mut Turn<'_>, _: &[u8]) {
-        turn.send_datagram(moorline_web::request(turn.peer().unwrap()).unwrap().uri().path().as_bytes()).unwrap();
+        turn.send_datagram(turn.request().unwrap().uri().path().as_bytes()).unwrap();
     }
 
     fn save(&self, out: &mut Vec<u8>) -> bool {

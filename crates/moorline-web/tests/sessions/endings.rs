@@ -130,3 +130,24 @@ fn a_close_that_is_held_up_stops_only_the_applications_streams() {
         |id| world[raw].has_received(|frame| matches!(frame, Frame::StopSending { stream, .. } if stream.0 == id));
     assert_eq!([0, 2, 6, 4].map(is_stopped), [false, false, false, true]);
 }
+
+#[test]
+fn the_capsule_keeps_within_the_streams_credit_and_the_connections() {
+    let greeting_len = {
+        let (world, raw, _) = raw_session(|_| {});
+        world[raw].stream_len(StreamId(3))
+    };
+    let with_no_reason = b"\0\x07\x68\x43\x04\0\0\0\x09";
+    for (credit, farewell) in [(12, FAREWELL), (11, with_no_reason), (8, b"")] {
+        for limits_stream in [true, false] {
+            let (mut world, raw, server) = raw_session(|RawSetup { parameters, .. }| match limits_stream {
+                true => parameters.initial_max_stream_data_bidi_local = RESPONSE.len() as u64 + credit,
+                false => parameters.initial_max_data = greeting_len + RESPONSE.len() as u64 + credit,
+            });
+            world.turn(&server, |turn| turn.abort(9, "bye"));
+            world.run_for(2 * SECOND);
+            assert_eq!(received(&world[raw], 0), [RESPONSE, farewell].concat());
+            assert_eq!(close_code(&world[raw]), Some(FIRST_CODE + 9));
+        }
+    }
+}

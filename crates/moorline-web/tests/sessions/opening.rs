@@ -30,7 +30,7 @@ fn the_application_sees_the_request_and_can_refuse_it() {
     dial_with(&mut world, SERVER, from("https://ours.example", "https://example.com/game?token=7"));
     world.quieten();
     let server = world[SERVER].accepted().pop().unwrap();
-    let request = world.turn(&server, |turn| moorline_web::request(turn.peer().unwrap())).unwrap();
+    let request = world.turn(&server, |turn| turn.request()).unwrap();
     assert_eq!((request.uri().query(), request.headers().len()), (Some("token=7"), 1));
 }
 

@@ -4,7 +4,7 @@ pub use moorline_core::driver::EndpointSetup;
 pub use moorline_core::{Dial, ReadError, SendError};
 pub use moorline_sim::script::*;
 pub use moorline_web::http::{Request, StatusCode};
-pub use moorline_web::{HTTP3_CODE, WebTransport};
+pub use moorline_web::{HTTP3_CODE, SessionRequest, WebTransport};
 pub use std::sync::Arc;
 pub use std::time::Duration;
 
