@@ -1,4 +1,4 @@
-"""Plays cases.js in a headless browser, against a gateway and the example `test_peer`.
+"""Plays cases.js in a headless browser, against a gateway and moorline-web's examples.
 
 cargo build --workspace --bins --examples && python3 testbed/browsers
 """
@@ -16,6 +16,7 @@ import threading
 from collections.abc import Callable
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from urllib.request import ProxyHandler, build_opener
 
 from servers import HOST, Servers
 
@@ -71,8 +72,7 @@ def browser_command(browser: str, profile: Path) -> list[str]:
 
 def play(stack: contextlib.ExitStack, arguments: argparse.Namespace) -> bool:
     folder = Path(stack.enter_context(tempfile.TemporaryDirectory(ignore_cleanup_errors=True)))
-    build = arguments.build.resolve()
-    servers = Servers(stack, build / "moorline", build / "examples/test_peer", folder)
+    servers = Servers(stack, arguments.build.resolve(), folder)
     results: queue.Queue[dict[str, str] | None] = queue.Queue()
     ports = {"gateway": servers.port, "relay": servers.relay.port, "peer": servers.peer_port}
     site = {**ports, "hash": servers.hash, "cases": arguments.cases, "patience_ms": 1000 * PATIENCE_S}
@@ -80,6 +80,7 @@ def play(stack: contextlib.ExitStack, arguments: argparse.Namespace) -> bool:
         {
             "/site": lambda _: json.dumps(site).encode(),
             "/result": lambda body: results.put(json.loads(body)),
+            "/dots": lambda _: build_opener(ProxyHandler({})).open(servers.dots_url).read(),
             "/phone/join": lambda body: servers.join(int(body)),
             "/phone/say": servers.say,
             "/phone/hear": lambda _: servers.hear(),

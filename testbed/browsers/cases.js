@@ -266,6 +266,13 @@ const cases = {
     await expectSeen('PeerClosed { code: 4001, reason: "bye" }');
   },
 
+  async dots() {
+    const srcdoc = await ask("dots");
+    const frames = [0, 1].map(() => document.body.appendChild(Object.assign(document.createElement("iframe"), { srcdoc })));
+    const seesBoth = (frame) => /Round trip: [\d.]+ ms. Dots: 2/.test(frame.contentDocument.body?.textContent);
+    while (!frames.every(seesBoth)) await sleep(100);
+  },
+
   async drain() {
     const session = await connect(site.gateway);
     await (await ticks(session)).expectTicks(0, 1);

@@ -44,20 +44,25 @@ class Relay:
 
 
 class Servers:
-    """A gateway, the test's own peer, and a native phone. `stack` ends every process that is started here."""
+    """A gateway, two examples, and a native phone. `stack` ends every process that is started here."""
 
-    def __init__(self, stack: contextlib.ExitStack, moorline: Path, peer: Path, folder: Path) -> None:
-        self.stack, self.moorline, self.folder = stack, moorline, folder
-        self.hash = subprocess.check_output([moorline, "cert", "--browser"], cwd=folder, text=True).split()[-1]
+    def __init__(self, stack: contextlib.ExitStack, build: Path, folder: Path) -> None:
+        self.stack, self.moorline, self.folder = stack, build / "moorline", folder
+        self.hash = subprocess.check_output([self.moorline, "cert", "--browser"], cwd=folder, text=True).split()[-1]
         with udp_socket() as free:
             self.port: int = free.getsockname()[1]
         self.gateway = self.start_gateway()
         stack.callback(self.signal_gateway, signal.SIGKILL)
         self.phone: subprocess.Popen[bytes] | None = None
         self.relay = Relay(self.port)
-        output = self.start([peer, "cert.pem", "key.pem"]).stdout
+        self.peer_port = int(self.last_word_of([build / "examples/test_peer", "cert.pem", "key.pem"]))
+        self.dots_url = self.last_word_of([build / "examples/dots"])
+
+    def last_word_of(self, command: list[str | Path]) -> str:
+        """Of its first line. The process goes on."""
+        output = self.start(command).stdout
         assert output
-        self.peer_port = int(output.readline())
+        return output.readline().decode().split()[-1]
 
     def start(self, command: list[str | Path]) -> "subprocess.Popen[bytes]":
         process = subprocess.Popen(command, cwd=self.folder, stdin=subprocess.PIPE, stdout=subprocess.PIPE)

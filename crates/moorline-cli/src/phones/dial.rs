@@ -2,9 +2,11 @@
 
 use super::cast::Part;
 use super::clock::{Micros, SECOND};
-use crate::harbor::ALPN;
+use crate::harbor::{ALPN, PATH};
 use anyhow::{Context, Result};
 use moorline::{ClientTls, ConnectionRef, Dial, DialError, Endpoint, EndpointConfig, Handler, Route, TransportConfig};
+use moorline_web::http::Request;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -42,6 +44,8 @@ impl Manner {
 /// TLS settings by [`Greeting`], and the name that the certificate must bear.
 pub struct Greetings {
     tls: [ClientTls; 4],
+    /// The first two again, for HTTP/3.
+    browsers: [ClientTls; 2],
     server_name: String,
 }
 
@@ -52,13 +56,14 @@ impl Greetings {
             anyhow::Ok(builder.alpn([alpn]).resumption(resumes).post_quantum(false).build()?)
         };
         let stranger = rcgen::generate_simple_self_signed(["stranger.invalid".to_owned()])?.cert.pem();
+        let browsers = [tls(trusted_pem, moorline_web::ALPN, false)?, tls(trusted_pem, moorline_web::ALPN, true)?];
         let tls = [
             tls(trusted_pem, ALPN, false)?,
             tls(trusted_pem, ALPN, true)?,
             tls(trusted_pem, "not-harbor", false)?,
             tls(stranger.as_bytes(), ALPN, false)?,
         ];
-        Ok(Self { tls, server_name: server_name.to_owned() })
+        Ok(Self { tls, browsers, server_name: server_name.to_owned() })
     }
 
     pub fn tls(&self, greeting: Greeting) -> ClientTls {
@@ -71,6 +76,8 @@ pub struct Dialer {
     greetings: Greetings,
     /// By [`Manner`].
     transports: [Arc<TransportConfig>; 3],
+    /// The same with room for HTTP/3's own streams.
+    browsers: [Arc<TransportConfig>; 3],
 }
 
 impl Dialer {
@@ -79,7 +86,9 @@ impl Dialer {
         abandoning.handshake_timeout = Duration::from_millis(200);
         let mut transports = [transport(256 << 10), transport(16 << 10), abandoning];
         transports.iter_mut().for_each(|transport| transport.ack_frequency = ack_frequency);
-        Self { endpoint, greetings, transports: transports.map(Arc::new) }
+        let mut browsers = transports.clone();
+        browsers.iter_mut().for_each(|transport| transport.unidirectional_streams = 3);
+        Self { endpoint, greetings, transports: transports.map(Arc::new), browsers: browsers.map(Arc::new) }
     }
 
     pub fn prepare(&self, (greeting, manner): (Greeting, Manner), route: Route, partition: usize) -> Dial {
@@ -97,6 +106,22 @@ impl Dialer {
         handler: impl Handler,
     ) -> Result<ConnectionRef, DialError> {
         self.endpoint.dial(self.prepare(settings, route, partition), Box::new(handler))
+    }
+
+    /// The same by WebTransport, for a handshake that is meant to succeed.
+    pub fn dial_session(
+        &self,
+        (greeting, manner): (Greeting, Manner),
+        route: Route,
+        partition: usize,
+        handler: impl Handler,
+    ) -> Result<ConnectionRef, DialError> {
+        let mut dial = self.prepare((greeting, manner), route, partition);
+        dial.tls = self.greetings.browsers[usize::from(greeting == Greeting::Resume)].clone();
+        dial.transport = Some(self.browsers[manner as usize].clone());
+        let request =
+            Request::get(format!("https://{}{PATH}", SocketAddr::new(route.remote.ip(), route.remote.port())));
+        self.endpoint.dial(dial, Box::new(moorline_web::session(request.body(()).expect("it is a URL"), handler)?))
     }
 }
 

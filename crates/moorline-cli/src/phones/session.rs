@@ -94,6 +94,9 @@ pub struct Tuning {
     /// Have phones go on to another gateway when theirs falls silent, and report how long matches were apart
     #[arg(long)]
     pub failover: bool,
+    /// The share of phones that come by WebTransport, as browsers do. The gateway needs --webtransport
+    #[arg(long, value_name = "SHARE", value_parser = parse_share, conflicts_with = "failover")]
+    pub webtransport_share: Option<f64>,
     /// Play phones whose stack lacks the ACK-frequency extension
     #[arg(long)]
     pub no_ack_frequency: bool,
@@ -103,6 +106,10 @@ pub struct Tuning {
 pub enum Opponents<'a> {
     Supervised { supervisor: &'a mut Supervisor, outages: Vec<Outage>, cpus: Option<Cpus> },
     Outside { addresses: Vec<SocketAddr>, greetings: Greetings, expect_outages: bool },
+}
+
+fn parse_share(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|share| (0.0..=1.0).contains(share)).ok_or("a share is a number from 0 to 1")
 }
 
 impl Tuning {
@@ -149,6 +156,7 @@ impl Tuning {
                 source_range,
                 expect_outages,
                 failover: self.failover,
+                webtransport_share: self.webtransport_share.unwrap_or(0.0),
                 ramp_window,
                 ack_frequency: !self.no_ack_frequency,
             },

@@ -32,6 +32,7 @@ pub struct Setting {
     pub expect_outages: bool,
     /// Phones go on to another gateway when theirs falls silent.
     pub failover: bool,
+    pub webtransport_share: f64,
     /// Handshakes that the ramp may have in flight on a perfect network.
     pub ramp_window: usize,
     /// Whether phones offer the ACK-frequency extension.

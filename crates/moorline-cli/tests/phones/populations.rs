@@ -36,3 +36,29 @@ fn networks_by_population_are_refused_where_phones_share_ports() {
     let run = Folder::new(TWO_CELLS).run("phones workload.toml --share-ports -- moorline gateway");
     assert!(!run.passed && run.text.contains("an address for each phone"), "{}", run.text);
 }
+
+#[test]
+fn browsers_and_phones_share_rooms_through_churn_and_a_deploy() {
+    let folder = Folder::new(
+        r#"phones = 40
+        duration_s = 4
+        [[population]]
+        streams = [
+          { kind = "room", hz = 5, room_size = [4, 4] },
+          { kind = "echo", hz = 5, fresh = true },
+          { kind = "tick", period_ms = 100 },
+          { kind = "datagram", hz = 5 },
+        ]
+        [churn]
+        handshakes_per_s = 10
+        rebinds_per_s = 5
+        key_updates_per_s = 5
+        [[event]]
+        at_s = 1
+        do = "take_over""#,
+    );
+    let phones = "phones workload.toml --threads 1 --workers 2 --webtransport-share 0.5 -- moorline gateway";
+    let run = folder.run(&format!("{phones} --webtransport"));
+    run.assert_kept();
+    run.assert_some(&["/activity/sessions_dialled"]);
+}
