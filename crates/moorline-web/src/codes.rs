@@ -39,7 +39,8 @@ pub fn to_wire(code: u64) -> u64 {
 pub fn from_wire(code: u64) -> u64 {
     match code {
         FIRST..=LAST if !(code - 0x21).is_multiple_of(PERIOD) => (code - FIRST) - (code - FIRST) / PERIOD,
-        _ if code | HTTP3_CODE == NO_ERROR => 0,
+        // Some clients close with 0, which HTTP/3 does not define.
+        _ if code == 0 || code | HTTP3_CODE == NO_ERROR => 0,
         _ => code | HTTP3_CODE,
     }
 }

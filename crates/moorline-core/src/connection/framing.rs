@@ -72,7 +72,7 @@ impl Connection {
 
     /// Gives the application's close its code on the wire, and returns what must go ahead of it. Nothing can
     /// wait for credit now, so where that is short the reason is left out, and then the whole farewell.
-    pub(super) fn frame_close(&mut self, frame: &mut CloseFrame) -> Option<Farewell> {
+    pub(super) fn frame_close(&mut self, now: Instant, frame: &mut CloseFrame) -> Option<Farewell> {
         let framing = self.config.framing.filter(|_| frame.is_applications && !self.has_ended())?;
         let code = frame.code;
         frame.code = (framing.code_to_wire)(code);
@@ -80,7 +80,7 @@ impl Connection {
         let has_begun = offset > 0 || !data.is_empty();
         let mut choices = [&*frame.reason, ""].into_iter().map(|reason| (framing.farewell)(code, reason));
         data.extend(choices.find(|last| has_begun && last.len() as u64 <= credit)?);
-        Some(Farewell { stream: framing.farewell_stream, offset, data })
+        Some(Farewell::new(now, framing.farewell_stream, offset, data))
     }
 
     /// A layer's notice names no time. Returns whether it is news, which it is not where a DRAINING frame comes too.

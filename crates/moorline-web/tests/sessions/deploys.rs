@@ -45,7 +45,6 @@ fn echoing(setup: &mut EndpointSetup) {
     setup.server.as_mut().unwrap().1 = Arc::new(Echo);
 }
 
-/// A take-over in which no time passes. The core's own tests put faults between its steps.
 fn deploy(world: &mut World, old: HostId, configure: fn(&mut EndpointSetup)) -> HostId {
     deploy_in(moorline_core::snapshot::VERSION, world, old, configure)
 }
@@ -161,4 +160,15 @@ fn a_successor_without_the_layer_never_serves_a_session_or_its_handshake() {
         world.quieten();
         assert_eq!(browser.peer_failure(), Some(Code::NO_ERROR), "version {version}, after {age} µs");
     }
+}
+
+#[test]
+fn a_drain_after_a_deploy_does_not_wait_for_http3s_own_streams() {
+    let mut world = world_with(echoing);
+    let raw = add_raw(&mut world, SERVER, |_| {});
+    open_raw(&mut world, raw);
+    send(&mut world, raw, 10, 0, &[0x03], false);
+    let server = deploy(&mut world, SERVER, echoing);
+    world[server].endpoint.drain(1000, Duration::from_secs(30), 9);
+    world.expect(2 * SECOND, |world| received(&world[raw], 0).ends_with(b"the server is draining"));
 }

@@ -117,9 +117,9 @@ fn a_client_hears_of_a_drain_once_with_or_without_our_own_frame() {
 fn a_close_that_is_held_up_stops_only_the_applications_streams() {
     let (mut world, raw, server) = raw_session(|setup| setup.parameters.initial_max_stream_data_bidi_local = 100);
     send(&mut world, raw, 6, 0, &[0x02], false);
-    send(&mut world, raw, 4, 0, b"\x40\x41\0", false);
+    [4, 8].into_iter().for_each(|stream| send(&mut world, raw, stream, 0, b"\x40\x41\0", false));
     world.turn(&server, |turn| {
-        turn.post(StreamId(4), &[0; 1000]).unwrap();
+        turn.post(StreamId(8), &[0; 1000]).unwrap();
         turn.close(9, "bye");
     });
     for (stream, offset) in [(0, CONNECT.len()), (2, GREETING.len()), (6, 1), (4, 3)] {
@@ -150,4 +150,11 @@ fn the_capsule_keeps_within_the_streams_credit_and_the_connections() {
             assert_eq!(close_code(&world[raw]), Some(FIRST_CODE + 9));
         }
     }
+}
+
+#[test]
+fn a_drain_waits_no_longer_than_that_for_a_client_that_ignores_the_capsule() {
+    let (mut world, raw, _) = raw_session(|_| {});
+    world[SERVER].endpoint.drain(1000, Duration::from_secs(30), 9);
+    world.expect(3 * SECOND, |world| close_code(&world[raw]) == Some(FIRST_CODE + 9));
 }

@@ -7,17 +7,22 @@ use crate::connection::recovery::FrameSink;
 use crate::wire::Frame;
 use crate::{Instant, Micros, SECOND, StreamId};
 
-/// How long the peer has to answer. The last copy has the CONNECTION_CLOSE too.
+/// How long the peer has to answer. Later copies have the CONNECTION_CLOSE too.
 const PATIENCE: Micros = SECOND;
 
 /// All of a stream that the peer may lack, up to its end.
 pub(in crate::connection) struct Farewell {
-    pub stream: StreamId,
-    pub offset: u64,
-    pub data: Vec<u8>,
+    stream: StreamId,
+    offset: u64,
+    data: Vec<u8>,
+    pub(super) goes_alone_until: Instant,
 }
 
 impl Farewell {
+    pub fn new(now: Instant, stream: StreamId, offset: u64, data: Vec<u8>) -> Self {
+        Self { stream, offset, data, goes_alone_until: now + PATIENCE }
+    }
+
     /// Returns whether it fitted.
     pub(super) fn write(&self, sink: &mut FrameSink<'_>) -> bool {
         Frame::Stream { stream: self.stream, offset: self.offset, data: &self.data, fin: true }.write(&mut sink.writer)
