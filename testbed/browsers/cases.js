@@ -243,6 +243,18 @@ const cases = {
     }
   },
 
+  // More of them than the browser's limit, so none may be left behind.
+  async reset_at_once() {
+    const session = await connect(site.peer, "/peer");
+    const [stream, incoming] = [await order(session, "O", 150), session.incomingBidirectionalStreams.getReader()];
+    for (let count = 0; count < 150; count++) {
+      const theirs = new Stream((await incoming.read()).value);
+      await expectCode(theirs.text(), 5);
+      await theirs.writer.close().catch(() => {});
+    }
+    await stream.expectEnd();
+  },
+
   async browsers_resets() {
     const stream = await order(await connect(site.peer, "/peer"), "W");
     expect(await stream.text(1), "+");

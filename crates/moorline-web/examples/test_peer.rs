@@ -58,6 +58,14 @@ async fn obey(connection: Connection, mut send: SendStream, mut recv: RecvStream
             copy(&mut recv, &mut send).await?;
             send.finish()?;
         }
+        b'O' => {
+            for _ in 0..code {
+                let (mut send, mut recv) = connection.open_bi().await?;
+                send.reset(5);
+                _ = recv.recv_to_end(0).await;
+            }
+            send.finish()?;
+        }
         b'R' => send.reset(code),
         b'S' => {
             recv.stop(code);

@@ -9,7 +9,7 @@ use moorline_core::{Direction, Framing, Side, StreamId};
 pub const REQUEST: StreamId = StreamId(0);
 
 pub static FRAMING: Framing = Framing {
-    stream_prefixes: [&[0x40, 0x41, 0], &[0x40, 0x54, 0]],
+    stream_prefixes: [[0x40, 0x41, 0], [0x40, 0x54, 0]],
     // RFC 9297 2.1.
     datagram_prefix: &[0],
     code_to_wire: codes::to_wire,

@@ -10,11 +10,13 @@ use crate::wire::{Frame, Writer};
 use crate::{ConnectionError, Instant, StreamId, TransportConfig};
 use std::sync::Arc;
 
+pub(super) const PREFIX_LEN: usize = 3;
+
 /// How a [`Layer`](crate::Layer) wraps what the application sends.
 #[derive(Debug)]
 pub struct Framing {
     /// The first bytes of each stream that this end opens, by [`Direction`](crate::Direction).
-    pub stream_prefixes: [&'static [u8]; 2],
+    pub stream_prefixes: [[u8; PREFIX_LEN]; 2],
     /// The first bytes of each datagram.
     pub datagram_prefix: &'static [u8],
     /// What stands on the wire for the code of a reset, a stop or a close.

@@ -73,7 +73,8 @@ impl Turn<'_> {
 
     pub(super) fn post_prefix(&mut self, stream: StreamId) {
         if let Some(framing) = self.config().framing {
-            let source = Source::Borrowed(framing.stream_prefixes[stream.direction() as usize]);
+            let source = Source::Borrowed(&framing.stream_prefixes[stream.direction() as usize]);
+            self.connection.streams.mark_prefixed(stream);
             let posted = self.connection.post(self.cx, stream, &Post { source, is_counted: false });
             debug_assert!(posted.is_ok(), "a new stream takes one message");
         }

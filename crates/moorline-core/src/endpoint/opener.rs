@@ -68,7 +68,7 @@ impl StreamOpener {
         let mut writer = StreamWriter::new(self.connection.clone(), stream, link, self.dropped_code);
         if let Some(framing) = self.framing {
             // The writer's next call gives the same error.
-            _ = writer.begin_with(framing.stream_prefixes[index]);
+            _ = writer.begin_with(&framing.stream_prefixes[index]);
         }
         Some(writer)
     }

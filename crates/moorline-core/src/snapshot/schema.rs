@@ -402,6 +402,8 @@ schema! {
         /// The largest message in the backlog, and the backlog's bytes that were posted while we were late.
         14 largest_post: Range,
         15 excused: u64,
+        /// It begins with a layer's prefix. If it is reset, `ending` is about that prefix, and RESET_STREAM follows its ACK.
+        16 is_prefixed: bool,
     }
 
     message StreamReset<'a> { 1 code: u64, 2 error: SendError<'a>, }

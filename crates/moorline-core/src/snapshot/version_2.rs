@@ -651,7 +651,7 @@ forms! {
     Sending<'a>: |it, out| {
         let Self {
             state, ending, owed, sent, unsent, limit, blocked_frame, reset, outcome_told, awaits, priority, early_repeat,
-            is_lasting: _, largest_post, excused,
+            is_lasting: _, is_prefixed: _, largest_post, excused,
         } = it;
         let (narrow, wide) = if (WIDE + 1..=i8::MAX.into()).contains(priority) { (*priority, 0) } else { (WIDE, *priority) };
         let has_more = reset.is_some() || wide != 0 || !largest_post.is_default() || *excused != 0;

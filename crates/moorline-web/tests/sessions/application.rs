@@ -174,3 +174,40 @@ fn memory_pressure_spares_the_control_stream_even_where_it_holds_the_most() {
     world.expect(10 * SECOND, |_| server.log().send_ended.values().any(|outcome| *outcome == Err(SendError::Overflow)));
     assert_eq!(server.error(), None);
 }
+
+#[test]
+fn a_reset_waits_until_the_browser_has_the_prefix() {
+    let (mut world, raw, server) = raw_session(|_| {});
+    let has_prefix = |frame: Frame<'_>| matches!(frame, Frame::Stream { offset: 0, data: [0x40, ..], .. });
+    world.treat(2, Fate::Lose, move |datagram| datagram.frames().any(has_prefix));
+    // Sent and lost, accepted, with bytes behind it, in the backlog of a full window, and a writer's.
+    let mut streams = vec![world.turn(&server, |turn| turn.open_stream(Bidirectional).unwrap())];
+    let first = streams[0];
+    let (more, mut opener) = world.turn(&server, move |turn| {
+        turn.reset(first, 5);
+        let mut more = Vec::new();
+        for len in [0, 100, 200_000] {
+            more.extend(turn.open_stream(Bidirectional).inspect(|&stream| turn.post(stream, &vec![0; len]).unwrap()));
+        }
+        while let Some(filler) = turn.open_stream(Unidirectional).filter(|&stream| turn.send(stream, &[0]) == Ok(1)) {
+            _ = turn.send(filler, &[0; 1000]);
+        }
+        more.extend(turn.open_stream(Bidirectional));
+        more.iter().for_each(|&stream| turn.reset(stream, 5));
+        (more, turn.opener().unwrap())
+    });
+    let mut writer = opener.open(Bidirectional).unwrap();
+    writer.reset(5);
+    streams.extend(more.into_iter().chain([writer.id()]));
+    world.run_for(2 * SECOND);
+    assert_eq!(streams.len(), 6);
+    for id in streams {
+        let frames = Vec::from_iter(world[raw].frames().filter(
+            |frame| matches!(frame, Frame::Stream { stream, .. } | Frame::ResetStream { stream, .. } if *stream == id),
+        ));
+        assert_eq!(frames[0], Frame::Stream { stream: id, offset: 0, data: b"\x40\x41\0", fin: false });
+        assert_eq!(frames.last(), Some(&Frame::ResetStream { stream: id, code: FIRST_CODE + 5, final_size: 3 }));
+    }
+    world.turn(&server, |turn| turn.close(0, ""));
+    world.expect(SECOND, |_| server.error() == Some(ConnectionError::Closed { delivered: true }));
+}
