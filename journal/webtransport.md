@@ -61,6 +61,24 @@ since a part of it that was left unread would show in `Turn::unread`.
 The draft stops early streams past a limit. One that has arrived whole gets no STOP_SENDING, and its sender would count it
 as delivered. So the 17th ends the connection. No browser sends any before its session is ready.
 
+## A reset that overtakes the prefix
+
+I expected a lost prefix to cost only the page's knowledge of one stream. A test that opened streams and reset them at once
+showed more. Neither browser ever ended its own half, so the server's reader waited for good. After 100 such streams in
+Chromium, or 16 in Firefox, the server could open none.
+
+| | |
+|---|---|
+| RESET_STREAM_AT | It is made for this, but works only with a peer that offers it. |
+| The prefix and the RESET_STREAM in one packet | A stack that reads HTTP/3 after the packet has dropped the bytes by then. Not tried. |
+| Keep the stream alive until the prefix is acknowledged | The reset's outcome, and the memory that an overflow frees, would wait too. |
+| **Reset at once, and send the prefix in place of the RESET_STREAM until it is acknowledged** | Chosen. The prefix is a constant, so the buffer is freed as before. It takes one bit of the stream's marks. |
+
+Where the peer has given no credit for the three bytes, the reset goes without them.
+
+RESET_STREAM_AT is still needed to announce the later drafts. Sending it is this same state with one more frame. Taking it
+means that a receiving half delivers up to the reliable size before it reports the reset.
+
 ## The library
 
 | | |
@@ -91,3 +109,24 @@ Read in the draft's repository (17), Google's quiche (`http_constants.h`) and ne
 - The seeded sessions first changed address at random, and seed 25 did so four times in 60 ms and timed out. Native connections
   do the same (173 of 400 seeds with eight such changes, at 5% loss): it is the known shortage of IDs on networks that go
   before their first answer. The test now waits for each change to be validated.
+- aioquic's session outlasted a drain that followed a take-over. Version 2 of the record had no place for "lasting", so the
+  drain waited for HTTP/3's own streams. Version 3 has. It also never answers the capsule, and a drain's close was then
+  repeated for 10 s before the CONNECTION_CLOSE. That now follows after one second.
+
+## Cost
+
+`harbor.toml` at 10,000 phones for 12 s, one worker, `--profile quick`, the shares in turn. The machine's load was over 40
+on 32 cores, so the generator called every run invalid for its own lag, and the delays say nothing. All kept the promises.
+
+| Share of sessions | µs of CPU a message | Bytes a phone, after the ramp |
+|---|---|---|
+| 0 | 12.53, 12.42, 12.56 | 5,033, 5,256, 4,837 |
+| 0.1 | 12.66, 11.79, 12.12 | 5,256, 5,256, 5,256 |
+| 1 | 12.30, 13.02, 12.19 | 6,307, 6,095, 6,515 |
+
+A session's CPU is within the noise of a native phone's. Its memory is a quarter more, which misses the aim of 10%. By the
+types' sizes about 550 bytes are the layer's handler, the request and HTTP/3's three streams. I have not found the rest. One
+guess: a native connection compacts its first streams when its handshake's last frames are acknowledged, and a session's
+streams come later. These sessions have the ACK-frequency extension, as the other phones do.
+
+The fuzzer ran the parsers and h3's header decoder 29 million times in 5 minutes, and found nothing.

@@ -243,16 +243,13 @@ const cases = {
     }
   },
 
-  // More of them than the browser's limit, so none may be left behind.
   async reset_at_once() {
     const session = await connect(site.peer, "/peer");
-    const [stream, incoming] = [await order(session, "O", 150), session.incomingBidirectionalStreams.getReader()];
-    for (let count = 0; count < 150; count++) {
-      const theirs = new Stream((await incoming.read()).value);
-      await expectCode(theirs.text(), 5);
-      await theirs.writer.close().catch(() => {});
-    }
-    await stream.expectEnd();
+    const theirs = session.incomingBidirectionalStreams.getReader().read();
+    await order(session, "P", 5);
+    await expectCode(new Stream((await theirs).value).text(), 5);
+    // More of them than the browser's limit, so none may be left behind.
+    await (await order(session, "O", 300)).expectEnd();
   },
 
   async browsers_resets() {

@@ -60,11 +60,14 @@ async fn obey(connection: Connection, mut send: SendStream, mut recv: RecvStream
         }
         b'O' => {
             for _ in 0..code {
-                let (mut send, mut recv) = connection.open_bi().await?;
-                send.reset(5);
-                _ = recv.recv_to_end(0).await;
+                drop(connection.open_bi().await?);
             }
             send.finish()?;
+        }
+        b'P' => {
+            let (mut send, mut recv) = connection.open_bi().await?;
+            send.reset(code);
+            _ = recv.recv_to_end(0).await;
         }
         b'R' => send.reset(code),
         b'S' => {
