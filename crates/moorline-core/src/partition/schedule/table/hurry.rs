@@ -3,8 +3,8 @@
 //! A new path takes two turns to validate, and in long rounds the peer may have left it by then. So a new address gets
 //! one at once, and another when the answer is due.
 
-use super::{ConnectionTable, Entry, Position, Scheduler};
-use crate::connection::Connection;
+use super::{ConnectionTable, Deferred, Entry, Position, Scheduler};
+use crate::connection::{Connection, Context};
 use crate::partition::tuning::{HEAVY_ROUND, HURRY_INTERVAL, LATE};
 use crate::{Instant, Route};
 use std::cmp::Reverse;
@@ -33,7 +33,8 @@ impl Entry {
     #[inline]
     pub(super) fn note_route(&mut self, scheduler: &Scheduler, route: Route) {
         if scheduler.wait(self.queued.map_or(self.flow.class, |ticket| ticket.class)) > HEAVY_ROUND / 2 {
-            let last = self.deferred.last_route().or_else(|| Some(self.connection.as_ref()?.route()));
+            let last = self.deferred.last_origin().map(|last| last.route);
+            let last = last.or_else(|| Some(self.connection.as_ref()?.route()));
             self.has_moved |= last.is_some_and(|last| last.remote != route.remote);
         }
     }
@@ -49,17 +50,14 @@ impl ConnectionTable {
     /// Returns how many datagrams were dropped. The turn might not get past the older ones, and would then answer to the
     /// old address.
     #[cold]
-    pub(super) fn hurry_if_due(&mut self, now: Instant, position: Position) -> u64 {
-        let entry = &mut self.entries[position as usize];
+    pub(super) fn hurry_if_due(&mut self, cx: &Context, position: Position) -> u64 {
+        let (entry, now) = (&mut self.entries[position as usize], cx.now);
         if now - entry.hurried_at <= HEAVY_ROUND || now - self.hurries.last < HURRY_INTERVAL {
             return 0;
         }
         (entry.hurried_at, self.hurries.last) = (now, now);
         entry.hurry(&mut self.scheduler, position);
-        self.deferred_bytes -= entry.deferred.size();
-        let dropped = entry.deferred.keep_newest();
-        self.deferred_bytes += entry.deferred.size();
-        dropped
+        self.change_deferred(cx, position, Deferred::keep_newest)
     }
 
     pub(super) fn schedule_answers(&mut self, now: Instant) {
