@@ -43,7 +43,7 @@ fn survey(frames: &[u8]) -> (usize, bool) {
 impl Connection {
     /// Whether a 1-RTT packet that comes by `route` is part of a client's change of path.
     pub fn is_moving(&self, route: Route) -> bool {
-        self.side == Side::Server && self.handshake.is_none() && (self.path.is_changing() || !self.path.is_on(route))
+        (self.path.is_changing() || !self.path.is_on(route)) && self.side == Side::Server && self.handshake.is_none()
     }
 
     /// Opens a 1-RTT packet in place, for [`Self::receive_opened`]. Returns `None` if it is not authentic.

@@ -12,6 +12,12 @@ pub(crate) enum Use {
 }
 
 impl Connection {
+    /// What [`Self::is_moving`] reads.
+    #[inline]
+    pub fn prefetch_path(&self) {
+        prefetch(&self.path);
+    }
+
     #[inline]
     pub fn prefetch_pointers(&self) {
         prefetch(&self.keys);

@@ -59,6 +59,7 @@ impl PathManager {
             self.release_ids(&mut cx.ids.peer);
             let (sequence, expiry) = (cx.ids.peer.take_unused()?, cx.now + cx.view().validation_timeout());
             let change = self.change();
+            change.ids.reserve_exact(1);
             change.ids.push(PathId { route, sequence });
             change.ids_expire = expiry;
         }
