@@ -1,31 +1,20 @@
 //! Turns ahead of a long queue, for a peer that has moved (P5).
 //!
 //! A new path takes two turns to validate, and in long rounds the peer may have left it by then. So a new address gets
-//! one at once, and another when the answer is due.
+//! one at once, and so does the answer to a challenge. A turn earns at most one of the second kind.
 
 use super::{ConnectionTable, Deferred, Entry, Position, Scheduler};
-use crate::connection::{Connection, Context};
-use crate::partition::tuning::{HEAVY_ROUND, HURRY_INTERVAL, LATE};
-use crate::{Instant, Route};
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use crate::Route;
+use crate::connection::Context;
+use crate::partition::tuning::{HEAVY_ROUND, HURRY_INTERVAL};
 
-#[derive(Default)]
-pub(super) struct Hurries {
-    last: Instant,
-    answers_due: BinaryHeap<Reverse<(Instant, Position)>>,
-}
-
-impl Hurries {
-    #[inline]
-    pub fn after_turn(&mut self, now: Instant, entry: &Entry, position: Position) {
-        if entry.hurried_at > Instant::default()
-            && now - entry.hurried_at < HEAVY_ROUND / 2
-            && let Some(rtt) = entry.connection.as_deref().and_then(Connection::awaited_path_rtt)
-        {
-            self.answers_due.push(Reverse((now + rtt + 2 * LATE, position)));
-        }
-    }
+/// Whether a connection's next turn, or its last, came early for the answer to a challenge.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Answered {
+    #[default]
+    Neither,
+    Next,
+    Last,
 }
 
 impl Entry {
@@ -37,6 +26,20 @@ impl Entry {
             let last = last.or_else(|| Some(self.connection.as_ref()?.route()));
             self.has_moved |= last.is_some_and(|last| last.remote != route.remote);
         }
+    }
+
+    pub(super) fn hurry_for_answer(&mut self, scheduler: &mut Scheduler, position: Position) {
+        if self.answered == Answered::Neither {
+            self.answered = Answered::Next;
+            self.hurry(scheduler, position);
+        }
+    }
+
+    #[inline]
+    pub(super) fn after_turn(&mut self) {
+        self.has_moved &= !self.deferred.is_empty();
+        self.answered = if self.answered == Answered::Next { Answered::Last } else { Answered::Neither };
+        self.is_heard = false;
     }
 
     fn hurry(&mut self, scheduler: &mut Scheduler, position: Position) {
@@ -52,18 +55,11 @@ impl ConnectionTable {
     #[cold]
     pub(super) fn hurry_if_due(&mut self, cx: &Context, position: Position) -> u64 {
         let (entry, now) = (&mut self.entries[position as usize], cx.now);
-        if now - entry.hurried_at <= HEAVY_ROUND || now - self.hurries.last < HURRY_INTERVAL {
+        if now - entry.hurried_at <= HEAVY_ROUND || now - self.last_hurry < HURRY_INTERVAL {
             return 0;
         }
-        (entry.hurried_at, self.hurries.last) = (now, now);
+        (entry.hurried_at, self.last_hurry) = (now, now);
         entry.hurry(&mut self.scheduler, position);
         self.change_deferred(cx, position, Deferred::keep_newest)
-    }
-
-    pub(super) fn schedule_answers(&mut self, now: Instant) {
-        while let Some(&Reverse((_, position))) = self.hurries.answers_due.peek().filter(|it| it.0.0 <= now) {
-            self.hurries.answers_due.pop();
-            self.entries[position as usize].hurry(&mut self.scheduler, position);
-        }
     }
 }
