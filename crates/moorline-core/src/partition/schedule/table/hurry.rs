@@ -1,21 +1,16 @@
 //! Turns ahead of a long queue, for a peer that has moved (P5).
 //!
-//! A new path takes two turns to validate, and in long rounds the peer may have left it by then. So a new address gets
-//! one at once, and so does the answer to a challenge. A turn earns at most one of the second kind.
+//! A new path takes several turns to validate, and in long rounds the peer may have left it by then. A peer also probes
+//! for as long as it waits, so a move that drags on costs several times one that does not. So a new address gets a turn
+//! at once, if few others do, and a move that has begun is finished ahead of the queue.
 
 use super::{ConnectionTable, Deferred, Entry, Position, Scheduler};
 use crate::Route;
 use crate::connection::Context;
 use crate::partition::tuning::{HEAVY_ROUND, HURRY_INTERVAL};
 
-/// Whether a connection's next turn, or its last, came early for the answer to a challenge.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) enum Answered {
-    #[default]
-    Neither,
-    Next,
-    Last,
-}
+static FOLLOW: std::sync::LazyLock<u8> =
+    std::sync::LazyLock::new(|| std::env::var("FOLLOW").map_or(3, |it| it.parse().unwrap()));
 
 impl Entry {
     /// Called before a datagram is set aside.
@@ -28,17 +23,22 @@ impl Entry {
         }
     }
 
-    pub(super) fn hurry_for_answer(&mut self, scheduler: &mut Scheduler, position: Position) {
-        if self.answered == Answered::Neither {
-            self.answered = Answered::Next;
+    /// Has a move that has begun go on at once.
+    #[inline]
+    pub(super) fn follow_up(&mut self, scheduler: &mut Scheduler, position: Position) {
+        if self.follow_ups > 0 && !self.is_following_up {
+            (self.follow_ups, self.is_following_up) = (self.follow_ups - 1, true);
             self.hurry(scheduler, position);
         }
     }
 
+    /// A follow-up earns no more of them, or a peer that kept moving would never wait.
     #[inline]
-    pub(super) fn after_turn(&mut self) {
+    pub(super) fn after_turn(&mut self, is_moving: bool) {
         self.has_moved &= !self.deferred.is_empty();
-        self.answered = if self.answered == Answered::Next { Answered::Last } else { Answered::Neither };
+        if !std::mem::take(&mut self.is_following_up) {
+            self.follow_ups = if is_moving { *FOLLOW } else { 0 };
+        }
         self.is_heard = false;
     }
 
