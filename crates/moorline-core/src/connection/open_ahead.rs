@@ -21,26 +21,23 @@ pub(crate) struct OpenedAhead {
     pub is_bare: bool,
     /// The same, it comes from a new address, and the connection has nothing to send there.
     pub is_idle_move: bool,
-    /// It has a PATH_RESPONSE, and the connection can send next to nothing until one comes.
-    pub is_awaited: bool,
 }
 
-/// The length of the frames without the padding that follows them, whether they are bare, and whether one is a
-/// PATH_RESPONSE.
-fn survey(frames: &[u8]) -> (usize, bool, bool) {
-    let (mut reader, mut len, mut is_bare, mut responds) = (Reader::new(frames), frames.len().min(1), true, false);
+/// The length of the frames without the padding that follows them, and whether they are bare.
+fn survey(frames: &[u8]) -> (usize, bool) {
+    let (mut reader, mut len, mut is_bare) = (Reader::new(frames), frames.len().min(1), true);
     while !reader.is_empty() {
         match Frame::parse(&mut reader) {
             Ok(Frame::Padding) => continue,
             Ok(Frame::Ping | Frame::ImmediateAck | Frame::Ack(_) | Frame::AckFrequency { .. }) => {}
-            Ok(Frame::PathResponse(_)) => responds = true,
-            Ok(Frame::PathChallenge(_) | Frame::NewConnectionId { .. } | Frame::RetireConnectionId(_)) => {}
+            Ok(Frame::PathChallenge(_) | Frame::PathResponse(_)) => {}
+            Ok(Frame::NewConnectionId { .. } | Frame::RetireConnectionId(_)) => {}
             Ok(_) => is_bare = false,
-            Err(_) => return (frames.len(), false, false),
+            Err(_) => return (frames.len(), false),
         }
         len = frames.len() - reader.rest().len();
     }
-    (len, is_bare, responds)
+    (len, is_bare)
 }
 
 impl Connection {
@@ -59,7 +56,7 @@ impl Connection {
             self.check_for_reset(cx, tail, arrival.route);
             return None;
         };
-        let (frames_len, is_bare, responds) = survey(&datagram.bytes[payload.clone()]);
+        let (frames_len, is_bare) = survey(&datagram.bytes[payload.clone()]);
         let end = payload.start + frames_len;
         let trailer = &mut datagram.bytes[end..end + TRAILER];
         trailer[..8].copy_from_slice(&number.to_ne_bytes());
@@ -67,12 +64,7 @@ impl Connection {
         trailer[12..].copy_from_slice(&[payload.start as u8, reserved_bits_set.into(), keys_updated.into()]);
         let is_idle = self.is_open() && self.space.sent.is_empty() && self.streams.is_delivered();
         let is_idle_move = is_bare && is_idle && !self.path.is_changing();
-        Some(OpenedAhead {
-            len: end + TRAILER,
-            is_bare,
-            is_idle_move,
-            is_awaited: responds && self.path.budget() != u64::MAX,
-        })
+        Some(OpenedAhead { len: end + TRAILER, is_bare, is_idle_move })
     }
 
     /// [`Self::receive`], for what [`Self::open_ahead`] left.
