@@ -112,9 +112,7 @@ fn an_outage_just_before_the_handshake_is_confirmed_is_not_taken_for_a_narrow_pa
     assert!(client.log().confirmed);
 }
 
-/// A known issue: a partition that holds more than its share looks at the budget every 10 ms, although nothing changes.
 #[test]
-#[should_panic(expected = "it polls")]
 fn a_worker_sleeps_while_a_dead_phones_bytes_are_more_than_its_share_of_the_budget() {
     let (mut world, _, server) = World::connected(|config| config.memory_budget = 32_000);
     world.lose(|_| true);

@@ -13,7 +13,7 @@ mod scene;
 use crate::Report;
 use crate::check::Verdict;
 use crate::run::{STOCK_SOCKET_BYTES, panics, resolver};
-use crate::world::{Bottleneck, Credentials, Datagram, HostId, MS, SECOND, World};
+use crate::world::{Bottleneck, Credentials, Datagram, Heap, HostId, MS, SECOND, World};
 use gateway::Gateway;
 use moorline_core::driver::EndpointSetup;
 use moorline_core::keys::{FleetKeys, Identity, Keyring};
@@ -93,6 +93,7 @@ impl Crowd {
         setup.server = Some((tls.build().expect("the key matches"), Arc::new(Gateway(record.clone()))));
         setup.taps = Some(Arc::new(Gateway(record.clone())));
         world.add_host(setup);
+        world[GATEWAY].heap = (scene.disturbance == Some(Disturbance::IdleMove)).then(Heap::default);
         world.add_host(EndpointSetup::new(1));
         world[PHONES].socket_capacity = 1 << 30;
         world[GATEWAY].dead_neighbours.push(SIBLING.address().ip());
@@ -128,6 +129,10 @@ impl Crowd {
         self.pass(CALM, false)?;
 
         let began = self.world.now();
+        let calm_heap = self.world[GATEWAY].heap.as_mut().map(|heap| {
+            heap.peak = heap.held;
+            heap.held
+        });
         self.begin_trouble();
         self.pass(self.scene.span, true)?;
         self.end_trouble();
@@ -138,6 +143,9 @@ impl Crowd {
             [Metric::DroppedBySocket, Metric::DroppedOverload, Metric::HandshakesRefused, Metric::PartitionMoves]
         {
             self.record.lock().reached.insert(metric.name(), self.world[GATEWAY].count(metric));
+        }
+        if let Some((calm, heap)) = calm_heap.zip(self.world[GATEWAY].heap) {
+            rules::judge_memory(&mut self.record.lock(), calm, heap.peak)?;
         }
         rules::judge(
             &self.scene,
@@ -230,7 +238,7 @@ impl Crowd {
             Some(Disturbance::Pause) => {
                 (self.world[GATEWAY].paused, record.stopped_until) = (true, self.world.now() + self.scene.span)
             }
-            Some(Disturbance::AllMove) => {
+            Some(Disturbance::AllMove | Disturbance::IdleMove) => {
                 for (connection, number) in self.connections.iter().zip(0..) {
                     connection.run(move |turn| turn.migrate(Some(PHONES.ip(number, 2)))).ok();
                 }

@@ -32,6 +32,13 @@ pub(super) fn judge_progress(record: &mut Record, now: Instant) -> Verdict {
     record.violation.clone().map_or(Ok(()), Err)
 }
 
+/// A gateway whose container fits its steady load survives a mass change of network.
+pub(super) fn judge_memory(record: &mut Record, calm: i64, peak: i64) -> Verdict {
+    demand!(peak - calm < calm / 4, "P5 memory", "the gateway's heap grew from {calm} to {peak} bytes");
+    record.reached.insert("judged: thousandths by which a heap grew", ((peak - calm) * 1000 / calm) as u64);
+    Ok(())
+}
+
 pub(super) fn judge(scene: &Scene, record: &mut Record, trouble: Range<Instant>, audit_repairs: u64) -> Verdict {
     demand!(audit_repairs == 0, "audit", "the gateway made a repair");
     if let Some(neighbours) = scene.neighbours {

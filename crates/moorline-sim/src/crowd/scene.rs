@@ -35,6 +35,8 @@ pub(super) enum Disturbance {
     Pause,
     /// Every phone changes network at once.
     AllMove,
+    /// The same for a worker's 125,000 phones, nearly all idle. Each of the crowd stands for about 100 of them.
+    IdleMove,
     /// The gateway has a quarter of the CPU that it needs.
     Quota,
 }
@@ -58,27 +60,36 @@ pub(super) struct Scene {
 impl Scene {
     /// Consecutive seeds take each kind of trouble in turn.
     pub fn draw(seed: u64, rng: &mut StdRng) -> Self {
+        use Disturbance::*;
         use Neighbours::*;
         let neighbours =
             [Talkers, Hogs, Downloaders, PlayersWhoDownload, SlowReaders, Hall, SlowHandshakes, DeadSibling]
                 .map(|it| (Some(it), None));
-        let disturbances = [Disturbance::Pause, Disturbance::AllMove, Disturbance::Quota].map(|it| (None, Some(it)));
+        let disturbances = [Pause, AllMove, Quota, IdleMove].map(|it| (None, Some(it)));
         let kinds = [&neighbours[..], &disturbances].concat();
         let (neighbours, disturbance) = kinds[(seed % kinds.len() as u64) as usize];
-        let workers = pick(rng, &[1, 1, 2]);
+        let workers = if disturbance == Some(IdleMove) { 1 } else { pick(rng, &[1, 1, 2]) };
         // Quiet phones take a twentieth of the CPU beside neighbours, and a third where they are all that there is.
         let (slowdown, quiet, busy_percent) = match disturbance {
             None => (pick(rng, &[3, 5]), rng.random_range(200..400), 5),
-            Some(Disturbance::Quota) => (pick(rng, &[3, 5]), rng.random_range(300..900), 33),
+            Some(IdleMove) => (100, rng.random_range(1_000..=1_250), 10),
+            Some(Quota) => (pick(rng, &[3, 5]), rng.random_range(300..900), 33),
             Some(_) => (pick(rng, &[10, 20]), rng.random_range(1_000..2_500), 33),
         };
         Self {
             workers,
             slowdown,
-            socket_capacity: pick(rng, &[STOCK_SOCKET_BYTES, (8 << 20) / slowdown as usize]),
+            socket_capacity: match disturbance {
+                Some(IdleMove) => std::env::var("SOCK").unwrap().parse().unwrap(),
+                _ => pick(rng, &[STOCK_SOCKET_BYTES, (8 << 20) / slowdown as usize]),
+            },
             neighbours,
             disturbance,
-            span: if disturbance == Some(Disturbance::AllMove) { 100 * MS } else { rng.random_range(3..=6) * SECOND },
+            span: if matches!(disturbance, Some(AllMove | IdleMove)) {
+                100 * MS
+            } else {
+                rng.random_range(3..=6) * SECOND
+            },
             quiet,
             quiet_interval: quiet as u64 * ECHO_NS * slowdown / 10 / busy_percent / workers as u64,
             heavy: match neighbours {
@@ -112,6 +123,10 @@ impl Scene {
     }
 
     pub fn memory_budget(&self) -> Option<u64> {
+        if self.disturbance == Some(Disturbance::IdleMove) {
+            // As for a million phones with the default budget.
+            return Some(self.quiet as u64 * (1 << 10));
+        }
         (self.neighbours == Some(Neighbours::SlowReaders)).then_some(self.heavy as u64 * (64 << 10))
     }
 
@@ -125,6 +140,7 @@ impl Scene {
         match self.disturbance {
             None | Some(Disturbance::Quota) => 2 * SECOND,
             Some(Disturbance::Pause | Disturbance::AllMove) => 5 * SECOND,
+            Some(Disturbance::IdleMove) => 15 * SECOND,
         }
     }
 }

@@ -4,7 +4,7 @@ use super::cpu::StepClock;
 use super::sockets::{Effects, Socket, Sockets, StepIo};
 use super::threads::Thread;
 use super::worker::Worker;
-use super::{Costs, Datagram, Scheduling, Threads};
+use super::{Costs, Datagram, Heap, Scheduling, Threads};
 use moorline_core::driver::{self, Clock, Datapath, EndpointSetup, Partition, SendStealing, SocketId};
 use moorline_core::{Endpoint, Instant, Metric, Micros};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -88,6 +88,8 @@ pub struct Host {
     pub rounds: u64,
     /// How many times a worker has gone over to a new socket.
     pub rebinds: u64,
+    /// Once this is set, it follows what the steps of its one worker allocate and free.
+    pub heap: Option<Heap>,
     is_server: bool,
     /// Empty while the process is dead.
     pub(super) workers: Vec<Worker>,
@@ -134,6 +136,7 @@ impl Host {
             steer_to: None,
             rounds: 0,
             rebinds: 0,
+            heap: None,
             is_server,
             workers: partitions.into_iter().enumerate().map(start).collect(),
         }
@@ -265,7 +268,10 @@ impl Host {
                 job(event_loop, &mut io, &mut clock);
                 driver::Next::Again
             }
-            None => event_loop.step(&mut io, &mut clock),
+            None => match &mut self.heap {
+                Some(heap) => heap.follow(&mut io, |io| event_loop.step(io, &mut clock)),
+                None => event_loop.step(&mut io, &mut clock),
+            },
         };
         let end = clock.now() + self.clock_lag;
         effects.handshake_work = clock.new_connections * self.costs.handshake_ns * self.slowdown / 1_000;

@@ -6,6 +6,7 @@
 mod cpu;
 mod credentials;
 mod datagram;
+mod heap;
 mod host;
 mod network;
 mod raw;
@@ -16,6 +17,7 @@ mod worker;
 pub use cpu::Costs;
 pub use credentials::Credentials;
 pub use datagram::{Datagram, Packet};
+pub use heap::Heap;
 pub use host::{Host, HostId};
 pub use moorline_core::bottleneck::Bottleneck;
 pub use network::Network;

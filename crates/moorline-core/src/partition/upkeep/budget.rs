@@ -16,6 +16,7 @@ use std::num::NonZeroU16;
 const CHECK_EVERY: Micros = 10 * MILLISECOND;
 /// A review reads the streams of every connection above the floor.
 pub(super) const REVIEW_EVERY: Micros = 200 * MILLISECOND;
+const CHECKS_PER_REVIEW: u64 = REVIEW_EVERY / CHECK_EVERY;
 /// The watch outlasts a dip, or a peer could wipe its record by freeing its memory for a moment.
 const WATCH_AFTER_PRESSURE: Micros = 5 * REVIEW_EVERY;
 /// The search for those connections is spread over a review's checks, unless it is this short.
@@ -54,6 +55,9 @@ struct Watch {
     drops: u64,
     dropped_at: Instant,
     slow_peers: SlowPeers,
+    /// What this partition and the endpoint held at the last check, and whether the one before found the same.
+    held: (u64, u64),
+    is_still: bool,
     /// Whether the last check found the endpoint past [`Mark::EvictStopped`].
     evicts_stopped: bool,
 }
@@ -82,6 +86,10 @@ impl Partition {
         self.cx.usage().distinct()
     }
 
+    fn holdings(&self) -> (u64, u64) {
+        (self.cx.usage().held.get(), self.endpoint.held_by_each())
+    }
+
     /// It is read afresh, since memory may have been freed elsewhere while this partition slept.
     pub(in crate::partition) fn memory_is_short(&self) -> bool {
         self.endpoint.is_short_of_memory()
@@ -91,6 +99,8 @@ impl Partition {
         if self.cx.now < self.upkeep.budget.next_check {
             return;
         }
+        // A check makes up for those that it has slept through.
+        let checks = ((self.cx.now - self.upkeep.budget.next_check) / CHECK_EVERY + 1).min(CHECKS_PER_REVIEW);
         self.upkeep.budget.next_check = self.cx.now + CHECK_EVERY;
         let last = self.upkeep.budget.watch.take();
         if self.endpoint.held_by_each() > self.level(Mark::Pressure) {
@@ -105,7 +115,7 @@ impl Partition {
         let (charged, is_review) = (self.cx.usage().held.get(), self.cx.now >= watch.next_review);
         // A broadcast can multiply the charges within one check, and nobody may be reset for that.
         let has_jumped = charged > watch.measured_at + watch.measured_at / 8;
-        self.search(&mut watch, has_jumped);
+        self.search(&mut watch, checks, has_jumped);
         if is_review || has_jumped {
             let sharers: Vec<_> = watch.sharers.iter().filter_map(|&slot| self.connections.get(slot)).collect();
             self.cx.usage().set_overlap(sharing::overlap(&sharers));
@@ -120,12 +130,14 @@ impl Partition {
         }
         watch.evicts_stopped = self.excess_over(Mark::EvictStopped) > 0;
         if watch.evicts_stopped {
-            self.watch_some_groups();
+            (0..checks).for_each(|_| self.watch_some_groups());
         }
         if is_review || self.excess_over(Mark::EvictAnyone) > 0 {
             self.review_half_messages(&watch);
         }
         self.evict_above(Mark::EvictAnyone, &watch.holders, |_| [Some(Held::BeyondAdmission)]);
+        let held = self.holdings();
+        watch.is_still = std::mem::replace(&mut watch.held, held) == held;
         self.upkeep.budget.watch = Some(watch);
     }
 
@@ -138,21 +150,24 @@ impl Partition {
     }
 
     /// A partition that holds more than its share stays awake, or it could have connections refused on the others. So
-    /// does one that has seen memory short, since groups' logs are in nobody's share.
+    /// does one that has seen memory short, since groups' logs are in nobody's share. While nothing changes, as when the
+    /// bytes are dead phones', only a review can find anything new.
     pub(super) fn budget_deadline(&self) -> Instant {
         let is_over = self.cx.usage().held.get() > self.share(Mark::EvictStopped).max(FLOOR);
         // An endpoint that holds no more than the floor has nothing to evict, however small its budget.
         let is_watching = self.upkeep.budget.watch.as_ref().is_some_and(|watch| watch.evicts_stopped);
         if is_over || (is_watching && self.endpoint.held() > FLOOR) {
-            self.upkeep.budget.next_check
+            let still = self.upkeep.budget.watch.as_ref().filter(|it| it.is_still && it.held == self.holdings());
+            self.upkeep.budget.next_check.max(still.map_or(Instant::default(), |watch| watch.next_review))
         } else {
             Instant::NEVER
         }
     }
 
     /// Looks at the next connections for holders, or at all of them.
-    fn search(&self, watch: &mut Watch, is_whole: bool) {
-        let mut count = SEARCHED_PER_CHECK_MIN.max(self.connections.len() / (REVIEW_EVERY / CHECK_EVERY) as usize);
+    fn search(&self, watch: &mut Watch, checks: u64, is_whole: bool) {
+        let mut count =
+            checks as usize * SEARCHED_PER_CHECK_MIN.max(self.connections.len() / CHECKS_PER_REVIEW as usize);
         if is_whole {
             (watch.cursor, watch.found, count) = (0, Vec::new(), usize::MAX);
         }
