@@ -32,7 +32,7 @@ macro_rules! metrics {
 metrics! {
     Connections "connections" "Connections held, handshakes and closing ones included.",
     Handshakes "handshakes_in_progress" "Handshakes begun and not finished.",
-    HeldBytes "held_bytes" "Memory of stream buffers, which counts against the budget.",
+    HeldBytes "held_bytes" "Memory of stream buffers and waiting datagrams, which counts against the budget.",
     LoadPermille "load_permille" "Thousandths of the time that the worker was busy.",
     QueueDelayMicros "queue_delay_microseconds" "How long work has lately waited for the worker.",
     CertificateExpiry "certificate_expiry_timestamp_seconds" "The Unix time at which the first certificate of a server's chain expires. 0 on a client, or with a resolver.",

@@ -3,7 +3,7 @@
 # Those in crowd/ are looked for with crowds, those in room/ with rooms, and those in cluster/ with clusters.
 #
 # Usage: run.sh [--check] [PATCH...]. Exits with 1 if a patch does not apply, or a bug survives SEEDS seeds (default
-# 20000), CROWDS crowds (default 44), ROOMS rooms or CLUSTERS clusters (default 2000 each).
+# 20000), CROWDS crowds (default 48), ROOMS rooms or CLUSTERS clusters (default 2000 each).
 # With --check it only tries whether the patches apply.
 set -euo pipefail
 
@@ -33,7 +33,7 @@ build() { cargo build --quiet --manifest-path "$scratch/Cargo.toml" --package mo
 # Prints the first failure, as "SEED RULE", of the seeds that are meant for this patch.
 first_failure() {
     local options=(--seeds "0..${SEEDS:-20000}")
-    if [[ $1 == *crowd/* ]]; then options=(--crowd --seeds "0..${CROWDS:-44}"); fi
+    if [[ $1 == *crowd/* ]]; then options=(--crowd --seeds "0..${CROWDS:-48}"); fi
     if [[ $1 == *room/* ]]; then options=(--room --seeds "0..${ROOMS:-2000}"); fi
     if [[ $1 == *cluster/* ]]; then options=(--cluster --seeds "0..${CLUSTERS:-2000}"); fi
     ("$CARGO_TARGET_DIR/quick/moorline-sim" "${options[@]}" --failures-max 1 2>/dev/null || true) |

@@ -56,7 +56,7 @@ fn a_fixed_set_of_seeds_keeps_every_promise_and_reaches_the_rare_events() {
 
 #[test]
 fn crowds_of_each_kind_keep_the_bounds_on_overload() {
-    let reports: Vec<_> = (0..11).into_par_iter().map(run_crowd).collect();
+    let reports: Vec<_> = (0..12).into_par_iter().map(run_crowd).collect();
     for (seed, report) in reports.iter().enumerate() {
         assert_eq!(report.violation, None, "replay with `moorline-sim --crowd --seed {seed}`:\n{}", report.trace);
     }

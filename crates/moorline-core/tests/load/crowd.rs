@@ -163,10 +163,19 @@ pub fn gateway(slowdown: u64) -> World {
 }
 
 pub fn gateway_with_writers(slowdown: u64, writers: Writers) -> World {
+    start_gateway(slowdown, writers, None)
+}
+
+pub fn gateway_with_budget(slowdown: u64, memory_budget: u64) -> World {
+    start_gateway(slowdown, Writers::default(), Some(memory_budget))
+}
+
+fn start_gateway(slowdown: u64, writers: Writers, memory_budget: Option<u64>) -> World {
     let mut world = World::new();
     let (tls, threads) = (world.credentials.server().build().unwrap(), world.threads().clone());
     world.add_server(|setup| {
         setup.partitions = 1;
+        setup.config.memory_budget = memory_budget.unwrap_or(setup.config.memory_budget);
         setup.server = Some((tls, Arc::new(move |_: &mut Turn<'_>| Echo(threads.clone(), writers.clone(), None))));
     });
     world.add_client(|_| {});

@@ -6,6 +6,7 @@ mod harness;
 mod crowd;
 mod hiding;
 mod lateness;
+mod memory;
 mod neighbours;
 mod overload;
 mod pieces;

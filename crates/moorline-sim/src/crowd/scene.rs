@@ -35,7 +35,7 @@ pub(super) enum Disturbance {
     Pause,
     /// Every phone changes network at once.
     AllMove,
-    /// The same for a worker's 125,000 phones, nearly all idle. Each of the crowd stands for about 100 of them.
+    /// The same for phones that are nearly all idle. The crowd stands for 40,000 to 75,000 on one worker.
     IdleMove,
     /// The gateway has a quarter of the CPU that it needs.
     Quota,
@@ -72,7 +72,7 @@ impl Scene {
         // Quiet phones take a twentieth of the CPU beside neighbours, and a third where they are all that there is.
         let (slowdown, quiet, busy_percent) = match disturbance {
             None => (pick(rng, &[3, 5]), rng.random_range(200..400), 5),
-            Some(IdleMove) => (100, rng.random_range(1_000..=1_250), 10),
+            Some(IdleMove) => (pick(rng, &[40, 60]), rng.random_range(1_000..=1_250), 10),
             Some(Quota) => (pick(rng, &[3, 5]), rng.random_range(300..900), 33),
             Some(_) => (pick(rng, &[10, 20]), rng.random_range(1_000..2_500), 33),
         };
@@ -80,7 +80,8 @@ impl Scene {
             workers,
             slowdown,
             socket_capacity: match disturbance {
-                Some(IdleMove) => std::env::var("SOCK").unwrap().parse().unwrap(),
+                // With much less, the kernel's drops alone make waits of 3 s.
+                Some(IdleMove) => 400_000,
                 _ => pick(rng, &[STOCK_SOCKET_BYTES, (8 << 20) / slowdown as usize]),
             },
             neighbours,
