@@ -69,7 +69,9 @@ An otherwise idle 32-vCPU EPYC machine, `quick` builds, one worker, three cases 
 
 \* The host kept that run's CPUs waiting for 35 s in all, against under 2 s in the others.
 
-A million phones on eight workers were not run again.
+A million phones on eight workers went from 2,992 MiB to 3,789, and from 2,998 to 3,807: **27%, just over the aim**. A third run passed its time limit of 110 s.
+That host was short of CPU (its CPUs waited for 430 s in each run), streams waited 30 and 32 s, and 350,000 and 457,000 counted as stalled. No connection ended.
+The old code was not run there, so those waits compare with nothing. On a quieter host it had waited 13.6 s. This needs a run side by side.
 
 ## What failed
 
@@ -107,4 +109,4 @@ Without the fix, each of 24 runs failed: the heap grew by 123 to 186%, or a stre
 That scene is smaller than the aim, on purpose. As if for 103,000 to 115,000 phones, one of three seeds grew by 27%. And with a socket of 140 KB in place of 400, a stream waited over 3 s in 4 of 12 seeds, against 4 before.
 The simulator charges for opening a packet when it is acted on, so it does not see the cost that the first failure above came from.
 
-`tests/load/memory.rs` checks the limit, the count, and that streams move when there is next to no memory. `streams_keep_moving_when_all_of_a_workers_phones_change_network_at_once` is still expected to fail.
+`tests/load/memory.rs` checks the limit, the count, and that streams move when there is next to no memory. Without the limit they held 3.7 MB of a budget of 200 KB, and without the datagram for each turn a stream waited 9.7 s. `streams_keep_moving_when_all_of_a_workers_phones_change_network_at_once` is still expected to fail.
