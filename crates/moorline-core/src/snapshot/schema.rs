@@ -746,3 +746,52 @@ schema! {
         10 own_lag: u64,
     }
 }
+
+// The async handles. This is their handler's bytes, and version 2 has no form of it.
+schema! {
+    message Handles<'a> {
+        /// The application's own.
+        1 state: &'a [u8],
+        /// Those that the application has parked, or has yet to accept.
+        2 streams: Vec<HandlesStream<'a>>,
+        /// These three wait to be read.
+        3 path_changes: Vec<Route>,
+        4 datagrams: Vec<&'a [u8]>,
+        5 outcomes: Vec<DatagramNews>,
+    }
+
+    message HandlesStream<'a> {
+        1 id: u64,
+        /// What each half was parked with.
+        2 send_state: Cow<'a, [u8]>,
+        3 recv_state: Cow<'a, [u8]>,
+        /// The application has yet to come to the receiving half's end, or to drop it.
+        4 is_reading: bool,
+        5 inbox: Inbox<'a>,
+        6 send_end: Option<SendEnd<'a>>,
+        /// The name of the group that it has joined.
+        7 group: Option<u64>,
+    }
+
+    message Inbox<'a> {
+        1 bytes: Cow<'a, [u8]>,
+        /// Bytes that were read, and whose credit has not been returned.
+        2 owed: u32,
+        /// Unread bytes whose credit has been.
+        3 prepaid: u32,
+        4 end: Option<ReadEnd<'a>>,
+    }
+
+    /// Without an error, all was delivered.
+    message SendEnd<'a> { 1 error: Option<SendError<'a>>, }
+
+    /// Without an error, it is the FIN.
+    message ReadEnd<'a> { 1 error: Option<ReadError<'a>>, }
+
+    choice ReadError<'a> {
+        1 Reset { 1 code: u64 },
+        2 Overflow,
+        3 Connection { 1 error: ConnectionError<'a> },
+        4 Dropped,
+    }
+}

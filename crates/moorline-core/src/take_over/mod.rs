@@ -4,7 +4,7 @@
 //! those that have changed. Only the last changes are copied in a freeze. A [`Sorter`] shares the records out among the
 //! new workers, which stand still until the commit. A later record of a slot replaces an earlier one.
 
-mod ended;
+mod handles;
 mod heritage;
 pub(crate) mod record;
 mod sorter;
@@ -12,7 +12,7 @@ mod terms;
 
 pub use crate::endpoint::LatePublications;
 pub use crate::partition::worker::Owed;
-pub use ended::{Ended, Portable};
+pub use handles::{Handles, HandlesStream, Unread};
 pub use heritage::Heritage;
 pub use record::{put_bytes, take_bytes};
 pub use sorter::Sorter;

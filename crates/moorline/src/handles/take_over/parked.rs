@@ -154,7 +154,14 @@ impl<H: Park + Receives> Parked<H> {
     /// Waits until `len` bytes can be read, or no more will come. It takes none, so half a message passes as unread.
     ///
     /// It waits for at least one byte, and at most half of [`stream_window`](crate::TransportConfig::stream_window).
-    /// Cancel-safe.
+    /// Cancel-safe. A sending half alone has no such call:
+    ///
+    /// ```compile_fail,E0599
+    /// # use moorline::{Park, SendStream};
+    /// async fn wait(send: SendStream) {
+    ///     send.park([]).readable(1).await;
+    /// }
+    /// ```
     pub fn readable(&mut self, len: usize) -> impl Future<Output = ()> {
         poll_fn(move |context| self.poll_readable(context, len))
     }

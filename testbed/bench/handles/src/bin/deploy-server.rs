@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use bytes::Buf;
-use clap::Parser;
+use clap::{Parser, ValueEnum};
 use moorline::{Connection, Listener, ListenerOptions, Park, RecvStream, SendStream, Server, ServerTls};
 use std::io::Read;
 use std::net::SocketAddr;
@@ -14,31 +14,43 @@ struct Flags {
     listen: SocketAddr,
     /// The certificate and its key.
     pem: PathBuf,
-    /// Lets every task end after a hand-over, in place of exiting as soon as that is reported.
-    #[arg(long)]
-    joins: bool,
+    #[arg(long, value_enum, default_value_t = Exit::Return)]
+    exit: Exit,
+}
+
+/// How the process ends once its hand-over is reported.
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Exit {
+    /// By `exit`, with nothing dropped.
+    AtOnce,
+    /// By returning from `main`, as the manual's server does.
+    Return,
+    /// The same once every connection's task has ended.
+    Join,
 }
 
 #[tokio::main(worker_threads = 2)]
 async fn main() -> Result<()> {
-    let Flags { listen, pem, joins } = Flags::parse();
+    let Flags { listen, pem, exit } = Flags::parse();
     // It ends with its parent, which holds the other end of this pipe.
     std::thread::spawn(|| std::process::exit(std::io::stdin().read(&mut [0]).map_or(1, |_| 2)));
     let pem = std::fs::read(pem)?;
     let builder = Server::builder(ServerTls::from_pem(&pem, &pem)?.build()?).workers(2).own_threads(true);
-    let builder = builder.take_over(true).hand_over(move |_| _ = (!joins).then(|| std::process::exit(0)));
+    let builder = builder.take_over(true).hand_over(move |_| _ = (exit == Exit::AtOnce).then(|| std::process::exit(0)));
     let listener = builder.listen_with(listen, ListenerOptions::default().carry_over(()))?;
     println!("{}", listener.local_addr());
-    serve(&listener).await;
+    serve(&listener, exit).await;
     Ok(())
 }
 
-async fn serve(listener: &Listener) {
+async fn serve(listener: &Listener, exit: Exit) {
     let mut tasks = JoinSet::new();
     while let Ok(connection) = listener.accept().await {
         tasks.spawn(attend(connection));
     }
-    tasks.join_all().await;
+    if exit == Exit::Join {
+        tasks.join_all().await;
+    }
 }
 
 async fn attend(connection: Connection) {
