@@ -21,6 +21,7 @@ mod standing;
 mod view;
 
 pub use link::{Link, LinkError, Purpose};
+pub use part::ClusterSetup;
 pub(crate) use part::Part;
 pub use view::{Peer, Term, View};
 

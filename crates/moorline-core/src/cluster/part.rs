@@ -11,8 +11,8 @@ use crate::endpoint::Mail;
 use crate::keys::{BEAT_PREFIX, Identity, Keyring, LINK_OVERHEAD};
 use crate::wire::{DATAGRAM_SIZE_MIN, Writer};
 use crate::{
-    Admission, ConfigError, Endpoint, EndpointConfig, Handler, Incoming, Instant, Metric, Outbox, Partition, Service,
-    Turn,
+    Admission, ConfigError, Endpoint, EndpointConfig, Handler, Incoming, Instant, Metric, Micros, Outbox, Partition,
+    Service, Turn,
 };
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -26,14 +26,64 @@ const ALPN: &str = "moorline-link/1";
 /// Several seconds of a large cluster's beats. Older ones are of no use.
 const INBOX_MAX: usize = 4096;
 /// What the players' metrics say of the links' endpoint.
-const PASSED_ON: [(Metric, Metric); 4] = [
+const PASSED_ON: [(Metric, Metric); 5] = [
+    (Metric::Misrouted, Metric::Misrouted),
     (Metric::Panics, Metric::Panics),
     (Metric::AuditRepairs, Metric::AuditRepairs),
     (Metric::BytesSent, Metric::ClusterLinkBytesSent),
     (Metric::HandshakesCompleted, Metric::ClusterLinkHandshakes),
 ];
 
-pub(crate) struct Part {
+/// What puts a numbered server in a cluster, with the gateways of [`Endpoint::set_siblings`].
+pub struct ClusterSetup {
+    /// What builds on it.
+    pub users: Vec<Arc<dyn ClusterUser>>,
+    /// Only `default` names this function, so a program that is only a client links no cluster and no TLS server.
+    start: Start,
+}
+
+type Start =
+    fn(&Endpoint, Vec<Arc<dyn ClusterUser>>, Vec<Waker>, &mut StdRng) -> Result<Vec<Box<dyn Part>>, ConfigError>;
+
+impl Default for ClusterSetup {
+    fn default() -> Self {
+        Self { users: Vec::new(), start: Share::for_all }
+    }
+}
+
+impl ClusterSetup {
+    /// Makes the cluster of the players' `endpoint`, and a part for each of its partitions.
+    pub(crate) fn start(
+        self,
+        endpoint: &Endpoint,
+        wakers: Vec<Waker>,
+        rng: &mut StdRng,
+    ) -> Result<Vec<Box<dyn Part>>, ConfigError> {
+        (self.start)(endpoint, self.users, wakers, rng)
+    }
+}
+
+/// What a partition of the players' does for the cluster.
+pub(crate) trait Part: Send {
+    /// Returns whether it has the form of a beat or an answer.
+    fn take_beat(&mut self, cx: &Context, datagram: &[u8]) -> bool;
+
+    /// `wait` is how long it can have been in its socket.
+    fn receive_for_link(&mut self, cx: &Context, wait: Micros, wrapped: &mut Incoming<'_>);
+
+    /// Does a bounded share of the links' work, ahead of the players', and all of the clerk's. `beats` is for datagrams
+    /// to machines that may be off.
+    fn step(&mut self, cx: &Context, clock: &mut dyn Clock, out: &mut Outbox, beats: &mut Outbox);
+
+    fn deadline(&self) -> Instant;
+
+    fn prepare_to_sleep(&mut self) -> bool;
+
+    /// Whether the gateway has shut down, and its siblings have yet to be told.
+    fn owes_farewell(&self, cx: &Context) -> bool;
+}
+
+struct Share {
     /// Dropped first, so that the users hear of the links' ends.
     links: Partition,
     /// Its datagrams, before they are wrapped.
@@ -72,14 +122,13 @@ fn link_config(players: &EndpointConfig) -> EndpointConfig {
     config
 }
 
-impl Part {
-    /// Makes the cluster of the players' `endpoint`, and a part for each of its partitions.
-    pub fn for_all(
+impl Share {
+    fn for_all(
         endpoint: &Endpoint,
         users: Vec<Arc<dyn ClusterUser>>,
         wakers: Vec<Waker>,
         rng: &mut StdRng,
-    ) -> Result<(Cluster, Vec<Self>), ConfigError> {
+    ) -> Result<Vec<Box<dyn Part>>, ConfigError> {
         let (settings, purposes) = (endpoint.settings(), BTreeSet::from_iter(users.iter().map(|user| user.purpose())));
         let is_numbered = matches!(settings.keys.identity(), Identity::Numbered(_));
         require(is_numbered && settings.tls.is_some(), "only a server with a gateway number can be in a cluster")?;
@@ -115,12 +164,27 @@ impl Part {
             has_retired: false,
             _users: users.clone(),
         };
-        let parts = partitions.into_iter().map(part).collect();
-        Ok((cluster, parts))
+        endpoint.set_cluster(cluster.clone());
+        Ok(partitions.into_iter().map(|links| Box::new(part(links)) as _).collect())
     }
 
-    /// Returns whether it has the form of a beat or an answer.
-    pub fn take_beat(&mut self, cx: &Context, datagram: &[u8]) -> bool {
+    fn wrap(&mut self, cx: &Context, out: &mut Outbox) {
+        for transmit in self.unwrapped.transmits() {
+            out.end_gso_batch();
+            for datagram in transmit.datagrams() {
+                let mut writer = Writer::new(out.space(datagram.len() + LINK_OVERHEAD));
+                cx.keys.wrap_link_datagram(datagram, &mut writer);
+                let size = writer.position();
+                out.commit(transmit.route, transmit.ecn, size);
+            }
+            out.end_gso_batch();
+        }
+        self.unwrapped.clear();
+    }
+}
+
+impl Part for Share {
+    fn take_beat(&mut self, cx: &Context, datagram: &[u8]) -> bool {
         if !datagram.starts_with(BEAT_PREFIX) {
             return false;
         }
@@ -139,8 +203,7 @@ impl Part {
         true
     }
 
-    /// `wait` is how long it can have been in its socket.
-    pub fn receive_for_link(&mut self, cx: &Context, wait: crate::Micros, wrapped: &mut Incoming<'_>) {
+    fn receive_for_link(&mut self, cx: &Context, wait: Micros, wrapped: &mut Incoming<'_>) {
         let Some(bytes) = cx.keys.unwrap_link_datagram(wrapped.bytes) else {
             return cx.metrics.count(Metric::ClusterForged);
         };
@@ -150,9 +213,7 @@ impl Part {
         self.links.receive(cx.now, &mut [datagram], &mut self.unwrapped);
     }
 
-    /// Does a bounded share of the links' work, ahead of the players', and all of the clerk's. `beats` is for datagrams
-    /// to machines that may be off.
-    pub fn step(&mut self, cx: &Context, clock: &mut dyn Clock, out: &mut Outbox, beats: &mut Outbox) {
+    fn step(&mut self, cx: &Context, clock: &mut dyn Clock, out: &mut Outbox, beats: &mut Outbox) {
         if cx.endpoint().is_shut_down() && !std::mem::replace(&mut self.has_retired, true) {
             self.clerk.iter_mut().for_each(Clerk::retire);
             self.links.endpoint().shut_down();
@@ -171,33 +232,18 @@ impl Part {
         }
     }
 
-    fn wrap(&mut self, cx: &Context, out: &mut Outbox) {
-        for transmit in self.unwrapped.transmits() {
-            out.end_gso_batch();
-            for datagram in transmit.datagrams() {
-                let mut writer = Writer::new(out.space(datagram.len() + LINK_OVERHEAD));
-                cx.keys.wrap_link_datagram(datagram, &mut writer);
-                let size = writer.position();
-                out.commit(transmit.route, transmit.ecn, size);
-            }
-            out.end_gso_batch();
-        }
-        self.unwrapped.clear();
-    }
-
-    pub fn deadline(&self) -> Instant {
+    fn deadline(&self) -> Instant {
         if self.links.handshakes_waiting() > 0 || !self.unwrapped.is_empty() {
             return Instant::default();
         }
         self.links.next_deadline().min(self.clerk.as_ref().map_or(Instant::NEVER, Clerk::deadline))
     }
 
-    pub fn prepare_to_sleep(&mut self) -> bool {
+    fn prepare_to_sleep(&mut self) -> bool {
         self.links.prepare_to_sleep()
     }
 
-    /// Whether the gateway has shut down, and its siblings have yet to be told.
-    pub fn owes_farewell(&self, cx: &Context) -> bool {
+    fn owes_farewell(&self, cx: &Context) -> bool {
         cx.endpoint().is_shut_down() && !self.has_retired
     }
 }

@@ -140,7 +140,7 @@ impl Site {
         (setup.identity, setup.keyring) = (Identity::Numbered(machine.number), machine.keyring.clone());
         setup.server =
             Some((CREDENTIALS.server().build().expect("the key matches"), Arc::new(|_: &mut Turn<'_>| Echo)));
-        setup.cluster = Some(couriers.iter().map(|courier| courier.clone() as _).collect());
+        setup.cluster.insert(Default::default()).users.extend(couriers.iter().map(|courier| courier.clone() as _));
         setup.config.retired_secret_grace = std::time::Duration::from_secs(3);
         adjust(&mut setup);
         (machine.couriers, machine.is_alive) = (couriers, true);

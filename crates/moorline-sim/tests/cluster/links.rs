@@ -83,7 +83,7 @@ fn a_user_that_takes_nothing_slows_its_own_channel_alone_and_loses_nothing() {
 
 #[test]
 fn the_longest_message_arrives_and_what_cannot_is_refused() {
-    let (mut site, [from, to]) = cluster_with(|index, setup| setup.cluster.as_mut().unwrap().truncate(2 - index));
+    let (mut site, [from, to]) = cluster_with(|index, setup| setup.cluster.as_mut().unwrap().users.truncate(2 - index));
     assert_linked(&mut site, from, to);
     assert_eq!(site.send(from, to, 1, 0), Err(LinkError::Unserved));
     assert_eq!(site.cluster(from).link(1).unwrap().send(Purpose(0), b"a proof"), Err(LinkError::Unserved));
