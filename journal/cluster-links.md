@@ -53,6 +53,9 @@ eight probes in a row without an answer, 250 ms apart, end a link. A sibling tha
 They are counted and not timed, so that our own pause ends nothing. The simulator's bound for links to heal went from
 3 s to 5 s with that rule, since a pair can have two stale links.
 
+Seed 5693 then found a link that only waited for credit when its sibling died. With nothing in flight it sent no probes. It now
+probes while anything is queued.
+
 **A keyring step broke links**, in 4 of the same seeds. The links' copy of the keys was refreshed only with the next beat, so a
 sibling's new proof could come first. The endpoint now passes the keys on as it changes them.
 

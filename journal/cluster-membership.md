@@ -122,8 +122,11 @@ replace themselves would need consensus with no disk. Players' connections do no
 
 `--cluster` runs 1 to 13 gateways of 1 to 4 workers for 20 s of faults, with clocks up to 8% apart. It checks the
 invariant after every event, from outside, by the same call that users make. It also demands that no term comes back, and
-that all are in 5 s after healing. A third of the seeds have only mild faults, and there nobody may go out. No seed has broken
-the membership as it was first written. That says little unless the rules can fail, so:
+that all are in 5 s after healing. A third of the seeds have only mild faults, and there nobody may go out.
+
+One seed in the first 11,000 broke the membership (4140). A gateway's leases lapsed, and in its next step it took a shorter list
+before it had noticed. It had a majority of that list, so the ended term came back. The lapse is now checked first. No seed has given two homes,
+which says little unless the rules can fail, so:
 
 | planted bug | seeds to catch it | rule |
 |---|---|---|

@@ -56,12 +56,12 @@ impl Clerk {
         }
         // Read after the messages have arrived, since this thread may have been paused in between.
         let now = clock.now();
+        self.standing.review(now);
         if is_new_list {
             self.list = cx.siblings.clone();
             self.standing.set_list(now, &self.list);
         }
         self.own_judge(now);
-        self.standing.review(now);
         for message in messages {
             match message {
                 Message::Beat(beat) => self.judge(cx, now, &beat, out),

@@ -4,7 +4,9 @@ use super::link::{LinkState, Outgoing, QUEUED_MAX, Request};
 use super::{Cluster, Event, Link, Purpose, lock};
 use crate::keys::{Signature, Signed};
 use crate::wire::Reader;
-use crate::{ConnectionError, Direction, Handler, MILLISECOND, Micros, ReadError, SECOND, Side, StreamId, Turn};
+use crate::{
+    ConnectionError, Direction, Handler, Instant, MILLISECOND, Micros, ReadError, SECOND, Side, StreamId, Turn,
+};
 use bytes::{Buf, BufMut};
 use std::any::Any;
 use std::collections::BTreeMap;
@@ -43,7 +45,8 @@ pub(super) struct LinkHandler {
     proved_under: Option<u8>,
     sending: BTreeMap<Purpose, StreamId>,
     receiving: BTreeMap<Purpose, StreamId>,
-    is_probing: bool,
+    /// When the timer for the next probe was set, while it runs.
+    waits_since: Option<Instant>,
     unanswered: u8,
 }
 
@@ -66,7 +69,7 @@ impl LinkHandler {
             proved_under: None,
             sending,
             receiving,
-            is_probing: false,
+            waits_since: None,
             unanswered: 0,
         }
     }
@@ -159,7 +162,7 @@ impl LinkHandler {
         }
         drop(outgoing);
         let Some((link, _)) = self.link.clone() else { return };
-        if !self.is_probing {
+        if self.waits_since.is_none() {
             self.probe_later(connection);
         }
         for user in writable.into_iter().filter_map(|purpose| self.cluster.user(purpose)) {
@@ -168,7 +171,7 @@ impl LinkHandler {
     }
 
     fn probe_later(&mut self, connection: &mut Turn<'_>) {
-        self.is_probing = true;
+        self.waits_since = Some(connection.now());
         connection.set_timer(Some(connection.now() + PROBE_EVERY));
     }
 }
@@ -225,9 +228,11 @@ impl Handler for LinkHandler {
     }
 
     fn on_timer(&mut self, connection: &mut Turn<'_>) {
-        self.is_probing = false;
-        let is_waiting = connection.stats().bytes_in_flight > 0;
-        let is_silent = is_waiting && crate::micros(connection.since_heard()) >= PROBE_EVERY;
+        let is_unheard =
+            self.waits_since.take().is_some_and(|since| connection.now() - connection.since_heard() < since);
+        let is_held_up = lock(self.outgoing()).queues.values().any(|queue| !queue.bytes.is_empty());
+        let is_waiting = is_held_up || connection.stats().bytes_in_flight > 0;
+        let is_silent = is_waiting && is_unheard;
         self.unanswered = if is_silent { self.unanswered + 1 } else { 0 };
         if self.link.is_none() {
             connection.abort(0, "the peer has not proved the keyring in time");
@@ -235,6 +240,7 @@ impl Handler for LinkHandler {
             connection.abort(0, "the sibling does not answer");
         } else if is_waiting {
             if is_silent {
+                connection.ping();
                 connection.probe_silent_peer();
             }
             self.probe_later(connection);

@@ -144,7 +144,7 @@ impl Standing {
         times[bench.len() / 2]
     }
 
-    /// Call it before each batch of answers too, so that no late lease can cover a gap.
+    /// Call it before a new list or a batch of answers too, so that neither can cover a gap between leases.
     pub fn review(&mut self, now: Instant) {
         let is_heard = now < self.majority_until(&self.bench, |hearing| hearing.heard_until);
         let is_leased = now < self.leased_until(&self.bench);

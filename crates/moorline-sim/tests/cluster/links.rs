@@ -157,3 +157,15 @@ fn a_link_outlasts_a_roll_of_the_keyring_but_not_with_a_sibling_that_is_left_wit
     assert_linked(&mut site, one, other);
     assert_eq!([one, other, left].map(|host| events(&site, host, "a link went down")), [1, 0, 1]);
 }
+
+#[test]
+fn a_link_that_only_waits_for_credit_ends_soon_after_its_siblings_death() {
+    let (mut site, [from, to, _]) = cluster();
+    assert_linked(&mut site, from, to);
+    site.machine(to).couriers[0].set_deaf(true);
+    (0..2).for_each(|_| site.send(from, to, 0, 200_000).unwrap());
+    run(&mut site, 5 * SECOND);
+    assert_eq!(events(&site, from, "a link went down"), 0);
+    site.kill(to);
+    within(&mut site, 3 * SECOND, |site| events(site, from, "a link went down") == 1);
+}

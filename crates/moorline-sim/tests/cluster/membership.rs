@@ -212,3 +212,17 @@ fn in_a_cluster_of_over_200_a_pause_of_600_ms_puts_nobody_out_and_a_lost_judge_i
     run(&mut site, 1900 * MS);
     assert!(site.are_the_cluster(&hosts[1..]) && terms_ended(&site, &hosts[1..]) == 0);
 }
+
+#[test]
+fn a_new_list_revives_no_term_that_has_lapsed() {
+    let (mut site, [paused, judge, lost]) = cluster::<3>();
+    site.set_list(paused, &[judge, lost]);
+    run(&mut site, 3 * SECOND);
+    site.kill(lost);
+    run(&mut site, 800 * MS);
+    site.world[paused].paused = true;
+    within(&mut site, 400 * MS, |site| site.view(paused).is_none());
+    site.set_list(paused, &[judge]);
+    site.world[paused].paused = false;
+    within(&mut site, SECOND, |site| events(site, paused, "in") == 2);
+}
