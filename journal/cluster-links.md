@@ -46,15 +46,15 @@ gateways that dial at once keep both links, which needs no tie-break: `Cluster::
 
 ## What the simulator found
 
-**A link that one end had forgotten stayed in use for 30 s**, in 7 of 853 seeds. The plan was to end a link only by its idle
+**A link that one end had forgotten stayed in use for 30 s.** Eight of 853 seeds had a link that did not heal. The plan was to end a link only by its idle
 timeout, or when a roll shows its sibling's successor, so that a move in flight would survive any pause. But the end that
-remained got no stateless reset that it knew. A restart changes the secret of the links' IDs, and a dialler's first ID has no token. Now
+remained got no stateless reset that it knew, probably because a restart changes the secret of the links' IDs, and a dialler's first ID has no token. Now
 eight probes in a row without an answer, 250 ms apart, end a link. A sibling that is silent for that long is out anyway.
 They are counted and not timed, so that our own pause ends nothing. The simulator's bound for links to heal went from
 3 s to 5 s with that rule, since a pair can have two stale links.
 
 Seed 5693 then found a link that only waited for credit when its sibling died. With nothing in flight it sent no probes. It now
-probes while anything is queued.
+probes while anything is queued. The first try at that ended healthy links: an answer just after one probe looked 250 ms old at the next.
 
 **A keyring step broke links**, in 4 of the same seeds. The links' copy of the keys was refreshed only with the next beat, so a
 sibling's new proof could come first. The endpoint now passes the keys on as it changes them.
