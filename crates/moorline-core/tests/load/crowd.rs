@@ -1,6 +1,7 @@
 //! One slow worker that echoes, and crowds of phones that time their echoes.
 
 use crate::harness::*;
+use moorline_core::driver::EndpointSetup;
 use moorline_core::{Dial, Handler, Member, StreamWriter, Turn};
 use moorline_sim::world::{Costs, Threads};
 use rand::rngs::StdRng;
@@ -163,19 +164,19 @@ pub fn gateway(slowdown: u64) -> World {
 }
 
 pub fn gateway_with_writers(slowdown: u64, writers: Writers) -> World {
-    start_gateway(slowdown, writers, None)
+    start_gateway(slowdown, writers, |_| {})
 }
 
-pub fn gateway_with_budget(slowdown: u64, memory_budget: u64) -> World {
-    start_gateway(slowdown, Writers::default(), Some(memory_budget))
+pub fn gateway_with_setup(slowdown: u64, change: impl FnOnce(&mut EndpointSetup)) -> World {
+    start_gateway(slowdown, Writers::default(), change)
 }
 
-fn start_gateway(slowdown: u64, writers: Writers, memory_budget: Option<u64>) -> World {
+fn start_gateway(slowdown: u64, writers: Writers, change: impl FnOnce(&mut EndpointSetup)) -> World {
     let mut world = World::new();
     let (tls, threads) = (world.credentials.server().build().unwrap(), world.threads().clone());
     world.add_server(|setup| {
         setup.partitions = 1;
-        setup.config.memory_budget = memory_budget.unwrap_or(setup.config.memory_budget);
+        change(setup);
         setup.server = Some((tls, Arc::new(move |_: &mut Turn<'_>| Echo(threads.clone(), writers.clone(), None))));
     });
     world.add_client(|_| {});
