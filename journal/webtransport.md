@@ -124,9 +124,19 @@ on 32 cores, so the generator called every run invalid for its own lag, and the 
 | 0.1 | 12.66, 11.79, 12.12 | 5,256, 5,256, 5,256 |
 | 1 | 12.30, 13.02, 12.19 | 6,307, 6,095, 6,515 |
 
-A session's CPU is within the noise of a native phone's. Its memory is a quarter more, which misses the aim of 10%. By the
-types' sizes about 550 bytes are the layer's handler, the request and HTTP/3's three streams. I have not found the rest. One
-guess: a native connection compacts its first streams when its handshake's last frames are acknowledged, and a session's
-streams come later. These sessions have the ACK-frequency extension, as the other phones do.
+A session's CPU is within the noise of a native phone's. Its memory is a quarter more just after the ramp. These sessions
+have the ACK-frequency extension, as the other phones do.
+
+A count of the server's allocations in the scripted world, for 200 connections of seven streams and an empty handler, shows why.
+
+| Bytes a connection | After 1 s | After 25 s |
+|---|---|---|
+| Native | 2,138 | 2,137 |
+| Session | 3,851 | 2,609 |
+
+A native connection compacts its first streams when its handshake's last frames are acknowledged. A session's streams come two
+round trips later, so they wait for housekeeping, up to 10 s. What stays is 472 bytes: the handler's 200, the request with its
+own `PeerInfo` 167, and HTTP/3's three streams 96. That is 11.5% of a Harbor phone's 4.1 KB, and misses the aim of 10%. A real
+browser's request is longer, and Firefox's two QPACK streams are never compacted.
 
 The fuzzer ran the parsers and h3's header decoder 29 million times in 5 minutes, and found nothing.

@@ -192,6 +192,13 @@ const cases = {
     await expectCode(stream.text(), 2);
   },
 
+  // The gateway allows them only for HTTP/3's sake.
+  async unidirectional() {
+    const stream = new Stream({ writable: await (await connect(site.gateway)).createUnidirectionalStream() });
+    await stream.writer.write(header("T", number(20, 4), number(32, 2)));
+    await expectCode(stream.writer.closed, 2);
+  },
+
   async change_of_port() {
     const session = await connect(site.relay);
     const [echo, tick] = [await echoes(session), await ticks(session)];
