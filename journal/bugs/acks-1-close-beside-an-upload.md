@@ -26,7 +26,18 @@ Closes that a quinn peer read whole, of 20 or 80, with their median time, on a b
 | | 1,000,000 | 0 | 0, 10 s | 20, 1.4 s | 20, 3.2 s | 20, 5.8 s |
 | | 1,000,000 | 15% | 0, 10 s | 4, 10 s | 4, 10 s | 0, 10 s |
 
-So the third row is still worse than on 0.1.0. Half gains little there, and doubles the uploads' time.
+So the third row was still worse than on 0.1.0. Three more rules were run side by side:
+
+| Spared for a quarter, and for three quarters | The third row | 1 MB beside an upload | 100 KB beside one, at 15% loss |
+|---|---|---|---|
+| Always | 32 of 40 | 20, 8.8 s | 19, 6.3 s |
+| Once two thirds have been acknowledged | 60 of 80 | 20, 3.3 s | 20, 3.0 s |
+| **Once all has been sent, and only repairs are left** | 72 of 80 | 20, 3.3 s | 20, 3.3 s |
+
+The last was kept. Runs of one rule differ by up to 6 in 20, so it is level with 0.1.0 only as far as these show.
+
+`close_timeout` counts as 10 s at most. Seed 12029880 had one of 41 minutes, and two ends that both imitated another stack and both closed. Each refused the other's
+repairs until the path was taken for too narrow.
 
 No rule serves both peers, since they look alike until the stop. An application that knows calls `discard` before it closes, or awaits `delivered` and reads on.
 

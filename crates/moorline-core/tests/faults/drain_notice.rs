@@ -229,9 +229,7 @@ fn the_close_waits_for_every_stream_until_each_has_ended_or_is_called_lasting() 
     }
 }
 
-/// A known issue: a reader that discards keeps no record of gaps, so the FIN ends its half.
 #[test]
-#[should_panic(expected = "the drain cut it")]
 fn an_upload_that_is_discarded_has_time_to_repair_a_loss_ahead_of_its_fin() {
     let (mut world, client, server) = World::connected(|_| {});
     let stream = unfinished(&mut world, &client);

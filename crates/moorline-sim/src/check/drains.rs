@@ -22,10 +22,9 @@ pub(super) struct Drained {
 }
 
 impl Flow {
-    /// A reader that discards is told of no end, so it goes by what has arrived. That the FIN ends it in spite of a gap
-    /// is a known issue.
+    /// A reader that discards is told of no end, so it goes by what has arrived.
     fn is_still_read(&self) -> bool {
-        let has_ended = self.arrivals.has_reset || self.arrivals.has_fin;
+        let has_ended = self.arrivals.has_reset || (self.arrivals.has_fin && self.arrivals.until == self.accepted);
         self.read_end.is_none() && !self.is_abandoned_by_reader() && !(self.is_read_to_nowhere && has_ended)
     }
 }

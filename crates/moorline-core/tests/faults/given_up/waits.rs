@@ -346,3 +346,19 @@ fn a_quiet_peer_that_loses_a_close_keeps_all_that_was_delivered_and_gets_a_true_
     world.expect(41 * SECOND, |_| client.error().is_some());
     assert_eq!(client.error(), Some(ConnectionError::Reset));
 }
+
+#[test]
+fn a_close_spares_a_stream_with_only_repairs_left_for_three_quarters_of_its_time_and_of_10_s_at_most() {
+    for close_timeout in [10, 1000].map(std::time::Duration::from_secs) {
+        let (mut world, raw, server) = World::with_raw_client(|it| it.transport.close_timeout = close_timeout, |_| {});
+        let (stream, address) = (StreamId::new(Side::Client, Bidirectional, 0), world[SERVER].address);
+        let mut phone = Uploader::new(&mut world, raw, stream);
+        phone.run_until(&mut world, 10 * RTT, || false);
+        world.lose(move |datagram| datagram.from == address && datagram.has(is_data));
+        server.connection.post(stream, pattern(10).into()).and(server.connection.close(0, "")).unwrap();
+        phone.run_until(&mut world, 7 * SECOND, || false);
+        assert!(!world.frames().any(is_stop));
+        phone.run_until(&mut world, 2500 * MS, || false);
+        assert!(world.frames().any(is_stop));
+    }
+}
