@@ -383,6 +383,8 @@ fn what_the_kernel_learns_of_phones_narrow_paths_keeps_no_gateway_from_starting(
         for number in 0..8000 {
             let phone = Ipv4Addr::from_bits(Ipv4Addr::new(100, 128, 0, 0).to_bits() + 3 * number);
             socket.send_to(&[0; 1400], (phone, 9)).unwrap();
+            // Some kernels list what they have learnt only once a later datagram has used it.
+            socket.send_to(&[0], (phone, 9)).unwrap();
         }
     });
     assert!(network.gateway.run("ip route show cache").matches("mtu 1300").count() > 4500);
