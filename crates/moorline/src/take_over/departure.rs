@@ -38,6 +38,7 @@ pub(super) struct Departure {
 impl Departure {
     /// On the thread that will run it. `dismiss` has the workers make their last calls, and hangs up once they have.
     pub fn begin(old: &Predecessor, line: &Line, version: u32, dismiss: impl FnOnce() -> Receiver<()>) -> Self {
+        old.succession.set_departing(true);
         let listener = (!versions::is_0_1_0(version)).then(|| line.name().to_vec());
         let (publications, dials) = (old.endpoint.keep_late_publications(unparker()), Dials::at_commit());
         if listener.is_none() {
@@ -62,6 +63,7 @@ impl Departure {
         leave_hints();
         self.await_application();
         let is_complete = self.deliver();
+        self.succession.set_departing(false);
         // Not sooner, since a program on the handles may exit when its `accept` ends.
         self.succession.annex().inspect(|_| self.endpoint.stop_accepting());
         on_handed_over

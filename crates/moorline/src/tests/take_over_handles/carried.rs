@@ -218,3 +218,18 @@ async fn halves_of_different_connections_are_not_parked_together() {
     let [(send, _), (_, recv)] = scene.stream(&connection, b"?").await;
     drop((send, recv).park(""));
 }
+
+/// The peer may send no more than the window that it was given, whatever the successor gives to newcomers.
+#[tokio::test]
+async fn a_successor_with_a_wider_window_waits_only_for_what_the_peer_may_send() {
+    const LEN: usize = 100_000;
+    let (scene, _connection) = Scene::new().await;
+    let builder = server().config(configured(|config| config.transport.stream_window = 1 << 20)).take_over(true);
+    let new = builder.listen_with(scene.address(), ListenerOptions::default().carry_over(())).unwrap();
+    let mut upload = scene.phone.open_uni().await.unwrap();
+    upload.post(pattern(LEN).into()).unwrap();
+    let recv = patiently(new.accept().await.unwrap().accept_uni()).await.unwrap();
+    let (mut recv, mut message) = (patiently(recv.park("").when_readable(LEN)).await.unwrap(), vec![0; LEN]);
+    patiently(recv.read_exact(&mut message)).await.unwrap();
+    assert!(message == pattern(LEN));
+}

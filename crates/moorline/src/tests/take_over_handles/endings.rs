@@ -165,3 +165,21 @@ async fn what_nobody_can_accept_any_more_is_not_waited_for() {
     drop(scene.listeners.remove(0));
     assert_eq!(annex.left_behind(), 0);
 }
+
+/// A supervisor may stop the old process as soon as the new one serves, and a program exits once it has drained.
+#[tokio::test]
+async fn a_drain_after_a_hand_over_waits_for_what_stayed_until_its_deadline() {
+    let (mut scene, _connection) = Scene::new().await;
+    send_and_leave(&scene).await;
+    scene.deploy().await;
+    let old = &scene.listeners[0];
+    patiently(old.drain(1000, Duration::from_millis(50))).await;
+
+    let mut drain = pin!(old.drain(1000, Duration::MAX));
+    let mut upload = old.accept().await.unwrap().accept_uni().await.unwrap();
+    let early = tokio::time::timeout(Duration::from_millis(200), &mut drain).await;
+    assert!(early.is_err(), "the drain has returned with confirmed bytes unread");
+    assert_eq!(upload.recv_to_end(9).await.unwrap(), b"abcd");
+    drop(upload);
+    patiently(drain).await;
+}

@@ -175,3 +175,24 @@ async fn a_close_does_not_answer_for_a_member_that_had_left() {
     let _parked = (send, recv).park("");
     assert_eq!(close_after_a_publication(scene.deploy().await).await, Ok(()), "all was delivered");
 }
+
+/// A task that stays behind is not paused, so it may publish at any moment of the freeze.
+#[tokio::test]
+async fn a_publication_in_the_freeze_costs_no_member_its_connection() {
+    for _ in 0..10 {
+        let (mut scene, connection) = Scene::new().await;
+        let ((_request, mut heard), send, recv, member) = joined(&scene, &connection).await;
+        let (_parked, group) = ((send, recv, member).park(""), connection.group(1));
+        let (began, has_begun) = std::sync::mpsc::channel();
+        scene.in_freeze(move || _ = began.send(()));
+        let publisher = std::thread::spawn(move || {
+            has_begun.recv().unwrap();
+            (0..20_000u32).take_while(|number| group.publish(&number.to_be_bytes()).is_ok()).count() as u32
+        });
+        let moved = scene.deploy().await;
+        for expected in 0..publisher.join().unwrap() {
+            assert_eq!(patiently(heard.read_u32()).await.unwrap(), expected);
+        }
+        flush(&moved).await;
+    }
+}
