@@ -1,0 +1,373 @@
+# Bugs, by subject
+
+Each file is one bug: who found it, how it showed, its cause, the fix and its test. Every tester was a model. An ID names the part that was tested,
+and `K` marks what the manual had admitted before. The subjects are taken from the titles' words, so look under a neighbour too.
+[The known issues](../../docs/known-issues.md) says which are still open.
+
+## Drains
+
+- [A drain confirmed a member's FIN that never left](drain-confirms-a-member.md)
+- [A drained gateway came back](drained-unit-comes-back.md)
+- [A short outage during a drain cuts a slow upload (halts-4)](halts-4-outage-in-a-drain-cuts-upload.md)
+- [A drain's code did not reach a client in mid-handshake (handles-14)](handles-14-drain-code.md)
+- [A drain cut transfers in full flow (handles-3, leads-2, closes-7)](handles-3-drain-cuts-transfers.md)
+- [A drain in a `select!` loop never closed anything (handles-4)](handles-4-drain-starts-over.md)
+- [A drain's close could be missed (K10)](K10-missed-drain-close.md)
+- [leaves-1: a drain cut the upload of a phone that had just connected](leaves-1-drain-cuts-a-new-phones-upload.md)
+- [leaves-3: an outage in a drain ends an upload that is a transfer only by its rate (open)](leaves-3-outage-ends-a-fast-upload.md)
+- [A match with large messages holds a drain until its deadline (lines-1, partly fixed)](lines-1-match-holds-the-drain.md)
+- [A drain cut uploads over slow links (moves-1, moves-2, moves-3)](moves-1-2-drain-cuts-slow-uploads.md)
+- [`Server::drain` returned while a connection was between two workers (recorded-3)](recorded-3-drain-misses-moving.md)
+- [takeover-9: `drain` and `wait_idle` never returned after a hand-over](takeover-9-idle-after-hand-over.md)
+- [watches-7: a close after a drain's confirmed a message and a FIN that never left](watches-7-close-after-a-drain.md)
+
+## Take-overs and deploys
+
+- [adapters-1: a task that was storing counted as waiting for more](adapters-1-stale-waker.md)
+- [adapters-2: any `save` of the sending half excused a reader that was still storing](adapters-2-ticks-excuse-a-reader.md)
+- [adapters-3: a successor that hung in the hold stalled new reads for 10 s](adapters-3-hung-successor-stalls-readers.md)
+- [adapters-4: a download server that saves on its sender could not be deployed under load](adapters-4-downloads-never-deploy.md)
+- [adapters-5: a deploy lost what `stop_and_keep` had kept](adapters-5-kept-bytes-excused.md)
+- [adapters-6: an echo by `copy` cannot be deployed while it is behind (open)](adapters-6-copy-forbids-deploys.md)
+- [adapters-7: phones whose close crossed a stop made a roll-back fail](adapters-7-closing-phones-block-a-roll-back.md)
+- [adapters-8: the record of erased secrets was not put back](adapters-8-record-of-erasure-not-put-back.md)
+- [adapters-9: once one reader has saved, streams that save on their sender forbid deploys (open)](adapters-9-one-readers-save-forbids-deploys.md)
+- [bounds-3: deploys kept a member on a slow path from being reset](bounds-3-deploys-spare-a-slow-member.md)
+- [clientfixes-2: uploads in `recv_to_end` made take-overs fail](clientfixes-2-long-uploads.md)
+- [clientfixes-9: a take-over amid `send_last` or `write_all` repeated bytes](clientfixes-9-send-last.md)
+- [cuts-1, cuts-3, cuts-5: the first guard against tokio's adapters lost bytes itself](cuts-1-3-5-unsaved-readers.md)
+- [cuts-8: a roll-back to ddf82da confirmed bytes whose stop was lost](cuts-8-roll-back-confirms-discarded-bytes.md)
+- [deploys-1: a hosted server that posted in every frame could not hand over](deploys-1-hosted-server.md)
+- [deploys-2: a secret that a deploy retired stayed in phones' spare IDs](deploys-2-spare-ids.md)
+- [deploys-3 and recorded-1: the gateway dropped a room stream whose header was first offered after the close](deploys-3-recorded-1-late-header.md)
+- [deploys-4: a roll after a restored backup erases a secret in its grace](deploys-4-config-id-reused-in-grace.md)
+- [deploys-5: what a failed or interrupted roll says and leaves](deploys-5-interrupted-roll.md)
+- [deploys-5 (c): `--max-connections` had to cover the peak of a process long gone](deploys-5c-limit-of-connections.md)
+- [deploys-6: dropping a hosted server in a take-over blocked for 10 s](deploys-6-hosted-drop.md)
+- [deploys-7 and recorded-2: confirmed messages were lost after an abandoned freeze](deploys-7-abandoned-freeze.md)
+- [deploys-8: a take-over after a restart dropped the rest of the replay of hints](deploys-8-replay-of-hints.md)
+- [Each take-over gave a slow member its time again](deploys-9-strikes-restart.md)
+- [disks-5: `--detach` blamed a keyring that came on standard input](disks-5-detach-and-standard-input.md)
+- [edges-3: a take-over refused handshakes that had only just entered a hook](edges-3-refused-early-in-a-hook.md)
+- [A deploy could not give a gateway its first keyring](first-keyring-in-a-deploy.md)
+- [halts-1: after a take-over on the handles, a close confirms what a stopped member never got](halts-1-take-over-forgets-stopped-member.md)
+- [K6: a successor hears again of an end (not changed)](k6-an-end-told-twice.md)
+- [K7: a take-over lost what an adapter had taken of a confirmed stream (narrowed)](k7-confirmed-and-unsaved.md)
+- [K7: a take-over in the middle of `send_all` or `recv_to_end` went unnoticed](k7-in-the-middle-of-a-call.md)
+- [K7, clientfixes-9: a take-over amid tokio's `write_all`, `read_exact` or `copy` repeated or lost bytes](k7-tokio-adapters.md)
+- [K75, K76 and K37: a take-over on a busy host delays and refuses (open)](k75-long-freezes.md)
+- [A kept scrape connection read 0 connections after a deploy](kept-scrape.md)
+- [lasts-2: a last call that hangs keeps a crashed successor from being restarted](lasts-2-stuck-last-call-blocks-a-restart.md)
+- [late-4: a roll-back to ddf82da confirms FINs that come in its freeze, for readers that it has failed](late-4-roll-back-confirms-fins-of-its-freeze.md)
+- [leads-10: unread datagram outcomes vanished in a take-over](leads-10-datagram-outcomes.md)
+- [leads-12: each take-over gave a removed secret a new grace](leads-12-new-grace.md)
+- [leads-5: a deploy fails while other sockets come and go](leads-5-sockets-come-and-go.md)
+- [leaves-4: `hand_over`'s callback came after 10 s although last offers were still owed](leaves-4-hand-over-outruns-last-calls.md)
+- [ledger-1: after a take-over, `finish` was Ok on a closing connection for a FIN that never left](ledger-1-finish-while-closing.md)
+- [ledger-2: a member that had left was given to each successor again](ledger-2-left-member-comes-back.md)
+- [members-1, members-2: a take-over brings a dropped member back, and forgets one that is held](members-1-2-which-stopped-members-pass.md)
+- [members-3: after an upgrade from ddf82da, a close confirms what a stopped member never got](members-3-upgrade-forgets-stopped-member.md)
+- [members-4: a stopped member that had gone came back after a take-over](members-4-stopped-member-comes-back.md)
+- [offers-1: a deploy tells the old application that good handshakes have failed](offers-1-good-handshakes-reported-as-failed.md)
+- [offers-3: phones that close in their first round trip still make a roll-back fail (open)](offers-3-early-closes-block-a-roll-back.md)
+- [offers-4: a tick's `save` still excuses a reader that was dropped (open)](offers-4-ticks-excuse-a-dropped-reader.md)
+- [offers-5: after a hand-over, `publish_waiting` in an old task never returns (open)](offers-5-old-relay-tasks-never-end.md)
+- [operator-14: an AF_XDP gateway with the documented locked memory could not be deployed](operator-14-locked-memory.md)
+- [operator-6: a successor reported its predecessors' socket drops as its own](operator-6-inherited-drops.md)
+- [record-1: a take-over's freeze lasts seconds beside a busy process](record-1-freeze-without-bound.md)
+- [recorded-5: a successor exited on the metrics port of a dying gateway](recorded-5-metrics-port.md)
+- [redeploys-1 and redeploys-2: refusing data for memory wedged honest senders](redeploys-1-2-refusal-wedges.md)
+- [redeploys-3: past three quarters of the budget, a slow member slowed its room for good](redeploys-3-slow-member-short-log.md)
+- [retest-5: where sock_diag is refused, no deploy can add workers](retest-5-no-sock-diag.md)
+- [A connection had no tap after a take-over (seeds-4)](seeds-4-no-tap-after-take-over.md)
+- [settles-1, settles-2: a deploy waited for the wrong unsaved readers](settles-1-2-whom-a-deploy-waits-for.md)
+- [settles-3: a roll-back failed for good, over far phones or vanishing ones](settles-3-roll-back-never-commits.md)
+- [signals-1: a deploy loses the upload of a task that has only taken `delivery()`](signals-1-delivery-future-lets-a-deploy-pass.md)
+- [signals-2: a roll-back's longer freeze makes healthy phones fail over](signals-2-long-freeze-fails-phones-over.md)
+- [signals-4: a reload was lost without /proc/uptime, and SIGHUP ended `--detach`](signals-4-small-signal-gaps.md)
+- [sources-3: a successor with another boot clock stalled or lost every phone](sources-3-another-boot-clock.md)
+- [starved-1: a successor that gives up shuts its copies down](starved-1-abandoned-successor-panics.md)
+- [stored-1: a roll-back stranded a publisher that had stopped listening](stored-1-roll-back-strands-a-publisher.md)
+- [takeover-1 and takeover-14: two successors at once lost uploads and saved state](takeover-1-two-successors.md)
+- [takeover-10: any local user could block every deploy](takeover-10-other-users-calls.md)
+- [takeover-11: a successor that was short of descriptors failed after the commit](takeover-11-short-of-descriptors.md)
+- [takeover-12: a dozen phones that talked faster than they read made every deploy fail](takeover-12-full-rooms.md)
+- [takeover-13: datagrams lost their IPv6 scope in a take-over](takeover-13-ipv6-scope.md)
+- [takeover-15: held handshakes were taken for overload](takeover-15-held-handshakes.md)
+- [A successor that hung in `on_taken_over` held everybody for 10 s (narrowed)](takeover-17-hung-hook.md)
+- [takeover-2: a take-over answered valid Retry tokens with INVALID_TOKEN](takeover-2-retry-tokens.md)
+- [takeover-3 and K5: a stream had another outcome after a take-over on the handles](takeover-3-stream-outcomes.md)
+- [takeover-4: Ctrl-C to a waiting successor ended the whole gateway](takeover-4-interrupted-successor.md)
+- [takeover-5 and operator-11: a take-over undid a confirmed reload](takeover-5-reload-undone.md)
+- [takeover-6 and operator-7: a deploy could not move the metrics at their port](takeover-6-metrics-address.md)
+- [takeover-7: a take-over copied shared bytes for each connection](takeover-7-shared-bytes.md)
+- [takeover-8: a publisher that waited for room was never woken after a take-over](takeover-8-waiting-publisher.md)
+- [tally-3: repeated deploys starve a full room's publishers](tally-3-deploys-starve-publishers.md)
+- [turns-1: with `--take-over` and no predecessor, an expired cross-signature keeps a gateway down](turns-1-flag-keeps-gateway-down.md)
+- [upgrades-1: a gateway confirmed a reload after it had handed over](upgrades-1-reload-after-the-hand-over.md)
+- [upgrades-2: Ctrl-C did not call off `--take-over --detach`](upgrades-2-detached-deploy-not-called-off.md)
+- [upgrades-3: dead routers of a multipath route stalled established phones](upgrades-3-multipath-dead-routers.md)
+- [upgrades-4: a router on a device without ARP counted as dead](upgrades-4-router-without-arp.md)
+- [upgrades-5: the manual left out two limits of a roll-back to ddf82da](upgrades-5-limits-of-a-roll-back.md)
+- [vouch-1: the hold before a freeze times other streams' reads out (open)](vouch-1-the-hold-times-reads-out.md)
+- [vouch-2: the hold before a freeze overflows a fast sender's posts (open)](vouch-2-the-hold-overflows-posts.md)
+- [watches-1, watches-2, watches-6, K7: a take-over lost what an adapter had taken, whenever it excused the reader](watches-1-2-6-unsaved-bytes-forbid-a-commit.md)
+- [watches-1: a `delivery` that another task watched let a deploy lose requests](watches-1-watcher-excuses-a-reader.md)
+- [watches-2: an answer that `Member::finish` had ended counted as open](watches-2-finished-member-counts-as-open.md)
+- [watches-3: a take-over on the handles told an early stop at once](watches-3-take-over-tells-an-early-stop.md)
+- [watches-4: `close` was `Ok` for bytes that a take-over's own reset had thrown away](watches-4-close-confirms-a-cut-stream.md)
+- [watches-5: after an upgrade from ddf82da, `close` fails although all was delivered (open)](watches-5-upgrade-fails-a-close.md)
+- [watches-6: a deploy lost a message that the phone's `close` confirmed](watches-6-close-confirms-an-unfinished-stream.md)
+- [watches-8: a deploy threw away the confirmed, unread bytes of a connection that did not pass](watches-8-deploy-skips-the-last-offer.md)
+- [watches-9: a peer's resets put off the end of a narrow path](watches-9-resets-put-off-the-verdict.md)
+
+## Closes, stops and confirmations
+
+- [acks-1: a close lost posted bytes while a quinn peer uploaded](acks-1-close-beside-an-upload.md)
+- [acks-2: early answers cut a quinn phone's upload to a twelfth](acks-2-early-answers-slow-quinn.md)
+- [acks-3: any peer's MAX_STREAM_DATA of 0 reset our stream](acks-3-limit-of-zero.md)
+- [acks-4: two ends acknowledged each other's ACKs without end](acks-4-notices-never-end.md)
+- [acks-5: four seeds failed two wrong rules on late ACKs](acks-5-two-rules-on-late-acks.md)
+- [acks-6: a sender waited 250 ms for an ACK with its window open](acks-6-held-turns-swallow-the-prompt.md)
+- [acks-7: under memory pressure a close stopped its peer for a gap of its own making](acks-7-close-evicts-its-own-gap.md)
+- [callers-1: two ends that stopped hundreds of readers acknowledged nothing more](callers-1-many-stops-deadlock-acks.md)
+- [callers-3: a stream that ended in standby lost its stop's code](callers-3-standby-loses-stop-code.md)
+- [In C, CLOSED came before READABLE (clients-1, clients-8)](clients-1-closed-before-readable.md)
+- [A dead server's connection ended as a clean close (clients-7)](clients-7-failover-closed-says-ok.md)
+- [In C, a dial waited for the first poll, and an early close lost its code](clients-close-before-connected.md)
+- [Withheld ACKs broke more than they mended (closes-1 to closes-6)](closes-1-to-6-withheld-acks.md)
+- [`Turn::finish` went ahead of queued posts (confirm-1)](confirm-1-finish-passes-posts.md)
+- [confirm-3: the examples dropped a closed player's last messages](confirm-3-examples-drop-last-lines.md)
+- [confirm-4: a close said `Ok` although it cut a group's message](confirm-4-close-cuts-message.md)
+- [A failover dialled again after the application's close (connectors-1, clientfixes-5)](connectors-1-failover-redials-after-close.md)
+- [The h3 adapter's graceful close stopped the client's control streams (connectors-2)](connectors-2-h3-close-cuts-responses.md)
+- [A panic in `on_handshake_failed` left a failover neither dialling nor stopped (connectors-9)](connectors-9-failover-wedged-by-panic.md)
+- [core-2: one costly handshake stopped the idle TLS pool afterwards](core-2-costly-handshake-stops-the-pool.md)
+- [halts-2: another stack that reads slowly is taken for one that does not read](halts-2-steady-reader-is-stopped.md)
+- [halts-3: stops that became needless in an outage ended the healed connection with NO_VIABLE_PATH](halts-3-needless-stops-end-a-healed-connection.md)
+- [A closing end dropped datagrams uncounted (handles-12)](handles-12-closing-datagrams.md)
+- [`close` was `Ok` for a FIN that never arrived (handles-2)](handles-2-close-without-fin.md)
+- [`close` returned before the close had left (handles-9)](handles-9-exit-after-close.md)
+- [handshake-1: one stranger's chain stops a worker for 3 s](handshake-1-costly-chain.md)
+- [handshake-14: on a client, one handshake stops the other connections](handshake-14-client-worker-blocked.md)
+- [K106: the generator accepts the end of an unconfirmed connection after an outage (no fault)](k106-unconfirmed-replacement.md)
+- [Bytes that crossed a stop were confirmed (K2)](K2-close-crosses-stop.md)
+- [K3: the memory budget discarded bytes that were acknowledged and unread](K3-unread-bytes-evicted.md)
+- [After a suspend on Apple's systems or Windows, a dead connection was noticed late (K60)](k60-suspend-elsewhere.md)
+- [A close's code was lost around the handshake (K9)](K9-code-around-handshake.md)
+- [A closing peer breaks the send deadline (K90; cuts-2, cuts-4 and cuts-6)](K90-closing-peer-refuses.md)
+- [late-3: `close` said `Ok` for a stopped member's last messages](late-3-close-after-a-stopped-member.md)
+- [A failover's standby connection confirmed data, and was thrown away (leads-1, confirm-2)](leads-1-standby-confirms-data.md)
+- [A dropped client answered its own close with a stateless reset (leads-4)](leads-4-reset-after-close.md)
+- [The probe before a failover's dial ate `dial_timeout`, and far phones stopped resuming (mixes-3)](mixes-3-probe-eats-dial-timeout.md)
+- [operator-1: after a reload, `systemctl stop` killed the gateway](operator-1-stop-after-reload.md)
+- [operator-12: with a hung key log, each reload stops a worker for 1 s](operator-12-hung-key-log.md)
+- [overload-1: a member that stopped and then moved held its room for good](overload-1-moved-member.md)
+- [overload-11 and K4: a close passed what a group owed, and said `Ok`](overload-11-K4-close-passes-group.md)
+- [overload-12: phones that only sent were never taken for stopped](overload-12-talking-non-readers.md)
+- [overload-2: a full room lost the last messages of a phone that closed](overload-2-last-words.md)
+- [An ACK left without its stop, and quinn forgets a stop (recloses-1, recloses-2)](recloses-1-ack-without-stop.md)
+- [Ticks stalled on a long path whose port changes each second (recloses-4, core-5)](recloses-4-long-path-changing-port.md)
+- [A close that an outage held up lost the phone's last messages (record-2, K1)](record-2-close-stops-streams.md)
+- [seeds-12: a path that narrowed just before confirmation left a client hanging](seeds-12-narrow-before-confirmation.md)
+- [Reordered packets were dropped while others waited for a stop (seeds-3)](seeds-3-reordered-behind-a-stop.md)
+- [A close confirmed the last messages of a member that had just been stopped (seeds-5)](seeds-5-leave-after-stop.md)
+- [sources-1: phones behind a small MTU keep an AF_XDP gateway from starting](sources-1-narrow-phones-stop-xdp.md)
+- [stale-1: packets were withheld although fewer than 56 stops awaited their ACK](stale-1-places-of-needless-stops.md)
+- [`harbor_async` dropped confirmed messages that came just as it stopped a slow member](stop-of-a-slow-member-drops-messages.md)
+- [stops-1: a FIN stayed withheld after its stop had been acknowledged](stops-1-excuse-past-the-stops-ack.md)
+- [stops-2: an early abort lost its code under loss](stops-2-early-abort-loses-its-code.md)
+- [stops-3: FINs, resets and stops hung for good on a path under 1,200 bytes](stops-3-endings-on-a-narrow-path.md)
+- [An end that kept being paused never acknowledged again (streams-6)](streams-6-acks-held-for-ever.md)
+
+## Groups and rooms
+
+- [Room that was kept for absent writers idled the path (core-3, core-4)](core-3-4-absent-writers.md)
+- [A stream written with `send` starved beside a sibling's bulk (handles-1, streams-4)](handles-1-streams-4-turn-without-room.md)
+- [K30: streams in loud halls waited over 3 s (shorter, and still open)](K30-loud-halls.md)
+- [K37: a starved phone that kept moving ran out of connection IDs](K37-challenges-spend-the-ids.md)
+- [A quiet phone's last ACK paid for only two challenges](K43-quiet-phones-last-ack.md)
+- [leads-9: a short broadcast took memory for each member](leads-9-short-broadcast.md)
+- [overload-13: past half of the budget, an eager member had 0.3 s](overload-13-pressed-room.md)
+- [overload-3: a join made a sweep skip members](overload-3-join-during-sweep.md)
+- [overload-4: rooms' logs passed the memory budget for good](overload-4-logs-pass-budget.md)
+- [overload-5: in a full room, loud members starved quiet ones](overload-5-loud-starve-quiet.md)
+- [overload-7: members were reset for the lag that a busy worker had made](overload-7-reset-after-recovery.md)
+- [overload-8: a member was reset for bytes that it was not owed](overload-8-own-lag.md)
+- [A new address on a narrow path was challenged for two days (seeds-8)](seeds-8-narrow-new-path.md)
+- [tally-1: an overloaded gateway drops a slow member's acknowledged messages](tally-1-slow-members-last-messages.md)
+- [tally-2: past half of the memory budget, rooms on an overloaded worker stand still](tally-2-full-rooms-stand-still.md)
+
+## Failover and silence
+
+- [After a failover, what the new server sends first is late by a probe timeout (clientfixes-4)](clientfixes-4-standby-slows-first-data.md)
+- [A failover never ended when every server rejected the client's certificate (clients-12)](clients-12-failover-ignores-rejected-certificate.md)
+- [In C, a finished stream could fail with no error at the sender (clients-18)](clients-18-finished-stream-fails-in-silence.md)
+- [A failover's unused dials spent the session ticket (clients-20)](clients-20-failover-spends-tickets.md)
+- [A failover's end gave the wrong cause (clients-5)](clients-5-failover-ended-wrong-cause.md)
+- [On a slow path with its first server dead, a failover never connected (clients-6)](clients-6-failover-never-connects.md)
+- [A connection that fell silent in standby never said so (connectors-3)](connectors-3-silent-standby.md)
+- [A failover's spare dial made a rebind fail (connectors-4)](connectors-4-spare-dial-blocks-rebind.md)
+- [A false `on_silent` after a slow handshake](false-silence-after-a-slow-handshake.md)
+- [A failover threw away a connection that nobody had taken (handles-7, clients-11)](handles-7-failover-drops-untaken.md)
+- [A dead gateway's matches can take over 3 s to meet again (K77): rarer, and open](k77-matches-apart.md)
+- [turns-5: a ticket for a revoked certificate ends a failover for good](turns-5-stale-ticket.md)
+
+## Handshakes, TLS and secrets
+
+- [callers-2: a ticket that held a large chain failed the next handshake](callers-2-large-tickets.md)
+- [Freeing a finished stream lost what had been posted to it (clients-3, recorded-4)](clients-3-freed-stream.md)
+- [disks-3: a frozen qlog directory or key log kept a gateway from starting](disks-3-frozen-diagnostics.md)
+- [edges-1: a ticket for a client's old certificate failed its handshake, although it had renewed](edges-1-renewed-client-certificate.md)
+- [handshake-10: near `connections_max`, abandoned handshakes have everybody refused](handshake-10-abandoned-fill-connections.md)
+- [handshake-11: a hostile handshake takes 326 KB, against the stated 250](handshake-11-hostile-memory.md)
+- [handshake-12: with 1,000 client roots, no client can connect](handshake-12-many-client-roots.md)
+- [handshake-13: handshakes from addresses that answer no ARP stall every phone](handshake-13-unreachable-neighbours.md)
+- [handshake-2: failed handshakes keep their places, and everybody is refused](handshake-2-failed-handshakes-linger.md)
+- [handshake-3: a ClientHello whose second datagram is late passes the ration](handshake-3-late-hello.md)
+- [handshake-4: with `from_rustls` or a hook, a flood starves the workers](handshake-4-pool-flood.md)
+- [handshake-5, operator-3: a reload takes a chain whose upper issuer has expired](handshake-5-operator-3-expired-upper-issuer.md)
+- [handshake-6: a resuming client accepts an expired server for ever](handshake-6-resumes-past-expiry.md)
+- [handshake-6, the rest: the verifier inside `ClientTls::from_rustls` was not asked about a resumed session](handshake-6b-adopted-verifier.md)
+- [handshake-7: a ticket passes a verifier that has begun to ask for certificates](handshake-7-switched-verifier.md)
+- [handshake-8: `peer().certificates` gives certificates that nobody verified](handshake-8-unverified-chain.md)
+- [handshake-9: one damaged datagram after a Retry ends a good handshake](handshake-9-damaged-retry-token.md)
+- [A wait in the handshake was taken for the round trip (K42, K48, K43)](k42-waits-taken-for-round-trips.md)
+- [K65: a start takes on a retired secret that its file still lists](k65-retired-secret-at-a-start.md)
+- [lines-2: `poll_open_bi` never got a free stream once an `open_bi` had passed a forgotten waiter](lines-2-roll-call-not-resumed.md)
+- [lines-5: the fallback from a refused ticket failed for a client chain of 16 to 32 KiB](lines-5-fallback-counts-the-chain-twice.md)
+- [metrics-1: a holdout on a retired secret counted as a protocol violation](metrics-1-holdouts-count-as-errors.md)
+- [operator-4: `keys roll` drops the keyring's ACL](operator-4-acl.md)
+- [operator-8: two `keys roll` or `keys create` at once both succeed](operator-8-two-rolls-at-once.md)
+- [sources-10: Handshake keys have no confidentiality limit](sources-10-handshake-key-limit.md)
+- [sources-5: a container with the same user number was given the fleet's secret](sources-5-neighbouring-container.md)
+- [sources-6: a reload takes the wrong issuer of a leaf signed with ECDSA and SHA-512](sources-6-wrong-issuer-with-sha512.md)
+- [A stream that was resumed from every offer starved its connection (streams-2, streams-7)](streams-2-streams-7-busy-reader.md)
+- [turns-8: a `from_rustls` client whose connection is short loses its ticket](turns-8-short-connections-lose-tickets.md)
+
+## Memory and overload
+
+- [`open_bi` starved tasks in line once the runtime was 10 ms late (clientfixes-1)](clientfixes-1-open-bi-starves.md)
+- [core-6: the gateway keeps some 100 MiB after an overload (open)](core-6-memory-partly-kept.md)
+- [Two kinds of half message keep newcomers out (open)](half-messages-keep-newcomers-out.md)
+- [K21: the gateway kept the memory that an overload took](K21-memory-not-returned.md)
+- [K24, K26 and K27: streams waited over 3 s far past a worker's capacity](K24-K26-K27-stalls-past-capacity.md)
+- [K28: under overload, a phone whose port kept changing got nothing](K28-port-changes-under-overload.md)
+- [K29, K30, K34 to K36, K72 and K73: faults of earlier load runs (open)](K29-K30-K34-K36-K72-overload-runs.md)
+- [A peer that reconnects dodges eviction (K63, open)](K63-reconnecting-peer.md)
+- [K85 to K87, K92 and K99 to K101: promises and checks that were weakened after failing runs](K85-K101-weakened-under-overload.md)
+- [late-1: small posts that were behind starved their siblings](late-1-late-posts-starve-siblings.md)
+- [Heavy loss in a wide window ended an honest connection (leads-8)](leads-8-many-gaps.md)
+- [lines-6: `poll_open_bi` starved a live `open_bi` behind a forgotten waiter](lines-6-poller-starves-open-bi.md)
+- [Messages that fill the path starved their siblings (shares-3)](mixes-messages-starve-siblings.md)
+- [overload-10: under memory pressure, our pause ended readers' streams](overload-10-paused-readers.md)
+- [Echoes starved a tick of the same priority (overload-14)](overload-14-echoes-pass-the-line.md)
+- [overload-6: a slow reader hid behind its own download](overload-6-slow-hider.md)
+- [overload-9 and handles-6: a short pause reset readers of posts that kept up](overload-9-handles-6-short-pauses.md)
+- [seeds-14: the budget's check passes the cap on events](seeds-14-budget-polls-for-hours.md)
+- [A stream of large pieces starved beside small writers (streams-5)](streams-5-bulk-beside-small-writes.md)
+
+## Paths, IDs and loss recovery
+
+- [callers-4: a client with more than 16 servers never left a dead port](callers-4-seventeen-servers.md)
+- [callers-5: a port that was blocked only outbound was not left](callers-5-port-blocked-outbound.md)
+- [On a network with a smaller MTU a client changed port for ever (clients-10)](clients-10-refused-size.md)
+- [`set_dials` during a dial skipped the new list's first address (clients-17)](clients-17-set-dials-skips-first.md)
+- [PATH_CHANGED never came if the new network took over 3 s (clients-4)](clients-4-late-network.md)
+- [A game that sent in every frame never found that its path had narrowed (clients-9)](clients-9-narrowed-path-unprobed.md)
+- [core-1: a long line in `open_bi` collapsed, and lost its order](core-1-open-line-collapses.md)
+- [disks-2: with its log on a frozen disk, a killed gateway kept its port](disks-2-frozen-log.md)
+- [edges-2: a dial that changed network during a slow hook said hello twice](edges-2-two-client-hellos.md)
+- [One large post reset another stream (handles-10)](handles-10-large-post.md)
+- [The h3 adapter turned h3's own 431 into a reset (handles-18)](handles-18-h3-431-reset.md)
+- [A writer that was late for the first time lost its turn beside abandoned sends](hurried-turns.md)
+- [A phone whose spare IDs were lost was not followed (K41, K45)](K41-K45-spare-ids.md)
+- [Accepted bytes missed their deadline in small windows (K71)](K71-deadline-in-small-windows.md)
+- [leads-6: idle connections to the metrics port use up the descriptors](leads-6-idle-metrics-connections.md)
+- [leaves-2: a client that resets and retries its requests is never told of a narrow path (open)](leaves-2-retries-hide-a-narrow-path.md)
+- [lines-3 and lines-4: a lost connection kept the client's healthy one from a new socket](lines-3-and-4-rebinds-beside-a-lost-connection.md)
+- [A poller of higher priority leaves half of a narrow path idle (mixes-1, open)](mixes-1-poller-idles-the-path.md)
+- [A late tick is still reset beside 4 KiB sends, or posts that pile up (mixes-2, open)](mixes-2-late-tick-still-reset.md)
+- [operator-2: on the wildcard address, a gateway starts with a sibling's number](operator-2-siblings-number.md)
+- [operator-5: a frozen or restored state directory loses the hints, uncounted](operator-5-hints-lost-uncounted.md)
+- [operator-9: a killed gateway keeps its port for seconds](operator-9-slow-death.md)
+- [reloads-1: on a busy host, a gateway that had handed over lost its last log lines](reloads-1-leaving-gateway-loses-its-log.md)
+- [retest-1: with `ip_nonlocal_bind`, every IPv6 address in the list is "ours"](retest-1-any-ipv6-address-is-ours.md)
+- [Lower priorities waited for many round trips in a small connection window (seeds-10)](seeds-10-small-connection-window.md)
+- [seeds-13: a timer ran after the idle timeout](seeds-13-timer-after-the-timeout.md)
+- [seeds-15: a window below one datagram admits a byte a round trip](seeds-15-window-below-a-datagram.md)
+- [seeds-16: reachability probes used up the whole bound on progress](seeds-16-reachability-probes-too-far-apart.md)
+- [Three faults on paths that carry only small packets (seeds-2)](seeds-2-narrow-paths.md)
+- [Accepted bytes missed their deadline around a loss (seeds-6)](seeds-6-deadline-beside-repairs.md)
+- [Peers that read were reset for delays that were not theirs (seeds-7)](seeds-7-readers-reset.md)
+- [shares-2: a client's own rebinds spent its IDs, and ended the connection](shares-2-own-rebinds-spend-the-ids.md)
+- [signals-3: a client that only listens to a slow tick keeps a port that is blocked outbound](signals-3-listener-keeps-blocked-port.md)
+- [After `rebind`, the old network's window and round trip stayed (sources-2)](sources-2-new-socket-new-path.md)
+- [A dial that changed network used one connection ID on both paths (sources-9)](sources-9-redial-keeps-its-id.md)
+- [Below an MTU of 1,200, streams hung with no error (streams-8)](streams-8-path-too-narrow.md)
+- [A listening phone stalled for 10 s after a change of address (streams-9, leads-7, K23)](streams-9-leads-7-mute-server.md)
+
+## Streams' turns and deadlines
+
+- [On `host_thread`, accepted bytes waited 2 to 6 times the deadline (clients-13, clientfixes-3)](clients-13-host-thread-pacer.md)
+- [In C, an empty send cancelled WRITABLE (clients-2)](clients-2-empty-send-loses-writable.md)
+- [`open_bi` hung with free streams, behind futures that nobody polled (handles-8)](handles-8-open-behind-unpolled.md)
+- [A cancelled send waited for ever, and a polling one never did (leads-3, handles-15)](leads-3-handles-15-who-still-waits.md)
+- [Among 1,500 busy streams, one of another priority fills a core (mixes-4, open)](mixes-4-one-priority-fills-a-core.md)
+- [seeds-11: hundreds of tiny sends missed their deadline](seeds-11-headers-of-tiny-sends.md)
+- [A tick that is late once is bulk for good (shares-1, fixed for small posts)](shares-1-late-tick.md)
+- [shares-5: answers behind dead routers stalled established phones](shares-5-dead-routers.md)
+- [`Turn::finish` went ahead of a writer's bytes (streams-1)](streams-1-finish-beside-writer.md)
+- [A stream stalled while datagrams flowed, against a `receive_limit` (streams-3)](streams-3-kept-credit.md)
+- [What a tester found in the new turns (turns-2, turns-3, turns-4, turns-6, turns-7)](turns-2-3-4-6-7-more-starvation.md)
+
+## Operating a gateway
+
+- [A gateway that was cut off one way held its phones (clients-15)](clients-15-heard-is-not-answered.md)
+- [disks-1: a restart on a frozen disk replayed no hint](disks-1-frozen-restart.md)
+- [disks-4: a gateway that was killed on a frozen disk kept its AF_XDP queues](disks-4-frozen-queues.md)
+- [A full backlog was refused as `Other` (handles-11)](handles-11-backlog-refusal.md)
+- [K103: the fleet lab's `frozen_disk` check was replaced on a guess](K103-frozen-disk-check.md)
+- [K52: a killed gateway on a frozen disk kept its hints locked](k52-locked-hints.md)
+- [operator-10: with a stuck log reader the gateway never exits](operator-10-stuck-log.md)
+- [operator-13: `fleet` passes gateways that refuse every newcomer](operator-13-fleet-excuses-refusals.md)
+- [operator-15: socket buffers capped at 4 MiB draw no warning](operator-15-capped-buffers.md)
+- [operator-16: 192 workers do not start under 1,024 descriptors](operator-16-many-workers.md)
+- [record-3: the gateway never echoed full-size datagrams](record-3-full-size-datagrams.md)
+- [retest-2: jitter still excuses gateways that refuse everybody](retest-2-jitter-excuses-refusals.md)
+- [A worker that ran as a task slept with a datagram in its socket](slept-on-datagram.md)
+- [A supplied socket in an unexpected state spun, stalled or hung the client (sources-7, connectors-5, clientfixes-8)](sources-7-supplied-socket-states.md)
+- [Going back to a kept socket left a portable worker polling (sources-8)](sources-8-portable-socket-used-again.md)
+
+## The API, C and the rest
+
+- [Four faults around the commit, found in the first fixes](around-the-commit.md)
+- [callers-6: waiting behind siblings was taken for a peer that does not read](callers-6-siblings-taken-for-a-paused-reader.md)
+- [In C, a read said WOULD_BLOCK with bytes left (clients-14)](clients-14-would-block-with-bytes-left.md)
+- [With the system's trust, `host_thread` started a thread that outlived the shutdown (clients-16)](clients-16-system-trust-threads.md)
+- [Two misleading datagram statuses in C (clients-19)](clients-19-misleading-datagram-statuses.md)
+- [`dial_any`'s handlers, and `admit` hooks, ran inside tokio (clients-21, handles-16)](clients-21-dial-any-in-runtime.md)
+- [On the handles, a full queue refused the datagram that was to replace a stale one (connectors-6)](connectors-6-replaces-refused.md)
+- [Any program that made a client crashed under valgrind (connectors-7)](connectors-7-valgrind.md)
+- [On the h3 adapter, one cancelled response ended the connection (connectors-8)](connectors-8-h3-cancel-ends-connection.md)
+- [cuts-9: a slow reader on the handles counted as paused](cuts-9-slow-readers-count-as-paused.md)
+- [`expires_after` did not count from the call (handles-13, clientfixes-7)](handles-13-datagram-expiry.md)
+- [A host's waker that stepped the worker deadlocked `try_open_bi` (handles-17, clientfixes-6)](handles-17-stepping-waker.md)
+- [A runtime that blocked again and again was never left (handles-5, K59)](handles-5-blocked-runtime.md)
+- [With `host_thread`, the C client overflowed a stack of 64 KiB](host-thread-stack.md)
+- [K102: checks that passed with their fault planted](K102-checks-that-missed-their-faults.md)
+- [K104 to K106 and K111: the excuses of the audit and of `moorline phones`](K104-K106-K111-excuses.md)
+- [K108 to K114: tests that fail now and then](K108-K114-tests-that-fail-now-and-then.md)
+- [A few datagrams in a million did not come back on loopback, uncounted (K13)](k13-datagrams-on-loopback.md)
+- [K14: wrong or missing reports to operators](K14-wrong-reports.md)
+- [tokio prints a panic if a worker is lent to a runtime without I/O (K18): open](k18-tokio-panic-printed.md)
+- [A cut that took a quinn phone's first data cost its connection (K40, K44)](k40-first-data-cut.md)
+- [The simulator's excuses, taken out one by one (K88, K89, K91, K93 to K97)](K88-K97-simulators-excuses.md)
+- [A test of P5 let a wait of nearly 6 s pass (K98)](K98-lenient-sibling-test.md)
+- [late-2: requests that are answered and dropped throttle a quinn phone](late-2-refused-requests-throttle-quinn.md)
+- [leads-11: a panic in `on_taken_over` ended the whole service](leads-11-panic-after-commit.md)
+- [lines-7: cancelling a long line of `open_bi` was quadratic](lines-7-mass-cancel-is-quadratic.md)
+- [operator-17: three slips in the command line](operator-17-small-slips.md)
+- [Bytes were sent again that were fresh, or had arrived (seeds-1)](seeds-1-needless-repeats.md)
+- [An audit between steps made an idle worker drop a packet (seeds-9)](seeds-9-audit-between-steps.md)
+- [sources-4: the manifests allow versions that do not compile](sources-4-older-dependencies.md)
