@@ -108,9 +108,8 @@ the size is even: 5 + 5 > 9 for eight judges, but 3 + 3 = 6 for five. That is wh
 After a reload, the old judges count until the new ones have given leases, and for 2.6 s at most. Without that, a
 cluster of one or two lost every term when it grew.
 
-**Lists that are further apart are not safe in a split**, and cannot be without a disk: six new gateways with a list of
-nine cannot know that the three which they have never heard run on a list of three. A test that is expected to fail shows
-it. Without a split they share a judge, and a newcomer waits up to 2.6 s for *every* judge that answers it, so that
+**Lists that are further apart** were at first not safe in a split. [cluster-growth.md](cluster-growth.md) has what is safe now.
+Without a split they share a judge, and a newcomer waits up to 2.6 s for *every* judge that answers it, so that
 three become nine in one step with nobody put out. Two other ideas failed on paper. If a gateway needs a majority of every list
 that it hears of, it must some day forget a list, and both sides of a split then do. If a judge serves only its own list,
 {1, 2, 3} and {2, 3, 4} split even on a sound network.

@@ -2,6 +2,7 @@
 //!
 //! A later release may append fields to either, or to an entry, and may add kinds of message. This one skips them.
 
+use super::bench::Summary;
 use super::{Peer, Term};
 use crate::Instant;
 use crate::wire::Reader;
@@ -72,6 +73,7 @@ pub(super) struct Answer {
     /// The entries that bring a roll from the first version, or any later one, to the second.
     pub versions: (u64, u64),
     pub entries: Vec<Entry>,
+    pub bench: Summary,
 }
 
 impl Message {
@@ -97,6 +99,8 @@ impl Message {
                 out.put_u64(answer.versions.1);
                 out.put_u8(answer.entries.len() as u8);
                 answer.entries.iter().for_each(|entry| put_entry(&mut out, entry));
+                out.put_u32(answer.bench.digest);
+                out.put_u8(answer.bench.shortest);
             }
         }
         out
@@ -120,6 +124,7 @@ impl Message {
                 verdict: *VERDICTS.get(usize::from(from.u8()?))?,
                 versions: (from.u64()?, from.u64()?),
                 entries: (0..from.u8()?).map(|_| entry(from)).collect::<Option<_>>()?,
+                bench: Summary { digest: from.u32()?, shortest: from.u8()? },
             })),
             _ => None,
         }
@@ -174,7 +179,8 @@ mod tests {
         let entry = Entry { peer: Peer { gateway: 3, term }, address: "[::4]:5".parse().unwrap(), is_enrolled: true };
         let (stamp, sent_at) = (Stamp { incarnation: 6, at: Instant(7) }, Instant(8));
         let (verdict, versions, entries) = (Verdict::Partial, (9, 10), vec![entry; PAGE]);
-        Message::Answer(Answer { judge: 11, stamp, term, sent_at, verdict, versions, entries })
+        let bench = Summary { digest: 12, shortest: 3 };
+        Message::Answer(Answer { judge: 11, stamp, term, sent_at, verdict, versions, entries, bench })
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! One partition's work for the whole gateway: it sends and answers beats, and publishes who is in.
 
-use super::beat::{Beat, Message};
+use super::beat::{Answer, Beat, Message};
 use super::judge::Judge;
 use super::standing::Standing;
 use super::{Cluster, Event, HOLD, Peer, View, lock};
@@ -72,7 +72,7 @@ impl Clerk {
         let mut has_judged_itself = false;
         for (judge, address, beat) in self.standing.take_beats(now, self.enrolled.len(), || clock.unix_us()) {
             if judge == self.cluster.0.gateway {
-                let answer = self.own_judge(now).answer(now, &beat);
+                let answer = self.answer(now, &beat);
                 self.standing.on_answer(answer);
                 has_judged_itself = true;
             } else {
@@ -89,8 +89,13 @@ impl Clerk {
         self.judge.get_or_insert_with(|| Judge::new(now, self.cluster.0.gateway, self.cluster.0.incarnation))
     }
 
+    fn answer(&mut self, now: Instant, beat: &Beat) -> Answer {
+        let bench = self.standing.summary();
+        self.own_judge(now).answer(now, beat, bench)
+    }
+
     fn judge(&mut self, cx: &Context, now: Instant, beat: &Beat, out: &mut Outbox) {
-        let answer = self.own_judge(now).answer(now, beat);
+        let answer = self.answer(now, beat);
         if beat.bench != self.standing.bench_digest() && answer.verdict != super::beat::Verdict::Stale {
             self.lists_differ_until = now + HOLD;
         }
@@ -98,6 +103,7 @@ impl Clerk {
     }
 
     fn publish(&mut self, cx: &Context, now: Instant) {
+        self.standing.learn_of_lists(now);
         self.standing.review(now);
         let has_news = self.standing.take_news();
         if has_news {

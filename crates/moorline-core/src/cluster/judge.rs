@@ -5,6 +5,7 @@
 
 use super::HOLD;
 use super::beat::{Answer, Beat, Entry, PAGE, Stamp, Verdict};
+use super::bench::Summary;
 use crate::Instant;
 use std::collections::BTreeMap;
 
@@ -38,7 +39,7 @@ impl Judge {
     }
 
     /// `now` must have been read after the beat arrived, or the lease could outlast its place on the roll.
-    pub fn answer(&mut self, now: Instant, beat: &Beat) -> Answer {
+    pub fn answer(&mut self, now: Instant, beat: &Beat, bench: Summary) -> Answer {
         self.strike_off_silent(now);
         let mut answer = Answer {
             judge: self.gateway,
@@ -48,6 +49,7 @@ impl Judge {
             verdict: Verdict::Stale,
             versions: (0, 0),
             entries: Vec::new(),
+            bench,
         };
         if !self.is_fresh(now, beat) {
             return answer;

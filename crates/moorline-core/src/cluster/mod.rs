@@ -4,14 +4,15 @@
 //! and no two of them have the same number. So at most one takes itself for a group's [home](View::home).
 //! journal/cluster-membership.md has the argument, and what it assumes of lists and clocks.
 //!
-//! A gateway is in while it has leases from a majority of its judges. `standing` asks for them, `judge` gives them, and
-//! `beat` has their messages. `clerk` runs both on one partition, and publishes the view.
+//! A gateway is in while it has leases from enough of its judges, as `bench` counts them. `standing` asks for them,
+//! `judge` gives them, and `beat` has their messages. `clerk` runs both on one partition, and publishes the view.
 //!
 //! Links are the connections of a second, private endpoint, so no limit, drain or take-over of the players' reaches
 //! them. `link` is what any thread may do with one, `link_handler` serves it, and `part` drives that endpoint beside
 //! each of the players' partitions.
 
 mod beat;
+mod bench;
 mod clerk;
 mod judge;
 mod link;

@@ -1,14 +1,12 @@
 //! The asking for leases: whether this gateway is in, and whom its judges have on their rolls.
 
 use super::beat::{Answer, Beat, Entry, Stamp, Verdict};
+use super::bench::{Bench, Summary};
 use super::{HOLD, LEASE, Peer, Term};
 use crate::{Instant, MILLISECOND, Micros};
 use std::collections::{BTreeMap, HashMap};
 use std::net::SocketAddr;
 
-/// A gateway's judges are this many of the lowest numbers on its list. It is even, so that majorities still meet when
-/// one gateway more or less on a list replaces a judge.
-const JUDGES_MAX: usize = 8;
 /// The wait before an unanswered beat is repeated, and between the beats of a gateway that is entering.
 const REPEAT: Micros = 100 * MILLISECOND;
 /// Any judge that hears a gateway has given it a lease by then.
@@ -29,6 +27,8 @@ struct Hearing {
     stamp: Stamp,
     version: u64,
     roll: BTreeMap<u16, Entry>,
+    /// In its latest answer.
+    bench: Summary,
     heard_until: Instant,
     leased_until: Instant,
     /// Whether its roll is among [`Standing::enrolled`].
@@ -88,9 +88,9 @@ pub(super) struct Standing {
     /// `None` until a list has had it.
     address: Option<SocketAddr>,
     phase: Phase,
-    bench: Vec<u16>,
+    bench: Bench,
     /// The judges of the list before, who count until the new ones have given their leases, or until this time.
-    last_bench: Option<(Vec<u16>, Instant)>,
+    last_bench: Option<(Bench, Instant)>,
     seats: BTreeMap<u16, Seat>,
     next_beat: Instant,
     has_news: bool,
@@ -102,7 +102,7 @@ impl Standing {
             own: Peer { gateway, term: Term { incarnation, count: 0 } },
             address: None,
             phase: Phase::Out,
-            bench: Vec::new(),
+            bench: Bench::default(),
             last_bench: None,
             seats: BTreeMap::new(),
             next_beat: Instant::default(),
@@ -112,13 +112,11 @@ impl Standing {
 
     pub fn set_list(&mut self, now: Instant, list: &HashMap<u16, SocketAddr>) {
         self.address = list.get(&self.own.gateway).copied().or(self.address);
-        let mut bench = Vec::from_iter(list.keys().copied());
-        bench.sort_unstable();
-        bench.truncate(JUDGES_MAX);
-        for judge in &bench {
+        let bench = self.bench.next(list.keys().copied());
+        for judge in &bench.judges {
             self.seats.entry(*judge).or_insert_with(|| Seat::new(list[judge])).address = list[judge];
         }
-        if bench != self.bench {
+        if bench.judges != self.bench.judges {
             let last = std::mem::replace(&mut self.bench, bench);
             self.last_bench.get_or_insert((last, now + PATIENCE));
         }
@@ -130,23 +128,17 @@ impl Standing {
         (self.phase == Phase::In).then(|| (self.own, self.leased_until(&self.bench).max(last.unwrap_or_default())))
     }
 
-    fn leased_until(&self, bench: &[u16]) -> Instant {
-        self.majority_until(bench, |hearing| hearing.leased_until)
+    fn leased_until(&self, bench: &Bench) -> Instant {
+        self.quorum_until(bench, |hearing| hearing.leased_until)
     }
 
-    /// The time that more than half of the judges reach.
-    fn majority_until(&self, bench: &[u16], until: fn(&Hearing) -> Instant) -> Instant {
-        let mut times = [Instant::default(); JUDGES_MAX];
-        for (time, judge) in times.iter_mut().zip(bench) {
-            *time = self.seats[judge].hearings().map(until).max().unwrap_or_default();
-        }
-        times.sort_unstable_by(|one, other| other.cmp(one));
-        times[bench.len() / 2]
+    fn quorum_until(&self, bench: &Bench, until: fn(&Hearing) -> Instant) -> Instant {
+        bench.quorum_until(|judge| self.seats[&judge].hearings().map(until).max().unwrap_or_default())
     }
 
     /// Call it before a new list or a batch of answers too, so that neither can cover a gap between leases.
     pub fn review(&mut self, now: Instant) {
-        let is_heard = now < self.majority_until(&self.bench, |hearing| hearing.heard_until);
+        let is_heard = now < self.quorum_until(&self.bench, |hearing| hearing.heard_until);
         let is_leased = now < self.leased_until(&self.bench);
         match self.phase {
             Phase::In if self.lease().is_some_and(|(_, until)| now >= until) => self.end_term(Phase::Out),
@@ -162,7 +154,7 @@ impl Standing {
             _ => {}
         }
         if self.last_bench.take_if(|(_, until)| is_leased || now >= *until || self.phase != Phase::In).is_some() {
-            self.seats.retain(|judge, _| self.bench.contains(judge));
+            self.seats.retain(|judge, _| self.bench.judges.contains(judge));
             self.has_news = true;
         }
         for seat in self.seats.values_mut() {
@@ -172,6 +164,12 @@ impl Standing {
             }
             seat.former.retain(|hearing| hearing.counts);
         }
+    }
+
+    /// Fewer judges may then be enough. So that this revives no term, [`Self::review`] must have seen `now`.
+    pub fn learn_of_lists(&mut self, now: Instant) {
+        let heard = |judge| Some(&self.seats[&judge].current).filter(|hearing| now < hearing.heard_until);
+        self.bench.learn(|judge| heard(judge).map(|hearing| hearing.bench).unwrap_or_default());
     }
 
     fn is_kept_waiting(&self, now: Instant) -> bool {
@@ -217,6 +215,9 @@ impl Standing {
             hearing.roll.extend(answer.entries.iter().map(|entry| (entry.peer.gateway, *entry)));
         }
         hearing.heard_until = hearing.heard_until.max(answer.sent_at + LEASE);
+        if answer.sent_at == seat.answered {
+            hearing.bench = answer.bench;
+        }
         if answer.verdict == Verdict::Leased && answer.term == self.own.term {
             hearing.leased_until = hearing.leased_until.max(answer.sent_at + LEASE);
         }
@@ -269,12 +270,17 @@ impl Standing {
     }
 
     pub fn bench_digest(&self) -> u32 {
-        self.bench.iter().fold(0, |digest, &judge| digest.wrapping_mul(65_599).wrapping_add(u32::from(judge) + 1))
+        self.bench.summary().digest
+    }
+
+    /// What it tells those that it judges: nothing while its last judges still count.
+    pub fn summary(&self) -> Summary {
+        if self.last_bench.is_none() { self.bench.summary() } else { Summary::default() }
     }
 
     /// How many judges it has, and how many of them it holds leases from.
     pub fn judges(&self, now: Instant) -> (usize, usize) {
         let has_leased = |judge: &&u16| self.seats[judge].hearings().any(|hearing| now < hearing.leased_until);
-        (self.bench.len(), self.bench.iter().filter(has_leased).count())
+        (self.bench.judges.len(), self.bench.judges.iter().filter(has_leased).count())
     }
 }

@@ -187,17 +187,6 @@ fn homes_are_spread_evenly_and_only_a_lost_gateways_groups_change_theirs() {
     assert!(before.iter().zip(homes(&site)).all(|(&before, after)| (before == after) == (before != 3)));
 }
 
-/// Neither side can know of the other. docs/cluster.md has operators change one gateway at a time.
-#[test]
-#[should_panic(expected = "two homes")]
-fn lists_that_are_far_apart_leave_no_two_majorities_in_a_split() {
-    let (mut site, old) = cluster::<3>();
-    let all = Vec::from_iter(old.into_iter().chain((3..9).map(|number| site.add(number))));
-    site.wires.borrow_mut().cut(&old, &all[3..]);
-    all[3..].iter().for_each(|&host| site.set_list(host, &all));
-    run(&mut site, 5 * SECOND);
-}
-
 #[test]
 fn in_a_cluster_of_over_200_a_pause_of_600_ms_puts_nobody_out_and_a_lost_judge_is_out_in_1900() {
     let mut site = Site::new(1);

@@ -1,0 +1,119 @@
+//! Lists that change by several gateways at once.
+
+use crate::*;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+
+/// Starts gateways with these numbers and a list of everybody, which it returns.
+fn start_newcomers(site: &mut Site, old: &[HostId], numbers: std::ops::Range<u16>) -> Vec<HostId> {
+    let all = Vec::from_iter(old.iter().copied().chain(numbers.map(|number| site.add(number))));
+    all[old.len()..].iter().for_each(|&host| site.set_list(host, &all));
+    all
+}
+
+fn split_anew(site: &mut Site, hosts: &[HostId], border: usize) {
+    site.wires.borrow_mut().faults.clear();
+    site.wires.borrow_mut().cut(&hosts[..border], &hosts[border..]);
+}
+
+#[test]
+fn lists_that_are_far_apart_leave_no_two_majorities_in_a_split() {
+    let (mut site, old) = cluster::<3>();
+    let all = start_newcomers(&mut site, &old, 3..9);
+    split_anew(&mut site, &all, 3);
+    run(&mut site, 5 * SECOND);
+    assert!(site.are_the_cluster(&old));
+}
+
+#[test]
+fn a_push_that_misses_the_old_majority_leaves_the_cluster_with_it_until_it_has_the_list() {
+    let (mut site, old) = cluster::<3>();
+    let all = start_newcomers(&mut site, &old, 3..8);
+    site.set_list(old[2], &all);
+    within(&mut site, 3 * SECOND, |site| site.are_the_cluster(&all));
+    split_anew(&mut site, &all, 2);
+    run(&mut site, 5 * SECOND);
+    assert!(site.are_the_cluster(&all[..2]));
+
+    site.wires.borrow_mut().faults.clear();
+    old.iter().for_each(|&host| site.set_list(host, &all));
+    run(&mut site, 5 * SECOND);
+    split_anew(&mut site, &all, 3);
+    within(&mut site, 1700 * MS, |site| site.are_the_cluster(&all[3..]));
+}
+
+#[test]
+fn a_gateway_that_restarts_while_the_three_lowest_are_down_learns_that_five_judges_are_enough() {
+    let (mut site, hosts) = cluster::<9>();
+    hosts[..3].iter().for_each(|&host| site.kill(host));
+    for host in [hosts[8], hosts[3]] {
+        site.restart(host, |_| {});
+        within(&mut site, 4 * SECOND, |site| site.are_the_cluster(&hosts[3..]));
+    }
+}
+
+/// Splits, restarts and reloads in any order. Returns for how many steps the lists differed and somebody was in.
+fn push_under_faults(seed: u64, site: &mut Site, mut hosts: Vec<HostId>, mut unpushed: Vec<HostId>) -> usize {
+    let (mut rng, list, mut reached) = (StdRng::seed_from_u64(seed), hosts.clone(), 0);
+    unpushed.shuffle(&mut rng);
+    for _ in 0..12 {
+        match rng.random_range(0..6) {
+            0 => site.wires.borrow_mut().faults.clear(),
+            1 => site.restart(hosts[rng.random_range(0..hosts.len())], |_| {}),
+            2 | 3 => unpushed.pop().into_iter().for_each(|host| site.set_list(host, &list)),
+            _ => {
+                // The old gateways are often on one side.
+                hosts.sort_by_cached_key(|host| host.0 + rng.random_range(0..3));
+                split_anew(site, &hosts, rng.random_range(1..hosts.len()));
+            }
+        }
+        assert_eq!(site.run_for(rng.random_range(0..2 * SECOND)), Ok(()), "seed {seed}");
+        reached += usize::from(!unpushed.is_empty() && hosts.iter().any(|&host| site.view(host).is_some()));
+    }
+    site.wires.borrow_mut().faults.clear();
+    unpushed.into_iter().for_each(|host| site.set_list(host, &list));
+    run(site, 5 * SECOND);
+    assert!(site.are_the_cluster(&list), "seed {seed}");
+    reached
+}
+
+fn site_of(seed: u64, count: u16) -> (Site, Vec<HostId>) {
+    let mut site = Site::new(seed);
+    let hosts = start_newcomers(&mut site, &[], 0..count);
+    run(&mut site, 3 * SECOND);
+    (site, hosts)
+}
+
+#[test]
+fn any_number_of_higher_numbers_can_be_added_at_once_under_faults() {
+    let push = |seed| {
+        let count = 2 + seed as u16 % 7;
+        let (mut site, old) = site_of(seed, count);
+        let all = start_newcomers(&mut site, &old, count..count + 2 + seed as u16 % 5);
+        push_under_faults(seed, &mut site, all, old)
+    };
+    assert!((0..70).into_par_iter().map(push).sum::<usize>() > 200);
+}
+
+#[test]
+fn any_number_of_stopped_gateways_can_be_removed_at_once_under_faults() {
+    let push = |seed| {
+        let (mut site, mut hosts) = site_of(seed, 7 + seed as u16 % 5);
+        hosts.shuffle(&mut StdRng::seed_from_u64(seed));
+        hosts.drain(..2 + seed as usize % 4).for_each(|host| site.kill(host));
+        push_under_faults(seed, &mut site, hosts.clone(), hosts)
+    };
+    assert!((0..20).into_par_iter().map(push).sum::<usize>() > 20);
+}
+
+/// The newcomers cannot tell this from a start with three judges down. docs/cluster.md has them take higher numbers.
+#[test]
+#[should_panic(expected = "two homes")]
+fn several_newcomers_with_lower_numbers_leave_no_two_majorities_in_a_split() {
+    let mut site = Site::new(1);
+    let old = start_newcomers(&mut site, &[], 10..13);
+    let all = start_newcomers(&mut site, &old, 0..5);
+    split_anew(&mut site, &all, 3);
+    run(&mut site, 5 * SECOND);
+}

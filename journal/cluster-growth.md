@@ -1,0 +1,56 @@
+# Adding or removing several gateways at once
+
+A push of the list that adds five machines is ordinary, and so is a firewall that keeps new machines from the old ones. With three
+old gateways the five newcomers were a majority of the new list by themselves, so there were two clusters, and every group had two
+homes. The test for it was expected to fail, and the manual said to add one gateway at a time.
+
+## Which changes were unsafe
+
+Only the judges matter, which are the eight lowest numbers.
+
+| change | majorities meet? |
+|---|---|
+| Higher numbers are added to eight or more | Yes: the judges are the same. |
+| Higher numbers are added to six or seven | Yes: 4 + 5 > 8. |
+| Higher numbers are added to five or fewer | **Not always**: 3 to 5, 4 to 7, 5 to 8. |
+| Gateways are stopped and then removed | Yes. With r of 8 judges stopped, an old majority lacks at most 3 − r of the rest, and a new one has at least 5 − r of them. |
+| Several lower numbers are added | **No.** |
+
+So the manual forbade much that was safe. What was left to fix is the growth of a small cluster, which every fleet goes through.
+
+## Options
+
+The difficulty is the newcomers. They have never had another list, and "the three lowest are cut off, on a list of three" looks
+to them exactly like "the three lowest are down". Any safe rule must therefore keep some cold starts waiting.
+
+| option | why not |
+|---|---|
+| A gateway that reloads steps one judge at a time | Newcomers have nothing to step from. And steps by the clock go on in a split, while the other side stays behind. |
+| A gateway that reloads needs majorities of both lists | The same gap, and it needs a rule for forgetting the old list. |
+| A cold start needs every judge | Safe, but one dead judge, or one that still runs 0.1.0, would keep the cluster from starting. |
+| Judges refuse gateways whose list is far from their own | On a sound network, whoever reloads 1.2 s after the others would go out and lose its groups. |
+| Epochs, and judges that hand out the list in force | It would cover lower numbers too, if a cold start needed every judge. It is consensus with no disk, for a case that a choice of numbers avoids. |
+| **Allow for every shorter list** | Built. |
+
+None but the last was built: they fail on paper.
+
+## The rule
+
+If newcomers take higher numbers, the old judges are the k lowest of the new ones, for some k. So a gateway needs, besides its
+majority, at least half of the k lowest for each k that may still be in use. Half is enough to meet any majority of k. A new process allows
+for every k from 2, and one that reloads for those from its old count.
+
+A list of under eight has only judges on it. So once every judge has said that it has the new judges, and no longer counts its old
+ones, nobody has a shorter list, and a plain majority is enough. Answers carry both facts, in five more bytes, so a gateway that restarts
+learns from any one judge. Nothing is forgotten by the clock.
+
+k = 1 is left out, or no cluster could start without its lowest number. So a cluster of one must grow to two first.
+
+**The price:** a cluster that has never had all of its judges at once tolerates any one down, but not every three. With two of the
+three lowest down it waits, until one starts or leaves the list.
+
+## Tests
+
+`bench.rs` checks every pair of quorums for every growth from 2 to 9. `tests/cluster/lists.rs` pushes lists under splits and restarts.
+With the shorter lists left out of the quorum, its three tests of growth fail with "two homes". Several newcomers with lower numbers still
+give two clusters in a split, and a test that is expected to fail shows it.
