@@ -53,7 +53,35 @@ impl Checker {
                 || has_half(end.peer()) && flow(end.peer()).is_none_or(Flow::is_still_read)
         };
         let streams = self.party(end).drained.streams.iter().filter(|(_, lasts)| **lasts == is_lasting);
-        streams.map(|(&stream, _)| stream).find(is_unfinished)
+        streams.map(|(&stream, _)| stream).rfind(is_unfinished)
+    }
+
+    /// Whether the drain's word forbids it to have begun to close this connection.
+    fn is_surely_served(&self, server: End, machine: &Machine) -> bool {
+        let party = self.party(server);
+        let has_time = match party.drained.told {
+            None => self.now + SLACK < machine.drain_began + machine.drain_span,
+            Some((told, promised)) => {
+                let is_in_grace = || self.now < told + GRACE && self.unfinished_stream(server, true).is_some();
+                self.now + SLACK < promised && (is_in_grace() || self.unfinished_stream(server, false).is_some())
+            }
+        };
+        has_time && party.is_open() && machine.shut_down_at < machine.drain_began
+    }
+
+    /// A drain does not say when it begins a close. Until it may have, every rule for an open connection holds.
+    pub(super) fn note_drains_closes(&mut self) {
+        if self.machines.values().all(|machine| machine.drained_until != Instant::NEVER) {
+            return;
+        }
+        let may_close = |&end: &End| {
+            !self.party(end).close_codes.contains(&DRAIN_CODE)
+                && self.party(end).life == Life::Established
+                && self.draining_machine(end).is_some_and(|machine| !self.is_surely_served(end, machine))
+        };
+        for end in Vec::from_iter(self.ends().filter(may_close)) {
+            self.on_closing(end, DRAIN_CODE);
+        }
     }
 
     pub(super) fn on_told_of_drain(&mut self, end: End, until: Instant) -> Verdict {
@@ -93,11 +121,7 @@ impl Checker {
             self.reach("judged: a drain's notice");
             return Ok(());
         }
-        let is_served = party.life == Life::Established
-            && party.close_codes == [DRAIN_CODE]
-            && party.drained.told.is_some_and(|(_, promised)| self.now < promised)
-            && self.unfinished_stream(server, false).is_some();
-        if !is_served || !phone.is_open() {
+        if !party.is_open() || !phone.is_open() {
             return Ok(());
         }
         let from = since.max(self.works_since(server)).min(self.now);
@@ -120,8 +144,9 @@ impl Checker {
     /// `server` has ended by a close of its own.
     pub(super) fn judge_drained(&mut self, server: End) -> Verdict {
         let party = self.party(server);
-        let is_drains =
-            |machine: &&Machine| party.close_codes == [DRAIN_CODE] && machine.shut_down_at < machine.drain_began;
+        let is_drains = |machine: &&Machine| {
+            party.close_codes.iter().all(|&code| code == DRAIN_CODE) && machine.shut_down_at < machine.drain_began
+        };
         let Some(machine) = self.draining_machine(server).filter(is_drains) else { return Ok(()) };
         let (deadline, last_flush) =
             (machine.drain_began + machine.drain_span, (machine.drain_span / 8).min(SECOND / 5));

@@ -14,16 +14,13 @@ impl Checker {
         demand!(life == Life::Unborn, "P4 bad handshake", "{end} was established when {life:?}");
         let (now, party) = (self.now, self.party_mut(end));
         (party.life, party.was_established, party.established_at) = (Life::Established, true, now);
-        let machine = self.host_of(end).and_then(|host| self.machines.get(&host));
-        if machine.is_some_and(|machine| machine.drained_until == Instant::NEVER) {
-            self.on_closing(end, DRAIN_CODE);
-        }
         Ok(())
     }
 
     pub(super) fn on_closing(&mut self, end: End, code: u64) {
-        let party = self.party_mut(end);
+        let (now, party) = (self.now, self.party_mut(end));
         if party.close_codes.is_empty() {
+            party.closing_since = now;
             for flow in party.flows.values_mut() {
                 flow.owed_at_close = (flow.accepted, flow.is_finished);
             }
@@ -51,8 +48,9 @@ impl Checker {
                 self.reach("ended by reset");
             }
             ConnectionError::Closed { delivered } => {
-                demand!(!party.close_codes.is_empty(), "P5 needless end", "{end} closed without being asked");
+                let was_asked = !party.close_codes.is_empty();
                 self.judge_drained(end)?;
+                demand!(was_asked, "P5 needless end", "{end} closed without being asked");
                 if *delivered {
                     let now = self.now;
                     for flow in self.party_mut(end).flows.values_mut().filter(|flow| !flow.was_reset_before_close) {

@@ -30,7 +30,7 @@ fn a_place_ahead_of_the_acks_is_free_as_soon_as_its_stop_is_needless() {
 
 /// Whether a message that was accepted behind a full window keeps its deadline on a clean path, when the peer has just
 /// stopped the streams that filled it.
-fn leaves_in_time_beside_stops(count: usize) -> bool {
+fn leaves_in_time_beside_stops(count: usize, are_finished: bool) -> bool {
     let mut world = World::new();
     world.one_way = 100 * MS;
     let mut world = world.with_pair(|config| config.transport.datagram_size_max = 1200);
@@ -42,6 +42,8 @@ fn leaves_in_time_beside_stops(count: usize) -> bool {
     let (live, last) = (stopped.pop().unwrap(), stopped[count - 1]);
 
     stopped.iter().for_each(|&stream| server.connection.post(stream, pattern(1).into()).unwrap());
+    let finished = stopped.iter().filter(|&&stream| are_finished && stream != last);
+    finished.for_each(|&stream| server.connection.finish(stream).unwrap());
     world.fill_window(&server, last);
     assert_eq!(world.turn(&server, move |turn| turn.send(live, &[0; 1200])), Ok(1200));
     assert_eq!(world.turn(&server, move |turn| turn.send(live, &[0; 1000])), Ok(1000));
@@ -54,6 +56,17 @@ fn leaves_in_time_beside_stops(count: usize) -> bool {
 #[test]
 fn accepted_bytes_leave_in_time_beside_56_57_or_100_stopped_streams() {
     for count in [56, 57, 100] {
-        assert!(leaves_in_time_beside_stops(count), "they left late beside {count}");
+        assert!(leaves_in_time_beside_stops(count, false), "they left late beside {count}");
     }
+}
+
+#[test]
+fn and_beside_56_that_were_finished() {
+    assert!(leaves_in_time_beside_stops(56, true));
+}
+
+#[test]
+#[should_panic(expected = "they left late")]
+fn accepted_bytes_leave_in_time_beside_100_finished_streams_that_are_stopped() {
+    assert!(leaves_in_time_beside_stops(100, true), "they left late");
 }

@@ -61,6 +61,21 @@ async fn a_stream_that_is_never_parked_holds_no_other_back() {
     assert!(!any_left(), "the freeze waits for the stream that is stuck");
 }
 
+/// A busy machine can only make the hold come later.
+#[tokio::test]
+async fn nor_does_a_take_over_hold_any_back_while_it_waits_for_that_one() {
+    let (scene, connection) = Scene::new().await;
+    let _stuck = scene.confirmed(&connection).await;
+    let (phone, other) = scene.dial().await;
+    flush(&phone).await;
+    let recv = other.accept_uni().await.unwrap();
+    let (began, successor) = (std::time::Instant::now(), scene.start_successor());
+    let resuming = patiently(until_held_back(recv)).await;
+    assert!(began.elapsed() >= Duration::from_secs(5), "another stream's reads were held");
+    let _successor = successor.await.unwrap().unwrap();
+    drop(patiently(resuming).await);
+}
+
 #[tokio::test]
 async fn a_change_after_a_quiet_connection_was_copied_passes() {
     let (mut scene, connection) = Scene::new().await;
