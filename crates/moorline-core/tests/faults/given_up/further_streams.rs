@@ -28,6 +28,23 @@ fn a_place_ahead_of_the_acks_is_free_as_soon_as_its_stop_is_needless() {
     }
 }
 
+/// Finishes the streams. Up to twelve of the last ones first send a packet each.
+fn fill_window_with_fins(world: &mut World, app: &App, streams: &[StreamId]) {
+    let (short, long) = streams.split_at(streams.len() - 12);
+    let (short, mut long) = (short.to_vec(), long.iter().copied());
+    world.turn(app, move |turn| short.into_iter().for_each(|stream| turn.finish(stream).unwrap()));
+    while let stats = world.stats(app)
+        && stats.bytes_in_flight + stats.datagram_size <= stats.congestion_window
+    {
+        let stream = long.next().unwrap();
+        assert_eq!(
+            world.turn(app, move |turn| (turn.send(stream, &[0; 1000]), turn.finish(stream))),
+            (Ok(1000), Ok(()))
+        );
+        world.run_for(MS);
+    }
+}
+
 /// Whether a message that was accepted behind a full window keeps its deadline on a clean path, when the peer has just
 /// stopped the streams that filled it.
 fn leaves_in_time_beside_stops(count: usize, are_finished: bool) -> bool {
@@ -42,9 +59,11 @@ fn leaves_in_time_beside_stops(count: usize, are_finished: bool) -> bool {
     let (live, last) = (stopped.pop().unwrap(), stopped[count - 1]);
 
     stopped.iter().for_each(|&stream| server.connection.post(stream, pattern(1).into()).unwrap());
-    let finished = stopped.iter().filter(|&&stream| are_finished && stream != last);
-    finished.for_each(|&stream| server.connection.finish(stream).unwrap());
-    world.fill_window(&server, last);
+    if are_finished {
+        fill_window_with_fins(&mut world, &server, &stopped);
+    } else {
+        world.fill_window(&server, last);
+    }
     assert_eq!(world.turn(&server, move |turn| turn.send(live, &[0; 1200])), Ok(1200));
     assert_eq!(world.turn(&server, move |turn| turn.send(live, &[0; 1000])), Ok(1000));
     let deadline = world.now + 2 * world.one_way + 50 * MS;
