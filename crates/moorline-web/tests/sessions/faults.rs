@@ -21,7 +21,7 @@ pub fn spoil_link(world: &mut World, seed: u64) {
     });
 }
 
-fn play(seed: u64) {
+fn play(seed: u64, is_hasty: bool) {
     let (mut world, rng) = (world_with(churn), &mut StdRng::seed_from_u64(seed));
     spoil_link(&mut world, seed);
     let browser = dial(&mut world, URL);
@@ -39,12 +39,12 @@ fn play(seed: u64) {
         reset.into_iter().for_each(|code| ends[from].connection.reset(stream, code).unwrap());
         streams.push((from, stream, len, reset));
         match rng.random_range(0..30) {
-            // Any connection can run out of IDs on networks that go before their first answer: docs/known-issues.md.
             0 if ends[0].log().confirmed && ends[1].log().paths.len() == changes => {
                 world.rebind_client();
                 changes += 1;
             }
             1..4 => world.turn(&ends[from], |turn| turn.update_keys()),
+            0 | 4..15 if is_hasty && ends[0].log().confirmed => _ = world.rebind_client(),
             _ => {}
         }
     }
@@ -52,7 +52,7 @@ fn play(seed: u64) {
         let (writer, reader) = (&ends[from], &ends[1 - from]);
         let has_ended =
             world.run_until(30 * SECOND, |_| reader.read_end(stream).is_some() && writer.send_end(stream).is_some());
-        assert!(has_ended, "seed {seed}, stream {stream} of {len} bytes: {:?}", reader.error());
+        assert!(has_ended, "seed {seed}, stream {stream} of {len} bytes has stalled: {:?}", reader.error());
         let Reading { data, end } = reader.read(stream);
         assert!(if reset.is_some() { pattern(len).starts_with(&data) } else { data == pattern(len) }, "seed {seed}");
         assert_eq!(end, Some(reset.map(ReadError::Reset).map_or(Ok(()), Err)), "seed {seed}");
@@ -67,7 +67,14 @@ fn play(seed: u64) {
 
 #[test]
 fn every_stream_arrives_whole_or_fails_at_both_ends() {
-    (0..200).for_each(play);
+    (0..200).for_each(|seed| play(seed, false));
+}
+
+/// A known issue of any connection, which runs out of IDs.
+#[test]
+#[should_panic(expected = "has stalled")]
+fn so_it_does_however_soon_one_change_of_address_follows_another() {
+    (0..200).for_each(|seed| play(seed, true));
 }
 
 #[test]
