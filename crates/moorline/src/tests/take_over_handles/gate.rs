@@ -2,6 +2,7 @@
 
 use super::*;
 use moorline_io::{Line, LineListener};
+use std::collections::VecDeque;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -200,4 +201,28 @@ async fn a_successor_that_hangs_holds_tasks_back_only_for_a_while() {
         b"abcd"
     );
     drop(successor.await);
+}
+
+/// The sender's bytes are confirmed and read, and no later process could give them to the receiver.
+#[tokio::test]
+async fn a_task_that_is_under_way_can_still_post_to_another_connection() {
+    let (mut scene, sender) = Scene::new().await;
+    let (phone, receiver) = scene.dial().await;
+    flush(&phone).await;
+    let (probe, news) = (receiver.accept_uni().await.unwrap(), receiver.open_uni().await.unwrap());
+    let (poster, _parked) = (news.poster(), news.park(""));
+    let (mut work, successor) = (VecDeque::from([sender.stay().await.unwrap()]), scene.start_successor());
+    // No piece of its work is long, and some is under way whenever the tasks are held back.
+    let mut held_back = pin!(until_held_back(probe));
+    while poll_once(&mut held_back).is_pending() {
+        work.push_front(sender.stay().await.unwrap());
+        work.truncate(20);
+        sleep(Duration::from_millis(1)).await;
+    }
+    let stay = patiently(receiver.stay()).await.expect("the receiver has left without the message");
+    poster.post("abcd".into()).unwrap();
+    drop((stay, work));
+    scene.listeners.push(successor.await.unwrap().unwrap());
+    let mut heard = patiently(phone.accept_uni()).await.unwrap();
+    assert_eq!(patiently(heard.read_u32()).await.unwrap().to_be_bytes(), *b"abcd");
 }
