@@ -240,3 +240,21 @@ fn an_upload_that_is_discarded_has_time_to_repair_a_loss_ahead_of_its_fin() {
     world.expect(SECOND, |_| is_closed(&client));
     assert!(client.send_end(stream) == Some(Ok(())), "the drain cut it");
 }
+
+/// quinn leaves the reset to its application, which may hold an idle stream for good.
+#[test]
+fn a_drain_waits_for_the_ack_of_a_stop_and_not_for_the_peers_reset() {
+    let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
+    let stream = StreamId(2);
+    world[raw].send(&[Frame::Stream { stream, offset: 0, data: b"ab", fin: false }]);
+    world.quieten();
+    world.lose(|_| true);
+    server.connection.stop(stream, 5).unwrap();
+    drain(&mut world, 1000, 25);
+    world.run_for(3 * SECOND);
+    assert_eq!(server.error(), None);
+    world.heal();
+    world.run_for(5 * SECOND);
+    assert!(world[raw].has_received(|frame| matches!(frame, Frame::StopSending { .. })));
+    assert_eq!(server.error(), Some(ConnectionError::Closed { delivered: true }), "the drain still waits");
+}

@@ -5,9 +5,10 @@ use super::{Stream, Streams};
 use crate::StreamId;
 
 impl Stream {
-    /// Until both halves have ended, and the application has read all of it and heard the outcome.
+    /// Until both halves have ended, and the application has read all of it and heard the outcome. A stop ends its half
+    /// once it is acknowledged, since some stacks leave the reset to their application.
     fn is_unfinished(&self) -> bool {
-        !self.is_over() || self.receive.held() > 0
+        !(self.send.is_over() && self.receive.wants_nothing()) || self.receive.held() > 0
     }
 }
 

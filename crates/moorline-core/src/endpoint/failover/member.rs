@@ -131,10 +131,18 @@ impl Member {
                 signal(&current.connection, Signal::Probe);
                 // A connection whose network has changed needs one round trip to try the new one, and another for its answer.
                 turn.set_timer(Some(turn.now() + 2 * current.rtt.max(micros(turn.stats().rtt)) + ANSWER_SLACK));
+            } else {
+                self.limit_standby(turn);
             }
             return false;
         }
         self.claim(turn)
+    }
+
+    /// Its server takes a candidate for a client that neither speaks nor acknowledges, and may lose patience just as it
+    /// is taken up. So one that waits behind a drain has only as long as a handshake.
+    fn limit_standby(&self, turn: &mut Turn<'_>) {
+        turn.set_timer(Some(turn.now() + self.failover.0.config.dial_timeout));
     }
 
     fn claim(&mut self, turn: &mut Turn<'_>) -> bool {
@@ -142,11 +150,15 @@ impl Member {
         let Some(mut state) = Self::state_as_candidate(&self.failover, turn).filter(|_| !turn.is_closing()) else {
             return false;
         };
-        if state.order.begins_again(self.address) {
+        if state.current.as_ref().is_some_and(|current| !current.is_silent) {
+            self.failover.dismiss(state.candidate.take());
+        } else if state.order.begins_again(self.address) {
             self.failover.dismiss(state.candidate.take());
             self.failover.dial(state, 0);
         } else if let Some(current) = &state.current {
             signal(&current.connection, Signal::Yield(turn.handle()));
+            // A draining server may be heard again first.
+            self.limit_standby(turn);
         } else {
             state.current = state.candidate.take().map(Current::new);
             state.order.on_taken_up(self.address);
@@ -166,7 +178,7 @@ impl Member {
         self.role = Role::Ended;
         let Some(mut state) = Self::state_as_candidate(&self.failover, turn) else { return };
         state.candidate = None;
-        // A server may not keep a connection that says nothing for the length of a drain. The next is dialled at its end.
+        // A server may not keep a connection that says nothing. The next is dialled when the drained one ends.
         if has_stood_by && state.current.as_ref().is_some_and(|current| current.is_draining && !current.is_silent) {
             return;
         }

@@ -4,7 +4,7 @@
 //! established, and only if it does not answer a probe within about a round trip of that. `order` says whom to dial and
 //! when, and `member` stands between each connection and the application. Every timer belongs to one of those connections.
 //!
-//! A server's notice of its drain has the next dialled too. That candidate stands by until the drained connection ends.
+//! A server's notice of its drain has the next dialled too. That candidate is taken up if the drained connection ends soon.
 
 mod member;
 mod order;
@@ -28,7 +28,8 @@ const INITIAL_RTT_MIN: Micros = 50 * MILLISECOND;
 #[non_exhaustive]
 pub struct FailoverConfig {
     /// How long an address has to complete the handshake before the next is tried, and as much again for each round
-    /// that has failed. 2 s, in which the first packet is sent at least three times.
+    /// that has failed. 2 s, in which the first packet is sent at least three times. A connection that a drain's notice has
+    /// made ready waits for as long.
     pub dial_timeout: Duration,
     /// The longest random wait before the first dial after a loss, which spreads a dead server's clients out. It doubles
     /// with each round that fails, each refusal for overload, and each connection that lasts under 10 s. 500 ms.
