@@ -113,6 +113,7 @@ showed the phone leaving a live server in the middle of its upload. A candidate 
 
 A server may close a candidate that says nothing for 25 s, with a code that would end the failover. So a candidate that is closed while it stands by behind
 a drain is not obeyed and not replaced, and the next is dialled when the old connection ends.
+That was not enough, and [a candidate now waits for only 2 s](bugs/standby-ends-the-failover.md).
 
 ## In the simulator
 

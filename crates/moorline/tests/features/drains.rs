@@ -62,3 +62,26 @@ async fn both_ends_hear_of_a_drain_which_waits_for_an_upload_and_not_for_lasting
     assert!(matches!(patiently(phone.closed()).await, ConnectionError::PeerClosed { code: 7, .. }));
     assert_eq!((upload.delivered().await, phone.draining().await.is_ok()), (Ok(()), true));
 }
+
+#[tokio::test]
+async fn the_time_that_streams_have_follows_a_second_drain() {
+    let identity = Identity::named("localhost");
+    let listener = Server::builder(identity.server().build().unwrap()).workers(1).listen(ANY_PORT).unwrap();
+    let client = Client::builder(identity.client().build().unwrap()).bind(ANY_PORT).unwrap();
+    let phone = patiently(client.connect(listener.local_addr(), "localhost")).await.unwrap();
+    let served = patiently(listener.accept()).await.unwrap();
+    let mut upload = phone.open_uni().await.unwrap();
+    upload.send_all(b"begun").await.unwrap();
+    let _uploaded = served.accept_uni().await.unwrap();
+    for deadline in [3600, 600].map(Duration::from_secs) {
+        listener.endpoint().drain(1000, deadline, 0);
+        patiently(async {
+            while served.draining().await.unwrap() > deadline {
+                tokio::task::yield_now().await
+            }
+        })
+        .await;
+    }
+    served.abort(0, "");
+    assert_eq!(patiently(served.draining()).await, Ok(Duration::ZERO));
+}
