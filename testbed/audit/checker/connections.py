@@ -46,10 +46,12 @@ def no_hang(lane: Lane, connection: Connection) -> Cases:
         yield require(told, f"the server waited {waited:.2f} s for a lost phone")
 
 
-def _arrivals(stream: Stream) -> Iterator[float]:
+def _arrivals(stream: Stream, until: float) -> Iterator[float]:
     """When bytes and ACKs reached the server. Bytes may have waited for all of an echo's sends since it last idled."""
     sending, previous = 0.0, -math.inf
     for note in stream.server:
+        if note["t"] >= until:
+            return
         if note["e"] == "sent":
             sending += note["t"] - previous
         elif note["e"] == "got":
@@ -74,8 +76,8 @@ def whole_timeout(lane: Lane, connection: Connection) -> Cases:
     if connection.server.how("end") != "timeout":
         return
     ended, streams = connection.server.when("end"), connection.streams.values()
-    noted = [connection.server.when("up"), *(moment for stream in streams for moment in _arrivals(stream))]
     # What is noted after a pause, or as the connection ends, may have arrived long before.
+    noted = [connection.server.when("up"), *(at for stream in streams for at in _arrivals(stream, ended - SKEW_S))]
     heard = [moment for moment in noted if moment < ended - SKEW_S and not lane.just_resumed(moment)]
     heard += [moment for stream in streams for moment in _sends_read(stream)]
     waited = ended - max(heard, default=connection.dial["t"])
