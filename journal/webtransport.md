@@ -77,7 +77,15 @@ Chromium, or 16 in Firefox, the server could open none.
 Where the peer has given no credit for the three bytes, the reset goes without them.
 
 RESET_STREAM_AT is still needed to announce the later drafts. Sending it is this same state with one more frame. Taking it
-means that a receiving half delivers up to the reliable size before it reports the reset.
+means that a receiving half delivers up to the reliable size before it reports the reset. The design, which is not built:
+
+- It is parameter 0x1d and frame 0x24, and a new `schema::Extension`.
+- Sending: where the peer offers the parameter, write RESET_STREAM_AT with a reliable size of 3 beside the prefix, in place of
+  waiting for the prefix's ACK. The half is done when both are acknowledged.
+- Receiving: `ReceiveHalf::on_reset` takes the least reliable size seen, keeps the assembler, cuts offers at that size, and
+  becomes `Reader::Reset` once `consumed` reaches it. Credit beyond it is returned at once.
+- Announce one session and none of the draft's flow-control settings, so that no WT_MAX_* capsule is needed.
+- The later drafts' `webtransport-h3` token is refused by h3 0.0.9's `Protocol`.
 
 ## The library
 

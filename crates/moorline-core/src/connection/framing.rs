@@ -3,14 +3,18 @@
 //! A layer's handler can take its own bytes out of what arrives. What leaves comes from handlers, writers, groups and the
 //! transport itself, so that is changed here, where all of them meet.
 
-use super::lifecycle::{CloseFrame, Farewell};
+use super::lifecycle::{CloseFrame, Farewell, Manner};
 use super::recovery::Warning;
 use super::{Connection, Context};
 use crate::wire::{Frame, Writer};
-use crate::{ConnectionError, Instant, StreamId, TransportConfig};
+use crate::{ConnectionError, Instant, MILLISECOND, Micros, StreamId, TransportConfig};
 use std::sync::Arc;
 
 pub(super) const PREFIX_LEN: usize = 3;
+
+/// A browser discards what its page has not read when the farewell comes, and never says how much that is. So a graceful
+/// close waits this long once all is delivered, which is many frames of a busy page (journal/bugs/page-loses-last-bytes.md).
+const READING_TIME_MAX: Micros = 500 * MILLISECOND;
 
 /// How a [`Layer`](crate::Layer) wraps what the application sends.
 #[derive(Debug)]
@@ -23,7 +27,7 @@ pub struct Framing {
     pub code_to_wire: fn(u64) -> u64,
     /// The reverse.
     pub code_from_wire: fn(u64) -> u64,
-    /// Streams that are never the application's. Memory pressure does not reset them, nor does a close stop them.
+    /// Streams that are never the application's. Memory pressure does not reset them, and they are read during a close.
     pub control_streams: &'static [StreamId],
     /// Where the peer hears of a close, if the layer has begun to send there. The peer answers by ending its own half.
     pub farewell_stream: StreamId,
@@ -82,7 +86,25 @@ impl Connection {
         let has_begun = offset > 0 || !data.is_empty();
         let mut choices = [&*frame.reason, ""].into_iter().map(|reason| (framing.farewell)(code, reason));
         data.extend(choices.find(|last| has_begun && last.len() as u64 <= credit)?);
-        Some(Farewell::new(now, framing.farewell_stream, offset, data))
+        Some(Farewell::new(now + self.reading_time(now), framing.farewell_stream, offset, data))
+    }
+
+    /// A small share of the time that the flush has left, so a close that is in a hurry stays so. A Moorline peer can
+    /// still read after a close.
+    fn reading_time(&self, now: Instant) -> Micros {
+        match self.lifecycle.flushing() {
+            Some((_, Manner::Graceful | Manner::Drain)) if !self.streams.peer_heeds_warnings => {
+                READING_TIME_MAX.min((self.lifecycle.flush_deadline().max(now) - now) / 16)
+            }
+            _ => 0,
+        }
+    }
+
+    /// Whether a close keeps the stream's new frames from the handler. A layer must still hear of its peer's own close,
+    /// since that peer's transport goes on acknowledging what nobody will read (P1).
+    #[inline]
+    pub(super) fn is_closed_to(&self, stream: StreamId) -> bool {
+        !self.is_open() && !self.control_streams().contains(&stream)
     }
 
     /// A layer's notice names no time. Returns whether it is news, which it is not where a DRAINING frame comes too.

@@ -2,7 +2,7 @@
 
 use super::{Endpoint, Handler, Service, Turn};
 use crate::connection::{Connection, Framing, Post, Source};
-use crate::{ConfigError, ConnectionError, StreamId, TransportConfig};
+use crate::{ConfigError, ConnectionError, Metric, StreamId, TransportConfig};
 use bytes::Bytes;
 use std::sync::Arc;
 
@@ -59,6 +59,16 @@ impl Turn<'_> {
     /// The layer has taken bytes that the application never sees, and so cannot return the credit for.
     pub fn on_prefix_taken(&mut self, stream: StreamId, len: usize) {
         self.connection.streams.return_credit_if_deferred(stream, len);
+    }
+
+    /// Whether the handler will hear any more of the stream's receiving half.
+    pub fn has_reader(&self, stream: StreamId) -> bool {
+        self.connection.streams.has_reader(stream)
+    }
+
+    /// The layer has turned its peer away.
+    pub fn count_refusal(&self) {
+        self.cx.metrics.count(Metric::HandshakesRefused);
     }
 
     /// The peer has told the layer that it drains. Returns whether the application is to hear of that.

@@ -690,7 +690,11 @@ schema! {
         6 is_until_final: bool,
         7 datagrams_received: u32,
         8 is_application_told: bool,
+        9 farewell: Option<Farewell<'a>>,
     }
+
+    /// The end of a layer's stream, which tells the peer of the close ahead of the frame.
+    message Farewell<'a> { 1 stream: u64, 2 offset: u64, 3 data: Cow<'a, [u8]>, 4 leaves_at: Time, }
 
     choice ConnectionError<'a> {
         1 Closed { 1 delivered: bool },

@@ -161,7 +161,7 @@ macro_rules! forms {
 
 /// Records that have a message's fields, in this order. `field as how` is for one with a form of its own.
 macro_rules! records {
-    ($($name:ident $(<$life:lifetime>)? { $($field:ident $(as $how:ident)?),* $(,)? } $(lacks { $($new:ident),* })?)*) => {$(
+    ($($name:ident $(<$life:lifetime>)? { $($field:ident $(as $how:ident)?),* $(,)? } $(, lacks { $($new:ident),* })?)*) => {$(
         forms! {
             $name $(<$life>)?: |Self { $($field,)* $($($new: _,)*)? }, out| {
                 out.record(|out| { $(records!(@put out $field $($how)?);)* })
@@ -296,7 +296,8 @@ forms! {
 records! {
     Idle { last_received, restarted, timeout_ms, is_unanswered }
     CloseFrame<'a> { is_applications, code, reason }
-    Ended<'a> { error, frame, owes_close, has_sent_ahead, until, is_until_final, datagrams_received, is_application_told }
+    Ended<'a> { error, frame, owes_close, has_sent_ahead, until, is_until_final, datagrams_received, is_application_told },
+        lacks { farewell }
     TransportError<'a> { code, reason }
     Datagrams<'a> { queue, expiry, lead, outcomes }
     Datagram<'a> { data, expiry, key, id }

@@ -52,6 +52,13 @@ impl Roles {
         Some(role)
     }
 
+    /// A stream that the application stops or discards ahead of its prefix has no further event, and so leaves here.
+    fn make_room(&mut self, turn: &Turn<'_>) {
+        if self.0.len() == self.0.capacity() {
+            self.0.retain(|&mut (id, _)| id.direction() == Direction::Unidirectional || turn.has_reader(id));
+        }
+    }
+
     fn count(&self, role: Role) -> usize {
         self.0.iter().filter(|entry| entry.1 == role).count()
     }
@@ -67,6 +74,7 @@ impl Session {
     /// A bidirectional stream is announced at once, and so in order. A unidirectional one may be HTTP/3's own, and
     /// Chromium sends no byte on those that it does not need.
     pub(super) fn on_peers_stream(&mut self, turn: &mut Turn<'_>, stream: StreamId) {
+        self.roles.make_room(turn);
         self.roles.set(stream, Role::Unknown(Prefix::default()));
         match stream.direction() {
             Direction::Bidirectional => self.announce(turn, stream),

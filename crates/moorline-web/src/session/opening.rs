@@ -118,6 +118,7 @@ impl Session {
                 if !status.is_success() {
                     let error = Code::CONNECTION_REFUSED.because(format!("its request was answered with {status}"));
                     service.on_handshake_failed(turn.route().remote, &ConnectionError::Failed(error));
+                    turn.count_refusal();
                     opening.end = End::Refused;
                     _ = turn.finish(REQUEST);
                     turn.close(codes::NO_ERROR, "");

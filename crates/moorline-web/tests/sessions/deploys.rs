@@ -2,12 +2,13 @@
 
 use crate::faults::{churn, spoil_link};
 use crate::scene::*;
+use moorline_core::snapshot::VERSION;
 use moorline_core::take_over::{Sorter, Terms};
 use moorline_core::{Handler, Service, Turn};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-/// Echoes bidirectional streams, and answers a datagram with the request's path.
+/// Echoes bidirectional streams, and answers a datagram with the request's path or a close.
 struct Echo;
 
 impl Service for Echo {
@@ -30,8 +31,11 @@ impl Handler for Echo {
         taken
     }
 
-    fn on_datagram(&mut self, turn: &mut Turn<'_>, _: &[u8]) {
-        turn.send_datagram(turn.request().unwrap().uri().path().as_bytes()).unwrap();
+    fn on_datagram(&mut self, turn: &mut Turn<'_>, data: &[u8]) {
+        match data {
+            b"close" => turn.close(9, "bye"),
+            _ => turn.send_datagram(turn.request().unwrap().uri().path().as_bytes()).unwrap(),
+        }
     }
 
     fn save(&self, out: &mut Vec<u8>) -> bool {
@@ -46,7 +50,7 @@ fn echoing(setup: &mut EndpointSetup) {
 }
 
 fn deploy(world: &mut World, old: HostId, configure: fn(&mut EndpointSetup)) -> HostId {
-    deploy_in(moorline_core::snapshot::VERSION, world, old, configure)
+    deploy_in(VERSION, world, old, configure)
 }
 
 fn deploy_in(version: u32, world: &mut World, old: HostId, configure: fn(&mut EndpointSetup)) -> HostId {
@@ -171,4 +175,50 @@ fn a_drain_after_a_deploy_does_not_wait_for_http3s_own_streams() {
     let server = deploy(&mut world, SERVER, echoing);
     world[server].endpoint.drain(1000, Duration::from_secs(30), 9);
     world.expect(2 * SECOND, |world| received(&world[raw], 0).ends_with(b"the server is draining"));
+}
+
+#[test]
+fn a_deploy_during_a_close_keeps_its_code_and_reason() {
+    for age in (0..12).map(|step| step * 50 * MS) {
+        let mut world = world_with(echoing);
+        let raw = add_raw(&mut world, SERVER, |_| {});
+        open_raw(&mut world, raw);
+        world[raw].send(&[Frame::Datagram(b"\0close")]);
+        world.run_for(age);
+        deploy(&mut world, SERVER, echoing);
+        world.run_for(3 * SECOND);
+        assert!(received(&world[raw], 0).ends_with(b"\0\0\0\x09bye"), "after {age} µs");
+        assert_eq!(close_code(&world[raw]), Some(FIRST_CODE + 9));
+    }
+}
+
+/// The layer hears no more of such a stream, so its prefix never comes.
+#[test]
+fn streams_that_are_stopped_or_discarded_as_they_open_leave_nothing_behind() {
+    let record_len = |count: u64| {
+        let (mut world, raw, server) = raw_session(|_| {});
+        for id in (1..=count).map(|index| 4 * index) {
+            send(&mut world, raw, id, 0, &[], false);
+            world.turn(&server, move |turn| {
+                if id % 8 == 0 {
+                    turn.stop(StreamId(id), 1)
+                } else {
+                    turn.discard(StreamId(id))
+                }
+                turn.finish(StreamId(id)).unwrap();
+            });
+            send(&mut world, raw, id, 0, b"\x40\x41\0", true);
+        }
+        world.quieten();
+        let (terms, mut records) = (Terms::new(world[SERVER].endpoint.steering(), VERSION), Vec::new());
+        world.on_worker(SERVER, 0, |worker, io, clock| {
+            worker.begin_copying(terms.clone());
+            worker.freeze(io, clock);
+            worker.begin_last_round(&mut records);
+            while worker.copy(usize::MAX, &mut records) {}
+        });
+        records.len()
+    };
+    let (few, many) = (record_len(10), record_len(500));
+    assert!(few > 0 && many < few + 100, "{few} and {many} bytes");
 }

@@ -6,6 +6,8 @@ use crate::scene::*;
 const FAREWELL: &[u8] = b"\0\x0a\x68\x43\x07\0\0\0\x09bye";
 /// Status 200.
 const RESPONSE: &[u8] = b"\x01\x03\0\0\xd9";
+/// Between a graceful close's last delivery and its capsule.
+const READING_TIME: u64 = 500 * MS;
 
 #[test]
 fn a_close_delivers_all_and_then_its_code_from_either_end() {
@@ -45,7 +47,9 @@ fn the_capsule_is_repeated_and_the_connections_close_waits_for_the_answer() {
 fn an_unanswered_capsule_holds_the_connection_for_a_second() {
     let (mut world, raw, server) = raw_session(|_| {});
     world.turn(&server, |turn| turn.close(9, "bye"));
-    world.run_for(SECOND + 2 * RTT);
+    world.run_for(READING_TIME + SECOND - RTT);
+    assert_eq!(close_code(&world[raw]), None);
+    world.run_for(3 * RTT);
     assert_eq!((close_code(&world[raw]), world[SERVER].endpoint.connections()), (Some(FIRST_CODE + 9), 0));
 }
 
@@ -90,8 +94,8 @@ fn a_drain_tells_the_browser_and_waits_only_for_the_applications_streams() {
     world.run_for(5 * SECOND);
     assert_eq!((received(&world[raw], 0), server.error()), ([RESPONSE, b"\0\x05\x80\0\x78\xae\0"].concat(), None));
     send(&mut world, raw, 14, 7, b"", true);
-    world.quieten();
     assert_eq!(server.error(), Some(ConnectionError::Closed { delivered: true }));
+    world.run_for(READING_TIME);
     assert!(received(&world[raw], 0).ends_with(b"\0\0\0\x09the server is draining"));
     send(&mut world, raw, 0, CONNECT.len(), &[], true);
     world.expect(SECOND, |world| world[SERVER].endpoint.connections() == 0);
@@ -157,4 +161,59 @@ fn a_drain_waits_no_longer_than_that_for_a_client_that_ignores_the_capsule() {
     let (mut world, raw, _) = raw_session(|_| {});
     world[SERVER].endpoint.drain(1000, Duration::from_secs(30), 9);
     world.expect(3 * SECOND, |world| close_code(&world[raw]) == Some(FIRST_CODE + 9));
+}
+
+/// Chromium goes on acknowledging streams after its page has closed the session.
+#[test]
+fn a_close_confirms_nothing_to_a_browser_that_had_closed_first() {
+    let (stream, offset) = (StreamId(0), CONNECT.len() as u64);
+    for (frame, error) in [
+        (Frame::Stream { stream, offset, data: FAREWELL, fin: true }, peer_closed(9, "bye")),
+        (Frame::ResetStream { stream, code: FIRST_CODE + 3, final_size: offset }, peer_closed(3, "")),
+    ] {
+        let (mut world, raw, server) = raw_session(|_| {});
+        world[raw].send(&[frame]);
+        world.turn(&server, |turn| {
+            let stream = turn.open_stream(Unidirectional).unwrap();
+            turn.post(stream, b"too late").and_then(|()| turn.finish(stream)).unwrap();
+            turn.close(7, "done");
+        });
+        world.run_for(2 * SECOND);
+        assert_eq!(server.error(), error);
+    }
+}
+
+/// A browser fails every read once it has the capsule.
+#[test]
+fn a_close_leaves_the_page_time_to_read_what_was_delivered() {
+    let (mut world, raw, server) = raw_session(|_| {});
+    world.turn(&server, |turn| {
+        let stream = turn.open_stream(Unidirectional).unwrap();
+        turn.post(stream, b"last words").and_then(|()| turn.finish(stream)).unwrap();
+        turn.close(9, "bye");
+    });
+    world.run_for(READING_TIME - 50 * MS);
+    assert_eq!((received(&world[raw], 7), received(&world[raw], 0)), (b"\x40\x54\0last words".into(), RESPONSE.into()));
+    assert_eq!(server.error(), None, "the process may exit once it is told");
+    world.run_for(50 * MS + 2 * RTT);
+    assert_eq!(received(&world[raw], 0), [RESPONSE, FAREWELL].concat());
+    assert_eq!(server.error(), Some(ConnectionError::Closed { delivered: true }));
+}
+
+#[test]
+fn a_page_that_closes_meanwhile_ends_that_wait_and_spoils_no_verdict() {
+    let (mut world, raw, server) = raw_session(|_| {});
+    world.turn(&server, |turn| turn.close(9, "bye"));
+    send(&mut world, raw, 0, CONNECT.len(), FAREWELL, true);
+    assert_eq!(received(&world[raw], 0), [RESPONSE, FAREWELL].concat());
+    assert_eq!(server.error(), Some(ConnectionError::Closed { delivered: true }));
+}
+
+#[test]
+fn a_drain_that_cuts_a_stream_still_gives_the_page_its_code_in_time() {
+    let (mut world, raw, _) = raw_session(|_| {});
+    send(&mut world, raw, 4, 0, b"\x40\x41\0endless", false);
+    world[SERVER].endpoint.drain(1000, Duration::from_secs(5), 9);
+    world.run_for(5 * SECOND - 100 * MS);
+    assert!(received(&world[raw], 0).ends_with(b"the server is draining"));
 }

@@ -1,7 +1,7 @@
 //! Which sessions are accepted, and what one may hold until then.
 
 use crate::scene::*;
-use moorline_core::Endpoint;
+use moorline_core::{Endpoint, Metric};
 
 #[test]
 fn the_application_sees_the_request_and_can_refuse_it() {
@@ -26,6 +26,7 @@ fn the_application_sees_the_request_and_can_refuse_it() {
         assert!(!browser.log().established && browser.error().unwrap().refused().is_some());
     }
     assert_eq!((world[SERVER].accepted().len(), world[SERVER].failures().len()), (0, 3));
+    assert_eq!(world[SERVER].endpoint.total(Metric::HandshakesRefused), 3);
 
     dial_with(&mut world, SERVER, from("https://ours.example", "https://example.com/game?token=7"));
     world.quieten();

@@ -4,6 +4,7 @@
 
 use super::Lifecycle;
 use crate::connection::recovery::FrameSink;
+use crate::snapshot::saved;
 use crate::wire::Frame;
 use crate::{Instant, Micros, SECOND, StreamId};
 
@@ -15,12 +16,17 @@ pub(in crate::connection) struct Farewell {
     stream: StreamId,
     offset: u64,
     data: Vec<u8>,
-    pub(super) goes_alone_until: Instant,
+    /// Nothing is sent before this.
+    pub(super) leaves_at: Instant,
 }
 
 impl Farewell {
-    pub fn new(now: Instant, stream: StreamId, offset: u64, data: Vec<u8>) -> Self {
-        Self { stream, offset, data, goes_alone_until: now + PATIENCE }
+    pub fn new(leaves_at: Instant, stream: StreamId, offset: u64, data: Vec<u8>) -> Self {
+        Self { stream, offset, data, leaves_at }
+    }
+
+    pub(super) fn goes_alone_until(&self) -> Instant {
+        self.leaves_at + PATIENCE
     }
 
     /// Returns whether it fitted.
@@ -30,10 +36,19 @@ impl Farewell {
 }
 
 impl Lifecycle {
-    pub fn bid_farewell(&mut self, farewell: Farewell) {
-        self.repeat_close_unasked(PATIENCE);
+    pub fn bid_farewell(&mut self, farewell: Farewell, closing_period: Micros) {
         if let Some(ended) = self.ended_mut() {
+            ended.until = farewell.leaves_at + closing_period;
             ended.farewell = Some(farewell);
+        }
+        self.repeat_farewell();
+    }
+
+    /// Has it sent until it is answered, if there is one.
+    pub(super) fn repeat_farewell(&mut self) {
+        if self.ended().is_some_and(|ended| ended.farewell.is_some()) {
+            self.repeat_close_unasked(PATIENCE);
+            self.repeat_close();
         }
     }
 
@@ -41,9 +56,12 @@ impl Lifecycle {
     /// period. Chromium answers before it has told the page, and would report a lost connection if it came at once.
     pub fn on_stream_ended(&mut self, stream: StreamId, closing_period: Micros, now: Instant) {
         if let Some(ended) = self.ended_mut()
-            && ended.farewell.as_ref().is_some_and(|farewell| farewell.stream == stream)
+            && let Some(farewell) = ended.farewell.as_mut().filter(|farewell| farewell.stream == stream)
         {
+            farewell.leaves_at = farewell.leaves_at.min(now);
             ended.until = ended.until.min(now + closing_period);
         }
     }
 }
+
+saved!(Farewell => Farewell<'a> { stream, offset, data, leaves_at });

@@ -20,7 +20,7 @@ impl<'a> Saved<'a, Option<Closing<'a>>> for Lifecycle {
     }
 
     fn load(form: Option<Closing<'a>>, cx: &Loading<'_>) -> Option<Self> {
-        Some(Self::of(match form.map(|it| (it.winding_down, it.flushing, it.ended)) {
+        let mut lifecycle = Self::of(match form.map(|it| (it.winding_down, it.flushing, it.ended)) {
             None => Phase::Open,
             Some((Some(WindingDown { drain, frame }), None, None)) => {
                 Phase::WindingDown(Box::new((Saved::load(drain, cx)?, Saved::load(frame, cx)?)))
@@ -28,7 +28,9 @@ impl<'a> Saved<'a, Option<Closing<'a>>> for Lifecycle {
             Some((None, Some(flushing), None)) => Phase::Flushing(Saved::load(flushing, cx)?),
             Some((None, None, Some(ended))) => Phase::Ended(Saved::load(ended, cx)?),
             Some(_) => return None,
-        }))
+        });
+        lifecycle.repeat_farewell();
+        Some(lifecycle)
     }
 }
 
@@ -36,5 +38,5 @@ saved!(enum Manner => Manner { Graceful, Drain, Abort, Stop });
 saved!(Flushing => Flushing<'a> { frame, manner, deadline });
 // A server that drains is not taken over.
 saved!(Ended => Ended<'a> {
-    error, frame, owes_close, has_sent_ahead, until, is_until_final, datagrams_received, is_application_told,
-} afresh { tells_from: Instant::default(), repeats: None, farewell: None });
+    error, frame, owes_close, has_sent_ahead, until, is_until_final, datagrams_received, is_application_told, farewell,
+} afresh { tells_from: Instant::default(), repeats: None });
