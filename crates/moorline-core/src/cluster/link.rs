@@ -95,6 +95,8 @@ pub(super) enum Request {
     Send,
     Resume(Purpose),
     FollowKeys,
+    /// To find out whether the sibling still answers.
+    Probe,
 }
 
 impl Link {
@@ -191,7 +193,8 @@ impl Cluster {
         lock(&self.0.links).up.len()
     }
 
-    /// A link to a process that has been replaced ends now. One to a gateway that is only out may yet deliver.
+    /// A link to a process that has been replaced ends now. One to a gateway that is only out may yet deliver, so it
+    /// is probed: if it is idle, nothing else would show that its other end has gone.
     pub(super) fn follow_rolls(&self, enrolled: BTreeMap<Peer, SocketAddr>) {
         let mut links = lock(&self.0.links);
         for peer in enrolled.keys().filter(|peer| !links.enrolled.contains_key(peer)) {
@@ -202,6 +205,9 @@ impl Cluster {
                 .flatten()
                 .filter(|link| !link.reaches(peer.term))
                 .for_each(Link::abort);
+        }
+        for peer in links.enrolled.keys().filter(|peer| !enrolled.contains_key(peer)) {
+            links.up.get(&peer.gateway).into_iter().flatten().for_each(|link| link.ask(Request::Probe));
         }
         links.enrolled = enrolled;
     }

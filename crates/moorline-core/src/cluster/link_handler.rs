@@ -224,6 +224,10 @@ impl Handler for LinkHandler {
                 self.receiving.get(&purpose).into_iter().for_each(|&it| connection.resume_reading(it))
             }
             Request::FollowKeys => self.follow_keys(connection),
+            Request::Probe => {
+                connection.ping();
+                self.flush(connection);
+            }
         }
     }
 

@@ -169,3 +169,40 @@ fn a_link_that_only_waits_for_credit_ends_soon_after_its_siblings_death() {
     site.kill(to);
     within(&mut site, 3 * SECOND, |site| events(site, from, "a link went down") == 1);
 }
+
+#[test]
+fn an_end_that_only_listens_learns_soon_that_its_sibling_died_in_mid_message() {
+    let (mut site, [from, to, _]) = cluster();
+    assert_linked(&mut site, from, to);
+    run(&mut site, SECOND);
+    site.send(from, to, 0, 1_000_000).unwrap();
+    run(&mut site, MS);
+    site.kill(from);
+    within(&mut site, 4500 * MS, |site| events(site, to, "a link went down") == 1);
+    assert_eq!(received(&site, from, to, 0), 1);
+}
+
+#[test]
+fn a_link_that_one_end_gave_up_in_a_split_takes_no_message_at_the_other_after_it() {
+    let (mut site, hosts @ [busy, idle, third]) = cluster();
+    assert_linked(&mut site, busy, idle);
+    run(&mut site, SECOND);
+    site.wires.borrow_mut().cut(&[busy], &[idle, third]);
+    site.send(busy, idle, 0, 10).unwrap();
+    run(&mut site, 6 * SECOND);
+    site.wires.borrow_mut().faults.clear();
+    within(&mut site, 3 * SECOND, |site| site.are_the_cluster(&hosts));
+    assert_linked(&mut site, idle, busy);
+}
+
+#[test]
+fn an_idle_link_outlasts_its_siblings_term() {
+    let (mut site, [one, paused, _]) = cluster();
+    assert_linked(&mut site, one, paused);
+    run(&mut site, SECOND);
+    site.world[paused].paused = true;
+    run(&mut site, 2500 * MS);
+    site.world[paused].paused = false;
+    run(&mut site, 5 * SECOND);
+    assert_eq!((site.terms_ended(paused), events(&site, one, "a link went down")), (1, 0));
+}
