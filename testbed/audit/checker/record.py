@@ -170,11 +170,15 @@ class Lane:
         self.lags = sorted((e["t"], e["since"]) for e in self.servers.named("behind") + self.clients.named("behind"))
         self.take_overs = sorted(map(TakeOver.of, self.servers.named("take_over")), key=lambda x: x.began)
         self.stops: list[float] = []
+        self.last_notes: dict[str, float] = {}
         self.connections: dict[int, Connection] = defaultdict(Connection)
         self._add(directory / "client.jsonl", "client")
         for path in sorted(directory.glob("server-*.jsonl"), key=lambda path: int(path.stem.removeprefix("server-"))):
             self._add(path, "server")
-        self.faults = [fault for fault in self._faults() if not self._came_after_the_commit(fault)]
+        self.faults: list[Fault] = []
+        self.faults_after_commits: list[Fault] = []
+        for fault in self._faults():
+            (self.faults_after_commits if self._came_after_the_commit(fault) else self.faults).append(fault)
 
     def _faults(self) -> list[Fault]:
         faults: list[Fault] = []
@@ -196,6 +200,7 @@ class Lane:
     def _add(self, path: Path, side: str) -> None:
         for event in read_events(path):
             event["file"] = path.name
+            self.last_notes[path.name] = event["t"]
             if event["c"] is None:
                 self.stops.append(event["t"])
                 continue
@@ -223,6 +228,13 @@ class Lane:
     def killed_at(self, connection: Connection) -> float:
         death = self.death(connection)
         return death.begin if death and death.kind == "kill" else math.inf
+
+    def killed_behind_at(self, connection: Connection) -> float:
+        """When the old process in which it had ended was killed. A connection that has ended does not pass."""
+        end = connection.server.first("end")
+        kills = (fault.begin for fault in self.faults_after_commits if fault.kind == "kill")
+        ours = (kill for kill in kills if end and end["t"] <= self.last_notes[end["file"]] < kill + SKEW_S)
+        return min(ours, default=math.inf)
 
     def lost_at(self, connection: Connection) -> float:
         """When the first fault began that the connection need not survive."""

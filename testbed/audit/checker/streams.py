@@ -27,10 +27,14 @@ def _of_kind(connection: Connection, kinds: str) -> list[tuple[int, Stream]]:
     return [(number, stream) for number, stream in connection.streams.items() if stream.kind in set(kinds)]
 
 
+def _killed_at(lane: Lane, connection: Connection) -> float:
+    return min(lane.killed_at(connection), lane.killed_behind_at(connection))
+
+
 def _killed_first(lane: Lane, connection: Connection) -> bool:
     """Whether the server died before its tasks had to be done. They outlive their connection by a moment."""
     due = min(connection.client.when("end") + connection.silence_max, connection.server.when("end") + 1)
-    return lane.killed_at(connection) < due
+    return _killed_at(lane, connection) < due
 
 
 def _discarded(connection: Connection, stream: Stream) -> bool:
@@ -96,7 +100,7 @@ def true_confirmation(lane: Lane, connection: Connection) -> Cases:
             continue
         # Only a task that also writes can be kept from reading for long.
         writes = any(reader is stream.server for _, stream in _of_kind(connection, "ET"))
-        had_time = not writes and lane.working_time(sender.when("send_end"), lane.killed_at(connection)) > STALL_S
+        had_time = not writes and lane.working_time(sender.when("send_end"), _killed_at(lane, connection)) > STALL_S
         unread = not reader.first("recv_end") and _killed_first(lane, connection) and not had_time
         if sender.how("send_end") == "delivered" and not unread:
             yield require(reader.how("recv_end") == "fin", f"{where} was confirmed, and not read to its end")
@@ -130,8 +134,11 @@ def true_error(lane: Lane, connection: Connection) -> Cases:
             own, peer = (stream.client, stream.server) if side == "client" else (stream.server, stream.client)
             for end in own.named("recv_end", "send_end"):
                 if (end["e"], end["how"]) in (("recv_end", "reset"), ("send_end", "stopped")):
+                    # A Moorline phone's close stops, with its dropped code, a stream that ends meanwhile.
+                    closed = connection.dial["stack"] == "Moorline" and connection.client.when("close") <= end["t"]
+                    by_close = closed and (side, end["e"], end["code"]) == ("server", "send_end", 11)
                     yield require(
-                        end["code"] in _codes_given(lane, stream, peer),
+                        by_close or end["code"] in _codes_given(lane, stream, peer),
                         f"stream {number}: {side} saw {end}",
                     )
                 elif end["how"] == "connection":

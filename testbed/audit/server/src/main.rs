@@ -15,12 +15,16 @@ use moorline::{Connection, Datapath, EndpointConfig, Listener, ListenerOptions, 
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 use streams::Gateway;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Notify;
+
+/// `accept` then ends by right.
+static IS_REPLACED: AtomicBool = AtomicBool::new(false);
 
 /// But for the first two, these mean what they do to `moorline gateway`.
 #[derive(Parser)]
@@ -81,7 +85,8 @@ fn listen(flags: &Flags, replaced: Arc<Notify>) -> anyhow::Result<Listener> {
     if !flags.carry_over {
         return Ok(server.listen(flags.listen)?);
     }
-    let server = server.take_over(flags.take_over).hand_over(move |_| replaced.notify_one());
+    let server = server.take_over(flags.take_over).on_replaced(|_| IS_REPLACED.store(true, SeqCst));
+    let server = server.hand_over(move |_| replaced.notify_one());
     Ok(server.listen_with(flags.listen, ListenerOptions::default().carry_over(()))?)
 }
 
@@ -102,7 +107,9 @@ async fn accept(listener: &Listener, log: Log, unrecorded: Option<Log>) {
             }),
         };
     }
-    log.mark("stopped");
+    if !IS_REPLACED.load(SeqCst) {
+        log.mark("stopped");
+    }
 }
 
 async fn serve_metrics(listener: &Listener, port: TcpListener) {
