@@ -92,7 +92,7 @@ async fn every_wait_of_an_old_task_ends_with_moved() {
     assert_eq!((patiently(scene.listeners[0].accept()).await, scene.left_behind()), (Err(Stopped), 0));
 }
 
-/// It is told at a pace otherwise, which a program that exits would not wait for.
+/// They are told a few at a time, and the drop waits for that.
 #[tokio::test]
 async fn an_old_listener_that_is_dropped_first_tells_every_task_that_its_connection_has_moved() {
     let (mut scene, connection) = Scene::new().await;
