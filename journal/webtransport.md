@@ -121,6 +121,24 @@ Read in the draft's repository (17), Google's quiche (`http_constants.h`) and ne
   drain waited for HTTP/3's own streams. Version 3 has. It also never answers the capsule, and a drain's close was then
   repeated for 10 s before the CONNECTION_CLOSE. That now follows after one second.
 
+## A second pass, through a lossy relay
+
+The browsers' cases all passed at 4% loss each way and 20 ms of round trip. So did 315 sessions of aioquic, a third of them with
+streams ahead of the CONNECT, through 25 take-overs of the gateway. Chromium kept parked echoes, a room, and streams that the server
+opened or reset through 30 take-overs on the handles and 5 changes of port, while one of 104 new dials failed. The finds are
+[a close that crossed the page's](bugs/close-crosses-a-pages-close.md), [a page's last bytes](bugs/page-loses-last-bytes.md) and
+[a leak](bugs/session-kept-stopped-streams.md). These looked like ours at first:
+
+- Firefox's `closed` never settled, once in some 20 sessions. With the page holding on to each session it never happened, so it
+  was probably collected as garbage.
+- Firefox gave the page only the first stream that the server opened, on a clean path too. It gave all if a read was always waiting.
+- Firefox stalled after 16 streams that the server had reset and then discarded. The page's write and `close()` succeed, but no
+  byte or FIN arrives. Chromium delivers both.
+- Firefox rejected about one dial in 100 at 6 to 8% loss. In both traces its spare connection's handshake or settings crossed the
+  session's, and in one it gave up before it had sent a request. The cause is not proved.
+
+I expected Chromium to begin a QPACK stream during a close, which would stop it and so end the connection. A cancelled reader did not provoke that.
+
 ## Cost
 
 `harbor.toml` at 10,000 phones for 12 s, one worker, `--profile quick`, the shares in turn. The machine's load was over 40
