@@ -258,3 +258,39 @@ fn a_drain_waits_for_the_ack_of_a_stop_and_not_for_the_peers_reset() {
     assert!(world[raw].has_received(|frame| matches!(frame, Frame::StopSending { .. })));
     assert_eq!(server.error(), Some(ConnectionError::Closed { delivered: true }), "the drain still waits");
 }
+
+/// The amplification limit leaves no room for an ACK beside the close.
+#[test]
+fn the_last_fin_is_confirmed_although_it_comes_from_a_new_address() {
+    let is_unconfirmed = |&after_ms: &u64| {
+        let (mut world, client, server) = World::connected(|config| config.transport.imitate_nat = true);
+        let stream = unfinished(&mut world, &client);
+        drain(&mut world, 1000, 25);
+        world.run_for(2 * SECOND);
+        world[CLIENT].address = world.new_address();
+        let local = Some(world[CLIENT].address.ip());
+        world.turn(&client, move |turn| turn.rebind_silently(local));
+        world.write(&client, stream, pattern(1), false);
+        world.run_for(after_ms * MS);
+        client.connection.finish(stream).unwrap();
+        world.expect(3 * RTT, |_| is_closed(&client));
+        assert_eq!(server.read_end(stream), Some(Ok(())));
+        client.send_end(stream) != Some(Ok(()))
+    };
+    assert_eq!(Vec::from_iter((0..2 * RTT / MS).filter(is_unconfirmed)), []);
+}
+
+/// A known issue: the phone has taken the late packet for lost, so the ACK beside the close does not count for it.
+#[test]
+#[should_panic(expected = "it was read, and its sender got an error")]
+fn the_last_upload_is_confirmed_although_its_first_packet_comes_last() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = unfinished(&mut world, &client);
+    drain(&mut world, 1000, 25);
+    world.run_for(2 * SECOND);
+    world.treat(1, Fate::Delay(RTT / 2), |datagram| datagram.has(|frame| matches!(frame, Frame::Stream { .. })));
+    world.write(&client, stream, pattern(8000), true);
+    world.expect(3 * RTT, |_| is_closed(&client));
+    assert_eq!(server.read_end(stream), Some(Ok(())));
+    assert!(client.send_end(stream) == Some(Ok(())), "it was read, and its sender got an error");
+}
