@@ -1,6 +1,6 @@
 # The leads about take-overs, followed up
 
-These are the rows of [the leads](leads.md) about deploys. Only the last column is new.
+These were the rows of [the leads](leads.md) about deploys.
 
 | Lead | What became of it |
 |---|---|

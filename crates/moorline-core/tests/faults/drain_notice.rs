@@ -280,6 +280,21 @@ fn the_last_fin_is_confirmed_although_it_comes_from_a_new_address() {
     assert_eq!(Vec::from_iter((0..2 * RTT / MS).filter(is_unconfirmed)), []);
 }
 
+#[test]
+fn a_phone_that_vanishes_at_that_address_is_waited_for_only_while_it_is_validated() {
+    let (mut world, client, server) = World::connected(|config| config.transport.imitate_nat = true);
+    let stream = unfinished(&mut world, &client);
+    drain(&mut world, 1000, 25);
+    world.run_for(2 * SECOND);
+    world[CLIENT].address = world.new_address();
+    let local = Some(world[CLIENT].address.ip());
+    world.turn(&client, move |turn| turn.rebind_silently(local));
+    client.connection.finish(stream).unwrap();
+    world.run_for(MS);
+    world.lose(|_| true);
+    world.expect(4 * SECOND, |_| server.error() == Some(ConnectionError::Closed { delivered: true }));
+}
+
 /// A known issue: the phone has taken the late packet for lost, so the ACK beside the close does not count for it.
 #[test]
 #[should_panic(expected = "it was read, and its sender got an error")]
