@@ -226,3 +226,11 @@ async fn a_task_that_is_under_way_can_still_post_to_another_connection() {
     let mut heard = patiently(phone.accept_uni()).await.unwrap();
     assert_eq!(patiently(heard.read_u32()).await.unwrap().to_be_bytes(), *b"abcd");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_quiet_connections_state_of_200_mib_passes_whole() {
+    let ((mut scene, connection), state) = (Scene::new().await, pattern(1 << 20).repeat(200));
+    let (_answer, (_, recv)) = scene.confirmed(&connection).await;
+    let _parked = recv.park(&state);
+    assert!(scene.deploy().await.accept_bi().await.unwrap().1.saved() == state);
+}

@@ -1,0 +1,88 @@
+# What shows each open bug
+
+One row for each of the [known issues](../docs/known-issues.md), in their order. A test is expected to fail (`#[should_panic]`), so a fix
+makes itself known. A case is one of [`testbed/known/run`](../testbed/known/README.md), on real processes. **None** means that nothing
+in the repository shows the bug, so nothing would notice a fix or a change for the worse.
+
+## Overload
+
+| Issue | Tests | Cases |
+|---|---|---|
+| Streams wait at eight times capacity, or under a quota | | `quota` |
+| 125,000 phones change network | `streams_keep_moving_when_all_of_a_workers_phones_change_network_at_once` | `all-move` |
+| A port that changes every second, on an overloaded worker | | `hopping` |
+| Quiet phones beside a surge or loud rooms | | `bystanders`, `halls` |
+| A room of long messages stands still | `a_room_of_only_long_messages_goes_on_while_its_log_shrinks` | |
+| Unread streams pass the budget | `senders_wait_before_any_unread_byte_goes_for_memory` | |
+| The process passes its budget at its peak | | `memory` |
+| Peers that escape eviction | `a_peer_that_reconnects_before_it_is_judged_cannot_keep_incoming_connections_out`, `half_messages_of_exactly_one_window_cannot_keep_incoming_connections_out`, `small_half_messages_on_many_connections_cannot_keep_incoming_connections_out` | |
+| An eager member past half of the budget | `an_eager_member_is_not_reset_once_the_reserve_is_spent` | |
+| A member whose window is just too small | `an_eager_member_whose_window_is_just_too_small_for_a_busy_room_is_not_reset` | |
+| Several deploys a second | `a_member_on_a_slow_path_is_reset_although_servers_last_only_a_third_of_a_second`, `tasks_that_publish_through_the_group_keep_their_places_in_line` | |
+| Over 56 finished streams are stopped | `accepted_bytes_leave_in_time_beside_100_finished_streams_that_are_stopped` | |
+| A slowed worker heeds a reset late | `a_reset_does_not_wait_for_a_slowed_workers_handshake` | |
+| A hundred stops or resets behind a full window | `accepted_bytes_keep_the_deadline_although_hundreds_of_streams_are_then_stopped` | |
+
+## Streams and paths
+
+| Issue | Tests | Cases |
+|---|---|---|
+| Dozens of streams of small posts | `many_streams_of_small_posts_share_a_path_that_they_overfill` | |
+| Regular posts that never catch up | `a_tick_that_has_fallen_behind_catches_up_beside_downloads_in_small_pieces`, `a_tick_that_is_a_second_late_catches_up_beside_sends_of_4_kib`, `a_tick_that_is_a_second_late_catches_up_beside_large_posts_that_pile_up` | |
+| A poller of large pieces waits | `a_poller_of_large_pieces_moves_beside_abandoned_sends` | |
+| A poller of higher priority idles the path | `a_poller_of_higher_priority_leaves_a_narrow_path_to_a_download`, `a_poller_of_higher_priority_leaves_a_narrow_path_to_ticks_that_fit` | |
+| 1,500 streams and one other priority | `a_turn_reads_few_streams_although_one_has_another_priority` | |
+| A NAT's change just before an outage | `a_quiet_phone_without_keep_alives_gets_its_message_after_a_long_outage` | |
+| Four quick changes of address | `a_phone_survives_any_run_of_networks_that_go_before_their_first_answer`, `so_it_does_however_soon_one_change_of_address_follows_another` | |
+| A close stops another stack's echo | **None.** [The figures](bugs/acks-1-close-beside-an-upload.md) are from real quinn. | |
+| Unread requests slow another stack's upload | **None.** [So are these](bugs/acks-2-early-answers-slow-quinn.md). | |
+| A port that changes every round trip or two | `ticks_keep_their_bound_on_a_port_that_lasts_one_and_a_half_round_trips` | |
+| A narrow path and a sender that retries | `a_client_that_resets_and_retries_its_requests_is_told_of_a_narrow_path` | |
+| A quinn phone stalls after an outage | | `first-data-cut` |
+| A loss after a slow handshake, and 30% loss | | `held-finished`, `heavy-loss` |
+
+## Clients
+
+| Issue | Tests | Cases |
+|---|---|---|
+| A client that is stepped 30 times a second | `a_sender_with_frames_gets_most_of_what_a_punctual_one_does` | |
+| An idle connection keeps probing | `an_idle_connection_goes_quiet_on_a_round_trip_of_two_seconds` | |
+| A failover leaves a server over a queue | `a_server_is_not_left_over_a_queue_on_the_way_to_it_alone` | |
+| Matches take over 3 s to meet again | | `parted-matches` |
+| An unanswered dial spends the ticket | `a_failover_still_resumes_after_a_tunnel` | |
+| A dial keeps its port | **None** | |
+| `moorline connect` tries only IPv4 | **None** | |
+| A large client chain | `a_client_with_a_large_chain_resumes` | |
+| CRYPTO_BUFFER_EXCEEDED on one dial | `a_ticket_that_does_not_open_leaves_room_for_a_chain_that_has_grown` | |
+| tokio prints a panic | `nor_does_anything_panic_beside_a_runtime_that_has_one` | |
+
+## Browsers and the cluster
+
+| Issue | Tests | Cases |
+|---|---|---|
+| WebTransport's later drafts | **None.** They are not built. | |
+| Lists that are far apart | `lists_that_are_far_apart_leave_no_two_majorities_in_a_split` | |
+| A take-over puts its gateway out | **None.** `gateways_agree_on_who_is_in_through_a_pause_a_kill_and_a_take_over_and_one_that_is_alone_serves` shows only that it comes back. | |
+
+## Hosts
+
+| Issue | Tests | Cases |
+|---|---|---|
+| A sandbox refuses a socket option | **None** | |
+| A host drops UDP batches | **None** | |
+
+## Deploys and restarts
+
+| Issue | Tests | Cases |
+|---|---|---|
+| A take-over delays messages | `a_take_over_that_succeeds_keeps_no_phone_waiting_for_150_ms` | `deploy`, `starved-deploy` |
+| A post without a stay in the freeze | **None** | |
+| Megabytes of parked state | **None** | |
+| A last call's publication, with 0.1.0 | **None** | |
+| AF_XDP queues on a frozen disk | `nor_do_those_queues_keep_one_in_another_pid_namespace_from_starting` | |
+| A retired secret after a restart | `a_secret_whose_grace_is_over_stays_forgotten_after_a_restart_without_hints` | |
+
+## Expected failures with no row
+
+`an_earlier_releases_large_ticket_fails_no_dial` needs a ticket from before 0.1.0, and those last a day.
+`halves_of_different_connections_are_not_parked_together` and `a_member_is_not_parked_with_another_stream` test a documented panic.
