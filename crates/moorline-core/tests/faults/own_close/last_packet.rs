@@ -94,6 +94,21 @@ fn a_drain_repeats_its_close_through_an_outage_and_ends_once_it_is_answered() {
     }
 }
 
+/// It asks nothing, so only a repeat of the close can tell it. The last one leaves at the deadline.
+#[test]
+fn a_quiet_phone_hears_the_code_if_it_is_back_before_a_drains_deadline_and_else_gets_a_reset_or_a_timeout() {
+    for outage_ms in (0..=4000).step_by(100) {
+        let (mut world, client, _) = World::connected(|_| {});
+        world.lose(|_| true);
+        world[SERVER].endpoint.drain(1000, Duration::from_secs(3), 7);
+        world.run_for(outage_ms * MS);
+        world.heal();
+        world.expect(41 * SECOND - outage_ms * MS, |_| client.error().is_some());
+        let is_lost = matches!(client.error(), Some(ConnectionError::Reset | ConnectionError::TimedOut));
+        assert!(has_heard(&client, 7) || (is_lost && outage_ms >= 3000), "{outage_ms} ms: {:?}", client.error());
+    }
+}
+
 /// Whether it is back in time or the process has ended, its connection ends explicitly and nothing is falsely confirmed.
 #[test]
 fn a_phone_that_is_out_of_reach_in_a_drain_hears_the_code_if_a_copy_reaches_it_and_else_a_reset_or_a_timeout() {
