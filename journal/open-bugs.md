@@ -61,7 +61,8 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | Issue | Tests | Cases |
 |---|---|---|
 | WebTransport's later drafts | **None.** They are not built. | |
-| Lists that are far apart | `lists_that_are_far_apart_leave_no_two_majorities_in_a_split` | |
+| A browser discards what its page has not read | **None** | |
+| Several newcomers with low numbers | `several_newcomers_with_lower_numbers_leave_no_two_majorities_in_a_split` | |
 | A take-over puts its gateway out | **None.** `gateways_agree_on_who_is_in_through_a_pause_a_kill_and_a_take_over_and_one_that_is_alone_serves` shows only that it comes back. | |
 
 ## Hosts

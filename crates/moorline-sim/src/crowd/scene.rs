@@ -140,8 +140,7 @@ impl Scene {
     pub fn recovery(&self) -> Micros {
         match self.disturbance {
             None | Some(Disturbance::Quota) => 2 * SECOND,
-            Some(Disturbance::Pause | Disturbance::AllMove) => 5 * SECOND,
-            Some(Disturbance::IdleMove) => 15 * SECOND,
+            Some(Disturbance::Pause | Disturbance::AllMove | Disturbance::IdleMove) => 5 * SECOND,
         }
     }
 }
