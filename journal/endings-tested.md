@@ -44,6 +44,7 @@ So `let (send, _) = open_bi()` towards such a peer must become `discard`, as the
 | Fault | Result |
 |---|---|
 | 1. A close beside quinn's upload | 1 MB in 0.53 s, 3 of 3 |
+| The same, with the upload on the other half of that stream | 1 MB in 3.4 to 3.6 s, 3 of 3, against 0.42 s if `delivered` is awaited first. The close withholds ACKs for a quarter of its time before it stops that stream. |
 | 2. Early answers | 65% of the rate, with `stop` and with a dropped reader |
 | 3. A limit of 0, from aioquic | 5,000 of 5,000 bytes, and both closes `Ok` |
 | 4. ACKs without end | 4 datagrams in 20 s |
