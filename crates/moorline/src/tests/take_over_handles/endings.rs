@@ -183,3 +183,15 @@ async fn a_drain_after_a_hand_over_waits_for_what_stayed_until_its_deadline() {
     drop(upload);
     patiently(drain).await;
 }
+
+#[tokio::test]
+async fn or_until_the_endpoint_is_shut_down() {
+    let (mut scene, _connection) = Scene::new().await;
+    send_and_leave(&scene).await;
+    scene.deploy().await;
+    let old = &scene.listeners[0];
+    let mut drain = pin!(old.drain(1000, Duration::MAX));
+    assert!(poll_once(&mut drain).is_pending());
+    old.endpoint().shut_down();
+    patiently(drain).await;
+}
