@@ -162,6 +162,8 @@ impl<H: Park + Receives> Parked<H> {
     ///     send.park([]).readable(1).await;
     /// }
     /// ```
+    ///
+    /// Any byte will do while unread ones take up half of a [`receive_limit`](crate::TransportConfig::receive_limit).
     pub fn readable(&mut self, len: usize) -> impl Future<Output = ()> {
         poll_fn(move |context| self.poll_readable(context, len))
     }

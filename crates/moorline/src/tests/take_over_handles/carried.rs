@@ -233,3 +233,29 @@ async fn a_successor_with_a_wider_window_waits_only_for_what_the_peer_may_send()
     patiently(recv.read_exact(&mut message)).await.unwrap();
     assert!(message == pattern(LEN));
 }
+
+#[tokio::test]
+async fn readers_that_wait_for_whole_messages_do_not_stop_each_other_at_a_receive_limit() {
+    const STREAMS: usize = 8;
+    const FIRST: usize = 8 << 10;
+    const LEN: usize = 16_000;
+    let config = configured(|config| config.transport.receive_limit = Some((STREAMS * FIRST) as u32));
+    let (listener, client) = (server().config(config).listen(ANY_PORT).unwrap(), client().bind(ANY_PORT).unwrap());
+    let phone = client.connect(listener.local_addr(), "localhost").await.unwrap();
+    let (connection, mut uploads) = (listener.accept().await.unwrap(), Vec::new());
+    let mut readers = tokio::task::JoinSet::new();
+    for _ in 0..STREAMS {
+        let mut upload = phone.open_uni().await.unwrap();
+        upload.post(pattern(FIRST).into()).unwrap();
+        uploads.push(upload);
+        let mut parked = patiently(connection.accept_uni()).await.unwrap().park("");
+        patiently(parked.readable(FIRST)).await;
+        readers.spawn(async move {
+            let (mut recv, mut message) = (parked.when_readable(LEN).await.unwrap(), vec![0; LEN]);
+            recv.read_exact(&mut message).await.unwrap();
+            assert!(message == pattern(LEN));
+        });
+    }
+    uploads.iter_mut().for_each(|it| it.post(pattern(LEN)[FIRST..].to_vec().into()).unwrap());
+    patiently(readers.join_all()).await;
+}
