@@ -8,6 +8,7 @@
 //! - [`run_crowd`] overloads one gateway with hundreds of phones, and judges their delays.
 //! - [`run_room`] plays one group whose members publish, stall and move, and judges each of them.
 //! - [`run_cluster`] puts a [`cluster`] of gateways through faults, and judges who is in and their links.
+//! - [`run_moves`] moves phones between a cluster's gateways, and judges their bytes, packet numbers and resets.
 
 #![forbid(unsafe_code)]
 #![warn(missing_docs)]
@@ -26,6 +27,7 @@ pub mod script;
 pub mod world;
 
 pub use check::Violation;
+pub use cluster::moves::run_moves;
 pub use cluster::run_cluster;
 pub use crowd::run_crowd;
 pub use room::run_room;

@@ -1,7 +1,7 @@
 //! `moorline-sim`: runs seeds, and replays one with its trace.
 
 use clap::{ArgGroup, Parser};
-use moorline_sim::{Report, run_cluster, run_crowd, run_room, run_seed};
+use moorline_sim::{Report, run_cluster, run_crowd, run_moves, run_room, run_seed};
 use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::io::{self, Write};
@@ -30,6 +30,9 @@ struct Arguments {
     /// Plays clusters: gateways that are killed, paused and cut off, and the links between them
     #[arg(long, conflicts_with_all = ["crowd", "room"])]
     cluster: bool,
+    /// Plays moves: phones whose connections keep changing gateway, in a cluster with faults
+    #[arg(long, conflicts_with_all = ["crowd", "room", "cluster"])]
+    moves: bool,
     /// Starts no more seeds once this many have failed
     #[arg(long, value_name = "N", default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
     failures_max: u32,
@@ -50,6 +53,7 @@ fn main() -> ExitCode {
         Arguments { crowd: true, .. } => |seed, _| run_crowd(seed),
         Arguments { room: true, .. } => |seed, _| run_room(seed),
         Arguments { cluster: true, .. } => |seed, _| run_cluster(seed),
+        Arguments { moves: true, .. } => |seed, _| run_moves(seed),
         _ => run_seed,
     };
     let passed = match (arguments.seed, arguments.seeds) {

@@ -17,6 +17,7 @@ mod clerk;
 mod judge;
 mod link;
 mod link_handler;
+pub(crate) mod moves;
 mod part;
 mod standing;
 mod view;
@@ -91,6 +92,7 @@ struct Shared {
     links: Mutex<link::Links>,
     link_endpoint: Endpoint,
     link_tls: ClientTls,
+    moves: Option<moves::Moves>,
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -3,6 +3,7 @@
 use super::beat::Message;
 use super::clerk::Clerk;
 use super::link_handler::{DIAL_TIMEOUT, LinkHandler};
+use super::moves::{Courier, Moves};
 use super::{Cluster, ClusterUser, Purpose, Shared, lock};
 use crate::config::require;
 use crate::connection::Context;
@@ -17,7 +18,7 @@ use crate::{
 use rand::Rng;
 use rand::rngs::StdRng;
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::task::Waker;
 use std::time::Duration;
@@ -38,16 +39,18 @@ const PASSED_ON: [(Metric, Metric); 5] = [
 pub struct ClusterSetup {
     /// What builds on it.
     pub users: Vec<Arc<dyn ClusterUser>>,
+    /// Addresses that all the gateways receive at and send from. Only a connection to one of them can
+    /// [move](Turn::move_to_gateway).
+    pub shared_addresses: Vec<IpAddr>,
     /// Only `default` names this function, so a program that is only a client links no cluster and no TLS server.
     start: Start,
 }
 
-type Start =
-    fn(&Endpoint, Vec<Arc<dyn ClusterUser>>, Vec<Waker>, &mut StdRng) -> Result<Vec<Box<dyn Part>>, ConfigError>;
+type Start = fn(&Endpoint, ClusterSetup, Vec<Waker>, &mut StdRng) -> Result<Vec<Box<dyn Part>>, ConfigError>;
 
 impl Default for ClusterSetup {
     fn default() -> Self {
-        Self { users: Vec::new(), start: Share::for_all }
+        Self { users: Vec::new(), shared_addresses: Vec::new(), start: Share::for_all }
     }
 }
 
@@ -59,7 +62,7 @@ impl ClusterSetup {
         wakers: Vec<Waker>,
         rng: &mut StdRng,
     ) -> Result<Vec<Box<dyn Part>>, ConfigError> {
-        (self.start)(endpoint, self.users, wakers, rng)
+        (self.start)(endpoint, self, wakers, rng)
     }
 }
 
@@ -125,10 +128,12 @@ fn link_config(players: &EndpointConfig) -> EndpointConfig {
 impl Share {
     fn for_all(
         endpoint: &Endpoint,
-        users: Vec<Arc<dyn ClusterUser>>,
+        ClusterSetup { mut users, shared_addresses, .. }: ClusterSetup,
         wakers: Vec<Waker>,
         rng: &mut StdRng,
     ) -> Result<Vec<Box<dyn Part>>, ConfigError> {
+        let has_moves = !shared_addresses.is_empty();
+        users.extend(has_moves.then(|| Arc::new(Courier(endpoint.clone())) as _));
         let (settings, purposes) = (endpoint.settings(), BTreeSet::from_iter(users.iter().map(|user| user.purpose())));
         let is_numbered = matches!(settings.keys.identity(), Identity::Numbered(_));
         require(is_numbered && settings.tls.is_some(), "only a server with a gateway number can be in a cluster")?;
@@ -147,6 +152,7 @@ impl Share {
             users: users.iter().map(Arc::downgrade).collect(),
             view: Mutex::default(),
             inbox: Mutex::default(),
+            moves: has_moves.then(|| Moves::new(settings.keys.gateway(), shared_addresses)),
             keys: Mutex::new(settings.keys),
             links: Mutex::default(),
             link_endpoint,

@@ -57,6 +57,10 @@ impl Replay {
         if now < self.due {
             return;
         }
+        if partition.holds_resets() {
+            self.due = now + PATIENCE;
+            return;
+        }
         let burst = self.burst(now, partition);
         let end = self.hints.len().min(self.next + burst);
         for (route, id) in &self.hints[self.next..end] {

@@ -1,0 +1,153 @@
+//! What gateways say to each other about moves. A reader ignores kinds that it does not know.
+
+use super::names::{Claim, Name, OldName};
+use crate::wire::Reader;
+use crate::{Ecn, Route};
+use bytes::BufMut;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+
+pub(crate) enum Message<'a> {
+    /// The pass that records must bear from now on. `None` while the sender is out.
+    Open(Option<u64>),
+    Record(Record<'a>),
+    /// For the oldest record that has had none. After a refusal nothing was sent with its keys, and nothing will be.
+    Answer {
+        is_adopted: bool,
+    },
+    /// For a connection that has made at least that many moves.
+    Packet {
+        moves: u64,
+        route: Route,
+        ecn: Ecn,
+        bytes: &'a [u8],
+    },
+    Claims(Vec<Claim>),
+    /// Asks for all that is known of the sender's names, in that round of its inquiry.
+    Ask(u64),
+    /// Follows those claims.
+    Told(u64),
+}
+
+/// A connection on its way.
+pub(crate) struct Record<'a> {
+    pub pass: u64,
+    /// Orders the claims on its names.
+    pub moves: u64,
+    /// Oldest first.
+    pub names: Vec<OldName>,
+    /// The allowance that its handler has stated.
+    pub allowance: u16,
+    /// The version of `connection`.
+    pub version: u32,
+    pub application: &'a [u8],
+    pub connection: &'a [u8],
+}
+
+const OPEN: u8 = 0;
+const RECORD: u8 = 1;
+const ANSWER: u8 = 2;
+const PACKET: u8 = 3;
+const CLAIMS: u8 = 4;
+const ASK: u8 = 5;
+const TOLD: u8 = 6;
+
+impl Record<'_> {
+    pub(super) fn encode(&self) -> Vec<u8> {
+        let mut out = vec![RECORD];
+        out.put_u64(self.pass);
+        out.put_u64(self.moves);
+        out.put_u32(self.names.len() as u32);
+        self.names.iter().for_each(|old| put_name(&mut out, old));
+        out.put_u16(self.allowance);
+        out.put_u32(self.version);
+        for bytes in [self.application, self.connection] {
+            out.put_u32(bytes.len() as u32);
+            out.put_slice(bytes);
+        }
+        out
+    }
+}
+
+impl<'a> Message<'a> {
+    pub(super) fn encode(&self) -> Vec<u8> {
+        let numbered = |kind: u8, number: u64| [&[kind][..], &number.to_be_bytes()].concat();
+        match *self {
+            Self::Open(pass) => numbered(OPEN, pass.unwrap_or(0)),
+            Self::Record(ref record) => record.encode(),
+            Self::Answer { is_adopted } => vec![ANSWER, is_adopted.into()],
+            Self::Packet { moves, route, ecn, bytes } => {
+                let mut out = numbered(PACKET, moves);
+                for address in [route.remote.ip(), route.local.unwrap_or(Ipv6Addr::UNSPECIFIED.into())] {
+                    out.put_slice(&crate::keys::as_ipv6(address).octets());
+                }
+                out.put_u16(route.remote.port());
+                out.put_u8(ecn as u8);
+                out.put_slice(bytes);
+                out
+            }
+            Self::Claims(ref claims) => {
+                let mut out = numbered(CLAIMS, claims.len() as u64);
+                for claim in claims {
+                    put_name(&mut out, &claim.old);
+                    out.put_u16(claim.gateway);
+                    out.put_u64(claim.moves);
+                }
+                out
+            }
+            Self::Ask(round) => numbered(ASK, round),
+            Self::Told(round) => numbered(TOLD, round),
+        }
+    }
+
+    pub fn decode(bytes: &'a [u8]) -> Option<Self> {
+        let from = &mut Reader::new(bytes);
+        Some(match from.u8()? {
+            OPEN => Self::Open(Some(from.u64()?).filter(|&pass| pass != 0)),
+            RECORD => Self::Record(Record {
+                pass: from.u64()?,
+                moves: from.u64()?,
+                names: (0..from.u32()?).map(|_| take_name(from)).collect::<Option<_>>()?,
+                allowance: from.u16()?,
+                version: from.u32()?,
+                application: take_bytes(from)?,
+                connection: take_bytes(from)?,
+            }),
+            ANSWER => Self::Answer { is_adopted: from.u8()? != 0 },
+            PACKET => {
+                let (moves, remote, local) = (from.u64()?, take_address(from)?, take_address(from)?);
+                let local = Some(local).filter(|local| !local.is_unspecified());
+                let route = Route { remote: SocketAddr::new(remote, from.u16()?), local };
+                let ecn = *[Ecn::NotEct, Ecn::Ect1, Ecn::Ect0, Ecn::Ce].get(usize::from(from.u8()?))?;
+                Self::Packet { moves, route, ecn, bytes: from.rest() }
+            }
+            CLAIMS => {
+                let count = from.u64()?;
+                let claim = |_| Some(Claim { old: take_name(from)?, gateway: from.u16()?, moves: from.u64()? });
+                Self::Claims((0..count).map(claim).collect::<Option<_>>()?)
+            }
+            ASK => Self::Ask(from.u64()?),
+            TOLD => Self::Told(from.u64()?),
+            _ => return None,
+        })
+    }
+}
+
+fn put_name(out: &mut Vec<u8>, old: &OldName) {
+    out.put_u16(old.name.gateway);
+    out.put_u32(old.name.slot);
+    [old.name.tag, old.below, old.left].into_iter().for_each(|number| out.put_u64(number));
+}
+
+fn take_name(from: &mut Reader<'_>) -> Option<OldName> {
+    let name = Name { gateway: from.u16()?, slot: from.u32()?, tag: from.u64()? };
+    Some(OldName { name, below: from.u64()?, left: from.u64()? })
+}
+
+fn take_bytes<'a>(from: &mut Reader<'a>) -> Option<&'a [u8]> {
+    let len = from.u32()?;
+    from.bytes(len as usize)
+}
+
+fn take_address(from: &mut Reader<'_>) -> Option<IpAddr> {
+    Some(Ipv6Addr::from(from.array::<16>()?).to_canonical())
+}

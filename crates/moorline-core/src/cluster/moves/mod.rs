@@ -1,0 +1,296 @@
+//! Connections that move between gateways (Rule 9), and the claims that keep their old IDs from being reset (Rule 4).
+//!
+//! 1. A record is written to one link, once. Its source uses it again only after that target's refusal.
+//! 2. An operation is in the record, or is refused to its caller.
+//! 3. No ID is answered with a reset while a live connection may use it.
+//!
+//! For the third, every gateway that a connection has been on remembers where its `names` went. A process that starts
+//! sends no reset before its `inquiry` has heard that from all that are in. A gateway keeps a connection whose old IDs
+//! are another's only during one term, and only for the names' lifetime. journal/moves-between-gateways.md has the argument.
+//!
+//! This is what a gateway's partitions share. The links only mail them [`Note`]s, so all happens where there is a
+//! clock. `partition/moves.rs` seals and adopts.
+
+mod inquiry;
+mod message;
+mod names;
+
+pub(crate) use message::{Message, Record};
+pub(crate) use names::{Name, OldName, Place};
+
+use super::{Cluster, ClusterUser, Event, Link, LinkError, Purpose, Term, lock};
+use crate::connection::Key;
+use crate::endpoint::Mail;
+use crate::{Endpoint, Incoming, Instant, Metric, Micros};
+use inquiry::Inquiry;
+use names::Places;
+use std::collections::{BTreeMap, VecDeque};
+use std::net::IpAddr;
+use std::sync::{Mutex, MutexGuard};
+
+const PURPOSE: Purpose = Purpose(16);
+/// How many records may await one target's answer, and so be lost with it.
+const AWAITED_MAX: usize = 64;
+/// Far below a link's longest message.
+const CLAIMS_IN_A_MESSAGE: usize = 1024;
+
+/// What the cluster has told the moves.
+pub(crate) enum Note {
+    Event(Event),
+    Message(Link, Vec<u8>),
+}
+
+/// Mails each link's notes to one partition, which keeps them in order.
+pub(super) struct Courier(pub Endpoint);
+
+impl Courier {
+    fn mail(&self, link: Option<&Link>, note: Note) {
+        let partition = link.map_or(0, |link| usize::from(link.gateway()) % self.0.partitions());
+        _ = self.0.directory().send(partition, Mail::Moves(Box::new(note)));
+    }
+}
+
+impl ClusterUser for Courier {
+    fn purpose(&self) -> Purpose {
+        PURPOSE
+    }
+
+    fn on_event(&self, _: &Cluster, event: &Event) {
+        let link = if let Event::LinkUp(link) | Event::LinkDown(link) = event { Some(link) } else { None };
+        self.mail(link, Note::Event(event.clone()));
+    }
+
+    fn on_message(&self, _: &Cluster, link: &Link, message: &[u8]) -> bool {
+        self.mail(Some(link), Note::Message(link.clone(), message.to_vec()));
+        true
+    }
+}
+
+/// A connection whose record has been sent, and not answered.
+pub(crate) struct Departure {
+    /// Its [`Message::Record`].
+    pub message: Vec<u8>,
+    pub at: Instant,
+    pub term: Term,
+    /// Holds its place in the directory, so that a refusal finds room and a drain waits for it.
+    pub reserved: Option<Key>,
+}
+
+/// A connection here whose peer has not retired all its old IDs.
+pub(crate) struct Arrival {
+    pub names: Vec<OldName>,
+    pub at: Instant,
+    pub term: Term,
+    pub moves: u64,
+}
+
+struct Channel {
+    link: Link,
+    /// What a record must bear for the sibling to adopt it.
+    pass: Option<u64>,
+    /// Oldest first, which is the order of the answers.
+    awaited: VecDeque<Departure>,
+    /// Messages that may not be dropped, while the link is full.
+    backlog: VecDeque<Vec<u8>>,
+}
+
+impl Channel {
+    fn tell(&mut self, message: &Message<'_>) {
+        self.backlog.push_back(message.encode());
+        self.flush();
+    }
+
+    fn flush(&mut self) {
+        while self.backlog.pop_front_if(|next| self.link.send(PURPOSE, next) != Err(LinkError::Full)).is_some() {}
+    }
+
+    fn claim(&mut self, claims: &[names::Claim]) {
+        claims.chunks(CLAIMS_IN_A_MESSAGE).for_each(|claims| self.tell(&Message::Claims(claims.to_vec())));
+    }
+}
+
+pub(crate) struct Moves {
+    addresses: Vec<IpAddr>,
+    ledger: Mutex<Ledger>,
+}
+
+impl Moves {
+    pub(super) fn new(gateway: u16, addresses: Vec<IpAddr>) -> Self {
+        let (places, arrivals, channels) = Default::default();
+        let ledger =
+            Ledger { gateway, places, arrivals, channels, term: None, pass: 0, inquiry: Some(Inquiry::default()) };
+        Self { addresses: addresses.iter().map(IpAddr::to_canonical).collect(), ledger: Mutex::new(ledger) }
+    }
+
+    /// Whether this gateway and its siblings can all send from that address.
+    pub fn shares(&self, local: Option<IpAddr>) -> bool {
+        local.is_some_and(|local| self.addresses.contains(&local.to_canonical()))
+    }
+
+    /// None of the application's code may run under it.
+    pub fn ledger(&self) -> MutexGuard<'_, Ledger> {
+        lock(&self.ledger)
+    }
+}
+
+pub(crate) struct Ledger {
+    gateway: u16,
+    pub places: Places,
+    /// By their present names.
+    pub arrivals: BTreeMap<Name, Arrival>,
+    channels: Vec<Channel>,
+    /// The term that `pass` is good in.
+    term: Option<Term>,
+    /// It changes with the term and with each answer to an inquiry, so that no record is in flight across either.
+    pass: u64,
+    /// `None` once this process may send resets.
+    inquiry: Option<Inquiry>,
+}
+
+impl Ledger {
+    pub fn holds_resets(&self) -> bool {
+        self.inquiry.is_some()
+    }
+
+    pub fn awaits_answers(&self) -> bool {
+        self.channels.iter().any(|channel| !channel.awaited.is_empty())
+    }
+
+    /// Whether [`Self::review`] has anything to do.
+    pub fn needs_review(&self) -> bool {
+        self.holds_resets() || !self.places.is_empty()
+    }
+
+    fn channel(&mut self, link: &Link) -> Option<&mut Channel> {
+        self.channels.iter_mut().find(|channel| channel.link == *link)
+    }
+
+    fn open(&self) -> Message<'static> {
+        Message::Open(self.term.map(|_| self.pass))
+    }
+
+    fn change_pass(&mut self) {
+        self.pass += 1;
+        let open = self.open();
+        self.channels.iter_mut().for_each(|channel| channel.tell(&open));
+    }
+
+    /// `lifetime` is that of a name, after which no earlier process's can be in use.
+    pub fn review(&mut self, cluster: &Cluster, now: Instant, lifetime: Micros) {
+        self.places.expire(now);
+        let view = cluster.view(now);
+        let term = view.as_ref().map(|view| view.own().term);
+        if std::mem::replace(&mut self.term, term) != term {
+            self.change_pass();
+        }
+        self.inquiry.take_if(|inquiry| inquiry.go_on(cluster, view, &mut self.channels, now, lifetime));
+    }
+
+    /// Returns the departures of a link that has ended, of which nobody knows what became.
+    pub fn on_event(&mut self, event: &Event, now: Instant) -> VecDeque<Departure> {
+        match event {
+            Event::LinkUp(link) => {
+                let (awaited, backlog) = Default::default();
+                let mut channel = Channel { link: link.clone(), pass: None, awaited, backlog };
+                channel.tell(&self.open());
+                channel.claim(&self.places.claims_on(link.gateway(), self.gateway, now));
+                self.channels.push(channel);
+            }
+            Event::LinkDown(link) => {
+                return self.channels.extract_if(.., |it| it.link == *link).flat_map(|it| it.awaited).collect();
+            }
+            Event::Writable(link) => self.channel(link).into_iter().for_each(Channel::flush),
+            _ => {}
+        }
+        VecDeque::new()
+    }
+
+    /// Takes the messages that concern no connection here.
+    pub fn on_message(&mut self, link: &Link, message: Message<'_>, now: Instant) {
+        match message {
+            Message::Open(pass) => self.channel(link).into_iter().for_each(|channel| channel.pass = pass),
+            Message::Claims(claims) => {
+                claims.into_iter().for_each(|claim| self.places.note_claim(claim, self.gateway, now))
+            }
+            Message::Ask(round) => {
+                self.change_pass();
+                let claims = self.places.claims_on(link.gateway(), self.gateway, now);
+                if let Some(channel) = self.channel(link) {
+                    channel.claim(&claims);
+                    channel.tell(&Message::Told(round));
+                }
+            }
+            Message::Told(round) => self.inquiry.iter_mut().for_each(|inquiry| inquiry.on_told(link, round)),
+            Message::Record(_) | Message::Answer { .. } | Message::Packet { .. } => {}
+        }
+    }
+
+    /// The link on which a record can go to that gateway now, and the pass that it must bear.
+    pub fn way_to(&mut self, cluster: &Cluster, gateway: u16) -> Option<(Link, u64)> {
+        let link = cluster.link(gateway).ok()?;
+        let awaited = self.channels.iter().filter(|it| it.link.gateway() == gateway).map(|it| it.awaited.len());
+        let has_room = awaited.sum::<usize>() < AWAITED_MAX;
+        Some((link.clone(), self.channel(&link)?.pass.filter(|_| has_room)?))
+    }
+
+    /// The commit. Returns false if the link took nothing.
+    pub fn send(&mut self, link: &Link, name: Name, record: &Record<'_>, at: Instant, term: Term) -> bool {
+        let Some(channel) = self.channel(link).filter(|channel| channel.awaited.len() < AWAITED_MAX) else {
+            return false;
+        };
+        let message = record.encode();
+        if link.send(PURPOSE, &message).is_err() {
+            return false;
+        }
+        channel.awaited.push_back(Departure { message, at, term, reserved: None });
+        self.arrivals.remove(&name);
+        record.names.iter().for_each(|old| self.places.note(old, Place::At(link.gateway()), record.moves, at));
+        true
+    }
+
+    /// For the record that has just been sent.
+    pub fn reserve(&mut self, link: &Link, key: Option<Key>) {
+        self.channel(link).and_then(|channel| channel.awaited.back_mut()).into_iter().for_each(|it| it.reserved = key);
+    }
+
+    /// The departure that the link's next answer is for.
+    pub fn take_answered(&mut self, link: &Link) -> Option<Departure> {
+        self.channel(link)?.awaited.pop_front()
+    }
+
+    /// The term in which a record with that pass may be adopted now.
+    pub fn admits(&self, cluster: &Cluster, pass: u64, now: Instant) -> Option<Term> {
+        cluster.view(now).map(|view| view.own().term).filter(|&term| Some(term) == self.term && pass == self.pass)
+    }
+
+    /// From now on its names lead to the connection with that key. Their issuers are told, if a link is up or once one is.
+    pub fn note_arrival(&mut self, cluster: &Cluster, key: Key, arrival: Arrival) {
+        for old in &arrival.names {
+            self.places.note(old, Place::Here(key), arrival.moves, arrival.at);
+            let claim = names::Claim { old: *old, gateway: self.gateway, moves: arrival.moves };
+            if let Some(channel) = cluster.link(old.name.gateway).ok().and_then(|link| self.channel(&link)) {
+                channel.claim(&[claim]);
+            }
+        }
+        self.arrivals.insert(Name::of(self.gateway, key), arrival);
+    }
+
+    pub fn answer(&mut self, link: &Link, is_adopted: bool) {
+        self.channel(link).into_iter().for_each(|channel| channel.tell(&Message::Answer { is_adopted }));
+    }
+}
+
+impl Cluster {
+    /// `None` if this gateway shares no address, and so takes no part in moves.
+    pub(crate) fn moves(&self) -> Option<&Moves> {
+        self.0.moves.as_ref()
+    }
+
+    /// Sends a packet after its connection, which got to that gateway with its move of that number.
+    pub(crate) fn relay(&self, gateway: u16, moves: u64, datagram: &Incoming<'_>) -> Metric {
+        let Incoming { ref bytes, route, ecn } = *datagram;
+        let sent =
+            self.link(gateway).and_then(|it| it.send(PURPOSE, &Message::Packet { moves, route, ecn, bytes }.encode()));
+        if sent.is_ok() { Metric::Forwarded } else { Metric::DroppedUnroutable }
+    }
+}

@@ -1,0 +1,124 @@
+//! Where the connections are that have had other IDs.
+
+use crate::connection::Key;
+use crate::keys::IdContents;
+use crate::{Instant, Micros, SECOND};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// What all the IDs have in common that a connection was given during one stay on a gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Name {
+    pub gateway: u16,
+    pub slot: u32,
+    pub tag: u64,
+}
+
+impl Name {
+    pub fn of(gateway: u16, Key { slot, tag }: Key) -> Self {
+        Self { gateway, slot, tag }
+    }
+
+    pub fn key(self) -> Key {
+        Key { slot: self.slot, tag: self.tag }
+    }
+}
+
+impl From<IdContents> for Name {
+    fn from(IdContents { gateway, slot, tag, .. }: IdContents) -> Self {
+        Self { gateway, slot, tag }
+    }
+}
+
+/// The name of an earlier stay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct OldName {
+    pub name: Name,
+    /// Its IDs have lower sequence numbers than this.
+    pub below: u64,
+    /// How much longer its connection may keep it.
+    pub left: Micros,
+}
+
+/// A connection got to `gateway` with its move of that number. The latest move wins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Claim {
+    pub old: OldName,
+    pub gateway: u16,
+    pub moves: u64,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Place {
+    Here(Key),
+    At(u16),
+}
+
+struct Entry {
+    place: Place,
+    moves: u64,
+    /// When its connection must have given it up.
+    due: Instant,
+    forgotten_at: Instant,
+}
+
+/// How long a name is remembered that may be kept for `left`. The rest is for clocks' rates, and for the time that
+/// records spend on links, which nobody counts.
+pub(super) fn remembered_for(left: Micros) -> Micros {
+    left + left / 8 + 30 * SECOND
+}
+
+#[derive(Default)]
+pub(crate) struct Places {
+    entries: BTreeMap<Name, Entry>,
+    by_expiry: BTreeSet<(Instant, Name)>,
+}
+
+impl Places {
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    /// Where its connection was last known to be, and after how many moves.
+    pub fn find(&self, name: Name) -> Option<(Place, u64)> {
+        self.entries.get(&name).map(|entry| (entry.place, entry.moves))
+    }
+
+    pub(super) fn note(&mut self, old: &OldName, place: Place, moves: u64, now: Instant) {
+        let mut entry = Entry { place, moves, due: now + old.left, forgotten_at: now + remembered_for(old.left) };
+        if let Some(known) = self.entries.get(&old.name) {
+            if known.moves >= moves {
+                return;
+            }
+            self.by_expiry.remove(&(known.forgotten_at, old.name));
+            entry.forgotten_at = entry.forgotten_at.max(known.forgotten_at);
+        }
+        self.by_expiry.insert((entry.forgotten_at, old.name));
+        self.entries.insert(old.name, entry);
+    }
+
+    /// A claim that the connection came here is kept too: an earlier process may have passed it on.
+    pub(super) fn note_claim(&mut self, claim: Claim, own: u16, now: Instant) {
+        let is_here = |(place, _)| matches!(place, Place::Here(_));
+        if claim.gateway != own || !self.find(claim.old.name).is_some_and(is_here) {
+            self.note(&claim.old, Place::At(claim.gateway), claim.moves, now);
+        }
+    }
+
+    /// All that is known of the names that `issuer` gave.
+    pub(super) fn claims_on(&self, issuer: u16, own: u16, now: Instant) -> Vec<Claim> {
+        let issued = self.entries.range(Name { gateway: issuer, slot: 0, tag: 0 }..);
+        let claim = |(&name, entry): (&Name, &Entry)| Claim {
+            old: OldName { name, below: 0, left: entry.due - now },
+            gateway: if let Place::At(gateway) = entry.place { gateway } else { own },
+            moves: entry.moves,
+        };
+        issued.take_while(|(name, _)| name.gateway == issuer).map(claim).collect()
+    }
+
+    pub(super) fn expire(&mut self, now: Instant) {
+        while let Some(&(_, name)) = self.by_expiry.first().filter(|(at, _)| *at <= now) {
+            self.by_expiry.pop_first();
+            self.entries.remove(&name);
+        }
+    }
+}

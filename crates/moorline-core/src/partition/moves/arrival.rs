@@ -1,0 +1,118 @@
+//! The target's steps: adopt or refuse, and watch over the old names.
+
+use crate::cluster::moves::{Arrival, Moves, OldName, Record};
+use crate::cluster::{Cluster, Link, Term};
+use crate::connection::{Connection, Context, Key, Loaded};
+use crate::endpoint::Mail;
+use crate::partition::schedule::Standing;
+use crate::snapshot::{Clock, VERSIONS, Writer};
+use crate::{Code, Metric, Partition};
+use rand::{Rng, RngCore};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+impl Partition {
+    pub(super) fn on_record(&mut self, cluster: &Cluster, moves: &Moves, link: &Link, record: &Record<'_>) {
+        let is_welcome = self.endpoint.is_accepting() && self.export.is_none() && !self.endpoint.is_short_of_memory();
+        let mut ledger = moves.ledger();
+        let term = ledger.admits(cluster, record.pass, self.cx.now).filter(|_| is_welcome);
+        let Some((term, key)) = term.and_then(|term| Some((term, self.register_arrival()?))) else {
+            return ledger.answer(link, false);
+        };
+        // Under the same lock as the pass, so that no inquiry is answered in between. If the record is refused after
+        // all, its source's claim is the later.
+        ledger.note_arrival(cluster, key, self.arrival_of(record, term));
+        drop(ledger);
+        let connection = self.load_arrival(key, record, Clock::Foreign);
+        moves.ledger().answer(link, connection.is_some());
+        match connection {
+            Some(connection) => {
+                self.cx.metrics.count(Metric::ClusterMovesAdopted);
+                self.lodge(connection, record.allowance);
+            }
+            None => _ = self.endpoint.directory().release(key),
+        }
+    }
+
+    pub(super) fn register_arrival(&mut self) -> Option<Key> {
+        self.endpoint.directory().register(self.cx.rng.next_u64(), self.cx.partition)
+    }
+
+    pub(super) fn arrival_of(&self, record: &Record<'_>, term: Term) -> Arrival {
+        Arrival { names: record.names.clone(), at: self.cx.now, term, moves: record.moves }
+    }
+
+    /// It has sent nothing. The service is asked last, so a handler that it makes is never dropped for a refusal.
+    pub(super) fn load_arrival(&mut self, key: Key, record: &Record<'_>, clock: Clock) -> Option<Box<Connection>> {
+        let writer = Writer { clock, ..Writer::local(Some(record.version).filter(|it| VERSIONS.contains(it))?) };
+        let (mut connection, is_understood) =
+            match Connection::load(&mut self.cx, key, self.tls.as_ref()?, &writer, record.connection).ok()? {
+                Loaded::Whole(connection) => (connection, true),
+                Loaded::NotUnderstood(connection) => (connection, false),
+            };
+        let is_reachable = self.moves().is_some_and(|moves| moves.shares(connection.local_address()))
+            && self.cx.keys.stage(connection.config_in_use()).is_some();
+        if !(is_understood && is_reachable && connection.restore_application(&mut self.cx, record.application)) {
+            self.cx.stated_allowance = None;
+            connection.leave_tables(&mut self.cx);
+            _ = catch_unwind(AssertUnwindSafe(|| drop(connection)));
+            return None;
+        }
+        connection.on_changed_gateway(&mut self.cx);
+        Some(connection)
+    }
+
+    /// Gives it to any partition, since one reads all of a link.
+    pub(super) fn lodge(&mut self, connection: Box<Connection>, allowance: u16) {
+        let standing = Standing::with_allowance(self.cx.stated_allowance.take().unwrap_or(allowance));
+        let (key, partition) = (connection.key, self.cx.rng.random_range(0..self.cx.partitions));
+        let (directory, mail) = (self.endpoint.directory(), Mail::Arrival(connection, Box::new(standing)));
+        if let Err(mail) = directory.hand_over(key, partition, mail) {
+            _ = directory.hand_over(key, self.cx.partition, mail).map_err(|_| directory.release(key));
+        }
+    }
+
+    /// Every partition that an unsettled connection comes to must watch it.
+    pub(in crate::partition) fn watch_arrival(&mut self, connection: &Connection) {
+        if connection.accounting.has_changed_gateway {
+            self.moving.next_review = self.moving.next_review.min(self.cx.now + 1);
+        }
+    }
+
+    /// The names that the peer has not retired. `None` if one of them may have been forgotten by its issuer, or be
+    /// unknown to that gateway's next process.
+    pub(super) fn names_kept(&self, arrival: &Arrival, it: &Connection, term: Option<Term>) -> Option<Vec<OldName>> {
+        let kept = arrival.names.iter().filter(|old| old.below > it.id_sequences().start);
+        kept.map(|old| {
+            let is_claimed = term == Some(arrival.term) || old.name.gateway == self.cx.keys.gateway();
+            let left = old.left.checked_sub(self.cx.now - arrival.at).filter(|&left| is_claimed && left > 0)?;
+            Some(OldName { left, ..*old })
+        })
+        .collect()
+    }
+
+    pub(super) fn review_arrivals(&mut self, cluster: &Cluster, moves: &Moves) {
+        let (term, mut decided) = (cluster.view(self.cx.now).map(|view| view.own().term), Vec::new());
+        moves.ledger().arrivals.retain(|name, arrival| {
+            let Some(connection) = self.connections.get(name.slot).filter(|it| it.key == name.key()) else {
+                return self.endpoint.directory().owner(name.key()).is_some();
+            };
+            let kept = self.names_kept(arrival, connection, term);
+            let is_unsettled = kept.as_ref().is_some_and(|names| !names.is_empty());
+            decided.extend((!is_unsettled).then_some((name.slot, kept.is_some())));
+            is_unsettled
+        });
+        for (slot, is_settled) in decided {
+            self.connections.with(&mut self.cx, slot, |connection, cx| {
+                connection.accounting.has_changed_gateway = false;
+                if !is_settled {
+                    close_unclaimed(connection, cx);
+                }
+            });
+        }
+    }
+}
+
+fn close_unclaimed(connection: &mut Connection, cx: &mut Context) {
+    cx.metrics.add(Metric::ClusterMovesUnsettled, (!connection.has_ended()).into());
+    connection.fail(cx, Code::NO_ERROR.because("the connection kept the IDs of a gateway that it had left"));
+}

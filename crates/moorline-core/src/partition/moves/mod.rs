@@ -1,0 +1,131 @@
+//! A partition's steps in moves between gateways. `cluster/moves` has the invariants, and what partitions share.
+
+mod arrival;
+mod departure;
+
+use super::Partition;
+use crate::cluster::Cluster;
+use crate::cluster::moves::{Message, Moves, Name, Note, Place};
+use crate::connection::Key;
+use crate::keys::IdContents;
+use crate::{Incoming, Instant, MILLISECOND, Metric, Micros, SECOND, micros};
+use std::collections::{BTreeMap, VecDeque};
+
+/// Less than the time by which a gateway is out before its judges say so.
+const REVIEW_EVERY: Micros = 50 * MILLISECOND;
+/// When there are only names to forget.
+const SLOW_REVIEW_EVERY: Micros = SECOND;
+
+#[derive(Default)]
+pub(super) struct Moving {
+    /// The connections that are to go: where to, and when that lapses.
+    wishes: BTreeMap<Name, (u16, Instant)>,
+    /// By target, those that have not been tried since the last review.
+    untried: BTreeMap<u16, VecDeque<Name>>,
+    next_review: Instant,
+}
+
+impl Partition {
+    fn with_moves<R>(&mut self, work: impl FnOnce(&mut Self, &Cluster, &Moves) -> R) -> Option<R> {
+        self.moves()?;
+        let cluster = self.endpoint.cluster()?.clone();
+        Some(work(self, &cluster, cluster.moves()?))
+    }
+
+    fn moves(&self) -> Option<&Moves> {
+        self.endpoint.cluster()?.moves()
+    }
+
+    fn name_of(&self, key: Key) -> Name {
+        Name::of(self.cx.keys.gateway(), key)
+    }
+
+    /// How long a connection may keep an old ID. A peer that is silent for that long has timed out.
+    fn name_lifetime(&self) -> Micros {
+        2 * micros(self.cx.transport.idle_timeout) + 10 * SECOND
+    }
+
+    pub(super) fn moves_deadline(&self) -> Instant {
+        self.moves().filter(|_| !self.is_disowned).map_or(Instant::NEVER, |_| self.moving.next_review)
+    }
+
+    fn review_soon(&mut self) {
+        self.moving.next_review = self.moving.next_review.min(self.cx.now + REVIEW_EVERY);
+    }
+
+    pub(super) fn continue_moves(&mut self) {
+        if self.cx.now >= self.moves_deadline() {
+            self.with_moves(Self::review_moves);
+        }
+        if !self.moving.untried.is_empty() {
+            self.with_moves(Self::try_departures);
+        }
+    }
+
+    fn review_moves(&mut self, cluster: &Cluster, moves: &Moves) {
+        let now = self.cx.now;
+        moves.ledger().review(cluster, now, self.name_lifetime());
+        self.review_arrivals(cluster, moves);
+        self.review_wishes();
+        let ledger = moves.ledger();
+        self.moving.next_review = match () {
+            () if ledger.holds_resets() || !ledger.arrivals.is_empty() => now + REVIEW_EVERY,
+            () if !self.moving.wishes.is_empty() => now + REVIEW_EVERY,
+            () if ledger.needs_review() => now + SLOW_REVIEW_EVERY,
+            () => Instant::NEVER,
+        };
+    }
+
+    pub(super) fn on_moves_note(&mut self, note: Note) {
+        self.review_soon();
+        self.with_moves(|this, cluster, moves| match note {
+            Note::Event(event) => {
+                let lost = moves.ledger().on_event(&event, this.cx.now);
+                this.cx.metrics.add(Metric::ClusterMovesLost, lost.len() as u64);
+                lost.iter().for_each(|departure| this.end_departure(departure));
+                moves.ledger().review(cluster, this.cx.now, this.name_lifetime());
+            }
+            Note::Message(link, bytes) => match Message::decode(&bytes) {
+                Some(Message::Record(record)) => this.on_record(cluster, moves, &link, &record),
+                Some(Message::Answer { is_adopted }) => this.on_answer(cluster, moves, &link, is_adopted),
+                Some(Message::Packet { moves, route, ecn, bytes }) => {
+                    let datagram = &mut Incoming { bytes: &mut bytes.to_vec(), route, ecn };
+                    if !this.decode(datagram.bytes).is_some_and(|id| this.follow_connection(id, datagram, moves + 1)) {
+                        this.cx.metrics.count(Metric::DroppedUnroutable);
+                    }
+                }
+                Some(message) => moves.ledger().on_message(&link, message, this.cx.now),
+                None => {}
+            },
+        });
+    }
+
+    /// Takes a packet with an old ID of a connection that has moved. It is passed on only by news of at least
+    /// `moves_min` moves, so it cannot loop.
+    pub(super) fn follow_connection(&mut self, id: IdContents, datagram: &mut Incoming<'_>, moves_min: u64) -> bool {
+        match self.moves().and_then(|moves| moves.ledger().places.find(id.into())).zip(self.endpoint.cluster()) {
+            Some(((Place::Here(key), _), _)) => self.deliver(key, datagram, Some(id)),
+            Some(((Place::At(gateway), moves), cluster)) if moves >= moves_min => {
+                self.cx.metrics.count(cluster.relay(gateway, moves, datagram));
+                true
+            }
+            _ => false,
+        }
+    }
+
+    /// Whether this process has yet to learn which of its number's IDs are in use elsewhere.
+    pub(super) fn holds_resets(&self) -> bool {
+        self.moves().is_some_and(|moves| moves.ledger().holds_resets())
+    }
+
+    /// Whether a connection that had this key here may have moved, and still use its IDs.
+    pub(super) fn may_have_moved(&self, key: Key) -> bool {
+        let ledger = self.moves().map(Moves::ledger);
+        ledger.is_some_and(|ledger| ledger.holds_resets() || ledger.places.find(self.name_of(key)).is_some())
+    }
+
+    /// Whether a connection that has left may yet be refused.
+    pub(super) fn awaits_answers(&self) -> bool {
+        self.moves().is_some_and(|moves| moves.ledger().awaits_answers())
+    }
+}

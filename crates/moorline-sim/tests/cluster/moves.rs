@@ -1,0 +1,202 @@
+//! Moves between gateways. The scene checks bytes, packet numbers and resets whenever time passes.
+
+use moorline_core::{ConnectionError, Instant, Metric, Micros};
+use moorline_sim::cluster::moves::{IDLE_TIMEOUT, Scene};
+use moorline_sim::run_moves;
+use moorline_sim::world::{HostId, MS, SECOND};
+use rayon::prelude::*;
+
+/// Three gateways that are in, and a phone on the first.
+fn scene() -> (Scene, [HostId; 3], HostId) {
+    let mut scene = Scene::new(1, 3, 2);
+    let gateways: [HostId; 3] = scene.gateways[..].try_into().unwrap();
+    scene.balancer.borrow_mut().pool = vec![gateways[0]];
+    run(&mut scene, 3 * SECOND);
+    let phone = scene.dial();
+    run(&mut scene, SECOND);
+    assert_eq!(scene.holder(phone), Some(gateways[0]));
+    (scene, gateways, phone)
+}
+
+#[track_caller]
+fn run(scene: &mut Scene, span: Micros) {
+    scene.run_for(span).unwrap();
+}
+
+fn ask_for(scene: &mut Scene, gateway: HostId) {
+    scene.record().plan.targets = vec![gateway.0.into()];
+    run(scene, 400 * MS);
+}
+
+fn enter_tunnel(scene: &mut Scene, phone: HostId) {
+    scene.balancer.borrow_mut().tunnels.insert(phone, Instant::NEVER);
+    run(scene, 30 * MS);
+}
+
+#[track_caller]
+fn assert_served(scene: &mut Scene, phone: HostId, holder: HostId) {
+    scene.balancer.borrow_mut().tunnels.clear();
+    run(scene, 3 * SECOND);
+    scene.record().plan.is_quiet = true;
+    run(scene, 2 * SECOND);
+    assert_eq!(scene.holder(phone), Some(holder));
+    let mut record = scene.record();
+    assert_eq!((record.phone(phone).end.clone(), record.phone(phone).unechoed), (None, 0));
+}
+
+#[test]
+fn a_connection_moves_and_leaves_nothing_at_its_source() {
+    let (mut scene, [source, target, _], phone) = scene();
+    ask_for(&mut scene, target);
+    assert_served(&mut scene, phone, target);
+    assert_eq!([Metric::ClusterMovesSent, Metric::ClusterMovesAdopted].map(|it| scene.count(it)), [1, 1]);
+    assert_eq!(scene.site.world[source].endpoint.connections(), 0);
+}
+
+#[test]
+fn a_handler_that_is_not_ready_is_asked_again() {
+    let (mut scene, [source, target, _], phone) = scene();
+    scene.record().plan.not_yet = 1.0;
+    ask_for(&mut scene, target);
+    scene.record().plan.targets.clear();
+    run(&mut scene, SECOND);
+    assert_eq!(scene.holder(phone), Some(source));
+    scene.record().plan.not_yet = 0.0;
+    assert_served(&mut scene, phone, target);
+}
+
+#[test]
+fn a_member_of_a_group_stays() {
+    let (mut scene, [source, target, _], phone) = scene();
+    scene.record().plan.joins = true;
+    ask_for(&mut scene, target);
+    assert_served(&mut scene, phone, source);
+    assert_eq!(scene.count(Metric::ClusterMovesSent), 0);
+}
+
+#[test]
+fn a_target_that_is_stopped_or_lacks_the_address_refuses() {
+    for is_stopped in [true, false] {
+        let (mut scene, [source, target, _], phone) = scene();
+        if is_stopped {
+            scene.site.world[target].endpoint.stop_accepting();
+        } else {
+            scene.restart(target, |it| it.cluster.as_mut().unwrap().shared_addresses = vec![[192, 0, 2, 2].into()]);
+            run(&mut scene, 3 * SECOND);
+        }
+        ask_for(&mut scene, target);
+        scene.record().plan.targets.clear();
+        assert_served(&mut scene, phone, source);
+        assert!(scene.count(Metric::ClusterMovesRefused) > 0);
+        assert_eq!(scene.site.world[source].endpoint.connections(), 1);
+    }
+}
+
+#[test]
+fn no_more_than_64_records_await_a_paused_target() {
+    let (mut scene, [source, target, _], _) = scene();
+    (0..80).for_each(|_| _ = scene.dial());
+    _ = scene.site.cluster(source).link(target.0.into());
+    run(&mut scene, 300 * MS);
+    scene.site.world[target].paused = true;
+    ask_for(&mut scene, target);
+    assert_eq!(scene.count(Metric::ClusterMovesSent), 64);
+    scene.site.world[target].paused = false;
+    run(&mut scene, 100 * MS);
+    assert_eq!(scene.site.world[target].endpoint.connections(), 81);
+}
+
+#[test]
+fn a_phone_in_a_tunnel_survives_two_moves_and_a_restart_of_both_sources() {
+    let (mut scene, [first, second, third], phone) = scene();
+    enter_tunnel(&mut scene, phone);
+    ask_for(&mut scene, second);
+    ask_for(&mut scene, third);
+    for source in [second, first] {
+        scene.restart(source, |_| {});
+        run(&mut scene, 2500 * MS);
+    }
+    assert_served(&mut scene, phone, third);
+}
+
+#[test]
+fn a_record_that_is_on_its_way_while_its_target_answers_an_inquiry_is_refused() {
+    let (mut scene, [restarted, one, other], phone) = scene();
+    (0..10).for_each(|_| _ = scene.dial());
+    scene.record().plan.targets = vec![one.0.into(), other.0.into()];
+    run(&mut scene, SECOND);
+    scene.site.wires.borrow_mut().faults.extend([((one, other), Some(100 * MS)), ((other, one), Some(100 * MS))]);
+    run(&mut scene, SECOND);
+    assert_eq!(scene.count(Metric::ClusterMovesRefused), 0);
+    scene.restart(restarted, |_| {});
+    run(&mut scene, 3 * SECOND);
+    assert!(scene.count(Metric::ClusterMovesRefused) > 0);
+    assert_eq!(scene.site.terms_ended(one) + scene.site.terms_ended(other), 0);
+    ask_for(&mut scene, one);
+    assert_served(&mut scene, phone, one);
+}
+
+#[test]
+fn a_restarted_gateway_still_resets_the_connections_that_died_with_it() {
+    let (mut scene, [source, ..], phone) = scene();
+    scene.record().plan.is_quiet = true;
+    run(&mut scene, 300 * MS);
+    scene.restart(source, |_| {});
+    run(&mut scene, 2500 * MS);
+    assert_eq!(scene.record().phone(phone).end, Some(ConnectionError::Reset));
+}
+
+#[test]
+fn a_gateway_that_goes_out_closes_only_its_unsettled_arrivals() {
+    let (mut scene, [source, target, other], settled) = scene();
+    let unsettled = scene.dial();
+    run(&mut scene, 300 * MS);
+    enter_tunnel(&mut scene, unsettled);
+    ask_for(&mut scene, target);
+    scene.balancer.borrow_mut().pool = vec![target];
+    scene.site.wires.borrow_mut().cut(&[target], &[source, other]);
+    run(&mut scene, 1400 * MS);
+    assert_eq!((scene.holder(unsettled), scene.count(Metric::ClusterMovesUnsettled)), (None, 1));
+    assert_served(&mut scene, settled, target);
+}
+
+#[test]
+fn old_names_are_forgotten_and_a_gateway_that_is_never_in_resets_in_the_end() {
+    for restarts_alone in [false, true] {
+        let (mut scene, [source, target, other], phone) = scene();
+        enter_tunnel(&mut scene, phone);
+        ask_for(&mut scene, target);
+        if restarts_alone {
+            scene.site.wires.borrow_mut().cut(&[source], &[target, other]);
+            scene.restart(source, |_| {});
+        }
+        run(&mut scene, 6 * IDLE_TIMEOUT);
+        assert_eq!(scene.count(Metric::ResetsSent), 0);
+        run(&mut scene, IDLE_TIMEOUT);
+        assert!(scene.count(Metric::ResetsSent) > 0);
+    }
+}
+
+#[test]
+fn a_retry_token_is_good_at_another_gateway() {
+    let (mut scene, [_, other, _], _) = scene();
+    scene.record().plan.retries = true;
+    let phone = scene.dial();
+    run(&mut scene, 15 * MS);
+    assert!(scene.count(Metric::RetriesSent) > 0);
+    scene.balancer.borrow_mut().pool = vec![other];
+    assert_served(&mut scene, phone, other);
+}
+
+#[test]
+fn a_fixed_set_of_seeds_keeps_every_rule_and_reaches_the_rare_events() {
+    let seeds = Vec::from_iter(0..40);
+    let reports: Vec<_> = seeds.par_iter().map(|&seed| run_moves(seed)).collect();
+    for (seed, report) in seeds.iter().zip(&reports) {
+        assert_eq!(report.violation, None, "replay with `moorline-sim --moves --seed {seed}`");
+    }
+    for event in ["adopted", "restored after a refusal", "a reset", "a move was lost", "a gateway was replaced"] {
+        assert!(reports.iter().any(|report| report.reached.get(event) > Some(&0)), "no seed reached {event:?}");
+    }
+    assert_eq!(run_moves(3), reports[3]);
+}

@@ -1,0 +1,88 @@
+//! Moves between servers on real sockets and threads. The simulator has the faults.
+
+use super::support::*;
+use crate::*;
+use std::collections::HashMap;
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+use std::time::Duration;
+
+/// An echo that asks for the wanted gateway whenever it has data.
+#[derive(Clone)]
+struct Roamer(Arc<AtomicU16>);
+
+impl Service for Roamer {
+    fn accept(&self, _: &mut Turn<'_>) -> Box<dyn Handler> {
+        Box::new(self.clone())
+    }
+
+    fn restore(&self, connection: &mut Turn<'_>, _: &[u8]) -> Option<Box<dyn Handler>> {
+        Some(self.accept(connection))
+    }
+}
+
+impl Handler for Roamer {
+    fn on_data(&mut self, connection: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> usize {
+        connection.move_to_gateway(self.0.load(Relaxed));
+        Echo.on_data(connection, stream, data, fin)
+    }
+
+    fn save(&self, _: &mut Vec<u8>) -> bool {
+        true
+    }
+}
+
+/// Gives one client's datagrams to the server on `port`, and all servers' to the client, until `port` is 0.
+fn balance(list: &HashMap<u16, SocketAddr>, port: Arc<AtomicU16>) -> SocketAddr {
+    let (socket, servers) = (UdpSocket::bind(ANY_PORT).unwrap(), Vec::from_iter(list.values().copied()));
+    socket.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+    let address = socket.local_addr().unwrap();
+    std::thread::spawn(move || {
+        let (mut buffer, mut client) = ([0; 2048], address);
+        while let port @ 1.. = port.load(Relaxed) {
+            let Ok((len, from)) = socket.recv_from(&mut buffer) else { continue };
+            let is_reply = servers.contains(&from);
+            client = if is_reply { client } else { from };
+            _ = socket.send_to(&buffer[..len], if is_reply { client } else { (Ipv4Addr::LOCALHOST, port).into() });
+        }
+    });
+    address
+}
+
+#[test]
+fn a_connection_goes_to_and_fro_and_outlives_the_server_that_accepted_it() {
+    let sockets = [(); 3].map(|()| UdpSocket::bind(ANY_PORT).unwrap());
+    let list: HashMap<u16, _> = (0..).zip(sockets.map(|socket| socket.local_addr().unwrap())).collect();
+    let wanted = Arc::new(AtomicU16::new(0));
+    let servers = [0, 1, 2].map(|id| {
+        let builder = server().workers(2).keyring(Keyring::single([1; 32])).restart_hints(false).gateway_id(id);
+        let builder = builder.cluster(list.clone()).shared_addresses([Ipv4Addr::LOCALHOST.into()]);
+        builder.serve((Ipv4Addr::UNSPECIFIED, list[&id].port()).into(), Roamer(wanted.clone())).unwrap()
+    });
+    eventually(|| servers.iter().all(|server| server.cluster_members() == Some(vec![0, 1, 2])));
+    let (client, port) = (client().bind(ANY_PORT).unwrap(), Arc::new(AtomicU16::new(list[&0].port())));
+    let phone = Phone::connect(&client, balance(&list, port.clone()));
+
+    for gateway in [1, 2, 0, 2, 1, 0, 1] {
+        let adopted = || servers[usize::from(gateway)].endpoint().total(Metric::ClusterMovesAdopted);
+        let before = adopted();
+        wanted.store(gateway, Relaxed);
+        eventually(|| {
+            phone.expect_echo(100_000);
+            adopted() > before
+        });
+    }
+    port.store(list[&1].port(), Relaxed);
+    eventually(|| servers[0].endpoint().connections() == 0);
+    let [first, _second, _third] = servers;
+    first.shut_down();
+    phone.expect_echo(100_000);
+    port.store(0, Relaxed);
+}
+
+#[test]
+fn shared_addresses_need_a_cluster_on_the_wildcard_address() {
+    let error = server().shared_addresses([ANY_PORT.ip()]).socket_options(ANY_PORT).map(drop).unwrap_err();
+    assert!(error.to_string().contains("shared addresses need a cluster"), "{error}");
+}
