@@ -6,9 +6,9 @@ commit. The current ones are in [docs/](../docs/performance.md).
 | Subject | Decisions |
 |---|---|
 | Rules 1 to 6 | [One owner](rule-1-one-owner.md), [no pending flag](rule-2-no-pending-flag.md), [what a send accepts](rule-3-send-accepts.md), [reset tokens](rule-4-reset-tokens.md), [handshakes](rule-5-handshakes.md), [the fleet](rule-6-fleet.md) |
-| Deploys | [Take-over](take-over.md), [parked streams](parked-streams.md), [when an old process may exit](when-an-old-process-may-exit.md), [which releases take over](take-over-versions.md), [a connection as bytes](snapshots.md), [the record's schema](record-schema.md), [its version 2](record-version-2.md) |
+| Deploys | [Take-over](take-over.md), [parked streams](parked-streams.md), [their cost](parked-streams-cost.md), [when an old process may exit](when-an-old-process-may-exit.md), [which releases take over](take-over-versions.md), [a connection as bytes](snapshots.md), [the record's schema](record-schema.md), [its version 2](record-version-2.md) |
 | Endings | [A drain that guesses nothing](drains.md), [which ACKs are withheld](withheld-acks.md), [discarded data](discarded-data.md), [what a close confirms](closing.md), [timeouts and pauses](endings.md) |
-| The cluster | [Who is in](cluster-membership.md), [links](cluster-links.md) |
+| The cluster | [Who is in](cluster-membership.md), [growing it](cluster-growth.md), [links](cluster-links.md), [moves between gateways](moves-between-gateways.md) |
 | Browsers | [WebTransport](webtransport.md) |
 | CPU | [The baseline](baseline.md), [a message](cost-of-a-message.md), [where a backlog waits](where-the-backlog-waits.md), [a byte of bulk](cost-of-a-byte.md), [a handshake](handshake-cost.md), [socket calls](socket-edge.md), [AF_XDP](af-xdp.md), [the tail](the-tail.md), [our own time](our-own-time.md), [packet keys](packet-keys.md) |
 | Measurements | [Capacity](capacity.md), [figures of earlier code](earlier-figures.md) |
@@ -17,10 +17,10 @@ commit. The current ones are in [docs/](../docs/performance.md).
 | Memory | [The budget, and what a phone costs](memory.md), [a mass change of network](mass-move.md), [a light client](light-client.md), [shared tables, and what a peer can reach](strangers.md) |
 | Protocol | [ACKs and repeats](acks-and-repeats.md), [progress after an outage](progress.md), [congestion control](congestion.md), [moves, shedding and the MUSTs](conformance.md), [scarce IDs](scarce-ids.md), [a dead machine](failover.md), [resumption](resumption.md), [secrets and trust](secrets-and-trust.md), [restart hints](restart-hints.md), [disks](disks.md), [a stop during a reload](stop-during-a-reload.md) |
 | API | [Feeds, priorities and queues](feeds.md), [streams' turns](turns.md), [broadcast groups](groups.md), [the async handles](async-handles.md), [take-over on the handles](take-over-on-handles.md), [beside quinn](beside-quinn.md), [a worker as a task](worker-as-a-task.md), [where a window starts](windows.md), [datagrams](datagrams.md), [the C interface](c-interface.md) |
-| Testing | [The simulator](simulator.md), [the release's faults](reviewed-faults.md), [models and fuzzing](model-checking-and-fuzzing.md), [simulated phones](phones.md), [interop](interop.md), [the audit](audit.md), [forty gateways](forty-gateways.md), [load runs of earlier code](earlier-load-runs.md), [tests that were changed](second-reading.md) |
+| Testing | [The simulator](simulator.md), [the release's faults](reviewed-faults.md), [models and fuzzing](model-checking-and-fuzzing.md), [simulated phones](phones.md), [interop](interop.md), [the audit](audit.md), [forty gateways](forty-gateways.md), [load runs of earlier code](earlier-load-runs.md), [deploys under faults](deploys-under-faults.md), [endings on real processes](endings-tested.md), tests that were changed [for 0.1.0](second-reading.md) and [for 0.2.0](second-reading-0.2.0.md) |
 
 ## Bugs
 
 [Each bug has a file](bugs/README.md), listed by subject. [What the first fixes cost together](cost-of-the-fixes.md) is measured apart, and
-[the checks were repeated](checks-after-the-fixes.md). [The known issues](../docs/known-issues.md) are those that are still open, and the testers' leads
+[the checks were repeated](checks-after-the-fixes.md). [The known issues](../docs/known-issues.md) are those that are still open, with [their tests](open-bugs.md), and the testers' leads
 are [here](leads.md) and [here](leads-take-overs.md).
