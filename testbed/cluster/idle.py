@@ -4,9 +4,11 @@
 Usage: idle.py PATH/TO/moorline GATEWAYS
 
 It runs the gateways without --cluster and then with it, and prints each one's CPU in percent of a core. Then it kills
-gateway 0, which is a judge, and prints how soon the last gateway on the list knows.
+gateway 0, which is a judge, and prints how soon the last gateway on the list knows. Last it pauses the other judges
+until everybody is out, and prints how soon all are back.
 """
 
+import signal
 import statistics
 import subprocess
 import sys
@@ -81,6 +83,19 @@ def print_cpu(title: str, gateways: Gateways) -> None:
             print(f"{title}, {name}: median {statistics.median(some):.2f}%, most {max(some):.2f}%")
 
 
+def print_recovery(gateways: Gateways) -> None:
+    for judge in gateways[1:JUDGES]:
+        judge.send_signal(signal.SIGSTOP)
+    time.sleep(2)
+    for judge in gateways[1:JUDGES]:
+        judge.send_signal(signal.SIGCONT)
+    resumed = time.monotonic()
+    for number in reversed(range(1, len(gateways))):
+        await_metric(number, "cluster_terms_ended_total", lambda value: value > 0)
+        await_metric(number, "cluster_members", lambda value: value == len(gateways) - 1)
+    print(f"after an outage all were seen to be in within {time.monotonic() - resumed:.2f} s")
+
+
 def main() -> None:
     if len(sys.argv) != 3:
         sys.exit(__doc__)
@@ -98,6 +113,7 @@ def main() -> None:
         await_metric(count - 1, "cluster_members", lambda value: value == count - 1)
         print(f"a killed judge was out in {time.monotonic() - killed:.2f} s")
         print("terms that ended elsewhere:", sum(metric(n, "cluster_terms_ended_total") for n in range(1, count)))
+        print_recovery(gateways)
 
 
 if __name__ == "__main__":

@@ -70,7 +70,7 @@ impl Clerk {
         }
         self.publish(cx, now);
         let mut has_judged_itself = false;
-        for (judge, address, beat) in self.standing.take_beats(now, self.enrolled.len(), || clock.unix_us()) {
+        for (judge, address, beat) in self.standing.take_beats(now, || clock.unix_us()) {
             if judge == self.cluster.0.gateway {
                 let answer = self.answer(now, &beat);
                 self.standing.on_answer(answer);
@@ -105,7 +105,7 @@ impl Clerk {
     fn publish(&mut self, cx: &Context, now: Instant) {
         self.standing.learn_of_lists(now);
         self.standing.review(now);
-        let has_news = self.standing.take_news();
+        let has_news = self.standing.take_news(now);
         if has_news {
             let enrolled = self.standing.enrolled();
             self.enrolled = enrolled.keys().copied().collect();

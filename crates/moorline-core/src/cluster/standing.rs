@@ -14,11 +14,13 @@ const PATIENCE: Micros = 2 * HOLD;
 /// Gateways beat in this many bursts, by their wall clocks, so that a judge does not wake for each. One burst of 400
 /// would overflow a stock socket buffer.
 const BURSTS: u16 = 4;
+/// A cluster with a longer list is large.
+const SMALL_MAX: usize = 200;
 
 /// How often a gateway asks each of its judges for a lease. A judge spends 21 µs on a beat, most of it in the kernel's
 /// send, so a large cluster beats less often to keep that under 2% of a core.
-fn beat_interval(members: usize) -> Micros {
-    if members <= 200 { 300 * MILLISECOND } else { 500 * MILLISECOND }
+fn beat_interval(is_large: bool) -> Micros {
+    if is_large { 500 * MILLISECOND } else { 300 * MILLISECOND }
 }
 
 /// What one process of a judge has said.
@@ -60,12 +62,13 @@ impl Seat {
         self.former.iter_mut().chain([&mut self.current])
     }
 
-    /// When it needs a beat besides the regular ones.
-    fn due(&self, phase: Phase) -> Instant {
+    /// When it needs a beat besides the regular ones. In a large cluster only members repeat theirs, or after an
+    /// outage the others would keep a busy judge too late to let anybody in.
+    fn due(&self, phase: Phase, is_large: bool) -> Instant {
         let is_waiting = self.answered < self.sent_at || matches!(phase, Phase::Entering { .. });
         match () {
             () if self.is_hurried => self.sent_at + MILLISECOND,
-            () if is_waiting && self.current.counts => self.sent_at + REPEAT,
+            () if is_waiting && self.current.counts && (phase == Phase::In || !is_large) => self.sent_at + REPEAT,
             () => Instant::NEVER,
         }
     }
@@ -88,6 +91,7 @@ pub(super) struct Standing {
     /// `None` until a list has had it.
     address: Option<SocketAddr>,
     phase: Phase,
+    is_large: bool,
     bench: Bench,
     /// The judges of the list before, who count until the new ones have given their leases, or until this time.
     last_bench: Option<(Bench, Instant)>,
@@ -102,6 +106,7 @@ impl Standing {
             own: Peer { gateway, term: Term { incarnation, count: 0 } },
             address: None,
             phase: Phase::Out,
+            is_large: false,
             bench: Bench::default(),
             last_bench: None,
             seats: BTreeMap::new(),
@@ -112,6 +117,7 @@ impl Standing {
 
     pub fn set_list(&mut self, now: Instant, list: &HashMap<u16, SocketAddr>) {
         self.address = list.get(&self.own.gateway).copied().or(self.address);
+        self.is_large = list.len() > SMALL_MAX;
         let bench = self.bench.next(list.keys().copied());
         for judge in &bench.judges {
             self.seats.entry(*judge).or_insert_with(|| Seat::new(list[judge])).address = list[judge];
@@ -223,9 +229,10 @@ impl Standing {
         }
     }
 
-    /// Whether [`Self::enrolled`] may have changed since the last call.
-    pub fn take_news(&mut self) -> bool {
-        std::mem::take(&mut self.has_news)
+    /// Whether [`Self::enrolled`] may have changed since the last call. A gateway that is out has no view to keep
+    /// exact, so it is told only once a beat, and not for each page of each roll.
+    pub fn take_news(&mut self, now: Instant) -> bool {
+        (self.phase == Phase::In || now >= self.next_beat) && std::mem::take(&mut self.has_news)
     }
 
     /// Whoever is on the roll of any judge that it hears. So it takes a majority to put a gateway out.
@@ -236,23 +243,20 @@ impl Standing {
     }
 
     /// The beats that are due, each with its judge. They say what is in the view, so that must be published first.
-    pub fn take_beats(
-        &mut self,
-        now: Instant,
-        members: usize,
-        unix_us: impl FnOnce() -> u64,
-    ) -> Vec<(u16, SocketAddr, Beat)> {
+    pub fn take_beats(&mut self, now: Instant, unix_us: impl FnOnce() -> u64) -> Vec<(u16, SocketAddr, Beat)> {
         let is_regular = now >= self.next_beat;
         if is_regular {
-            let interval = beat_interval(members);
+            let interval = beat_interval(self.is_large);
             let offset = Micros::from(self.own.gateway % BURSTS) * interval / Micros::from(BURSTS);
             self.next_beat = now + (interval - unix_us().wrapping_add(offset) % interval);
         }
         let Some(address) = self.address else { return Vec::new() };
         let is_enrolled = matches!(self.phase, Phase::Entering { .. } | Phase::In);
         let (entry, bench, phase) = (Entry { peer: self.own, address, is_enrolled }, self.bench_digest(), self.phase);
+        let is_large = self.is_large;
         let is_due = |seat: &Seat| {
-            now >= seat.due(phase) || now > seat.sent_at && (is_regular || phase == Phase::Retired && seat.is_hurried)
+            now >= seat.due(phase, is_large)
+                || now > seat.sent_at && (is_regular || phase == Phase::Retired && seat.is_hurried)
         };
         let beat = |(&judge, seat): (&u16, &mut Seat)| {
             (seat.sent_at, seat.is_hurried) = (now, false);
@@ -263,7 +267,8 @@ impl Standing {
     }
 
     pub fn deadline(&self, now: Instant) -> Instant {
-        let beats = self.seats.values().filter(|_| self.address.is_some()).map(|seat| seat.due(self.phase));
+        let beats =
+            self.seats.values().filter(|_| self.address.is_some()).map(|seat| seat.due(self.phase, self.is_large));
         let silences = self.seats.values().flat_map(Seat::hearings).map(|hearing| hearing.heard_until);
         let ends = silences.chain(self.lease().map(|(_, until)| until)).filter(|&end| end > now);
         beats.chain(ends).fold(self.next_beat, Instant::min)

@@ -215,3 +215,25 @@ fn a_new_list_revives_no_term_that_has_lapsed() {
     site.world[paused].paused = false;
     within(&mut site, SECOND, |site| events(site, paused, "in") == 2);
 }
+
+#[test]
+fn a_cluster_of_over_200_is_back_in_time_after_an_outage_and_those_that_wait_beat_no_faster_than_members() {
+    let mut site = Site::new(1);
+    let hosts = Vec::from_iter((0..201).map(|number| site.add(number)));
+    let twin = site.add(200);
+    hosts.iter().for_each(|&host| site.set_list(host, &hosts));
+    run(&mut site, 3 * SECOND);
+    hosts[..8].iter().for_each(|&host| site.world[host].paused = true);
+    run(&mut site, 2 * SECOND);
+    assert!(hosts.iter().all(|&host| site.view(host).is_none()));
+    hosts[..8].iter().for_each(|&host| site.world[host].paused = false);
+    run(&mut site, 3 * SECOND);
+    assert!(site.are_the_cluster(&hosts));
+
+    // Its number is taken, so it waits for good.
+    site.set_list(twin, &[&hosts[..200], &[twin]].concat());
+    run(&mut site, SECOND);
+    let before = site.world[twin].count(Metric::ClusterBeatsSent);
+    run(&mut site, SECOND);
+    assert_eq!(site.world[twin].count(Metric::ClusterBeatsSent) - before, 2 * 8);
+}
