@@ -3,7 +3,7 @@
 use moorline_core::{ConnectionError, Instant, Metric, Micros};
 use moorline_sim::cluster::moves::{IDLE_TIMEOUT, Scene};
 use moorline_sim::run_moves;
-use moorline_sim::world::{HostId, MS, SECOND};
+use moorline_sim::world::{HostId, MS, SECOND, World};
 use rayon::prelude::*;
 
 /// Three gateways that are in, and a phone on the first.
@@ -104,6 +104,37 @@ fn no_more_than_64_records_await_a_paused_target() {
     scene.site.world[target].paused = false;
     run(&mut scene, 100 * MS);
     assert_eq!(scene.site.world[target].endpoint.connections(), 81);
+}
+
+#[test]
+fn a_drain_waits_for_a_targets_answer_but_not_past_its_deadline() {
+    let (mut scene, [source, target, _], _) = scene();
+    _ = scene.site.cluster(source).link(target.0.into());
+    run(&mut scene, 100 * MS);
+    scene.site.world[target].paused = true;
+    ask_for(&mut scene, target);
+    scene.site.world[source].endpoint.drain(100, std::time::Duration::from_millis(300), 0);
+    run(&mut scene, 200 * MS);
+    assert!(scene.site.world[source].partitions().all(|partition| !partition.is_finished()));
+    run(&mut scene, 150 * MS);
+    assert!(scene.site.world[source].partitions().all(|partition| partition.is_finished()));
+    assert_eq!(scene.site.world[source].endpoint.connections(), 0);
+}
+
+#[test]
+fn a_connection_that_is_refused_during_a_drain_is_never_in_the_mail_of_a_finished_partition() {
+    let (mut scene, [source, target, _], phone) = scene();
+    _ = scene.site.cluster(source).link(target.0.into());
+    run(&mut scene, 100 * MS);
+    scene.site.world[target].paused = true;
+    scene.record().plan.refusals = 1.0;
+    ask_for(&mut scene, target);
+    scene.site.world[source].endpoint.drain(100, std::time::Duration::from_secs(5), 0);
+    scene.site.world[target].paused = false;
+    let has_refusal = |world: &World| world[source].count(Metric::ClusterMovesRefused) > 0;
+    assert!(scene.site.world.run_until(100 * MS, has_refusal));
+    assert_eq!(scene.holder(phone), Some(source));
+    assert!(scene.site.world[source].partitions().any(|partition| !partition.is_finished()));
 }
 
 #[test]

@@ -253,6 +253,10 @@ impl Ledger {
         self.channel(link).and_then(|channel| channel.awaited.back_mut()).into_iter().for_each(|it| it.reserved = key);
     }
 
+    pub fn take_reserved(&mut self) -> Vec<Key> {
+        self.channels.iter_mut().flat_map(|it| &mut it.awaited).filter_map(|it| it.reserved.take()).collect()
+    }
+
     /// The departure that the link's next answer is for.
     pub fn take_answered(&mut self, link: &Link) -> Option<Departure> {
         self.channel(link)?.awaited.pop_front()

@@ -66,8 +66,11 @@ impl Partition {
         let standing = Standing::with_allowance(self.cx.stated_allowance.take().unwrap_or(allowance));
         let (key, partition) = (connection.key, self.cx.rng.random_range(0..self.cx.partitions));
         let (directory, mail) = (self.endpoint.directory(), Mail::Arrival(connection, Box::new(standing)));
-        if let Err(mail) = directory.hand_over(key, partition, mail) {
-            _ = directory.hand_over(key, self.cx.partition, mail).map_err(|_| directory.release(key));
+        // In a drain, a partition that looks empty may finish before it reads its mail.
+        let kept =
+            if self.endpoint.is_accepting() { directory.hand_over(key, partition, mail).err() } else { Some(mail) };
+        if let Some(mail) = kept {
+            self.on_mail(mail);
         }
     }
 

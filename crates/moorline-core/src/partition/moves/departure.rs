@@ -106,6 +106,11 @@ impl Partition {
             self.cx.metrics.count(Metric::ClusterMovesRefused);
             record.moves += 1;
             record.names.iter_mut().for_each(|old| old.left = old.left.saturating_sub(self.cx.now - departure.at));
+            // The slot was reserved by the partition that the connection left.
+            departure
+                .reserved
+                .into_iter()
+                .for_each(|key| self.endpoint.directory().adopt(key, self.cx.partition, false));
             let key = departure.reserved.or_else(|| self.register_arrival());
             match key.and_then(|key| self.load_arrival(key, &record, Clock::Shared)) {
                 Some(connection) => {
@@ -122,6 +127,12 @@ impl Partition {
             return self.endpoint.wake_all();
         }
         self.end_departure(&departure);
+    }
+
+    /// A partition that has stopped may never hear the answers, and the endpoint must still become idle.
+    pub(in crate::partition) fn release_reserved_slots(&self) {
+        let reserved = self.moves().map(|moves| moves.ledger().take_reserved());
+        reserved.into_iter().flatten().for_each(|key| _ = self.endpoint.directory().release(key));
     }
 
     /// Others may wait for its room on the link, or to finish a drain.
