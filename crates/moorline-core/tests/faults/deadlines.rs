@@ -2,6 +2,7 @@
 
 use crate::harness::*;
 use moorline_core::CongestionControl;
+use moorline_sim::world::Bottleneck;
 
 const RTT: Micros = 600 * MS;
 
@@ -155,4 +156,50 @@ fn accepted_bytes_keep_the_deadline_although_hundreds_of_streams_are_then_stoppe
         }
     });
     assert!(world.run_until(RTT + 50 * MS, |world| has_left(world, stream, accepted)), "they left late");
+}
+
+/// Whether bytes leave in time that are accepted just after a paced flight has begun, on a path of `rate` bytes a second.
+fn is_in_time_behind_a_paced_flight(rate: u64, ack_frequency: bool) -> bool {
+    const RTT: Micros = 800 * MS;
+    let mut world = World::new();
+    world.one_way = RTT / 2;
+    let mut world = world.with_pair(|config| {
+        (config.transport.ack_frequency, config.transport.stream_window) = (ack_frequency, 1 << 20);
+    });
+    let (client, server) = world.connect();
+    // This ends slow start with a small window, and thins the ACKs.
+    let (from, mut link) = (world[SERVER].address, Bottleneck::new(rate, 100_000));
+    world.set_link(move |datagram| match datagram.from == from {
+        true => link.enter(datagram.sent, datagram.bytes.len()).map_or(Fate::Lose, Fate::Delay),
+        false => Fate::Pass,
+    });
+    let first = world.upload(&server, 400_000);
+    world.expect_whole(400 * SECOND, &client, first, 400_000);
+    world.heal();
+    // The queue drains, and the connection is never idle for long enough to free its controller.
+    let ticks = world.open(&server);
+    for _ in 0..500 {
+        world.write(&server, ticks, vec![0], false);
+        world.run_for(20 * MS);
+    }
+    while world.stats(&server).bytes_in_flight > 0 {
+        world.run_for(10 * MS);
+    }
+
+    let (stream, fits) = (world.open(&server), world.stats(&server).congestion_window as usize - 2400);
+    let mut accepted = world.turn(&server, move |turn| turn.send(stream, &vec![0; fits])).unwrap();
+    world.run_for(2 * MS);
+    for _ in 0..10 {
+        accepted += world.turn(&server, move |turn| turn.send(stream, &[0; 500])).unwrap();
+    }
+    world.run_until(RTT + 50 * MS, |world| has_left(world, stream, accepted))
+}
+
+/// A known issue: the first two packets ask for no ACK, and the pacer holds the one that does.
+#[test]
+#[should_panic(expected = "they left late")]
+fn bytes_that_are_accepted_beyond_the_window_keep_the_deadline_although_acks_are_thinned() {
+    let rates = [8_000, 12_000];
+    assert!(rates.iter().all(|&rate| is_in_time_behind_a_paced_flight(rate, false)), "it is not the thinning");
+    assert!(rates.iter().all(|&rate| is_in_time_behind_a_paced_flight(rate, true)), "they left late");
 }

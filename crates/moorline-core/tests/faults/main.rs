@@ -12,6 +12,7 @@ mod closing;
 mod cores;
 mod crowding;
 mod datagram_floods;
+mod dead_flows;
 mod deadlines;
 mod deaf_peers;
 mod drain_notice;

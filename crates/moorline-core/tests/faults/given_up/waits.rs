@@ -118,6 +118,49 @@ fn a_close_stops_no_stream_of_such_a_peer_whose_own_half_its_probes_let_through_
     assert!(!world[raw].has_received(is_stop));
 }
 
+/// A known issue: the close stops the stream after a quarter of its timeout.
+#[test]
+#[should_panic(expected = "the echo gave up")]
+fn a_close_delivers_a_megabyte_to_such_a_peer_that_gives_up_both_halves_at_a_stop() {
+    const LEN: usize = 1_000_000;
+    let (mut world, raw, server) = World::with_raw_client(|it| it.transport.backlog_max = 1 << 20, |_| {});
+    let stream = StreamId::new(Side::Client, Bidirectional, 0);
+    let mut phone = Uploader::new(&mut world, raw, stream);
+    phone.run_until(&mut world, 10 * RTT, || false);
+    server.connection.post(stream, pattern(LEN).into()).and(server.connection.finish(stream)).unwrap();
+    server.connection.close(0, "").unwrap();
+    while server.error().is_none() && !world[raw].has_received(is_stop) {
+        phone.run_until(&mut world, RTT, || false);
+    }
+    let (read, is_stopped) = (world[raw].stream_len(stream), world[raw].has_received(is_stop));
+    assert!(!is_stopped || read == LEN as u64, "the echo gave up after {read} bytes");
+    assert_eq!(read, LEN as u64);
+}
+
+/// How many packets are uploaded beside 40 requests, to each of which `answer` is done before its FIN arrives.
+fn uploaded_beside_requests(answer: fn(&mut Turn<'_>, StreamId)) -> u64 {
+    let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
+    let mut phone = Uploader::new(&mut world, raw, client_stream(0));
+    for stream in (1..=40).map(client_stream) {
+        world[raw].send(&[Frame::Stream { stream, offset: 0, data: b"a", fin: false }]);
+        phone.run_until(&mut world, RTT / 2 + MS, || false);
+        world.turn(&server, move |turn| answer(turn, stream));
+        world[raw].send(&[Frame::Stream { stream, offset: 1, data: b"a", fin: true }]);
+        phone.run_until(&mut world, 2 * RTT, || false);
+    }
+    assert_eq!(server.error(), None);
+    phone.offset
+}
+
+/// A known issue: ACKs stop short of each FIN until its stop has been acknowledged.
+#[test]
+#[should_panic(expected = "the upload was slowed")]
+fn requests_that_are_left_unread_do_not_slow_such_a_peers_upload() {
+    let read = uploaded_beside_requests(|_, _| {});
+    let unread = uploaded_beside_requests(|turn, stream| turn.drop_reader(stream));
+    assert!(unread >= read * 9 / 10, "the upload was slowed from {read} packets to {unread}");
+}
+
 #[test]
 fn a_close_that_is_not_held_up_neither_stops_another_stack_nor_acknowledges_what_it_discards() {
     let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});

@@ -1,5 +1,6 @@
 //! Rule 9: either process is killed or paused at every step of a take-over, amid loss, moves, rotation and key updates.
 
+mod bystanders;
 mod gateway;
 mod left_behind;
 mod phones;
@@ -44,6 +45,8 @@ struct Scene {
     foreign_lag: Option<Micros>,
     /// Changes the records on their way.
     meddle: fn(&mut [u8]),
+    /// What another thread does in a freeze's last moment.
+    after_last_copy: Box<dyn FnMut()>,
     /// In the last take-over.
     copied_in_freeze: usize,
 }
@@ -64,6 +67,7 @@ impl Scene {
             keyring: None,
             foreign_lag: None,
             meddle: |_| {},
+            after_last_copy: Box::new(|| {}),
             copied_in_freeze: 0,
         };
         scene.gateway = scene.start_process(|_| {});
