@@ -34,12 +34,13 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | 1,500 streams and one other priority | `a_turn_reads_few_streams_although_one_has_another_priority` | |
 | A NAT's change just before an outage | `a_quiet_phone_without_keep_alives_gets_its_message_after_a_long_outage` | |
 | Four quick changes of address | `a_phone_survives_any_run_of_networks_that_go_before_their_first_answer`, `so_it_does_however_soon_one_change_of_address_follows_another` | |
-| A close stops another stack's echo | **None.** [The figures](bugs/acks-1-close-beside-an-upload.md) are from real quinn. | |
-| Unread requests slow another stack's upload | **None.** [So are these](bugs/acks-2-early-answers-slow-quinn.md). | |
+| A close stops another stack's echo | `a_close_delivers_a_megabyte_to_such_a_peer_that_gives_up_both_halves_at_a_stop`. [The figures](bugs/acks-1-close-beside-an-upload.md) are from real quinn. | |
+| Unread requests slow another stack's upload | `requests_that_are_left_unread_do_not_slow_such_a_peers_upload`. [So are these](bugs/acks-2-early-answers-slow-quinn.md). | |
 | A port that changes every round trip or two | `ticks_keep_their_bound_on_a_port_that_lasts_one_and_a_half_round_trips` | |
 | A narrow path and a sender that retries | `a_client_that_resets_and_retries_its_requests_is_told_of_a_narrow_path` | |
 | A quinn phone stalls after an outage | | `first-data-cut` |
 | A loss after a slow handshake, and 30% loss | | `held-finished`, `heavy-loss` |
+| A request for an ACK waits for the pacer | `bytes_that_are_accepted_beyond_the_window_keep_the_deadline_although_acks_are_thinned` | |
 
 ## Clients
 
@@ -50,7 +51,7 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | A failover leaves a server over a queue | `a_server_is_not_left_over_a_queue_on_the_way_to_it_alone` | |
 | Matches take over 3 s to meet again | | `parted-matches` |
 | An unanswered dial spends the ticket | `a_failover_still_resumes_after_a_tunnel` | |
-| A dial keeps its port | **None** | |
+| A dial keeps its port | `dials_leave_a_port_whose_flow_has_gone_astray` | |
 | `moorline connect` tries only IPv4 | **None** | |
 | A large client chain | `a_client_with_a_large_chain_resumes` | |
 | CRYPTO_BUFFER_EXCEEDED on one dial | `a_ticket_that_does_not_open_leaves_room_for_a_chain_that_has_grown` | |
@@ -63,23 +64,23 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | WebTransport's later drafts | **None.** They are not built. | |
 | A browser discards what its page has not read | **None** | |
 | Several newcomers with low numbers | `several_newcomers_with_lower_numbers_leave_no_two_majorities_in_a_split` | |
-| A take-over puts its gateway out | **None.** `gateways_agree_on_who_is_in_through_a_pause_a_kill_and_a_take_over_and_one_that_is_alone_serves` shows only that it comes back. | |
+| A take-over puts its gateway out | `a_take_over_leaves_its_gateway_in_the_cluster` | |
 
 ## Hosts
 
 | Issue | Tests | Cases |
 |---|---|---|
 | A sandbox refuses a socket option | **None** | |
-| A host drops UDP batches | **None** | |
+| A host drops UDP batches | `a_transfer_goes_on_in_single_datagrams_where_batches_are_dropped` | |
 
 ## Deploys and restarts
 
 | Issue | Tests | Cases |
 |---|---|---|
 | A take-over delays messages | `a_take_over_that_succeeds_keeps_no_phone_waiting_for_150_ms` | `deploy`, `starved-deploy` |
-| A post without a stay in the freeze | **None** | |
+| A post without a stay in the freeze | `a_post_in_the_last_moment_of_a_freeze_is_refused_or_delivered`, in the core and only for a post | |
 | Megabytes of parked state | **None** | |
-| A last call's publication, with 0.1.0 | **None** | |
+| A last call's publication, with 0.1.0 | `a_group_takes_those_last_bytes_in_a_deploy_with_0_1_0_too`, whose script closes the late publications as `Departure::begin` does | |
 | AF_XDP queues on a frozen disk | `nor_do_those_queues_keep_one_in_another_pid_namespace_from_starting` | |
 | A retired secret after a restart | `a_secret_whose_grace_is_over_stays_forgotten_after_a_restart_without_hints` | |
 

@@ -297,6 +297,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [seeds-13: a timer ran after the idle timeout](seeds-13-timer-after-the-timeout.md)
 - [seeds-15: a window below one datagram admits a byte a round trip](seeds-15-window-below-a-datagram.md)
 - [seeds-16: reachability probes used up the whole bound on progress](seeds-16-reachability-probes-too-far-apart.md)
+- [seeds-17: a request for an ACK waits for the pacer (open)](seeds-17-ack-request-waits-for-the-pacer.md)
 - [Three faults on paths that carry only small packets (seeds-2)](seeds-2-narrow-paths.md)
 - [Accepted bytes missed their deadline around a loss (seeds-6)](seeds-6-deadline-beside-repairs.md)
 - [Peers that read were reset for delays that were not theirs (seeds-7)](seeds-7-readers-reset.md)
