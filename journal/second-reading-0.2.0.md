@@ -46,8 +46,18 @@ The tightened rules found no fault in the transport: 20,000 seeds that were all 
 | `a_stale_record_of_erasure_…` asks before the restart | It still fails if the stale record is believed. |
 | CI runs `first-data-cut` with `--control` | That can fail, and the case itself could not. |
 | The audit's `P2 whole timeout` leaves out what is noted as a connection ends | The record shows the echo stuck in a send for its last 9 s. Bytes that are read that late still count, from when the phone sent them. |
+| The audit excuses unread bytes if the old process, in which their connection had ended, is killed after its commit | 0.1.0 passed those on, and a kill of the successor then lost them. Either way one process has them, and the bound of 1 s is that of any kill. The manual says so. |
+| The audit's `P4 listener` lets `accept` end after a hand-over | That is now its documented end. |
+| A failover's candidate waits 2 s behind a drain, not 41, and a session's close takes half a second longer | Both tests are new in 0.2.0, and the old figures were the bugs. |
 | The new crowd was sized after larger ones failed, and crowds from 11 up are other kinds | No old scene changed, and no test pins a crowd past the twelfth. 120 crowds pass. The larger scenes' waits are a known issue. |
 | The gateway's exit status under systemd, `--drain-timeout 2s` in one test, and a second datagram in an AF_XDP test | None weakens an assertion. |
+
+## Left open
+
+- The audit's `P1 true error` excuses any stop with the dropped code once a Moorline phone has closed. A close stops only a stream that the server has finished, and the rule
+  should ask for that. No record with such a case was at hand to try it on.
+- The audit still lets a successor be told an end again, which 0.2.0 no longer does. That excuse is as old as 0.1.0, and could go.
+- [Some known issues](open-bugs.md) have no test.
 
 ## The 23 tests of lost data and wrong answers
 
@@ -90,8 +100,9 @@ Each bug was planted alone, by hand.
 
 ## The simulator's planted bugs
 
-Every patch that is new or refreshed since 0.1.0 was run, and all 25 were caught. The others were not run again.
-The first two are for the tightened rules. The second survived 10,000 seeds under the rules as they were.
+These 25 patches are new or refreshed since 0.1.0, and all were caught. The others were not run again, nor were those of moves between gateways, which came later.
+The first two are for the tightened rules. The second survived 10,000 seeds under the rules as they were. We expected the same of the first, and were wrong: the old rules
+caught it, and a variant too, as `P1 false error`. So no planted bug yet shows what judging a drain as open has gained.
 
 | Planted bug | Seeds to catch it | Caught by |
 |---|---|---|

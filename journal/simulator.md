@@ -376,7 +376,7 @@ that each still applies. The tables are from just after `07165aa`, when all 57 w
 **At `3b2b77a`, 75 of 77 were caught,** with rooms up to 1,900. The slowest took 9,572 seeds. The same two survived as at `246278f`, where 74 of 76 were caught:
 all of a small connection window kept back for messages, and another stack's FIN refused past its limit. With both planted there, three scripted tests fail: two of
 small connection windows in `faults/progress.rs`, and `another_stacks_early_answer_is_refused_for_about_a_second_…`. Why the seeds miss them was not traced.
-The second is gone in 0.2.0, with the refusal itself. [That release's new and refreshed bugs](second-reading-0.2.0.md#the-simulators-planted-bugs) were all caught.
+The second is gone in 0.2.0, with the refusal itself. [25 of that release's new and refreshed bugs](second-reading-0.2.0.md#the-simulators-planted-bugs) were run, and all were caught.
 
 | Planted bug | Seeds to catch it | Caught by |
 |---|---|---|
