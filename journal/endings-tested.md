@@ -20,7 +20,7 @@ The peers were this release, 0.1.0, quinn and aioquic, each as client and as ser
 | [A candidate that waited behind a drain ended the failover](bugs/standby-ends-the-failover.md) | Fixed |
 | [A drain waited for a reset that quinn never sends](bugs/drain-waits-for-a-reset.md) | Fixed |
 | [`draining` gave a stale time](bugs/stale-time-after-a-second-drain.md) | Fixed |
-| [A drain's close overtakes the last confirmation](bugs/drain-closes-on-the-last-fin.md) | Fixed for a new address, open for reordering |
+| [A drain's close overtakes the last confirmation](bugs/drain-closes-on-the-last-fin.md) | Fixed for a new address. [For reordering](bugs/late-packet-before-a-close.md), fixed in our client only |
 
 A phone whose own close is lost holds a drain like one that has vanished. No server was seen to end by a phone's stateless reset, probably because the phone's first connection ID has no token.
 

@@ -10,12 +10,6 @@ time of one path validation. The application's own `close` is unchanged, since i
 *Wrong guess:* the first script moved the phone with `rebind`, and passed. That sends a full-size challenge, which pays for everything. Only a NAT's silent change shows it:
 `the_last_fin_is_confirmed_although_it_comes_from_a_new_address`, which failed before.
 
-**Behind reordering: open.** The server reports a gap, the phone takes that packet for lost, and then it arrives after all. The ACK beside the close names a packet that the phone has
+**Behind reordering: fixed in our client.** The server reports a gap, the phone takes that packet for lost, and then it arrives after all. The ACK beside the close names a packet that the phone has
 forgotten, and its repeat comes too late. It was seen once in some 2,600 drained connections, a quarter of them on paths that reorder.
-`the_last_upload_is_confirmed_although_its_first_packet_comes_last` is expected to fail.
-
-| Option | Why not yet |
-|---|---|
-| Have the sender honour a late ACK | It would keep the frames of lost packets, and would not help another stack. |
-| Send a PING, and close on its ACK | Every vanished phone would hold the drain for `close_timeout`. |
-| Stay for one probe timeout after the last stream | The likeliest. It adds that time to every close, and a state in which new streams are refused and repeats are acknowledged. |
+[The fix and its options](late-packet-before-a-close.md) have their own file.

@@ -295,9 +295,8 @@ fn a_phone_that_vanishes_at_that_address_is_waited_for_only_while_it_is_validate
     world.expect(4 * SECOND, |_| server.error() == Some(ConnectionError::Closed { delivered: true }));
 }
 
-/// A known issue: the phone has taken the late packet for lost, so the ACK beside the close does not count for it.
+/// The phone has taken the late packet for lost, and the ACK beside the close must count for it all the same.
 #[test]
-#[should_panic(expected = "it was read, and its sender got an error")]
 fn the_last_upload_is_confirmed_although_its_first_packet_comes_last() {
     let (mut world, client, server) = World::connected(|_| {});
     let stream = unfinished(&mut world, &client);
@@ -308,4 +307,16 @@ fn the_last_upload_is_confirmed_although_its_first_packet_comes_last() {
     world.expect(3 * RTT, |_| is_closed(&client));
     assert_eq!(server.read_end(stream), Some(Ok(())));
     assert!(client.send_end(stream) == Some(Ok(())), "it was read, and its sender got an error");
+}
+
+#[test]
+fn the_ack_beside_a_close_does_not_confirm_a_packet_that_never_came() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = unfinished(&mut world, &client);
+    world.lose(|datagram| datagram.has(|frame| matches!(frame, Frame::Stream { offset: 10, .. })));
+    world.write(&client, stream, pattern(8000), true);
+    drain(&mut world, 1000, 1);
+    world.expect(10 * SECOND, |_| is_closed(&client));
+    assert!(matches!(server.read_end(stream), None | Some(Err(_))));
+    assert!(matches!(client.send_end(stream), None | Some(Err(_))));
 }
