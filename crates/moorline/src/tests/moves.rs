@@ -50,17 +50,51 @@ fn balance(list: &HashMap<u16, SocketAddr>, port: Arc<AtomicU16>) -> SocketAddr 
     address
 }
 
-#[test]
-fn a_connection_goes_to_and_fro_and_outlives_the_server_that_accepted_it() {
+fn serve(builder: ServerBuilder, id: u16, list: &HashMap<u16, SocketAddr>, wanted: &Arc<AtomicU16>) -> Server {
+    let builder = builder.workers(2).keyring(Keyring::single([1; 32])).restart_hints(false).gateway_id(id);
+    let builder = builder.cluster(list.clone()).shared_addresses([Ipv4Addr::LOCALHOST.into()]).hand_over(drop);
+    builder.serve((Ipv4Addr::UNSPECIFIED, list[&id].port()).into(), Roamer(wanted.clone())).unwrap()
+}
+
+/// Returns the list, the wanted gateway, and the servers once all are in.
+fn cluster() -> (HashMap<u16, SocketAddr>, Arc<AtomicU16>, [Server; 3]) {
     let sockets = [(); 3].map(|()| UdpSocket::bind(ANY_PORT).unwrap());
     let list: HashMap<u16, _> = (0..).zip(sockets.map(|socket| socket.local_addr().unwrap())).collect();
     let wanted = Arc::new(AtomicU16::new(0));
-    let servers = [0, 1, 2].map(|id| {
-        let builder = server().workers(2).keyring(Keyring::single([1; 32])).restart_hints(false).gateway_id(id);
-        let builder = builder.cluster(list.clone()).shared_addresses([Ipv4Addr::LOCALHOST.into()]);
-        builder.serve((Ipv4Addr::UNSPECIFIED, list[&id].port()).into(), Roamer(wanted.clone())).unwrap()
-    });
+    let servers = [0, 1, 2].map(|id| serve(server(), id, &list, &wanted));
     eventually(|| servers.iter().all(|server| server.cluster_members() == Some(vec![0, 1, 2])));
+    (list, wanted, servers)
+}
+
+#[test]
+fn a_connection_is_not_sent_to_a_process_that_has_handed_over_or_drained() {
+    let (list, wanted, servers) = cluster();
+    let (client, port) = (client().bind(ANY_PORT).unwrap(), Arc::new(AtomicU16::new(list[&0].port())));
+    let phone = Phone::connect(&client, balance(&list, port.clone()));
+    let move_to = |gateway: u16, target: &Server| {
+        wanted.store(gateway, Relaxed);
+        eventually(|| {
+            phone.expect_echo(1_000);
+            target.endpoint().total(Metric::ClusterMovesAdopted) > 0
+        });
+    };
+    // Now the link is up, and has a pass.
+    move_to(1, &servers[1]);
+    move_to(0, &servers[0]);
+    let successor = serve(server().take_over(true), 1, &list, &wanted);
+    move_to(1, &successor);
+
+    // It may exit at any time from then on.
+    servers[0].drain(1, Duration::from_secs(30));
+    wanted.store(0, Relaxed);
+    (0..20).for_each(|_| phone.expect_echo(1_000));
+    assert_eq!(successor.endpoint().total(Metric::ClusterMovesSent), 0);
+    port.store(0, Relaxed);
+}
+
+#[test]
+fn a_connection_goes_to_and_fro_and_outlives_the_server_that_accepted_it() {
+    let (list, wanted, servers) = cluster();
     let (client, port) = (client().bind(ANY_PORT).unwrap(), Arc::new(AtomicU16::new(list[&0].port())));
     let phone = Phone::connect(&client, balance(&list, port.clone()));
 

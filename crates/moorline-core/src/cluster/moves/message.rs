@@ -7,7 +7,7 @@ use bytes::BufMut;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 pub(crate) enum Message<'a> {
-    /// The pass that records must bear from now on. `None` while the sender is out.
+    /// The pass that records must bear from now on. `None` while the sender is out or leaving.
     Open(Option<u64>),
     Record(Record<'a>),
     /// For the oldest record that has had none. After a refusal nothing was sent with its keys, and nothing will be.
@@ -26,6 +26,9 @@ pub(crate) enum Message<'a> {
     Ask(u64),
     /// Follows those claims.
     Told(u64),
+    /// Asks for a [`Self::Synced`], which follows every record that was sent before this was read.
+    Sync,
+    Synced,
 }
 
 /// A connection on its way.
@@ -50,6 +53,8 @@ const PACKET: u8 = 3;
 const CLAIMS: u8 = 4;
 const ASK: u8 = 5;
 const TOLD: u8 = 6;
+const SYNC: u8 = 7;
+const SYNCED: u8 = 8;
 
 impl Record<'_> {
     pub(super) fn encode(&self) -> Vec<u8> {
@@ -96,6 +101,8 @@ impl<'a> Message<'a> {
             }
             Self::Ask(round) => numbered(ASK, round),
             Self::Told(round) => numbered(TOLD, round),
+            Self::Sync => vec![SYNC],
+            Self::Synced => vec![SYNCED],
         }
     }
 
@@ -127,6 +134,8 @@ impl<'a> Message<'a> {
             }
             ASK => Self::Ask(from.u64()?),
             TOLD => Self::Told(from.u64()?),
+            SYNC => Self::Sync,
+            SYNCED => Self::Synced,
             _ => return None,
         })
     }

@@ -92,12 +92,19 @@ struct Channel {
     awaited: VecDeque<Departure>,
     /// Messages that may not be dropped, while the link is full.
     backlog: VecDeque<Vec<u8>>,
+    /// How many [`Message::Sync`]s have had no answer.
+    syncs: usize,
 }
 
 impl Channel {
     fn tell(&mut self, message: &Message<'_>) {
         self.backlog.push_back(message.encode());
         self.flush();
+    }
+
+    fn sync(&mut self) {
+        self.syncs += 1;
+        self.tell(&Message::Sync);
     }
 
     fn flush(&mut self) {
@@ -116,9 +123,8 @@ pub(crate) struct Moves {
 
 impl Moves {
     pub(super) fn new(gateway: u16, addresses: Vec<IpAddr>) -> Self {
-        let (places, arrivals, channels) = Default::default();
-        let ledger =
-            Ledger { gateway, places, arrivals, channels, term: None, pass: 0, inquiry: Some(Inquiry::default()) };
+        let ((places, arrivals, channels), inquiry) = (Default::default(), Some(Inquiry::default()));
+        let ledger = Ledger { gateway, places, arrivals, channels, term: None, pass: 0, is_leaving: false, inquiry };
         Self { addresses: addresses.iter().map(IpAddr::to_canonical).collect(), ledger: Mutex::new(ledger) }
     }
 
@@ -143,6 +149,8 @@ pub(crate) struct Ledger {
     term: Option<Term>,
     /// It changes with the term and with each answer to an inquiry, so that no record is in flight across either.
     pass: u64,
+    /// This process drains or is about to hand over, and gives no pass.
+    is_leaving: bool,
     /// `None` once this process may send resets.
     inquiry: Option<Inquiry>,
 }
@@ -153,7 +161,20 @@ impl Ledger {
     }
 
     pub fn awaits_answers(&self) -> bool {
-        self.channels.iter().any(|channel| !channel.awaited.is_empty())
+        self.channels.iter().any(|channel| !channel.awaited.is_empty() || channel.syncs > 0)
+    }
+
+    /// A record that is sent to a process that has gone is lost, so the siblings must stop first.
+    pub fn set_leaving(&mut self, is_leaving: bool) {
+        if std::mem::replace(&mut self.is_leaving, is_leaving) != is_leaving {
+            self.change_pass();
+            self.channels.iter_mut().filter(|_| is_leaving).for_each(Channel::sync);
+        }
+    }
+
+    /// While it is leaving: whether a record or an answer may be in flight, or an arrival is unsettled.
+    pub fn has_moves_under_way(&self) -> bool {
+        self.awaits_answers() || !self.arrivals.is_empty()
     }
 
     /// Whether [`Self::review`] has anything to do.
@@ -166,7 +187,7 @@ impl Ledger {
     }
 
     fn open(&self) -> Message<'static> {
-        Message::Open(self.term.map(|_| self.pass))
+        Message::Open(self.term.filter(|_| !self.is_leaving).map(|_| self.pass))
     }
 
     fn change_pass(&mut self) {
@@ -191,7 +212,7 @@ impl Ledger {
         match event {
             Event::LinkUp(link) => {
                 let (awaited, backlog) = Default::default();
-                let mut channel = Channel { link: link.clone(), pass: None, awaited, backlog };
+                let mut channel = Channel { link: link.clone(), pass: None, awaited, backlog, syncs: 0 };
                 channel.tell(&self.open());
                 channel.claim(&self.places.claims_on(link.gateway(), self.gateway, now));
                 self.channels.push(channel);
@@ -221,6 +242,8 @@ impl Ledger {
                 }
             }
             Message::Told(round) => self.inquiry.iter_mut().for_each(|inquiry| inquiry.on_told(link, round)),
+            Message::Sync => self.channel(link).into_iter().for_each(|channel| channel.tell(&Message::Synced)),
+            Message::Synced => self.channel(link).into_iter().for_each(|it| it.syncs = it.syncs.saturating_sub(1)),
             Message::Record(_) | Message::Answer { .. } | Message::Packet { .. } => {}
         }
     }
@@ -235,9 +258,9 @@ impl Ledger {
 
     /// The commit. Returns false if the link took nothing.
     pub fn send(&mut self, link: &Link, name: Name, record: &Record<'_>, at: Instant, term: Term) -> bool {
-        let Some(channel) = self.channel(link).filter(|channel| channel.awaited.len() < AWAITED_MAX) else {
-            return false;
-        };
+        // Another partition may have taken the room, or heard that the pass is withdrawn.
+        let is_open = |channel: &&mut Channel| channel.awaited.len() < AWAITED_MAX && channel.pass == Some(record.pass);
+        let Some(channel) = self.channel(link).filter(is_open) else { return false };
         let message = record.encode();
         if link.send(PURPOSE, &message).is_err() {
             return false;
@@ -280,7 +303,12 @@ impl Ledger {
     }
 
     pub fn answer(&mut self, link: &Link, is_adopted: bool) {
-        self.channel(link).into_iter().for_each(|channel| channel.tell(&Message::Answer { is_adopted }));
+        let is_leaving = self.is_leaving;
+        let Some(channel) = self.channel(link) else { return };
+        channel.tell(&Message::Answer { is_adopted });
+        if is_leaving {
+            channel.sync();
+        }
     }
 }
 

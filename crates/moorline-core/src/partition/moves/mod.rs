@@ -124,7 +124,17 @@ impl Partition {
         ledger.is_some_and(|ledger| ledger.holds_resets() || ledger.places.find(self.name_of(key)).is_some())
     }
 
-    /// Whether a connection that has left may yet be refused.
+    pub(super) fn note_leaving(&self) {
+        let is_leaving = self.export.is_some() || self.endpoint.drain_code().is_some();
+        self.moves().into_iter().for_each(|moves| moves.ledger().set_leaving(is_leaving));
+    }
+
+    /// Whether a hand-over now could cost a connection that is moving.
+    pub(super) fn has_moves_under_way(&self) -> bool {
+        self.moves().is_some_and(|moves| moves.ledger().has_moves_under_way())
+    }
+
+    /// Whether a connection that has left may yet be refused, or one may be on its way to this process as it leaves.
     pub(super) fn awaits_answers(&self) -> bool {
         self.moves().is_some_and(|moves| moves.ledger().awaits_answers())
     }
