@@ -71,7 +71,6 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 
 | Issue | Tests | Cases |
 |---|---|---|
-| A sandbox refuses a socket option | **None** | |
 | A host drops UDP batches | `a_transfer_goes_on_in_single_datagrams_where_batches_are_dropped` | |
 
 ## Deploys and restarts

@@ -153,6 +153,89 @@ mod linux {
         assert!(std::fs::read_to_string(log.path()).unwrap().contains("raise net.core.rmem_max"));
     }
 
+    /// Runs `test` on a thread that cannot set these options, and returns its log.
+    fn refusing(options: &[(libc::c_int, libc::c_int)], test: impl FnOnce() + Send) -> String {
+        let log = tempfile::NamedTempFile::new().unwrap();
+        let subscriber = tracing_subscriber::fmt().with_writer(Arc::new(log.reopen().unwrap())).finish();
+        let sandboxed = || {
+            for &(level, name) in options {
+                crate::linux::refuse(libc::SYS_setsockopt, &[(1, level), (2, name)], libc::EOPNOTSUPP);
+            }
+            tracing::subscriber::with_default(subscriber, test);
+        };
+        std::thread::scope(|scope| scope.spawn(sandboxed).join().unwrap());
+        std::fs::read_to_string(log.path()).unwrap()
+    }
+
+    fn serve(address: &str, options: SocketOptions) -> io::Result<(Box<dyn Io>, u16)> {
+        let socket = bind_server(address.parse().unwrap(), options)?;
+        let port = local_addr(&socket)?.port();
+        let (mut datapaths, steer) = open_server(socket, 1, options)?;
+        steer(&moorline_core::keys::Steering::new(7, 1));
+        Ok((datapaths.remove(0), port))
+    }
+
+    fn exchange_in_both_families(options: SocketOptions) {
+        for wildcard in ["0.0.0.0:0", "[::]:0"] {
+            let ((mut server, port), (mut client, _)) = (serve(wildcard, options).unwrap(), backend(wildcard, options));
+            let route = Route { remote: ([127, 0, 0, 1], port).into(), local: None };
+            client.send(ESTABLISHED, &[single(b"a short header", route, Ecn::NotEct)]).unwrap();
+            let (bytes, back, _) = receive(&mut *server, ESTABLISHED, 1).remove(0);
+            server.send(ESTABLISHED, &[single(&bytes, back, Ecn::NotEct)]).unwrap();
+            assert_eq!(receive(&mut *client, ESTABLISHED, 1)[0].0, b"a short header");
+        }
+    }
+
+    #[test]
+    fn an_optional_option_that_is_refused_is_logged_once_and_datagrams_pass() {
+        let options = SocketOptions { local_addresses: true, ecn: true, coalesces: true, ..OPTIONS };
+        for (level, option, name) in [
+            (libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, "IP_MTU_DISCOVER"),
+            (libc::IPPROTO_IPV6, libc::IPV6_MTU_DISCOVER, "IPV6_MTU_DISCOVER"),
+            (libc::IPPROTO_IPV6, libc::IPV6_DONTFRAG, "IPV6_DONTFRAG"),
+            (libc::IPPROTO_IP, libc::IP_RECVTOS, "IP_RECVTOS"),
+            (libc::IPPROTO_IPV6, libc::IPV6_RECVTCLASS, "IPV6_RECVTCLASS"),
+            (libc::SOL_UDP, libc::UDP_GRO, "UDP_GRO"),
+        ] {
+            let log = refusing(&[(level, option)], || {
+                exchange_in_both_families(options);
+                exchange_in_both_families(SocketOptions { portable: true, ..options });
+            });
+            assert_eq!(log.matches(name).count(), 1, "{log}");
+        }
+    }
+
+    #[test]
+    fn an_option_that_is_refused_need_not_be_switched_off() {
+        let unwanted = [
+            (libc::IPPROTO_IP, libc::IP_RECVTOS),
+            (libc::IPPROTO_IP, libc::IP_PKTINFO),
+            (libc::IPPROTO_IPV6, libc::IPV6_RECVTCLASS),
+            (libc::IPPROTO_IPV6, libc::IPV6_RECVPKTINFO),
+            (libc::IPPROTO_IPV6, libc::IPV6_V6ONLY),
+            (libc::SOL_UDP, libc::UDP_GRO),
+        ];
+        let is_v6_only = Socket::new(socket2::Domain::IPV6, socket2::Type::DGRAM, None).unwrap().only_v6().unwrap();
+        // Where a host has that on by default, it does have to be switched off.
+        let unwanted = Vec::from_iter(unwanted.into_iter().filter(|it| !is_v6_only || it.1 != libc::IPV6_V6ONLY));
+        let log = refusing(&unwanted, || exchange_in_both_families(OPTIONS));
+        assert!(!log.contains("refuses"), "{log}");
+    }
+
+    #[test]
+    fn a_required_option_that_is_refused_is_named() {
+        for (level, option, name, address) in [
+            (libc::IPPROTO_IP, libc::IP_PKTINFO, "IP_PKTINFO", "0.0.0.0:0"),
+            (libc::IPPROTO_IPV6, libc::IPV6_RECVPKTINFO, "IPV6_RECVPKTINFO", "[::]:0"),
+            (libc::SOL_SOCKET, libc::SO_REUSEPORT, "SO_REUSEPORT", "127.0.0.1:0"),
+        ] {
+            refusing(&[(level, option)], || {
+                let error = serve(address, SocketOptions { local_addresses: true, ..OPTIONS }).map(drop).unwrap_err();
+                assert!(error.to_string().contains(name), "{error}");
+            });
+        }
+    }
+
     #[test]
     fn what_overflows_a_socket_is_counted() {
         let (backend, port) = prepared_backend("127.0.0.1:0", OPTIONS, |it| it.set_recv_buffer_size(4096).unwrap());

@@ -4,6 +4,7 @@
 use super::members::has_strangers;
 use super::steering;
 use crate::Steer;
+use crate::socket::refusal::required;
 use crate::socket::{SocketOptions, bind_when_released, local_addr, unbound};
 use moorline_core::keys::Steering;
 use socket2::Socket;
@@ -53,7 +54,7 @@ fn bind_members(address: SocketAddr, count: usize, options: SocketOptions) -> io
 pub(super) fn bind_member(address: SocketAddr, options: SocketOptions) -> io::Result<Socket> {
     let socket = unbound(address, options)?;
     // socket(7) wants it on every member before it is bound.
-    socket.set_reuse_port(true)?;
+    required("SO_REUSEPORT", socket.set_reuse_port(true))?;
     bind_when_released(&socket, address).map(|()| socket)
 }
 
@@ -81,7 +82,7 @@ mod tests {
     #[test]
     fn where_the_kernel_refuses_to_steer_everything_arrives_on_the_established_socket() {
         let test = || {
-            refuse(libc::SYS_setsockopt, libc::SO_ATTACH_REUSEPORT_CBPF);
+            refuse(libc::SYS_setsockopt, &[(2, libc::SO_ATTACH_REUSEPORT_CBPF)], libc::EPERM);
             let first = crate::bind("127.0.0.1:0".parse().unwrap(), OPTIONS).unwrap();
             let address = local_addr(&first).unwrap();
             let (mut datapaths, steer) = crate::open_server(first, 1, OPTIONS).unwrap();

@@ -3,6 +3,7 @@
 //! Its name is abstract. Such a name belongs to the network namespace, as the server's port does, and needs no disk.
 //! Anybody can bind one, so it ends in a number that nobody can foresee, and a successor looks it up.
 
+use crate::socket::refusal::required;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::net::{
@@ -131,7 +132,7 @@ impl Line {
                 return Err(io::Error::new(TimedOut, "its line is busy with other callers"));
             }
             rustix::io::ioctl_fionbio(&socket, !waits)?;
-            sockopt::set_socket_timeout(&socket, sockopt::Timeout::Send, Some(BUSY_MAX / 20))?;
+            required("SO_SNDTIMEO", sockopt::set_socket_timeout(&socket, sockopt::Timeout::Send, Some(BUSY_MAX / 20)))?;
             match SocketAddrUnix::new_abstract_name(name.as_bytes()).and_then(|it| rustix::net::connect(&socket, &it)) {
                 Ok(()) => {
                     rustix::io::ioctl_fionbio(&socket, true)?;

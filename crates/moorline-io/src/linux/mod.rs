@@ -125,23 +125,13 @@ impl Backend for Linux {
     }
 }
 
-/// Makes a system call fail for this third argument, on the calling thread alone, as a sandbox would.
+/// Makes a system call fail for these arguments, given with their places, on the calling thread alone, as a sandbox would.
 #[cfg(test)]
-pub(crate) fn refuse(call: libc::c_long, name: libc::c_int) {
-    use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W, seccomp_data, sock_filter};
-    let step = |code: u32, k, jf| sock_filter { code: code as u16, jt: 0, jf, k };
-    let third_argument =
-        std::mem::offset_of!(seccomp_data, args) + 16 + if cfg!(target_endian = "big") { 4 } else { 0 };
-    let mut code = [
-        step(BPF_LD | BPF_W | BPF_ABS, std::mem::offset_of!(seccomp_data, nr) as u32, 0),
-        step(BPF_JMP | BPF_JEQ, call as u32, 3),
-        step(BPF_LD | BPF_W | BPF_ABS, third_argument as u32, 0),
-        step(BPF_JMP | BPF_JEQ, name as u32, 1),
-        step(BPF_RET, libc::SECCOMP_RET_ERRNO | libc::EPERM as u32, 0),
-        step(BPF_RET, libc::SECCOMP_RET_ALLOW, 0),
-    ];
-    let program = libc::sock_fprog { len: code.len() as u16, filter: code.as_mut_ptr() };
-    rustix::thread::set_no_new_privs(true).unwrap();
-    // SAFETY: the kernel only reads the program, which outlives the call.
-    assert_eq!(unsafe { libc::prctl(libc::PR_SET_SECCOMP, libc::SECCOMP_MODE_FILTER, &raw const program) }, 0);
+pub(crate) fn refuse(call: libc::c_long, arguments: &[(u8, libc::c_int)], errno: libc::c_int) {
+    use seccompiler::{SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter, SeccompRule};
+    let is = |&(place, value)| SeccompCondition::new(place, SeccompCmpArgLen::Dword, SeccompCmpOp::Eq, value as u64);
+    let rule = SeccompRule::new(arguments.iter().map(is).collect::<Result<_, _>>().unwrap()).unwrap();
+    let (refusal, machine) = (SeccompAction::Errno(errno as u32), std::env::consts::ARCH.try_into().unwrap());
+    let filter = SeccompFilter::new([(call as _, vec![rule])].into(), SeccompAction::Allow, refusal, machine).unwrap();
+    seccompiler::apply_filter(&seccompiler::BpfProgram::try_from(filter).unwrap()).unwrap();
 }

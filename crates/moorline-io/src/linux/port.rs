@@ -154,7 +154,7 @@ mod tests {
     #[test]
     fn a_group_grows_in_a_sandbox_that_lists_no_sockets() {
         let test = || {
-            crate::linux::refuse(libc::SYS_socket, libc::NETLINK_SOCK_DIAG);
+            crate::linux::refuse(libc::SYS_socket, &[(2, libc::NETLINK_SOCK_DIAG)], libc::EPERM);
             successor(&mut serve(1), 2).unwrap();
         };
         std::thread::spawn(test).join().unwrap();

@@ -1,5 +1,6 @@
 //! A TCP listener that a successor moves to another address at the same port.
 
+use crate::socket::refusal::required;
 use socket2::{Domain, SockRef, Socket, Type};
 use std::io;
 use std::net::{Shutdown, SocketAddr, TcpListener};
@@ -14,13 +15,13 @@ pub fn bind_beside<'a>(
 ) -> io::Result<TcpListener> {
     let all = others.clone();
     let mut bind = || {
-        others.try_for_each(|other| SockRef::from(other).set_reuse_port(true))?;
+        required("SO_REUSEPORT", others.try_for_each(|other| SockRef::from(other).set_reuse_port(true)))?;
         let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-        socket.set_reuse_address(true)?;
-        socket.set_reuse_port(true)?;
+        required("SO_REUSEADDR", socket.set_reuse_address(true))?;
+        required("SO_REUSEPORT", socket.set_reuse_port(true))?;
         socket.bind(&address.into())?;
         socket.listen(BACKLOG)?;
-        socket.set_reuse_port(false).map(|()| socket.into())
+        required("to switch SO_REUSEPORT off again", socket.set_reuse_port(false)).map(|()| socket.into())
     };
     let bound = bind();
     all.for_each(|other| _ = SockRef::from(other).set_reuse_port(false));

@@ -2,7 +2,9 @@
 
 #![allow(unsafe_code)]
 
+use super::refusal::{optional, required};
 use super::{SOCKET_BUFFER, SocketOptions};
+use crate::fragments;
 use libc::{IPPROTO_IP, IPPROTO_IPV6, SOL_SOCKET, c_int};
 use moorline_core::driver::SocketStats;
 use socket2::Socket;
@@ -14,16 +16,22 @@ pub(crate) fn configure(socket: &Socket, address: SocketAddr, options: SocketOpt
     // These pass the system's limits, for a process with CAP_NET_ADMIN.
     set(socket, SOL_SOCKET, libc::SO_RCVBUFFORCE, &(SOCKET_BUFFER as c_int)).ok();
     set(socket, SOL_SOCKET, libc::SO_SNDBUFFORCE, &(SOCKET_BUFFER as c_int)).ok();
-    let switch = |level, name, on: bool| set(socket, level, name, &c_int::from(on));
-    // A kernel without it delivers them one by one.
-    switch(libc::SOL_UDP, libc::UDP_GRO, options.coalesces).ok();
-    switch(IPPROTO_IP, libc::IP_RECVTOS, options.ecn)?;
+    // What the system does not have is off already.
+    let switch = |level, name, on: bool| match set(socket, level, name, &c_int::from(on)) {
+        Err(_) if !on => Ok(()),
+        result => result,
+    };
+    optional("UDP_GRO", "downloads cost more CPU", switch(libc::SOL_UDP, libc::UDP_GRO, options.coalesces));
+    // A peer that hears of no marks stops using ECN (RFC 9000 13.4.2).
+    optional("IP_RECVTOS", "ECN marks go unread over IPv4", switch(IPPROTO_IP, libc::IP_RECVTOS, options.ecn));
+    // Without its local address, a datagram may be answered from another, which the peer ignores.
     if address.is_ipv4() {
-        return switch(IPPROTO_IP, libc::IP_PKTINFO, options.local_addresses);
+        return required("IP_PKTINFO", switch(IPPROTO_IP, libc::IP_PKTINFO, options.local_addresses));
     }
-    switch(IPPROTO_IPV6, libc::IPV6_DONTFRAG, true)?;
-    switch(IPPROTO_IPV6, libc::IPV6_RECVTCLASS, options.ecn)?;
-    switch(IPPROTO_IPV6, libc::IPV6_RECVPKTINFO, options.local_addresses)
+    optional("IPV6_DONTFRAG", fragments::COST, switch(IPPROTO_IPV6, libc::IPV6_DONTFRAG, true));
+    let marks = switch(IPPROTO_IPV6, libc::IPV6_RECVTCLASS, options.ecn);
+    optional("IPV6_RECVTCLASS", "ECN marks go unread over IPv6", marks);
+    required("IPV6_RECVPKTINFO", switch(IPPROTO_IPV6, libc::IPV6_RECVPKTINFO, options.local_addresses))
 }
 
 /// Clears what a host may have set that holds datagrams back, or that fills the queue of errors. Nothing reads that, and it

@@ -2,6 +2,7 @@
 
 #[cfg(target_os = "linux")]
 pub(crate) mod linux;
+pub(crate) mod refusal;
 
 use crate::fragments;
 use socket2::{Domain, Protocol, Socket, Type};
@@ -65,7 +66,11 @@ pub(crate) fn bind_when_released(socket: &Socket, address: SocketAddr) -> io::Re
 pub(crate) fn unbound(address: SocketAddr, options: SocketOptions) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM, Some(Protocol::UDP))?;
     if address.is_ipv6() {
-        socket.set_only_v6(false)?;
+        let result = socket.set_only_v6(false);
+        // A refusal matters only if it leaves the wildcard address without IPv4.
+        if result.is_err() && address.ip().is_unspecified() && socket.only_v6().unwrap_or(false) {
+            refusal::required("to switch IPV6_V6ONLY off", result)?;
+        }
     }
     prepare(&socket, address, options)?;
     Ok(socket)
@@ -79,7 +84,7 @@ pub(crate) fn prepare(socket: &Socket, address: SocketAddr, options: SocketOptio
     socket.set_nonblocking(true)?;
     #[cfg(target_os = "linux")]
     linux::clear_hindrances(socket);
-    fragments::forbid(socket, address)?;
+    fragments::forbid(socket, address);
     // Linux cuts the request to its limit. Other systems refuse it, and keep their default.
     socket.set_recv_buffer_size(SOCKET_BUFFER).ok();
     socket.set_send_buffer_size(SOCKET_BUFFER).ok();
