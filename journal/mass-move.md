@@ -71,7 +71,7 @@ An otherwise idle 32-vCPU EPYC machine, `quick` builds, one worker, three cases 
 
 A million phones on eight workers went from 2,992 MiB to 3,789, and from 2,998 to 3,807: **27%, just over the aim**. A third run passed its time limit of 110 s.
 That host was short of CPU (its CPUs waited for 430 s in each run), streams waited 30 and 32 s, and 350,000 and 457,000 counted as stalled. No connection ended.
-The old code was not run there, so those waits compare with nothing. On a quieter host it had waited 13.6 s. This needs a run side by side.
+The old code was not run there, so those waits compare with nothing. On a quieter host it had waited 13.6 s. [A later run side by side](cost-of-0.2.0.md#a-million-phones-change-network-at-once) found the waits no worse.
 
 ## What failed
 

@@ -59,3 +59,5 @@ servers that return from `main`, and they show no more than an order:
 | **The same, writer boxed** | 61 | 271, 1,505 |
 
 In one further run of 0.1.0 and one with the pace, the take-over failed, because a worker had no CPU for 100 ms of each freeze.
+
+[Later runs on a machine of their own](cost-of-0.2.0.md#parked-streams) had memory and waits level with 0.1.0's.
