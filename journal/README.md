@@ -8,10 +8,10 @@ commit. The current ones are in [docs/](../docs/performance.md).
 | Rules 1 to 6 | [One owner](rule-1-one-owner.md), [no pending flag](rule-2-no-pending-flag.md), [what a send accepts](rule-3-send-accepts.md), [reset tokens](rule-4-reset-tokens.md), [handshakes](rule-5-handshakes.md), [the fleet](rule-6-fleet.md) |
 | Deploys | [Take-over](take-over.md), [parked streams](parked-streams.md), [their cost](parked-streams-cost.md), [when an old process may exit](when-an-old-process-may-exit.md), [which releases take over](take-over-versions.md), [a connection as bytes](snapshots.md), [the record's schema](record-schema.md), [its version 2](record-version-2.md) |
 | Endings | [A drain that guesses nothing](drains.md), [which ACKs are withheld](withheld-acks.md), [discarded data](discarded-data.md), [what a close confirms](closing.md), [timeouts and pauses](endings.md) |
-| The cluster | [Who is in](cluster-membership.md), [growing it](cluster-growth.md), [links](cluster-links.md), [moves between gateways](moves-between-gateways.md) |
+| The cluster | [Who is in](cluster-membership.md), [growing it](cluster-growth.md), [links](cluster-links.md), [moves between gateways](moves-between-gateways.md), [those on real processes](moves-tested.md) |
 | Browsers | [WebTransport](webtransport.md) |
 | CPU | [The baseline](baseline.md), [a message](cost-of-a-message.md), [where a backlog waits](where-the-backlog-waits.md), [a byte of bulk](cost-of-a-byte.md), [a handshake](handshake-cost.md), [socket calls](socket-edge.md), [AF_XDP](af-xdp.md), [the tail](the-tail.md), [our own time](our-own-time.md), [packet keys](packet-keys.md) |
-| Measurements | [Capacity](capacity.md), [figures of earlier code](earlier-figures.md) |
+| Measurements | [What 0.2.0 costs](cost-of-0.2.0.md), [varied mixes](mixes.md), [capacity](capacity.md), [figures of earlier code](earlier-figures.md) |
 | Starting points | [The prototypes](prototypes.md), [the changes before 0.1.0](changes-before-0.1.0.md) |
 | The loop | [One loop, and its sockets](one-loop.md), [one scheduler](scheduler.md), [our own lateness](our-own-lateness.md), [allowances that fit](allowances.md), [paced turns](bugs/K24-K26-K27-stalls-past-capacity.md), [a connection in parts](connection-parts.md) |
 | Memory | [The budget, and what a phone costs](memory.md), [a mass change of network](mass-move.md), [a light client](light-client.md), [shared tables, and what a peer can reach](strangers.md) |

@@ -4,9 +4,21 @@ Each file is one bug: who found it, how it showed, its cause, the fix and its te
 and `K` marks what the manual had admitted before. The subjects are taken from the titles' words, so look under a neighbour too.
 [The known issues](../../docs/known-issues.md) says which are still open.
 
+## Browsers
+
+- [A close confirmed bytes to a page that had closed first](close-crosses-a-pages-close.md)
+
+## The cluster
+
+- [400 gateways on a busy machine stayed out after an outage](large-cluster-stayed-out.md)
+
 ## Drains
 
+- [deploys-2: a drain after a hand-over returned at once](deploys-2-a-drain-after-a-hand-over-returns-at-once.md)
+- [A drain's close can overtake the confirmation of the last stream](drain-closes-on-the-last-fin.md)
 - [A drain confirmed a member's FIN that never left](drain-confirms-a-member.md)
+- [A drain that met an unanswered move](drain-during-a-move.md)
+- [A drain waited for a reset that quinn never sends](drain-waits-for-a-reset.md)
 - [A drained gateway came back](drained-unit-comes-back.md)
 - [A short outage during a drain cuts a slow upload (halts-4)](halts-4-outage-in-a-drain-cuts-upload.md)
 - [A drain's code did not reach a client in mid-handshake (handles-14)](handles-14-drain-code.md)
@@ -18,6 +30,8 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [A match with large messages holds a drain until its deadline (lines-1, partly fixed)](lines-1-match-holds-the-drain.md)
 - [A drain cut uploads over slow links (moves-1, moves-2, moves-3)](moves-1-2-drain-cuts-slow-uploads.md)
 - [`Server::drain` returned while a connection was between two workers (recorded-3)](recorded-3-drain-misses-moving.md)
+- [`draining` gave the first drain's time after a second](stale-time-after-a-second-drain.md)
+- [A candidate that waited behind a drain ended the failover](standby-ends-the-failover.md)
 - [takeover-9: `drain` and `wait_idle` never returned after a hand-over](takeover-9-idle-after-hand-over.md)
 - [watches-7: a close after a drain's confirmed a message and a FIN that never left](watches-7-close-after-a-drain.md)
 
@@ -37,11 +51,15 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [clientfixes-9: a take-over amid `send_last` or `write_all` repeated bytes](clientfixes-9-send-last.md)
 - [cuts-1, cuts-3, cuts-5: the first guard against tokio's adapters lost bytes itself](cuts-1-3-5-unsaved-readers.md)
 - [cuts-8: a roll-back to ddf82da confirmed bytes whose stop was lost](cuts-8-roll-back-confirms-discarded-bytes.md)
+- [deploys-1: a publication in the freeze closed the group's other members](deploys-1-a-publication-in-the-freeze-closes-the-room.md)
 - [deploys-1: a hosted server that posted in every frame could not hand over](deploys-1-hosted-server.md)
 - [deploys-2: a secret that a deploy retired stayed in phones' spare IDs](deploys-2-spare-ids.md)
+- [deploys-3: a deploy that widened the window hung the connections that passed](deploys-3-a-wider-window-hangs-old-connections.md)
 - [deploys-3 and recorded-1: the gateway dropped a room stream whose header was first offered after the close](deploys-3-recorded-1-late-header.md)
+- [deploys-4: a relay found its receiver sealed](deploys-4-a-relay-finds-its-receiver-sealed.md)
 - [deploys-4: a roll after a restored backup erases a secret in its grace](deploys-4-config-id-reused-in-grace.md)
 - [deploys-5: what a failed or interrupted roll says and leaves](deploys-5-interrupted-roll.md)
+- [deploys-5: parked readers waited for each other at a receive limit](deploys-5-parked-readers-wait-for-each-other.md)
 - [deploys-5 (c): `--max-connections` had to cover the peak of a process long gone](deploys-5c-limit-of-connections.md)
 - [deploys-6: dropping a hosted server in a take-over blocked for 10 s](deploys-6-hosted-drop.md)
 - [deploys-7 and recorded-2: confirmed messages were lost after an abandoned freeze](deploys-7-abandoned-freeze.md)
@@ -157,6 +175,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [A close's code was lost around the handshake (K9)](K9-code-around-handshake.md)
 - [A closing peer breaks the send deadline (K90; cuts-2, cuts-4 and cuts-6)](K90-closing-peer-refuses.md)
 - [late-3: `close` said `Ok` for a stopped member's last messages](late-3-close-after-a-stopped-member.md)
+- [The ACK beside a close did not count for a packet that had been taken for lost](late-packet-before-a-close.md)
 - [A failover's standby connection confirmed data, and was thrown away (leads-1, confirm-2)](leads-1-standby-confirms-data.md)
 - [A dropped client answered its own close with a stateless reset (leads-4)](leads-4-reset-after-close.md)
 - [The probe before a failover's dial ate `dial_timeout`, and far phones stopped resuming (mixes-3)](mixes-3-probe-eats-dial-timeout.md)
@@ -166,12 +185,14 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [overload-11 and K4: a close passed what a group owed, and said `Ok`](overload-11-K4-close-passes-group.md)
 - [overload-12: phones that only sent were never taken for stopped](overload-12-talking-non-readers.md)
 - [overload-2: a full room lost the last messages of a phone that closed](overload-2-last-words.md)
+- [A page lost the last bytes of a close that reported success](page-loses-last-bytes.md)
 - [An ACK left without its stop, and quinn forgets a stop (recloses-1, recloses-2)](recloses-1-ack-without-stop.md)
 - [Ticks stalled on a long path whose port changes each second (recloses-4, core-5)](recloses-4-long-path-changing-port.md)
 - [A close that an outage held up lost the phone's last messages (record-2, K1)](record-2-close-stops-streams.md)
 - [seeds-12: a path that narrowed just before confirmation left a client hanging](seeds-12-narrow-before-confirmation.md)
 - [Reordered packets were dropped while others waited for a stop (seeds-3)](seeds-3-reordered-behind-a-stop.md)
 - [A close confirmed the last messages of a member that had just been stopped (seeds-5)](seeds-5-leave-after-stop.md)
+- [A session remembered every stream that was stopped as it opened](session-kept-stopped-streams.md)
 - [sources-1: phones behind a small MTU keep an AF_XDP gateway from starting](sources-1-narrow-phones-stop-xdp.md)
 - [stale-1: packets were withheld although fewer than 56 stops awaited their ACK](stale-1-places-of-needless-stops.md)
 - [`harbor_async` dropped confirmed messages that came just as it stopped a slow member](stop-of-a-slow-member-drops-messages.md)
@@ -335,6 +356,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [operator-15: socket buffers capped at 4 MiB draw no warning](operator-15-capped-buffers.md)
 - [operator-16: 192 workers do not start under 1,024 descriptors](operator-16-many-workers.md)
 - [record-3: the gateway never echoed full-size datagrams](record-3-full-size-datagrams.md)
+- [A refused socket option was fatal](refused-socket-option.md)
 - [retest-2: jitter still excuses gateways that refuse everybody](retest-2-jitter-excuses-refusals.md)
 - [A worker that ran as a task slept with a datagram in its socket](slept-on-datagram.md)
 - [A supplied socket in an unexpected state spun, stalled or hung the client (sources-7, connectors-5, clientfixes-8)](sources-7-supplied-socket-states.md)
@@ -343,6 +365,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 ## The API, C and the rest
 
 - [Four faults around the commit, found in the first fixes](around-the-commit.md)
+- [audit-1: the audit took a dead connection's last offer for a sign of life](audit-1-last-offer-taken-for-an-arrival.md)
 - [callers-6: waiting behind siblings was taken for a peer that does not read](callers-6-siblings-taken-for-a-paused-reader.md)
 - [In C, a read said WOULD_BLOCK with bytes left (clients-14)](clients-14-would-block-with-bytes-left.md)
 - [With the system's trust, `host_thread` started a thread that outlived the shutdown (clients-16)](clients-16-system-trust-threads.md)
@@ -356,6 +379,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [A host's waker that stepped the worker deadlocked `try_open_bi` (handles-17, clientfixes-6)](handles-17-stepping-waker.md)
 - [A runtime that blocked again and again was never left (handles-5, K59)](handles-5-blocked-runtime.md)
 - [With `host_thread`, the C client overflowed a stack of 64 KiB](host-thread-stack.md)
+- [An idle link outlived its sibling by 30 s](idle-link-outlived-its-sibling.md)
 - [K102: checks that passed with their fault planted](K102-checks-that-missed-their-faults.md)
 - [K104 to K106 and K111: the excuses of the audit and of `moorline phones`](K104-K106-K111-excuses.md)
 - [K108 to K114: tests that fail now and then](K108-K114-tests-that-fail-now-and-then.md)
@@ -368,6 +392,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [late-2: requests that are answered and dropped throttle a quinn phone](late-2-refused-requests-throttle-quinn.md)
 - [leads-11: a panic in `on_taken_over` ended the whole service](leads-11-panic-after-commit.md)
 - [lines-7: cancelling a long line of `open_bi` was quadratic](lines-7-mass-cancel-is-quadratic.md)
+- [Connections were sent to a process that had left](moves-sent-to-a-process-that-leaves.md)
 - [operator-17: three slips in the command line](operator-17-small-slips.md)
 - [Bytes were sent again that were fresh, or had arrived (seeds-1)](seeds-1-needless-repeats.md)
 - [An audit between steps made an idle worker drop a packet (seeds-9)](seeds-9-audit-between-steps.md)
