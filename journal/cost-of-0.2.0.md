@@ -1,8 +1,8 @@
 # What 0.2.0 costs beside 0.1.0
 
 0.2.0 changed ACKs, drains, the record and the queues for correctness' sake, and was to make no figure of the main job 5% worse.
-**No such loss shows.** But one build's runs differ by a tenth, so a loss of a few percent could hide. **Moves between gateways, and the
-fixes after `1787ea86`, came later and were not timed.**
+**No such loss shows.** But one build's runs differ by a tenth, so a loss of a few percent could hide. **Deploys are another matter:**
+on the handles the worst wait is half as long again, and the gateway's freeze may be longer too. [The third series](#the-third-series) has both.
 
 0.1.0 (`20c7414`) and the new code ran in turn, three times each, as default release builds on a 32-vCPU AMD EPYC virtual machine.
 Each cell has every run, in order. `c359ef6` is the "earlier build" of `docs/performance.md`, whose figures were taken at `ddf82da` or before.
@@ -71,7 +71,7 @@ The load was 0.1.0's `moorline phones`, but for parked streams.
 | Worst delay of the three, ms | 485 | 385 | 233 | 268 | 144 | 140 |
 
 Every run kept its promises. The first three of `deploy.toml`, and four of bulk's first six, were invalid for the generator's lag.
-A freeze depends far more on the machine than on the release. [The mixes](mixes.md) ran in this series too.
+Here a freeze depended far more on the machine than on the release. [The mixes](mixes.md) ran in this series too.
 
 ### Parked streams
 
@@ -87,7 +87,7 @@ A freeze depends far more on the machine than on the release. [The mixes](mixes.
 | The drop tells all at once | 788, 562 | 518, 539 | 387, 399 |
 | **The drop keeps the pace** | 595, 796 | 463, 495 | 234, 265 |
 
-The prototype's 22% of memory is won back. With the pace the wait is level with 0.1.0's, and the old process exits about a second later.
+The prototype's 22% of memory is won back. With the pace the wait looked level with 0.1.0's. **That was wrong**: the host's drift hid the gap that the third series shows.
 
 ### A million phones change network at once
 
@@ -106,6 +106,36 @@ All six runs were invalid: the generator's own lag was 0.6 to 1.2 s at p99. Noth
 Memory grows by 26 or 27%, where it grew by 139 to 150%. The waits are no worse: two new runs beat every old one, and the third had the slowest ramp.
 They are still far over the aim of 3 s. Fewer phones were in service at the worst moment of each new run, which suggests that the churn's dials wait longer. That was not traced.
 
+## The third series
+
+At `3779cd0a`, which has moves between gateways. One load ran at a time, and the CPUs waited under 3 s in each round.
+
+| | 0.1.0 | new | medians |
+|---|---|---|---|
+| **`harbor.toml`, by the referee:** µs a message | 12.10, 11.62, 10.83 | 11.23, 11.28, 11.43 | -3% |
+| Packets a second from and to each phone | 7.01, 7.01, 7.05 | 7.02, 7.04, 7.04 | 0% |
+| Bytes a phone | 4,113, 3,860, 3,900 | 4,029, 3,985, 3,903 | +2% |
+| Median delay, ms | 0.82, 0.79, 0.75 | 0.77, 0.77, 0.78 | -3% |
+| p99 delay, ms | 1.78, 1.62, 1.55 | 1.56, 1.65, 1.59 | -2% |
+| **Parked streams:** MiB before a deploy | 293, 293, 294 | 289, 289, 290 | -1% |
+| Worst wait in each deploy, ms | 151, 170; 210, 171; 145, 207 | 253, 292; 249, 226; 278, 260 | **+50%** |
+| CPU of a run with two deploys, s | 28.6, 31.6, 29.5 | 33.5, 33.4, 34.1 | **+14%** |
+| The old process's exit, s | 0.5 to 0.9 | 1.9 to 2.1 | |
+
+The ranges of the waits and of that CPU do not overlap. Neither cause was traced, and the CPU was not split between deploys and ordinary service.
+
+The referee's deploy from 0.1.0 ran three more times. **Each was valid and kept every promise, and each was over the delay budget.**
+
+| | a deploy to `3779cd0a` |
+|---|---|
+| Freeze, ms | 101, 104, 86 |
+| Connections that had changed | 10,833, 11,029, 9,706 |
+| Worst delay, ms | 191, 210, 137 |
+| p99 and p99.9 over the minute, ms | 23 and 87, 13 and 71, 10.01 and 54 |
+
+That is worse than at `efe2d654`, but it was another virtual machine, and no deploy from 0.1.0 to itself ran beside it. Over both series, five of the six freezes towards the
+new code took 72 ms or more, and one of 0.1.0's three. So a longer freeze is likely and not shown. Next: ten deploys of each kind in turn, and a profile of the successor.
+
 ## Not measured
 
-AF_XDP, guided builds, capacity, the handles' CPU, WebTransport and clusters.
+AF_XDP, guided builds, capacity, WebTransport and clusters.

@@ -60,4 +60,11 @@ servers that return from `main`, and they show no more than an order:
 
 In one further run of 0.1.0 and one with the pace, the take-over failed, because a worker had no CPU for 100 ms of each freeze.
 
-[Later runs on a machine of their own](cost-of-0.2.0.md#parked-streams) had memory and waits level with 0.1.0's.
+## On a quiet machine
+
+**The memory is won back, and the wait is not.** These are three alternating runs of two deploys each, at `3779cd0a`, with [nothing else running](cost-of-0.2.0.md#the-third-series).
+
+| server | MiB | worst wait in each deploy, ms | CPU, s |
+|---|---|---|---|
+| 0.1.0 | 293, 293, 294 | 151, 170; 210, 171; 145, 207 | 28.6, 31.6, 29.5 |
+| As released | 289, 289, 290 | 253, 292; 249, 226; 278, 260 | 33.5, 33.4, 34.1 |
