@@ -14,7 +14,7 @@
 | | IPV6_V6ONLY off, if it reads as on for the wildcard address | IPv4 peers would go unserved |
 | | SO_REUSEPORT, SO_REUSEADDR | The workers' group and a moved TCP listener cannot be bound |
 | | SO_SNDTIMEO on the line | A call could wait for ever |
-| | AF_XDP's memory and rings | They are the datapath |
+| | AF_XDP's memory and rings | They are the datapath. Their errors stay as they were: naming the option hid ENOBUFS from the code that waits for locked memory, and two AF_XDP tests failed. |
 | Optional: logged once for the process | IP_MTU_DISCOVER, IPV6_MTU_DISCOVER, IPV6_DONTFRAG | DF is needed "if possible" (RFC 9000 14) |
 | | IP_RECVTOS, IPV6_RECVTCLASS | The peer's validation of ECN fails, and it stops marking |
 | | UDP_GRO | It only saves CPU |
@@ -24,7 +24,7 @@
 **Not chosen.** Falling back to one shared socket without SO_REUSEPORT would lose take-overs unasked. `portable_sockets` asks for that.
 
 **Test.** Three in moorline-io's `tests.rs`, named `…option_that_is_refused…`, each on a thread with a seccomp filter. All three failed before the fix.
-The filter now comes from seccompiler, in place of our own. Nothing was run under gVisor itself, and the errors for IPV6_V6ONLY, TCP, the line and AF_XDP have no test.
+The filter now comes from seccompiler, in place of our own. Nothing was run under gVisor itself, and the errors for IPV6_V6ONLY, TCP and the line have no test.
 
 **What is left.** Without DF the core still probes for larger datagrams, and a probe may pass as fragments. A datapath has no way to tell the core
 of that. The warning says to set `datagram_size_max` to 1,200.

@@ -5,7 +5,6 @@ use super::ring::{FRAME_SIZE, FRAMES, Mapping, Ring, SendRing};
 use super::routes::Device;
 use crate::now;
 use crate::socket::SOCKET_BUFFER;
-use crate::socket::refusal::required;
 use moorline_core::{Instant, Micros};
 use rustix::io::Errno;
 use rustix::net::xdp::{SocketAddrXdp, SocketAddrXdpFlags, XDP_PGOFF_TX_RING, XDP_UMEM_PGOFF_COMPLETION_RING};
@@ -168,11 +167,11 @@ fn set_up_rings(socket: &Socket) -> io::Result<SendRing> {
     let frames = Mapping::anonymous(len)?;
     let (addr, chunk_size, flags) = (frames.address(), FRAME_SIZE as u32, XdpUmemRegFlags::empty());
     let memory = XdpUmemReg { addr, len: len as u64, chunk_size, headroom: 0, flags, tx_metadata_len: 0 };
-    required("XDP_UMEM_REG", sockopt::set_xdp_umem_reg(socket, memory))?;
+    sockopt::set_xdp_umem_reg(socket, memory)?;
     // The kernel wants a fill ring even of a socket that never receives.
-    required("XDP_UMEM_FILL_RING", sockopt::set_xdp_umem_fill_ring_size(socket, 1))?;
-    required("XDP_UMEM_COMPLETION_RING", sockopt::set_xdp_umem_completion_ring_size(socket, FRAMES))?;
-    required("XDP_TX_RING", sockopt::set_xdp_tx_ring_size(socket, FRAMES))?;
+    sockopt::set_xdp_umem_fill_ring_size(socket, 1)?;
+    sockopt::set_xdp_umem_completion_ring_size(socket, FRAMES)?;
+    sockopt::set_xdp_tx_ring_size(socket, FRAMES)?;
     // Without these two, the kernel only takes fewer frames at a time.
     socket.set_send_buffer_size(SOCKET_BUFFER).ok();
     crate::socket::linux::set(socket, libc::SOL_XDP, XDP_MAX_TX_SKB_BUDGET, &FRAMES).ok();
