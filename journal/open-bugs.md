@@ -69,6 +69,7 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | A task that stays behind cannot relay by `Poster` | **None.** [153 times in 147 deploys](bugs/deploys-4-a-relay-finds-its-receiver-sealed.md). | |
 | quinn reports no stop on a very short path | **None.** [6 of 37,000 streams](moves-tested.md#what-did-not), and the cause is a guess. | |
 | quinn goes silent after forced key updates | **None.** [Not traced](moves-tested.md#what-did-not). | |
+| Parked streams' wait and CPU | **None,** since speed is for benchmarks. [`bench-deploys`](parked-streams-cost.md) shows both. | |
 | A take-over puts its gateway out | `a_take_over_leaves_its_gateway_in_the_cluster` | |
 
 ## Hosts
