@@ -43,8 +43,10 @@ impl Balancer {
     /// Listens for its token from now on, and returns the number of the gateway that issued it.
     pub(super) fn watch(&mut self, phone: HostId, id: &[u8]) -> Option<u16> {
         let issuer = self.keys.values().next()?.decode(id)?.gateway;
+        // Random bytes, as in a phone's stateless reset, can decode to any number.
+        let keys = self.keys.get(&issuer)?;
         if self.known.insert(id.to_vec()) {
-            self.tokens.insert(self.keys.get(&issuer)?.reset_token(id)?.0, (phone, id.to_vec()));
+            self.tokens.insert(keys.reset_token(id)?.0, (phone, id.to_vec()));
         }
         Some(issuer)
     }
