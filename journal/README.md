@@ -17,7 +17,7 @@ commit. The current ones are in [docs/](../docs/performance.md).
 | Memory | [The budget, and what a phone costs](memory.md), [a mass change of network](mass-move.md), [a light client](light-client.md), [shared tables, and what a peer can reach](strangers.md) |
 | Protocol | [ACKs and repeats](acks-and-repeats.md), [progress after an outage](progress.md), [congestion control](congestion.md), [moves, shedding and the MUSTs](conformance.md), [scarce IDs](scarce-ids.md), [a dead machine](failover.md), [resumption](resumption.md), [secrets and trust](secrets-and-trust.md), [restart hints](restart-hints.md), [disks](disks.md), [a stop during a reload](stop-during-a-reload.md) |
 | API | [Feeds, priorities and queues](feeds.md), [streams' turns](turns.md), [broadcast groups](groups.md), [the async handles](async-handles.md), [take-over on the handles](take-over-on-handles.md), [beside quinn](beside-quinn.md), [a worker as a task](worker-as-a-task.md), [where a window starts](windows.md), [datagrams](datagrams.md), [the C interface](c-interface.md) |
-| Testing | [The simulator](simulator.md), [the release's faults](reviewed-faults.md), [models and fuzzing](model-checking-and-fuzzing.md), [simulated phones](phones.md), [interop](interop.md), [the audit](audit.md), [forty gateways](forty-gateways.md), [load runs of earlier code](earlier-load-runs.md), [deploys under faults](deploys-under-faults.md), [endings on real processes](endings-tested.md), tests that were changed [for 0.1.0](second-reading.md) and [for 0.2.0](second-reading-0.2.0.md) |
+| Testing | [The checks of 0.2.0](checks-of-0.2.0.md), [the simulator](simulator.md), [the release's faults](reviewed-faults.md), [models and fuzzing](model-checking-and-fuzzing.md), [simulated phones](phones.md), [interop](interop.md), [the audit](audit.md), [forty gateways](forty-gateways.md), [load runs of earlier code](earlier-load-runs.md), [deploys under faults](deploys-under-faults.md), [endings on real processes](endings-tested.md), tests that were changed [for 0.1.0](second-reading.md) and [for 0.2.0](second-reading-0.2.0.md) |
 
 ## Bugs
 

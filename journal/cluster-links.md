@@ -70,3 +70,21 @@ sibling's new proof could come first. The endpoint now passes the keys on as it 
 The links' speed has not been measured. A message is copied into its channel's queue under a lock, and again into the
 stream. One link is served by one worker. Beats that arrive at a full socket are lost like any datagram: a gateway has
 about nine tries within a lease.
+
+## How groups and evacuation should build on it
+
+None of this is built. `crates/moorline-sim/src/cluster/courier.rs` is a whole `ClusterUser`, and `cluster/moves/` a real one.
+
+- **A link.** A dial takes three round trips, so dial ahead. Two links to one sibling can exist, so answer on the one that the request came by. `send` takes a
+  whole message or nothing, and after `LinkDown` nobody knows what arrived. Refusing a message blocks that channel for the whole sibling, so a full
+  group should withhold confirmations instead. A new format takes a new `Purpose`.
+- **A group's log** is held under the gateway's own term, and dropped on `Out`. A paused gateway is out before it is told, so check the view with the
+  turn's `now` before numbering or confirming. That takes a mutex, so cache the term and its end for each partition.
+- **Changes of who is in.** On `Left`, that term's logs are gone, and its groups may begin anew. A gateway that has `Joined` may be up to 2.6 s from being in, so serve
+  what it wins until it says so. After `In`, begin no log until every peer has handed over or left. Asking all would take 80,000 handshakes in a cold
+  start of 400, so put a flag in the roll's entries, and ask only those that hold logs.
+- **Evacuation.** Move first and drain after, since no move begins in a drain. Give every sibling the unsettled names, hand the logs over, call `Clerk::retire`, go on for
+  one beat, and exit.
+- **A take-over** can carry the term by passing the incarnation, `Standing`, `Judge` and the moves' ledger. Links cannot pass, so they then need a number for the process.
+- **The handles** can move once their gate is sealed. Their `restore` must then give the connection to the listener with no `on_taken_over`, and their saved times
+  are still the boot clock's.

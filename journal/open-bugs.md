@@ -70,6 +70,7 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | quinn reports no stop on a very short path | **None.** [6 of 37,000 streams](moves-tested.md#what-did-not), and the cause is a guess. | |
 | quinn goes silent after forced key updates | **None.** [Not traced](moves-tested.md#what-did-not). | |
 | Parked streams' wait and CPU | **None,** since speed is for benchmarks. [`bench-deploys`](parked-streams-cost.md) shows both. | |
+| Resumed streams wait for many turns | **None.** [Seed 990004019](checks-of-0.2.0.md) showed it. | |
 | A take-over puts its gateway out | `a_take_over_leaves_its_gateway_in_the_cluster` | |
 
 ## Hosts
