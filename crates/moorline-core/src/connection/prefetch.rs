@@ -1,7 +1,7 @@
 //! The memory that a connection will probably need next. Each step reads pointers that the one before has brought.
 
 use super::Connection;
-use crate::prefetch::{Reach, prefetch};
+use crate::cpu::prefetch::{Reach, prefetch};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 /// What a connection is about to be used for.

@@ -3,7 +3,7 @@
 use super::chunks::{Chunks, Exported};
 use super::schema::{self, Extension, Few, Ip, Time};
 use super::time::Origin;
-use crate::range_set::RangeSet;
+use crate::wire::range_set::RangeSet;
 use crate::wire::{ConnectionId, EcnCounts, ResetToken, VARINT_MAX};
 use crate::{
     Code, CongestionControl, ConnectionError, Direction, EarlyRepeat, Ecn, Instant, Route, SendError, StreamId,

@@ -188,7 +188,7 @@ fn write_number(writer: &mut Writer, number: u64, number_len: usize) -> usize {
 mod tests {
     use super::*;
     use crate::keys::retry_tag;
-    use crate::test_vectors::rfc9001;
+    use crate::wire::test_vectors::rfc9001;
 
     fn server_id() -> ConnectionId {
         ConnectionId::new(&0xf067_a550_2a42_62b5_u64.to_be_bytes()).unwrap()

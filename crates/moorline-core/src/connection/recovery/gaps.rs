@@ -5,7 +5,7 @@
 //! to report it at once, but never passes the ACK delay.
 
 use super::received::MAX_ACK_DELAY;
-use crate::range_set::RangeSet;
+use crate::wire::range_set::RangeSet;
 use crate::{Instant, MILLISECOND, Micros, SECOND};
 use std::collections::VecDeque;
 use std::ops::Range;

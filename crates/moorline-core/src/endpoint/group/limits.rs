@@ -2,7 +2,7 @@
 
 use super::log::SEGMENT_LEN;
 use crate::Endpoint;
-use crate::budget::{FLOOR, Mark};
+use crate::memory::budget::{FLOOR, Mark};
 
 /// What a group's log may hold before publishers must wait: seconds of the busiest chat.
 pub(super) const LOG_LEN_MAX: u64 = if cfg!(loom) { 0 } else { 16 << 20 };

@@ -1,8 +1,8 @@
 //! RFC 9001's vectors, and key updates between two ends that exchange bare packets.
 
 use super::*;
-use crate::test_vectors::rfc9001 as vector;
 use crate::wire::TAG_LEN;
+use crate::wire::test_vectors::rfc9001 as vector;
 use crate::{Code, Instant, Micros, Side, TransportError};
 
 const SUITES: [Suite; 3] = [Suite::Aes128, Suite::Aes256, Suite::ChaCha20];

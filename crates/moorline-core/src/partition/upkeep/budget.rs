@@ -7,8 +7,8 @@
 
 use super::sharing;
 use super::slow_peers::{SlowPeers, patience};
-use crate::budget::{FLOOR, Mark};
 use crate::connection::{Connection, Held};
+use crate::memory::budget::{FLOOR, Mark};
 use crate::{Endpoint, Instant, MILLISECOND, Micros, Partition};
 use std::collections::{BTreeSet, BinaryHeap};
 use std::num::NonZeroU16;

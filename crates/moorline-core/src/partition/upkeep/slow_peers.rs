@@ -4,9 +4,9 @@
 //! whole connections, by the bytes that they move. It runs only under pressure.
 
 use super::budget::REVIEW_EVERY;
-use crate::budget::FLOOR;
 use crate::connection::{Connection, Held};
 use crate::endpoint::{Inspection, Key};
+use crate::memory::budget::FLOOR;
 use crate::{Micros, SECOND};
 use std::collections::BTreeMap;
 

@@ -86,7 +86,7 @@ impl RangeSet {
 
     pub fn prefetch(&self) {
         if self.0.spilled() {
-            crate::prefetch::prefetch(&self.0[self.0.len().saturating_sub(2)..]);
+            crate::cpu::prefetch::prefetch(&self.0[self.0.len().saturating_sub(2)..]);
         }
     }
 

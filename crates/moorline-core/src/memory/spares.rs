@@ -27,7 +27,7 @@ impl<T, const CAPACITY: usize> Spares<T, CAPACITY> {
             let mut kept = kept.borrow_mut();
             if buffer.capacity() == CAPACITY && kept.len() < KEPT_MAX {
                 buffer.clear();
-                crate::prefetch::prefetch(buffer.spare_capacity_mut());
+                crate::cpu::prefetch::prefetch(buffer.spare_capacity_mut());
                 kept.push(buffer);
             }
         });
