@@ -7,6 +7,7 @@ use moorline::{Bytes, Client, Connection, ConnectionError, Listener, Metric, Ser
 use quinn::crypto::rustls::{HandshakeData, QuicClientConfig, QuicServerConfig};
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
+use std::task::{Context, Waker};
 
 const NAME: &str = "gateway.example";
 const ALPN: &[u8] = b"test/1";
@@ -327,6 +328,40 @@ async fn quinn_is_told_of_a_stop_however_late_it_finishes_or_reads_what_it_asked
         }
         assert_eq!(patiently(asked).await.unwrap(), Ok(Some(5u32.into())));
     }
+}
+
+/// Finishes a stream whose stop is on its way, and asks at once. The asking task next runs when quinn has freed the stream.
+async fn stopped_as_a_slow_task_hears_it(theirs: &quinn::Connection, mut send: quinn::SendStream) -> Option<u64> {
+    send.finish().unwrap();
+    let mut asked = std::pin::pin!(send.stopped());
+    assert!(asked.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+    until(async || send.priority().is_err()).await;
+    assert!(theirs.stats().frame_rx.stop_sending > 0);
+    patiently(asked).await.unwrap().map(u64::from)
+}
+
+/// docs/interop.md says so. When quinn keeps the stop, this fails, and that note can go.
+#[tokio::test]
+async fn quinn_forgets_a_stop_for_a_slow_task_whether_we_or_quinn_sent_it() {
+    let peers = PLAIN.with_our_server();
+    let (_ours, theirs, send) = write_across_a_stop(&peers).await;
+    let prompt = tokio::spawn(send.stopped());
+    assert_eq!(stopped_as_a_slow_task_hears_it(&theirs, send).await, None);
+    assert_eq!(patiently(prompt).await.unwrap(), Ok(Some(5u32.into())), "quinn had our stop in time");
+
+    let Peers { theirs: server, server_identity, .. } = PLAIN.with_our_client();
+    let tls = rustls::ClientConfig::builder_with_provider(PLAIN.provider()).with_safe_default_protocol_versions();
+    let mut tls = tls.unwrap().with_root_certificates(roots(&server_identity)).with_no_client_auth();
+    tls.alpn_protocols = vec![ALPN.into()];
+    let config = quinn::ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).unwrap()));
+    let dial = peers.theirs.connect_with(config, server.local_addr().unwrap(), NAME).unwrap();
+    let accept = async { server.accept().await.unwrap().await };
+    let (sender, receiver) = patiently(async { tokio::try_join!(dial, accept) }).await.unwrap();
+    let mut send = sender.open_uni().await.unwrap();
+    send.write_all(b"head").await.unwrap();
+    patiently(receiver.accept_uni()).await.unwrap().stop(5u32.into()).unwrap();
+    pollster::block_on(send.write_all(b"discarded")).unwrap();
+    assert_eq!(stopped_as_a_slow_task_hears_it(&sender, send).await, None);
 }
 
 #[tokio::test]
