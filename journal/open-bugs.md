@@ -67,7 +67,6 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | Several newcomers with low numbers | `several_newcomers_with_lower_numbers_leave_no_two_majorities_in_a_split` | |
 | A move to a gateway that has failed loses unread bytes | **None.** [Seen on real processes](moves-tested.md#what-did-not). | |
 | A task that stays behind cannot relay by `Poster` | **None.** [153 times in 147 deploys](bugs/deploys-4-a-relay-finds-its-receiver-sealed.md). | |
-| quinn reports no stop on a very short path | **None.** [6 of 37,000 streams](moves-tested.md#what-did-not), and the cause is a guess. | |
 | quinn goes silent after forced key updates | **None.** [Not traced](moves-tested.md#what-did-not). | |
 | Parked streams' wait and CPU | **None,** since speed is for benchmarks. [`bench-deploys`](parked-streams-cost.md) shows both. | |
 | Resumed streams wait for many turns | **None.** [Seed 990004019](checks-of-0.2.0.md) showed it. | |

@@ -29,6 +29,13 @@ Each passes with every peer in both roles, but for its exceptions. The round tri
 and the MTU is 1,500 bytes.
 """
 
+QUINN_UPLOADS = """## Uploads from quinn
+
+Have the server answer an upload whose outcome matters. quinn's `stopped()` reports no stop if the task that awaits it
+runs a round trip or more after the stop arrives, because quinn has freed the finished stream by then. It does the same
+against a quinn server.
+"""
+
 
 def versions() -> dict[str, str]:
     lock = tomllib.loads((Path(__file__).parents[2] / "Cargo.lock").read_text())
@@ -69,6 +76,6 @@ def page(outcomes: dict[Cell, Outcome]) -> str:
     notes = (f"{number}. {limit.peer} {limit.reason}.\n" for number, limit in enumerate(met, 1))
     parts = [INTRODUCTION, tally(outcomes) + "\n", CASES_INTRODUCTION]
     parts += [table(["case", "what the record must show", "exceptions"], rows)]
-    parts += ["## The peers' limits\n", "".join(notes)]
+    parts += ["## The peers' limits\n", "".join(notes), QUINN_UPLOADS]
     parts += ["## Versions\n", table(["stack", "version"], [list(item) for item in versions().items()])]
     return "\n".join(parts)
