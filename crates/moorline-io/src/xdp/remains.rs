@@ -10,7 +10,12 @@ pub(super) fn are_here() -> bool {
     let ours = network(Path::new("/proc/thread-self"));
     let ended = entries(Path::new("/proc")).filter(|process| state(process) == Some(b'Z'));
     let mut stuck = ended.flat_map(|process| entries(&process.join("task"))).filter(|it| state(it) == Some(b'D'));
-    stuck.any(|thread| network(&thread).is_none_or(|theirs| Some(theirs) == ours))
+    stuck.any(|thread| network(&thread).is_none_or(|theirs| Some(theirs) == ours) && has_memory(&thread))
+}
+
+/// Ordinary exits also wait uninterruptibly, while they close sockets. By then they have neither memory nor a namespace.
+fn has_memory(thread: &Path) -> bool {
+    fs::read(thread.join("statm")).is_ok_and(|sizes| !sizes.starts_with(b"0 "))
 }
 
 fn entries(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
