@@ -106,7 +106,7 @@ fn a_seed_repeats_exactly_whether_or_not_it_is_traced() {
 
 #[test]
 fn the_program_replays_a_seed_as_the_library_does_and_refuses_an_empty_range() {
-    let run = |arguments: [&str; 2]| Command::new(env!("CARGO_BIN_EXE_moorline-sim")).args(arguments).output().unwrap();
+    let run = |arguments: [&str; 2]| patience::output(Command::new(env!("CARGO_BIN_EXE_moorline-sim")).args(arguments));
     let replay = run(["--seed", "7"]);
     assert!(replay.status.success());
     assert_eq!(String::from_utf8(replay.stdout).unwrap(), run_seed(7, true).trace + "seed 7 passed\n");

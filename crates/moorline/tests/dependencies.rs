@@ -6,7 +6,7 @@ use std::process::Command;
 #[test]
 fn the_library_turns_on_neither_of_rustlss_providers() {
     let arguments = "tree --offline --locked -p moorline --all-features --edges normal --prefix none --format {p}:{f}";
-    let output = Command::new(env!("CARGO")).args(arguments.split(' ')).output().unwrap();
+    let output = patience::output(Command::new(env!("CARGO")).args(arguments.split(' ')));
     let tree = String::from_utf8(output.stdout).unwrap();
     let rustls = tree.lines().find(|line| line.starts_with("rustls v"));
     let features =
@@ -18,7 +18,7 @@ fn the_library_turns_on_neither_of_rustlss_providers() {
 #[test]
 fn no_library_allows_an_older_dependency_than_it_is_tested_with() {
     let arguments = "metadata --offline --locked --no-deps --format-version 1";
-    let output = Command::new(env!("CARGO")).args(arguments.split(' ')).output().unwrap();
+    let output = patience::output(Command::new(env!("CARGO")).args(arguments.split(' ')));
     let workspace: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
     let lock =
         std::fs::read_to_string(format!("{}/Cargo.lock", workspace["workspace_root"].as_str().unwrap())).unwrap();
@@ -44,6 +44,6 @@ fn the_clock_is_found_through_the_c_library() {
     let arguments =
         "tree --offline --locked -p moorline --no-default-features --edges normal --prefix none --format {p}:{f}";
     let tree =
-        String::from_utf8(Command::new(env!("CARGO")).args(arguments.split(' ')).output().unwrap().stdout).unwrap();
+        String::from_utf8(patience::output(Command::new(env!("CARGO")).args(arguments.split(' '))).stdout).unwrap();
     assert!(tree.lines().any(|line| line.starts_with("rustix v") && line.contains("use-libc-auxv")), "{tree}");
 }

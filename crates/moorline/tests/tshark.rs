@@ -29,8 +29,7 @@ impl Link for Recorder {
 }
 
 fn run(directory: &Path, program: &str, arguments: &str) -> String {
-    let output = Command::new(program).current_dir(directory).args(arguments.split(' ')).output();
-    let output = output.unwrap_or_else(|error| panic!("cannot run {program}: {error}"));
+    let output = patience::output(Command::new(program).current_dir(directory).args(arguments.split(' ')));
     assert!(output.status.success(), "{program}: {}", String::from_utf8_lossy(&output.stderr));
     String::from_utf8(output.stdout).unwrap()
 }

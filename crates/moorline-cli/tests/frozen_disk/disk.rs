@@ -1,7 +1,6 @@
 //! A filesystem of the test's own, which is thawed however the test ends.
 
 use crate::site::Gateway;
-use std::io::Read;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -23,19 +22,20 @@ fn shell(script: &str, path: &Path) -> Command {
 impl Disk {
     pub fn mount(path: PathBuf) -> Self {
         let script = r#"mkfs.ext4 -q "$0.img" 16M >/dev/null; mkdir "$0"; mount -o loop "$0.img" "$0""#;
-        assert!(shell(script, &path).status().unwrap().success(), "these tests need root");
+        assert!(patience::status(&mut shell(script, &path)).success(), "these tests need root");
         Self { path, freezer: None, gateways: Vec::new() }
     }
 
     pub fn freeze(&mut self) {
         let mut command = shell(r#"fsfreeze --freeze "$0"; echo; cat; fsfreeze --unfreeze "$0""#, &self.path);
         let freezer = command.stdin(Stdio::piped()).stdout(Stdio::piped()).process_group(0).spawn().unwrap();
-        self.freezer.insert(freezer).stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        patience::Lines::of(self.freezer.insert(freezer).stdout.take().unwrap()).until("the freeze").next().unwrap();
     }
 
     pub fn thaw(&mut self) {
         if let Some(mut freezer) = self.freezer.take() {
-            freezer.wait().unwrap();
+            drop(freezer.stdin.take());
+            patience::exit(&mut freezer, patience::LIMIT, "the thaw");
         }
     }
 
@@ -56,6 +56,6 @@ impl Drop for Disk {
     fn drop(&mut self) {
         self.thaw();
         self.gateways.clear();
-        shell(r#"umount --lazy "$0""#, &self.path).status().ok();
+        patience::status(&mut shell(r#"umount --lazy "$0""#, &self.path));
     }
 }

@@ -2,17 +2,15 @@
 
 use crate::site::{Gateway, Site, assert_echoes, block_on};
 use std::fs::{self, Permissions};
-use std::io::{BufRead, BufReader};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::time::Duration;
 
 /// What a gateway logs until it listens.
 fn start_up_log(site: &Site, flags: &str) -> Vec<String> {
     let mut child = site.gateway_command("127.0.0.1:0".parse().unwrap(), flags).spawn().unwrap();
-    let lines = BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap);
-    let log = lines.take_while(|line| !line.contains("listening on")).collect();
-    child.kill().unwrap();
-    child.wait().unwrap();
+    let lines = patience::Lines::of(child.stderr.take().unwrap());
+    let log = lines.until("the gateway to listen").take_while(|line| !line.contains("listening on")).collect();
+    patience::kill(&mut child);
     log
 }
 

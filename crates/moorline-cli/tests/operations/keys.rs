@@ -65,7 +65,7 @@ fn of_two_commands_that_write_one_keyring_at_once_only_one_succeeds() {
     for round in 0..30 {
         for words in [format!("keys create {round}"), format!("keys roll {round} --step add")] {
             let outputs =
-                [(); 2].map(|()| site.command(&words).spawn().unwrap()).map(|it| it.wait_with_output().unwrap());
+                [(); 2].map(|()| site.command(&words).spawn().unwrap()).map(|it| patience::output_of(it, &words));
             let winners = Vec::from_iter(outputs.into_iter().filter(|output| output.status.success()));
             assert_eq!(winners.len(), 1, "{words}");
             let (told, kept) =
@@ -95,7 +95,8 @@ fn output_to_a_full_disk_is_an_error_that_says_what_was_written() {
         ("keys quic-lb keyring", "No space"),
         ("cert --cert a --key b", "wrote a and b"),
     ] {
-        let output = site.command(words).stdout(fs::File::create("/dev/full").unwrap()).output().unwrap();
+        let child = site.command(words).stdout(fs::File::create("/dev/full").unwrap()).spawn().unwrap();
+        let output = patience::output_of(child, words);
         let error = String::from_utf8_lossy(&output.stderr);
         assert!(output.status.code() == Some(1) && error.contains(cause), "{words}: {error}");
     }

@@ -1,13 +1,13 @@
 //! A gateway whose descriptors are few, or whose log is not read.
 
-use crate::site::{Gateway, Site, assert_echoes, block_on};
+use crate::site::{Gateway, PATIENCE, Site, assert_echoes, block_on};
 use rustix::process::Signal;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::process::Command;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 fn under_limit(site: &Site, ulimit: &str, gateway: Command) -> Gateway {
     let mut shell = Command::new("sh");
@@ -50,6 +50,7 @@ fn a_gateway_exits_although_its_output_is_stuck_and_its_log_queue_full() {
     let copy = || OwnedFd::from(output.try_clone().unwrap());
     let mut gateway = command.stdout(copy()).stderr(copy()).spawn().unwrap();
     let pid = rustix::process::Pid::from_child(&gateway);
+    journal.set_read_timeout(Some(PATIENCE)).unwrap();
     let mut lines = BufReader::new(&journal).lines().map(Result::unwrap);
     let metrics = lines.find_map(|line| Some(line.split_once("metrics at ")?.1.to_owned())).unwrap();
     lines.find(|line| line.contains("listening on"));
@@ -69,11 +70,6 @@ fn a_gateway_exits_although_its_output_is_stuck_and_its_log_queue_full() {
     }
     let dropped = count("moorline_log_lines_dropped_total ");
     rustix::process::kill_process(pid, Signal::TERM).unwrap();
-    let deadline = Instant::now() + crate::site::PATIENCE;
-    while gateway.try_wait().unwrap().is_none() && Instant::now() < deadline {
-        std::thread::sleep(Duration::from_millis(10));
-    }
-    gateway.kill().unwrap();
-    assert!(gateway.wait().unwrap().success(), "it had to be killed");
+    assert!(patience::exit(&mut gateway, PATIENCE, "a gateway whose output is stuck").success());
     assert!(dropped > 0, "the lines that found the queue full were not counted");
 }

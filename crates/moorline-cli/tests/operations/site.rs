@@ -42,7 +42,7 @@ impl Site {
         let mut stdin = child.stdin.take().unwrap();
         thread::scope(|scope| {
             scope.spawn(move || stdin.write_all(input));
-            child.wait_with_output().unwrap()
+            patience::output_of(child, words)
         })
     }
 
@@ -99,7 +99,8 @@ impl Gateway {
 
     /// Waits for a line with one of these texts, and says which.
     pub fn await_any_log(&self, texts: &[&str]) -> usize {
-        let mut lines = std::iter::repeat_with(|| self.await_log(""));
+        let awaited = format!("the gateway to log one of {texts:?}");
+        let mut lines = patience::receive(&self.log, PATIENCE, &awaited);
         lines.find_map(|line| texts.iter().position(|text| line.contains(text))).unwrap()
     }
 
@@ -121,7 +122,9 @@ impl Gateway {
 
     /// Waits for a line with this text, and returns what follows it.
     pub fn await_log(&self, text: &str) -> String {
+        let deadline = Instant::now() + patience::LIMIT;
         loop {
+            assert!(Instant::now() < deadline, "the gateway logs on, but never {text:?}");
             let line = self.log.recv_timeout(PATIENCE).unwrap_or_else(|_| panic!("the gateway never logged {text:?}"));
             if let Some((_, rest)) = line.split_once(text) {
                 return rest.into();
@@ -131,7 +134,7 @@ impl Gateway {
 
     /// Waits until it ends.
     pub fn rest_of_log(&self) -> String {
-        Vec::from_iter(&self.log).join("\n")
+        Vec::from_iter(patience::receive(&self.log, patience::LIMIT, "the end of the gateway's log")).join("\n")
     }
 
     pub fn pid(&self) -> rustix::process::Pid {
@@ -142,19 +145,14 @@ impl Gateway {
         rustix::process::kill_process(self.pid(), signal).unwrap();
     }
 
+    #[track_caller]
     pub fn await_exit(&mut self) -> ExitStatus {
-        let deadline = Instant::now() + PATIENCE;
-        while Instant::now() < deadline {
-            if let Some(status) = self.child.try_wait().unwrap() {
-                return status;
-            }
-            thread::sleep(Duration::from_millis(10));
-        }
-        panic!("the gateway did not exit");
+        patience::exit(&mut self.child, PATIENCE, "the gateway")
     }
 
     pub fn page(&self) -> String {
-        let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+        let agent: ureq::Agent =
+            ureq::Agent::config_builder().proxy(None).timeout_global(Some(PATIENCE)).build().into();
         agent.get(format!("http://{}/metrics", self.metrics)).call().unwrap().body_mut().read_to_string().unwrap()
     }
 
@@ -171,8 +169,7 @@ impl Gateway {
 
 impl Drop for Gateway {
     fn drop(&mut self) {
-        let _ = self.child.kill();
-        let _ = self.child.wait();
+        patience::kill(&mut self.child);
     }
 }
 

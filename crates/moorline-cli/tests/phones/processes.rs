@@ -2,7 +2,6 @@
 
 use crate::program::Folder;
 use rustix::process::{Pid, Signal, kill_process};
-use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
@@ -137,11 +136,11 @@ fn no_gateway_outlives_a_demo_that_is_interrupted_or_killed() {
     for signal in [Signal::INT, Signal::KILL] {
         let folder = Folder::new("");
         let mut demo = folder.command("demo").stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
-        let mut lines = BufReader::new(demo.stdout.take().unwrap()).lines();
-        assert!(lines.any(|line| line.unwrap().contains("in service")));
+        let lines = patience::Lines::of(demo.stdout.take().unwrap());
+        assert!(lines.until("the demo to serve").any(|line| line.contains("in service")));
         assert_eq!(gateways_in(&folder), 3);
         kill_process(Pid::from_child(&demo), signal).unwrap();
-        assert!(!demo.wait().unwrap().success());
+        assert!(!patience::exit(&mut demo, patience::LIMIT, &format!("a demo after {signal:?}")).success());
         let deadline = Instant::now() + Duration::from_secs(20);
         while gateways_in(&folder) > 0 {
             assert!(Instant::now() < deadline, "gateways are left after {signal:?}");

@@ -38,7 +38,7 @@ impl Folder {
     }
 
     pub fn run(&self, arguments: &str) -> Run {
-        let Output { status, stdout, stderr } = self.command(arguments).output().unwrap();
+        let Output { status, stdout, stderr } = patience::output(&mut self.command(arguments));
         let stdout = String::from_utf8(stdout).unwrap();
         let result = stdout.lines().last().and_then(|line| serde_json::from_str(line).ok()).unwrap_or_default();
         Run { passed: status.success(), result, text: String::from_utf8_lossy(&stderr).into_owned() + &stdout }

@@ -336,7 +336,7 @@ fn a_gateway_that_cannot_have_af_xdp_does_not_start_and_names_what_is_missing() 
         let gateway = gateway_command(&lab.site, listen);
         let mut command = Command::new("env");
         command.args(wrapper.split_whitespace()).arg(gateway.get_program()).args(gateway.get_args());
-        let output = network.gateway.enter(|| command.current_dir(lab.site.path("")).output().unwrap());
+        let output = network.gateway.enter(|| patience::output(command.current_dir(lab.site.path(""))));
         assert_eq!(output.status.code(), Some(1));
         String::from_utf8(output.stderr).unwrap()
     };
@@ -354,13 +354,36 @@ fn a_gateway_that_cannot_have_af_xdp_does_not_start_and_names_what_is_missing() 
     }
 }
 
+/// While an ordinary process closes its AF_XDP sockets, it too has ended and has a thread that cannot be interrupted.
+#[test]
+fn gateways_that_die_on_other_hosts_let_none_start_without_a_queue() {
+    let lab = &Lab::new(Network::new(1), IPV4[1]);
+    let elsewhere = [(); 2].map(|()| (Site::new(), Network::new(2)));
+    std::thread::scope(|scope| {
+        let try_port = |number: u16| {
+            std::thread::sleep(Duration::from_millis(60) * number.into());
+            let command = gateway_command(&lab.site, &format!("0.0.0.0:{}", 5000 + number));
+            lab.network.gateway.enter(|| Gateway::spawn(command)).await_any_log(&["listening on", "error: "])
+        };
+        let tries = Vec::from_iter((0..16).map(|number| scope.spawn(move || try_port(number))));
+        while !tries.iter().all(|it| it.is_finished()) {
+            let start = |(site, network): &(_, Network)| {
+                network.gateway.enter(|| Gateway::start(gateway_command(site, IPV4[1])))
+            };
+            drop(elsewhere.each_ref().map(start));
+        }
+        let started = tries.into_iter().map(|it| it.join().unwrap()).filter(|&outcome| outcome == 0);
+        assert_eq!(started.count(), 0, "some started without a queue");
+    });
+}
+
 #[test]
 fn a_gateway_that_has_just_the_locked_memory_that_it_needs_can_be_replaced() {
     let (site, network) = (Site::new(), Network::new(2));
     // Locked memory counts by user, so this one is no other test's.
     let user = 40_000 + std::process::id() % 20_000;
     std::fs::copy(env!("CARGO_BIN_EXE_moorline"), site.path("moorline")).unwrap();
-    assert!(Command::new("chown").args(["-R", &user.to_string()]).arg(site.path("")).status().unwrap().success());
+    assert!(patience::status(Command::new("chown").args(["-R", &user.to_string()]).arg(site.path(""))).success());
     let start = |flags: &str| {
         let rights = "--clear-groups --inh-caps +net_raw --ambient-caps +net_raw";
         let words = format!("--memlock=2097152 setpriv --reuid {user} --regid {user} {rights} ./moorline");

@@ -2,7 +2,6 @@
 
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use std::fs::File;
-use std::io::Read;
 use std::os::fd::AsFd;
 use std::process::{Child, Command, Stdio};
 
@@ -13,7 +12,7 @@ impl Host {
         let mut holder = Command::new("unshare");
         holder.args(["--net", "sh", "-c", "echo && exec cat"]).stdin(Stdio::piped()).stdout(Stdio::piped());
         let mut host = Self(holder.spawn().unwrap());
-        host.0.stdout.take().unwrap().read_exact(&mut [0]).expect("these tests need root");
+        patience::Lines::of(host.0.stdout.take().unwrap()).until("a namespace").next().expect("these tests need root");
         host.run("ip link set lo up; sysctl -qw net.ipv6.conf.default.accept_dad=0");
         host
     }
@@ -27,7 +26,7 @@ impl Host {
 
     /// Returns the script's output.
     pub fn run(&self, script: &str) -> String {
-        let output = self.enter(|| Command::new("sh").args(["-ec", script]).output().unwrap());
+        let output = self.enter(|| patience::output(Command::new("sh").args(["-ec", script])));
         assert!(output.status.success(), "{script}: {}", String::from_utf8_lossy(&output.stderr));
         String::from_utf8(output.stdout).unwrap()
     }
@@ -41,7 +40,7 @@ impl Host {
 
 impl Drop for Host {
     fn drop(&mut self) {
-        _ = (self.0.kill(), self.0.wait());
+        patience::kill(&mut self.0);
     }
 }
 

@@ -19,7 +19,7 @@ use std::time::Duration;
 pub const ANY_PORT: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
 
 /// It is far longer than any test needs.
-const PATIENCE: Duration = Duration::from_secs(60);
+pub const PATIENCE: Duration = Duration::from_secs(60);
 
 /// Fails a test that hangs.
 pub async fn patiently<T>(work: impl Future<Output = T>) -> T {

@@ -17,7 +17,7 @@ fn unshared(flags: &str, command: &Command) -> Option<Command> {
         unshare.args(flags.split(' ')).args(["--fork", "--kill-child"]).stderr(Stdio::piped());
         unshare
     };
-    if !unshare().arg("true").output().is_ok_and(|output| output.status.success()) {
+    if !unshare().arg("true").spawn().is_ok_and(|child| patience::output_of(child, "unshare").status.success()) {
         eprintln!("`unshare {flags}` is not possible here");
         return None;
     }
