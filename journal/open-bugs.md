@@ -86,7 +86,6 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | A take-over delays messages | `a_take_over_that_succeeds_keeps_no_phone_waiting_for_150_ms` | `deploy`, `starved-deploy` |
 | A post without a stay in the freeze | `a_post_in_the_last_moment_of_a_freeze_is_refused_or_delivered`, in the core and only for a post | |
 | Megabytes of parked state | **None** | |
-| A last call's publication, with 0.1.0 | `a_group_takes_those_last_bytes_in_a_deploy_with_0_1_0_too`, whose script closes the late publications as `Departure::begin` does | |
 | AF_XDP queues on a frozen disk | `nor_do_those_queues_keep_one_in_another_pid_namespace_from_starting` | |
 | A retired secret after a restart | `a_secret_whose_grace_is_over_stays_forgotten_after_a_restart_without_hints` | |
 

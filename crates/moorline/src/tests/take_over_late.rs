@@ -15,7 +15,7 @@ const PASSES: u8 = 1;
 
 /// Each phone's first stream is a member of one room, whose place any thread can reach.
 #[derive(Clone, Default)]
-struct Chat {
+pub(super) struct Chat {
     members: Arc<Mutex<Vec<Member>>>,
     /// The bytes of last calls, here and in predecessors.
     relayed: Arc<AtomicUsize>,
@@ -81,14 +81,14 @@ impl Handler for Restored {
     }
 }
 
-struct Process {
+pub(super) struct Process {
     chat: Chat,
-    server: Server,
+    pub(super) server: Server,
     handed_over: mpsc::Receiver<HandedOver>,
 }
 
 impl Process {
-    fn start(address: SocketAddr) -> Self {
+    pub(super) fn start(address: SocketAddr) -> Self {
         let (chat, (report, handed_over)) = (Chat::default(), mpsc::channel());
         let builder = server().take_over(true).hand_over(move |outcome| _ = report.send(outcome));
         Self { server: builder.serve(address, chat.clone()).unwrap(), chat, handed_over }
@@ -102,7 +102,7 @@ impl Process {
         self.handed_over.recv_timeout(Duration::from_secs(60)).unwrap()
     }
 
-    async fn join(&self, client: &Client) -> (Connection, SendStream, RecvStream) {
+    pub(super) async fn join(&self, client: &Client) -> (Connection, SendStream, RecvStream) {
         let phone = client.connect(self.server.local_addr(), "localhost").await.unwrap();
         let (mut send, mut recv) = phone.open_bi().await.unwrap();
         send.send_all(&[PASSES]).await.unwrap();
@@ -111,7 +111,7 @@ impl Process {
     }
 
     /// A phone whose words are confirmed, and wait for its handler's last call.
-    async fn say_last(&self, client: &Client, words: &[u8]) -> (Connection, RecvStream) {
+    pub(super) async fn say_last(&self, client: &Client, words: &[u8]) -> (Connection, RecvStream) {
         let phone = client.connect(self.server.local_addr(), "localhost").await.unwrap();
         let (mut send, recv) = phone.open_bi().await.unwrap();
         send.send_last(&[&[STAYS], words].concat()[..]).await.unwrap();
@@ -120,7 +120,7 @@ impl Process {
     }
 }
 
-async fn hear(recv: &mut RecvStream, len: usize) -> Vec<u8> {
+pub(super) async fn hear(recv: &mut RecvStream, len: usize) -> Vec<u8> {
     let mut heard = Vec::new();
     while heard.len() < len {
         heard.extend(patiently(recv.recv()).await.unwrap().unwrap());
