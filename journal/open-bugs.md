@@ -35,7 +35,6 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | A NAT's change just before an outage | `a_quiet_phone_without_keep_alives_gets_its_message_after_a_long_outage` | |
 | Four quick changes of address | `a_phone_survives_any_run_of_networks_that_go_before_their_first_answer`, `so_it_does_however_soon_one_change_of_address_follows_another` | |
 | A close stops another stack's echo | `a_close_delivers_a_megabyte_to_such_a_peer_that_gives_up_both_halves_at_a_stop`. [The figures](bugs/acks-1-close-beside-an-upload.md) are from real quinn. | |
-| Another stack's last stream in a drain, behind reordering | **None.** [Only our client is fixed](bugs/late-packet-before-a-close.md). | |
 | Unread requests slow another stack's upload | `requests_that_are_left_unread_do_not_slow_such_a_peers_upload`. [So are these](bugs/acks-2-early-answers-slow-quinn.md). | |
 | A port that changes every round trip or two | `ticks_keep_their_bound_on_a_port_that_lasts_one_and_a_half_round_trips` | |
 | A narrow path and a sender that retries | `a_client_that_resets_and_retries_its_requests_is_told_of_a_narrow_path` | |

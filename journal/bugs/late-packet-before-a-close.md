@@ -19,5 +19,24 @@ The server is unchanged, so a drain takes no longer. No discarded byte is confir
 **Tests.** `the_last_upload_is_confirmed_although_its_first_packet_comes_last` was an expected failure, and passes. `the_ack_beside_a_close_does_not_confirm_a_packet_that_never_came` guards the other side.
 The run on real processes was not repeated.
 
-**What remains.** A phone on 0.1.0, or on another stack that forgets lost packets, can still get the error, and no test shows that. Only the wait would help those, best taken only after a late packet.
-The record holds the newest 256 frames, so a packet that is passed by more losses than that is not confirmed. A server keeps no record, so its own streams can meet the same at a client's close.
+## The second fix: the reader waits
+
+The first fix was in our client, so a server, a phone on 0.1.0 or another stack could still get the error. A scripted server showed it at the first try.
+Only the end that closes can help all senders, so it now stays for the repeat.
+
+**Fix.** A packet that elicits an ACK and comes after a later one sets a time: the closing period (three probe timeouts) plus our ACK delay, which the sender's probe waits for.
+A `close` or a drain's close is not sent before then, within its own deadline. An `abort` does not wait. Packets that come once the close has begun are not read, so they do not prolong it.
+A close with no such packet just before it is as quick as it was. The time passes in the record.
+
+| Option | Verdict |
+|---|---|
+| Wait for a time, only after a late packet | Chosen. It needs nothing from the sender, and covers a repeat that is lost. |
+| Send a PING, and close once it is acknowledged | It shows that our ACK has arrived, but that ACK names the forgotten packet. The repeat may be behind the sender's pacer, or lost, and the answer passes it. Not built. |
+| Close as soon as the repeat has come | A sender that did not take the packet for lost sends none, so the timer is needed anyway. Not built. |
+| Drop a packet whose gap has been reported | Exact, but we cannot know that a close will follow, and doing it always turns reordering into loss. Not built. |
+
+The client's record stays, for servers that do not wait, and for packets that it gives up when it changes path.
+
+**Tests.** `a_close_waits_for_the_repeat_of_a_late_packet_even_if_that_is_lost_once` and `a_drain_waits_for_the_repeat_of_a_late_packet` failed before. No other stack was run.
+
+**What remains** is what any close has: if the path loses everything for three probe timeouts just then, the sender gets an error for a stream that arrived.

@@ -67,7 +67,8 @@ impl Connection {
     pub(super) fn close_deadline(&self) -> Instant {
         match self.lifecycle.winding_down() {
             Some(winding) => winding.next_step(&self.streams),
-            None => self.lifecycle.flush_deadline(),
+            None if self.lifecycle.flushing().is_none() => Instant::NEVER,
+            None => self.lifecycle.flush_deadline().min(self.space.received.repeat_until().unwrap_or(Instant::NEVER)),
         }
     }
 

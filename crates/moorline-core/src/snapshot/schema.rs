@@ -188,6 +188,8 @@ schema! {
         7 eliciting_unacked: u16,
         8 has_news: bool,
         9 withheld: Option<Box<Withheld>>,
+        /// A close waits until then for the repeat of a late packet.
+        10 repeat_until: Time,
     }
 
     /// What keeps an ACK from confirming discarded data.

@@ -409,7 +409,9 @@ choices! {
 
 forms! {
     Received: |it, out| {
-        let Self { ranges, floor, largest_time, ack_deadline, is_held, ecn, eliciting_unacked, has_news, withheld } = it;
+        let Self {
+            ranges, floor, largest_time, ack_deadline, is_held, ecn, eliciting_unacked, has_news, withheld, repeat_until: _,
+        } = it;
         out.record(|out| {
             out.put(ranges).put(floor).put(largest_time).put(ack_deadline).put(is_held).put(ecn);
             out.put(eliciting_unacked).put(has_news);
@@ -425,6 +427,7 @@ forms! {
         eliciting_unacked: from.get()?,
         has_news: from.get()?,
         withheld: from.appended()?,
+        repeat_until: Time::NEVER,
     }));
     Withheld: |Self { packets, forgotten_below, notices, warned, stops }, out| out.record(|out| {
         out.put(packets).put(forgotten_below).put(notices).put(warned);

@@ -29,6 +29,7 @@ mod handshakes;
 mod ids;
 mod key_updates;
 mod last_writes;
+mod late_packets;
 mod lost_finished;
 mod lost_peers;
 mod lost_responses;
