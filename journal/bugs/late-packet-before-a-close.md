@@ -24,15 +24,15 @@ The run on real processes was not repeated.
 The first fix was in our client, so a server, a phone on 0.1.0 or another stack could still get the error. A scripted server showed it at the first try.
 Only the end that closes can help all senders, so it now stays for the repeat.
 
-**Fix.** A packet that elicits an ACK and comes after a later one sets a time: the closing period (three probe timeouts) plus our ACK delay, which the sender's probe waits for.
-A `close` or a drain's close is not sent before then, within its own deadline. An `abort` does not wait. Packets that come once the close has begun are not read, so they do not prolong it.
-A close with no such packet just before it is as quick as it was. The time passes in the record.
+**Fix.** When a packet comes behind a later one and brings new stream data, the reader notes those ranges. A `close` or a drain's close waits, within its own deadline, until packets
+that are not late have repeated them. A sender that did not take the packet for lost repeats nothing, so the wait also ends after the closing period (three probe timeouts) plus our ACK delay.
+Past 32 ranges, and after a take-over or a move to another gateway, only that time counts. An `abort` does not wait, and neither does a close with no such packet just before it.
 
 | Option | Verdict |
 |---|---|
-| Wait for a time, only after a late packet | Chosen. It needs nothing from the sender, and covers a repeat that is lost. |
+| Wait for the repeat, or for a time | Chosen. It needs nothing from the sender, and covers a repeat that is lost. |
+| Always wait for that time after a late packet | Built first ("Hold a close for a fixed time after a late packet"). Two fault tests failed on their times. One was a surprise: packets that are kept until a lost Finished comes are read out of order, and with no sample of the round trip the drain then waited over a second. |
 | Send a PING, and close once it is acknowledged | It shows that our ACK has arrived, but that ACK names the forgotten packet. The repeat may be behind the sender's pacer, or lost, and the answer passes it. Not built. |
-| Close as soon as the repeat has come | A sender that did not take the packet for lost sends none, so the timer is needed anyway. Not built. |
 | Drop a packet whose gap has been reported | Exact, but we cannot know that a close will follow, and doing it always turns reordering into loss. Not built. |
 
 The client's record stays, for servers that do not wait, and for packets that it gives up when it changes path.
